@@ -32,7 +32,7 @@ type ChangeRequest struct {
 	Batch  int  `json:"batch,omitempty"`
 	// Evacuate quarantines these committees' members and moves their lines.
 	Evacuate []int `json:"evacuate,omitempty"`
-	// Force goes ahead although collectors are not ready, or the baselines of faulty and blind lines are not handed over.
+	// Force goes ahead although collectors are not ready, or the anchors of faulty lines are not stored.
 	Force bool `json:"force,omitempty"`
 	// Cancel drops whatever has not yet taken effect.
 	Cancel bool `json:"cancel,omitempty"`

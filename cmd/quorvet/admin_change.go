@@ -151,7 +151,7 @@ func readZipped(path string) ([]byte, error) {
 type changesCommand struct {
 	Cluster clusterFlags `embed:""`
 	Wait    bool         `help:"Return only when all have taken effect."`
-	Force   bool         `xor:"act" help:"Stop waiting for collectors, and for baselines that they have not handed over. A fault without them is then blind until it improves or is accepted."`
+	Force   bool         `xor:"act" help:"Stop waiting for collectors, and for the anchors of faulty lines. A faulty line without them is then blind until you accept it."`
 	Cancel  bool         `xor:"act" help:"Drop whatever has not yet taken effect."`
 	JSON    bool         `help:"Print JSON."`
 }

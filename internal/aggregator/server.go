@@ -159,7 +159,7 @@ func open(config Config) (*Server, error) {
 	s.wireReasons()
 	s.wireIncidents()
 	s.wireAdmin()
-	s.wireHandovers()
+	s.wireAnchors()
 	return s, nil
 }
 

@@ -84,7 +84,7 @@ func TestAnAcceptanceEndsAWeakAlert(t *testing.T) {
 		weak := func(reports []wire.Report) bool {
 			last := reports[len(reports)-1]
 			i := slices.Index(last.Lines, 3)
-			return i >= 0 && last.P[i].Float() > faintFault
+			return i >= 0 && last.P[i].Float() > 1e-7
 		}
 		b.feedModel(200, model)
 		if longer = 20; !weak(b.feedModel(40, model)) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -19,7 +20,7 @@ import (
 // Config describes a collector.
 type Config struct {
 	// Uplink says how to reach the cluster. The collector logs to its Logger,
-	// and sets its OnAssignment, OnHandover and Why.
+	// and sets its OnAssignment, OnAnchors and Why.
 	Uplink uplink.Config
 	// Window is the cluster's window length.
 	Window time.Duration
@@ -32,6 +33,8 @@ type Config struct {
 	Poll func(window int64, lines []string, d *detect.Detector)
 	// OnReport, if set, sees each report just before it is sent.
 	OnReport func(wire.Report)
+	// Answer, if set, is asked about anchors first, and the cluster only if it returns nil. Drills need it beside aggregators of earlier releases.
+	Answer func(question wire.Anchors) *wire.Anchors
 	// OnIdle, if set, is called once a window, when it delays no report.
 	OnIdle func()
 }
@@ -48,30 +51,20 @@ type Collector struct {
 	tally    tally
 	reasons  reasons
 	started  time.Time
-	onDisk   []byte                            // the doubts that go with the saved baselines; only save uses it
+	onDisk   []byte                            // what the memory saved with the baselines; only save uses it
 	faults   func() (wire.ActiveFaults, int64) // the uplink's
-	ask      func(wire.Handover)               // likewise
+	ask      func(wire.Anchors)                // likewise
 	now      func() time.Time                  // likewise
 	stopped  atomic.Bool                       // the last save has begun
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
 	lineTable    lineTable
-	doubts       doubts
-	rechecks     rechecks
-	comparisons  comparisons
-	disputes     disputes
-	metricFits   map[string]fit // by metric, once a line under comparison has had a sample of it
-	earlierFits  map[string]fit // of the lines that came before those
-	pending      acceptances
-	absent       absences
+	memory       *memory.Memory
 	running      time.Time // since when, by the cluster's time
-	unsaved      bool      // a doubt has moved on since the last save
-	askAt        int64     // the first window in which to ask for more baselines
 	readings     []reading
 	skew         skew
 	generation   int32 // grows whenever the lines change
-	accepted     int64 // the serial of the last acceptance acted on
 	stats        stats
 	unfedWarning rate.Sometimes
 	saveFailures uint64
@@ -89,13 +82,12 @@ func New(config Config) (*Collector, error) {
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
 
-		metricFits:   map[string]fit{},
-		earlierFits:  map[string]fit{},
 		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
+	c.memory = memory.New(c.detector, config.Window)
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err
 	}
@@ -110,10 +102,10 @@ func New(config Config) (*Collector, error) {
 		default:
 		}
 	}
-	config.Uplink.OnHandover = c.onHandover
+	config.Uplink.OnAnchors = c.onAnchors
 	config.Uplink.Why, config.Uplink.WarmsUp = c.reasons.find, true
 	c.uplink = uplink.New(config.Uplink)
-	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.uplink.Ask, c.uplink.Now
+	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now
 	return c, nil
 }
 

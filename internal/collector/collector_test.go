@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -36,6 +37,7 @@ type bench struct {
 	stop    func()
 	ahead   atomic.Int64 // the cluster's time less the bubble's
 
+	cluster   cluster
 	random    *rand.Rand
 	polled    []string
 	broken    string             // the line whose signal has collapsed
@@ -88,6 +90,7 @@ func newBenchWith(t *testing.T, data string, a *wire.Assignment, config rules) *
 	}
 	b.handler = b.Handler(Feeds{Naming: feed.DefaultNaming()})
 	b.now = func() time.Time { return time.Now().Add(time.Duration(b.ahead.Load())) }
+	b.ask, b.cluster.anchors = b.answer, map[uint32][]anchor.Anchor{}
 	b.tell(nil)
 	b.assign(a)
 

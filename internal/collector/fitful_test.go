@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
@@ -93,50 +94,26 @@ func using(metric string, of func() use, stopped *bool) func(string, int64) leve
 	}
 }
 
-// successorOf starts a collector that is given another's reserves and, if handed is set, its baselines. The lines are blind at first.
-func successorOf(t *testing.T, old *bench, handed bool) *bench {
-	var all []uint32
-	for position := range uint32(20) {
-		all = append(all, position)
-	}
-	answers := map[bool]map[uint32]wire.Expected{}
-	for _, reserve := range []bool{true, !handed} {
-		answers[reserve] = old.onHandover(wire.Handover{Epoch: 1, Asked: slices.Clone(all), Reserve: reserve}).Answers
-	}
+// successorOf starts a collector whose cluster has what another offers. The lines are blind at first.
+func successorOf(t *testing.T, old *bench) *bench {
 	old.stop()
-	b := newBenchKeeping(t, "", wire.Expected{})
-	b.tell(troubleOf(nil, all))
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	others := b.ask
-	b.ask = func(question wire.Handover) {
-		if question.Accusations != nil {
-			others(question)
-			return
-		}
-		answer := question.Reply()
-		answer.Answers = answers[question.Reserve]
-		go b.onHandover(*answer)
+	b := newBenchOn(t, "", nil)
+	for _, position := range old.everyLine() {
+		b.store([]uint32{position}, old.offered(position))
 	}
+	b.tell(troubleOf(nil, b.everyLine()))
 	return b
 }
 
 func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
-	for name, c := range map[string]struct {
-		use    func() use
-		handed bool
-	}{
-		"cached for two polls":     {refreshedEvery(2), false},
-		"cached for three":         {refreshedEvery(3), false},
-		"idle":                     {mostlyIdle, false},
-		"a household":              {household, false},
-		"a household, handed over": {household, true},
+	for name, use := range map[string]func() use{
+		"cached for two polls": refreshedEvery(2), "cached for three": refreshedEvery(3), "idle": mostlyIdle, "a household": household,
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				old, model := newBenchOn(t, "", nil), using("ifHCInOctets", c.use, new(false))
+				old, model := newBenchOn(t, "", nil), using("ifHCInOctets", use, new(false))
 				old.feedModel(200, model)
-				b := successorOf(t, old, c.handed)
+				b := successorOf(t, old)
 				b.feedModel(60, model)
 				b.tell(troubleOf(nil, nil))
 				reports := b.feedModel(200, model)
@@ -148,13 +125,13 @@ func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
 	}
 }
 
-func TestACachedCounterThatStopsUnseenAlertsByItsReserve(t *testing.T) {
+func TestACachedCounterThatStopsUnseenAlertsByItsAnchor(t *testing.T) {
 	for _, polls := range []int{2, 3, 6} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped := false
 			old, model := newBenchOn(t, "", nil), using("ifHCInOctets", refreshedEvery(polls), &stopped)
 			old.feedModel(200, model)
-			b := successorOf(t, old, false)
+			b := successorOf(t, old)
 			stopped = true
 			wantStory(t, b.feedModel(25*polls, model), 3, `.*A{5}`)
 			stopped = false
@@ -203,7 +180,7 @@ func TestKnownIssueTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
 			stopped := false
 			b, model := newBenchOn(t, "", nil), using("ifHCInOctets", idleAtRandom(0.35), &stopped)
 			if b.feedModel(300, model); moves {
-				b = successorOf(t, b, false)
+				b = successorOf(t, b)
 			}
 			stopped = true
 			got := story(b.feedModel(100, model), 3)
@@ -213,17 +190,21 @@ func TestKnownIssueTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
 }
 
 // Its link was down too briefly for a hand-over, and came back unseen.
-func TestAReserveNeedsNoLevelOfIdleTrafficToShowARepair(t *testing.T) {
+func TestAnAnchorNeedsNoLevelOfIdleTrafficToShowARepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, idle := newBenchOn(t, "", nil), using("ifHCInOctets", mostlyIdle, new(false))
 		b.tell(troubleOf(l3, l3))
-		b.answering(wire.Expected{Complete: true, Earlier: true, Failing: []string{"ifHCInOctets"}, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 20.5, Now: 20.5, Noise: 0.02}}})
+		b.answering(worked("ifOperStatus"), anchor.Anchor{Key: anchor.KeyOf("ifHCInOctets")}, gauge("snr_margin_db", 20.5, 0.02))
 		wantStory(t, b.feedModel(120, func(line string, window int64) levels {
 			all := idle(line, window)
 			all["snr_margin_db"] = 20.5
 			return all
 		}), 3, `\?{0,80}\.+`)
 	})
+}
+
+func leveled(anchors []anchor.Anchor) int {
+	return len(slices.DeleteFunc(slices.Clone(anchors), func(a anchor.Anchor) bool { return a.Kind == anchor.NoLevel }))
 }
 
 func TestOnlyALevelThatMeansSomethingIsHandedOver(t *testing.T) {
@@ -240,7 +221,7 @@ func TestOnlyALevelThatMeansSomethingIsHandedOver(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBenchOn(t, "", nil)
 			b.feedModel(100, using(c.metric, c.use, new(false)))
-			if got := b.offered(3); !got.Complete || len(got.Baselines) != c.want {
+			if got := b.offered(3); leveled(got) != c.want {
 				t.Errorf("%s: it offers %+v", name, got)
 			}
 		})
@@ -251,26 +232,25 @@ func TestOnlyALevelThatMeansSomethingIsHandedOver(t *testing.T) {
 func TestASparseCountOfAnUnknownNameIsHandedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBenchOn(t, "", nil)
-		b.feedModel(100, using("collisions", mostlyIdle, new(false)))
-		if got := b.offered(3); len(got.Baselines) != 1 {
+		b.feedModel(100, using("collisions", func() use {
+			return func(_ int, random *rand.Rand) float64 { return float64(max(0, random.IntN(10)-6)) }
+		}, new(false)))
+		if got := b.offered(3); leveled(got) != 1 {
 			t.Errorf("it offers %+v", got)
 		}
 	})
 }
 
-func TestKnownIssueIdleTrafficUnderAnUnknownNameAlertsAfterAMove(t *testing.T) {
+func TestIdleTrafficUnderAnUnknownNameIsHealthyAfterAMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old, model := newBenchOn(t, "", nil), using("downstream", mostlyIdle, new(false))
 		old.feedModel(200, model)
-		b := successorOf(t, old, false)
+		b := successorOf(t, old)
 		b.feedModel(60, model)
 		b.tell(troubleOf(nil, nil))
-		reports, unwell := b.feedModel(200, model), 0
+		reports := b.feedModel(200, model)
 		for position := range uint32(20) {
-			if strings.Trim(story(reports, position), ".") != "" {
-				unwell++
-			}
+			wantStory(t, reports, position, `\.+`)
 		}
-		knownbug.Shows(t, unwell > 0, "%d healthy lines of 20 alert or are blind", unwell)
 	})
 }

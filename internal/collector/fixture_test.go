@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -42,5 +43,28 @@ func TestAnUpgradeGivesABaselineToTheSeriesThatItWasLearntFrom(t *testing.T) {
 				t.Errorf("%v: %d of 30 windows alerted", pollers, alerting)
 			}
 		})
+	}
+}
+
+// Each release left its folder three windows into a fault on L3. It had met L5 during a fault, and learnt that as its level.
+func TestAnUpgradeKeepsEachFaultAndEachDoubt(t *testing.T) {
+	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0"} {
+		for want, stored := range map[string][]anchor.Anchor{`\?+`: nil, `\?{0,3}A+`: {blamed(gauge("dsl_snr", 30, 0.3), 15)}} {
+			data := copyOf(t, "testdata/"+release)
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(640 * time.Second)
+				b := newBench(t, data, assignment(0, names(0, 20)))
+				b.tell(troubleOf([]uint32{3, 5}, nil))
+				b.store([]uint32{5}, stored)
+				b.broken, b.shift = "L3", map[string]float64{"L5": -15}
+				b.poll(50 * window)
+				wantStory(t, b.sent(), 3, `A+`)
+				wantStory(t, b.sent(), 4, `\.+`)
+				wantStory(t, b.sent(), 5, want)
+				if got := b.offered(3); len(got) != 1 || got[0].Marks != anchor.Blamed || got[0].Level < 29.5 {
+					t.Errorf("after %s it offers %+v", release, got)
+				}
+			})
+		}
 	}
 }

@@ -1,32 +1,29 @@
 package collector
 
 import (
-	"cmp"
 	"math"
-	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
 func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
-	healthy := levels{"snr_margin_db": 20.5, "link_up": 1, "temperature": 40.5}
+	healthy := levels{"snr_margin_db": 20.5, "link_up": 1, "rx_power_dbm": 40.5}
 	for name, faulty := range map[string]levels{
-		"a level": {"snr_margin_db": 2.5, "link_up": 1, "temperature": 40.5},
-		"a link":  {"snr_margin_db": 20.5, "link_up": 0, "temperature": 40.5},
+		"a level": {"snr_margin_db": 2.5, "link_up": 1, "rx_power_dbm": 40.5},
+		"a link":  {"snr_margin_db": 20.5, "link_up": 0, "rx_power_dbm": 40.5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				old, rest := newBenchOn(t, "", nil), levels{"temperature": 40.5}
+				old, rest := newBenchOn(t, "", nil), levels{"rx_power_dbm": 40.5}
 				old.feedLevels(60, healthy, healthy)
 				wantStory(t, old.feedLevels(10, healthy, faulty), 3, `.*A`)
 				wantStory(t, old.feedLevels(5, healthy, rest), 3, `.*\?`)
 				b := heirOf(t, old, nil)
-				wantStory(t, b.feedLevels(20, rest, levels{"temperature": 900.5}), 3, `\?*A+`) // A second fault passes.
+				wantStory(t, b.feedLevels(20, rest, levels{"rx_power_dbm": 4.5}), 3, `\?*A+`) // A second fault passes.
 				wantStory(t, b.feedLevels(150, rest, rest), 3, `A?\?+`)
 				wantStory(t, b.feedLevels(10, healthy, faulty), 3, `\?*A+`)
 				wantStory(t, b.feedLevels(60, healthy, healthy), 3, `.*\.{10}`)
@@ -43,7 +40,8 @@ func TestAnHeirWaitsForEachMetricThatMayShowTheFault(t *testing.T) {
 		old.feedLevels(10, healthy, levels{"snr_margin_db": 5.5, "rtt_ms": 10.5})
 		b, rest := heirOf(t, old, nil), levels{"snr_margin_db": 20.5}
 		wantStory(t, b.feedLevels(100, rest, rest), 3, `\?+`)
-		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 200.5}), 3, `\?*A+`)
+		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 200.5}), 3, `\?+`)
+		b.wantReason("outside_anchor rtt_ms")
 	})
 }
 
@@ -115,7 +113,7 @@ func TestAnHeirReadsACachedCounterAsItsCommitteeDid(t *testing.T) {
 		b.feedLevels(10, nil, nil)
 		b.tell(troubleOf(nil, nil))
 		wantLetters(t, count(b, 100), `\?{0,3}\.+`)
-		if got := b.offered(3).Baselines[0]; math.Abs(got.Now-got.Usual) > got.Usual/20 {
+		if got := b.offered(3)[0]; got.Kind != anchor.Counter || math.Abs(float64(got.Level)-1e5) > 5e3 {
 			t.Errorf("a steady rate reads as %+v", got)
 		}
 	})
@@ -136,7 +134,7 @@ func TestStatingAKindEndsTheAlertsOfTheWrongOne(t *testing.T) {
 		for _, data := range []string{data, ""} {
 			b := newBenchOn(t, data, stated)
 			b.tell(troubleOf(l3, l3))
-			b.answering(offered)
+			b.answering(offered...)
 			wantStory(t, b.feedLevels(60, nil, rate), 3, `\?+\.{30,}`)
 			b.stop()
 		}
@@ -157,35 +155,25 @@ func TestIgnoringAMetricLeavesTheOthersTrusted(t *testing.T) {
 	})
 }
 
+// The line's committee was evacuated, so its anchor raises no alert.
 func TestARepairIsNoAlertWhereverTheOtherLinesAre(t *testing.T) {
-	for name, c := range map[string]struct {
-		highest float64
-		want    string
-	}{"another is as high": {5.01, `\?+\.+`}, "it is the highest": {2.01, `\?+`}} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				power := -1.01
-				model := func(line string, _ int64) levels {
-					return levels{"tx_power_dbm": cmp.Or(map[string]float64{"L3": power, "L0": c.highest}[line], 1.01)}
-				}
-				b := newBenchOn(t, "", nil)
-				b.tell(troubleOf(l3, l3))
-				b.feedModel(60, model)
-				power = 5.01
-				wantStory(t, b.feedModel(100, model), 3, c.want)
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b, others := newBenchOn(t, "", nil), levels{"tx_power_dbm": 1.01}
+		b.tell(troubleOf(l3, l3))
+		b.answering(marked(gauge("tx_power_dbm", 5.01, 0.02), anchor.Distrusted))
+		wantStory(t, b.feedLevels(60, others, levels{"tx_power_dbm": -1.01}), 3, `\?+`)
+		b.wantReason("outside_anchor tx_power_dbm")
+		wantStory(t, b.feedLevels(100, others, levels{"tx_power_dbm": 5.01}), 3, `\?{0,40}\.+`)
+	})
 }
 
-// Another metric stopped long ago, or while it alerted, so the line's level was handed over as a spare.
 func TestAnHeirOfALineThatIsOffTakesEveryBaseline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 30.5}
 		b.tell(troubleOf(nil, l3))
-		b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr_margin_db", Usual: 30.5, Now: 30.5, Noise: 0.02, Spare: true}}})
+		b.answering(gauge("snr_margin_db", 30.5, 0.02))
 		b.feedLevels(10, healthy, nil)
-		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `.{0,5}A+`)
+		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `\?{0,15}A+`)
 	})
 }
 
@@ -198,30 +186,8 @@ func TestARestartMakesNoFaultOfAMetricThatHasStopped(t *testing.T) {
 		b.stop()
 		b = newBenchOn(t, data, nil)
 		b.feedLevels(5, left, left)
-		if got := b.offered(3); len(got.Baselines) != 2 || slices.ContainsFunc(got.Baselines, func(b wire.Baseline) bool { return b.Spare || b.Alerting }) {
+		if got := b.offered(3); len(got) != 2 || got[0].Marks != 0 || got[1].Marks != anchor.Stopped {
 			t.Errorf("it offers %+v", got)
-		}
-	})
-}
-
-func TestAnotherMetricsImprovementIsNoRepair(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 30.5}
-		b.tell(troubleOf(l3, l3))
-		b.feedLevels(60, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 30.5})
-		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 20.5}), 3, `\?+`)
-		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 20.5}), 3, `\?+\.+`)
-	})
-}
-
-// The baselines are lost, and the fault's level is no worse than that of a healthy long line.
-func TestAnImprovementOfAnOrdinaryLevelEndsNoFault(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, long := newBenchOn(t, "", nil), levels{"snr_margin_db": 8.5, "rtt_ms": 30.5}
-		b.tell(troubleOf(l3, l3))
-		b.feedLevels(60, long, long)
-		if got := story(b.feedLevels(60, long, levels{"snr_margin_db": 8.5, "rtt_ms": 20.5}), 3); strings.Contains(got, ".") {
-			t.Errorf("a line that had fallen to 8 dB, and gets a shorter route, reads %s", got)
 		}
 	})
 }

@@ -65,7 +65,7 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 func (c *Collector) explain(w http.ResponseWriter, _ *http.Request) {
 	var text bytes.Buffer
 	c.mu.Lock()
-	_ = c.detector.Explain(&text) // A buffer takes any write.
+	_ = c.detector.Explain(&text, c.memory.Why) // A buffer takes any write.
 	for _, line := range slices.Sorted(maps.Keys(c.lineTable.displaced)) {
 		fmt.Fprintf(&text, "%s is blind: its address was given to another line\n", line)
 	}

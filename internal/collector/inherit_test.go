@@ -1,34 +1,23 @@
 package collector
 
 import (
+	"fmt"
+	"math"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/memory"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// expecting has the cluster answer every question about L3 with one baseline.
-func (b *bench) expecting(usual, noise float64, complete bool) {
-	b.answering(wire.Expected{Complete: complete, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: usual, Noise: noise, Alerting: true}}})
-}
-
-func (b *bench) answering(expected wire.Expected) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.ask = func(question wire.Handover) {
-		if answer := question.Reply(); slices.Contains(question.Asked, 3) {
-			answer.Answers[3] = expected
-			go b.onHandover(*answer)
-		}
-	}
-}
-
-func (b *bench) offered(position uint32) wire.Expected {
-	return b.onHandover(wire.Handover{Epoch: 1, Asked: []uint32{position, 1 << 31}}).Answers[position]
+// expecting has the cluster blame L3's signal, which has fallen by 15.
+func (b *bench) expecting(usual, noise float32) {
+	b.answering(blamed(gauge("dsl_snr", usual, noise), 15))
 }
 
 // neverAlerts polls with L3 well, and checks that no report calls it a clear fault once it has had time to say so.
@@ -39,7 +28,7 @@ func (b *bench) neverAlerts() {
 	from := len(b.sent())
 	b.poll(2 * warmUp)
 	for _, r := range b.sent()[from:] {
-		if i := slices.Index(r.Lines, 3); i >= 0 && clearFault(r.P[i].Float()) {
+		if i := slices.Index(r.Lines, 3); i >= 0 && memory.ClearFault(r.P[i].Float()) {
 			b.t.Fatalf("a line that is well was reported as a fault: %+v", r)
 		}
 	}
@@ -49,13 +38,10 @@ func (b *bench) neverAlerts() {
 func TestAnInheritedFaultAlertsUntilItIsRepaired(t *testing.T) {
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)
-		if b.offered(3).Complete {
-			t.Error("it offers a baseline that it learnt during the fault")
-		}
-		b.expecting(30, 0.1, true)
+		b.expecting(30, 0.1)
 		b.neverPasses(400, -15)
 		b.wantLast(l3, nil)
-		if got := b.offered(3); !got.Complete || len(got.Baselines) != 1 || got.Baselines[0].Usual < 29.5 {
+		if got := b.offered(3); len(got) != 1 || got[0].Marks != anchor.Pending|anchor.Blamed {
 			t.Errorf("it would hand on %+v", got)
 		}
 		b.neverPasses(10, -10) // A partial repair is none.
@@ -70,7 +56,7 @@ func TestARestartKeepsAnInheritedFault(t *testing.T) {
 		for range 2 {
 			b := newBench(t, data, assignment(0, names(0, 20)))
 			b.tell(troubleOf(l3, nil))
-			b.expecting(30, 0.1, true)
+			b.expecting(30, 0.1)
 			b.neverPasses(10, -15)
 			if last := b.sent()[len(b.sent())-1]; !slices.Contains(last.Lines, 3) {
 				t.Fatalf("%+v", last)
@@ -84,7 +70,7 @@ func TestARestartKeepsAnInheritedFault(t *testing.T) {
 func TestBaselinesThatDoNotShowAFaultDoNotEndIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, "", detect.Low)
-		b.expecting(16, 10, false)
+		b.expecting(30, 10)
 		b.neverPasses(150, -15)
 		b.neverAlerts()
 	})
@@ -93,11 +79,11 @@ func TestBaselinesThatDoNotShowAFaultDoNotEndIt(t *testing.T) {
 func TestBaselinesThatDoNotFitAreDroppedOnceTheOthersSeeTheLineWell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, "", detect.Low)
-		b.expecting(60, 0.1, true)
+		b.expecting(60, 0.1)
 		b.neverPasses(10, -15)
 		b.tell(troubleOf(nil, nil))
 		b.shift = nil
-		b.poll((trialWindows + 2) * window)
+		b.poll(36 * window)
 		b.neverAlerts()
 	})
 }
@@ -107,88 +93,63 @@ func TestTheClusterCannotReplaceTheBaselineOfAKnownLine(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.poll(warmUp)
 		b.tell(troubleOf(l3, l3))
-		b.onHandover(wire.Handover{Epoch: 1, Answers: map[uint32]wire.Expected{3: {Complete: true, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: 90}}}}})
+		b.mu.Lock()
+		b.memory.Take(math.MaxInt64, "L3", anchor.Line{Past: anchor.Faulty, Anchors: []anchor.Anchor{blamed(gauge("dsl_snr", 90, 1), 60)}})
+		b.mu.Unlock()
 		b.neverAlerts()
 	})
 }
 
-// A question can come before the first close, or before the news of the fault. An answer
-// that the line needs no baseline would let the whole committee learn the fault as normal.
+// A poll can come before the cluster's answer. An offer with no series would have the line's anchors deleted.
 func TestACollectorThatHasJustMetALineDoesNotAnswerForItsFault(t *testing.T) {
-	for name, news := range map[string]wire.ActiveFaults{
-		"no news":            nil,
-		"older news":         troubleOf(nil, nil),
-		"of another epoch":   wire.ActiveFaults(nil).Append(2, nil, l3),
-		"news not yet taken": troubleOf(l3, l3),
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				b := newBench(t, "", assignment(0, names(0, 20)))
-				b.tell(news)
-				if got := b.offered(3); got.Complete {
-					t.Errorf("it vouches for %+v", got)
-				}
-				b.tell(troubleOf(nil, l3))
-				if !b.offered(3).Complete {
-					t.Error("it does not answer for a line that is only blind")
-				}
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 20)))
+		b.expecting(30, 0.1)
+		if got := b.onAnchors(wire.Anchors{Epoch: 1, Poll: true, Asked: l3}); len(got.Lines) > 0 {
+			t.Errorf("it answers %+v", got)
+		}
+		time.Sleep(window)
+		if got := b.offered(3); len(got) != 1 || got[0].Marks != anchor.Pending|anchor.Blamed {
+			t.Errorf("with no samples it offers %+v", got)
+		}
+	})
 }
 
 func TestAnAnswerFitsItsFrame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, wire.MaxAsked)))
-		question := wire.Handover{Epoch: 1}
-		b.mu.Lock()
-		clear(b.doubts)
-		for line := range wire.MaxAsked {
-			question.Asked = append(question.Asked, uint32(line))
-			b.detector.Inherit(line, detect.Baseline{Metric: strings.Repeat("m", 200), Usual: 1, Noise: 1})
+		b, many := newBench(t, "", assignment(0, names(0, wire.MaxAsked))), []anchor.Anchor{}
+		for i := range 64 {
+			many = append(many, worked(fmt.Sprintf("ifOperStatus{ifName=%d}", i)))
 		}
-		b.mu.Unlock()
-		if answer := b.onHandover(question); len(answer.Frame()) > wire.MaxHandoverSize || len(answer.Answers[0].Baselines) != 1 {
-			t.Errorf("%d bytes answer for %d lines", len(answer.Frame()), len(answer.Answers))
+		b.keeping(many...)
+		time.Sleep(window)
+		answer := b.onAnchors(wire.Anchors{Epoch: 1, Poll: true, Asked: b.everyLine()})
+		lines := must.Get(anchor.Unpack(answer.Lines))
+		if len(answer.Frame()) > wire.MaxAnchorsSize || len(lines) < 100 || len(lines)+len(answer.Moved.IDs()) != wire.MaxAsked {
+			t.Errorf("%d bytes answer for %d lines, and name %d more", len(answer.Frame()), len(lines), len(answer.Moved.IDs()))
+		}
+	})
+}
+
+func TestOnlyALineThatHasMovedIsOfferedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 30.5, "link_up": 1}
+		b.feedLevels(60, healthy, healthy)
+		b.onAnchors(wire.Anchors{Epoch: 1, Poll: true, Asked: b.everyLine()})
+		b.feedLevels(400, healthy, levels{"snr_margin_db": 19.2, "rtt_ms": 30.5, "link_up": 1})
+		if moved := b.onAnchors(wire.Anchors{Epoch: 1, Poll: true}).Moved.IDs(); !slices.Equal(moved, l3) {
+			t.Errorf("lines %v have moved", moved)
 		}
 	})
 }
 
 func TestAFaultThatInheritedBaselinesAreTooWideToShowIsBlindUntilItIsRepaired(t *testing.T) {
-	for _, noise := range []float64{8, 14} {
+	for _, noise := range []float32{8, 14} {
 		synctest.Test(t, func(t *testing.T) {
 			b := meetFaulty(t, "", detect.Low)
-			b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: 28, Now: 15, Noise: noise, Wander: 8, Alerting: true}}})
+			b.answering(sized(blamed(gauge("dsl_snr", 28, noise), 13), 8, anchor.Wander))
 			b.neverPasses(150, -15)
 			b.neverAlerts()
 		})
 	}
-}
-
-// The baseline was spare when it was kept, or its fault too faint for one collector to call it alerting.
-func TestABaselineThatWasNotAlertingHasItsTrialToo(t *testing.T) {
-	for _, spare := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			b := meetFaulty(t, "", detect.Low)
-			b.answering(wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "dsl_snr", Usual: 28, Now: 15, Noise: 8, Wander: 8, Spare: spare}}})
-			b.neverPasses(150, -15)
-		})
-	}
-}
-
-// Such an answer would say for 384 windows that the line has no level to lose.
-func TestAWitnessThatHasHadNoSampleAnswersEarly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 20)))
-		b.tell(troubleOf(l3, l3))
-		b.answering(wire.Expected{Complete: true})
-		time.Sleep(3 * window)
-		if got := b.offered(3); !got.Complete || !got.Early {
-			t.Errorf("before any sample it offers %+v", got)
-		}
-		b.poll(2 * warmUp)
-		if got := b.offered(3); got.Early || len(got.Baselines) != 1 {
-			t.Errorf("once warm it offers %+v", got)
-		}
-	})
 }

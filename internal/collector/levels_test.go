@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -58,6 +59,13 @@ func heirOf(t *testing.T, old *bench, config rules) *bench {
 	old.stop()
 	b := newBenchOn(t, "", config)
 	b.tell(troubleOf(l3, nil))
-	b.answering(offered)
+	b.answering(offered...)
+	return b
+}
+
+// newBenchKeeping starts a collector whose cluster has the same anchors for every line.
+func newBenchKeeping(t *testing.T, data string, anchors ...anchor.Anchor) *bench {
+	b := newBenchOn(t, data, nil)
+	b.keeping(anchors...)
 	return b
 }

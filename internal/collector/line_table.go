@@ -3,9 +3,9 @@ package collector
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -67,30 +67,20 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	r := newLineTable(a)
 	c.mu.Lock()
-	c.noteAbsences(r)
-	kept := c.doubts.move(c.detector.Lines(), r)
+	kept := c.memory.Move(r.index)
 	starting := c.lineTable.assignment == nil
 	if starting || !slices.Equal(r.lines, c.lineTable.lines) {
 		c.detector.SetLines(r.lines)
 		c.generation++
 	}
 	c.lineTable = r
-	if slices.Contains(kept, false) && c.comparisons.lingering() {
-		c.closeFits()
-	}
-	c.comparisons.move(r, kept)
-	c.disputes.move(r, kept)
-	maps.DeleteFunc(c.rechecks, func(name string, _ *recheck) bool { _, stays := r.index[name]; return !stays })
-	maps.DeleteFunc(c.pending, func(name string, _ *acceptance) bool { _, stays := r.index[name]; return !stays })
 	if starting {
 		c.running = c.now()
 		c.detector.Open(a.Schedule().LastClosed(c.running)+1, a.Schedule().Lag)
 	}
-	c.accept(kept)
-	if starting {
-		c.startRechecks()
-	}
-	c.resumeAbsent()
+	last := a.Schedule().LastClosed(c.now())
+	c.memory.Accept(a, r.index, kept, slices.MaxFunc([]time.Time{a.Schedule().Start(last), c.running}, time.Time.Compare))
+	c.askForAnchors(last+1, c.news())
 	revised := c.revise()
 	c.mu.Unlock()
 	for _, report := range revised {

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
+
+	"github.com/quorvet/quorvet/internal/collector/memory"
 )
 
 // stats describes the reports so far, and the last of them.
@@ -48,7 +50,12 @@ func (c *Collector) metricsHandler() http.Handler {
 	gauge("lines", "Lines covered by the last report.", func() float64 { return float64(c.stats.lines) })
 	gauge("outlier_lines", "Lines at or under the cut in the last report.", func() float64 { return float64(c.stats.outliers) })
 	gauge("no_data_lines", "Lines without a verdict in the last report.", func() float64 { return float64(c.stats.noData) })
-	gauge("doubted_lines", "Faulty lines that this collector cannot yet tell from healthy ones.", func() float64 { return float64(c.withheld()) })
+	for _, reason := range memory.Reasons {
+		add.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "withheld_lines", Help: "Lines that the collector may not call healthy, whatever its test says, by reason.",
+			ConstLabels: prometheus.Labels{"reason": string(reason)},
+		}, c.locked(func() float64 { return float64(c.memory.Count(reason)) }))
+	}
 	gauge("test_seconds", "Time from starting on the last close to having its report.", func() float64 { return c.stats.testTime.Seconds() })
 	gauge("aggregator_links", "Open links to aggregators.", func() float64 { return float64(c.uplink.Linked()) })
 	gauge("pending_reports", "Reports whose windows are not known to be decided.", func() float64 { return float64(c.uplink.Pending()) })

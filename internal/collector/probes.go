@@ -127,7 +127,7 @@ func (h *probeHost) Faulty() (lines []string) {
 	defer h.mu.Unlock()
 	news := h.news()
 	for line, name := range h.lineTable.lines {
-		if news.faulty.Has(uint32(line)) {
+		if news.Faulty.Has(uint32(line)) {
 			lines = append(lines, name)
 		}
 	}
@@ -138,11 +138,11 @@ func (h *probeHost) Well(lines iter.Seq[string]) (well int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	news := h.news()
-	if news.window < h.lineTable.assignment.Schedule().LastClosed(h.now())-h.newsWindows() {
+	if !news.Fresh {
 		return 0
 	}
 	for name := range lines {
-		if line, has := h.lineTable.index[name]; has && news.recovered(line) {
+		if line, has := h.lineTable.index[name]; has && news.Well(line) {
 			well++
 		}
 	}

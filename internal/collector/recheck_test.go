@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -103,7 +104,7 @@ func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
 func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 1)
-		wantStory(t, b.ping(10, 0), 3, `\?{5}\.+`)
+		wantStory(t, b.ping(10, 0), 3, `\?{5,7}\.+`)
 	})
 }
 
@@ -162,13 +163,15 @@ func TestAPowerCutDoesNotBlindALineThatWasRepairedDuringItsWarmUp(t *testing.T) 
 func TestALineThatWasDeadWhenItWasMetIsHealthyOnceItAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		data, a := t.TempDir(), assignment(0, names(0, 4))
-		b := newBench(t, data, a)
+		b, dead := newBench(t, data, a), marked(worked("probe_success"), anchor.Distrusted)
 		b.tell(troubleOf(l3, l3))
+		b.answering(dead)
 		wantStory(t, b.ping(50, 1), 3, `\?+`)
 		b.ping(3, 0)
 		b.stop()
 		b = newBench(t, data, a)
 		b.tell(troubleOf(l3, l3))
+		b.answering(dead)
 		wantStory(t, b.ping(10, 0), 3, `\?+\.+`)
 	})
 }
@@ -177,8 +180,8 @@ func TestALineThatWasDeadWhenItWasMetIsHealthyOnceItAnswers(t *testing.T) {
 func loseAfterAWipe(t *testing.T, data string) *bench {
 	b := newBench(t, data, assignment(0, names(0, 4)))
 	b.tell(troubleOf(l3, l3))
+	b.answering(blamed(worked("probe_success"), 0))
 	b.ping(1, 0)
-	b.onHandover(wire.Handover{Epoch: 1, Answers: map[uint32]wire.Expected{3: {Complete: true, Worked: []string{"probe_success", "link_up"}}}})
 	return b
 }
 
@@ -243,11 +246,11 @@ func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
 // The link's poller was down at the last save. It may have come back, and found the fault, before the crash.
 func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
 	for name, c := range map[string]struct {
-		failing []string
-		want    string
+		link anchor.Anchor
+		want string
 	}{
-		"the fault is in it":     {[]string{"ifOperStatus"}, `\?+`},
-		"nobody says that it is": {nil, `\?{80,100}\.+`},
+		"the fault is in it":     {blamed(worked("ifOperStatus"), 0), `\?+`},
+		"nobody says that it is": {marked(worked("ifOperStatus"), anchor.Stopped), `\?{0,100}\.+`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()
@@ -262,10 +265,24 @@ func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
 				time.Sleep(5 * window)
 				b = newBenchOn(t, data, nil)
 				b.tell(troubleOf(l3, nil))
-				b.answering(wire.Expected{Complete: true, Failing: c.failing})
+				b.answering(worked("probe_success"), c.link)
 				wantStory(t, b.feedLevels(200, fast, fast), 3, c.want)
 				wantStory(t, b.feedLevels(1, both, levels{"probe_success": 1, "ifOperStatus": 2}), 3, `A`)
 			})
 		})
 	}
+}
+
+// The window in which the loss alerted is decided only after the collector has started again.
+func TestLateNewsOfAFaultFromBeforeACrashBeginsItsRecheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := restartBeforeAFault(t, 3)
+		b.answering(worked("probe_success"))
+		b.mu.Lock()
+		b.faults = func() (wire.ActiveFaults, int64) { return troubleOf(nil, l3), 0 }
+		b.mu.Unlock()
+		b.ping(3, 0.15)
+		b.tell(troubleOf(l3, nil))
+		wantStory(t, b.ping(45, 0.15), 3, `\?+A.*`)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -42,7 +43,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
-	values := c.withhold(window, c.detector.Seal(window))
+	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), c.newsFor(window))
 	c.keep(window, values)
 	duty := c.lineTable.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {
@@ -67,7 +68,7 @@ func (r lineTable) findings(duty *wire.Duty, values []float64) (found fdr.Report
 			value = values[line]
 		}
 		switch {
-		case math.IsNaN(value), r.displaced[name] && !clearFault(value):
+		case math.IsNaN(value), r.displaced[name] && !memory.ClearFault(value):
 			found.NoData = append(found.NoData, uint32(position))
 		case value <= duty.Cut:
 			p, _ := fdr.ParseP(value) // The test gives nothing under 0.

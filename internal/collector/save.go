@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -20,7 +21,7 @@ import (
 // Baselines are saved every saveWindows windows, which is the most learning that
 // a crash loses, and no more often than minSaveInterval, to spare the disk.
 // After a start the first saves come sooner, since there may be nothing on the disk yet.
-// So does one after a doubt has moved on: a crash must not make a line unsure whose fault or health was seen.
+// So does one after a series has passed its check, which a crash should not undo.
 const (
 	saveWindows     = 30
 	minSaveInterval = 10 * time.Second
@@ -55,12 +56,12 @@ func (c *Collector) restore(config *uplink.Config) error {
 	}
 
 	var known memo
-	var file savedDoubts
-	if err := errors.Join(c.disk.readJSON(memoFile, memoVersion, &known), c.disk.readJSON(doubtsFile, doubtsVersion, &file)); err != nil {
+	var file memory.Saved
+	if err := errors.Join(c.disk.readJSON(memoFile, memoVersion, &known), c.disk.readJSON(doubtsFile, memory.Version, &file)); err != nil {
 		return err
 	}
-	doubts := file.about(crc32.Checksum(baselines, castagnoli), known.Accepted)
-	if c.restoreDoubts(doubts); doubts != nil {
+	doubts := file.About(crc32.Checksum(baselines, castagnoli), known.Accepted)
+	if c.memory.Restore(doubts); doubts != nil {
 		if c.onDisk, err = json.Marshal(doubts); err != nil {
 			return err
 		}
@@ -87,7 +88,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 	}
 }
 
-// awaitSave returns after so many windows, or when a doubt has moved on, or ctx ends.
+// awaitSave returns after so many windows, or when a series has passed its check, or ctx ends.
 func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 	for unsaved := false; windows > 0 && !unsaved && ctx.Err() == nil; {
 		schedule, now := c.schedule(), c.now()
@@ -95,7 +96,7 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 		due := schedule.Close(schedule.LastClosed(now) + step).Add(schedule.Window/4 + rand.N(schedule.Window/2))
 		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
 		c.mu.Lock()
-		unsaved, c.unsaved, windows = c.unsaved, false, windows-step
+		unsaved, windows = c.memory.Unsaved(), windows-step
 		c.mu.Unlock()
 	}
 }
@@ -110,14 +111,13 @@ func (c *Collector) save() error {
 	snapshot := func(w io.Writer) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.absent.expire(c.now())
 		sum := crc32.New(castagnoli)
 		write := c.detector.Save
 		if c.stopped.Load() {
 			write = c.detector.SaveLast
 		}
 		saveErr := write(io.MultiWriter(w, sum))
-		saved := c.savedDoubts(sum.Sum32())
+		saved := c.memory.Save(sum.Sum32())
 		var memoErr, doubtsErr, fileErr error
 		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators})
 		doubts, doubtsErr = json.Marshal(saved)

@@ -103,16 +103,17 @@ func TestAnHeirGivesEachBaselineToItsOwnSeries(t *testing.T) {
 	}
 }
 
-func TestASecondSeriesThatHasStoppedDoesNotBlindAnHeir(t *testing.T) {
+func TestAnHeirMissesASeriesThatItsLinesCollectorsMissed(t *testing.T) {
 	healthy, faulty, up := levels{"up": 18, "down": 28}, levels{"up": 3}, []string{"up"}
 	synctest.Test(t, func(t *testing.T) {
 		old := newBenchOn(t, "", nil)
 		old.feedWays(40, "way", []string{"down", "up"}, healthy, healthy)
-		old.feedWays(5, "way", up, healthy, healthy)
+		wantStory(t, old.feedWays(5, "way", up, healthy, healthy), 3, `\?+`)
 		wantStory(t, old.feedWays(5, "way", up, healthy, faulty), 3, `.?A+`)
 		b := heirOf(t, old, nil)
 		wantStory(t, b.feedWays(20, "way", up, healthy, faulty), 3, `\?{0,10}A+`)
-		wantStory(t, b.feedWays(40, "way", up, healthy, healthy), 3, `A{0,2}\?{0,10}\.+`)
+		wantStory(t, b.feedWays(40, "way", up, healthy, healthy), 3, `A{0,2}\?+`)
+		wantStory(t, b.feedWays(40, "way", []string{"down", "up"}, healthy, healthy), 3, `\?{0,3}\.+`)
 	})
 }
 
@@ -245,42 +246,14 @@ func TestSiblingsAreNamedAlikeOnCollectorsWhosePollersAddTheirOwnLabels(t *testi
 			b.play(30, pollers...)
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			for poll := range b.detector.Polls(0) {
-				got += poll.Metric + " "
+			for _, s := range b.detector.Survey(0) {
+				got += s.Name + " "
 			}
 			if got != want {
 				t.Errorf("the series are %s, want %s", got, want)
 			}
 		})
 	}
-}
-
-// A fault parted the two at the old collector. At the new one they read alike.
-func TestAMoveDoesNotWaitForASiblingThatPassesForAStandby(t *testing.T) {
-	healthy, ends := levels{"near": 28, "far": 28}, []string{"near", "far"}
-	synctest.Test(t, func(t *testing.T) {
-		old := newBenchOn(t, "", nil)
-		old.feedWays(30, "end", ends, healthy, healthy)
-		old.feedWays(3, "end", ends, healthy, levels{"near": 28, "far": 8})
-		old.feedWays(30, "end", ends, healthy, healthy)
-		old.stop()
-		reserve := old.reserveOf(3)
-		if len(reserve.Baselines) != 2 {
-			t.Fatalf("the reserve is %+v", reserve)
-		}
-		a := assignment(0, names(0, 20))
-		a.Reserves = true
-		b := newBench(t, "", a)
-		b.tell(troubleOf(nil, nil))
-		b.answering(wire.Expected{})
-		b.feedWays(2, "end", ends, healthy, healthy)
-		b.onHandover(wire.Handover{Epoch: 1, Reserve: true, Answers: map[uint32]wire.Expected{3: reserve}})
-		wantStory(t, b.feedWays(30, "end", ends, healthy, healthy), 3, `\?+\.+`)
-		b.stop()
-		if unfed, time := b.lacks("L3"); unfed != "" || time {
-			t.Errorf("it lacks %q, and needs time: %v", unfed, time)
-		}
-	})
 }
 
 func TestAFaultThatPartsTwoLikeSeriesDuringARestartAlerts(t *testing.T) {

@@ -2,24 +2,20 @@ package collector
 
 import (
 	"math"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/memory"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// longestPoll is, in windows, the longest polling interval of a metric that a
-// move waits for. It is warm within the time that the cluster allows for learning.
-const longestPoll = 90
-
 // reportWarmup says which lines of a coming epoch are not warm yet, so that the
 // cluster moves none before its new collectors are. The caller holds the lock.
 //
-// One warm metric gives a line verdicts, but a fault that another metric shows
-// would become its baseline, so the line is learning until both are warm.
-//
 // It goes on until that epoch begins, since each answer brings news of the lines' faults.
-func (c *Collector) reportWarmup() {
+func (c *Collector) reportWarmup(news *memory.News) {
 	next := c.lineTable.assignment.Next
 	if next == nil || len(c.readings) == 0 {
 		return
@@ -30,23 +26,21 @@ func (c *Collector) reportWarmup() {
 	}
 	values := last.values()
 	var unready fdr.Report
-	news, unfit := c.news(), false
+	unfit, fed := false, sync.OnceValue(c.fedMetrics)
 	for position, name := range next.Lines {
-		line, d := c.lineTable.index[name], c.doubts[name]
-		unfed, comparing := c.lacks(name)
-		switch {
-		case d != nil && d.stage != learning && d.p > 0: // It is faulty and has samples. Waiting would not show it healthy.
-		case unfed != "":
+		line := c.lineTable.index[name]
+		ready, lacks := c.memory.Ready(line)
+		switch sampled := len(c.detector.Survey(line)) > 0; {
+		case lacks != "" && !fed()[lacks]:
 			unready.NoData = append(unready.NoData, uint32(position))
-			unfit = unfit || news.recovered(line)
-			if c.comparisons[name].windows > detect.WarmUp {
+			if unfit = unfit || news.Well(line); sampled && c.now().Sub(c.running) > detect.WarmUp*c.config.Window {
 				c.unfedWarning.Do(func() {
-					c.logger.Warn("a change waits for a metric that other collectors test: start its poller here, or ignore it in the config", "metric", unfed, "line", name)
+					c.logger.Warn("a change waits for a metric that other collectors test: start its poller here, or ignore it in the config", "metric", lacks, "line", name)
 				})
 			}
-		case comparing || c.detector.Learning(line, longestPoll):
+		case !ready && sampled:
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
-		case math.IsNaN(values[line]) && !c.disputes.withholds(name):
+		case math.IsNaN(values[line]) && (!sampled || c.memory.Doubt(name).Reason == ""):
 			unready.NoData = append(unready.NoData, uint32(position))
 		}
 	}
@@ -58,4 +52,15 @@ func (c *Collector) reportWarmup() {
 		}
 	}
 	c.uplink.SendWarmupReport(wire.Report{Epoch: next.Epoch, Window: last.window, Report: unready})
+}
+
+// fedMetrics returns the metrics of which any line has had a sample. The caller holds the lock.
+func (c *Collector) fedMetrics() map[string]bool {
+	fed := map[string]bool{}
+	for line := range c.lineTable.lines {
+		for _, s := range c.detector.Survey(line) {
+			fed[anchor.KeyOf(s.Name).Metric] = true
+		}
+	}
+	return fed
 }

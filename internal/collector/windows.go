@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // clockCheck bounds a wait within a window, since the cluster's time may be corrected meanwhile.
@@ -54,22 +53,8 @@ func (c *Collector) rewind(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.detector.Open(window, c.lineTable.assignment.Schedule().Lag)
-	c.readings, c.askAt, c.running = nil, 0, c.now()
-	for _, d := range c.doubts {
-		if d.outlierIn, d.warmIn, d.renewAt = min(d.outlierIn, window), min(d.warmIn, window), 0; d.askAt != never {
-			d.askAt = min(d.askAt, window)
-		}
-	}
-	for _, s := range c.disputes {
-		s.rewind(window)
-	}
-	for _, k := range c.comparisons {
-		k.askAt = min(k.askAt, window)
-	}
-	// Serials follow the time. Only a restore sets it back this far, and that undoes the acceptance.
-	if now := c.now(); c.accepted > now.Add(clock.MostSetBack).UnixMilli() {
-		c.accepted = now.UnixMilli()
-	}
+	c.readings, c.running = nil, c.now()
+	c.memory.Rewind(window, c.running)
 }
 
 func (c *Collector) reportFrom(ctx context.Context, window int64) error {
@@ -140,12 +125,10 @@ func (c *Collector) learn(window int64) {
 		c.logger.Info("guessed what a metric means: if it is wrong, say so in --config", "metric", metric, "taken_for", takenFor)
 	}
 	c.uplink.SetPolling(c.detector.Interval())
-	c.acceptPolled()
-	c.reconsider(window)
-	c.recheck(window)
-	c.compare(window)
-	c.settleDisputes(window)
-	c.reportWarmup()
+	news := c.newsFor(window)
+	c.memory.Advance(window, c.lineTable.index, news)
+	c.askForAnchors(window, news)
+	c.reportWarmup(news)
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {
 		c.config.OnIdle()

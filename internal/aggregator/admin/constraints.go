@@ -12,10 +12,10 @@ import (
 
 // constraints says what a step must respect, by the active faults and by who is running.
 //
-// A line that is owed baselines is pinned, usually for a few windows. It is
-// fragile too if changing a step's seats could lose them: most of its committee
+// A line whose fault the log has yet to explain is pinned, usually for a few windows. It is
+// fragile too if changing a step's seats could lose its baselines: most of its committee
 // is down, or its alert has few backers to spare. A committee of programs that
-// run their own tests never hands baselines over, so nothing waits for it.
+// run their own tests gives no anchors, so nothing waits for it.
 func (o *Planner) constraints(head *state.Head, readiness []Readiness) (placement.Constraints, error) {
 	current, heard := head.Current, latestWord(readiness)
 	s := placement.Constraints{
@@ -38,7 +38,7 @@ func (o *Planner) constraints(head *state.Head, readiness []Readiness) (placemen
 			continue
 		}
 		for _, line := range committee.Lines {
-			if head.Faults.Owed(line) == 0 {
+			if !head.Faults.Unexplained(line) {
 				continue
 			}
 			if s.Pinned.Add(line); counted-down < current.Merger.Need() {

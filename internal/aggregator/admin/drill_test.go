@@ -5,6 +5,7 @@ package admin_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
@@ -43,9 +45,10 @@ func TestMain(m *testing.M) {
 type drill struct {
 	*testing.T
 	*cluster.Cluster
-	operator *client.Client
-	first    int64 // the first window in which every line had a verdict
-	perLine  int
+	operator  *client.Client
+	first     int64 // the first window in which every line had a verdict
+	perLine   int
+	installed string // the aggregators' program
 
 	faults  sync.Map // line name to the window in which it collapsed
 	broken  sync.Map // the names of lines that have ever collapsed
@@ -71,7 +74,7 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 		PerLine: perLine, Window: window, Key: &placement.Key{1}, Scatter: true,
 	}
 	config.Earlier = config.Binary != binary
-	d := &drill{T: t, perLine: perLine, Cluster: must.Get(cluster.Create(config))}
+	d := &drill{T: t, perLine: perLine, installed: config.Binary, Cluster: must.Get(cluster.Create(config))}
 	t.Cleanup(d.Close)
 	t.Cleanup(d.explain)
 	must.Do(d.StartAll())
@@ -104,6 +107,7 @@ func (d *drill) collect(name string) {
 		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses()}, Window: window, Test: telemetry.Config(),
 		Data:     d.dataOf(name),
 		OnReport: func(r wire.Report) { d.sent.add(c.Uplink().Assignment(), r) },
+		Answer:   d.answerForEarlierRelease,
 		Poll: func(number int64, lines []string, detector *detect.Detector) {
 			if _, starved := d.starved.Load(name); starved {
 				return
@@ -134,6 +138,21 @@ func (d *drill) collect(name string) {
 	running.Go(func() { _ = c.Run(ctx) })
 	d.stops.Store(name, func() { cancel(); running.Wait() })
 	d.Cleanup(running.Wait)
+}
+
+// answerForEarlierRelease says that every line is new, while the aggregators are too old to say anything.
+// A drill's collectors are always of this release, though an operator upgrades them last.
+func (d *drill) answerForEarlierRelease(question wire.Anchors) *wire.Anchors {
+	if installed, _ := filepath.EvalSymlinks(d.installed); *oldBuild == "" || installed != must.Get(filepath.EvalSymlinks(*oldBuild)) {
+		return nil
+	}
+	var pack anchor.Pack
+	for _, position := range question.Asked {
+		pack.Add(anchor.Line{Number: position, Past: anchor.New}, math.MaxInt)
+	}
+	answer := question.Reply()
+	answer.Lines = pack.Bytes()
+	return answer
 }
 
 func (d *drill) dataOf(name string) string {

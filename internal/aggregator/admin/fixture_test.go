@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -103,6 +105,10 @@ func (f fixture) check(t *testing.T, data string, commands [][]byte) (agreed []s
 
 	must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.TrackFaults{}))))))
 	f.checkFaults(t, store)
+	for !must.Get(store.Migrated()) {
+		must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.MigrateBaselines{}))))))
+	}
+	agreed = append(agreed, checkAnchors(t, store))
 
 	key := identity.NewTokenKey()
 	handler := api.New(api.Config{Store: store, Tokens: key, Cluster: archived{now: store.Head().Schedule.End(store.Head().Last)}})
@@ -178,4 +184,17 @@ func (f fixture) checkFaults(t *testing.T, store *state.Store) {
 			t.Errorf("%s has an active fault: %v", name, head.Faults.Has(line))
 		}
 	}
+}
+
+// checkAnchors wants each faulty line whose baselines were stored to have the anchor of its fault. It describes all the anchors.
+func checkAnchors(t *testing.T, store *state.Store) (all string) {
+	head := store.Head()
+	for _, line := range must.Get(store.Anchors(head, head.Current.Inventory.ActiveIDs())) {
+		all += fmt.Sprintln(line.Number, line.Anchors)
+		blamed := slices.ContainsFunc(line.Anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) && a.Kind != anchor.NoLevel })
+		if head.Current.Inventory.Name(line.Number) == "line-150" && head.Faults.Kept(line.Number) && !blamed {
+			t.Errorf("the faulty line has %+v", line)
+		}
+	}
+	return all
 }

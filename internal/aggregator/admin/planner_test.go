@@ -279,8 +279,10 @@ func TestAShortRetentionHidesNoFaultFromAMove(t *testing.T) {
 		request.DryRun = true
 		faulty, _ := before.Inventory.Lookup(must.Get(d.Change(t.Context(), request, state.Mark{})).LinesMoved.First[0])
 		d.replica.Must(t, &state.Retain{Windows: 1})
-		d.pass(1, faulty)
-		d.pass(10, faulty+1)
+		for range 2 { // A line that is well after one run of alerts needs only its anchors.
+			d.pass(1, faulty)
+			d.pass(10, faulty+1)
+		}
 		must.Do(d.change(enrolling(7)))
 		if moved := placement.Compare(before, d.store.Head().Next.Epoch).LinesMoved; len(moved) == 0 || slices.Contains(moved, faulty) {
 			t.Errorf("line %d alerted lately, and these move: %v", faulty, moved)
@@ -300,7 +302,7 @@ func TestALineMovesOnceItsBaselinesAreKeptOrCannotBe(t *testing.T) {
 				faulty := before.Committees[1].Lines[0]
 				if d.pass(1, faulty); c.kept {
 					head := d.store.Head()
-					d.replica.Must(t, &state.KeepExpected{Revision: head.Revision, Asked: head.Last, Lines: map[uint32]wire.Expected{faulty: {Complete: true}}})
+					d.replica.Must(t, statetest.Keep(head, faulty))
 				}
 				must.Do(d.change(client.ChangeRequest{Remove: []string{before.Collectors[before.Committees[1].Members[0]].Name}, AcceptRisks: true}))
 				defer d.lead()()

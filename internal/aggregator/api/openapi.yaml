@@ -1177,7 +1177,6 @@ components:
             non_voters: {type: array, items: {type: string}, description: Those of the aggregators that have no vote.}
             removed: {type: array, items: {type: integer}, description: The indexes of removed aggregators. Refuse a certificate that has one as its common name.}
             renewed: {type: object, additionalProperties: {type: integer, format: int64}, description: "By index, a time in Unix seconds. Refuse a certificate of that aggregator whose validity begins over 30 days before it."}
-            reserves: {type: boolean, description: "The cluster keeps healthy lines' baselines, for collectors that report in frames."}
             decided: {type: integer, format: int64}
             revision: {type: integer, format: int64}
             next: {$ref: '#/components/schemas/Duty'}

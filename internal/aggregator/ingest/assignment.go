@@ -13,7 +13,7 @@ import (
 func (c caller) assignment() *wire.Assignment {
 	h := c.head
 	a := &wire.Assignment{
-		Duty: *c.duty(h.Current), Revision: h.Revision, Reserves: true, Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(),
+		Duty: *c.duty(h.Current), Revision: h.Revision, Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(),
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
 		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / max(1, len(h.Aggregators)),
 	}

@@ -42,9 +42,9 @@ type Config struct {
 	Answered func(code int)
 	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.
 	Polling func(collector uint32, windows int)
-	// WarmupReports, Handovers and Reasons may be nil.
+	// WarmupReports, Anchors and Reasons may be nil.
 	WarmupReports WarmupReports
-	Handovers     Handovers
+	Anchors       Anchors
 	Reasons       Reasons
 }
 

@@ -9,8 +9,8 @@ import (
 const (
 	// dearestByteCost is the most that a byte of JSON takes to decode after tameExponents, as in a run of empty objects.
 	dearestByteCost = 250 * time.Nanosecond
-	// questionCost is for answering a hand-over's question: wire.MaxAsked reads of the store, or of some committees' reports.
-	questionCost = 5 * time.Millisecond
+	// questionCost is for answering a question about anchors: wire.MaxAsked reads of the store.
+	questionCost = 20 * time.Millisecond
 	// mostWaiting is how many of a collector's frames may wait for the background budget. Its links are then read no further.
 	mostWaiting = 8
 )
@@ -34,7 +34,8 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindPing:         {},
 	wire.KindSparePing:    {},
 	wire.KindTip:          {},
-	wire.KindHandover:     {serve: (*link).handOver, cost: questionCost},
+	wire.KindHandover:     {},
+	wire.KindAnchors:      {serve: (*link).takeAnchors, cost: questionCost},
 	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost},
 }
 
@@ -51,7 +52,7 @@ func (l *link) inBackground(c caller, h handling, body []byte) {
 		defer func() { <-c.meter.waiting }()
 		var reply []byte
 		var refusal *wire.Refusal
-		work := func() { reply, refusal = h.serve(l, c, tameExponents(body)) }
+		work := func() { reply, refusal = h.serve(l, c, body) }
 		if conn, ok := l.conn.(budgeted); ok {
 			conn.Background(h.cost+time.Duration(len(body))*dearestByteCost, work)
 		} else {

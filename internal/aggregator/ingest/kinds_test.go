@@ -35,7 +35,7 @@ func (l heldLink) Background(most time.Duration, work func()) bool {
 
 func TestEveryKindOfFrameIsPaidForBeforeItIsDecoded(t *testing.T) {
 	// These are binary, and no dearer than the bytes that the listener charges for. Think before adding one.
-	cheap := []wire.Kind{wire.KindReport, wire.KindCopy, wire.KindPulled, wire.KindWarmupReport, wire.KindFetch, wire.KindPing, wire.KindSparePing, wire.KindTip}
+	cheap := []wire.Kind{wire.KindReport, wire.KindCopy, wire.KindPulled, wire.KindWarmupReport, wire.KindFetch, wire.KindPing, wire.KindSparePing, wire.KindTip, wire.KindHandover}
 	synctest.Test(t, func(t *testing.T) {
 		in, who := bare(t)
 		for k := range 256 {
@@ -114,24 +114,25 @@ func TestAFramesExponentsAreTamed(t *testing.T) {
 	}
 }
 
-// echo answers a hand-over with itself.
+// echo answers a question about anchors with itself.
 type echo struct{}
 
-func (echo) Question(*state.Head, uint32) *wire.Handover { return nil }
+func (echo) Question(*state.Head, uint32) *wire.Anchors { return nil }
 
-func (echo) Take(_ *state.Head, _ uint32, message wire.Handover) *wire.Handover { return &message }
+func (echo) Take(_ *state.Head, _ uint32, message wire.Anchors) *wire.Anchors { return &message }
 
-func TestAHandoverIsTamedBeforeItIsDecoded(t *testing.T) {
+func TestAQuestionFromAnEarlierReleaseLeavesItsLinkOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, who := bare(t)
-		in.Handovers = echo{}
+		in.Anchors = echo{}
 		near, far := net.Pipe()
 		defer near.Close()
 		go in.ServeLink(far, who)
 		_, _, _ = wire.ReadFrame(near, 1<<10)
-		must.Get(near.Write(wire.Frame(wire.KindHandover, []byte(`{"answers":{"1":{"baselines":[{"now":1e-320}]}}}`))))
-		if _, body, err := wire.ReadFrame(near, 1<<10); !strings.Contains(string(body), `"now":1e-99`) {
-			t.Errorf("%s, %v", body, err)
+		must.Get(near.Write(wire.Frame(wire.KindHandover, []byte(`{"revision":1,"epoch":1,"asked":[3]}`))))
+		must.Get(near.Write(wire.Anchors{Asked: []uint32{3}}.Frame()))
+		if kind, body, err := wire.ReadFrame(near, 1<<10); kind != wire.KindAnchors {
+			t.Errorf("kind %d: %s, %v", kind, body, err)
 		}
 	})
 }

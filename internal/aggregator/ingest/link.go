@@ -131,8 +131,11 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy && kind != wire.KindPulled && kind != wire.KindTip {
+	if kind != wire.KindWhy && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors {
 		l.spare.Store(kind == wire.KindSparePing)
+	}
+	if kind == wire.KindReport || kind == wire.KindCopy || kind == wire.KindSparePing {
+		l.asked.first.Store(kind == wire.KindReport)
 	}
 	switch kind {
 	case wire.KindReport, wire.KindCopy:
@@ -157,7 +160,7 @@ func (l *link) serveFrame() error {
 		}
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
-	case wire.KindHandover:
+	case wire.KindAnchors, wire.KindHandover:
 		acknowledge, price = false, max(price, largest/4)
 		l.asked.unanswered.Store(0)
 	case wire.KindWhy:

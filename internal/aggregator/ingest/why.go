@@ -23,7 +23,7 @@ type Reasons interface {
 }
 
 func (l *link) answerWhy(c caller, body []byte) (reply []byte, _ *wire.Refusal) {
-	answer, err := wire.DecodeWhy(body)
+	answer, err := wire.DecodeWhy(tameExponents(body))
 	if err != nil {
 		return nil, wire.Refuse(0, http.StatusBadRequest, "%v", err)
 	}

@@ -56,7 +56,6 @@ type Detector struct {
 	ofLabels map[string]int // see NoteLabels
 	untested map[string]bool
 	places   places
-	lost     []int // see Lost
 	buffer   buffer
 	scratch  scratch
 

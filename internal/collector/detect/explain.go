@@ -14,7 +14,8 @@ import (
 
 // Explain writes a table of the metrics: what each is taken for, and on whose word.
 // Then it lists the lines that had no verdict in the last window, each with its reason.
-func (d *Detector) Explain(w io.Writer) error {
+// withheld, if set, gives a reason that comes before the test's, or "".
+func (d *Detector) Explain(w io.Writer, withheld func(line string) string) error {
 	d.Learn()
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "METRIC\tSERIES\tFROM\tTAKEN FOR")
@@ -34,8 +35,15 @@ func (d *Detector) Explain(w io.Writer) error {
 	}
 	heading := "\nBLIND LINE\tWHY\n"
 	for line, p := range d.verdicts.p[:min(len(d.verdicts.p), len(d.lines))] {
-		if math.IsNaN(p) {
-			fmt.Fprintf(table, "%s%s\t%s\n", heading, printable(d.lines[line]), d.WhyBlind(line))
+		why := ""
+		if withheld != nil {
+			why = withheld(d.lines[line])
+		}
+		if why == "" && math.IsNaN(p) {
+			why = d.WhyBlind(line)
+		}
+		if why != "" {
+			fmt.Fprintf(table, "%s%s\t%s\n", heading, printable(d.lines[line]), why)
 			heading = ""
 		}
 	}

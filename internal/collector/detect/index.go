@@ -152,49 +152,6 @@ func (d *Detector) cutSelector(key string) (metric, selector string) {
 	return key, ""
 }
 
-// lookUp returns the series of a line that has a key, or nil. A key with fewer or other labels, as earlier releases
-// gave them, stands for the only series that it fits.
-func (d *Detector) lookUp(line int, key string) (*metric, *series) {
-	name, selector := d.cutSelector(key)
-	id, known := d.ids[name]
-	if !known {
-		return nil, nil
-	}
-	var fitting []*series
-	siblings, _ := d.siblings(line, id)
-	for _, r := range siblings {
-		m, s, o := d.at(r)
-		if s.Selector == selector {
-			return m, s
-		}
-		if o.Claimed && (o.Source.Part + "," + o.Source.Rest).Fit(selector) {
-			fitting = append(fitting, s)
-		}
-	}
-	if len(fitting) != 1 {
-		return nil, nil
-	}
-	return d.metrics[id], fitting[0]
-}
-
-// find returns the series of a line that another collector has named, and makes it if need be. It returns nil if that is not tested.
-func (d *Detector) find(line int, key string) (*metric, *series) {
-	if m, s := d.lookUp(line, key); s != nil {
-		return m, s
-	}
-	name, selector := d.cutSelector(key)
-	id, tested := d.Metric(name)
-	if !tested || !d.hasRoom(line, id) {
-		return nil, nil
-	}
-	m, s, _ := d.at(d.addSeries(line, id, binding{}))
-	s.Selector = selector
-	return m, s
-}
-
-// Expect makes a line have a series that other collectors test.
-func (d *Detector) Expect(line int, key string) { d.find(line, key) }
-
 func (d *Detector) hasRoom(line int, id MetricID) bool {
 	siblings, _ := d.siblings(line, id)
 	return len(siblings) < MaxSiblings && len(d.index[line].refs) < MaxLineSeries && d.total < mostSeries

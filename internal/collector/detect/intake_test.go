@@ -39,7 +39,7 @@ func FuzzTake(f *testing.F) {
 				d.Take(int(what/6), streams[step[0]], Sample{now, float64(value % 3), []string{"", word}[value/3%2], now.Sub(timeOf(0))})
 			}
 		}
-		must.Do(d.Explain(io.Discard))
+		must.Do(d.Explain(io.Discard, nil))
 		for line := range d.lines {
 			keys := map[[2]string]bool{}
 			for m, s := range d.seriesOf(line) {

@@ -135,7 +135,7 @@ func TestALimitNeedsNoWarmUpAndSaysWhy(t *testing.T) {
 	}
 	b := newBench(t, 2, config)
 	b.alerting(100, with(constant(2.5), constant(3)))
-	if why := b.Why(0); len(why) != 1 || why[0] != (Baseline{Metric: "value", Bad: Low, Now: 2.5, Usual: 3, Alerting: true}) {
+	if why := b.Why(0); len(why) != 1 || why[0] != (Baseline{Metric: "value", Now: 2.5, Usual: 3, Alerting: true}) {
 		t.Errorf("it alerts because of %+v", why)
 	}
 	if why := b.Why(1); why != nil {

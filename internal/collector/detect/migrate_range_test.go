@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -42,7 +43,7 @@ func TestLimitAnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent(t *testing
 	b := newBench(t, 20, Config{})
 	b.metric = "dsl_snr"
 	b.quiet(60, b.margin(16))
-	b.Remember(0, Baseline{Metric: b.metric, Usual: 16, Below: 9})
+	b.remember(16, anchor.Below, 9)
 	if got := b.Baselines(0)[0]; got.Below < 8 {
 		t.Fatalf("it does not remember the level: %+v", got)
 	}
@@ -57,7 +58,7 @@ func TestASignalsRangeDownToZeroIsDroppedFromVersion5(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric = "dsl_snr"
 	b.quiet(60, b.margin(30))
-	b.Remember(0, Baseline{Metric: b.metric, Usual: 30, Below: 29.99})
+	b.remember(30, anchor.Below, 29.99)
 	b.reloadAs(5)
 	if got := b.Baselines(0)[0]; got.Below > 1 {
 		t.Errorf("it is handed over as %+v", got)

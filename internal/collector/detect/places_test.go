@@ -26,8 +26,8 @@ func TestMetricsThatAreNoLongerSentGiveUpTheirPlaces(t *testing.T) {
 	restart := func() {
 		data := saved(t, b.Detector)
 		b.Detector = New(Config{}, testWindow)
-		if err := b.Load(data); err != nil || len(b.Lost()) > 0 {
-			t.Fatal(err, b.Lost())
+		if err := b.Load(data); err != nil || len(b.Survey(0)) == 0 {
+			t.Fatal(err)
 		}
 	}
 	b.quiet(30, b.sending("dsl", 20))

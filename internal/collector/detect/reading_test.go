@@ -122,8 +122,8 @@ func TestReleasedProbesAndFaultsCarryOn(t *testing.T) {
 		t.Fatal(err)
 	}
 	b := newBench(t, 0, Config{})
-	if err := b.Load(data); err != nil || len(b.Lost()) > 0 {
-		t.Fatal(err, b.Lost())
+	if err := b.Load(data); err != nil || len(b.Survey(0)) == 0 {
+		t.Fatal(err)
 	}
 	probe, _ := b.Metric("probe_success")
 	b.window, b.metric = 105, "rx_power_dbm"
@@ -150,7 +150,7 @@ func TestNoiseThatRisesByChanceIsNoCounter(t *testing.T) {
 			return 30 + first[poll%len(first)]/10
 		})
 	}
-	if b.Learning(0, 90) {
+	if b.Survey(0)[0].Learning() {
 		t.Errorf("it is still learning after %d polls", WarmUp+1)
 	}
 }

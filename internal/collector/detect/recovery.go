@@ -183,7 +183,7 @@ func (t *sideTest) drifted() bool {
 	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !s.unplaced {
 		return false
 	}
-	if f.Trickle.Owed > 0 || s.Counts[high].pausing() || s.Counts[low].pausing() {
+	if f.Trickle.Owed > 0 || b.Rate.held() || s.Counts[high].pausing() || s.Counts[low].pausing() {
 		return false
 	}
 	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step

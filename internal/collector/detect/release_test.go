@@ -17,8 +17,8 @@ func TestFaultsKeepAlertingThroughAnUpgrade(t *testing.T) {
 				t.Fatal(err)
 			}
 			b := newBench(t, 0, Config{})
-			if err := b.Load(data); err != nil || len(b.Lost()) > 0 || len(b.Lines()) != 20 {
-				t.Fatal(release, err, b.Lost(), b.Lines())
+			if err := b.Load(data); err != nil || len(b.Survey(0)) == 0 || len(b.Lines()) != 20 {
+				t.Fatal(release, err, b.Lines())
 			}
 			if err := b.Load(saved(t, b.Detector)); err != nil {
 				t.Fatal(err)

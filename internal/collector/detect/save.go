@@ -121,7 +121,6 @@ func (d *Detector) Load(data []byte) error {
 	for id, m := range d.metrics {
 		d.metrics[id] = d.newMetric(m.name)
 	}
-	had := sampled(metrics, len(d.lines))
 	for _, m := range metrics {
 		if m.config.Ignore {
 			continue
@@ -138,29 +137,7 @@ func (d *Detector) Load(data []byte) error {
 	d.countPlaces()
 	d.restoreWaiting(h.waiting)
 	d.restorePaces(h.Paces)
-	d.lost = nil
-	for line, kept := range sampled(d.metrics, len(d.lines)) {
-		if had[line] && !kept {
-			d.lost = append(d.lost, line)
-		}
-	}
 	return nil
-}
-
-// Lost returns the lines that Load left with no metric, since the config ignores all that they had.
-// They are as good as new. It gives their positions in the saved list.
-func (d *Detector) Lost() []int { return d.lost }
-
-// sampled returns whether each line has had a sample of any metric.
-func sampled(metrics []*metric, lines int) []bool {
-	found := make([]bool, lines)
-	for _, m := range metrics {
-		for slot := range m.series {
-			line := m.bindings[slot].Line
-			found[line] = found[line] || m.series[slot].Reader.LastTime != 0
-		}
-	}
-	return found
 }
 
 func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error) {

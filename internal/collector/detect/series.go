@@ -68,6 +68,7 @@ type series struct {
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
+	Own       bool    // its baseline is known not to have been learnt during a fault: see package memory
 	Retired   bool    // it had stopped when its line was accepted, or another has replaced it
 
 	// Paced says that its samples are of the collector's own probes: see paced.go. Answered is the time of the last that was.

@@ -10,7 +10,8 @@ import (
 // A Baseline says where one metric of a line stands, in the metric's own units. A counter's are rates.
 type Baseline struct {
 	Metric string
-	Bad    Direction
+	// TwoSided says that a move in either direction is bad, so a repair can look like a fault.
+	TwoSided bool
 	// Now is the level of the last window that had samples, and Usual the baseline's.
 	Now, Usual float64
 	// Noise is how far a healthy sample typically lies from the baseline.
@@ -21,20 +22,10 @@ type Baseline struct {
 	Step, Strays float64
 	// Rate is the healthy number of errors a second, if they come one by one, or else 0.
 	Rate float64
-	// Evidence is the logarithm of the evidence that they have become more frequent, once that is a sign of a fault.
-	Evidence float64
 	// Below and Above are how far from Usual it has been while it was healthy.
 	Below, Above float64
-	// Since is when the oldest of those levels began, in Unix seconds, as far as a day back. It is 0 if that is not known.
-	Since float64
 	// Alerting says that the metric has left its baseline.
 	Alerting bool
-	// Delay says that its name is that of a delay.
-	Delay bool
-	// Fitful says that it is traffic that often stands still. Its level then says little, even of the same line.
-	Fitful bool
-	// Stopped says that it has had no sample for longer than its verdict stands.
-	Stopped bool
 	// Reading says how its samples are read. It is empty if that is not known.
 	Reading Reading
 }
@@ -71,25 +62,17 @@ func (r *reader) adopt(m *metric, as Reading) bool {
 	return true
 }
 
-// Baselines returns those of a line's metrics whose baselines have warmed up.
-func (d *Detector) Baselines(line int) (levels []Baseline) {
-	d.Learn()
-	for m, s := range d.seriesOf(line) {
-		if b := &s.Baseline; b.Age >= WarmUp {
-			level := Baseline{Metric: s.name(m), Bad: m.config.Bad, Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
-			level.Stopped, level.Reading = s.Until < (d.buffer.closed+1)*d.buffer.length, s.Reader.reading()
-			level.Rate, level.Evidence = b.Rate.perSecond(m), float64(b.Rate.Fault)*oneIf(b.Rate.suspect())
-			level.Below, level.Above, level.Since = s.reach(m, level.Usual)
-			level.Delay, level.Fitful = m.quantity == delay, s.fitful(m)
-			level.Step = b.Step * oneIf(b.Steps == trustedSteps)
-			for _, side := range m.sides {
-				healthy := &s.Counts[side].History.Healthy
-				level.Strays = max(level.Strays, float64(healthy.Bad/(healthy.Samples+1)))
-			}
-			levels = append(levels, level)
-		}
+// baseline describes a series that has warmed up.
+func (s *series) baseline(m *metric) Baseline {
+	b := &s.Baseline
+	l := Baseline{Metric: s.name(m), Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
+	l.Reading, l.Rate, l.Step = s.Reader.reading(), b.Rate.perSecond(m), b.Step*oneIf(b.Steps == trustedSteps)
+	l.Below, l.Above = s.reach(m, l.Usual)
+	for _, side := range m.sides {
+		healthy := &s.Counts[side].History.Healthy
+		l.Strays = max(l.Strays, float64(healthy.Bad/(healthy.Samples+1)))
 	}
-	return levels
+	return l
 }
 
 // lastReference returns the baseline as a test of the last level would use it. Its anchor does not follow a slow decay.
@@ -121,7 +104,7 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		if math.IsNaN(now) {
 			now = MaxValue
 		}
-		levels = append(levels, Baseline{Metric: m.series[c.series.slot].name(m), Bad: m.config.Bad, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+		levels = append(levels, Baseline{Metric: m.series[c.series.slot].name(m), TwoSided: len(m.sides) == 2, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
 	}
 	return levels
 }
@@ -137,15 +120,9 @@ func baselineFrom(l Baseline) baseline {
 	return b
 }
 
-// Inherit replaces the baseline of one of a line's metrics with another collector's,
-// and needs no warm-up. If it was alerting, it goes on until the line is back near Usual.
-// It takes none of a metric that the config ignores, or gives another kind.
-func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
-	d.beforeChange()
-	m, s := d.find(line, l.Metric)
-	if m == nil || len(m.sides) == 0 || !(math.Abs(l.Usual) <= MaxValue && l.Noise >= 0 && l.Noise <= MaxValue) {
-		return false
-	}
+// take replaces a series' baseline with one that others have learnt, and needs no warm-up. If that was
+// alerting, it goes on until the line is back near Usual. It takes none in units that the config rules out.
+func (s *series) take(m *metric, l Baseline) (taken bool) {
 	if !s.Reader.adopt(m, l.Reading) {
 		return false
 	}
@@ -156,7 +133,7 @@ func (d *Detector) Inherit(line int, l Baseline) (taken bool) {
 	b := baselineFrom(l)
 	if l.Rate > 0 && m.testsRate() {
 		b.Rate = inheritedRate(l.Rate, l.Alerting)
-		b.Rate.Fault = max(b.Rate.Fault, own.Fault, float32(min(l.Evidence, mostEvidence)))
+		b.Rate.Fault = max(b.Rate.Fault, own.Fault)
 	} else if own.Vouched { // The others may have learnt unlike parts of a fault.
 		b.Rate = own
 	}
@@ -181,20 +158,6 @@ func (s *series) keepLimit(m *metric, was *series) {
 	}
 }
 
-// Learning reports whether a line has a baseline that is still warming up, and
-// whose samples are coming at least once in so many windows. The line may have
-// verdicts from its limits and its other metrics meanwhile.
-func (d *Detector) Learning(line, windows int) bool {
-	longest := int64(windows) * d.buffer.length
-	for m, s := range d.seriesOf(line) {
-		r := &s.Reader
-		if s.warming(m) && int64(r.Interval) <= longest && d.buffer.closed*d.buffer.length-r.LastTime <= 2*longest {
-			return true
-		}
-	}
-	return false
-}
-
 // warming reports whether more samples like its last will give a series its first verdict against a baseline.
 func (s *series) warming(m *metric) bool {
 	r, age := &s.Reader, s.Baseline.Age
@@ -205,36 +168,6 @@ func (s *series) warming(m *metric) bool {
 // lifeless reports whether a series' samples can start no baseline: they stand for no reading, or have always been a dead line's.
 func (s *series) lifeless(m *metric) bool {
 	return !s.Reader.Counter && noReading(s.Reader.LastValue) || s.Baseline.Age >= seeds && s.neverLive(m)
-}
-
-// Lifeless counts the levels of a line that have had nothing but such samples.
-func (d *Detector) Lifeless(line int) (levels int) {
-	d.Learn()
-	for m, s := range d.seriesOf(line) {
-		if m.role == noRole && (s.Baseline.Age == 0 || s.neverLive(m)) && s.lifeless(m) {
-			levels++
-		}
-	}
-	return levels
-}
-
-// Unplaced reports whether a baseline does not say if it is a counter's, while neither the config, the name nor the line's samples have shown that yet.
-func (d *Detector) Unplaced(line int, l Baseline) bool {
-	d.Learn()
-	m, s := d.find(line, l.Metric)
-	if m == nil || l.Reading != "" || m.physical || m.role != noRole || m.config.Kind == Gauge || m.config.Kind == Counter {
-		return false
-	}
-	return s.Reader.LastTime == 0 || s.warming(m)
-}
-
-// Relearn drops all of a line's baselines, so that it warms up again.
-func (d *Detector) Relearn(line int) {
-	d.beforeChange()
-	for _, s := range d.seriesOf(line) {
-		s.forgetBaseline()
-		s.Retried = true
-	}
 }
 
 // Accept makes a line's present state its baseline, after a harmless change.

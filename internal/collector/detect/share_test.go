@@ -15,7 +15,7 @@ func TestLevelsShowAMoveInEitherDirectionUntilItIsRelearnt(t *testing.T) {
 				if len(levels) != 1 {
 					t.Fatalf("bad %s, shift %v: %+v", bad, shift, levels)
 				}
-				if l := levels[0]; l.Metric != "value" || l.Bad != bad || math.Abs(l.Now-now) > 3 || math.Abs(l.Usual-usual) > 3 || l.Noise <= 0 || l.Noise > 2 {
+				if l := levels[0]; l.Metric != "value" || math.Abs(l.Now-now) > 3 || math.Abs(l.Usual-usual) > 3 || l.Noise <= 0 || l.Noise > 2 {
 					t.Errorf("bad %s, shift %v: %+v, want %v now and %v usually", bad, shift, l, now, usual)
 				}
 			}
@@ -25,7 +25,7 @@ func TestLevelsShowAMoveInEitherDirectionUntilItIsRelearnt(t *testing.T) {
 			b.next(moved)
 			want(100+shift, 100)
 
-			b.Relearn(0)
+			b.Survey(0)[0].Forget()
 			if b.blind(WarmUp/2, moved); len(b.Baselines(0)) > 0 {
 				t.Errorf("a line that is warming up has levels: %+v", b.Baselines(0))
 			}

@@ -143,11 +143,14 @@ func (s *span) learn(pause float32) {
 
 // patience is how long a pause may last.
 func (s *span) patience(p pace) float32 {
-	if !s.regular(p) && 3*s.Pause > p.poll {
+	if s.idles(p) {
 		return float32(longestIdle)
 	}
 	return s.Longest + 4*max(s.Longest-s.Pause-p.poll, 0) + p.poll/2
 }
+
+// idles reports whether the counter often stands still, at random.
+func (s *span) idles(p pace) bool { return !s.regular(p) && 3*s.Pause > p.poll }
 
 // regular reports whether the pauses differ by a poll at most, as a cache's do. Others may end at random.
 func (s *span) regular(p pace) bool { return s.Longest < s.Pause+1.25*p.poll }

@@ -105,6 +105,9 @@ func (m Meaning) Settled() bool {
 // usualDistance is how much further a line may be from one collector than from another, in seconds of round trip.
 const usualDistance = 0.05
 
+// aroundTheEarth is about the round trip between opposite sides of it, by cable.
+const aroundTheEarth = 0.3
+
 // Local reports whether the metric's level may depend on who measures it. What a line's own equipment reports does not.
 func (m Meaning) Local() bool {
 	unknown := !m.Declared() && m.Measures == "" && m.Bad != Low && !m.LikelyCounter
@@ -122,6 +125,14 @@ func (m Meaning) Allowance(level float64) float64 {
 		return math.Abs(level)
 	}
 	return usualDistance / m.Scale
+}
+
+// Farthest returns a rise that no distance explains, in the metric's units. It is known only for a delay.
+func (m Meaning) Farthest(level float64) float64 {
+	if m.Measures != Delay || m.Scale == 0 {
+		return math.Inf(1)
+	}
+	return max(aroundTheEarth/m.Scale, 2*m.Allowance(level))
 }
 
 // Origin says where the meaning comes from.

@@ -32,8 +32,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 			u.onAssignment(l, assignment)
 		}
 		return err
-	case wire.KindHandover:
-		return u.onHandover(l, body)
+	case wire.KindAnchors:
+		return u.onAnchors(l, body)
 	case wire.KindWhy:
 		return u.onWhy(l, body)
 	case wire.KindTips:

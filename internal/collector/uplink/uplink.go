@@ -36,9 +36,9 @@ type Config struct {
 	// OnAssignment is called from Run with the first assignment, and again
 	// whenever it changes. No link is replaced while it runs.
 	OnAssignment func(*wire.Assignment)
-	// OnHandover is called with an aggregator's question or answer about baselines, and returns any reply.
+	// OnAnchors is called with an aggregator's question or answer about anchors, and returns any reply.
 	// Without it, the answer is that no line needs any.
-	OnHandover func(wire.Handover) *wire.Handover
+	OnAnchors func(wire.Anchors) *wire.Anchors
 	// Why, if set, returns why a line was an outlier in a recent window, strongest reason first. It must not block.
 	Why func(window int64, line string) []wire.Reason
 	// WarmsUp says that the collector sends warm-up reports, so that a change waits for them however slow the first is.
@@ -90,8 +90,8 @@ func New(config Config) *Uplink {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	if config.OnHandover == nil {
-		config.OnHandover = noBaselines
+	if config.OnAnchors == nil {
+		config.OnAnchors = noAnchors
 	}
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.

@@ -64,6 +64,9 @@ func (a *Accept) applyWith(c *change, after func([]Acceptance) []Acceptance) ([]
 	h.Revision++
 	c.markFaults(a.Lines, (*word).accept)
 	c.dropReserves(a.Lines)
+	for _, line := range a.Lines {
+		c.tx.Delete(numberedKey(prefixAnchors, line))
+	}
 	return c.saveSetup()
 }
 

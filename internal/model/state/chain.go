@@ -194,7 +194,9 @@ func (c *change) extend(record *wire.Record, expire func(window int64) error) er
 	h := c.head
 	record.Digest = record.Sum(h.Cluster, h.Current.Inventory.Name)
 	c.appendRecord(record)
-	c.observe(record)
+	if err := c.observe(record); err != nil {
+		return err
+	}
 	h.Latest, h.Digest = record.Window, record.Digest
 	if h.Retention > 0 {
 		if err := expire(record.Window - h.Retention); err != nil {
@@ -243,9 +245,6 @@ func (c *change) advance(last int64) error {
 	h.Last, h.Pending, h.unlabelled = last, false, nil
 	if h.EpochFor(last+1) != h.Current {
 		if h.Current != nil {
-			if err := c.keepAliasKey(); err != nil {
-				return err
-			}
 			h.earlier, h.Earlier = append(slices.Clip(h.earlier), h.Current), append(slices.Clip(h.Earlier), h.Tenures[0])
 		}
 		h.Current, h.Next, h.Tenures = h.Next, nil, [2]Tenure{h.Tenures[1]}

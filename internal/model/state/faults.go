@@ -20,9 +20,8 @@ import (
 // RecoveryWindows windows since its last alert, or until an operator accepts it.
 // A window in which the line is blind, or out of the inventory (faults_retired.go), does not count.
 //
-// A collector that first meets a line while it is faulty or blind cannot learn
-// what is healthy for it. Such a line is therefore owed baselines, until its
-// committee's are kept in the log (expected.go). They are dropped when the line is well.
+// A collector that first meets a line during a fault needs to know which series that is in. So the
+// line is owed its committee's word until anchors from after the onset are kept in the log (anchors.go).
 //
 // Lines are handled 64 at a time, with each counter spread over one word for
 // each of its bits, so that a window costs the same in a storm as in calm.
@@ -80,20 +79,19 @@ func (f *ActiveFaults) Blind(line uint32) bool {
 	return w.blind&bit != 0
 }
 
-// Relapsed reports whether a line has alerted again after it was seen well, within its active fault.
-func (f *ActiveFaults) Relapsed(line uint32) bool {
-	w, bit := f.locate(line)
-	return w.relapsed&bit != 0
-}
-
 // Mended reports whether a line's active fault was one run of alerts, after which the line was seen well.
 func (f *ActiveFaults) Mended(line uint32) bool {
 	w, bit := f.locate(line)
 	return w.well.counting()&^w.relapsed&bit != 0
 }
 
-// Lasting yields the lines that alerted in the last window, and have been owed baselines
-// since an earlier one. It starts at about the given line, and goes round.
+// Unexplained reports whether a line has a fault that may still be there, and of which the log does not have its committee's word.
+func (f *ActiveFaults) Unexplained(line uint32) bool {
+	w, bit := f.locate(line)
+	return w.unexplained()&bit != 0
+}
+
+// Lasting yields the lines that have been Unexplained for more than one window. It starts at about the given line, and goes round.
 func (f *ActiveFaults) Lasting(from uint32) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for step := range f.blocks {
@@ -118,14 +116,14 @@ func linesOf(index int, lines uint64) iter.Seq[uint32] {
 	}
 }
 
-// Kept reports whether the log holds what is expected of a line.
+// Kept reports whether a line's anchors were stored during its active fault.
 func (f *ActiveFaults) Kept(line uint32) bool {
 	w, bit := f.locate(line)
 	return w.kept&bit != 0
 }
 
 // Owed returns for how many windows, up to RecoveryWindows, a line has been
-// faulty or blind with no baselines in the log. It is 0 for any other line.
+// faulty or blind, and not Kept. It is 0 for any other line.
 func (f *ActiveFaults) Owed(line uint32) (windows int) {
 	w, bit := f.locate(line)
 	switch {
@@ -269,7 +267,7 @@ func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory
 }
 
 // observe takes a window's record into the active faults.
-func (c *change) observe(record *wire.Record) {
+func (c *change) observe(record *wire.Record) error {
 	h := c.head
 	next := h.Faults.after(record, h.Current.Inventory)
 	if next != h.Faults {
@@ -277,6 +275,7 @@ func (c *change) observe(record *wire.Record) {
 	}
 	c.setFaults(next, onlyCounted)
 	c.markFaults(h.evacuating(), (*word).drop)
+	return c.expireAnchors(record.Window)
 }
 
 // markFaults edits some lines, outside any window.

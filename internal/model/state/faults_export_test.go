@@ -1,9 +1,12 @@
 package state
 
 import (
+	"time"
+
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 type countingTx struct {
@@ -16,10 +19,10 @@ func (t *countingTx) Delete(key []byte)     { t.written += len(key) }
 
 // Observer returns a function that takes a record into some active faults, and says how many bytes that wrote.
 func Observer(epoch *placement.Epoch) func(*wire.Record) int {
-	head := &Head{Current: &ActiveEpoch{Epoch: epoch}, Faults: new(ActiveFaults)}
+	head := &Head{Setup: Setup{Schedule: wire.Schedule{Window: 10 * time.Second}}, Current: &ActiveEpoch{Epoch: epoch}, Faults: new(ActiveFaults)}
 	return func(record *wire.Record) int {
 		tx := new(countingTx)
-		(&change{tx: tx, head: head}).observe(record)
+		must.Do((&change{tx: tx, head: head}).observe(record))
 		return tx.written
 	}
 }

@@ -6,11 +6,10 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Nobody sees a line that is out of the inventory, so its fault stays active.
-// If it is added again it gets a new id, and the fault and its baselines are copied to that.
+// If it is added again it gets a new id, and the fault and its anchors are copied to that.
 
 // StageWithFaults is a Stage that keeps the faults of retired lines for their return.
 type StageWithFaults struct{ Stage }
@@ -46,7 +45,7 @@ func outOfService(inventory *placement.Inventory, index int, w *word) (lines uin
 	return lines
 }
 
-// carryFaults gives the lines that the staged epoch adds the faults with which they were retired.
+// carryFaults gives the lines that the staged epoch adds the faults and anchors with which they were retired.
 func (c *change) carryFaults() error {
 	h := c.head
 	if h.Faults == nil || h.Current == nil {
@@ -81,11 +80,7 @@ func (c *change) carryFaults() error {
 		if !before.Kept(was) {
 			continue
 		}
-		var expected wire.Expected
-		if err := load(c.tx, numberedKey(prefixExpected, was), &expected); err != nil {
-			return err
-		}
-		if err := c.save(numberedKey(prefixExpected, line), expected); err != nil {
+		if err := c.copyValue(numberedKey(prefixExpected, was), numberedKey(prefixExpected, line)); err != nil {
 			return err
 		}
 		kept.Add(line)
@@ -96,5 +91,5 @@ func (c *change) carryFaults() error {
 		w.well.increment(mended[i])
 		w.keep(kept[i])
 	}), unchanged)
-	return nil
+	return c.carryAnchors(h.Current.Inventory, staged)
 }

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -29,7 +29,7 @@ func stageLines(t *testing.T, r *statetest.Replica, more ...string) state.Comman
 func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
 	r := faultsReplica(t, 1024, 3, 3)
 	play(t, r, 3, []uint32{5}, nil)
-	r.Must(t, keep(r, 5, wire.Expected{Complete: true, Worked: []string{"link_up"}}))
+	r.Must(t, statetest.Keep(r.Head(), 5, downLink))
 	r.Must(t, stageLines(t, r))
 	play(t, r, 100, nil, nil)
 	r = r.Restarted(t)
@@ -40,8 +40,8 @@ func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
 	play(t, r, 100, nil, nil)
 	for _, r := range []*statetest.Replica{r, r.Restarted(t)} {
 		faulty, blind, _ := r.Head().Notice(r.Head().Next, 0).Of(&wire.Duty{Epoch: activate.Epoch, Lines: make([]string, 1024)})
-		found := must.Get(r.Expected(r.Head(), []uint32{again}))
-		if last := []uint32{1023}; !slices.Equal(faulty, last) || !slices.Equal(blind, last) || len(found[again].Worked) != 1 {
+		found := stored(r, again)
+		if last := []uint32{1023}; !slices.Equal(faulty, last) || !slices.Equal(blind, last) || len(found.Anchors) != 1 || !found.Anchors[0].Has(anchor.Worked) {
 			t.Fatalf("while it is staged, %v are faulty, %v are blind, and the log holds %+v", faulty, blind, found)
 		}
 	}
@@ -57,8 +57,8 @@ func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
 	}
 }
 
-// A plain Stage is what 4fb5333 logged.
-func TestKnownIssueAFaultThatAnOlderBuildRetiredIsForgotten(t *testing.T) {
+// A plain Stage is what 0.3.0 logged. The upgrade steps warn of this.
+func TestLimitAFaultThatAnOlderBuildRetiredIsForgotten(t *testing.T) {
 	r := faultsReplica(t, 1024, 3, 3)
 	play(t, r, 3, []uint32{5}, nil)
 	names := []string{"line"}
@@ -71,7 +71,9 @@ func TestKnownIssueAFaultThatAnOlderBuildRetiredIsForgotten(t *testing.T) {
 	play(t, r, 100, nil, nil)
 	stageLines(t, r, "line-5")
 	again, _ := r.Head().Next.Inventory.Lookup("line-5")
-	knownbug.Shows(t, !r.Head().Faults.Has(again), "it comes back with no fault, so its collectors learn that as normal")
+	if past := stored(r, again).Past; past != anchor.New {
+		t.Errorf("it comes back with the past %b", past)
+	}
 }
 
 func TestALineThatNoWindowHasCoveredIsToldAsBlind(t *testing.T) {

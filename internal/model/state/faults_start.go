@@ -10,11 +10,14 @@ import (
 
 var faultCommands = []func() Command{
 	func() Command { return new(TrackFaults) },
-	func() Command { return new(KeepExpected) },
-	func() Command { return new(ReplaceExpected) },
-	func() Command { return new(KeepReserves) },
-	func() Command { return new(KeepReservesApart) },
 	func() Command { return new(StageWithFaults) },
+	func() Command { return new(KeepAnchors) },
+	func() Command { return new(MigrateBaselines) },
+	// Nothing proposes the rest any more.
+	func() Command { return new(keepExpected) },
+	func() Command { return new(replaceExpected) },
+	func() Command { return new(keepReserves) },
+	func() Command { return new(keepReservesApart) },
 	func() Command { return new(acceptCrowding) },
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 
 	"github.com/klauspost/compress/s2"
 
@@ -18,15 +17,11 @@ import (
 var keyFaults = []byte("faults")
 
 const (
-	prefixBlock    = "faults/"
-	prefixExpected = "expected/"
-	wordFields     = 6 + 2*counterBits
+	prefixBlock = "faults/"
+	wordFields  = 6 + 2*counterBits
 	// faultsFormat is the first byte of each stored value. Format 1 lacks a word's last field.
 	faultsFormat = 2
 	blockBytes   = 8 * wordFields * blockWords
-	// mostDeleted bounds the baselines that one command deletes. The rest are
-	// unreachable, and are overwritten when their lines next need some.
-	mostDeleted = 2048
 )
 
 func numberedKey(prefix string, number uint32) []byte {
@@ -79,7 +74,7 @@ func (c *change) setFaults(next *ActiveFaults, stands func(was, now *block) bool
 		stamp = append(stamp, 1)
 	}
 	c.tx.Set(keyFaults, stamp)
-	raw, packed, deleted := make([]byte, blockBytes), make([]byte, s2.MaxEncodedLen(blockBytes)), 0
+	raw, packed := make([]byte, blockBytes), make([]byte, s2.MaxEncodedLen(blockBytes))
 	for index := range next.blocks {
 		was, now := before.block(index), next.block(index)
 		if stands(was, now) {
@@ -88,10 +83,6 @@ func (c *change) setFaults(next *ActiveFaults, stands func(was, now *block) bool
 		for i := range now {
 			for field, value := range now[i].fields() {
 				binary.LittleEndian.PutUint64(raw[8*(field*blockWords+i):], *value)
-			}
-			for dropped := was[i].kept &^ now[i].kept; dropped != 0 && deleted < mostDeleted; dropped &= dropped - 1 {
-				c.tx.Delete(numberedKey(prefixExpected, uint32(index*blockLines+64*i+bits.TrailingZeros64(dropped))))
-				deleted++
 			}
 		}
 		if key := numberedKey(prefixBlock, uint32(index)); now == &allWell {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
@@ -37,8 +38,10 @@ func activeIn(r *statetest.Replica) []uint32 {
 	return slices.DeleteFunc(incidentstest.Lines(0, head.Current.Inventory.Len(), 1), func(line uint32) bool { return !head.Faults.Has(line) })
 }
 
-func keep(r *statetest.Replica, line uint32, expected wire.Expected) *state.KeepExpected {
-	return &state.KeepExpected{Revision: r.Head().Revision, Asked: r.Head().Last, Lines: map[uint32]wire.Expected{line: expected}}
+var downLink = anchor.Anchor{Key: anchor.KeyOf("link_up"), Marks: anchor.Worked | anchor.Blamed}
+
+func stored(r *statetest.Replica, line uint32) anchor.Line {
+	return must.Get(r.Anchors(r.Head(), []uint32{line}))[0]
 }
 
 func faultsReplica(t testing.TB, lines, collectors, perLine int) *statetest.Replica {
@@ -119,26 +122,31 @@ func TestActiveFaultsAreAFunctionOfTheLog(t *testing.T) {
 				r.Must(t, &state.Accept{Lines: []uint32{line}})
 				*model[line] = lineModel{blind: model[line].blind}
 			},
-			"baselines": func(rt *rapid.T) {
+			"anchors": func(rt *rapid.T) {
 				line := anyLine.Draw(rt, "line")
-				r.Must(t, keep(r, line, wire.Expected{Complete: true}))
-				if m := model[line]; m.active || m.blind {
+				r.Must(t, statetest.Keep(r.Head(), line, downLink))
+				if m := model[line]; m.active {
 					m.kept, m.owed = true, 0
 				}
 			},
 			"a restart": func(*rapid.T) { r = r.Restarted(t) },
 			"": func(rt *rapid.T) {
-				faults, found := r.Head().Faults, must.Get(r.Expected(r.Head(), watched))
+				faults := r.Head().Faults
 				for line, m := range model {
 					owed := m.owed
 					if (m.active || m.blind) && !m.kept {
 						owed = max(1, owed)
 					}
-					if faults.Has(line) != m.active || faults.Blind(line) != m.blind || found[line].Complete != m.kept || faults.Owed(line) != owed {
-						rt.Fatalf("line %d should be %+v, and is active %v, blind %v, kept %v, owed %d", line, *m, faults.Has(line), faults.Blind(line), found[line].Complete, faults.Owed(line))
+					if faults.Has(line) != m.active || faults.Blind(line) != m.blind || faults.Kept(line) != m.kept || faults.Owed(line) != owed {
+						rt.Fatalf("line %d should be %+v, and is active %v, blind %v, kept %v, owed %d", line, *m, faults.Has(line), faults.Blind(line), faults.Kept(line), faults.Owed(line))
 					}
 					lasting := slices.Contains(slices.Collect(faults.Lasting(1500)), line)
-					if faults.Relapsed(line) != m.relapsed || faults.Mended(line) != (m.well > 0 && !m.relapsed) || lasting != (m.alerting && m.owed > 1) {
+					mended, found := m.well > 0 && !m.relapsed, stored(r, line)
+					blamed := len(found.Anchors) > 0 && found.Anchors[0].Has(anchor.Blamed)
+					if open := m.active && !mended; blamed != (open && m.kept) || found.Past&anchor.Unexplained != 0 != (open && !m.kept) {
+						rt.Fatalf("line %d should be %+v, and the log gives %+v", line, *m, found)
+					}
+					if faults.Mended(line) != mended || lasting != (m.active && !mended && m.owed > 1) {
 						rt.Fatalf("line %d should be %+v, and is mended %v, lasting %v", line, *m, faults.Mended(line), lasting)
 					}
 				}
@@ -159,58 +167,12 @@ func TestCollectorsAreToldWhichLinesAreFaultyOrBlind(t *testing.T) {
 		}
 	}
 	told([]uint32{200}, []uint32{7, 200})
-	r.Must(t, &state.KeepExpected{Revision: r.Head().Revision, Asked: r.Head().Last, Lines: map[uint32]wire.Expected{7: {}}})
+	r.Must(t, statetest.Keep(r.Head(), 7, downLink))
 	told([]uint32{200}, []uint32{7, 200})
 	r.Must(t, &state.Accept{Lines: []uint32{200}})
 	told(nil, []uint32{7, 200})
 	play(t, r, 1, []uint32{9}, nil)
 	told([]uint32{9}, nil)
-}
-
-func TestBaselinesThatMayBeOutOfDateAreNotKept(t *testing.T) {
-	good := wire.Expected{Complete: true, Baselines: []wire.Baseline{{Metric: "snr", Usual: 30}}}
-	for name, meanwhile := range map[string]func(*statetest.Replica){
-		"an acceptance": func(r *statetest.Replica) {
-			r.Must(t, &state.Accept{Lines: []uint32{5}})
-			play(t, r, 3, nil, []uint32{5})
-		},
-		"a return":    func(r *statetest.Replica) { play(t, r, 1, nil, nil); play(t, r, 1, nil, []uint32{5}) },
-		"a long time": func(r *statetest.Replica) { play(t, r, state.RecoveryWindows, nil, []uint32{5}) },
-	} {
-		r := faultsReplica(t, 300, 3, 3)
-		play(t, r, 10, nil, []uint32{5})
-		late := keep(r, 5, good)
-		meanwhile(r)
-		if _, err := r.Commit(late); r.Head().Faults.Kept(5) {
-			t.Errorf("they were kept after %s (%v)", name, err)
-		}
-	}
-	r := faultsReplica(t, 300, 3, 3)
-	play(t, r, 1, []uint32{5}, nil)
-	r.Must(t, keep(r, 5, wire.Expected{}), keep(r, 5, good), keep(r, 5, wire.Expected{}), keep(r, 1<<31, good))
-	if found := must.Get(r.Expected(r.Head(), []uint32{5})); !slices.Equal(found[5].Baselines, good.Baselines) {
-		t.Errorf("the complete baselines did not prevail: %+v", found)
-	}
-}
-
-func TestAnEvacuatedCommitteeHandsNothingOver(t *testing.T) {
-	r := faultsReplica(t, 300, 6, 3)
-	current := r.Head().Current
-	lines := slices.Sorted(slices.Values([]uint32{current.Committees[0].Lines[0], current.Committees[1].Lines[0]}))
-	play(t, r, 1, lines, nil)
-	r.Must(t, keep(r, lines[0], wire.Expected{Complete: true}), keep(r, lines[1], wire.Expected{Complete: true}))
-	draft := placement.NewDraft(current.Epoch, nil)
-	must.Do(draft.Evacuate(1))
-	r.Must(t, &state.Stage{Epoch: must.Get(must.Get(draft.Step(placement.Constraints{})).MarshalBinary()), After: 1})
-	for _, when := range []string{"staged", "done"} {
-		if found := must.Get(r.Expected(r.Head(), lines)); len(found) != 1 || !found[current.Committees[0].Lines[0]].Complete {
-			t.Errorf("once the evacuation is %s, the log gives %+v", when, found)
-		}
-		if when == "staged" {
-			r.Must(t, &state.Activate{Epoch: 2, First: r.Head().Last + 2})
-			play(t, r, 3, lines, nil)
-		}
-	}
 }
 
 // A young fault's node goes dark. After an hour, only its incident knows which lines had alerted.

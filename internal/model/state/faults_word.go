@@ -6,9 +6,9 @@ type word struct {
 	active, alerting, blind uint64
 	// relapsed lines have alerted again after they were seen well, within one fault.
 	relapsed uint64
-	// kept lines have baselines in the log. overdue lines have been owed them for RecoveryWindows.
+	// kept lines have had anchors stored since their faults began. overdue lines have been owed that for RecoveryWindows.
 	kept, overdue uint64
-	// well counts an active line's good windows, and waited the windows for which a line has been owed baselines.
+	// well counts an active line's good windows, and waited the windows for which a line has been owed.
 	well, waited counter
 }
 
@@ -38,10 +38,12 @@ func (c counter) counting() (lines uint64) {
 
 func (w *word) owed() uint64 { return (w.active | w.blind) &^ w.kept }
 
+func (w *word) unexplained() uint64 { return w.active &^ w.kept &^ (w.well.counting() &^ w.relapsed) }
+
 func (w *word) lasting() uint64 {
 	twice := w.waited
 	twice[0] = w.overdue
-	return w.alerting & w.owed() & twice.counting()
+	return w.unexplained() & twice.counting()
 }
 
 // alert drops what was kept before a fault began: only now can the committee say which metrics show it.
@@ -62,7 +64,7 @@ func (w *word) observe(alerts, blind uint64) {
 	w.overdue |= w.waited.increment(w.owed() &^ w.overdue)
 }
 
-// drop forgets some lines' baselines, and how long they were waited for.
+// drop forgets that some lines were kept, and how long that was waited for.
 func (w *word) drop(lines uint64) {
 	w.kept &^= lines
 	w.overdue &^= lines

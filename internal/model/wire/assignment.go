@@ -51,8 +51,6 @@ type Assignment struct {
 	Removed []int `json:"removed,omitempty"`
 	// Renewed gives, by index, when an aggregator's oldest valid certificate was issued, in Unix seconds.
 	Renewed map[int]int64 `json:"renewed,omitempty"`
-	// Reserves says that the cluster keeps healthy lines' baselines, which a Handover can ask for.
-	Reserves bool `json:"reserves,omitempty"`
 	// Decided is the last window whose set and late list are final. Frames leave it to Status.
 	Decided int64 `json:"decided"`
 	// Revision grows whenever any assignment may have changed.

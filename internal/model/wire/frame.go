@@ -121,8 +121,8 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 		return 0, nil, err
 	}
 	switch Kind(header[0]) {
-	case KindHandover:
-		limit = max(limit, MaxHandoverSize)
+	case KindAnchors, KindHandover:
+		limit = max(limit, MaxAnchorsSize)
 	case KindWhy:
 		limit = max(limit, maxWhySize)
 	}

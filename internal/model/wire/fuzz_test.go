@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -21,10 +22,10 @@ func fuzzFrames[T interface{ Frame() []byte }](f *testing.F, decode func([]byte)
 	})
 }
 
-func FuzzDecodeHandover(f *testing.F) {
-	f.Add([]byte(`{"revision":1,"epoch":2,"asked":[0,7],"accusations":{"accusers":["00"]}}`))
-	f.Add([]byte(`{"answers":{"3":{"baselines":[{"metric":"m","usual":1,"noise":2,"now":1e-320}],"worked":["ping"],"complete":true}}}`))
-	fuzzFrames(f, DecodeHandover, func(h Handover) bool { return len(h.Asked) <= MaxAsked })
+func FuzzDecodeAnchors(f *testing.F) {
+	f.Add(Anchors{Revision: 1, Epoch: 2, Asked: []uint32{0, 7}}.Frame()[HeaderSize:])
+	f.Add(Anchors{Poll: true, Window: 9, Moved: []uint64{5}, Lines: []byte{0, 3, 0, 0}}.Frame()[HeaderSize:])
+	fuzzFrames(f, DecodeAnchors, func(a Anchors) bool { return len(a.Asked) <= MaxAsked && slices.IsSorted(a.Asked) })
 }
 
 func FuzzDecodeWhy(f *testing.F) {

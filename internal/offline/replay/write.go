@@ -47,5 +47,5 @@ func (r *Recording) Explain(ctx context.Context, to io.Writer, progress func()) 
 		}
 		progress()
 	}
-	return r.detector.Explain(to)
+	return r.detector.Explain(to, nil)
 }

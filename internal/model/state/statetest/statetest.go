@@ -3,10 +3,12 @@ package statetest
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -125,4 +127,11 @@ func ChangeLines(head *state.Head, lines string) []state.Command {
 		&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number},
 		&state.Activate{Epoch: next.Number, First: head.Last + 2},
 	}
+}
+
+// Keep returns the command that stores some anchors for a line, from answers that have just come.
+func Keep(head *state.Head, line uint32, anchors ...anchor.Anchor) *state.KeepAnchors {
+	var pack anchor.Pack
+	pack.Add(anchor.Line{Number: line, Anchors: anchor.Sort(anchors)}, math.MaxInt)
+	return &state.KeepAnchors{Revision: head.Revision, Asked: head.Last, Lines: pack.Bytes()}
 }

@@ -1,0 +1,220 @@
+package anchors
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// These set the pace, in windows. At full size a committee's lines take 7 polls, and
+// three aggregators can ask about all lines in 42 windows. A test holds them to 15 minutes.
+const (
+	// A poll is about at most pollLines lines, and an aggregator asks about at most windowLines in a window.
+	pollLines, windowLines = 512, 16384
+	// A committee is polled at least every restWindows, if only to hear what has moved.
+	restWindows = 8
+	// A pass over its lines that are due begins passWindows after the last one did, for each poll that that took.
+	passWindows = 6
+	// Every reviewWindows all its lines are due, in case liars have kept a change from being heard.
+	reviewWindows = 1080
+	// The members are asked with their next Status, and have answerWindows to answer.
+	answerWindows = 2
+)
+
+// A poll is a question to a committee, and its answers so far.
+type poll struct {
+	question *wire.Anchors
+	head     *state.Head // as it was asked
+	closes   time.Time
+	inPass   bool
+	answers  []*wire.Anchors // by seat
+}
+
+// A turn says when a committee is polled next, and about what.
+type turn struct {
+	// heard says that a majority answered the last poll. If not, they report elsewhere or are down, and are asked about no lines.
+	heard bool
+	// from is the position that the pass has reached, or 0 between passes.
+	from int
+	// These are windows.
+	pollAt, passAt, reviewAt int64
+	// urgent says that the last poll was about faults. The next is then part of a pass, so that neither keeps the other out.
+	urgent bool
+}
+
+// openPolls starts at a random committee, since a large fleet may have more lines due than can be asked about.
+func (x *Exchange) openPolls(head *state.Head) {
+	committees := head.Current.Committees
+	x.due = append(x.due, make([]bool, max(0, head.Current.Inventory.Len()-len(x.due)))...)
+	faulty, room, first := x.lasting(head), windowLines, rand.IntN(max(1, len(committees)))
+	for i := range committees {
+		c := (first + i) % len(committees)
+		if x.turns[c] == nil {
+			x.turns[c] = new(turn)
+		}
+		t, p := x.turns[c], &poll{head: head, closes: time.Now().Add(answerWindows*head.Schedule.Window + wire.StatusDelay)}
+		if x.polls[c] != nil || head.Evacuating(c) || len(committees[c].Lines) == 0 { // Only Run writes the map.
+			continue
+		}
+		var asked []uint32
+		if t.heard && room > 0 {
+			if len(faulty[c]) == 0 || t.urgent {
+				asked = x.nextInPass(head.Last, t, committees[c].Lines)
+			}
+			if p.inPass, t.urgent = len(asked) > 0, len(asked) == 0; t.urgent {
+				asked = faulty[c]
+			}
+			t.urgent = t.urgent && len(asked) > 0
+		}
+		if room -= len(asked); len(asked) == 0 && head.Last < t.pollAt {
+			continue
+		}
+		t.pollAt, p.answers = head.Last+restWindows, make([]*wire.Anchors, len(committees[c].Members))
+		p.question = &wire.Anchors{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Poll: true, Asked: asked}
+		x.mu.Lock()
+		x.polls[c] = p
+		x.mu.Unlock()
+	}
+}
+
+// lasting returns, by committee, the positions of some lines whose faults the log has yet to explain.
+// It starts at a random line, so that those which get no answer do not keep others out.
+func (x *Exchange) lasting(head *state.Head) map[int][]uint32 {
+	positions, seen := map[int][]uint32{}, 0
+	for line := range head.Faults.Lasting(rand.Uint32()) {
+		if c, position, ok := head.Current.Position(line); ok && len(positions[c]) < pollLines {
+			positions[c] = append(positions[c], position)
+		}
+		if seen++; seen == 2*windowLines {
+			break
+		}
+	}
+	for _, some := range positions {
+		slices.Sort(some)
+	}
+	return positions
+}
+
+// nextInPass returns the next positions that are due, if a pass is under way or may begin.
+func (x *Exchange) nextInPass(window int64, t *turn, lines []uint32) (asked []uint32) {
+	if t.from == 0 && window < t.passAt {
+		return nil
+	}
+	for position := t.from; position < len(lines) && len(asked) < pollLines; position++ {
+		if x.due[lines[position]] {
+			asked = append(asked, uint32(position))
+		}
+	}
+	switch {
+	case len(asked) == 0:
+		t.from = 0
+	case t.from == 0:
+		t.passAt = window + passWindows
+	default:
+		t.passAt += passWindows
+	}
+	return asked
+}
+
+// closePolls settles those to which no more answers will come. It waits for all, or liars could answer first and spoil the result.
+func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
+	over := map[int]*poll{}
+	x.mu.Lock()
+	for c, p := range x.polls {
+		if p.head.Revision != head.Revision || !time.Now().Before(p.closes) || !slices.Contains(p.answers, nil) {
+			over[c] = p
+			delete(x.polls, c)
+		}
+	}
+	x.mu.Unlock()
+	for c, p := range over {
+		if p.head.Revision != head.Revision {
+			x.makeDue(linesAt(p.head.Current.Committees[c].Lines, p.question.Asked)) // Those who have answered will not mention them again.
+			x.turns[c].pollAt = 0
+		} else if len(p.question.Asked) == 0 || x.Yield(ctx) == nil {
+			x.settle(ctx, head, c, p)
+		}
+	}
+}
+
+// settle commits what a poll has agreed on, and notes which lines are due.
+func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll) {
+	t, lines, majority := x.turns[c], head.Current.Committees[c].Lines, head.Current.Merger.Need()
+	excluded := head.Excluded(head.Current, c)
+	offers, moved := map[uint32][][]anchor.Anchor{}, make([]int, len(lines))
+	heard := 0
+	for seat, answer := range p.answers {
+		if answer == nil || excluded>>seat&1 == 1 {
+			continue
+		}
+		heard++
+		offered, _ := anchor.Unpack(answer.Lines) // A malformed answer has no lines.
+		for _, line := range offered {
+			offers[line.Number] = append(offers[line.Number], line.Anchors)
+		}
+		for _, position := range answer.Moved[:min(len(answer.Moved), len(lines)/64+1)].IDs() {
+			if int(position) < len(lines) {
+				moved[position]++
+			}
+		}
+	}
+	if t.heard = heard >= majority; !t.heard {
+		t.reviewAt = 0
+		return
+	}
+	review := head.Last >= t.reviewAt
+	if review {
+		t.reviewAt = head.Last + reviewWindows
+	}
+	for _, position := range p.question.Asked {
+		x.due[lines[position]] = false
+	}
+	// A line is left alone while a majority have nothing new to say of it, so liars cannot make work.
+	for position, line := range lines {
+		x.due[line] = x.due[line] || review || heard-moved[position] < majority
+	}
+	answered := slices.DeleteFunc(slices.Clone(p.question.Asked), func(position uint32) bool { return len(offers[position]) < majority })
+	if p.inPass && len(answered) > 0 { // Answers may be cut short to fit their frames.
+		t.from = int(slices.Max(answered)) + 1
+	} else if p.inPass {
+		t.from = int(slices.Max(p.question.Asked)) + 1
+	}
+	if len(answered) == 0 {
+		return
+	}
+	ids := linesAt(lines, answered)
+	stored, err := x.Store.Anchors(head, ids)
+	var changed anchor.Pack
+	for i := 0; i < len(ids) && err == nil; i++ {
+		b := ballot{offers: offers[answered[i]], majority: majority, faulty: head.Faults.Has(ids[i])}
+		b.unanimous = len(b.offers) == len(p.answers)-bits.OnesCount64(excluded)
+		agreed, waiting := b.agree(stored[i].Anchors)
+		if x.due[ids[i]] = x.due[ids[i]] || waiting; !slices.Equal(agreed, stored[i].Anchors) || head.Faults.Unexplained(ids[i]) {
+			changed.Add(anchor.Line{Number: ids[i], Anchors: withoutOfferedSizes(agreed)}, math.MaxInt)
+		}
+	}
+	command := &state.KeepAnchors{Revision: head.Revision, Asked: p.head.Last, Lines: changed.Bytes()}
+	if err != nil || len(command.Lines) > 0 && !x.commit(ctx, command) {
+		x.makeDue(ids)
+	}
+}
+
+func (x *Exchange) makeDue(lines []uint32) {
+	for _, line := range lines {
+		x.due[line] = true
+	}
+}
+
+func withoutOfferedSizes(anchors []anchor.Anchor) []anchor.Anchor {
+	for i := range anchors {
+		anchors[i].Sizes[anchor.Tolerance], anchors[i].Sizes[anchor.Allowance] = 0, 0
+	}
+	return anchors
+}

@@ -1,0 +1,53 @@
+package ingest
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Anchors is the aggregator's side of [wire.KindAnchors].
+type Anchors interface {
+	// Question returns what a collector is being asked, or nil. A new question has a new address.
+	Question(head *state.Head, collector uint32) *wire.Anchors
+	// Take handles a collector's question or answer, and returns the reply if there is one.
+	Take(head *state.Head, collector uint32, message wire.Anchors) *wire.Anchors
+}
+
+// mostUnanswered is after how many questions in a row a link is taken for one that cannot answer.
+const mostUnanswered = 4
+
+// questions is what one link has been asked.
+type questions struct {
+	last       atomic.Pointer[wire.Anchors]
+	unanswered atomic.Int32
+	// first says that the collector's reports come here, and not only their copies. One aggregator's polls are enough.
+	first atomic.Bool
+}
+
+// ask sends the collector any question that it has not had yet.
+func (l *link) ask(head *state.Head) {
+	if l.Anchors == nil || !l.asked.first.Load() || l.asked.unanswered.Load() >= mostUnanswered {
+		return
+	}
+	if question := l.Anchors.Question(head, l.id.Load()); question != nil && l.asked.last.Swap(question) != question {
+		l.asked.unanswered.Add(1)
+		l.send(question.Frame())
+	}
+}
+
+func (l *link) takeAnchors(c caller, body []byte) (reply []byte, _ *wire.Refusal) {
+	message, err := wire.DecodeAnchors(body)
+	if err != nil {
+		return nil, wire.Refuse(0, http.StatusBadRequest, "%v", err)
+	}
+	l.seen(c)
+	if l.Anchors != nil {
+		if answer := l.Anchors.Take(c.head, c.id, message); answer != nil {
+			return answer.Frame(), nil
+		}
+	}
+	return nil, nil
+}

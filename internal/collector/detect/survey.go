@@ -1,0 +1,196 @@
+package detect
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
+)
+
+const (
+	// longestPoll is, in windows, the longest polling interval of a series that a new collector waits for.
+	longestPoll = 90
+	// blameWindows is for how long after its last alert a series may be why its line has an active fault.
+	blameWindows = 32
+	// calmAfter is how many clean samples in a row outweigh earlier bad ones.
+	calmAfter = 20
+	// From a share of oftenZero, the zeros of a series decide what level it learns.
+	oftenZero = 0.25
+)
+
+// A Series is one that has had samples. It is valid until the Detector takes more, or its lines change.
+type Series struct {
+	// Name is the metric's, with any labels that tell it from the line's others.
+	Name string
+	Key  anchor.Key
+	// Last is the time of its last sample, and Interval how long usually passes between them.
+	Last     time.Time
+	Interval time.Duration
+
+	// Stopped says that its line has gone on without it for some polls, and can be judged without it.
+	Stopped bool
+
+	behind time.Duration // its line's last sample
+	d      *Detector
+	m      *metric
+	s      *series
+}
+
+// Survey returns a line's series.
+func (d *Detector) Survey(line int) (all []Series) {
+	d.Learn()
+	latest, window := int64(0), time.Duration(d.buffer.length)
+	for _, s := range d.seriesOf(line) {
+		latest = max(latest, s.Reader.LastTime)
+	}
+	shown := showsNothing
+	for _, r := range d.index[line].refs {
+		m, s, o := d.at(r)
+		if s.Reader.LastTime == 0 {
+			continue
+		}
+		one := Series{Name: s.name(m), Last: time.Unix(0, s.Reader.LastTime), Interval: cmp.Or(time.Duration(s.Reader.Interval), window), d: d, m: m, s: s}
+		one.Key = anchor.KeyOf(one.Name)
+		if one.behind = time.Duration(latest - s.Reader.LastTime); one.behind <= 4*max(one.Interval, window)+time.Minute {
+			shown = max(shown, m.liveness)
+		} else {
+			one.Stopped = !one.Alerting() && !s.missed(m, o, latest)
+		}
+		all = append(all, one)
+	}
+	for i, one := range all {
+		needed := one.m.liveness > shown && one.s.awaited(one.m, latest)
+		all[i].Stopped = one.Stopped && !needed || !one.Alerting() && one.Interval > longestPoll*window
+	}
+	return all
+}
+
+// Own reports whether the series' baseline has been marked as one that was not learnt during a fault. The mark is saved, and goes if the baseline does.
+func (s Series) Own() bool { return s.s.Own }
+
+// SetOwn sets or clears that mark.
+func (s Series) SetOwn(own bool) { s.s.Own = own }
+
+// Current reports whether the series' samples are coming.
+func (s Series) Current() bool { return s.s.Until >= (s.d.buffer.closed+1)*s.d.buffer.length }
+
+// Leveled reports whether it is tested against a baseline, as a link is not.
+func (s Series) Leveled() bool { return len(s.m.sides) > 0 }
+
+// Begun reports whether it has learnt anything that it needs.
+func (s Series) Begun() bool { return s.s.Baseline.Age > 0 || !s.Learning() }
+
+// Learning reports whether more samples like its last will give it its first verdict against a baseline.
+func (s Series) Learning() bool { return s.s.warming(s.m) }
+
+// Warm reports whether it has a baseline.
+func (s Series) Warm() bool { return s.s.Baseline.Age >= WarmUp }
+
+// Counted reports whether a healthy line has bad samples of it now and then: lost probes, errors, or values past a limit.
+func (s Series) Counted() bool { return s.m.limited() && s.m.allowed() > linkAllowed || s.m.errors() }
+
+// Alerting reports whether it has alerted, and has not been found well since.
+func (s Series) Alerting() bool { return s.s.HeldSince != 0 }
+
+// Calm reports whether its recent samples show no sign of a fault.
+func (s Series) Calm() bool {
+	troubled := slices.ContainsFunc(s.s.Counts[:], func(c count) bool {
+		return s.Counted() && !c.idle() && c.Clean < calmAfter || c.Clean == 0 && max(c.Steady, c.Bursty) >= episodeEvidence
+	})
+	return !troubled && !s.Alerting() && s.s.Reach != unreached && !s.s.suspect() && !s.s.away(s.m) && !s.s.Baseline.Rate.suspect()
+}
+
+// Steady reports whether its last level is near its own baseline, on either side. A baseline that was learnt during a fault is not so after the repair.
+func (s Series) Steady() bool {
+	if !s.Warm() || s.m.errors() && s.s.Baseline.Last > s.s.Baseline.Level {
+		return true
+	}
+	y := s.s.lastReference(s.m)
+	return math.Abs(s.s.Baseline.Last-y.anchor) <= max(y.bound, y.tolerance[high], y.tolerance[low])+y.least
+}
+
+// Anchor returns what this collector has learnt of the series. It returns false for a series that the line is taken to have lost for good.
+func (s Series) Anchor() (a anchor.Anchor, _ bool) {
+	m, own, window := s.m, s.s, time.Duration(s.d.buffer.length)
+	a.Key = s.Key
+	lately := own.AlertedAt != 0 && time.Duration(own.Reader.LastTime-own.AlertedAt) < blameWindows*window
+	a.Mark(anchor.Blamed, s.Alerting() || own.faulty() || own.suspect() || lately)
+	a.Mark(anchor.Worked, m.role != noRole && own.Reach >= justReached)
+	a.Mark(anchor.Pending, s.Learning())
+	a.Mark(anchor.Stopped, s.Stopped)
+	if s.Warm() && (own.faulty() || !own.fitful(m)) {
+		l, y := own.baseline(m), own.lastReference(m)
+		tolerance := math.Inf(1)
+		for _, side := range m.sides {
+			tolerance = min(tolerance, max(y.bound, y.harm[side]+y.least))
+		}
+		fault := math.Abs(cmp.Or(own.Fault.Stands, l.Now-l.Usual))
+		fault *= oneIf(a.Has(anchor.Blamed) && m.role == noRole && fault > 2*y.far)
+		former := max(float64(own.Baseline.Former.Seconds-own.Baseline.Stood), 0)
+		if b := &own.Baseline; b.Away >= settleAfter && m.improves(b.Last-b.Level) { // It is about to leave this level.
+			former = max(former, float64(b.Stood))
+		}
+		a.Kind, a.Level = own.Reader.kind(), finite(l.Usual)
+		for which, size := range [anchor.SizeCount]float64{
+			anchor.Noise: l.Noise, anchor.Wander: l.Wander, anchor.Below: l.Below, anchor.Above: l.Above, anchor.Strays: l.Strays,
+			anchor.Rate: l.Rate, anchor.Step: l.Step * oneIf(l.Step > l.Noise/2), anchor.Former: former, anchor.Fault: fault, anchor.Tolerance: tolerance, anchor.Allowance: m.config.Allowance(l.Usual),
+		} {
+			a.Sizes[which] = finite(size)
+		}
+	}
+	gone := own.Retired && s.behind > 0 || s.Stopped && s.behind > retiredAfter
+	return a, !gone
+}
+
+func finite(v float64) float32 {
+	if math.IsNaN(v) {
+		return 0
+	}
+	return float32(min(max(v, -math.MaxFloat32), math.MaxFloat32))
+}
+
+func (r *reader) kind() anchor.Kind {
+	if r.Counter {
+		return anchor.Counter
+	}
+	return anchor.Gauge
+}
+
+var volumeName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|traffic|bps|throughput`)
+
+// fitful reports whether a series is traffic that often stands still. Its level then says little, even of the same line.
+// Under an unknown name it could be a count of errors, whose level must be passed on.
+func (s *series) fitful(m *metric) bool {
+	b := &s.Baseline
+	idle := s.Reader.Counter && s.Reader.Span.idles(pace{poll: s.Reader.Interval})
+	use := (m.quantity == usage || volumeName.MatchString(m.name)) && (b.Varied || s.Reader.Counter)
+	return m.config.Bad != High && (idle || use && (b.Zeros > oftenZero || b.Between))
+}
+
+// reach returns how far under and over a level a series has been while it was healthy.
+func (s *series) reach(m *metric, level float64) (below, above float64) {
+	b := &s.Baseline
+	least, most := b.Least, b.Most
+	if f := &b.Former; f.Seconds > 0 && !f.Accepted && (len(m.sides) > 1 || b.Stood < f.Seconds) {
+		least, most = min(least, f.Level), max(most, f.Level)
+	}
+	return max(level-least, 0), max(most-level, 0)
+}
+
+// Forget drops the series' baseline, so that it warms up again.
+func (s Series) Forget() {
+	s.d.beforeChange()
+	s.s.forgetBaseline()
+	s.s.Retried = true
+}
+
+// Worsened reports whether a line's last alert stands whatever its baselines are worth.
+// It cannot be a repair if it is past a limit, or in a metric's only bad direction. trusted says of other series whether theirs are good.
+func (d *Detector) Worsened(line int, trusted func(Series) bool) bool {
+	return slices.ContainsFunc(d.Why(line), func(cause Baseline) bool {
+		return cause.Alerting && (!cause.TwoSided || slices.ContainsFunc(d.Survey(line), func(s Series) bool { return s.Name == cause.Metric && trusted(s) }))
+	})
+}

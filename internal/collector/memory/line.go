@@ -1,0 +1,194 @@
+package memory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/anchor"
+)
+
+// A line has a series that is not Own, or may have one that this collector has yet to be sent.
+type line struct {
+	// restarted says that all its series were Own before a restart.
+	restarted bool
+	// since is the first window that the cluster's news must cover before the line can leave.
+	since int64
+
+	// These are of the cluster's last answer.
+	answered   bool
+	answeredIn int64 // the window in which it was asked for
+	askAt      int64 // the first window in which to ask again
+	past       anchor.Past
+	open       bool // the line has a fault that may still be there
+	listed     bool // it has anchors, so a series that they lack is new to everybody
+	checks     []*check
+
+	sampled bool
+	// founder says that it had samples here before anybody had judged it.
+	founder bool
+	// contested says that it was faulty when the collector met it, or that those who had it before could not call it healthy.
+	// A level that was learnt of it with no anchor is then not offered.
+	contested bool
+	// watched says that its earlier collectors are still judging its fault, and explained that this one has found it.
+	watched, explained bool
+
+	// These are of the last window.
+	reported bool  // it is in the duty that is reported, and not only coming
+	doubt    Doubt // why it is not called healthy
+	clear    bool  // the test found a clear fault
+	alerts   bool  // and that was reported
+	passedIn int64 // the last window in which it was called healthy
+}
+
+func newLine() *line {
+	return &line{doubt: Doubt{Reason: Asking}}
+}
+
+func (l *line) due(window int64, well, faulty bool) bool {
+	switch {
+	case window < l.askAt:
+		return false
+	case !l.answered:
+		return !l.restarted || !well
+	case faulty && !l.settled(faulty):
+		return true
+	}
+	return window >= l.answeredIn+askAgainIfBlind && (l.past&anchor.New != 0 || l.sampled && l.doubt.Reason != "")
+}
+
+// settled reports whether the last answer says where any fault that the line has now is.
+func (l *line) settled(faulty bool) bool {
+	return !faulty || l.past&anchor.Faulty != 0 && (l.past&anchor.Unexplained == 0 || l.explained)
+}
+
+// trusts reports whether a series' baseline is known to be a healthy level.
+func (l *line) trusts(s detect.Series) bool {
+	return s.Own() || slices.ContainsFunc(l.checks, func(c *check) bool { return c.anchored && c.series == s.Name })
+}
+
+// A pairing matches a line's series with its checks.
+type pairing struct {
+	all []detect.Series
+	// checks has each series' check, or nil if it is new to everybody. missing has the checks whose series have had no samples.
+	checks, missing []*check
+}
+
+// pair gives a line that has no anchors a check for each series, as if the cluster lacked only its level.
+// An anchor with no labels may be from before they were kept, and goes to its metric's only series.
+func (l *line) pair(all []detect.Series) pairing {
+	p := pairing{all: all, checks: make([]*check, len(all))}
+	if !l.answered {
+		return p
+	}
+	exact, sole := map[anchor.Key]int{}, map[string]int{}
+	for i, s := range all {
+		if _, another := sole[s.Key.Metric]; another {
+			sole[s.Key.Metric] = -1
+		} else {
+			sole[s.Key.Metric] = i
+		}
+		exact[s.Key] = i
+	}
+	for _, c := range slices.Backward(l.checks) { // Those with labels come first.
+		i, found := exact[c.told.Key]
+		if !found && c.told.Labels == 0 {
+			i, found = sole[c.told.Metric]
+		}
+		if found && i >= 0 && p.checks[i] == nil {
+			p.checks[i] = c
+		} else {
+			p.missing = append(p.missing, c)
+		}
+	}
+	for i, s := range all {
+		if !l.listed && p.checks[i] == nil {
+			p.checks[i] = &check{unlisted: true, told: anchor.Anchor{Key: s.Key, Marks: anchor.Pending}}
+			p.checks[i].told.Mark(anchor.Stopped, s.Own() && s.Stopped)
+			l.checks = append(l.checks, p.checks[i])
+		}
+	}
+	return p
+}
+
+// lacking returns the missing checks that the line cannot be called healthy without. One that is not blamed is let
+// off if its metric has got a working series that is new to everybody for each that is missing, as by a renaming.
+func (p pairing) lacking(l *line) []*check {
+	awaited := slices.DeleteFunc(slices.Clone(p.missing), func(c *check) bool { return c.done || !c.awaited(l) })
+	short := map[string]int{}
+	for _, c := range awaited {
+		short[c.told.Metric]++
+	}
+	for i, s := range p.all {
+		if p.checks[i] == nil && short[s.Key.Metric] > 0 && s.Current() && s.Calm() {
+			short[s.Key.Metric]--
+		}
+	}
+	return slices.DeleteFunc(awaited, func(c *check) bool { return short[c.told.Metric] == 0 && !c.anchor(l).Has(anchor.Blamed) })
+}
+
+// lasting orders the reasons by how much they need an operator.
+var lasting = []Reason{"", Recovering, NoSamples, NoAnchor, Outside}
+
+// doubt returns why a line cannot be called healthy now.
+func (m *Memory) doubt(window int64, position int, l *line, news *News) (worst Doubt) {
+	switch faulty := news.Faulty.Has(uint32(position)); {
+	case l.restarted && faulty && l.past&anchor.Faulty == 0, !l.answered && !l.restarted:
+		return Doubt{Reason: Asking}
+	case !l.answered, l.listed && !slices.ContainsFunc(l.checks, func(c *check) bool { return !c.done && (c.series != "" || c.awaited(l)) }):
+		return Doubt{}
+	}
+	p := l.pair(m.detector.Survey(position))
+	l.sampled = len(p.all) > 0
+	l.founder = l.founder || l.sampled && l.past&anchor.New != 0 && window-l.answeredIn <= newFor
+	if lacking := p.lacking(l); len(lacking) > 0 {
+		worst = Doubt{NoSamples, lacking[0].told.Metric}
+	}
+	for i, c := range p.checks {
+		if c == nil || c.done {
+			continue
+		}
+		if reason := c.reason(l, p.all[i], m.started); slices.Index(lasting, reason) > slices.Index(lasting, worst.Reason) {
+			worst = Doubt{reason, c.told.Metric}
+		}
+	}
+	return worst
+}
+
+// advance moves a line's series on, and reports whether all are Own.
+func (m *Memory) advance(window int64, position int, l *line, news *News) (over bool) {
+	l.since, l.reported = cmp.Or(l.since, window), news.Reported.Has(uint32(position))
+	faulty, blind := news.Faulty.Has(uint32(position)), news.Blind.Has(uint32(position))
+	covered := news.Told && news.Window >= l.since-1
+	if l.restarted && (l.clear || covered && news.Well(position)) {
+		return true
+	}
+	if l.doubt = m.doubt(window, position, l, news); !l.answered {
+		return false
+	}
+	p := l.pair(m.detector.Survey(position))
+	l.contested = l.contested || !l.reported && l.sampled && news.Told && blind
+	l.watched = !l.reported && news.Fresh && faulty && !blind
+	l.explained = faulty && (l.explained || l.clear && m.detector.Worsened(position, l.trusts))
+	// An honest member that was sure of the line has passed it, in a window in which this collector did not.
+	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn
+	for _, c := range p.missing {
+		c.missing += m.window
+		c.excused = c.excused || vouched && l.reported
+		c.done = !c.awaited(l) && c.missing > forgetAfter
+	}
+	for i, s := range p.all {
+		c := p.checks[i]
+		if c != nil && !c.done {
+			c.series, l.restarted = s.Name, l.restarted && s.Own()
+			m.follow(window, l, c, s, news, faulty, vouched)
+		}
+		if !s.Own() && (c == nil || c.done) {
+			s.SetOwn(true)
+			m.unsaved = true
+		}
+	}
+	l.doubt = m.doubt(window, position, l, news)
+	unfinished := slices.ContainsFunc(l.checks, func(c *check) bool { return !c.done })
+	return !unfinished && (l.founder || l.sampled && covered && l.settled(faulty))
+}

@@ -1,0 +1,69 @@
+package anchor
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// A Line is the anchors of one line.
+type Line struct {
+	// Number is the line's position in a duty, or in the log its id.
+	Number uint32
+	// Past is only in an aggregator's answer.
+	Past    Past
+	Anchors []Anchor
+}
+
+// Past is a set of facts about a line.
+type Past uint8
+
+const (
+	// New says that the line has been blind ever since it was added, so nobody knows it better than the asker.
+	New Past = 1 << iota
+	// Faulty says that it has an active fault.
+	Faulty
+	// Unexplained says that the fault may be in any series, since none is Blamed.
+	Unexplained
+)
+
+// A Pack writes lines, in ascending order, with a table of names of their own. Its zero value is empty.
+type Pack struct {
+	names Names
+	table []byte
+	lines []byte
+}
+
+// Add appends a line, unless that would take the pack over a size.
+func (p *Pack) Add(line Line, most int) (added bool) {
+	table := p.table
+	if p.names.Add(line.Anchors) || table == nil {
+		table = p.names.Encode()
+	}
+	lines := p.names.Append(append(binary.AppendUvarint(p.lines, uint64(line.Number)), byte(line.Past)), line.Anchors)
+	if added = len(table)+len(lines) <= most; added {
+		p.table, p.lines = table, lines
+	}
+	return added
+}
+
+// Bytes returns what Unpack reads. Nothing may be added after an Add that has failed.
+func (p *Pack) Bytes() []byte { return append(p.table[:len(p.table):len(p.table)], p.lines...) }
+
+// Unpack reads a Pack.
+func Unpack(data []byte) (lines []Line, _ error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	r := reader{data: data}
+	for names := r.names(); len(r.data) > 0; {
+		line := Line{uint32(r.number(math.MaxUint32)), Past(r.bytes(1)[0]), r.anchors(names)}
+		if len(lines) > 0 && line.Number <= lines[len(lines)-1].Number {
+			r.fail()
+		}
+		lines = append(lines, line)
+	}
+	if err := r.end(); err != nil {
+		return nil, err
+	}
+	return lines, nil
+}

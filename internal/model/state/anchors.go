@@ -1,0 +1,230 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Each line's anchors are stored under prefixAnchors and its id, against the table of names under keyAnchorNames.
+// The prefix is short because every line has such a key.
+const (
+	prefixAnchors = "a/"
+	// prefixAbsent and a retired line's id hold the rounds of expireAnchors that it has been through.
+	prefixAbsent = "anchors-absent/"
+	// A retired line's anchors wait for its return for absentRounds, each of which takes expiryRound.
+	absentRounds, expiryRound = 30, 24 * time.Hour
+)
+
+var keyAnchorNames = []byte("anchor-names")
+
+// anchorTable reads stored anchors, and writes them if its Reader is a Tx.
+type anchorTable struct {
+	raftlog.Reader
+	names *anchor.Names
+}
+
+func openAnchors(r raftlog.Reader) (anchorTable, error) {
+	data, err := r.Get(keyAnchorNames)
+	if err != nil {
+		return anchorTable{}, err
+	}
+	names, err := anchor.ReadNames(data)
+	return anchorTable{r, names}, err
+}
+
+func (t anchorTable) get(line uint32) ([]anchor.Anchor, error) {
+	data, err := t.Get(numberedKey(prefixAnchors, line))
+	if err != nil || data == nil {
+		return nil, err
+	}
+	anchors, err := t.names.Read(data)
+	if err != nil {
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	return anchors, nil
+}
+
+func (t anchorTable) put(tx raftlog.Tx, line uint32, anchors []anchor.Anchor) {
+	if len(anchors) == 0 {
+		tx.Delete(numberedKey(prefixAnchors, line))
+		return
+	}
+	if t.names.Add(anchors) {
+		tx.Set(keyAnchorNames, t.names.Encode())
+	}
+	tx.Set(numberedKey(prefixAnchors, line), t.names.Append(nil, anchors))
+}
+
+// KeepAnchors stores what committees have agreed on.
+type KeepAnchors struct {
+	// Revision and Asked are the head's Revision and Last when the members were asked.
+	// A later revision may hold an acceptance or an evacuation, which their answers predate.
+	Revision uint64 `json:"revision"`
+	Asked    int64  `json:"asked"`
+	// Lines is an anchor.Pack, by id.
+	Lines []byte `json:"-"`
+}
+
+// Kind implements Command.
+func (*KeepAnchors) Kind() Kind { return 1600 }
+
+func (k *KeepAnchors) bulk() *[]byte { return &k.Lines }
+
+func (k *KeepAnchors) apply(c *change) ([]byte, error) {
+	h := c.head
+	if !h.mayKeep(k.Revision, k.Asked) {
+		return refuse("these anchors are out of date")
+	}
+	lines, err := anchor.Unpack(k.Lines)
+	if err != nil {
+		return refuse("%v", err)
+	}
+	table, err := openAnchors(c.tx)
+	if err != nil {
+		return nil, err
+	}
+	var kept []uint32
+	for _, line := range lines {
+		if !h.Current.Inventory.Active(line.Number) {
+			continue
+		}
+		table.put(c.tx, line.Number, line.Anchors)
+		// Answers from before a fault began do not say where it is.
+		if h.Faults.Has(line.Number) && int64(h.Faults.Owed(line.Number)) > h.Last-k.Asked {
+			kept = append(kept, line.Number)
+		}
+	}
+	c.markFaults(kept, (*word).keep)
+	return nil, nil
+}
+
+// mayKeep reports whether answers to a question that was asked at some revision, and after some window, still count.
+func (h *Head) mayKeep(revision uint64, asked int64) bool {
+	return h.Faults != nil && h.Current != nil && revision == h.Revision && asked <= h.Last && h.Last-asked < RecoveryWindows
+}
+
+// Anchors returns what the log holds for each of some lines. An anchor is Blamed only for the fault that its line has now.
+func (s *Store) Anchors(head *Head, lines []uint32) ([]anchor.Line, error) {
+	return view(s, func(r raftlog.Reader) ([]anchor.Line, error) {
+		table, err := openAnchors(r)
+		found := make([]anchor.Line, len(lines))
+		for i := 0; i < len(lines) && err == nil; i++ {
+			found[i].Number = lines[i]
+			found[i].Anchors, err = table.get(lines[i])
+			found[i].Past = head.Faults.settleBlame(lines[i], found[i].Anchors)
+		}
+		return found, err
+	})
+}
+
+// settleBlame takes the blame for an earlier fault off a line's anchors, and returns its past.
+// So the end of a fault needs no write.
+func (f *ActiveFaults) settleBlame(line uint32, anchors []anchor.Anchor) (past anchor.Past) {
+	open := f.Has(line) && !f.Mended(line)
+	for i := range anchors {
+		if !open || !f.Kept(line) {
+			anchors[i].Mark(anchor.Blamed, false)
+			anchors[i].Sizes[anchor.Fault] = 0
+		}
+	}
+	switch {
+	case open && !slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) }):
+		return anchor.Faulty | anchor.Unexplained
+	case f.Has(line):
+		return anchor.Faulty
+	case !f.Judged(line):
+		return anchor.New
+	}
+	return 0
+}
+
+// distrust marks the anchors of an evacuated committee's lines.
+func (c *change) distrust(lines []uint32) error {
+	c.dropReserves(lines)
+	table, err := openAnchors(c.tx)
+	for i := 0; i < len(lines) && err == nil; i++ {
+		var anchors []anchor.Anchor
+		if anchors, err = table.get(lines[i]); len(anchors) > 0 {
+			for j := range anchors {
+				anchors[j].Mark(anchor.Distrusted, true)
+			}
+			table.put(c.tx, lines[i], anchors)
+		}
+	}
+	return err
+}
+
+// carryAnchors gives the lines that a staged inventory adds the anchors with which they were retired.
+func (c *change) carryAnchors(current, staged *placement.Inventory) error {
+	issued := uint32(current.Len())
+	var stale [][]byte // An epoch that was staged before may have given these ids to other lines.
+	err := c.tx.Scan(numberedKey(prefixAnchors, issued), numberedKey(prefixAnchors, math.MaxUint32), false, func(key, _ []byte) bool {
+		stale = append(stale, slices.Clone(key))
+		return true
+	})
+	for _, key := range stale {
+		c.tx.Delete(key)
+	}
+	for line := issued; int(line) < staged.Len() && current.Count() < current.Len() && err == nil; line++ {
+		if was, ok := current.Lookup(staged.Name(line)); ok {
+			err = c.copyValue(numberedKey(prefixAnchors, was), numberedKey(prefixAnchors, line))
+		}
+	}
+	return err
+}
+
+func (c *change) copyValue(from, to []byte) error {
+	data, err := c.tx.Get(from)
+	if data != nil {
+		c.tx.Set(to, slices.Clone(data))
+	}
+	return err
+}
+
+// expireAnchors takes a window's share of a round of the retired lines.
+func (c *change) expireAnchors(window int64) error {
+	inventory, round := c.head.Current.Inventory, max(1, int64(expiryRound/c.head.Schedule.Window))
+	for id := window % round; id < int64(inventory.Len()); id += round {
+		if inventory.Active(uint32(id)) {
+			continue
+		}
+		anchors, absent := numberedKey(prefixAnchors, uint32(id)), numberedKey(prefixAbsent, uint32(id))
+		stored, err := c.tx.Get(anchors)
+		count, countErr := c.tx.Get(absent)
+		if err := errors.Join(err, countErr); err != nil {
+			return err
+		}
+		switch rounds, _ := binary.Uvarint(count); {
+		case stored == nil:
+		case rounds < absentRounds:
+			c.tx.Set(absent, binary.AppendUvarint(nil, rounds+1))
+		default:
+			c.tx.Delete(anchors)
+			c.tx.Delete(absent)
+		}
+	}
+	return nil
+}
+
+// Evacuating reports whether the staged epoch evacuates a committee of the current one.
+func (h *Head) Evacuating(committee int) bool {
+	return h.Next != nil && committee < len(h.Next.Committees) && h.Next.Committees[committee].Evacuated
+}
+
+// evacuating returns the lines of the committees that are being evacuated.
+func (h *Head) evacuating() (lines []uint32) {
+	for c, committee := range h.Current.Committees {
+		if h.Evacuating(c) {
+			lines = append(lines, committee.Lines...)
+		}
+	}
+	return lines
+}

@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+const (
+	// KindAnchors is a frame that holds an Anchors. It goes both ways, and gets no Status.
+	KindAnchors Kind = 13
+	// KindHandover is a question from a collector of 0.4.0 or earlier. It gets no answer, so the lines that it is about stay blind.
+	KindHandover Kind = 8
+)
+
+const (
+	// MaxAnchorsSize bounds the body of a KindAnchors frame from a collector.
+	MaxAnchorsSize = 64 << 10
+	// MaxAsked is how many lines one question may be about.
+	MaxAsked = 1024
+)
+
+// Anchors asks about some lines of a duty, or answers. An aggregator polls a committee
+// for what its members have learnt. A collector asks an aggregator for what the log holds.
+type Anchors struct {
+	// Revision and Epoch name the assignment, and the duty in it, that the positions refer to.
+	Revision, Epoch uint64
+	// Window is the one in which the question was asked. An answer repeats it.
+	Window int64
+	// Poll says that the question is an aggregator's.
+	Poll bool
+	// Asked has a question's positions, ascending.
+	Asked []uint32
+	// Moved has, in the answer to a poll, the further lines whose anchors the member would now give differently.
+	Moved lineset.Bitmap
+	// Lines is an answer's anchor.Pack. It may leave out lines that were asked about.
+	Lines []byte
+}
+
+// Reply returns an answer that has no lines yet.
+func (a Anchors) Reply() *Anchors {
+	return &Anchors{Revision: a.Revision, Epoch: a.Epoch, Window: a.Window, Poll: a.Poll}
+}
+
+// anchorsHeader is the fixed part of a frame's body. Asked, Moved and Lines follow.
+type anchorsHeader struct {
+	Revision, Epoch uint64
+	Window          int64
+	Poll            bool
+	Asked, Moved    uint16 // their lengths
+}
+
+// Frame returns a whole frame.
+func (a Anchors) Frame() []byte {
+	var body []byte
+	for _, part := range []any{anchorsHeader{a.Revision, a.Epoch, a.Window, a.Poll, uint16(len(a.Asked)), uint16(len(a.Moved))}, a.Asked, []uint64(a.Moved)} {
+		body, _ = binary.Append(body, binary.BigEndian, part) // It fails only on other types.
+	}
+	return Frame(KindAnchors, append(body, a.Lines...))
+}
+
+// DecodeAnchors reads the body of a KindAnchors frame, but for its Lines. They share memory with it.
+func DecodeAnchors(body []byte) (Anchors, error) {
+	var h anchorsHeader
+	read, err := binary.Decode(body, binary.BigEndian, &h)
+	if err != nil || len(body) < read+4*int(h.Asked)+8*int(h.Moved) {
+		return Anchors{}, errors.New("the frame of anchors is cut short")
+	}
+	if h.Asked > MaxAsked {
+		return Anchors{}, fmt.Errorf("ask for the anchors of at most %d lines at a time", MaxAsked)
+	}
+	a := Anchors{h.Revision, h.Epoch, h.Window, h.Poll, make([]uint32, h.Asked), make(lineset.Bitmap, h.Moved), nil}
+	for _, part := range []any{a.Asked, []uint64(a.Moved)} {
+		size, _ := binary.Decode(body[read:], binary.BigEndian, part) // Its length was checked.
+		read += size
+	}
+	for i := 1; i < len(a.Asked); i++ {
+		if a.Asked[i] <= a.Asked[i-1] {
+			return Anchors{}, errors.New("ask for anchors in ascending order of position")
+		}
+	}
+	a.Lines = body[read:]
+	return a, nil
+}
