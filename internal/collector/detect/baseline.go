@@ -57,11 +57,12 @@ type baseline struct {
 	Fractional  bool    // some value was not a whole number
 	Idle        bool    // it has had a healthy window at zero since it was last seen at Level
 	Between     bool    // and then one far above, so Level only lies between its two levels
-	Varied      bool    // some value was neither 0 nor 1
-	Rejoined    uint8   // windows in Seeds since the series came back near Level
-	Steps       uint8   // windows that had a step, up to trustedSteps
-	Age         uint16  // windows learnt from, up to patience
-	Away        uint16  // windows in a row in which the level was far from Level, on one side
+	Sessions    sessions
+	Varied      bool   // some value was neither 0 nor 1
+	Rejoined    uint8  // windows in Seeds since the series came back near Level
+	Steps       uint8  // windows that had a step, up to trustedSteps
+	Age         uint16 // windows learnt from, up to patience
+	Away        uint16 // windows in a row in which the level was far from Level, on one side
 }
 
 // seed takes one of the first windows, whose values are sorted.

@@ -68,6 +68,7 @@ type common struct {
 	restless bool
 	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
 	erratic bool
+	use     use // that is usual
 }
 
 // advance ends a window.
@@ -78,6 +79,7 @@ func (m *metric) advance() {
 	grown := 0.0                           // lines, of which a young one counts in part
 	peak, fractional := 0.0, false
 	c := common{signed: m.config.Signed}
+	var uses uses
 	c.good, c.poor = m.usualLevels()
 	outage := m.sharedOutage()
 	for i := range m.series {
@@ -86,6 +88,10 @@ func (m *metric) advance() {
 			continue
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
+		c.kinds.add(&s.Reader)
+		if uses.add(b.Sessions); b.keptAlive() { // Its swings are no noise of the steady lines.
+			continue
+		}
 		for check := range all {
 			switch t := &s.Counts[check].History.Healthy; {
 			case t.Samples == 0 || check == limit && outage(s):
@@ -113,7 +119,6 @@ func (m *metric) advance() {
 		}
 		grown += float64(b.Age) / patience
 		lines, restless = lines+1, restless+int(oneIf(s.Alerts > restlessAlerts-1))
-		c.kinds.add(&s.Reader)
 	}
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
@@ -123,6 +128,7 @@ func (m *metric) advance() {
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
+	c.use = uses.usual()
 	c.habits[limit] = all[limit].habits(commonShare)
 	for _, side := range m.sides {
 		share := float32(commonShare)

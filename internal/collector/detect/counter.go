@@ -209,7 +209,7 @@ func (r *reader) read(m *metric, values []float64, samples []sample, at moment, 
 			if y.open = !ended; got.cached > 0 {
 				y = yield{values: y.values[:0], cached: got.cached}
 			}
-			if ended {
+			if ended && (got.perSecond > 0 || m.quantity != delay) { // A sum of delays stands still when nothing answers, which is no short delay.
 				y.values, y.covered = append(y.values, got.perSecond), y.covered+got.length
 			}
 		}

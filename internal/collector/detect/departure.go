@@ -65,6 +65,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		return 0, false
 	}
+	s.noteSession(m, previous, elapsed, at.dead)
 	if s.neverLive(m) {
 		if b.Last != b.Level {
 			s.forgetBaseline()
@@ -75,7 +76,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if t.polls = len(values); s.Reader.Counter && m.spanned() {
 		t.polls = max(t.polls, int(float32(elapsed)/s.Reader.Interval+0.5))
 	}
-	t.teaches = at.teaches && (s.Departed || s.Fault.Probation == 0)
+	t.teaches = at.teaches && !b.keptAlive() && (s.Departed || s.Fault.Probation == 0)
 	t.outage = s.followOutage(m, at)
 	t.measure(m, s, values)
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
@@ -322,7 +323,7 @@ func (t *sideTest) judge(v, move float64) (bad, doubt float64) {
 
 // dead reports whether a value is nothing at all, which is worse than very little, however noisy the series.
 func (t *sideTest) dead(v float64) bool {
-	return v == 0 && t.side == low && t.level > max(t.noise, t.tolerance[low], 20*t.step)
+	return v == 0 && t.side == low && t.level > max(t.noise*oneIf(!t.neverZero), t.tolerance[low], 20*t.step)
 }
 
 // grade fills the buffers with how bad each value is, and with its rung.

@@ -40,6 +40,7 @@ type reference struct {
 	harm [2]float64
 	// events marks a count of a few things, of which one matters. In any other series one step is no change.
 	events, mostlyZero bool
+	neverZero          bool    // it has been zero too seldom for its noise to explain that
 	count              bool    // it may be one of calls
 	least              float64 // the move that is a change
 }
@@ -53,6 +54,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 	if s.Reader.Counter {
 		unit = 1e9 / max(float64(s.Reader.Interval), float64(m.config.Span)*oneIf(m.spanned()))
+		if total := s.Reader.LastValue; m.config.Tolerance.Stated && total != math.Trunc(total) { // It counts no things, so 1 may be a great deal.
+			unit = 0
+		}
 	} else if m.role != noRole {
 		if unit = m.oneProbe(); !m.config.Tolerance.Stated && s.Reader.Interval >= float32(slowPoll) {
 			tolerance = unit // Congestion seldom spans two polls.
@@ -110,7 +114,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	if !m.stated() && m.resting && !y.count && !y.events && y.roam == 0 && b.Age > 2*WarmUp {
 		y.leash = max(m.tolerance(b.Anchor), noisy)
 	}
-	if m.erratic {
+	use := s.use(m)
+	y.mostlyZero, y.neverZero = y.mostlyZero || use == oftenIdle, b.keptAlive()
+	if m.erratic || use > steadyUse {
 		y.harm = [2]float64{high: math.Inf(1), low: size}
 	}
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)

@@ -30,5 +30,5 @@ metrics:
 
   # smokeping_prober counts answers, and adds up their delays. A line that loses pings gives fewer answers a second. Its "host" is the target.
   smokeping_response_duration_seconds_count: {kind: counter, bad: low, tolerance: 15%, span: 1m, distance: 0, labels: [host]}
-  smokeping_response_duration_seconds_sum: {kind: counter, bad: high, tolerance: 100%, span: 1m, distance: 200%, labels: [host]}
+  smokeping_response_duration_seconds_sum: {measures: delay, kind: counter, bad: high, tolerance: 100%, span: 1m, distance: 200%, labels: [host]}
   "smokeping_{response_duration_seconds_bucket,requests_total,response_ttl,response_duplicates_total,send_errors_total,receive_errors_total,prober_*}": *ignored

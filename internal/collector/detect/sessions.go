@@ -1,0 +1,80 @@
+package detect
+
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
+)
+
+// A household's traffic comes in sessions, with keepalives or nothing between them. Neither the start of one nor its end is a fault.
+const (
+	// A session has sessionTimes the traffic of the time between.
+	sessionTimes = 5
+	// Traffic is steady again after sessionMemory with no start or end of one.
+	sessionMemory = 24 * time.Hour
+	// Sessions are usual for a metric once sessionShare of its lines have begun one, and at least sessionLines.
+	sessionShare, sessionLines = 0.03, 3
+	// A line with keepalives is at zero for under rareZeros of its values.
+	rareZeros = 0.02
+)
+
+// A use is what a series of traffic has shown of its line's users. Each excuses more than the one before.
+type use uint8
+
+const (
+	steadyUse  use = iota // as far as is known
+	inSessions            // so only a fall to zero is a fault
+	oftenIdle             // and it is zero between them, so no fall is
+)
+
+// sessions is what a baseline remembers of them. A first surge may be a flood, so it is only Begun until it ends, or sessions are usual.
+type sessions struct {
+	Use, Begun use
+	Steady     float32 // seconds since one began or ended
+}
+
+// keptAlive reports whether traffic comes in sessions, and is hardly ever zero between them.
+func (b *baseline) keptAlive() bool { return b.Sessions.Use == inSessions && b.Zeros < rareZeros }
+
+// uses counts a metric's series by what they have shown.
+type uses [oftenIdle + 1]float64
+
+func (u *uses) add(s sessions) { u[min(max(s.Use, s.Begun), oftenIdle)]++ }
+
+func (u *uses) usual() use {
+	enough := max(sessionShare*(u[steadyUse]+u[inSessions]+u[oftenIdle]), sessionLines)
+	return use(oneIf(u[inSessions]+u[oftenIdle] >= enough) + oneIf(u[oftenIdle] >= enough))
+}
+
+// use returns what a series is taken for. A young one may have begun in a session, so it goes by the other lines. They end no fault.
+func (s *series) use(m *metric) use {
+	if s.Baseline.Age < patience && !s.faulty() {
+		return max(s.Baseline.Sessions.Use, m.use)
+	}
+	return s.Baseline.Sessions.Use
+}
+
+// noteSession takes a window's level. It needs the one before too, since one rate of a counter may be wrong.
+func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration, dead bool) {
+	if m.config.Measures != profile.Traffic || m.config.Bad != "" || m.stated() || dead || s.Departed && s.Fault.Under {
+		return
+	}
+	b, own := &s.Baseline, &s.Baseline.Sessions
+	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
+	surging := least > sessionTimes*b.Level
+	switch own.Steady += float32(elapsed.Seconds()); {
+	case surging:
+		own.Begun, own.Steady = inSessions+use(oneIf(b.Zeros > 0.5 || b.Level == 0)), 0
+	case most < b.Level/sessionTimes && (most > 0 || s.use(m) == oftenIdle):
+		own.Use, own.Steady = s.use(m), 0
+	case own.Steady > float32(sessionMemory.Seconds()):
+		*own = sessions{}
+	}
+	if !surging || m.use > steadyUse {
+		own.Use = max(own.Use, own.Begun)
+	}
+	if own.Use > was {
+		s.Departed, s.Fault = false, fault{}
+		s.endExcursions()
+	}
+}

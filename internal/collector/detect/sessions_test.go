@@ -1,0 +1,92 @@
+package detect
+
+import (
+	"fmt"
+	"math"
+	"testing"
+)
+
+// households stream for 25 minutes about once in an hour and a half, and otherwise send so many bytes a second. Lines from steady on always stream.
+type households struct {
+	idle      float64
+	steady    int
+	share     [30]float64 // of its traffic that each line has lost
+	streaming [30]bool
+	totals    [30]float64
+}
+
+func (h *households) polled(b *bench, seconds int) signal {
+	b.metric = "ifHCInOctets"
+	return every(seconds, func(line, _ int) float64 {
+		on := &h.streaming[line]
+		*on = *on != (b.random.Float64() < float64(seconds)/(4000-2500*oneIf(*on)))
+		rate := h.idle
+		if *on || line >= h.steady {
+			rate = 5e5
+		}
+		h.totals[line] += math.Round(rate * float64(seconds) * (1 - h.share[line]) * (1 + 0.05*b.random.NormFloat64()))
+		return h.totals[line]
+	})
+}
+
+func TestAHouseholdsSessionsAreNoFault(t *testing.T) {
+	t.Parallel()
+	for _, h := range []households{{idle: 150, steady: 30}, {idle: 150, steady: 12}, {idle: 0, steady: 30}} {
+		for _, poll := range []int{10, 60} {
+			t.Run(fmt.Sprint(h.idle, h.steady, poll), func(t *testing.T) {
+				t.Parallel()
+				h, b := h, newBench(t, 30, Config{})
+				s := h.polled(b, poll)
+				b.alertsOf(1000, s)
+				alerts, blind := 0.0, 0.0
+				for range 2000 {
+					for _, p := range b.next(s) {
+						alerts, blind = alerts+oneIf(p <= alertAt), blind+oneIf(math.IsNaN(p))
+					}
+				}
+				if alerts > 0 || blind > 600 {
+					t.Fatalf("of 60,000 verdicts, %v alert and %v are blind", alerts, blind)
+				}
+			})
+		}
+	}
+}
+
+func TestAHouseholdsStopAlertsAndSoDoesASteadyNeighboursFall(t *testing.T) {
+	t.Parallel()
+	h, b := households{idle: 150, steady: 12}, newBench(t, 30, Config{})
+	s := h.polled(b, 10)
+	b.alertsOf(2000, s)
+	for line := range 6 {
+		h.share[line] = 1
+	}
+	h.share[29] = 0.9
+	b.alertsOf(10, s)
+	for range 500 {
+		for line, p := range b.next(s) {
+			if (p <= alertAt) != (h.share[line] > 0) {
+				t.Fatalf("line %d has lost %v of its traffic, and p = %v", line, h.share[line], p)
+			}
+		}
+	}
+}
+
+func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
+	t.Parallel()
+	b, totals, delay := newBench(t, 5, Config{}), make([]float64, 5), 0.003
+	b.metric = "smokeping_response_duration_seconds_sum"
+	s := every(60, func(line, _ int) float64 {
+		totals[line] += (0.003 + (delay-0.003)*oneIf(line == 0)) * (60 + b.random.NormFloat64())
+		return totals[line]
+	})
+	b.quiet(600, s)
+	delay = 0.015
+	b.within(30, s)
+	delay = 0.003
+	b.alertsOf(60, s)
+	delay = 0
+	b.alertsOf(3*8640, s)
+	delay = 0.003
+	b.alertsOf(30, s)
+	b.sighted(200, s)
+}
