@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A prober sends a line's link, and one more metric, under its own name.
@@ -305,7 +307,7 @@ func TestLimitASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing.T) {
 	})
 }
 
-func TestLimitPollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
+func TestKnownIssuePollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
 	polled := func(host, name string, status int) []string {
 		return []string{fmt.Sprintf("if,host=%s,ifName=%s0/1 ifOperStatus=%d", host, name, status), fmt.Sprintf("if,host=%s,ifName=%s0/2 ifOperStatus=1", host, name)}
 	}
@@ -316,9 +318,7 @@ func TestLimitPollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
 		b.wantRows(5, 5, 0, polled("b", "GigabitEthernet", 2)...)
 		b.send(3, always(polled("b", "GigabitEthernet", 1)...))
 		_, blind := b.send(10, always(polled("b", "GigabitEthernet", 1)...))
-		if blind < 10 {
-			t.Errorf("%d of 10 windows were blind after the repair", blind)
-		}
+		knownbug.Shows(t, blind == 10, "%d of 10 windows were blind after the repair", blind)
 	})
 }
 
