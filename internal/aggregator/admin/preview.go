@@ -43,7 +43,7 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 		}
 	}
 	if plan.Risks = risks(before, end); plan.Doubtful > 0 && closed(end) > closed(before) {
-		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d doubtful collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
+		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d untrusted collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
 	}
 	return plan, nil
 }

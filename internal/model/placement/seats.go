@@ -175,7 +175,7 @@ func (s *step) mend() {
 func (s *step) checkReach() error {
 	for c, committee := range s.Committees {
 		if strays := s.strays(c); strays > 0 && s.loads[c] > 0 {
-			return fmt.Errorf("region %q would lack %d collectors that reach it and can sit together: enrol others on more hosts, or trust the doubtful ones", committee.Region, strays)
+			return fmt.Errorf("region %q would lack %d collectors that reach it and can sit together: enrol others on more hosts, or trust the new ones with apply --trust", committee.Region, strays)
 		}
 	}
 	return nil

@@ -229,7 +229,7 @@ func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 		return nil, 0, fmt.Errorf("too few collectors would be left to fill the committee of %q: enrol others first, and say which ones they replace", s.Collectors[at].Name)
 	}
 	if s.Widening() {
-		return nil, 0, fmt.Errorf("too few collectors can sit together in a committee of %d: enrol others on more hosts, or trust the doubtful ones", s.Change.PerLine)
+		return nil, 0, fmt.Errorf("too few collectors can sit together in a committee of %d: enrol others on more hosts, or trust the new ones with apply --trust", s.Change.PerLine)
 	}
 	if err := s.checkReach(); err != nil && e.Quotas != nil { // A cancel leaves everything where it is.
 		return nil, 0, err
