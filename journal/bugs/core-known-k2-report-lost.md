@@ -14,4 +14,4 @@
 
 **Cost.** Twice the reports' bytes on the network and in memory, and twice the checking and scoring of them. Evidence may take 48 MiB in place of 24. A storm's reports are spread over twice the time. Collectors of 4fb5333 send no copy until they are upgraded.
 
-[The manual](../../docs/performance.md#the-present-build) has the measured cost, together with that of the other fixes.
+[Past runs](../past-runs.md) has the measured cost, together with that of the other fixes.

@@ -6,7 +6,6 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // Scoring starts just after 170 lines have recovered. One seat polls seldom, and learns of that 20 windows later.
@@ -32,20 +31,24 @@ func TestTheLastToSeeARecoveryIsNoFlooderAfterARestart(t *testing.T) {
 }
 
 // An honest collector whose path to some healthy lines is cut reports what a flooder would.
-func TestKnownIssueACollectorThatIsCutOffFromItsLinesIsNamedAFlooder(t *testing.T) {
+func TestLimitACollectorThatIsCutOffFromItsLinesIsNamedAFlooder(t *testing.T) {
 	named := newBench(t, 0).hear(2*suspects.Span, func(_, seat int) *fdr.Report {
 		return listing(0, 170*(1-min(1, seat)), certain)
 	})
 	_, is := named["0"]
-	knownbug.Shows(t, is, "named %v", named)
+	if !is {
+		t.Errorf("named %v", named)
+	}
 }
 
 // A liar that hides two faults reports what a collector would that can reach those lines when most cannot.
-func TestKnownIssueALiarThatHidesOnlyTwoFaultsIsNotNamed(t *testing.T) {
+func TestLimitALiarThatHidesOnlyTwoFaultsIsNotNamed(t *testing.T) {
 	named := newBench(t, 0).hear(2*suspects.Span, func(window, seat int) *fdr.Report {
 		return listing(window/suspects.Span, window/suspects.Span+min(1, seat), certain)
 	})
-	knownbug.Shows(t, len(named) == 0, "named %v", named)
+	if len(named) > 0 {
+		t.Errorf("named %v", named)
+	}
 }
 
 func TestALiarThatReportsAStandingFaultIsNamedForHidingOthers(t *testing.T) {
@@ -61,11 +64,13 @@ func TestALiarThatReportsAStandingFaultIsNamedForHidingOthers(t *testing.T) {
 }
 
 // An honest collector sends the same reports if the others' path to ever more lines fails.
-func TestKnownIssueALiarThatReportsAStandingFaultIsNotNamedForHidingOthers(t *testing.T) {
+func TestLimitALiarThatReportsAStandingFaultIsNotNamedForHidingOthers(t *testing.T) {
 	named := newBench(t, 0).hear(6*suspects.Span, func(window, seat int) *fdr.Report {
 		return listing(0, 1+(1+window/suspects.Span)*min(1, seat), certain)
 	})
-	knownbug.Shows(t, len(named) == 0, "named %v", named)
+	if len(named) > 0 {
+		t.Errorf("named %v", named)
+	}
 }
 
 // Three times, one seat can reach a line that the others cannot. In between, all report a new outage of line 0.
