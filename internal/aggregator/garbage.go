@@ -85,5 +85,5 @@ func (s *Server) allowGarbage(closing bool) {
 	lines, live, overhead := head.Current.Inventory.Len(), read(0), read(1)-read(2)-read(3)-read(4)
 	debug.SetGCPercent(1 + 100*room.bytes(lines)/max(1<<24, live))
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
-	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/16+resting.bytes(lines)))))
+	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))
 }

@@ -270,6 +270,10 @@ func (s *Store) Sweep() (ended []Key) {
 		s.finals, s.finalsAt = [2]int64{s.finals[1], head.Final}, now
 	}
 	s.shed(head, now)
+	room := keptBytes
+	if len(head.Missed) > 0 { // The backlog has the rest. Only a storm's evidence needs more.
+		room -= backlogBytes
+	}
 	kept, oldest := 0, lastOver(head, now)-wire.EvidenceWindows+1
 	for _, key := range slices.Backward(s.keys()) {
 		w := s.windows[key]
@@ -288,7 +292,7 @@ func (s *Store) Sweep() (ended []Key) {
 			}
 		}
 		kept += w.bytes
-		if kept > keptBytes && w.missed || now.Sub(w.ended) > keptAtLeast && (kept > keptBytes || key.Window < oldest) {
+		if kept > room && w.missed || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
 			delete(s.windows, key)
 		}
 	}

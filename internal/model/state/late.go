@@ -53,7 +53,7 @@ func (l *Late) apply(c *change) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	lines, strengths, _, err := wire.CutAlerts(l.alerts, limit)
+	lines, strengths, rest, err := wire.CutAlerts(l.alerts, limit)
 	if err != nil || !lineset.Within(lines, undecided) {
 		return refuse("a late alert of window %d is not one of its undecided lines", l.Window)
 	}
@@ -61,23 +61,29 @@ func (l *Late) apply(c *change) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	alerts, added := mergeAlerts(before, wire.ZipAlerts(lines, strengths))
+	// A storm's list mostly comes whole, and is then stored as it came.
+	alerts, packed := wire.ZipAlerts(lines, strengths), l.alerts[:len(l.alerts)-len(rest)]
+	added, news := alerts, packed
+	if len(before) > 0 {
+		alerts, added = mergeAlerts(before, alerts)
+		packed, news = wire.AppendAlerts(nil, alerts), wire.AppendAlerts(nil, added)
+	}
 	if len(added) > 0 {
 		h.LateSeq++
 		c.markFaults(lines, (*word).alert)
-		c.tx.Append(streamLateNews, h.LateSeq, wire.AppendAlerts(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), added))
+		c.tx.Append(streamLateNews, h.LateSeq, append(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), news...))
 	}
 	if l.Final {
-		l.close(c, alerts, undecided)
+		l.close(c, alerts, packed, undecided)
 	} else if len(added) > 0 {
-		c.tx.Set(openListKey(l.Window), wire.AppendAlerts(nil, alerts))
+		c.tx.Set(openListKey(l.Window), packed)
 	}
 	return nil, c.save(keyChain, h.Chain)
 }
 
-func (l *Late) close(c *change, alerts []wire.Alert, undecided []uint32) {
+func (l *Late) close(c *change, alerts []wire.Alert, packed []byte, undecided []uint32) {
 	h := c.head
-	link := lateLink{nowMS: l.NowMS, follows: h.LateLast, packed: wire.AppendAlerts(nil, alerts), LateList: wire.LateList{
+	link := lateLink{nowMS: l.NowMS, follows: h.LateLast, packed: packed, LateList: wire.LateList{
 		Window: l.Window, Alerts: alerts, Complete: l.Complete, Previous: h.LateDigest,
 		Status: label(h.Schedule, l.Window, l.NowMS, l.Deferred),
 	}}
