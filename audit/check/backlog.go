@@ -50,6 +50,12 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 			openUntil = max(openUntil, w.final)
 		}
 	}
+	// Collectors stop after the record's last window, so the later ones lack reports.
+	for number := range c.sightings {
+		if number > c.Last && (c.interrupted(number) || c.Close(number).Add(-c.slack) <= min(openUntil, behindUntil)) {
+			c.missed[number] = true
+		}
+	}
 }
 
 // mayBeReturning reports whether a tenth of the reports were not prompt, or a JSON reporter, which may send oldest first, had not sent its own.

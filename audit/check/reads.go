@@ -119,8 +119,7 @@ func (c *checker) checkOrder() {
 
 // outOfTurn reports whether a read was of a missed window's late list, which nobody had read.
 func (c *checker) outOfTurn(read record.Read) bool {
-	missed := c.missed[read.Window] || read.Window > c.Last && c.interrupted(read.Window)
-	return read.Ask == record.AskLate && missed && cmp.Or(c.sighting(read.Window, lateStage).seen, record.Never) >= read.Began
+	return read.Ask == record.AskLate && c.missed[read.Window] && cmp.Or(c.sighting(read.Window, lateStage).seen, record.Never) >= read.Began
 }
 
 // checkSweep wants every replica that is up to hold every window at the end.
