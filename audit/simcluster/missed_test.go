@@ -2,11 +2,13 @@ package simcluster_test
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -72,4 +74,38 @@ func TestAStopAndStartOfAllAggregatorsDefersNoWindow(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each committee has one weak fault, which three of its seven seats hide. The outage is short, or a minute longer.
+func TestAnOutageThatEndsNearADeadlineLosesNoWeakFault(t *testing.T) {
+	for _, earlier := range []time.Duration{0, time.Minute} {
+		t.Run(earlier.String(), func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Collectors: 42, PerLine: 7, Lines: 600, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				seated, weak := committees(t, c), fdr.Report{Lines: []uint32{3}, P: []fdr.P{must.Get(fdr.ParseP(1e-8))}}
+				c.StartCollectors(func(name string, _ int64, _ []string) (fdr.Report, bool) {
+					if slices.ContainsFunc(seated, func(members []string) bool { return slices.Index(members, name) >= 3 }) {
+						return weak, true
+					}
+					return fdr.Report{}, true
+				})
+				for ends := 9 * time.Second; ends <= wire.Deadline; ends += time.Second {
+					last := c.Schedule.At(time.Now().Add(earlier + 50*time.Second))
+					time.Sleep(time.Until(c.Schedule.Close(last).Add(-time.Second - earlier)))
+					for _, a := range c.Aggregators[:3] {
+						a.Kill()
+					}
+					time.Sleep(time.Until(c.Schedule.Close(last).Add(ends)))
+					for _, a := range c.Aggregators[:3] {
+						a.Start()
+					}
+					for window := last - 1; window <= last+2; window++ {
+						set, late := must.Get(c.Operator().Summary(t.Context(), window, time.Minute)), must.Get(c.Operator().Late(t.Context(), window, time.Minute))
+						if set.AlertCount+late.AlertCount != len(seated) {
+							t.Errorf("if it ends after %v, window %d has %d alerts and %d late ones", ends, window-last, set.AlertCount, late.AlertCount)
+						}
+					}
+				}
+			})
+		})
+	}
 }
