@@ -387,3 +387,25 @@ func TestAReplicaMayStopAfterAMove(t *testing.T) {
 		wantStory(t, b.feedWays(40, "replica", both[1:], healthy, healthy), 3, `A{0,2}\?{0,10}\.+`)
 	})
 }
+
+// A counter that never moves cannot show a fault, and the first poller's did move.
+func TestKnownIssueAStandbyWhoseCounterIsStuckIsBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		old := &prober{"pod=a", "crc_errors_total", 0, b.counting(3)}
+		standby := &prober{"pod=b", "crc_errors_total", 0, func(last float64) float64 { return last }}
+		b.send(50, probing(old, standby))
+		b.send(3, probing(standby))
+		_, blind := b.send(10, probing(standby))
+		knownbug.Shows(t, blind < 10, "%d of 10 windows were blind", blind)
+	})
+}
+
+func TestKnownIssueATargetThatOnlyTheLabelHostNamesIsTakenForAStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, "probe,host=data success=1", "probe,host=voice success=1")
+		alerting, blind := b.send(10, always("probe,host=data success=1", "probe,host=voice success=0"))
+		knownbug.Shows(t, alerting+blind == 0, "%d of 10 windows alerted and %d were blind with one target dead", alerting, blind)
+	})
+}
