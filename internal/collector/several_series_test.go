@@ -239,7 +239,7 @@ func TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes(t *testing.T)
 func TestSiblingsAreNamedAlikeOnCollectorsWhosePollersAddTheirOwnLabels(t *testing.T) {
 	for want, pollers := range map[string][]poller{
 		"dsl_snr{way=up} dsl_snr{way=down} ":   {{"way=up,alias=a", 8, 0}, {"way=down,alias=b", 28, 0}},
-		"dsl_snr{job=} dsl_snr{job=exporter} ": {{"host=a", 8, 0}, {"job=exporter,pod=north", 28, 0}},
+		"dsl_snr{job=} dsl_snr{job=exporter} ": {{"host=a,instance=x", 8, 0}, {"job=exporter,site=north", 28, 0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b, got := newBench(t, "", assignment(0, names(0, 1))), ""

@@ -163,3 +163,17 @@ func TestAPolledStateThatMightHaveBeenSentOnChangeHasStandbysAndSuccessors(t *te
 		b.wantRows(5, 0, 0, fmt.Sprintf(row, "b", "y", "UP"))
 	})
 }
+
+// The fault begins while the new collector has no baseline, and the cluster has not seen it.
+func TestAnUndeclaredCodeThatIsNotItsAnchorsIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	for _, c := range [][2]float64{{12, 13}, {200, 199}, {900_000, 950_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", gauge("cm_state", float32(c[0]), 0))
+			b.tell(troubleOf(nil, l3))
+			reports := b.feedLevels(60, levels{"cm_state": c[0]}, levels{"cm_state": c[1]})
+			wantStory(t, reports, 3, `[?A]+`)
+			wantStory(t, reports, 4, `\?*\.+`)
+		})
+	}
+}

@@ -81,7 +81,7 @@ func (s Series) outside(a *anchor.Anchor) func(level float64) bool {
 	if !m.stated() && m.quantity <= usage && l.Wander > walkingAt*l.Noise { // It may be on a random walk.
 		drift = mostDrift * y.bound
 	}
-	if y.tolerance[low] <= clip*y.wander { // A tolerance within the noise says nothing about slow changes, so the line may have gone far.
+	if y.tolerance[low] <= clip*y.wander && !m.status { // A tolerance within the noise says nothing about slow changes, so the line may have gone far.
 		drift = max(drift, mostDrift*2*wanderMargin*y.wander, driftShare*math.Abs(l.Usual))
 	}
 	var allowed [2]float64

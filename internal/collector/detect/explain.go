@@ -88,7 +88,7 @@ func (d *Detector) WhyBlind(line int) string {
 	if end <= d.index[line].crowdedUntil {
 		return "it has more metrics or series than can be tested: ignore some"
 	}
-	why, best := "no sample has come", 0
+	why, best := "no sample has come, or only ignored ones", 0
 	for _, r := range d.index[line].refs {
 		m, s, o := d.at(r)
 		if reason, weight := s.whyBlind(m, o, end); weight > best {

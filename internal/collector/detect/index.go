@@ -190,14 +190,14 @@ func (d *Detector) group(line int, id MetricID, part stream.Labels) (found []ref
 	return found
 }
 
-// telling returns the names of the undeclared labels in which some series differ.
+// telling returns the names of the undeclared labels that tell some series apart.
 func (d *Detector) telling(group []ref) []string {
 	rests := make([]stream.Labels, len(group))
 	for i, r := range group {
 		_, _, o := d.at(r)
 		rests[i] = o.Source.Rest
 	}
-	return stream.Differing(rests)
+	return stream.Telling(rests)
 }
 
 // rename gives the series of a group their selectors, which depend only on their labels.

@@ -26,6 +26,8 @@ func TestPollersSpellingsFindTheirProfile(t *testing.T) {
 		"profile ping: measures: loss, scale: 0.01":                                         {"ping_loss_ratio_percent", "ping_percent_packet_loss", "icmppingloss[192.0.2.1,5]"},
 		"profile ping: measures: delay, kind: gauge, bad: high, scale: 1":                   {"ping_rtt_mean_seconds", "icmppingsec", "probe_duration_seconds"},
 		"profile ping: measures: delay, kind: gauge, bad: high, scale: 0.001":               {"ping_rtt_avg_milliseconds", "ping.rtt.avg", "ping_average_response_ms"},
+		"profile openconfig: ignore: true":                                                  {"ifcounters_out_discards", "sub1_in_unknown_protos"},
+		"profile ping: ignore: true":                                                        {"ping_percentile99_ms", "ping_ttl"},
 		"profile exporters: ignore: true": {
 			"snmp_scrape_duration_seconds", "snmp_scrape_walk_duration_seconds", "scrape_samples_scraped", "node_scrape_collector_success",
 			"go_goroutines", "process_cpu_seconds_total", "internal_gather_gather_time_ns", "modem_exporter_build_info",

@@ -7,6 +7,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -74,16 +75,29 @@ func (ls Labels) Fit(selector string) bool {
 	return true
 }
 
-// Differing returns the names of the labels in which some of the sets differ.
-func Differing(sets []Labels) (names []string) {
-	for _, set := range sets[min(1, len(sets)):] {
-		for _, pair := range [][2]Labels{{set, sets[0]}, {sets[0], set}} {
-			for name, value := range pair[0].All() {
-				if !slices.Contains(names, name) && pair[1].Get(name) != value {
-					names = append(names, name)
-				}
-			}
+// Telling returns the names of a few labels that tell all the sets apart. It depends only on the sets, and not on their order.
+// Fewer are likelier to be the same on every collector, and to stay so: an instance is often the address of the poller or the line.
+func Telling(sets []Labels) (telling []string) {
+	var names []string
+	for _, set := range sets {
+		for name := range set.All() {
+			names = append(names, name)
 		}
 	}
-	return names
+	rank := map[string]int{"job": -1, "instance": 1}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(rank[a]-rank[b], strings.Compare(a, b)) })
+	keys, apart := make([]string, len(sets)), 1
+	for _, name := range slices.Compact(names) {
+		if apart >= len(sets) {
+			break
+		}
+		longer := slices.Clone(keys)
+		for i, set := range sets {
+			longer[i] += "," + set.Get(name)
+		}
+		if distinct := len(slices.Compact(slices.Sorted(slices.Values(longer)))); distinct > apart {
+			keys, apart, telling = longer, distinct, append(telling, name)
+		}
+	}
+	return telling
 }

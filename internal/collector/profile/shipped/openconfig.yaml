@@ -8,11 +8,11 @@ metrics:
     healthy: [1]
     on_change: true
     labels: &interface [name, subinterface_index]
-  "counters/{in-errors,out-errors,in-fcs-errors,in-crc-errors,in-block-errors,in-symbol-error,in-mac-errors-rx,out-mac-errors-tx}":
+  "{,if}counters/{in-errors,out-errors,in-fcs-errors,in-crc-errors,in-block-errors,in-symbol-error,in-mac-errors-rx,out-mac-errors-tx}":
     {measures: errors, kind: counter, labels: *interface}
-  "counters/{in-discards,carrier-transitions,link-transitions,interface-transitions}":
+  "{,if}counters/{in-discards,carrier-transitions,link-transitions,interface-transitions}":
     {measures: failures, kind: counter, labels: *interface}
-  "counters/{in,out}-{octets,pkts,unicast-pkts}": {measures: traffic, kind: counter, labels: *interface}
+  "{,if}counters/{in,out}-{octets,pkts,unicast-pkts}": {measures: traffic, kind: counter, labels: *interface}
 
   "{input,output}-power/{instant,avg}": {measures: decibels, tolerance: 2, bad: low, signed: true, labels: &part [component_name|name, index]}
   "laser-bias-current/{instant,avg}": {kind: gauge, bad: high, tolerance: 50%, labels: *part}
@@ -20,7 +20,8 @@ metrics:
   "fec-corrected-{blocks,bytes,bits}": {measures: corrections, kind: counter, labels: *part}
 
   "{input-power,output-power,laser-bias-current}/{min,max,interval,upper,lower}": &ignored {ignore: true}
-  "counters/{in,out}-{broadcast-pkts,multicast-pkts,8021q-frames,mac-control-frames,mac-pause-frames}": *ignored
-  "counters/{out-discards,in-unknown-protos,last-clear,resets}": *ignored
-  "{interface,subinterface,state}/{admin-status,ifindex,mtu,enabled,logical,management,loopback-mode,last-change}": *ignored
+  "{,if}counters/{in,out}-{broadcast-pkts,multicast-pkts,8021q-frames,mac-control-frames,mac-pause-frames}": *ignored
+  "{,if}counters/resets": *ignored
+  "{out-discards,in-unknown-protos,last-clear,admin-status}": *ignored
+  "{interface,subinterface,state}/{ifindex,mtu,enabled,logical,management,loopback-mode,last-change}": *ignored
   "{target-output-power,output-frequency}": *ignored

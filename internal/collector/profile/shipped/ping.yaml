@@ -19,7 +19,7 @@ metrics:
   "ping_percent_{packet,reply}_loss": &percent {measures: loss, scale: 0.01}
   "ping_{average,minimum,maximum}_response_ms": *delay
   ping_result_code: {measures: poll_error}
-  "ping_{ttl,packets_transmitted,packets_received,reply_received,standard_deviation_ms}": *ignored
+  "ping_{ttl,packets_transmitted,packets_received,reply_received,standard_deviation_ms,percentile*}": *ignored
   net_response_result_code: {measures: result}
   net_response_response_time: {measures: delay, scale: 1}
 
