@@ -17,7 +17,7 @@ type happening struct {
 	At                    time.Time
 }
 
-// checkWithdrawals wants an acknowledgement to end when its incident escalates or comes
+// checkWithdrawals wants an acknowledgement to end when its incident escalates, spreads or comes
 // back, and to stand unless it does so, widens or outlasts a silence. It reads each answer that starts at the first event.
 func (c *checker) checkWithdrawals() {
 	reported, judged := map[int64]bool{}, map[string]bool{}
@@ -107,13 +107,13 @@ func misjudged(history []happening) (_ happening, wrong string) {
 		with := func(types ...string) bool {
 			return slices.ContainsFunc(history, func(other happening) bool { return other.Window == h.Window && slices.Contains(types, other.Type) })
 		}
-		renews := h.Type == "escalated" || h.Type == "relapsed" && resolved
+		renews := h.Type == "escalated" || h.Type == "spread" || h.Type == "relapsed" && resolved
 		switch {
 		case standing && renews && !with("unacknowledged"):
 			return h, "stays acknowledged, though it " + h.Type
 		case h.Type == "acknowledged" && standing:
 			return h, "is acknowledged a second time"
-		case h.Type == "unacknowledged" && (!standing || h.Silence == 0 && !with("escalated", "grew") && (!resolved || !with("relapsed"))):
+		case h.Type == "unacknowledged" && (!standing || h.Silence == 0 && !with("escalated", "spread", "grew") && (!resolved || !with("relapsed"))):
 			return h, "loses an acknowledgement for no reason"
 		}
 		switch h.Type {

@@ -13,6 +13,8 @@ func TestAnAcknowledgementEndsWhenItShouldAndOnlyThen(t *testing.T) {
 	for history, right := range map[string]bool{
 		"opened acknowledged grew recovering relapsed resolved":             true,
 		"opened acknowledged grew+unacknowledged acknowledged":              true,
+		"opened acknowledged spread+unacknowledged":                         true,
+		"opened acknowledged spread":                                        false,
 		"opened acknowledged grew+escalated+unacknowledged":                 true,
 		"opened resolved acknowledged relapsed+unacknowledged":              true,
 		"opened resolved relapsed acknowledged recovering relapsed":         true,
