@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -77,6 +78,31 @@ func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing
 			b.within(5, with(at(c.fault), at(c.usual)))
 		})
 	}
+}
+
+// A modem is built for at most 15 dBmV.
+func TestKnownIssueAnOverloadedCableModemReadsHealthy(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	b.metric = "docsIfDownChannelPower"
+	at := func(level float64) signal {
+		return polled(func(int, int) float64 { return level + math.Round(2*b.random.NormFloat64()) })
+	}
+	b.quiet(100, at(110))
+	healthy := b.healthyOf(100, with(at(220), at(110)))
+	knownbug.Shows(t, healthy > 5, "%d of 100 windows are healthy at 22 dBmV", healthy)
+}
+
+func TestKnownIssueARetrainEveryFiveMinutesIsMissedAtQuickPolls(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	b.metric = "adslAtucPerfInits"
+	steady := polled(constant(5))
+	b.quiet(360, steady)
+	retraining := with(polled(func(_, second int) float64 { return float64(5 + (second-3600)/300) }), steady)
+	b.alertsOf(360, retraining)
+	healthy := b.healthyOf(360, retraining)
+	knownbug.Shows(t, healthy > 0, "%d of 360 windows are healthy in its second hour", healthy)
 }
 
 func TestADeclarationFindsWhatAGuessMisses(t *testing.T) {

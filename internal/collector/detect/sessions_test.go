@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // households stream for 25 minutes about once in an hour and a half, and otherwise send so many bytes a second. Lines from steady on always stream.
 type households struct {
 	idle      float64
+	zeros     float64 // share of the idle polls that have no traffic
 	steady    int
 	share     [30]float64 // of its traffic that each line has lost
 	streaming [30]bool
@@ -23,6 +26,8 @@ func (h *households) polled(b *bench, seconds int) signal {
 		rate := h.idle
 		if *on || line >= h.steady {
 			rate = 5e5
+		} else if h.zeros > 0 {
+			rate *= math.Exp(1.2*b.random.NormFloat64()) * oneIf(b.random.Float64() >= h.zeros)
 		}
 		h.totals[line] += math.Round(rate * float64(seconds) * (1 - h.share[line]) * (1 + 0.05*b.random.NormFloat64()))
 		return h.totals[line]
@@ -69,6 +74,28 @@ func TestAHouseholdsStopAlertsAndSoDoesASteadyNeighboursFall(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueAHouseholdThatIsOftenSilentAlertsAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	h, b := households{idle: 150, zeros: 0.3, steady: 30}, newBench(t, 30, Config{})
+	s := h.polled(b, 10)
+	b.alertsOf(1500, s)
+	late := 0.0
+	for range 5 {
+		for line := range 6 {
+			h.share[line] = 1
+		}
+		b.alertsOf(700, s)
+		h.share = [30]float64{}
+		b.alertsOf(30, s)
+		for range 700 {
+			for _, p := range b.next(s)[:6] {
+				late += oneIf(p <= alertAt)
+			}
+		}
+	}
+	knownbug.Shows(t, late > 0, "%v windows alerted over five minutes after 30 repairs", late)
 }
 
 func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
