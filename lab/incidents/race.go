@@ -32,6 +32,7 @@ type outage struct {
 
 // hour is a small carrier with modems that come and go, and some outages, which often lie within each other.
 type hour struct {
+	number  int
 	epoch   *placement.Epoch
 	outages []outage
 	off     [][2]int64 // by line: when its modem is off, which alerts
@@ -155,7 +156,7 @@ func (h *hour) play(tallies []tally, verbose bool) {
 	for n, r := range runners {
 		r.score(h, fresh, &tallies[n], func(o outage) {
 			if verbose {
-				fmt.Printf("%s missed %d lines from %d of %d, blind %v, in %v\n", designs[n].name, o.lines.Len(), o.lines.First(), lines, o.blind, o.spells)
+				fmt.Printf("hour %d: %s missed %d lines from %d of %d, blind %v, in %v\n", h.number, designs[n].name, o.lines.Len(), o.lines.First(), lines, o.blind, o.spells)
 			}
 		})
 	}
@@ -217,7 +218,9 @@ func (c *raceCommand) Run(f *fleet) error {
 	for _, poll := range c.Poll {
 		tallies := make([]tally, len(designs))
 		for n := range c.Hours {
-			drawHour(rand.New(rand.NewPCG(f.Seed, uint64(n))), poll).play(tallies, c.Verbose)
+			h := drawHour(rand.New(rand.NewPCG(f.Seed, uint64(n))), poll)
+			h.number = n
+			h.play(tallies, c.Verbose)
 		}
 		for n, t := range tallies {
 			fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d s\n", poll, designs[n].name,

@@ -12,7 +12,7 @@ const (
 	EventOpened         EventType = "opened"
 	EventGrew           EventType = "grew" // markedly more lines, or a wider scope
 	EventEscalated      EventType = "escalated"
-	EventSpread         EventType = "spread" // so many new lines have joined since its page that it pages again
+	EventSpread         EventType = "spread" // so many lines have joined or returned since its page that it pages again
 	EventRecovering     EventType = "recovering"
 	EventRelapsed       EventType = "relapsed"
 	EventFlapping       EventType = "flapping"

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"math"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -26,6 +27,7 @@ type heap struct {
 	paging  int    // the pieces that would page
 	thin    int    // the lines of the other pieces
 	largest [2]int // the lines of the largest piece, and of the largest that would not page
+	unheard int    // the loose lines whose whole committee is blind
 	sure    bool   // some piece would open an incident by itself
 
 	// These are of the lines that are not sure.
@@ -41,6 +43,7 @@ func (h *heap) add(part heap) {
 	h.pieces += part.pieces
 	h.paging += part.paging
 	h.thin += part.thin
+	h.unheard += part.unheard
 	h.largest = [2]int{max(h.largest[0], part.largest[0]), max(h.largest[1], part.largest[1])}
 	h.sure = h.sure || part.sure
 	h.e += part.e
@@ -85,6 +88,9 @@ func (g *grouping) clusters(parts []part, seeds []*tracked) (clusters []*cluster
 	g.parts = parts
 	for _, p := range parts {
 		g.count(p.Lines)
+	}
+	if g.kind == Blind {
+		g.countUnheard()
 	}
 	g.measureBackground()
 	for _, seed := range seeds {
@@ -144,6 +150,26 @@ func (g *grouping) count(lines lineset.Set) {
 		b.e += float64(g.history.strength(line).Value())
 		b.alerts += alerts.last(recent).count()
 		b.windows, b.most = b.windows|alerts.last(lately), max(b.most, alerts.last(lately).count())
+	}
+}
+
+// countUnheard counts the loose lines of dead committees. Those lie in many places, and have one cause.
+func (g *grouping) countUnheard() {
+	sees := func(line uint32) bool { return g.history.dark(int(line/64))>>(line%64)&1 == 0 }
+	var dead lineset.Bitmap
+	for _, committee := range g.epoch.Committees {
+		if slices.ContainsFunc(committee.Lines, sees) {
+			continue
+		}
+		if dead == nil {
+			dead = lineset.NewBitmap(g.topology.Len())
+		}
+		dead.Add(committee.Lines...)
+	}
+	for _, p := range g.parts {
+		for line := range p.Lines.In(dead.Word).All() {
+			g.holder(line).unheard++
+		}
 	}
 }
 
@@ -225,6 +251,9 @@ func (g *grouping) oneCause(b *branch) bool {
 	if b.site.tier <= tierNode {
 		spread := b.pieces >= 3 || b.pieces == 2 && 2*b.lines >= b.size
 		return b.wholes >= 2 || spread && notable(b.lines-b.largest[0], b.size) && g.standsOut(b)
+	}
+	if b.paging >= 2 && b.unheard > b.largest[0] {
+		return true
 	}
 	// A region is large enough for unrelated faults, so those that page by themselves are no sign of a thin spread.
 	thin := b.pieces-b.paging >= 3

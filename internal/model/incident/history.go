@@ -10,7 +10,7 @@ import (
 type history struct {
 	alerts   planes
 	deferred past
-	clear    lineset.Bitmap // the lines whose alert in the newest window is decisive
+	clear    lineset.Bitmap // the lines whose alert in the newest window is decisive, or whose late one is
 
 	// These count published windows only. A deferred one says nothing about lines, since it is the cluster that could not see.
 	blind     planes
@@ -99,14 +99,25 @@ func (h *history) strength(line uint32) wire.Strength {
 	return h.latest[h.positions.Of(line)].E
 }
 
-// alerted gives the lines with a recent alert.
-func (h *history) alerted(at int) uint64 { return h.alerts.any(at, recent) }
+// alerted gives the lines with a recent alert, or with an older one that has only just come and still counts.
+func (h *history) alerted(at int) uint64 { return h.alerts.any(at, recent) | h.clear.Word(at) }
+
+// unsettled gives the lines that have been undecided in some recent windows, and blind in the others.
+func (h *history) unsettled(at int) uint64 {
+	some, every := uint64(0), ^uint64(0)
+	for age, lines := range h.undecided {
+		some, every = some|lines.Word(at), every&(lines.Word(at)|h.blind.word(at, age))
+	}
+	return some & every
+}
 
 // dark gives the lines that have no verdict.
 func (h *history) dark(at int) uint64 { return h.blind.word(at, 0) }
 
 // quiet gives the lines that have a verdict, and no alert within Memory.
-func (h *history) quiet(at int) uint64 { return ^(h.dark(at) | h.alerts.any(at, Memory)) }
+func (h *history) quiet(at int) uint64 {
+	return ^(h.dark(at) | h.undecided[0].Word(at) | h.alerts.any(at, Memory))
+}
 
 // calm gives the lines that have been seen, and quiet, in the recent windows.
 // A window in which a line was blind or undecided, or the cluster late, is not recovery.

@@ -69,6 +69,9 @@ type Incident struct {
 	// News counts the lines that it has gained since, and never had before.
 	Settles int64 `json:"settles_window,omitempty"`
 	News    int   `json:"new_lines,omitempty"`
+	// Returned counts its lines that have failed again after a long pause. Flapped is the last window in which they did so after a short one.
+	Returned int   `json:"returned_lines,omitempty"`
+	Flapped  int64 `json:"flapped_window,omitempty"`
 
 	Quiet      int `json:"quiet_lines,omitempty"` // those of a fault's Lines that are not blind, and have not alerted within Memory
 	PeakOthers int `json:"peak_others,omitempty"` // up to 0.4.0: those of a fault's Peak that had joined it without data

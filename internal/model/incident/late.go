@@ -8,7 +8,8 @@ import (
 )
 
 // Late takes late alerts of a window up to the last, and returns their changes. Each counts as an alert of its own window,
-// so it is never counted twice. If the window is old, or was Missed, later ones show whether its faults go on. They are then only recorded.
+// so it is never counted twice. If the window is old, or was Missed, later ones show whether its faults go on. They are then
+// only recorded, unless their lines have been undecided since: nothing but late alerts may ever show those.
 func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert) []Change {
 	age := int(t.window - window)
 	t.source = window
@@ -17,16 +18,26 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert) []Change 
 	} else {
 		t.history.read(alerts, t.topology.Len())
 	}
-	if missed || age >= recent {
-		return t.record(alerts)
+	if !missed && age < recent {
+		t.history.markClear(t.decisive)
+		return t.placeLate()
 	}
-	t.history.markClear(t.decisive)
+	faults := t.faultsAmong(alerts)
+	var changes []Change
+	if standing := faults.In(t.history.unsettled); len(standing) > 0 {
+		t.history.clear.Include(standing)
+		changes = t.placeLate()
+	}
+	return append(changes, t.record(t.unrecorded(faults))...)
+}
+
+func (t *Tracker) placeLate() []Change {
 	t.releaseSeen()
 	t.place(Fault)
 	return t.changes()
 }
 
-// backlog counts the weak alerts that have been found afterwards. They page nobody, so a new leader may start from none.
+// backlog counts the weak alerts that have been found afterwards. A new leader starts from none, which costs a few windows.
 type backlog struct {
 	last  int64         // the window in which one was last found
 	times []lineset.Set // the lines that have had one, two and so on
@@ -44,9 +55,8 @@ func (b *backlog) persistent(weak lineset.Set, now int64, enough int) lineset.Se
 	return weak
 }
 
-// record adds the faults that are in no incident to one that is already resolved. A backlog comes
-// in many pieces and in any order, so all that comes without a long pause is one incident.
-func (t *Tracker) record(alerts []wire.Alert) []Change {
+// faultsAmong returns the lines whose old alerts are decisive, or have kept coming.
+func (t *Tracker) faultsAmong(alerts []wire.Alert) lineset.Set {
 	var lines, weak lineset.Set
 	for _, alert := range alerts {
 		if float64(alert.E.Value()) >= t.decisive {
@@ -55,7 +65,24 @@ func (t *Tracker) record(alerts []wire.Alert) []Change {
 			weak.Push(alert.Line)
 		}
 	}
-	if lines = lines.Union(t.backlog.persistent(weak, t.window, t.policy.Persist)).In(t.free); len(lines) == 0 {
+	return lines.Union(t.backlog.persistent(weak, t.window, t.policy.Persist))
+}
+
+// unrecorded returns the lines that are in no incident, and were in none at the time of their alerts.
+func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
+	lines = lines.In(t.free)
+	for _, c := range t.cases {
+		if c.Kind == Fault && !c.Past && !c.Scattered && c.Window <= t.source && (c.State == Open || t.source < c.Since) {
+			lines = lines.Without(c.ever)
+		}
+	}
+	return lines
+}
+
+// record adds some faults to an incident that is already resolved. A backlog comes
+// in many pieces and in any order, so all that comes without a long pause is one incident.
+func (t *Tracker) record(lines lineset.Set) []Change {
+	if len(lines) == 0 {
 		return nil
 	}
 	var c *tracked

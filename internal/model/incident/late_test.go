@@ -84,6 +84,18 @@ func TestAFaultThatEndedInAnOutageIsRecordedAndDoesNotPage(t *testing.T) {
 	}
 }
 
+func TestAFaultThatHadItsIncidentIsNotAlsoFoundAfterwards(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(3, seen{clear: span(node, port)})
+	first := s.window + 1
+	s.play(20, seen{deferred: true})
+	s.play(10, seen{})
+	s.commit(s.tracker.Late(first, true, s.clearAlerts(append(span(0, port), span(node, port)...))))
+	if past := s.saved[2]; past.Peak != port || past.Scope.String() != "port region-0/node-0/port-0" {
+		t.Error(past.Title())
+	}
+}
+
 func TestAVeryLateAlertOfALineThatHasBeenWellSinceDoesNotPage(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.play(1, seen{undecided: span(0, port)})

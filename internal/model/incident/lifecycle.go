@@ -39,6 +39,7 @@ func (t *Tracker) reopen(c *tracked) {
 	if c.pages = c.State == Resolved; c.pages {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
 	}
+	c.waited = c.hold()
 	c.back, c.Relapsed, c.LongestGap = true, t.source, max(c.LongestGap, t.window-c.Since)
 	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
 	c.Flaps++
@@ -76,6 +77,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	}
 	if c.State != Merged {
 		t.recordPeak(c)
+		t.countReturns(c, gained.Without(news))
 		t.page(c, news.Len())
 		t.advanceRecovery(c)
 	}
@@ -130,7 +132,7 @@ func (t *Tracker) page(c *tracked, news int) {
 	switch {
 	case c.Severity != Critical:
 	case escalates || c.pages || c.widened || slices.Contains(c.events, EventSpread):
-		c.Settles, c.News = t.window+young-1, 0
+		c.Settles, c.News, c.Returned = t.window+young-1, 0, 0
 	case c.Lines == 0 || t.spent(c):
 		c.Settles = min(c.Settles, t.window-1)
 	case c.whole && c.Scattered: // It lasts as long as the rate stays high.
@@ -169,17 +171,20 @@ func (t *Tracker) unseenLimit(c *tracked) int {
 	return max(t.policy.PageLines, c.Size/200)
 }
 
-// advanceRecovery moves an incident without lines toward Resolved. One that has relapsed
+// hold returns how many windows an incident stays Recovering. One that has relapsed
 // waits for twice its longest calm, so that a flapping source stops paging.
+func (i *Incident) hold() int64 { return min(max(2*i.LongestGap, shortestHold), longestHold) }
+
+// advanceRecovery moves an incident without lines toward Resolved.
 func (t *Tracker) advanceRecovery(c *tracked) {
 	if c.Lines > 0 || t.history.deferred.last(recent) != 0 {
 		return
 	}
-	switch hold := min(max(2*c.LongestGap, shortestHold), longestHold); {
+	switch {
 	case c.State == Open:
 		c.State, c.Since = Recovering, t.window
 		c.note(EventRecovering)
-	case t.window-c.Since >= hold:
+	case t.window-c.Since >= c.hold():
 		c.State, c.Ended = Resolved, t.now
 		c.note(EventResolved)
 	}

@@ -75,8 +75,11 @@ func (p *planes) past(line uint32) past {
 }
 
 // any returns a block's lines that are marked in some of the last windows.
-func (p *planes) any(block, windows int) (lines uint64) {
-	for age := range windows {
+func (p *planes) any(block, windows int) uint64 { return p.between(block, 0, windows) }
+
+// between returns a block's lines that are marked at some age from one up to another.
+func (p *planes) between(block, from, to int) (lines uint64) {
+	for age := from; age < to; age++ {
 		lines |= p.word(block, age)
 	}
 	return lines

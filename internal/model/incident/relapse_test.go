@@ -52,19 +52,23 @@ func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
 	}
 }
 
+// scatteredPages returns all the pages once so many scattered lines have failed: alone, and after a storm.
+func scatteredPages(t *testing.T, few int) (pages [2]int) {
+	for storms := range pages {
+		s := newSmallCarrier(t)
+		s.play(10, seen{clear: span(0, storms*smallCarrier)})
+		s.play(80, seen{})
+		s.play(40, seen{clear: every(smallCarrier/few, 0, few)})
+		if pages[storms] = s.pages(); !s.holder(0).Paging() {
+			t.Errorf("%d faults are in %q", few, s.holder(0).Headline())
+		}
+	}
+	return pages
+}
+
 func TestScatteredFaultsPageAfterAResolvedStorm(t *testing.T) {
 	for _, few := range []int{smallCarrier / 40, smallCarrier / 25} {
-		var pages [2]int
-		for storms := range pages {
-			s := newSmallCarrier(t)
-			s.play(10, seen{clear: span(0, storms*smallCarrier)})
-			s.play(80, seen{})
-			s.play(40, seen{clear: every(smallCarrier/few, 0, few)})
-			if pages[storms] = s.pages(); !s.holder(0).Paging() {
-				t.Errorf("%d faults are in %q", few, s.holder(0).Headline())
-			}
-		}
-		if pages != [2]int{1, 3} { // They pass for the storm's return, and page again once that has stalled.
+		if pages := scatteredPages(t, few); pages != [2]int{1, 3} { // They pass for the storm's return, and page again once that has stalled.
 			t.Errorf("%d faults page %d times, and %d times after a storm", few, pages[0], pages[1]-1)
 		}
 	}

@@ -51,10 +51,10 @@ func TestANewSummaryTakesWeakLinesOnceTheyCrowdTheList(t *testing.T) {
 	}
 }
 
-func TestAWeakPortKeepsItsIncidentThoughItsLinesLeaveBetweenPolls(t *testing.T) {
+func TestAWeakPortPagesOnceThoughItsLinesLeaveBetweenPolls(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.polling("xxxxxx", span(2, 30), seen{clear: span(0, 2)})
-	if s.pages() > 2 || s.holder(2).ID != 1 || s.holder(2).Lines < 30 {
+	if s.pages() != 1 || s.holder(2).ID != 1 || s.holder(2).Lines < 30 {
 		t.Errorf("%d pages, and the incidents are %q", s.pages(), s.titles())
 	}
 }

@@ -1,0 +1,89 @@
+package incident_test
+
+import (
+	"slices"
+	"testing"
+)
+
+// playPolled plays some windows in which each of some lines is polled every so many, and shows what its last poll found.
+// The lines are down in the spells, which count from now.
+func (s *scene) playPolled(windows, poll int, lines []uint32, blind bool, spells ...[2]int) {
+	for window := range windows {
+		down := slices.DeleteFunc(slices.Clone(lines), func(line uint32) bool {
+			polled := window - (window+int(line))%poll
+			return !slices.ContainsFunc(spells, func(spell [2]int) bool { return spell[0] <= polled && polled < spell[1] })
+		})
+		if blind {
+			s.play(1, seen{blind: down})
+		} else {
+			s.play(1, seen{clear: down})
+		}
+	}
+}
+
+func TestAPlaceThatFailsAgainPagesOnSlowPollsAsOnQuickOnes(t *testing.T) {
+	t.Parallel()
+	for _, lines := range []int{20, port, node, smallRegion} {
+		for _, poll := range []int{1, 6, 12, 30} {
+			for _, well := range []int{24, 33, 45} {
+				for _, blind := range []bool{false, true} {
+					s := newSmallCarrier(t)
+					s.play(30, seen{})
+					s.playPolled(90, poll, span(0, lines), blind, [2]int{0, 90})
+					before := s.pages()
+					if s.playPolled(100, poll, span(0, lines), blind, [2]int{-30, 0}, [2]int{well, 100}); s.pages() == before {
+						t.Errorf("%d lines, polled every %d, well for %d, blind %v: %q", lines, poll, well, blind, s.titles())
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAPlaceThatKeepsFlappingOnSlowPollsStopsPaging(t *testing.T) {
+	t.Parallel()
+	s := newSmallCarrier(t)
+	var spells [][2]int
+	for flap := range 10 {
+		spells = append(spells, [2]int{70 * flap, 70*flap + 40})
+	}
+	if s.playPolled(700, 30, span(0, port), false, spells...); s.pages() != 2 {
+		t.Errorf("%d pages: %q", s.pages(), s.titles())
+	}
+}
+
+func TestAFaultThatOnlyLateListsShowPages(t *testing.T) {
+	t.Parallel()
+	for _, age := range []int{6, 12, 50} {
+		s, lines := newScene(t, 10*node), span(0, port)
+		s.play(age, seen{undecided: lines})
+		for range 60 {
+			s.play(1, seen{undecided: lines})
+			s.late(s.window-int64(age), lines)
+		}
+		if s.expect("fault open critical port region-0/node-0/port-0 48"); s.pages() != 1 || s.saved[0].Faulty() != port {
+			t.Errorf("%d windows late: %d pages for %q", age, s.pages(), s.titles())
+		}
+		s.play(20, seen{})
+		s.expect("fault resolved critical port region-0/node-0/port-0 0")
+	}
+}
+
+func TestADeadCommitteePagesOnce(t *testing.T) {
+	t.Parallel()
+	for scope, nodes := range map[string][]int{"node region-0/node-1": {1}, "region region-0": {1, 3}, "network": {1, 3, 7, 11, 12}} {
+		s := newSmallCarrier(t)
+		committee := &s.epoch.Committees[0]
+		committee.Lines = nil
+		for _, n := range nodes {
+			committee.Lines = append(committee.Lines, span(n*node, node)...)
+		}
+		s.play(60, seen{blind: append(every(997, 5, 10), committee.Lines...)})
+		if got := s.holder(node); s.pages() != 1 || got.Scope.String() != scope {
+			t.Errorf("the nodes %v: %q", nodes, s.titles())
+		}
+		if s.play(30, seen{}); s.saved[0].Paging() {
+			t.Errorf("once it is back: %q", s.titles())
+		}
+	}
+}
