@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
 	"slices"
 )
 
@@ -24,9 +26,18 @@ func (c *Client) AddNote(ctx context.Context, id uint64, text string) (Incident,
 	if before, uncertain := c.uncertainNotes.LoadAndDelete(attempt); uncertain && before != alike {
 		return incident, nil
 	}
-	incident, err = post[Incident](ctx, c, incidentPath(id, "/notes"), map[string]string{"text": text})
+	incident, err = c.AddNoteOnce(ctx, id, text, "")
 	if errors.Is(err, ErrUncertain) {
 		c.uncertainNotes.Store(attempt, alike)
 	}
 	return incident, err
+}
+
+// AddNoteOnce is AddNote with a key of the caller's, for KeyHeader. Any Client can then send the note again.
+func (c *Client) AddNoteOnce(ctx context.Context, id uint64, text, key string) (Incident, error) {
+	body, err := json.Marshal(map[string]string{"text": text})
+	if err == nil {
+		body, err = c.change(ctx, request{method: http.MethodPost, path: incidentPath(id, "/notes"), body: body, key: key})
+	}
+	return decode[Incident](body, err)
 }

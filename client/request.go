@@ -34,6 +34,8 @@ type request struct {
 	body         []byte
 	// position is what the sender of a change had seen of the log, or empty.
 	position string
+	// key is for KeyHeader, or empty.
+	key string
 	// wait is how long a healthy server may rightly take, beyond the client's timeout.
 	wait time.Duration
 	// accept is the media type wanted, if it is not JSON.
@@ -69,6 +71,9 @@ func (c *Client) open(ctx context.Context, address string, r request) (*response
 	out.Header.Set("Accept-Encoding", "zstd")
 	if r.position != "" {
 		out.Header.Set(PositionHeader, r.position)
+	}
+	if r.key != "" {
+		out.Header.Set(KeyHeader, r.key)
 	}
 	answer := &response{ctx: ctx, cancel: cancel, patience: c.timeout + r.wait}
 	answer.watchdog = time.AfterFunc(answer.patience, func() { cancel(errSilent) })

@@ -109,27 +109,6 @@ func (c acknowledgeCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	return c.Output.incident(cluster.Acknowledge(ctx, c.ID))
 }
 
-type noteCommand struct {
-	ID      uint64       `arg:"" help:"The incident's id."`
-	Text    string       `arg:"" help:"The note, in quotes."`
-	Cluster clusterFlags `embed:""`
-	Output  formatFlags  `embed:""`
-}
-
-func (noteCommand) Help() string {
-	return `Example:
-
-	quorvet note 42 "crew on site" fleet`
-}
-
-func (c noteCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Responder, logger)
-	if err != nil {
-		return err
-	}
-	return c.Output.incident(cluster.AddNote(ctx, c.ID, c.Text))
-}
-
 type eventsCommand struct {
 	Cluster clusterFlags `embed:""`
 	After   uint64       `placeholder:"SEQ" help:"Resume after this event. By default, begin with the oldest kept."`

@@ -26,6 +26,7 @@ func newTerminal(t *testing.T) terminal {
 	c.Decide(apitest.Lines(0, 48), []uint32{900})
 	c.Track()
 	t.Setenv("QUORVET_DIR", c.Dir)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	return c
 }
 
