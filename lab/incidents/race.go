@@ -20,7 +20,7 @@ import (
 type raceCommand struct {
 	Hours   int   `default:"300" help:"Hours for each polling interval."`
 	Poll    []int `default:"1,6,30" help:"Windows between a line's polls."`
-	Verbose bool  `help:"List the outages that paged nobody."`
+	Verbose bool  `help:"List the outages that paged nobody, and the pages that never ended."`
 }
 
 // outage is one true cause. It may come back once, and may be repaired but for a few lines.
@@ -154,9 +154,9 @@ func (h *hour) play(tallies []tally, verbose bool) {
 		}
 	}
 	for n, r := range runners {
-		r.score(h, fresh, &tallies[n], func(o outage) {
+		r.score(h, fresh, &tallies[n], func(what string) {
 			if verbose {
-				fmt.Printf("hour %d: %s missed %d lines from %d of %d, blind %v, in %v\n", h.number, designs[n].name, o.lines.Len(), o.lines.First(), lines, o.blind, o.spells)
+				fmt.Printf("hour %d: %s %s\n", h.number, designs[n].name, what)
 			}
 		})
 	}
@@ -186,7 +186,7 @@ func (r *runner) see(change incident.Change, window int64, h *hour, fresh []line
 	}
 }
 
-func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, missed func(outage)) {
+func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, report func(string)) {
 	for n, o := range h.outages {
 		byPort, due := map[placement.Place]int{}, false
 		for _, line := range fresh[n].IDs() {
@@ -200,7 +200,7 @@ func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, missed func(ou
 			if t.missed++; !r.held[n] {
 				t.unheld++
 			}
-			missed(o)
+			report(fmt.Sprintf("missed %d lines from %d, blind %v, in %v", o.lines.Len(), o.lines.First(), o.blind, o.spells))
 		} else {
 			t.delay += int(r.paged[n] - o.spells[0][0])
 		}
@@ -208,6 +208,7 @@ func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, missed func(ou
 	for id, paging := range r.pager {
 		if paging && r.opened[id] != 0 {
 			t.unending++
+			report(fmt.Sprint("never ended the page of incident ", id))
 		}
 	}
 }
