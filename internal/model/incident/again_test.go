@@ -1,8 +1,11 @@
 package incident_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
 )
 
 // playPolled plays some windows in which each of some lines is polled every so many, and shows what its last poll found.
@@ -84,6 +87,39 @@ func TestADeadCommitteePagesOnce(t *testing.T) {
 		}
 		if s.play(30, seen{}); s.saved[0].Paging() {
 			t.Errorf("once it is back: %q", s.titles())
+		}
+	}
+}
+
+func TestAPortIsNoPartOfARelapseOnTheOtherSideOfASilence(t *testing.T) {
+	t.Parallel()
+	ports := make([]incident.Silence, 7)
+	for n := range ports {
+		ports[n].Place = incident.Place{Node: "olt-0", Port: fmt.Sprint("p", n+1)}
+	}
+	for name, silences := range map[string][]incident.Silence{"it is silenced": silenceOf(incident.Place{Port: "p0"}), "the rest is": ports} {
+		s := newTown(t)
+		s.play(40, seen{clear: span(0, 128)})
+		s.play(8, seen{})
+		s.silences = silences
+		s.play(3, seen{clear: span(16, 112)})
+		s.play(40, seen{clear: span(0, 128)})
+		if s.silences = nil; !s.holder(0).Paging() || s.holder(0).Lines != 16 {
+			t.Errorf("%s: the port is in %q", name, s.holder(0).Title())
+		}
+	}
+}
+
+func TestAFewLinesOfOnePortKeepNoWiderPageOpen(t *testing.T) {
+	t.Parallel()
+	for _, down := range []int{3 * port, node, smallRegion} {
+		for _, left := range []int{3, 9} {
+			s := newSmallCarrier(t)
+			s.play(40, seen{clear: span(0, down)})
+			s.play(60, seen{clear: span(port, left)})
+			if holder := s.holder(port); s.saved[0].State.Live() || s.pages() != 1 || holder.Paging() || holder.Lines != left {
+				t.Errorf("%d of %d lines are left: %q", left, down, s.titles())
+			}
 		}
 	}
 }

@@ -66,9 +66,8 @@ type branch struct {
 
 // grouping finds the widest sites whose trouble has one cause, from the ports upward, for some loose lines of one kind.
 type grouping struct {
-	*Tracker
+	side
 	persistence
-	kind Kind
 	// sure gives the lines that would open an incident by themselves.
 	sure lineset.Mask
 	// leftover says that the lines are all of one incident, which is being taken apart.
@@ -280,7 +279,7 @@ func (g *grouping) convincing(b *branch) bool {
 		return dominant(b.loose, b.size)
 	}
 	// One line's alerts count once, or a weak line would make a fault of its neighbours' noise.
-	return b.e >= g.decisive || g.steady(b.windows) && b.alerts >= 3*g.Persist ||
+	return b.e >= g.Tracker.decisive || g.steady(b.windows) && b.alerts >= 3*g.Persist ||
 		g.recurs(b.windows, b.windows.count()-b.most+1, b.size, b.alerts)
 }
 

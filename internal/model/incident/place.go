@@ -73,7 +73,7 @@ func (s side) place() {
 
 // grouping prepares for some lines that are in no incident. A line is sure once it has had one for a fault.
 func (s side) grouping(troubled lineset.Set) *grouping {
-	g := &grouping{Tracker: s.Tracker, kind: s.kind, had: map[*tracked]*tally{}, sure: func(int) uint64 { return 0 }, persistence: persistence{
+	g := &grouping{side: s, had: map[*tracked]*tally{}, sure: func(int) uint64 { return 0 }, persistence: persistence{
 		Policy: s.policy, lines: s.topology.Count(), budget: s.policy.coincidences(s.schedule.Window),
 	}}
 	if s.kind == Fault {

@@ -17,8 +17,8 @@ func (g *grouping) findRelapse(b *branch) {
 	}
 	for around := b.parent; b.whole && b.paging > 0 && b.loose == b.lines && around != nil; around = around.parent {
 		c := g.find(around.site, func(c *tracked) bool {
-			returning := c.State == Recovering || c.Relapsed != 0 && g.window-c.Since < 2*young
-			return c.Kind == g.kind && c.Paging() && !c.Scattered && returning
+			returning := c.State == Recovering || c.Relapsed != 0 && g.window-c.Since < 2*young && !g.spent(c)
+			return g.admits(c) && c.Paging() && !c.Scattered && returning
 		})
 		if c == nil {
 			continue

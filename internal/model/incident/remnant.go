@@ -29,10 +29,10 @@ func (t *Tracker) handOverRemnants() {
 		}
 		s := side{t, c.Kind, c.silenced}
 		clusters, rest := s.regroup(c.parts(math.MinInt64, all))
-		// While a place within it is down, it stands for that place. A storm does not for long, as it may have hidden that fault.
+		// While a place within it is down that would page, it stands for that place. A storm does not for long, as it may have hidden that fault.
 		storm := c.site.tier >= tierRegion && !notable(c.Lines, c.Peak)
 		if slices.ContainsFunc(clusters, func(left *cluster) bool {
-			return !storm || left.site.tier >= c.site.tier && left.scattered == c.Scattered
+			return !storm && left.lines >= t.policy.PageLines || left.site.tier >= c.site.tier && left.scattered == c.Scattered
 		}) {
 			continue
 		}
