@@ -94,6 +94,8 @@ In a second run, with two storms and no election, the first storm was in its inc
 
 ## Tests that changed
 
+[An independent test](on-call-test.md) has since put back the checks that were weakened, and added the key for notes.
+
 | test | now |
 | --- | --- |
 | `TestACutThatAlertsAndSilencesIsOneIncident` | `...PagesOnce`: two incidents, one page. `TestBlindnessThatOutlastsItsFaultPages` is new. |

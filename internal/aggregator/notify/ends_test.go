@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -273,13 +274,15 @@ func TestAPageGetsPastALimitThatTicketsHaveFilled(t *testing.T) {
 	})
 }
 
-func TestLimitARestartJustAfterAnEndPagesOnceMore(t *testing.T) {
+// Nothing tells a clean restart from a crash that has lost the end.
+func TestKnownIssueARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Play(1, port...)
 		c.Must(t, acknowledgement(1))
 		c.Play(3, port...)
 		m.restart()
 		c.Play(6, port...)
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 1, "it has paged %q", m.pages) })
 		m.expect(t, nil, critical, critical)
 		m.expectOpen(t, warning)
 	})

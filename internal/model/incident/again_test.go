@@ -123,3 +123,14 @@ func TestAFewLinesOfOnePortKeepNoWiderPageOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallPortThatGoesBlindPagesThoughSomeOfItHasWarnings(t *testing.T) {
+	t.Parallel()
+	s := newTown(t)
+	for lines := range 7 { // Too far apart to be one fault.
+		s.play(40, seen{clear: span(0, lines+1)})
+	}
+	if s.play(10, seen{blind: span(0, 16)}); s.pages() != 1 {
+		t.Errorf("%d pages: %q", s.pages(), s.titles())
+	}
+}

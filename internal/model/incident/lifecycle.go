@@ -157,7 +157,23 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 	case c.Kind == Blind && other.Severity == Critical && c.Window <= other.Settles:
 		return false
 	}
-	return c.Lines >= t.policy.PageLines
+	return c.Lines >= t.policy.PageLines || t.wholePortIsDark(c)
+}
+
+// wholePortIsDark reports whether a young blind incident's port has no verdict left, and is large enough to page.
+// Its other lines may be in older warnings, or have been left over from a wider incident.
+func (t *Tracker) wholePortIsDark(c *tracked) bool {
+	size := t.topology.size(c.site)
+	if c.Kind != Blind || c.site.tier != tierPort || c.Lines == 0 || size < t.policy.PageLines || t.window-c.Since > young {
+		return false
+	}
+	if t.darkPorts == nil {
+		t.darkPorts = map[site]int{}
+		for line := range lineset.Select(t.topology.Len(), t.history.dark).In(t.active.Word).All() {
+			t.darkPorts[t.topology.holding(line)]++
+		}
+	}
+	return t.darkPorts[c.site] == size
 }
 
 // unseenLimit returns how many new lines end an acknowledgement. A region always has some modems going off.

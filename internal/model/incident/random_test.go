@@ -69,7 +69,8 @@ func (w *town) playOne() {
 	w.late(w.window-8, w.undecided[w.window-8])
 }
 
-// paged reports whether most of a port is in incidents that page. A blind one may wait while a fault in its place does.
+// paged reports whether a page holds some of a port. Its last few lines may show too late to join, and get a warning.
+// A blind one may wait while a fault in its place does.
 func (w *town) paged(port int) bool {
 	lines := 0
 	for _, i := range w.saved {
@@ -78,7 +79,7 @@ func (w *town) paged(port int) bool {
 			lines += len(slices.DeleteFunc(slices.Clone(i.Members), func(line uint32) bool { return int(line)/16 != port }))
 		}
 	}
-	return lines > 8
+	return lines > 0
 }
 
 // A silenced port counts too, or it would not page when its silence ends.

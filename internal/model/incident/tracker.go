@@ -49,16 +49,17 @@ type Tracker struct {
 	at      map[site][]*tracked
 	held    lineset.Bitmap // the lines that are in an incident
 
-	epoch    *placement.Epoch
-	topology topology
-	active   lineset.Bitmap
-	rewired  bool // the epoch has changed since the scopes were last checked
-	silences []Silence
-	silenced lineset.Bitmap // nil if there are no silences
-	decisive float64
-	window   int64
-	now      time.Time // the window's end
-	source   int64     // the window whose alerts are being placed: an earlier one, if they are late
+	epoch     *placement.Epoch
+	topology  topology
+	active    lineset.Bitmap
+	rewired   bool // the epoch has changed since the scopes were last checked
+	silences  []Silence
+	silenced  lineset.Bitmap // nil if there are no silences
+	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
+	decisive  float64
+	window    int64
+	now       time.Time // the window's end
+	source    int64     // the window whose alerts are being placed: an earlier one, if they are late
 }
 
 // NewTracker returns a Tracker that knows of no window and no incident.
@@ -111,6 +112,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.silences, t.silenced = w.Silences, t.topology.silencedLines(w.Silences)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
+	t.darkPorts = nil
 	t.history.add(w, t.topology.Len(), t.decisive)
 	return nil
 }
