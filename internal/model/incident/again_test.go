@@ -134,3 +134,15 @@ func TestASmallPortThatGoesBlindPagesThoughSomeOfItHasWarnings(t *testing.T) {
 		t.Errorf("%d pages: %q", s.pages(), s.titles())
 	}
 }
+
+func TestAWeakPortDoesNotPageAgainForAPollInWhichSomeLinesAreClear(t *testing.T) {
+	t.Parallel()
+	s, dead := newScene(t, 10*node), span(0, 14)
+	for _, clear := range []int{0, 12, 12} {
+		s.play(1, seen{clear: append(span(14, clear), dead...), weak: span(14, port-14)})
+		s.play(29, seen{clear: dead})
+	}
+	if s.pages() != 1 {
+		t.Errorf("%d pages: %q", s.pages(), s.titles())
+	}
+}

@@ -69,7 +69,7 @@ type Incident struct {
 	// News counts the lines that it has gained since, and never had before.
 	Settles int64 `json:"settles_window,omitempty"`
 	News    int   `json:"new_lines,omitempty"`
-	// Returned counts its lines that have failed again after a long pause. Flapped is the last window in which they did so after a short one.
+	// Returned counts its lines that have failed again after a long pause. Flapped is the last window in which most did so weakly, or after a short one.
 	Returned int   `json:"returned_lines,omitempty"`
 	Flapped  int64 `json:"flapped_window,omitempty"`
 

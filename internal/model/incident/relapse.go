@@ -73,9 +73,8 @@ func (t *Tracker) countReturns(c *tracked, lines lineset.Set) {
 		marks, sure = &t.history.alerts, t.history.clear.Word // A weak fault often shows only at its polls.
 	}
 	lines = lines.In(func(at int) uint64 { return ^marks.word(at, shortestDark) }) // The others come from another incident.
-	flapping := lines.In(func(at int) uint64 { return marks.between(at, shortestDark, pause+1) })
-	rested := lines.Without(flapping).CountIn(sure)
-	if flapping.Len() > rested {
+	rested := lines.CountIn(func(at int) uint64 { return sure(at) &^ marks.between(at, shortestDark, pause+1) })
+	if 2*rested < lines.Len() {
 		c.Flapped, c.Returned = t.window, 0
 	}
 	if t.window-c.Flapped < young { // The rest of that flap shows as it is polled.
