@@ -22,7 +22,7 @@ whoever led and whenever the reports came. Weak alerts reach the log only by `Ra
 | --- | --- | --- |
 | Reporters that send their newest first lost weak faults. Their live reports made the fleet look whole, so quick liars and one honest seat ended a list. | 48 of 70 windows, at one report a second | Fixed: a list waits while its committee brings new reports. |
 | Liars beside a dead tenth held the first live window. | 9.1 s | Fixed: under 3 s. |
-| A set that is ranked just after an outage lacks the last collectors to link. 0.4.0 does the same. | Of 6 weak faults that 3 seats of 7 hide, 2 to 4 were found, at 3 of 10 endings 7 to 16 s after the close. | Now at 1 of 10, the ending at 9 s. It is a stated limit. |
+| A set that is ranked just after an outage lacks the last collectors to link. 0.4.0 does the same. | Of 6 weak faults that 3 seats of 7 hide, 2 to 4 were found, at 3 of 10 endings 7 to 16 s after the close. | Fixed: the first sets wait 2 s, and fetch split reports. None was lost in 112 such outages. |
 | A weak fault that began and ended in an outage left no incident. | | Fixed |
 | A restore drops the late alerts of lists that were open in its backup, though they had been read. | | Stated in the manual |
 | After one outage, the audit let a silent JSON liar excuse late lists for ever. | | Bounded by the horizon |
