@@ -6,7 +6,7 @@ caused the loss that it reported. It was also 42 million probes a second at full
 All figures are on the made-up network of `lab/probing/access`, whose shares are estimates. `simulate` runs the product's prober, test and rule on it in simulated
 time, and `live` runs real collectors on it through a TUN device. Tuning used seeds 1 and 7. [The manual](../docs/probing.md#on-a-noisy-network) has the final figures, from other seeds.
 
-@OLD@
+With `live --lines 400 --seed 602`, the release 0.4.0 had a mean FDP of 74%: 2,755 of 3,961 alerts were false, and 1.8% of healthy lines were blind.
 
 ## The design
 
@@ -22,7 +22,16 @@ The cost is that a network with longer bursts than the law must state `burst`.
 That product is a supermartingale whatever chose the probe's time, as long as the chance is right given that choice. A liar who watches the line can tip
 just as a burst begins, so a probe that a tip moved gets the chance that it would have just after a loss. A liar who can foresee bursts is not covered.
 
-@TAILS@
+`go run ./lab/probing tails --seed 703 --length 2h` has liars time their tips on lines that just fit the law. Of 9 million honest probes, these shares brought the odds to:
+
+| odds | the test | if it ignored the tips |
+| --- | --- | --- |
+| 1e2 | 8.8e-3 | 1.8e-2 |
+| 1e4 | 8.0e-6 | 4.5e-5 |
+| 1e5 | 6.5e-6 | 1.7e-5 |
+| 1e6 | 3.3e-7 | 1.1e-6 |
+
+That is far short of the 1e-8 from which the test tells anything, so the deep tail rests on the argument.
 
 **No weak p-values.** The network's bursts last up to 3 s, and the law says 250 ms on average. A whole committee shares a burst, so merging does not dilute the error.
 A law that fitted them (3%, 1 s) took 34 s for a dead line in the earlier model. So the law stays, and silence is told only as a clear fault.
@@ -70,6 +79,7 @@ Not built: probing any silent line once a second, whatever its limit. Lost pings
 - **"A train during partial loss tells a new modem from a fault."** At 90% loss it does not, and half the alert's windows turned blind. A train now waits while a line loses over half. That makes the end of a swapped modem's alert about twice as slow.
 - **"A second reason can name the limit."** Aggregators show only the one that a majority agree on.
 - **"A small committee can wait for its trains."** Three collectors took 40 s for a storm in their first minutes. They now follow a silence at full speed from the start, since three cannot keep a modem silent.
+- **"One train is enough."** A burst in its first half lets a modem save up again, so now and then a member took a limit of 10 for a higher one. With ten liars that was an alert. A middling rate now needs a second train.
 - **"A line that flaps should be blind between its outages."** It would hold the line's verdict for ten pauses after the last. The test of polled lines promises otherwise, so it was dropped.
 
 An independent tester, with a network of its own, found these, all mended: lines that left during a train kept its place for good; a restart lost what the prober knew of waiting probes;

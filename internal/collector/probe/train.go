@@ -241,7 +241,8 @@ func (p *Prober) learn(l *line, t *train) {
 	}
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
 	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
-	m.doubted = m.spoilt || rate < fewPings && l.share > doubtfulShare
+	// A burst in a train's first half lets a limited modem save up again, so a middling rate needs a second train.
+	m.doubted = m.spoilt || rate < fewPings && l.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
 	if m.fell && !l.measured {
 		p.Logger.Warn("a modem answers fewer pings than its ping_limit says, so its line is probed more slowly", "line", l.Line, "answers", rate)
 	}
