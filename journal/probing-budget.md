@@ -76,7 +76,8 @@ Not built: probing any silent line once a second, whatever its limit. Lost pings
 
 - **"A silent member gives no verdict at once."** A large outage then opened a blind incident before its fault. A verdict now stands for 27.5 s from the last answer, by which time most faults are clear.
 - **"Fast probes can have a phase of their own."** With turns on top they passed a stated limit by a quarter. A turn is now a whole number of paces, with no factor in common with the committee's size.
-- **"A train during partial loss tells a new modem from a fault."** At 90% loss it does not, and half the alert's windows turned blind. A train now waits while a line loses over half. That makes the end of a swapped modem's alert about twice as slow.
+- **"A train during partial loss tells a new modem from a fault."** At 90% loss it does not, and half the alert's windows turned blind. Putting the train off under such loss was worse: on a modem that answers once a second, one member's steady probes took every answer, and the alert never ended.
+  Now the train is sent, and believed only if its answers come in a steady rhythm. Fast probes on a troubled line have some jitter. That alert ends within 9 minutes.
 - **"A second reason can name the limit."** Aggregators show only the one that a majority agree on.
 - **"A small committee can wait for its trains."** Three collectors took 40 s for a storm in their first minutes. They now follow a silence at full speed from the start, since three cannot keep a modem silent.
 - **"One train is enough."** A burst in its first half lets a modem save up again, so now and then a member took a limit of 10 for a higher one. With ten liars that was an alert. A middling rate now needs a second train.

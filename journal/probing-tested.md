@@ -28,3 +28,5 @@ Committees had 3, 7, 11 or 21 members. Runs lasted 3 to 18 minutes on a busy mac
 - A modem that was swapped for one that answers once a second alerted for 260 s with 3 members. With 7 it still alerted after 210 s, and had been sent no train.
   Before trains were put off under heavy loss, those alerts lasted 20 s and 90 s. So that fix is the likely cause.
 - A modem that answers twice a second, on which 0.4.0 had caused loss, was still blind almost 5 minutes after the last upgrade.
+
+The first has since been [mended](probing-budget.md#wrong-guesses), and has a test. For the second, a limited line no longer has to prove a repair from partial loss, which never alerted. That was not run again with real programs.

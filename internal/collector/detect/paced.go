@@ -146,7 +146,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	chances := float64(len(badness))
 	silent := min(1.5*math.Exp(-float64(c.Outage)), 12*chances*math.Exp(-float64(outage)))
 	partial := 8 * chances * math.Exp(-float64(loss))
-	if min(silent, partial) <= partialAt {
+	if min(silent, partial) <= partialAt && !pace.Limited { // There partial loss never alerts, so no repair need be proved.
 		c.Lull.alert()
 	}
 	p = 1
@@ -195,7 +195,7 @@ type Losses struct {
 // Add takes a probe.
 func (l *Losses) Add(lost bool, p Pace, law Probing) {
 	outage, loss := l.weighProbe(oneIf(lost), p, law.Allowed, law.Burst)
-	if l.standing = max(outage, loss); l.standing >= faultEvidence {
+	if l.standing = max(outage, loss); l.standing >= faultEvidence && !p.Limited {
 		l.Lull.alert()
 	}
 	if p.Limited && lost && outage < enoughEvidence && l.Run > 1 { // It may be dead, which only a longer silence can show.

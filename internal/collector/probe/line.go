@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -75,6 +76,14 @@ func newLine(name string) *line {
 // fraction turns a hash into a number from 0 up to 1.
 func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 
+// mix returns a hash of a line's hash and a number.
+func mix(hash uint64, number int64) uint64 {
+	var key [16]byte
+	binary.BigEndian.PutUint64(key[:], hash)
+	binary.BigEndian.PutUint64(key[8:], uint64(number))
+	return xxhash.Sum64(key[:])
+}
+
 // phase is how far through a period this member probes the line. Members are spread evenly, and lines at random.
 func (l *line) phase() float64 {
 	phase := fraction(l.hash) + float64(l.Seat)/float64(l.Seats)
@@ -92,6 +101,8 @@ func (l *line) urgency() (urgent, costs bool) {
 		return false, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
+	case l.modem.doubted && l.share > heavyShare && l.losses.Unsettled() && l.losses.Clean < 2 && l.losses.Silent() < 2:
+		return false, false // Such loss may be of the committee's own making.
 	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
 		return true, false
 	case l.losses.Found():
@@ -122,6 +133,8 @@ func (l *line) step() time.Duration {
 func (l *line) bookFast(from time.Duration) {
 	if l.fastAt = l.turnAt - (l.turnAt-from)/l.step()*l.step(); l.fastAt >= l.turnAt {
 		l.fastAt = never
+	} else if l.troubled || l.faulty || l.watching { // In a steady rhythm, one member could take every answer of a modem that gives one a second.
+		l.fastAt += time.Duration(fraction(mix(l.hash, int64(l.fastAt))) * float64(fastest/5))
 	}
 }
 

@@ -1,10 +1,8 @@
 package probe
 
 import (
-	"encoding/binary"
+	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Many modems answer only so many pings a second. A committee that sped up past that limit would cause the loss that it
@@ -18,6 +16,8 @@ const (
 	trainEvery = 24 * time.Hour
 	// A result is doubted if a line that seems limited was losing doubtfulShare of its other probes too.
 	doubtfulShare = 0.25
+	// Under the loss of over heavyShare, only the rhythm of a train's answers can show a limit.
+	heavyShare = 0.5
 	// mostTrains run at a time. Other lines wait for their next slot.
 	mostTrains = 64
 	// A check follows so many losses in a row, and waits at most checkAgain after one that was answered.
@@ -48,11 +48,8 @@ func (c calendar) shift() time.Duration { return time.Duration(fraction(c.hash) 
 
 // start returns when a slot's train begins. That is at random within its stretch, so that no member's turns always meet the slots.
 func (c calendar) start(number int64) time.Duration {
-	var key [16]byte
-	binary.BigEndian.PutUint64(key[:], c.hash)
-	binary.BigEndian.PutUint64(key[8:], uint64(number))
 	room := c.gap - c.length - 2*slotMargin
-	return time.Duration(number)*c.gap - c.shift() + slotMargin + time.Duration(fraction(xxhash.Sum64(key[:]))*float64(room))
+	return time.Duration(number)*c.gap - c.shift() + slotMargin + time.Duration(fraction(mix(c.hash, number))*float64(room))
 }
 
 // busy reports whether a train may be running at a moment of the cluster's time.
@@ -135,6 +132,25 @@ func (t *train) measure() (rate float64, spoilt bool) {
 	return trainRate * float64(max(answers-1, 0)) / float64(len(counted)), longest >= 3 && 2*longest > len(counted)-answers && 2*answers >= len(counted)-longest
 }
 
+// even reports whether a train's answers came slowly and in a steady rhythm, as a limit gives them and chance does not.
+func (t *train) even() bool {
+	var gaps []int
+	last := -1
+	for i, answered := range t.answered {
+		if answered && last >= 0 {
+			gaps = append(gaps, i-last)
+		}
+		if answered {
+			last = i
+		}
+	}
+	if slices.Sort(gaps); len(gaps) < 5 {
+		return false
+	}
+	shorter, longer := gaps[len(gaps)/6], gaps[len(gaps)-1-len(gaps)/6]
+	return shorter >= 4 && 4*longer <= 5*shorter
+}
+
 // bookTrain sets when the line's next train is to begin.
 func (p *Prober) bookTrain(l *line) {
 	m := &l.modem
@@ -168,12 +184,12 @@ func (p *Prober) checkSilence(l *line) {
 	}
 }
 
-// unfit reports whether a train would only measure the line's fault. Under heavy loss it could not be told from a limit.
+// unfit reports whether a train would only measure the line's fault.
 func (l *line) unfit() bool {
 	if l.limited {
 		return l.losses.Silent() > afterLoss || l.modem.At != 0 && !l.modem.spoilt && l.share > doubtfulShare
 	}
-	return l.losses.Silent() > afterLoss || l.share > 0.5
+	return !l.modem.doubted && (l.losses.Silent() > afterLoss || l.share > heavyShare)
 }
 
 // runTrain begins a line's train, or sends its next ping.
@@ -185,7 +201,11 @@ func (p *Prober) runTrain(l *line) {
 			return
 		}
 		p.trains++
-		m.train = &train{start: m.trainAt, answered: make([]bool, l.calendar().length*trainRate/time.Second)}
+		length := l.calendar().length
+		if m.doubted && !m.drainable() { // It must be long enough to show a rhythm.
+			length = longestTrain
+		}
+		m.train = &train{start: m.trainAt, answered: make([]bool, length*trainRate/time.Second)}
 	}
 	t := m.train
 	if late || t.check && t.heard || !p.launch(flight{line: l, train: t}) {
@@ -233,7 +253,8 @@ func (p *Prober) learn(l *line, t *train) {
 	before := min(p.known(l), trainRate)
 	rate, spoilt := t.measure()
 	// A train that did about as well as the line's other probes met a fault, and no limit.
-	if spoilt || l.troubled && rate > (1-l.share)*trainRate/2 {
+	even, heavy := t.even(), !l.limited && l.share > heavyShare
+	if !even && (spoilt || heavy || l.troubled && rate > (1-l.share)*trainRate/2) {
 		rate = max(rate, before)
 	}
 	if m.tries++; now-time.Duration(m.At)*time.Second >= trainEvery/2 {
@@ -242,7 +263,7 @@ func (p *Prober) learn(l *line, t *train) {
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
 	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
 	// A burst in a train's first half lets a limited modem save up again, so a middling rate needs a second train.
-	m.doubted = m.spoilt || rate < fewPings && l.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
+	m.doubted = m.spoilt || heavy && !even && t.heard || rate < fewPings && l.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
 	if m.fell && !l.measured {
 		p.Logger.Warn("a modem answers fewer pings than its ping_limit says, so its line is probed more slowly", "line", l.Line, "answers", rate)
 	}

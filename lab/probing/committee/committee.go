@@ -57,7 +57,9 @@ type Config struct {
 	// Every is the members' fixed time between probes, if any. StateLimits has the inventory give each modem's limit.
 	Every       time.Duration
 	StateLimits bool
-	Test        detect.Config
+	// Budgeted is how many members keep to the budget in spite of Every.
+	Budgeted int
+	Test     detect.Config
 	// OnProbe, if set, sees each result of an honest member.
 	OnProbe func(seat int, result probe.Result)
 }
@@ -114,8 +116,12 @@ func New(config Config) *Committee {
 		m.detector.SetLines(c.names)
 		m.success, _ = m.detector.Metric(probe.SuccessMetric)
 		m.duration, _ = m.detector.Metric(probe.DurationMetric)
+		every := c.Every
+		if i < c.Budgeted {
+			every = 0
+		}
 		m.prober = must.Get(probe.New(probe.Config{
-			Method: probe.ICMP, Every: c.Every, Probing: detect.ProbingOf(c.Test), Host: m, Transport: m,
+			Method: probe.ICMP, Every: every, Probing: detect.ProbingOf(c.Test), Host: m, Transport: m,
 			Logger: slog.New(slog.DiscardHandler), Go: func(f func()) { f() },
 		}))
 		c.members = append(c.members, m)

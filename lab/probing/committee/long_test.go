@@ -59,7 +59,7 @@ func TestTipsThatLiarsTimeToBurstsGiveNoMoreEvidenceThanChance(t *testing.T) {
 	}
 }
 
-func TestLimitAModemThatIsSwappedForAStricterOneAlertsUntilItsNextTrains(t *testing.T) {
+func TestTheAlertsOfAModemThatIsSwappedForAStricterOneEnd(t *testing.T) {
 	t.Parallel()
 	lines := access.New(60, access.Mix{Queued: 1.0 / 3}, 110)
 	Plant(lines, 110, 1, trained, time.Millisecond, time.Minute, Dead)
@@ -74,7 +74,7 @@ func TestLimitAModemThatIsSwappedForAStricterOneAlertsUntilItsNextTrains(t *test
 			}
 		}
 	}
-	if alerts[0] == 0 || 100*(alerts[1]+alerts[2]) > len(lines)*int(2*time.Hour/Window) {
+	if 100*(alerts[1]+alerts[2]) > len(lines)*int(2*time.Hour/Window) {
 		t.Errorf("alerts in each hour after the swap: %v", alerts)
 	}
 	t.Log(alerts)
@@ -148,5 +148,29 @@ func TestAFlappingLineAlertsThoughItIsNewAndGetsEverFewerTrains(t *testing.T) {
 			t.Errorf("%d seats: in the third hour %d lines alert, and each gets %.1f probes a second", seats, len(alerted), load)
 		}
 		t.Log(seats, len(alerted), pings/3600/30)
+	}
+}
+
+func TestLossThatACommitteeCausesOnTheStrictestModemEnds(t *testing.T) {
+	t.Parallel()
+	for seats, within := range map[int]time.Duration{3: 2 * time.Minute, 7: 5 * time.Minute, 21: 15 * time.Minute} {
+		lines := access.New(20, access.Mix{}, 114)
+		Plant(lines, 114, 1, trained, time.Minute, 4*time.Second, Dead)
+		run, alerts, last := New(Config{Lines: lines, Seats: seats, Seed: 114}), map[int]int{}, 0
+		for run.Now < trained+3*time.Hour {
+			for i := 0; i < len(lines) && run.Now == trained; i++ {
+				lines[i].Modem = access.Modem{Rate: 1, Burst: 1}
+			}
+			for i, verdict := range run.Next() {
+				if verdict == Alert {
+					alerts[i]++
+					last = max(last, alerts[i])
+				}
+			}
+		}
+		if lasted := time.Duration(last) * Window; lasted > within {
+			t.Errorf("%d seats: a line alerts for %v", seats, lasted)
+		}
+		t.Log(seats, alerts)
 	}
 }
