@@ -27,11 +27,11 @@ func TestKnownIssueAModemWithALowerLimitThanIsBelievedAlertsUntilItsNextTrains(t
 	}{
 		"swapped":          {after: access.Modem{Rate: 1, Burst: 5}},
 		"stated too high":  {access.Modem{Rate: 1, Burst: 5}, access.Modem{Rate: 1, Burst: 5}, 100},
-		"saves up answers": {access.Modem{Rate: 1, Burst: 1000}, access.Modem{Rate: 1, Burst: 1000}, 0},
+		"saves up answers": {access.Modem{Rate: 1, Burst: 200}, access.Modem{Rate: 1, Burst: 200}, 0},
 	} {
 		lines := linesWith(c.before)
 		Plant(lines, 120, 1, burst, time.Minute, 4*time.Second, Dead)
-		run, alerts := New(Config{Lines: lines, Seats: 5, Seed: 120, Test: detect.Config{PingLimit: c.stated}}), 0
+		run, alerts := New(Config{Lines: lines, Seats: 3, Seed: 120, Test: detect.Config{PingLimit: c.stated}}), 0
 		for run.Now < 30*time.Minute {
 			for i, verdict := range run.Next() {
 				if run.Now == burst {
