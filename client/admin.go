@@ -52,7 +52,7 @@ type Enrolment struct {
 	Host     string `json:"host,omitempty"`
 	Replaces string `json:"replaces,omitempty"`
 	// Region is where it stands, and Reaches the further regions whose lines it can measure. With
-	// neither it has those of the one that it replaces, or else reaches every line.
+	// neither it has those of the one that it replaces, or else reaches every line. With Reaches alone it has that one's region.
 	Region  string   `json:"region,omitempty"`
 	Reaches []string `json:"reaches,omitempty"`
 }
@@ -93,7 +93,7 @@ type ChangePlan struct {
 	Skipped Names `json:"skipped"`
 	Seats   int   `json:"seats_changed"`
 
-	// UnknownRegions are reached by some collector, but have neither lines nor collectors. They may be misspelt.
+	// UnknownRegions are named by some collector, but have no lines. They may be misspelt.
 	UnknownRegions []string `json:"unknown_regions,omitempty"`
 
 	Committees int `json:"committees"`

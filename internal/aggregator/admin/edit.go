@@ -2,7 +2,6 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,12 +95,17 @@ func editedRoster(roster []placement.Collector, request client.ChangeRequest) ([
 		if _, enrolled := stays[c.Name]; enrolled {
 			return nil, fmt.Errorf("collector %q is already enrolled", c.Name)
 		}
-		if c.Vantage, err = placement.NewVantage(e.Region, e.Reaches); err != nil {
+		region, reaches := e.Region, e.Reaches
+		if old := vantages[e.Replaces]; region == "" {
+			if region = old.Region; len(reaches) == 0 {
+				reaches = old.Further()
+			}
+		}
+		if c.Vantage, err = placement.NewVantage(region, reaches); err != nil {
 			return nil, fmt.Errorf("collector %q: %w", c.Name, err)
 		}
 		if c.Succeeds = e.Replaces; c.Succeeds != "" {
 			stays[c.Succeeds] = false
-			c.Vantage = cmp.Or(c.Vantage, vantages[c.Succeeds])
 		}
 		roster, stays[c.Name] = append(roster, c), true
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -30,6 +31,20 @@ func TestASmallFileThatExpandsWithoutEndIsRefused(t *testing.T) {
 		_, err := d.Change(t.Context(), request, state.Mark{})
 		if _, invalid := errors.AsType[Invalid](err); !invalid || !strings.Contains(err.Error(), says) {
 			t.Errorf("got %.200v, and not %q", err, says)
+		}
+	}
+}
+
+func TestASuccessorInheritsWhatItIsNotGiven(t *testing.T) {
+	for want, e := range map[placement.Vantage]client.Enrolment{
+		{Region: "north", Reaches: "east"}: {},
+		{Region: "north", Reaches: "west"}: {Reaches: []string{"west"}},
+		{Region: "south"}:                  {Region: "south"},
+	} {
+		e.Name, e.Replaces = "heir", "old"
+		old := placement.Collector{Name: "old", Vantage: placement.Vantage{Region: "north", Reaches: "east"}}
+		if roster, err := editedRoster([]placement.Collector{old}, client.ChangeRequest{Enrol: []client.Enrolment{e}}); err != nil || roster[0].Vantage != want {
+			t.Errorf("%+v gives %+v, %v", e, roster, err)
 		}
 	}
 }
