@@ -46,8 +46,8 @@ Planning a change, on one busy core. The times include the rehearsal of all step
 
 The two slowest spend two thirds of their time searching for chains, mostly in counting a committee's members again at each hop.
 
-**Known gap.** New seats must all be filled in one step, and a step may move only a quarter of a committee. A property test found small, tight fleets that are refused a widening or a new region for that,
-once in some hundreds of runs of six random edits. It is a refusal, and no wrong table.
+**Known gap.** New seats must all be filled in one step, and a step may move only a quarter of a committee. Tight fleets were refused a widening or a new region for that.
+The widening [is mended](placement-and-storage-tested.md), and the new region is a known issue.
 
 **Wrong guess.** That chains would be cheap since they are rare. With many doubtful spares, every search fails after trying each seat against each spare, and the churn lab took 74 s where the old code took 3.
 A search now opens one seat of each kind in a committee, which made it 12 s. Churn gains liars no more than before: no capture, and 6 or 7 liars in the best committee, in one fleet for each policy.

@@ -129,7 +129,7 @@ func loadLists(lines, collectors string, regions int) (*placement.Inventory, []p
 		return placement.SyntheticRegions(inventory.Count(), len(fleet), regions)
 	}
 	if unknown := placement.UnknownRegions(fleet, inventory); len(unknown) > 0 {
-		fmt.Fprintf(os.Stderr, "warning: collectors reach regions that have no lines or collectors: %q; separate regions by semicolons, and spell them as the lines do\n", unknown[:min(len(unknown), 5)])
+		fmt.Fprintf(os.Stderr, "warning: collectors name regions that have no lines: %q; spell regions as the lines do, and separate those under reaches by semicolons\n", unknown[:min(len(unknown), 5)])
 	}
 	return inventory, fleet, nil
 }

@@ -58,8 +58,11 @@ func (n *node) compact() {
 }
 
 // flipItem damages an item in its table.
-func (n *node) flipItem(seq uint64) {
-	dir, item := n.disk.PathJoin(n.dir, storeName), n.c.acknowledged[seq]
+func (n *node) flipItem(seq uint64) { n.flip(n.c.acknowledged[seq]) }
+
+// flip damages the first copy of a value in the tables.
+func (n *node) flip(item []byte) {
+	dir := n.disk.PathJoin(n.dir, storeName)
 	for _, name := range slices.Sorted(maps.Keys(liveTables(n.raftLog.Load().replica.Load().store.db))) {
 		data, err := n.disk.(*memdisk.FS).UnsafeGetFileDataBuffer(n.disk.PathJoin(dir, name))
 		check(n.c.t, err)
@@ -69,7 +72,7 @@ func (n *node) flipItem(seq uint64) {
 			return
 		}
 	}
-	n.c.t.Fatalf("no table has item %d", seq)
+	n.c.t.Fatal("no table has the value")
 }
 
 func (n *node) readAll() error {

@@ -1257,7 +1257,7 @@ components:
         committees: {type: integer, format: int64}
         per_line: {type: integer, format: int64}
         spares: {type: integer, format: int64}
-        unknown_regions: {type: array, items: {type: string}, description: "Regions that some collector reaches, but that have neither lines nor collectors."}
+        unknown_regions: {type: array, items: {type: string}, description: "Regions that some collector stands in or reaches, but that have no lines."}
         doubtful_spares: {type: integer, format: int64}
         capture_probability: {type: number}
         risks: {type: array, items: {type: string}}

@@ -15,6 +15,8 @@ type exchange struct {
 	blocked bool
 	// undo takes back the moves made since it was last cleared.
 	undo []func()
+	// movable says which seats a chain may pass through.
+	movable func(c, index int) bool
 }
 
 // A pool is the available collectors of one vantage, in random order.
@@ -36,7 +38,7 @@ const (
 )
 
 func (s *step) newExchange() *exchange {
-	x := &exchange{step: s, reaching: map[string][]*pool{}, poolOf: map[Vantage]*pool{}, seatOf: make(map[uint32]seat, len(s.Collectors))}
+	x := &exchange{step: s, reaching: map[string][]*pool{}, poolOf: map[Vantage]*pool{}, seatOf: make(map[uint32]seat, len(s.Collectors)), movable: s.mayChange}
 	for c, committee := range s.Committees {
 		for index, id := range committee.Members {
 			x.seatOf[id] = seat{c, index}
@@ -98,7 +100,7 @@ func (x *exchange) refill(match func(seat) bool, r rigour) (short []seat) {
 		for _, index := range x.random.Perm(len(x.Committees[c].Members)) {
 			switch at, region := (seat{c, index}), x.Committees[c].Region; {
 			case !match(at):
-			case !x.mayChange(c, index):
+			case !x.movable(c, index):
 				x.blocked = true
 			case !x.fill(at, r, !failed[region]):
 				short, failed[region] = append(short, at), true
@@ -149,7 +151,7 @@ func (x *exchange) fill(at seat, r rigour, chains bool) bool {
 				opens := opening{from.committee, p.Region, x.Collectors[id].Doubtful}
 				switch {
 				case !seated || opened[opens]:
-				case !x.mayChange(from.committee, from.index):
+				case !x.movable(from.committee, from.index):
 					x.blocked = true
 				case last.touches(from.committee) || !x.fits(last.seat, id):
 					later = append(later, id)
@@ -191,7 +193,7 @@ func (x *exchange) finish(last *hop, first seat, r rigour) bool {
 		for i := 0; i < len(p.strays); i++ {
 			id := p.strays[i]
 			switch from, seated := x.seatOf[id]; {
-			case !seated || !x.stray(from) || !x.mayChange(from.committee, from.index):
+			case !seated || !x.stray(from) || !x.movable(from.committee, from.index):
 				x.blocked = x.blocked || seated && x.stray(from)
 				p.strays[i], p.strays = p.strays[len(p.strays)-1], p.strays[:len(p.strays)-1]
 				i--
@@ -244,16 +246,27 @@ func (x *exchange) dismiss(id uint32) {
 func (x *exchange) fillAll(vacant []seat, least rigour) (short seat, ok bool) {
 	x.undo = nil
 	for _, at := range vacant {
-		r := even
-		for r >= least && !x.fill(at, r, true) {
-			r--
-		}
-		if r < least {
-			for _, undo := range slices.Backward(x.undo) {
-				undo()
-			}
+		if !x.fillBest(at, least) {
+			x.undoTo(0)
 			return at, false
 		}
 	}
 	return seat{}, true
+}
+
+func (x *exchange) fillBest(at seat, least rigour) bool {
+	for r := even; r >= least; r-- {
+		if x.fill(at, r, true) {
+			return true
+		}
+	}
+	return false
+}
+
+// undoTo takes back all but the first so many moves.
+func (x *exchange) undoTo(moves int) {
+	for _, undo := range slices.Backward(x.undo[moves:]) {
+		undo()
+	}
+	x.undo = x.undo[:moves]
 }

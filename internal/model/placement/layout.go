@@ -66,11 +66,7 @@ const (
 // layOut plans committees of k. present has the committees that each region has now: they
 // keep an advantage, so that a small drift of the loads moves none.
 func (f Fleet) layOut(k int, present map[string]int) (*layout, error) {
-	l := newLayout(f, k)
-	for _, r := range l.regions {
-		l.resize(r, 1, k)
-		l.fill(r)
-	}
+	l := f.firstCommittees(k)
 	if err := l.shortage(); err != nil {
 		return nil, err
 	}
@@ -99,6 +95,16 @@ func (f Fleet) layOut(k int, present map[string]int) (*layout, error) {
 	}
 	l.tighten()
 	return l, nil
+}
+
+// firstCommittees gives each region one committee, filled as far as the fleet allows.
+func (f Fleet) firstCommittees(k int) *layout {
+	l := newLayout(f, k)
+	for _, r := range l.regions {
+		l.resize(r, 1, k)
+		l.fill(r)
+	}
+	return l
 }
 
 func newLayout(f Fleet, k int) *layout {

@@ -106,21 +106,18 @@ func CheckRegions(collectors []Collector, inventory *Inventory) error {
 	return nil
 }
 
-// UnknownRegions returns the regions that collectors are said to reach, but that have neither lines nor collectors. They may be misspelt.
+// UnknownRegions returns the regions that collectors stand in or reach, but that have no lines. They may be misspelt.
 func UnknownRegions(collectors []Collector, inventory *Inventory) []string {
 	lines, vantages, unknown := inventory.ByRegion(), map[Vantage]bool{}, map[string]bool{}
 	for _, c := range collectors {
 		vantages[c.Vantage] = true
 	}
 	for v := range vantages {
-		for _, name := range v.Further() {
-			if lines[name] == 0 {
+		for _, name := range append(v.Further(), v.Region) {
+			if name != "" && lines[name] == 0 {
 				unknown[name] = true
 			}
 		}
-	}
-	for v := range vantages {
-		delete(unknown, v.Region)
 	}
 	return slices.Sorted(maps.Keys(unknown))
 }

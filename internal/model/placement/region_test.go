@@ -154,7 +154,7 @@ func TestRegionsAreReadAsTyped(t *testing.T) {
 	if want := []Vantage{{"north", "east;west"}, {"NA", ""}, {}}; !slices.EqualFunc(got, want, func(c Collector, v Vantage) bool { return c.Vantage == v }) {
 		t.Errorf("got %+v", got)
 	}
-	if unknown := UnknownRegions(got, must.Get(ReadInventory(strings.NewReader("line,region\na,east\n"), nil))); !slices.Equal(unknown, []string{"west"}) {
+	if unknown := UnknownRegions(got, must.Get(ReadInventory(strings.NewReader("line,region\na,east\n"), nil))); !slices.Equal(unknown, []string{"NA", "north", "west"}) {
 		t.Errorf("%q are unknown", unknown)
 	}
 	_, err := ReadCollectors(strings.NewReader("collector,reaches\na,\nb,north\n"))
@@ -346,7 +346,10 @@ func TestAnyEditsOfARegionalClusterEndByTheRules(t *testing.T) {
 			}
 			if err != nil {
 				says := func(text string) bool { return strings.Contains(err.Error(), text) }
-				if !slices.ContainsFunc([]string{"enrol", " needs ", "there is no committee", "one committee"}, says) {
+				// The plan knows nothing of doubts, nor of how the spares happen to share hosts.
+				unplanned := slices.ContainsFunc(d.next.Collectors, func(c Collector) bool { return c.Doubtful }) ||
+					says("no committee would be left") && d.next.Fleet().Hosts() < d.next.Fleet().Collectors()
+				if !slices.ContainsFunc([]string{" needs ", "there is no committee", "one committee"}, says) && (!unplanned && d.next.Regional() || !says("enrol")) {
 					t.Fatal(err)
 				}
 				continue

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -99,20 +101,31 @@ func (f Fleet) SafeSize(compromised float64) (Sizing, error) {
 }
 
 // cure says which regions are short of collectors, given that committees under k are unsafe and those of k cannot be filled.
-// It counts for the size that the fleet would need without regions, so that an operator is not sent back for two more at a time.
+// More collectors mean more liars, so it counts for a size that is still safe once they are enrolled.
 func (f Fleet) cure(k int, compromised float64) error {
-	if safe, err := (Fleet{groups: f.withoutRegions(), demands: []demand{{lines: f.Lines(), parts: f.Lines()}}}).SafeSize(compromised); err == nil {
-		k = max(k, safe.PerLine)
+	for wider := k; wider <= MaxPerLine; wider += 2 {
+		if size, err := f.supplemented(wider).Size(wider, compromised); err == nil && size.Capture <= SafeCapture {
+			k = wider
+			break
+		}
 	}
 	_, err := f.Size(k, compromised)
 	return fmt.Errorf("with %.3g%% of each region compromised, a safe committee has at least %d seats: %w", 100*compromised, k, err)
 }
 
-func (f Fleet) withoutRegions() (groups []group) {
-	for _, g := range f.groups {
-		groups = append(groups, group{size: g.size, count: g.count})
+// supplemented returns the fleet with the collectors that each region lacks for one committee of k.
+func (f Fleet) supplemented(k int) Fleet {
+	l := f.firstCommittees(k)
+	f.groups = slices.Clone(f.groups)
+	for _, r := range l.regions {
+		if missing := l.vacant(r); missing > 0 {
+			f.groups = append(f.groups, group{Vantage: Vantage{Region: r.region}, size: 1, count: missing})
+		}
 	}
-	return groups
+	slices.SortStableFunc(f.groups, func(a, b group) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Reaches, b.Reaches))
+	})
+	return f
 }
 
 // weakness says why no committee size is safe.

@@ -37,6 +37,8 @@ type step struct {
 	heirOf     map[string]uint32
 	vacant     uint32 // see vacancy
 	changed    bool
+	// preparations counts the steps that made room for wider committees.
+	preparations int
 }
 
 // Step returns the next epoch. The draft must not be edited or stepped again.
@@ -102,7 +104,7 @@ func (s *step) advance() {
 	case s.leavers():
 	case s.Widening():
 		s.widen()
-	default:
+	case !slices.ContainsFunc(s.open(), func(c int) bool { return s.strays(c) > 0 }): // Else it could undo what mend has closed.
 		s.grow()
 	}
 	s.rotate()
@@ -129,14 +131,17 @@ func (s *step) freezeLeftBehind() {
 
 // checkServed refuses a step that leaves some lines without a committee.
 func (s *step) checkServed() error {
-	open := s.openByRegion()
+	open, trust := s.openByRegion(), ""
+	if s.Departed > 0 { // Newcomers are doubtful, and could not sit together.
+		trust = ", and trust the new ones with apply --trust"
+	}
 	for _, quota := range s.Quotas {
 		switch {
 		case len(open[quota.Region]) > 0:
 		case s.regional:
-			return fmt.Errorf("no committee would be left to take the lines of region %q: enrol more collectors that reach it, or let the change under way end first", quota.Region)
+			return fmt.Errorf("no committee would be left to take the lines of region %q: let any change under way end first, or enrol more collectors that reach it, on other hosts%s", quota.Region, trust)
 		default:
-			return errors.New("no committee would be left to take the lines: enrol more collectors first")
+			return fmt.Errorf("no committee would be left to take the lines: enrol more collectors first%s", trust)
 		}
 	}
 	return nil
@@ -211,6 +216,11 @@ func (e *Epoch) markUnfinished(constraints Constraints) {
 	e.Change.Unfinished = s.changed
 }
 
+// maxSteps is far more than any change takes, besides its rotation. It keeps a fault in the rules from hanging an aggregator.
+const maxSteps = 1000
+
+var errEndless = errors.New("the change would never end: make it in smaller parts")
+
 // Finish returns where the work begun by e ends if no line is pinned, and the number of further
 // steps. It fails if some collector could never leave, or some line never be measured by all its members.
 func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
@@ -220,9 +230,12 @@ func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 		if err != nil {
 			return nil, 0, err
 		}
+		most := maxSteps + sum(e.Committees, func(c Committee) int { return bits.OnesCount64(c.Stale) })
 		for s.advance(); s.changed; s.advance() {
 			s.begin()
-			steps++
+			if steps++; steps > most {
+				return nil, 0, errEndless
+			}
 		}
 	}
 	if at := slices.IndexFunc(s.Collectors, func(c Collector) bool { return c.Leaving }); at >= 0 {

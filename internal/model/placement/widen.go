@@ -43,7 +43,7 @@ func (s *step) widen() {
 	if k == s.Rule.PerLine || err != nil {
 		return
 	}
-	x, worn := s.newExchange(), slices.Clone(s.worn)
+	x := s.newExchange()
 	var added []seat
 	for c, committee := range s.Committees {
 		if seats := s.addSeats(c, k); !committee.Closed { // The new seats of a closed one stay vacant.
@@ -53,16 +53,53 @@ func (s *step) widen() {
 	shuffle(s.random, added)
 	slices.SortStableFunc(added, func(a, b seat) int { return a.index - b.index })
 	short, filled := x.fillAll(added, reaching)
+	possible := filled
+	if !filled {
+		filled, possible = x.makeRoom(added)
+	}
 	if filled {
 		s.Rule = rule
 		return
 	}
-	// Hosts or doubts keep too many out, so one more committee must give its members.
 	for c := range s.Committees {
 		s.Committees[c].Members = s.Committees[c].Members[:s.Rule.PerLine]
+		s.worn[c] &= 1<<s.Rule.PerLine - 1
 	}
-	s.worn = worn
-	s.shrink([]seat{short})
+	if !possible { // Hosts or doubts keep too many out, so one more committee must give its members.
+		s.shrink([]seat{short})
+	}
+}
+
+// maxPreparations bounds the steps that a rehearsal spends on making room.
+const maxPreparations = 4 * MaxPerLine
+
+// makeRoom is for new seats that the present spares do not suit. Spares take old seats, as many as one step allows,
+// and so free members that do suit them. Those are seated in a later step, since new seats leave no room for other moves.
+// It reports whether the new seats were filled after all, with no such move, and whether they ever can be.
+func (x *exchange) makeRoom(added []seat) (filled, possible bool) {
+	isNew := func(_, index int) bool { return index >= x.Rule.PerLine }
+	fill := func(movable func(c, index int) bool) {
+		x.movable = movable
+		added = slices.DeleteFunc(added, func(at seat) bool { return x.fillBest(at, reaching) })
+	}
+	changed := x.changed
+	if fill(isNew); len(added) == 0 {
+		return true, true
+	}
+	direct := len(x.undo)
+	fill(func(c, index int) bool {
+		moved := x.worn[c]&(1<<x.Rule.PerLine-1) | 1<<index
+		return isNew(c, index) || bits.OnesCount64(moved) <= SeatsPerStep(x.Rule.PerLine)
+	})
+	paced := len(x.undo)
+	fill(func(int, int) bool { return true })
+	if x.preparations++; len(added) > 0 || x.preparations > maxPreparations {
+		x.undoTo(0)
+		return false, false
+	}
+	x.undoTo(paced)
+	x.changed = changed || paced > direct
+	return false, true
 }
 
 // widest returns the largest size that every committee may reach in this step.
