@@ -389,15 +389,32 @@ func TestAReplicaMayStopAfterAMove(t *testing.T) {
 }
 
 // A counter that never moves cannot show a fault, and the first poller's did move.
-func TestKnownIssueAStandbyWhoseCounterIsStuckIsBelieved(t *testing.T) {
+func TestAStandbyWhoseCounterIsStuckIsNotBelievedUntilItRises(t *testing.T) {
+	for _, metric := range []string{"crc_errors_total", "ifInErrors"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			old, standby := &prober{"pod=a", metric, 0, b.counting(3)}, &prober{"pod=b", metric, 77, func(last float64) float64 { return last }}
+			b.send(40, probing(old, standby))
+			b.wantSent(10, 0, 0, old, standby)
+			b.send(3, probing(standby))
+			b.wantSent(10, 0, 10, standby)
+			b.send(3, probing(old, standby))
+			b.wantSent(10, 0, 0, old, standby)
+			b.send(3, probing(standby))
+			standby.next = b.counting(3)
+			b.send(3, probing(standby))
+			b.wantSent(10, 0, 0, standby)
+		})
+	}
+}
+
+func TestAStandbyWhoseCounterIsAsIdleAsTheFirstTakesOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 1)))
-		old := &prober{"pod=a", "crc_errors_total", 0, b.counting(3)}
-		standby := &prober{"pod=b", "crc_errors_total", 0, func(last float64) float64 { return last }}
-		b.send(50, probing(old, standby))
+		b, still := newBench(t, "", assignment(0, names(0, 1))), func(last float64) float64 { return last }
+		old, standby := &prober{"pod=a", "ifInErrors", 500, still}, &prober{"pod=b", "ifInErrors", 77, still}
+		b.send(40, probing(old, standby))
 		b.send(3, probing(standby))
-		_, blind := b.send(10, probing(standby))
-		knownbug.Shows(t, blind < 10, "%d of 10 windows were blind", blind)
+		b.wantSent(10, 0, 0, standby)
 	})
 }
 

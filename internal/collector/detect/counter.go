@@ -158,6 +158,9 @@ func (r *reader) climbs() bool {
 // spanned reports whether a counter's pauses may be a cache's. Errors pause by themselves.
 func (m *metric) spanned() bool { return !m.errors() && (m.config.Bad != High || m.config.Span > 0) }
 
+// pooled reports whether errors are added up over their stated span. A limit counts bad values, so quicker polls would only thin those out.
+func (m *metric) pooled() bool { return m.errors() && m.config.Limit != nil && m.config.Span > 0 }
+
 // A yield is what a window's samples gave.
 type yield struct {
 	values []float64
@@ -202,6 +205,12 @@ func (r *reader) read(m *metric, values []float64, samples []sample, at moment, 
 		switch {
 		case !known:
 			r.Span.drop()
+		case m.pooled():
+			r.Span.Rise, r.Span.Length = r.Span.Rise+change, r.Span.Length+elapsed
+			if y.open = r.Span.Length < float64(m.config.Span)-elapsed/2; !y.open {
+				got := r.Span.end()
+				y.values, y.covered = append(y.values, got.perSecond), y.covered+got.length
+			}
 		case !m.spanned():
 			y.values = append(y.values, change*1e9/elapsed)
 		default:

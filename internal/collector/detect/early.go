@@ -17,7 +17,7 @@ const (
 
 // usualLevels returns those that only poorShare of the lines are better than, and worse than, or NaN if no young series could use them.
 func (m *metric) usualLevels() (good, poor float64) {
-	if len(m.sides) != 1 || m.role != noRole || m.errors() {
+	if len(m.sides) == 0 || m.twoSided() || m.role != noRole || m.errors() {
 		return math.NaN(), math.NaN()
 	}
 	young := false

@@ -32,7 +32,7 @@ func (b *baseline) leave() {
 // allowFormer widens the tolerance, so that it reaches as far from the former level as it did then. Latest is the window's last value.
 func (y *reference) allowFormer(m *metric, b *baseline, latest float64) {
 	f := &b.Former
-	if f.Seconds == 0 || len(m.sides) < 2 && b.Stood >= f.Seconds {
+	if f.Seconds == 0 || !m.twoSided() && b.Stood >= f.Seconds {
 		return
 	}
 	distance, side, tolerance := f.Level-y.anchor, high, max(m.tolerance(f.Level), y.far)

@@ -31,6 +31,10 @@ type Stream struct {
 	carried             []Stream // the states that are its labels
 	rival               stream.Rival
 	last                int64 // the time of its last sample that found no room
+
+	// These are its value and the source's when it last contended, if it has.
+	own, source float64
+	compared    bool
 }
 
 // A Sample of a stream is a number, or else a word.
@@ -201,7 +205,8 @@ func (d *Detector) matchRival(st *Stream, group []ref) bool {
 	return false
 }
 
-// A replica is not trusted to take over once its values have been far from the source's in unlikeFrom more polls than not.
+// A replica is not trusted to take over once its values have been far from the source's in unlikeFrom more polls than not,
+// or its counter has stood still through as many of the source's rises.
 const unlikeFrom, mostUnlike = 2, 8
 
 // contend takes a sample of a stream that is not its series' source.
@@ -212,13 +217,18 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	m, s, o := d.at(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
 	move := o.Source.Offer(st.id, &st.rival, one, arrived, interval)
-	if move == stream.Outrun && replica {
-		if s.unlike(m, one.Value, o.Source.Newest.Value) {
-			o.Unlike = min(o.Unlike+1, mostUnlike)
-		} else {
-			o.Unlike = max(o.Unlike, 1) - 1
-		}
+	own, source := one.Value, o.Source.Newest.Value
+	switch counter := s.Reader.Counter; {
+	case !replica:
+	case counter && st.compared && own > st.own: // Totals may differ, so a counter need only show that it is not stuck.
+		o.Unlike = 0
+	case move != stream.Outrun:
+	case counter && st.compared && source > st.source, s.unlike(m, own, source):
+		o.Unlike = min(o.Unlike+1, mostUnlike)
+	case !counter:
+		o.Unlike = max(o.Unlike, 1) - 1
 	}
+	st.own, st.source, st.compared = own, source, true
 	trusted := !replica || o.Unlike < unlikeFrom || s.Retired
 	switch {
 	case move == stream.Split:

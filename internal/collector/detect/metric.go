@@ -82,6 +82,8 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	case m.role == success || m.role == linkState:
 	case m.config.Bad == High, m.config.Bad == "" && m.result: // A code of 0 is never a fault.
 		m.sides = []int{high}
+	case m.overloads():
+		m.sides = []int{low, high}
 	case m.config.Bad == Low:
 		m.sides = []int{low}
 	default:
@@ -90,6 +92,14 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	m.advance()
 	return m
 }
+
+// overloads reports whether a signal is the better for being stronger, but only up to a level.
+func (m *metric) overloads() bool {
+	return m.config.Overload != 0 && m.config.Bad == Low && m.quantity == decibels
+}
+
+// twoSided reports whether neither direction is an improvement.
+func (m *metric) twoSided() bool { return len(m.sides) == 2 && !m.overloads() }
 
 func (m *metric) limited() bool { return m.role != noRole || m.config.Limit != nil }
 

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -81,28 +82,50 @@ func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing
 }
 
 // A modem is built for at most 15 dBmV.
-func TestKnownIssueAnOverloadedCableModemReadsHealthy(t *testing.T) {
+func TestACableModemsPowerMayRiseButNotIntoOverload(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, 20, Config{})
-	b.metric = "docsIfDownChannelPower"
-	at := func(level float64) signal {
-		return polled(func(int, int) float64 { return level + math.Round(2*b.random.NormFloat64()) })
+	for _, c := range []struct{ usual, harmless, fault float64 }{{110, 140, 220}, {-80, 100, 190}, {170, 185, 220}, {0, 110, -60}, {11.01, 12, 22}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			b := newBench(t, 20, Config{})
+			b.metric, b.alert = "docsIfDownChannelPower", alertAt
+			at := func(level float64) signal {
+				unit := 1 - 0.9*oneIf(c.usual != math.Trunc(c.usual)) // Its poller has turned tenths into dBmV.
+				return polled(func(int, int) float64 { return level + unit*math.Round(2*b.random.NormFloat64()) })
+			}
+			b.quiet(100, at(c.usual))
+			b.sighted(50, with(at(c.harmless), at(c.usual)))
+			b.sighted(40, at(c.usual))
+			b.within(5, with(at(c.fault), at(c.usual)))
+			b.alerting(1000, with(at(c.fault), at(c.usual)))
+			b.alertsOf(5, at(c.usual))
+			b.sighted(50, at(c.usual))
+		})
 	}
-	b.quiet(100, at(110))
-	healthy := b.healthyOf(100, with(at(220), at(110)))
-	knownbug.Shows(t, healthy > 5, "%d of 100 windows are healthy at 22 dBmV", healthy)
 }
 
-func TestKnownIssueARetrainEveryFiveMinutesIsMissedAtQuickPolls(t *testing.T) {
-	t.Parallel()
+// retraining polls a line every 10 s for an hour, in which it retrains once. From then on it does so every five minutes.
+func retraining(t *testing.T) (*bench, signal) {
 	b := newBench(t, 20, Config{})
-	b.metric = "adslAtucPerfInits"
-	steady := polled(constant(5))
-	b.quiet(360, steady)
-	retraining := with(polled(func(_, second int) float64 { return float64(5 + (second-3600)/300) }), steady)
-	b.alertsOf(360, retraining)
-	healthy := b.healthyOf(360, retraining)
-	knownbug.Shows(t, healthy > 0, "%d of 360 windows are healthy in its second hour", healthy)
+	b.metric, b.alert = "adslAtucPerfInits", alertAt
+	s := with(polled(func(_, second int) float64 { return 5 + oneIf(second > 2000) + float64(max(second-3600, 0)/300) }), polled(constant(5)))
+	b.quiet(360, s)
+	return b, s
+}
+
+func TestARetrainEveryFiveMinutesAlertsAtQuickPolls(t *testing.T) {
+	t.Parallel()
+	b, s := retraining(t)
+	b.within(360, s)
+	if healthy := b.healthyOf(360, s); healthy > 0 {
+		t.Errorf("%d of 360 windows are healthy after its first alert", healthy)
+	}
+}
+
+func TestKnownIssueARetrainEveryFiveMinutesIsFoundLate(t *testing.T) {
+	t.Parallel()
+	b, s := retraining(t)
+	healthy := b.healthyOf(720, s)
+	knownbug.Shows(t, healthy > 120, "it read healthy for %d minutes", healthy/6)
 }
 
 func TestADeclarationFindsWhatAGuessMisses(t *testing.T) {

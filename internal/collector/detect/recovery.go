@@ -264,7 +264,7 @@ func (s *series) wake(m *metric, start int64) {
 	b := &s.Baseline
 	held := s.HeldSince != 0 && s.HeldSince < start || s.Fault.Unsteady
 	move := b.Last - b.Level
-	cameAlive := math.Abs(move) > max(m.tolerance(b.Level), clip*b.Noise) && (len(m.sides) == 2 || m.improves(move))
+	cameAlive := math.Abs(move) > max(m.tolerance(b.Level), clip*b.Noise) && (m.twoSided() || m.improves(move))
 	// The window that woke the line has been learnt from, but is not yet in the range.
 	zero := b.Least == 0 && b.Most == 0
 	if unlit := b.Level == 0 && b.Noise == 0 && m.live && !m.errors(); unlit || !held && (b.Noise == 0 || zero || cameAlive) {

@@ -1,6 +1,9 @@
 package detect
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// A sample is outside its bound when it is past the stated tolerance by a standard deviation,
@@ -53,7 +56,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 		tolerance = errorsTolerance * size
 	}
 	if s.Reader.Counter {
-		unit = 1e9 / max(float64(s.Reader.Interval), float64(m.config.Span)*oneIf(m.spanned()))
+		unit = 1e9 / max(float64(s.Reader.Interval), float64(m.config.Span)*oneIf(m.spanned() || m.pooled()))
 		if total := s.Reader.LastValue; m.config.Tolerance.Stated && total != math.Trunc(total) { // It counts no things, so 1 may be a great deal.
 			unit = 0
 		}
@@ -100,6 +103,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	noisy := max(noiseMargin*y.noise, wanderMargin*y.wander)
 	y.usual = max(y.wander, y.noise/math.Sqrt(float64(len(values))))
 	y.far = 4*y.usual + y.step
+	if m.overloads() {
+		y.tolerance[high] = max(tolerance, m.config.Overload/cmp.Or(oneIf(m.converted), m.config.Scale)-y.anchor)
+	}
 	y.allowFormer(m, b, values[len(values)-1])
 	y.harm = y.tolerance
 	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.

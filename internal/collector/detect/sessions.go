@@ -56,11 +56,17 @@ func (s *series) use(m *metric) use {
 
 // noteSession takes a window's level. It needs the one before too, since one rate of a counter may be wrong.
 func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration, dead bool) {
-	if m.config.Measures != profile.Traffic || m.config.Bad != "" || m.stated() || dead || s.Departed && s.Fault.Under {
+	if m.config.Measures != profile.Traffic || m.config.Bad != "" || m.stated() || dead {
 		return
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions
 	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
+	if s.Fault.Under && was > steadyUse && least > 0 {
+		// Its only fault is a stop. A probation would hold it to the level of a session that is long over.
+		s.dropFault()
+	} else if s.Departed && s.Fault.Under {
+		return
+	}
 	surging := least > sessionTimes*b.Level
 	switch own.Steady += float32(elapsed.Seconds()); {
 	case surging:
@@ -74,7 +80,11 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 		own.Use = max(own.Use, own.Begun)
 	}
 	if own.Use > was {
-		s.Departed, s.Fault = false, fault{}
-		s.endExcursions()
+		s.dropFault()
 	}
+}
+
+func (s *series) dropFault() {
+	s.Departed, s.Fault = false, fault{}
+	s.endExcursions()
 }

@@ -76,7 +76,7 @@ func TestAHouseholdsStopAlertsAndSoDoesASteadyNeighboursFall(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAHouseholdThatIsOftenSilentAlertsAfterItsRepair(t *testing.T) {
+func TestARepairEndsTheAlertOfAHouseholdThatIsOftenSilent(t *testing.T) {
 	t.Parallel()
 	h, b := households{idle: 150, zeros: 0.3, steady: 30}, newBench(t, 30, Config{})
 	s := h.polled(b, 10)
@@ -95,7 +95,22 @@ func TestKnownIssueAHouseholdThatIsOftenSilentAlertsAfterItsRepair(t *testing.T)
 			}
 		}
 	}
-	knownbug.Shows(t, late > 0, "%v windows alerted over five minutes after 30 repairs", late)
+	if late > 0 {
+		t.Errorf("%v windows alerted over five minutes after 30 repairs", late)
+	}
+}
+
+func TestKnownIssueAHouseholdThatIsOftenSilentCanAlertBriefly(t *testing.T) {
+	t.Parallel()
+	h, b := households{idle: 150, zeros: 0.3, steady: 30}, newBench(t, 30, Config{})
+	s, alerts := h.polled(b, 10), 0.0
+	b.alertsOf(700, s)
+	for range 5000 {
+		for _, p := range b.next(s) {
+			alerts += oneIf(p <= alertAt)
+		}
+	}
+	knownbug.Shows(t, alerts > 0, "%v of 150,000 healthy verdicts alerted", alerts)
 }
 
 func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {

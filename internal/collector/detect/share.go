@@ -104,7 +104,7 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		if math.IsNaN(now) {
 			now = MaxValue
 		}
-		levels = append(levels, Baseline{Metric: m.series[c.series.slot].name(m), TwoSided: len(m.sides) == 2, Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+		levels = append(levels, Baseline{Metric: m.series[c.series.slot].name(m), TwoSided: m.twoSided(), Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
 	}
 	return levels
 }

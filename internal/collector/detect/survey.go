@@ -174,7 +174,7 @@ func (s *series) fitful(m *metric) bool {
 func (s *series) reach(m *metric, level float64) (below, above float64) {
 	b := &s.Baseline
 	least, most := b.Least, b.Most
-	if f := &b.Former; f.Seconds > 0 && !f.Accepted && (len(m.sides) > 1 || b.Stood < f.Seconds) {
+	if f := &b.Former; f.Seconds > 0 && !f.Accepted && (m.twoSided() || b.Stood < f.Seconds) {
 		least, most = min(least, f.Level), max(most, f.Level)
 	}
 	return max(level-least, 0), max(most-level, 0)

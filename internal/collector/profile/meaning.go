@@ -170,6 +170,7 @@ func (m Meaning) String() string {
 	if m.Limit != nil {
 		add("limit", *m.Limit, true)
 	}
+	add("overload", m.Overload, m.Overload != 0)
 	add("span", m.Span, m.Span > 0)
 	add("restarts", m.Restarts, m.Restarts > 0)
 	add("on_change", true, m.OnChange)

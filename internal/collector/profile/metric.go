@@ -84,6 +84,8 @@ type Metric struct {
 	Tolerance Tolerance `yaml:"tolerance"`
 	// Limit is a value past which, in the bad direction, a sample is bad whatever the baseline.
 	Limit *float64 `yaml:"limit"`
+	// Overload is a level in decibels past which a rise is a fault too, although the bad direction is low.
+	Overload float64 `yaml:"overload"`
 	// Allowed is the share of a healthy line's samples that may be bad, and Burst how long they last on average.
 	Allowed Share         `yaml:"allowed"`
 	Burst   time.Duration `yaml:"burst"`
@@ -118,6 +120,8 @@ func (m Metric) check() error {
 		return errors.New("a limit needs a direction: add bad: high or bad: low")
 	case m.Limit != nil && !(math.Abs(*m.Limit) <= MaxValue):
 		return fmt.Errorf("limit is %g: use a finite number", *m.Limit)
+	case !(math.Abs(m.Overload) <= MaxValue):
+		return fmt.Errorf("overload is %g: use a finite number", m.Overload)
 	case m.Scale != 0 && !(m.Scale >= 1e-12 && m.Scale <= 1e12):
 		return fmt.Errorf("scale is %g: use a number above 0, such as 0.1 for tenths of a decibel", m.Scale)
 	case min(m.Burst, m.Span, m.Restarts) < 0:
@@ -139,7 +143,7 @@ func (m Metric) over(base Metric) Metric {
 	m.Scale, m.Tolerance, m.Limit = cmp.Or(m.Scale, base.Scale), cmp.Or(m.Tolerance, base.Tolerance), cmp.Or(m.Limit, base.Limit)
 	m.Allowed, m.Burst, m.Distance = cmp.Or(m.Allowed, base.Allowed), cmp.Or(m.Burst, base.Burst), cmp.Or(m.Distance, base.Distance)
 	m.Span, m.Restarts, m.OnChange = cmp.Or(m.Span, base.Span), cmp.Or(m.Restarts, base.Restarts), m.OnChange || base.OnChange
-	m.Labels, m.Signed = slices.Concat(m.Labels, base.Labels), m.Signed || base.Signed
+	m.Labels, m.Signed, m.Overload = slices.Concat(m.Labels, base.Labels), m.Signed || base.Signed, cmp.Or(m.Overload, base.Overload)
 	if m.NoReading == nil {
 		m.NoReading = base.NoReading
 	}

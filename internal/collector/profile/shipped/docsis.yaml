@@ -32,8 +32,9 @@ metrics:
   "{docsIfSigQSignalNoise, docsIfCmtsCmStatusSignalNoise, docsIf3CmtsCmUsStatusSignalNoise, docsIf3SignalQualityExtRxMER}":
     &signal {measures: decibels, scale: 0.1, tolerance: 25, bad: low}
   # The aim for a received power is 0 dBmV. The CMTS holds each modem to it, so there a rise is a fault too.
-  "{docsIfDownChannelPower, docsIf31CmDsOfdmChannelPowerRxPower}": &power {<<: *signal, signed: true}
-  "{docsIfCmtsCmStatusRxPower, docsIf3CmtsCmUsStatusRxPower}": {<<: *power, bad: both}
+  "{docsIfCmtsCmStatusRxPower, docsIf3CmtsCmUsStatusRxPower}": &power {<<: *signal, signed: true, bad: both}
+  # A modem is built to receive up to 15 dBmV.
+  "{docsIfDownChannelPower, docsIf31CmDsOfdmChannelPowerRxPower}": {<<: *power, bad: low, overload: 15}
   # A modem raises its power to make up for loss on the way.
   "{docsIfCmStatusTxPower, docsIf3CmStatusUsTxPower}": {measures: decibels, scale: 0.1, tolerance: 25, bad: high}
   docsIf31CmUsOfdmaChanTxPower: {measures: decibels, scale: 0.25, tolerance: 10, bad: high}
