@@ -17,7 +17,10 @@
 | Two devices that differed only in `hostname` were one series, so a link that was down read healthy | Fixed. With `host` it is a known issue. |
 | 0 dBmV was taken for a dead line, and margins of 6 dB on every line for whole decibels | Fixed |
 | Telegraf's `ifstate_oper_status` did not hold between changes, so healthy lines were blind | Fixed |
-| Errors that are cached for minutes, a counter that wraps in most polls, and a standby whose counter is stuck | Known issues. 0.4.0 had a test of the last. |
+| Errors that are cached for minutes, and a counter that wraps in most polls | Known issues |
+| A standby whose counter is stuck was believed, which 0.4.0 had a test against | Fixed. It is not trusted once it has stood still through two of the source's rises, until it rises itself. |
+| A cable modem's rise from 11 dBmV to 22 read healthy | Fixed by the key `overload`. `bad: both` would alert on harmless rises, and a `limit` for good on a modem that has always been at 16. |
+| A retrain every five minutes was missed at 10 s polls | Retrains are added up by the minute. It is found after 40 minutes, which is a known issue. |
 | Prometheus 2.42 got 401 for service discovery unless its config named the token's type | In the manual |
 
 ## Households
@@ -43,3 +46,8 @@ The rule for erratic metrics did not help. It needs most lines to be noisy from 
 A wrong guess: that a line with keepalives has never learnt a zero. It learns the first of an outage, so some stops were missed until 2% were allowed.
 
 The price is that a household's partial loss of traffic is not seen, nor a trunk's in its first 360 polls among households.
+
+A household that failed in a session and was repaired between two kept alerting, if 30% of its idle polls were zero.
+Its probation froze the session's level, and every two zeros renewed the fault. Now two polls with traffic end a household's fault and its probation.
+Of 90 such outages, over 30 seeds, those with over ten alerting windows after the repair fell from 7 to 1.
+Those that alerted for under 300 of their 720 windows went from 38 to 39: traffic that is often idle can stop unseen, which is a known issue.
