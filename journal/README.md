@@ -10,7 +10,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md) |
 | The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
 | Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [regions and whole nodes](placement-regions.md), [edits](inventory-edits.md), [active faults](active-faults.md), [anchors](anchors.md), [a test of them](anchors-from-outside.md) |
-| The collector | [probing](probing.md), [its test from outside](probing-tested.md), [feeds](feeds.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |
+| The collector | [probing](probing.md), [one budget of probes](probing-budget.md), [its test from outside](probing-tested.md), [feeds](feeds.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |
 | The collector's test | [a stated null](detection-stated-null.md), [counts and counters](detection-counts-and-counters.md), [spells and tails](detection-spells-and-tails.md), [spans](detection-spans.md) |
 | Incidents | [places](incidents-places.md), [opening](incidents-opening.md), [late alerts](incidents-late-alerts.md), [paging](paging-outbox.md), [their test from outside](on-call-test.md), [reasons](reasons.md) |
 | Suspects | [framing](suspects-framing.md), [polling](suspects-polling.md), [hindsight](suspects-hindsight.md), [vantage](suspects-vantage.md) |
@@ -28,6 +28,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | [incidents-ownership](incidents-ownership.md), [incidents-slow-polls](incidents-slow-polls.md), [incidents-remnants](incidents-remnants.md) | [incidents-places](incidents-places.md) | An incident is a place, and its identity is no longer inferred. |
 | The hand-overs in [active-faults](active-faults.md), and [reserve-memory](reserve-memory.md) | [anchors](anchors.md) | The cluster keeps one level for each series. |
 | [outage-backlog](outage-backlog.md) | [missed-windows](missed-windows.md) | No set waits for a backlog, which is pulled. |
+| [probing](probing.md), in part | [probing-budget](probing-budget.md) | A committee takes turns, and goes faster after a loss. |
 | [gathering](gathering.md) | [the-path](the-path.md) | Owners push their views, and each report goes to one owner. |
 | [stopping-rule](stopping-rule.md) | [when-to-stop](when-to-stop.md) | No window waits for a line in doubt. |
 | [delivering-windows](delivering-windows.md), in part | [delivering-sets](delivering-sets.md) | Readers get a compact set from the first commit. |

@@ -31,7 +31,7 @@ just as a burst begins, so a probe that a tip moved gets the chance that it woul
 | 1e5 | 6.5e-6 | 1.7e-5 |
 | 1e6 | 3.3e-7 | 1.1e-6 |
 
-That is far short of the 1e-8 from which the test tells anything, so the deep tail rests on the argument.
+That is far short of the 1e-8 from which the test tells anything, so the deep tail rests on the argument. The usual network does not fit the law: there (`--usual`) one probe in 200,000 reached odds of 1e8. That is why weak evidence is not told.
 
 **No weak p-values.** The network's bursts last up to 3 s, and the law says 250 ms on average. A whole committee shares a burst, so merging does not dilute the error.
 A law that fitted them (3%, 1 s) took 34 s for a dead line in the earlier model. So the law stays, and silence is told only as a clear fault.
