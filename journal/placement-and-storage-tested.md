@@ -14,6 +14,8 @@ The real programs ran in network namespaces, with 500 ms windows. After each cha
 | A flipped bit on one voter | It was repaired. |
 | A flipped bit in the largest table of each voter | It hit reserves. No voter was repaired, and none gave a backup. That is a known issue. |
 
+No test failed when Pebble's write-stop threshold was put back to its default, so one was added.
+
 ## A change that never ended
 
 After an evacuation, `apply` with a new region and its three collectors never returned. The aggregator spun in the rehearsal, and so could take no other change.

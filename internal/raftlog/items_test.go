@@ -174,3 +174,30 @@ func TestABackupIsCompressed(t *testing.T) {
 		t.Errorf("half a MiB of information takes %d bytes", size)
 	}
 }
+
+// The corrupt table overlaps every later one, so no compaction can take them out of the newest level. With Pebble's defaults, this hangs.
+func TestWritesGoOnWhileACorruptBlockStopsCompactions(t *testing.T) {
+	t.Parallel()
+	disk, value := memdisk.New(), noise(1<<10, 1)
+	f, err := openFolder(disk, "/data", testCluster)
+	check(t, err)
+	s, err := openStore(f, storeName, slog.New(slog.DiscardHandler))
+	check(t, err)
+	for round := range 40 {
+		update(t, s, func(tx Tx) { tx.Set([]byte("key"), value) })
+		check(t, s.db.Flush())
+		if round > 0 {
+			continue
+		}
+		for name := range liveTables(s.db) {
+			data, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(s.dir, name))
+			if at := bytes.Index(data, value[500:532]); err == nil && at >= 0 {
+				data[at]++
+			}
+		}
+	}
+	if waiting := s.db.Metrics().Levels[0].Sublevels; waiting < 30 {
+		t.Errorf("only %d tables wait for a compaction", waiting)
+	}
+	check(t, s.close())
+}
