@@ -10,7 +10,8 @@ Lines have two interfaces, two directions, a probe, and a delay that differs by 
 | | runs | a repaired line stayed blind | a faulty line read healthy |
 | --- | --- | --- | --- |
 | 0.4.0 | 12 | in 4, with no reason given | 0, in the 9 that ran to their end |
-| Anchors | 9 | 0 | in 1, for the reason below |
+| Anchors, with random loss | 9 | 0 | in 1, for the reason below |
+| Anchors, with regular loss | 12 | 0 | 0 |
 
 Three of the old runs ended early on a flaw of the test's first draft. It held a lossy line to its first, weak alert. It now waits for eight in a row.
 Loss was first drawn at random. Beside two liars, one honest collector's run of 18 answers then passed a lossy line, as it does once in 10,000 tries. Two probes in every five are now lost.
@@ -50,6 +51,7 @@ With the collectors' disks emptied at the upgrade, four alerted and the delay wa
 
 - **"A delay can simply be blind after a move."** Every rotation then silenced every fault in a delay, however gross. But in a planned move the old collectors are alerting while the new one measures, so its level is known to be faulty. It alerts until it is back by a third of their fault.
 - **"Nothing bounds a distance."** `TestFaultsThatBeginWhileACommitteeIsBlindOutliveAMove` then left two lines blind that were ten times slower. No cable adds 300 ms, so a larger rise alerts in the same way. That also holds after lost disks.
+- **"A series with no anchor is new to everybody."** Of two probes that differ only by `job`, the first to come has no labels until the other does. It was trusted by then, and a dead one read healthy. A series now waits while its metric lacks one that has an anchor.
 - **"A learner can work out a series' step."** A fault in every other window taught it a step of 12 dB, and then read healthy. The step is in the anchor.
 - **"An acceptance makes a line new."** Liars can keep it blind from then on, and so new for good. A learner then took a later fault for normal.
 - **"If all members agree on an unchecked level, it is safe."** A forced move left no witness in the committee. A learner now offers no such level of a line that was faulty or contested when it came.

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -176,4 +177,24 @@ func TestInterfacesWithOnlyNumbersThatChangeInAMoveLeaveAFaultyLineBlind(t *test
 			t.Errorf("it explains:\n%s", text)
 		}
 	})
+}
+
+// The cluster's first word is from before the loss, and calls the line well. The series that comes first has no labels until the other does.
+func TestAProbeThatDiesWithTheLossOfADiskNeverReadsHealthy(t *testing.T) {
+	for _, jobs := range [][]string{{"data", "voice"}, {"voice", "data"}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", anchor.Sort([]anchor.Anchor{worked("probe_success{job=data}"), worked("probe_success{job=voice}")})...)
+			for i := range 20 {
+				for _, job := range jobs {
+					b.write("probe_success,line=L3,job=%s value=%d\nprobe_success,line=L4,job=%[1]s value=1", job, map[string]int{"data": 1}[job])
+				}
+				if time.Sleep(window); i == 0 {
+					slices.Reverse(jobs)
+					b.tell(troubleOf(nil, l3))
+				}
+			}
+			wantStory(t, b.sent(), 3, `\?+`)
+			wantStory(t, b.sent(), 4, `\?{0,3}\.+`)
+		})
+	}
 }

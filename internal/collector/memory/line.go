@@ -111,6 +111,12 @@ func (l *line) pair(all []detect.Series) pairing {
 	return p
 }
 
+// mayBeMissing reports whether a series that seems new to everybody may turn out to have an anchor.
+// It gets the labels that tell it from another only when that one has come too.
+func (p pairing) mayBeMissing(s detect.Series) bool {
+	return slices.ContainsFunc(p.missing, func(c *check) bool { return !c.done && !c.told.Has(anchor.Stopped) && c.told.Metric == s.Key.Metric })
+}
+
 // lacking returns the missing checks that the line cannot be called healthy without. One that is not blamed is let
 // off if its metric has got a working series that is new to everybody for each that is missing, as by a renaming.
 func (p pairing) lacking(l *line) []*check {
@@ -174,7 +180,8 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn
 	for _, c := range p.missing {
 		c.missing += m.window
-		c.excused = c.excused || vouched && l.reported
+		// The first news may be of a window that this collector passed itself, before it lost its disk.
+		c.excused = c.excused || vouched && l.reported && l.sampled && news.Window >= l.since
 		c.done = !c.awaited(l) && c.missing > forgetAfter
 	}
 	for i, s := range p.all {
@@ -183,7 +190,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 			c.series, l.restarted = s.Name, l.restarted && s.Own()
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
-		if !s.Own() && (c == nil || c.done) {
+		if !s.Own() && (c == nil && !p.mayBeMissing(s) || c != nil && c.done) {
 			s.SetOwn(true)
 			m.unsaved = true
 		}
