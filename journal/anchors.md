@@ -52,6 +52,7 @@ With the collectors' disks emptied at the upgrade, four alerted and the delay wa
 - **"A delay can simply be blind after a move."** Every rotation then silenced every fault in a delay, however gross. But in a planned move the old collectors are alerting while the new one measures, so its level is known to be faulty. It alerts until it is back by a third of their fault.
 - **"Nothing bounds a distance."** `TestFaultsThatBeginWhileACommitteeIsBlindOutliveAMove` then left two lines blind that were ten times slower. No cable adds 300 ms, so a larger rise alerts in the same way. That also holds after lost disks.
 - **"A series with no anchor is new to everybody."** Of two probes that differ only by `job`, the first to come has no labels until the other does. It was trusted by then, and a dead one read healthy. A series now waits while its metric lacks one that has an anchor.
+- **"The log makes a collector's memory of absent lines needless."** A restore takes away a line that was added since the backup, with its anchors. Added again, its fault was learnt as normal. A collector keeps its own anchors of a line that leaves, and uses them only if the cluster calls it new.
 - **"A learner can work out a series' step."** A fault in every other window taught it a step of 12 dB, and then read healthy. The step is in the anchor.
 - **"An acceptance makes a line new."** Liars can keep it blind from then on, and so new for good. A learner then took a later fault for normal.
 - **"If all members agree on an unchecked level, it is safe."** A forced move left no witness in the committee. A learner now offers no such level of a line that was faulty or contested when it came.
@@ -69,7 +70,7 @@ Most were renamed, with "anchor" for "reserve". These held a mechanism that is g
 | Disputes and accusations (7) | `TestALearnerPassesNoLineBeforeItKnowsItsPast`, `TestAFaultThatBeginsInALearnersWarmUpIsNeverHidden`, `TestNoStrategyOfLiarsTeachesALearnerAFault` |
 | Borrowed and moved delays (8), and levels kept by seat (3) | `TestADelayIsJudgedWithinTheAllowanceForDistanceAndBlindBeyondIt`, `TestADeadLineThatComesBackSlowerIsNotHealthy`, `TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances`. They allow blind where the old ones wanted an alert after lost disks. |
 | Improvements (3) | `TestAnotherMetricsImprovementEndsNoFaultWithNoAnchors`, `TestLimitALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted` |
-| A collector's memory of lines that had left it (3) | `TestARetiredLinesAnchorsWaitAMonthForItsReturn`, and the events "absence" and "restore" of `TestNoEventMakesALastingFaultReadHealthy` |
+| A collector's memory of lines that had left it (1; two are in `absent_test.go`) | `TestARetiredLinesAnchorsWaitAMonthForItsReturn`, and the events "absence" and "restore" of `TestNoEventMakesALastingFaultReadHealthy` |
 | Votes on hand-overs and reserves, and their pace (17) | `TestLiarsCannotChooseAnAnchor`, and the rest of `agree_test.go` and `exchange_test.go` |
 
 Some that stayed now allow more:

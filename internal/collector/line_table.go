@@ -67,7 +67,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	r := newLineTable(a)
 	c.mu.Lock()
-	kept := c.memory.Move(r.index)
+	kept := c.memory.Move(r.index, c.now())
 	starting := c.lineTable.assignment == nil
 	if starting || !slices.Equal(r.lines, c.lineTable.lines) {
 		c.detector.SetLines(r.lines)

@@ -39,6 +39,9 @@ func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, re
 				quiet[name] = true
 			}
 			for _, name := range accepted.Lines {
+				if left := m.absent[name]; left != nil && accepted.Serial >= left.Since.UnixMilli() {
+					delete(m.absent, name)
+				}
 				if position, ok := index[name]; ok && had[position] && done != unknownSerial && accepted.Serial > done {
 					due[name] = due[name] || !quiet[name]
 				}
@@ -55,6 +58,7 @@ func (m *Memory) acceptLine(name string, position int, faulty bool, recent time.
 	delete(m.lines, name)
 	delete(m.pending, name)
 	delete(m.offered, name)
+	delete(m.absent, name)
 	m.unsaved = true
 	pending := &acceptance{Metrics: map[string]time.Time{}, Missed: !m.detector.Accept(position)}
 	for _, s := range all {

@@ -53,6 +53,7 @@ type Memory struct {
 	// These are by line name. A line is in lines only until all its series are Own.
 	lines   map[string]*line
 	pending map[string]*acceptance
+	absent  map[string]*absence
 	offered map[string][]byte // see offer.go
 	names   anchor.Names      // of those
 
@@ -63,11 +64,12 @@ type Memory struct {
 
 // New returns a Memory that knows no line.
 func New(detector *detect.Detector, window time.Duration) *Memory {
-	return &Memory{detector: detector, window: window, lines: map[string]*line{}, pending: map[string]*acceptance{}, offered: map[string][]byte{}}
+	return &Memory{detector: detector, window: window, lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}}
 }
 
 // Move comes before the Detector's SetLines. It returns whether each of the lines was there before.
-func (m *Memory) Move(index map[string]int) (kept []bool) {
+func (m *Memory) Move(index map[string]int, now time.Time) (kept []bool) {
+	m.noteAbsences(index, now)
 	kept = make([]bool, len(index))
 	for _, name := range m.detector.Lines() {
 		if position, stays := index[name]; stays {
@@ -139,6 +141,7 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 	if l == nil || l.answered && window < l.answeredIn {
 		return
 	}
+	answer = m.recall(name, answer)
 	wasOpen := l.open
 	l.open = answer.Past&anchor.Unexplained != 0 || slices.ContainsFunc(answer.Anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) })
 	l.contested = l.contested || l.open && !l.answered && !l.restarted
@@ -201,7 +204,9 @@ func (m *Memory) Advance(window int64, index map[string]int, news *News) {
 	m.acceptPolled(index)
 	maps.DeleteFunc(m.lines, func(name string, l *line) bool {
 		over := m.advance(window, index[name], l, news)
-		m.unsaved = m.unsaved || over && !l.restarted
+		if m.unsaved = m.unsaved || over && !l.restarted; over {
+			delete(m.absent, name)
+		}
 		return over
 	})
 }

@@ -23,6 +23,7 @@ type Saved struct {
 	// Contested lists those of them that may have been faulty when the collector met them.
 	Contested []string               `json:"contested,omitempty"`
 	Pending   map[string]*acceptance `json:"pending,omitempty"`
+	Absent    map[string]*absence    `json:"absences,omitempty"`
 	oldDoubts
 }
 
@@ -49,7 +50,7 @@ func (o oldDoubts) contested() []string {
 
 // Save returns what goes with a file of baselines. It shares memory with m.
 func (m *Memory) Save(baselines uint32) Saved {
-	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending}
+	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent}
 	for name, l := range m.lines {
 		if !l.restarted {
 			s.Unchecked = append(s.Unchecked, name)
@@ -90,6 +91,11 @@ func (m *Memory) Restore(s *Saved) {
 		s = &Saved{Accepted: unknownSerial}
 	}
 	m.accepted = s.Accepted
+	for name, a := range s.Absent {
+		if a != nil {
+			m.absent[name] = a
+		}
+	}
 	for position, name := range m.detector.Lines() {
 		l, all := newLine(), m.detector.Survey(position)
 		_, unchecked := slices.BinarySearch(s.Unchecked, name)
