@@ -38,6 +38,7 @@ Tuned on seed 5 of `lab/trial`, stories `octets*`, `keepalives` and `any-kind`.
 
 On the unused seed 90211, none of the trial's 22 stories of counters is invalid. At ten samples a window, 99.1% of their faults are clear by the fourth window, from 94.4%.
 The largest loss is `octets-cache-10s`, which holds 75.7% of its faults' windows, from 76.8%. `octets-cache-15s` has 1.4% fewer healthy verdicts, since its warm-up is longer.
+On seed 7311, run by somebody else with the new profiles too, that story fell from 77.0% to 75.0%, and `memory` and `any-kind` had 1.5% and 2.5% fewer verdicts. The spans are the likely cause. That was not confirmed.
 The 27 drills of errors give the same table as before, on seed 4051.
 
 A dead line's errors are now left out while their recent minutes have under half the usual. A baseline may catch up after a gap until the series has been seen near it, and no longer for two windows.

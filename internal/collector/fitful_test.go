@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A use gives the bytes of one line's next poll. The first polls of different lines have different numbers.
@@ -174,7 +173,7 @@ func TestTrafficThatKeepsStoppingIsNotTakenForStalePolls(t *testing.T) {
 }
 
 // No test of its fall is made, since such a line may be idle for hours.
-func TestKnownIssueTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
+func TestLimitTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
 	for _, moves := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped := false
@@ -184,7 +183,9 @@ func TestKnownIssueTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
 			}
 			stopped = true
 			got := story(b.feedModel(100, model), 3)
-			knownbug.Shows(t, strings.HasSuffix(got, ".........."), "traffic that has stopped reads %s", got)
+			if !strings.HasSuffix(got, "..........") {
+				t.Errorf("traffic that has stopped reads %s", got)
+			}
 		})
 	}
 }

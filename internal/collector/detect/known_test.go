@@ -132,14 +132,16 @@ func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.
-func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
+func TestLimitASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 	b, times := erring(t)
 	b.alertsOf(400, times(4))
 	healthy := 0
 	for _, p := range b.next(times(4))[:erringFaults] {
 		healthy += int(oneIf(p > alertAt))
 	}
-	knownbug.Shows(t, healthy > 0, "%d of %d lines are healthy after an hour at four times their errors", healthy, erringFaults)
+	if healthy == 0 {
+		t.Errorf("all %d lines alert within an hour at four times their errors", erringFaults)
+	}
 }
 
 // The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, or a run of spikes.
