@@ -121,6 +121,9 @@ func (r *reviewer) lines(c int, committee placement.Committee) {
 			absent++
 		}
 		lacks, learns := r.unready(id, len(committee.Lines))
+		if !r.next.Collectors[id].Covers(committee.Region) { // No wait would teach it lines that it cannot reach.
+			lacks, learns = slices.Concat(lacks, learns), nil
+		}
 		for _, position := range lacks {
 			unfed[position]++
 		}

@@ -272,7 +272,18 @@ func TestNoStepTowardsRegionsAwaitsACollectorThatCannotReachItsLines(t *testing.
 			if awaited := reviewStaged(head, constraints, answers(head, outOfReach)).awaited; len(awaited) > 0 {
 				t.Fatalf("key %d: epoch %d awaits %v for ever", key, next.Number, awaited)
 			}
-			if !next.Change.Unfinished {
+			// If the lines have anchors, it says that it is still learning them.
+			heard := answers(head, outOfReach)
+			for i := range heard {
+				var report fdr.Report
+				c, _, _ := next.Seat(heard[i].Collector)
+				must.Do(heard[i].Findings.Decode(&report, len(next.Committees[c].Lines)))
+				heard[i].Findings = wire.AppendFindings(nil, &fdr.Report{Lines: report.NoData, P: make([]fdr.P, len(report.NoData))})
+			}
+			if head.Last = next.Change.Ready + Patience*next.Change.WarmUp; reviewStaged(head, constraints, heard).mustWait(head) {
+				t.Fatalf("key %d: epoch %d waits for them to learn", key, next.Number)
+			}
+			if head.Last = 0; !next.Change.Unfinished {
 				break
 			}
 			head.Current, head.Next = head.Next, &state.ActiveEpoch{Epoch: must.Get(placement.CarryOn(next, nil).Step(constraints))}
