@@ -10,9 +10,13 @@ All plain and integration tests in one `go test` took 389 s, and 4,900 core-seco
 | Fixed cores for each step | The tests in real time mostly wait, so their cores would be idle. |
 | `nice` inside `simcluster.Run` | On two cores a package could then starve past Go's limit of 10 minutes. |
 | **`t.Parallel` in `simcluster.Run`** | With 8 at a time, `audit/simcluster` took 27 s in place of 108, and `internal/aggregator` 33 s in place of 177. |
-| **Six lanes** | Three that mostly compute run at `nice 10`, on three quarters of the cores. The tests in real time may use all of them. |
+| **Seven lanes** | Four that mostly compute run at `nice 10`, on three quarters of the cores. The tests in real time may use all of them. |
 
 A failed step stops no other, so one run shows every failure. Under 16 cores the lanes follow one another.
+
+Left alone, `go test ./...` runs a process for each core in each of as many packages. Beside other work that gave a load of 490, and starved the tests in real time. CI now bounds both numbers.
+The window's tests took ten minutes under the race detector, on their one core, so they are dealt to several processes.
+On two cores with an empty build cache, `go test ./...` took 770 s.
 
 Running each benchmark once found two that had rotted: the incidents' cost, and the history of a year.
 
