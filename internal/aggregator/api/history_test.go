@@ -33,6 +33,7 @@ type onDisk struct {
 }
 
 func (*onDisk) Serving() bool                       { return true }
+func (*onDisk) Now() time.Time                      { return time.Now() }
 func (d *onDisk) Barrier(ctx context.Context) error { return d.log.Barrier(ctx) }
 
 func (*onDisk) Status(context.Context) client.Status {

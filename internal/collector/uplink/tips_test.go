@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"net"
 	"reflect"
 	"testing"
 	"testing/synctest"
@@ -41,7 +42,8 @@ func TestSeatsAndTipsAreKeptForTheProberWithinBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := start(t, nil)
 		seat, tips := wire.Seat{Epoch: 1, Seat: 4, Seats: 21}, wire.Tips{Epoch: 1, Tips: []wire.Tip{{Seat: 2, Position: 7}}}
-		link := c.nodes["a"].link
+		var link net.Conn
+		c.locked(func() { link = c.nodes["a"].link })
 		must.Get(link.Write(seat.Frame()))
 		for range 2 * mostHeard {
 			must.Get(link.Write(tips.Frame(wire.KindTips)))
