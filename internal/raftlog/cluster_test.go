@@ -86,9 +86,10 @@ func (j *journal) Held(_ Stream, from, to uint64) iter.Seq2[uint64, []byte] {
 
 // cluster runs replicas over loopback sockets.
 type cluster struct {
-	t       testing.TB
-	members []Member
-	nodes   map[uint64]*node
+	stillTables bool
+	t           testing.TB
+	members     []Member
+	nodes       map[uint64]*node
 	// network, if set, stands between each replica and its connections.
 	network atomic.Pointer[func(net.Conn) net.Conn]
 	// acknowledged holds each command whose Propose returned, by its place.
@@ -232,6 +233,7 @@ func (n *node) config() Config {
 	return Config{
 		Dir: n.dir, Cluster: testCluster, ID: n.id, Members: n.c.members, TokenPath: n.token, MembersPath: n.membersPath,
 		Machine: n.machine, Dial: n.dial, FS: disk, Logger: slog.New(slog.NewTextHandler(output, nil)).With("id", n.id),
+		stillTables: n.c.stillTables,
 	}
 }
 

@@ -45,6 +45,9 @@ type Config struct {
 	// Pipe makes a pipe that is read in turn with the sockets. Nil means the operating system's.
 	Pipe   func() (io.ReadCloser, io.WriteCloser, error)
 	Logger *slog.Logger
+
+	// stillTables stops compactions in the background, for tests that damage a chosen table.
+	stillTables bool
 }
 
 // The phases that Status reports.

@@ -89,7 +89,20 @@ func (n *node) readAll() error {
 }
 
 func startWithHistory(t *testing.T, voters int) *cluster {
-	c := startCluster(t, voters, 0)
+	return startCluster(t, voters, 0).withHistory()
+}
+
+// startWithStillTables is for damage to a table that was just flushed, which a compaction could otherwise replace at that moment.
+func startWithStillTables(t *testing.T, voters int) *cluster {
+	t.Parallel()
+	c := newCluster(t, voters, 0)
+	c.stillTables = true
+	c.startAll()
+	c.agree()
+	return c.withHistory()
+}
+
+func (c *cluster) withHistory() *cluster {
 	for i := range byte(10) {
 		c.propose(noise(20<<10, i))
 	}

@@ -48,6 +48,8 @@ type folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
+
+	stillTables bool // See Config.
 }
 
 func openFolder(files vfs.FS, dir, cluster string) (*folder, error) {

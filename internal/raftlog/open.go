@@ -32,6 +32,7 @@ func Open(cfg Config) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.stillTables = cfg.stillTables
 	l := &Log{cfg: cfg, folder: f, members: members}
 	l.published.Store(&publishedStatus{Status: Status{Phase: PhaseRecovering}, superseded: make(chan struct{})})
 	err = l.openReplica()

@@ -97,7 +97,7 @@ func TestASalvageIsFinishedAfterAPowerCut(t *testing.T) {
 }
 
 func TestScrubFindsWhatTheCacheHides(t *testing.T) {
-	c := startWithHistory(t, 1)
+	c := startWithStillTables(t, 1)
 	n := c.nodes[1]
 	store := n.raftLog.Load().replica.Load().store
 	check(t, store.db.Flush())
@@ -186,7 +186,7 @@ func TestAReplicaStartsWithACorruptBlockOfHistory(t *testing.T) {
 // damageTwoLevels corrupts the first item of a newer table on two voters, and an old item on the third.
 // Each command of the newer table first does something else. No repair begins until release is called.
 func damageTwoLevels(t *testing.T, first func(Tx, []byte) error) (c *cluster, release func()) {
-	c = startWithHistory(t, 3)
+	c = startWithStillTables(t, 3)
 	newer := uint64(len(c.acknowledged))
 	for _, n := range c.nodes {
 		n.compact()

@@ -90,6 +90,7 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 			},
 		},
 	}
+	options.DisableAutomaticCompactions = f.stillTables
 	options.Experimental.SpanPolicyFunc = s.endOfTable
 	options.Levels[0].BlockSize = 16 << 10 // Each block has a cost of its own, and the default holds only ten records.
 	return s, s.fs.await(func() error { return s.open(options) })
