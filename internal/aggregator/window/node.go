@@ -99,6 +99,8 @@ type Node struct {
 	leaderless time.Duration
 	// announced has when each epoch's first window became known, here or to a peer. It is zero for those that were known at the start.
 	announced map[uint64]time.Time
+	// announcedLate is the latest of those that came after its epoch's first close.
+	announcedLate time.Time
 }
 
 type sender interface {
@@ -239,8 +241,8 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 	leader, _ := n.Leader()
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
-	if at, known := n.announced[note.Epoch]; known {
-		note.EpochAt = later(at, n.started)
+	if _, known := n.announced[note.Epoch]; known {
+		note.EpochAt = later(n.announcedLate, n.started)
 	}
 	now, last := n.Clock.Now(), n.peers[to]
 	note.Unheard = to != n.self && (now.Sub(last.at) > 3*idleBeat/2 || last.missed(head, head.Decided()+1, now))
@@ -297,7 +299,12 @@ func (n *Node) noteEpochs(head *state.Head, now time.Time) map[uint64]time.Time 
 			}
 		}
 	}
-	n.announced = announced
+	n.announced, n.announcedLate = announced, time.Time{}
+	for active := range head.Epochs {
+		if at := announced[active.Number]; at.After(head.Schedule.Close(active.First)) {
+			n.announcedLate = later(n.announcedLate, at)
+		}
+	}
 	return announced
 }
 

@@ -17,7 +17,7 @@ import (
 type note struct {
 	// Decided is the last window whose set the sender has applied.
 	Decided int64
-	// Epoch is the newest whose first window the sender knows. It has known that since EpochAt, unless that is zero.
+	// Epoch is the newest whose first window the sender knows. It knew the epoch of each window that closed after EpochAt by that close, unless EpochAt is zero.
 	Epoch   uint64
 	EpochAt time.Time
 	// Started is when the sender began to take reports.

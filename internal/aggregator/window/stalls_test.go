@@ -206,3 +206,18 @@ func TestALeaderThatHeardOfAnEpochLateKeepsItsCutoffs(t *testing.T) {
 		}
 	})
 }
+
+// The same, but the others have just heard of the next epoch too, which says nothing of when they heard of this one.
+func TestALeaderThatHeardOfTwoEpochsAtOnceKeepsItsCutoffs(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		r.hung[2].Store(r.Head())
+		r.prompt(0, normal)
+		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
+		r.window++
+		r.at(7*time.Second, func() { r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnewer\n")...) }) })
+		r.at(8*time.Second, func() { r.hung[2].Store(nil); r.elect(2) })
+		if got := r.result(); got.Status != wire.Published || got.late.Status != wire.Published {
+			t.Errorf("the set is %v after %v, and the list %v", got.Status, got.took, got.late.Status)
+		}
+	})
+}
