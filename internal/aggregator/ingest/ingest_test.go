@@ -204,7 +204,7 @@ func TestASmallReportMayBeRepeatedAsOftenAsAnySmallRequest(t *testing.T) {
 	t.Error("there is no limit")
 }
 
-// A storm's backlog is sent newest first, and fills the allowance. The oldest window must still get in.
+// A storm's backlog is sent newest first, and fills the allowance. The oldest window must still get in, and each other one in its turn.
 func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
 	r := newRig(t)
 	head := r.replica.Head()
@@ -212,16 +212,26 @@ func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
 	for line := range uint32(len(committee.Lines)) {
 		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
 	}
-	findings, held := wire.AppendFindings(nil, &storm), 0
+	findings, held, refused := wire.AppendFindings(nil, &storm), 0, []reports.Key(nil)
 	for w := int64(window); w > head.Final; w-- {
-		if refusal := r.reports.Take(committee.Members[0], reports.Key{Window: w, Epoch: 1}, findings); refusal == nil {
-			held += len(findings)
-		} else if w == head.Final+1 {
+		key, owed := reports.Key{Window: w, Epoch: 1}, w == head.Final+1 || !head.Schedule.Overdue(w, head.Schedule.Close(window))
+		switch refusal := r.reports.Take(committee.Members[0], key, findings); {
+		case refusal != nil && owed:
 			t.Fatalf("window %d after the last final one: %v", w-head.Final, refusal)
+		case refusal != nil:
+			refused = append(refused, key)
+		case !owed:
+			held += len(findings)
 		}
 	}
-	if held > 2*head.Schedule.Allowance(len(committee.Lines)) {
-		t.Errorf("%d bytes are held", held)
+	if allowance := head.Schedule.Allowance(len(committee.Lines)); held > allowance || held < allowance*9/10 || len(refused) == 0 {
+		t.Errorf("%d bytes of %d are held, and %d reports were refused", held, allowance, len(refused))
+	}
+	for _, key := range refused {
+		r.reports.Pull(key, head.Current)
+		if refusal := r.reports.Take(committee.Members[0], key, findings); refusal != nil {
+			t.Fatalf("window %d after the last final one, in its turn: %v", key.Window-head.Final, refusal)
+		}
 	}
 }
 
