@@ -171,10 +171,12 @@ type Revocation struct {
 
 // Membership is one step in changing the aggregators. Each is safe to repeat.
 type Membership struct {
-	// Action is "add" (as a non-voter, at Address), "promote" or "remove".
+	// Action is "add" (as a non-voter, at Address), "promote", "remove" or "set-site".
 	Action  string `json:"action"`
 	Index   int    `json:"index"`
 	Address string `json:"address,omitempty"`
+	// Site is for "add" and "set-site". It may also follow the address, as HOST:PORT@SITE.
+	Site string `json:"site,omitempty"`
 }
 
 // Retention is how many windows are kept. 0 keeps all.

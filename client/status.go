@@ -61,6 +61,7 @@ func (s Status) Aggregator(index int) (AggregatorStatus, bool) {
 type AggregatorStatus struct {
 	Index     int    `json:"index"`
 	Address   string `json:"address"`
+	Site      string `json:"site,omitempty"`
 	Voter     bool   `json:"voter"`
 	Reachable bool   `json:"reachable"`
 	// Serving is false until a node that has started has caught up.
@@ -68,6 +69,9 @@ type AggregatorStatus struct {
 	Phase   string `json:"phase"`
 	// WaitingFor lists the voters whose answers its recovery still needs.
 	WaitingFor []int `json:"waiting_for,omitempty"`
+	// SafeToStop says that, if only this one is stopped now, the cluster goes on and it can start again. UnsafeBecause says why not.
+	SafeToStop    bool   `json:"safe_to_stop"`
+	UnsafeBecause string `json:"unsafe_because,omitempty"`
 	// Applied is its position in the log.
 	Applied    uint64 `json:"applied"`
 	LastWindow int64  `json:"last_window"`

@@ -42,6 +42,8 @@ import (
 type Config struct {
 	// The defaults are 5 aggregators, and 9 collectors that test 300 lines in committees of 3.
 	Aggregators, Collectors, Lines, PerLine int
+	// Sites, if set, puts aggregator i at "site-N", where N is i%Sites. Up to 5 vote by default, and they are the first.
+	Sites, Voters int
 	// Regions, if set, are those of [placement.SyntheticRegions], and ports stay whole. Otherwise lines are scattered, so that committees are equal.
 	Regions int
 	// Window is 10 s by default.
@@ -110,12 +112,13 @@ func (c *Cluster) found(config Config) {
 	must.Do(err)
 	options := folder.Options{
 		Inventory: inventory, Collectors: collectors, Scatter: config.Regions == 0,
-		PerLine: cmp.Or(config.PerLine, 3), Window: config.Window, Key: new(placement.Key),
+		PerLine: cmp.Or(config.PerLine, 3), Voters: config.Voters, Window: config.Window, Key: new(placement.Key),
 	}
 	binary.BigEndian.PutUint64(options.Key[:], config.Seed)
 	for range cmp.Or(config.Aggregators, 5) {
 		options.Aggregators = append(options.Aggregators, c.NewAggregator().Address)
 	}
+	options.Aggregators = folder.SyntheticSites(options.Aggregators, config.Sites)
 	if err := folder.Init(c.Dir, options); err != nil {
 		c.t.Fatal(err)
 	}

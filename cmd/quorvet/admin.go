@@ -34,6 +34,7 @@ type adminCommand struct {
 
 	AddAggregator     addAggregatorCommand     `cmd:"" group:"Aggregators" help:"Add an aggregator that does not vote, and make its folder."`
 	Promote           promoteCommand           `cmd:"" group:"Aggregators" help:"Make an aggregator a voter once it has caught up."`
+	SetSite           setSiteCommand           `cmd:"" group:"Aggregators" help:"Say at which site an aggregator stands."`
 	RemoveAggregator  removeAggregatorCommand  `cmd:"" group:"Aggregators" help:"Remove an aggregator, and revoke its certificate."`
 	ReplaceAggregator replaceAggregatorCommand `cmd:"" group:"Aggregators" help:"Add an aggregator, wait for it, and remove another."`
 

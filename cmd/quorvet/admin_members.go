@@ -46,14 +46,14 @@ func withMembership(ctx context.Context, flags clusterFlags, change func(*member
 	if err := change(r); err != nil {
 		return err
 	}
-	voters := len(slices.DeleteFunc(slices.Clone(home.Aggregators), func(m folder.Member) bool { return !m.Voter }))
-	fmt.Printf("The cluster has %d aggregators, of which %d vote. It survives the loss of %d.\n", len(home.Aggregators), voters, (voters-1)/2)
+	fmt.Println(describeLayout(home.Aggregators))
+	warnOfWeakness(home.Aggregators)
 	return nil
 }
 
 func membersOf(status client.Status) (members []folder.Member) {
 	for _, a := range status.Aggregators {
-		members = append(members, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter})
+		members = append(members, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter, Site: a.Site})
 	}
 	return members
 }
@@ -98,10 +98,13 @@ func (r *membership) leaver(index int) (folder.Member, error) {
 }
 
 // add may be repeated for an address that it has already added.
-func (r *membership) add(ctx context.Context, address string) (folder.Member, error) {
+func (r *membership) add(ctx context.Context, address, site string) (folder.Member, error) {
 	members := r.home.Aggregators
 	at := slices.IndexFunc(members, func(m folder.Member) bool { return m.Address == address })
 	if at < 0 {
+		if site == "" && len(members.Sites()) > 0 {
+			return folder.Member{}, fmt.Errorf("the aggregators have sites: add this one as %s@SITE", address)
+		}
 		index := r.home.NextIndex()
 		for _, m := range r.leftOut {
 			index = max(index, m.Index+1)
@@ -109,7 +112,7 @@ func (r *membership) add(ctx context.Context, address string) (folder.Member, er
 		at, members = len(members), append(members, folder.Member{Index: index, Address: address})
 	}
 	ask := func() error {
-		return r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: members[at].Index, Address: address})
+		return r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: members[at].Index, Address: address, Site: site})
 	}
 	err := ask()
 	// Only the cluster remembers an aggregator whose folder was wiped after its removal.
@@ -234,7 +237,7 @@ func (r *membership) present(ctx context.Context) ([]folder.Member, error) {
 }
 
 type addAggregatorCommand struct {
-	Address string       `arg:"" help:"Where the others will dial it, as HOST:PORT."`
+	Address string       `arg:"" help:"Where the others will dial it, as HOST:PORT or HOST:PORT@SITE."`
 	Cluster clusterFlags `embed:""`
 }
 
@@ -247,9 +250,36 @@ Example:
 }
 
 func (c addAggregatorCommand) Run(ctx context.Context) error {
-	return withMembership(ctx, c.Cluster, func(r *membership) error {
-		_, err := r.add(ctx, c.Address)
+	address, site, err := folder.SplitSite(c.Address)
+	if err != nil {
 		return err
+	}
+	return withMembership(ctx, c.Cluster, func(r *membership) error {
+		_, err := r.add(ctx, address, site)
+		return err
+	})
+}
+
+type setSiteCommand struct {
+	Index   int          `arg:"" help:"The aggregator."`
+	Site    string       `arg:"" help:"Its data centre, or whatever else can fail as one. An empty name takes its site away."`
+	Cluster clusterFlags `embed:""`
+}
+
+func (setSiteCommand) Help() string {
+	return `Collectors then send the two copies of each report to different sites. Nothing restarts.
+
+Example:
+
+	quorvet admin set-site 0 leeds fleet`
+}
+
+func (c setSiteCommand) Run(ctx context.Context) error {
+	return withMembership(ctx, c.Cluster, func(r *membership) error {
+		if err := r.cluster.ChangeMembers(ctx, client.Membership{Action: "set-site", Index: c.Index, Site: strings.TrimSpace(c.Site)}); err != nil {
+			return err
+		}
+		return r.record(ctx, r.home.Aggregators)
 	})
 }
 
@@ -301,7 +331,7 @@ func (c removeAggregatorCommand) Run(ctx context.Context) error {
 
 type replaceAggregatorCommand struct {
 	Index   int          `arg:"" help:"The aggregator that leaves. It may be running or dead."`
-	Address string       `arg:"" help:"Where the new one will be dialled, as HOST:PORT."`
+	Address string       `arg:"" help:"Where the new one will be dialled, as HOST:PORT or HOST:PORT@SITE."`
 	Cluster clusterFlags `embed:""`
 }
 
@@ -315,15 +345,19 @@ Example:
 }
 
 func (c replaceAggregatorCommand) Run(ctx context.Context) error {
+	address, site, err := folder.SplitSite(c.Address)
+	if err != nil {
+		return err
+	}
 	return withMembership(ctx, c.Cluster, func(r *membership) error {
 		old, err := r.leaver(c.Index)
 		if err != nil {
 			return err
 		}
-		if old.Address == c.Address {
+		if old.Address == address {
 			return errors.New("that is its present address: start its folder there with empty data, and it catches up by itself")
 		}
-		member, err := r.add(ctx, c.Address)
+		member, err := r.add(ctx, address, site)
 		if err == nil {
 			err = r.await(ctx, member)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,8 @@ type initCommand struct {
 	Lines       string        `required:"" placeholder:"FILE|N" help:"CSV with a line column and optional region, node, port, address and ping_limit; or a count of synthetic lines."`
 	Collectors  string        `required:"" placeholder:"FILE|N" help:"CSV with a collector column and optional host, region and reaches; or a count."`
 	Regions     int           `placeholder:"N" help:"With two counts, put the lines and collectors in so many simulated regions."`
-	Aggregators []string      `required:"" placeholder:"HOST:PORT" help:"Where each aggregator is dialled. The first five vote."`
+	Aggregators []string      `required:"" placeholder:"HOST:PORT[@SITE]" help:"Where each aggregator is dialled, and its site: the data centre, or whatever else can fail as one."`
+	Voters      *int          `placeholder:"N" help:"How many aggregators vote: the first ones, spread over the sites. By default, up to five."`
 	Window      time.Duration `default:"10s" help:"The length of a window."`
 	Lag         time.Duration `default:"0s" help:"How long after a window's end its samples may still arrive."`
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line. By default, the smallest safe number."`
@@ -39,14 +41,17 @@ Examples:
 }
 
 func (c initCommand) Run() error {
-	if c.Window == 0 || c.Alpha == 0 || c.Compromised == 0 {
-		return fmt.Errorf("--window, --alpha and --compromised must be above 0")
+	if c.Window == 0 || c.Alpha == 0 || c.Compromised == 0 || c.Voters != nil && *c.Voters == 0 {
+		return fmt.Errorf("--voters, --window, --alpha and --compromised must be above 0")
 	}
 	options := folder.Options{
-		Aggregators: c.Aggregators, Window: c.Window, Lag: c.Lag,
+		Aggregators: c.Aggregators, Voters: *cmp.Or(c.Voters, new(0)), Window: c.Window, Lag: c.Lag,
 		PerLine: c.PerLine, Alpha: float64(c.Alpha), Compromised: float64(c.Compromised),
 	}
-	var err error
+	layout, err := folder.NewLayout(options.Aggregators, options.Voters)
+	if err != nil {
+		return err
+	}
 	if options.Inventory, options.Collectors, err = loadLists(c.Lines, c.Collectors, c.Regions); err != nil {
 		return err
 	}
@@ -59,6 +64,7 @@ func (c initCommand) Run() error {
 	}
 	fmt.Printf("Created %s: %d lines, %d collectors, %d aggregators, %v windows.\n",
 		c.Dir, options.Inventory.Count(), len(options.Collectors), len(c.Aggregators), c.Window)
+	fmt.Println(describeLayout(layout))
 	fmt.Println(describeColumns(options))
 	fmt.Println(describeSizing(size, c.Compromised))
 	if fleet := placement.FleetOf(options.Collectors, options.Inventory); fleet.Regional() {
@@ -73,10 +79,26 @@ func (c initCommand) Run() error {
 	if size.Capture > placement.SafeCapture {
 		fmt.Fprintf(os.Stderr, "warning: --per-line %d is not safe for this fleet; see `quorvet plan`\n", c.PerLine)
 	}
-	if len(c.Aggregators) < 3 {
-		fmt.Fprintln(os.Stderr, "warning: with fewer than 3 aggregators, losing one stops the cluster")
+	if layout.Voters() < 3 {
+		fmt.Fprintln(os.Stderr, "warning: with fewer than 3 aggregators that vote, losing one stops the cluster")
 	}
+	warnOfWeakness(layout)
 	return nil
+}
+
+// describeLayout says who votes, and what the cluster survives.
+func describeLayout(layout folder.Layout) string {
+	text := fmt.Sprintf("The cluster has %d aggregators, of which %d vote. It survives the loss of %d", len(layout), layout.Voters(), (layout.Voters()-1)/2)
+	if _, grave := layout.Weakness(); !grave && len(layout.Sites()) > 0 {
+		text += ", or of any one site"
+	}
+	return text + "."
+}
+
+func warnOfWeakness(layout folder.Layout) {
+	if weakness, _ := layout.Weakness(); weakness != "" {
+		fmt.Fprintln(os.Stderr, "warning:", weakness)
+	}
 }
 
 // describeColumns says what the optional columns gave.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 )
@@ -13,7 +14,9 @@ import (
 type demoCommand struct {
 	Lines       int           `default:"20000" help:"Lines to watch."`
 	Collectors  *int          `placeholder:"N" help:"Collectors in the fleet (default: 30, or 30 for each region)."`
-	Aggregators int           `default:"5" help:"Aggregator processes."`
+	Aggregators *int          `placeholder:"N" help:"Aggregator processes (default: as many as vote, or 5)."`
+	Voters      int           `placeholder:"N" help:"How many of them vote (default: up to 5)."`
+	Sites       int           `placeholder:"N" help:"Deal the aggregators to so many sites."`
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line (default: the smallest safe number)."`
 	Window      time.Duration `default:"1s" help:"Length of a window."`
 	Dir         string        `placeholder:"DIR" help:"Make the cluster there and keep it, with its logs (default: a temporary folder)."`
@@ -22,7 +25,7 @@ type demoCommand struct {
 	Scenario scenario.Scenario `embed:"" group:"Scenario"`
 	Fleet    fleetFlags        `embed:"" group:"Load and failures"`
 
-	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two" help:"Kill the leader, or two aggregators, between a window's close and its commit; then restart them."`
+	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two,site" help:"Kill the leader, two aggregators or the leader's site, between a window's close and its commit; then restart them. While a site is down the next leader restarts too, if enough voters are left."`
 	Hang            bool      `group:"Load and failures" help:"Freeze them instead, so that their connections stay open and silent, as after a power cut."`
 	KillEvery       int       `group:"Load and failures" default:"5" help:"Windows from one kill to the next."`
 	AggregatorCores int       `group:"Load and failures" placeholder:"N" help:"Limit each aggregator to N cores (GOMAXPROCS)."`
@@ -47,7 +50,8 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := demo.Run(ctx, demo.Config{
-		Scenario: c.Scenario, Lines: c.Lines, Collectors: *cmp.Or(c.Collectors, new(30*max(1, c.Scenario.Regions))), Aggregators: c.Aggregators, PerLine: c.PerLine,
+		Scenario: c.Scenario, Lines: c.Lines, Collectors: *cmp.Or(c.Collectors, new(30*max(1, c.Scenario.Regions))), PerLine: c.PerLine,
+		Aggregators: *cmp.Or(c.Aggregators, new(cmp.Or(c.Voters, folder.DefaultVoters))), Voters: c.Voters, Sites: c.Sites,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,

@@ -150,10 +150,12 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		ask.Epoch, heard = active.Number, make([]uint64, len(active.Committees))
 	}
 	status := client.Status{Cluster: s.Folder.ID, Self: s.Folder.Index, Leader: int(own.Leader) - 1, Term: own.Term}
+	working := map[int]bool{}
 	for i, answer := range healthCall.CallAll(ctx, s.mesh, memberIDs(own), ask) {
 		m := own.Members[i]
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
 		if answer.Err == nil {
+			working[row.Index] = answer.Reply.working()
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
 			if key := answer.Reply.Key; key != "" && key != ownKey {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregators %d and %d have different token keys: copy token.key to both.", s.Folder.Index, row.Index))
@@ -169,6 +171,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		}
 		status.Aggregators = append(status.Aggregators, row)
 	}
+	describeSites(&status, head.Sites)
+	judgeStops(status.Aggregators, working)
 	for committee, seats := range heard {
 		if len(active.Committees[committee].Lines) > 0 {
 			status.CollectorsHeard += bits.OnesCount64(seats)
@@ -189,6 +193,9 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	}
 	return status
 }
+
+// working says that it follows a leader, stores the log, takes reports, and has no repair ahead of it.
+func (h health) working() bool { return h.Uptime > 0 && !h.Stalled && !h.Log.Damaged }
 
 // describe fills in an aggregator's row, and returns what an operator should see to.
 func (h health) describe(row *client.AggregatorStatus) (warnings []string) {

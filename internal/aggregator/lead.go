@@ -82,6 +82,8 @@ func (s *Server) bootstrap(ctx context.Context) error {
 	for {
 		var step state.Command
 		switch head := s.store.Head(); {
+		case (head.Restored || head.Cluster != "" && head.Aggregators == nil) && s.foundingSites(head) != nil:
+			step = s.foundingSites(head)
 		case head.Restored:
 			if err := s.gatherRevocations(ctx); err != nil {
 				return err

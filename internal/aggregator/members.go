@@ -69,6 +69,9 @@ func (s *Server) wireMembers() {
 // ChangeMembers implements api.Admin, from any node.
 func (a *administration) ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error {
 	s, begin := a.server, &state.BeginMemberChange{Mark: mark}
+	if err := splitSite(&step); err != nil {
+		return state.Refusal(err.Error())
+	}
 	if err := s.checkAddress(step); err != nil {
 		return state.Refusal(err.Error())
 	}
@@ -143,10 +146,18 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 		if removed {
 			return fmt.Errorf("aggregator %d was removed, and its index cannot be used again", step.Index)
 		}
+		if step.Site != "" || !s.isMember(id) && head.Sites[id] != "" { // The site comes first, so that it is never an owner without one.
+			if err := s.setSite(ctx, change); err != nil {
+				return err
+			}
+		}
 		return s.raftLog.AddMember(ctx, raftlog.Member{ID: id, Address: step.Address})
-	case "promote":
+	case "promote", "set-site":
 		if !slices.Contains(memberIDs(s.raftLog.Status()), id) {
 			return fmt.Errorf("there is no aggregator %d", step.Index)
+		}
+		if step.Action == "set-site" {
+			return s.setSite(ctx, change)
 		}
 		return s.raftLog.Promote(ctx, id)
 	}

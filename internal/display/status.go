@@ -3,6 +3,8 @@ package display
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,24 +19,51 @@ func Status(w io.Writer, format Format, s client.Status) error {
 	if format == Text {
 		overview(w, s)
 	}
+	sited := format != Text || slices.ContainsFunc(s.Aggregators, func(a client.AggregatorStatus) bool { return a.Site != "" })
 	aggregators := Table[client.AggregatorStatus]{
-		Columns: []string{"aggregator", "address", "role", "state", "last_window", "collectors", "clock_ms", "waiting_for"},
+		Columns: []string{"aggregator", "address", "role", "state", "last_window", "collectors", "clock_ms", "waiting_for", "safe_to_stop"},
 		Row: func(a client.AggregatorStatus) []string {
-			row := []string{number(a.Index), a.Address, role(a, s.Leader)}
-			if !a.Reachable {
-				return append(row, "unreachable", "", "", "", "")
+			row := slices.Concat([]string{number(a.Index), a.Address, role(a, s.Leader)}, condition(a), []string{"no"})
+			if a.SafeToStop {
+				row[len(row)-1] = "yes"
 			}
-			return append(row, a.Phase, number(a.LastWindow), number(a.Links), number(a.ClockOffsetMS),
-				strings.Trim(fmt.Sprint(a.WaitingFor), "[]"))
+			if sited {
+				row = append(row, a.Site)
+			}
+			return row
 		},
+	}
+	if sited {
+		aggregators.Columns = append(aggregators.Columns, "site")
 	}
 	if err := aggregators.Print(w, format, Each(s.Aggregators)); err != nil || format != Text {
 		return err
 	}
+	explainStops(w, s.Aggregators)
 	for _, warning := range s.Warnings {
 		fmt.Fprintln(w, "warning:", Plain(warning))
 	}
 	return nil
+}
+
+func condition(a client.AggregatorStatus) []string {
+	if !a.Reachable {
+		return []string{"unreachable", "", "", "", ""}
+	}
+	return []string{a.Phase, number(a.LastWindow), number(a.Links), number(a.ClockOffsetMS), strings.Trim(fmt.Sprint(a.WaitingFor), "[]")}
+}
+
+// explainStops gives each reason against a stop once, with the aggregators that it holds for.
+func explainStops(w io.Writer, aggregators []client.AggregatorStatus) {
+	indexes := map[string][]string{}
+	for _, a := range aggregators {
+		if a.UnsafeBecause != "" {
+			indexes[a.UnsafeBecause] = append(indexes[a.UnsafeBecause], number(a.Index))
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(indexes)) {
+		fmt.Fprintf(w, "Do not stop aggregator %s: %s.\n", strings.Join(indexes[reason], " or "), Plain(reason))
+	}
 }
 
 func overview(w io.Writer, s client.Status) {

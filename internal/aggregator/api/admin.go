@@ -189,7 +189,7 @@ func (s *server) mayRevoke(request client.Revocation) error {
 func (s *server) changeMembers(c *call) (any, error) {
 	var step client.Membership
 	c.decode(&step, "action", "index")
-	if choice(c, "action", step.Action, "add", "promote", "remove") == "" || step.Index < 0 || step.Index > 1<<20 {
+	if choice(c, "action", step.Action, "add", "promote", "remove", "set-site") == "" || step.Index < 0 || step.Index > 1<<20 {
 		c.reject("give an action and an aggregator's index")
 	}
 	if c.invalid != nil {
@@ -197,7 +197,8 @@ func (s *server) changeMembers(c *call) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
 	defer cancel()
-	c.describe(strings.TrimSpace(fmt.Sprintf("began to %s aggregator %d %.255s", step.Action, step.Index, step.Address)), nil, "")
+	action := strings.Replace(step.Action, "set-site", "set the site of", 1)
+	c.describe(strings.TrimSpace(fmt.Sprintf("began to %s aggregator %d %.255s", action, step.Index, strings.TrimSuffix(step.Address+"@"+step.Site, "@"))), nil, "")
 	return struct{}{}, outcome(s.Admin.ChangeMembers(ctx, step, s.mark(c, "")))
 }
 

@@ -571,7 +571,7 @@ paths:
     post:
       operationId: changeMembers
       tags: [operator]
-      summary: Add, promote or remove an aggregator. Safe to repeat.
+      summary: Add, promote or remove an aggregator, or set its site. Safe to repeat.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Membership'}}}
@@ -1121,15 +1121,18 @@ components:
         warnings: {type: array, items: {type: string}}
     Aggregator:
       type: object
-      required: [index, address, voter, reachable, serving, phase, applied, last_window, links, clock_offset_ms]
+      required: [index, address, voter, reachable, serving, phase, safe_to_stop, applied, last_window, links, clock_offset_ms]
       properties:
         index: {type: integer, format: int64}
         address: {type: string}
+        site: {type: string}
         voter: {type: boolean}
         reachable: {type: boolean}
         serving: {type: boolean}
         phase: {type: string}
         waiting_for: {type: array, items: {type: integer, format: int64}, description: "The voters that its recovery waits for."}
+        safe_to_stop: {type: boolean, description: "If only this one is stopped now, the cluster goes on and it can start again."}
+        unsafe_because: {type: string, description: "Why it is not safe to stop."}
         applied: {type: integer, format: int64}
         last_window: {type: integer, format: int64}
         links: {type: integer, format: int64}
@@ -1330,9 +1333,10 @@ components:
       type: object
       required: [action, index]
       properties:
-        action: {type: string, enum: [add, promote, remove]}
+        action: {type: string, enum: [add, promote, remove, set-site]}
         index: {type: integer, format: int64}
         address: {type: string, description: "Needed to add one. Otherwise it must be that of the index, if it is given."}
+        site: {type: string, description: "For add and set-site. It may also follow the address, as HOST:PORT@SITE. Without one, set-site takes the site away."}
     Retention:
       type: object
       required: [windows]

@@ -47,6 +47,7 @@ var commands = byKind(
 	setupCommands,
 	incidentCommands,
 	restoreCommands,
+	siteCommands,
 	renewalCommands,
 	faultCommands,
 	guardCommands,

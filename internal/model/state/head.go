@@ -38,6 +38,8 @@ type Setup struct {
 	// Revision grows whenever any collector's assignment may have changed.
 	Revision    uint64       `json:"revision"`
 	Aggregators []Aggregator `json:"aggregators"`
+	// Sites may also have an aggregator that is about to be added, or has just left.
+	Sites placement.Sites `json:"sites,omitempty"`
 	// Quarantined is keyed by collector id, and Revoked by role and name.
 	Quarantined map[uint32]Mark `json:"quarantined,omitempty"`
 	Revoked     map[string]Mark `json:"revoked,omitempty"`
@@ -177,13 +179,13 @@ func (h *Head) Epochs(yield func(*ActiveEpoch) bool) {
 	}
 }
 
-// Owners returns all aggregators, in a committee's order of preference.
+// Owners returns all aggregators, in a committee's order of preference. The first are at different sites.
 func (h *Head) Owners(committee int) []uint64 {
 	ids := make([]uint64, len(h.Aggregators))
 	for i, a := range h.Aggregators {
 		ids[i] = a.ID
 	}
-	return placement.Owners(committee, ids)
+	return h.Sites.Spread(placement.Owners(committee, ids))
 }
 
 // Address returns an aggregator's address, or "" if it is not a member.

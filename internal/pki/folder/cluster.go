@@ -39,6 +39,7 @@ type Member struct {
 	Index   int    `json:"index"`
 	Address string `json:"address"`
 	Voter   bool   `json:"voter"`
+	Site    string `json:"site,omitempty"`
 }
 
 // Cluster is what every folder knows. Its aggregators are where to begin: a
@@ -46,7 +47,7 @@ type Member struct {
 type Cluster struct {
 	ID          string        `json:"id"`
 	Schedule    wire.Schedule `json:"schedule"`
-	Aggregators []Member      `json:"aggregators"`
+	Aggregators Layout        `json:"aggregators"`
 	// First, in a collector's folder, is the address of the aggregator that took its committee's reports at init.
 	First string `json:"first,omitempty"`
 }

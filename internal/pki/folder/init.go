@@ -17,18 +17,15 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
-const (
-	// MaxVoters is how many of a new cluster's aggregators vote.
-	MaxVoters     = 5
-	defaultWindow = 10 * time.Second
-)
+const defaultWindow = 10 * time.Second
 
 // Options describes a new cluster. Those after Aggregators may be left zero.
 type Options struct {
 	Inventory   *placement.Inventory
 	Collectors  []placement.Collector
-	Aggregators []string // HOST:PORT
+	Aggregators []string // HOST:PORT, or HOST:PORT@SITE
 
+	Voters      int            // default DefaultVoters
 	Window      time.Duration  // default 10 s
 	Lag         time.Duration  // default none
 	PerLine     int            // default: the smallest safe size
@@ -50,15 +47,14 @@ func (o Options) Sizing() (placement.Sizing, error) {
 	return fleet.Choose(o.PerLine, cmp.Or(o.Compromised, placement.DefaultCompromised))
 }
 
-func (o Options) cluster() Cluster {
+func (o Options) cluster() (Cluster, error) {
+	layout, err := NewLayout(o.Aggregators, o.Voters)
 	c := Cluster{
-		ID:       strings.ToLower(rand.Text()[:16]),
-		Schedule: wire.Schedule{Window: cmp.Or(o.Window, defaultWindow), Lag: o.Lag},
+		ID:          strings.ToLower(rand.Text()[:16]),
+		Schedule:    wire.Schedule{Window: cmp.Or(o.Window, defaultWindow), Lag: o.Lag},
+		Aggregators: layout,
 	}
-	for i, address := range o.Aggregators {
-		c.Aggregators = append(c.Aggregators, Member{Index: i, Address: strings.TrimSpace(address), Voter: i < MaxVoters})
-	}
-	return c
+	return c, cmp.Or(err, c.check())
 }
 
 func (o Options) firstEpoch() (*placement.Epoch, error) {
@@ -93,10 +89,11 @@ func Init(dir string, options Options) error {
 	if options.SharedKey {
 		key = identity.NewSharedTokenKey()
 	}
-	o := &Operator{Cluster: options.cluster(), Dir: dir, Tokens: &Keyring{dir: filepath.Join(dir, privateDir), keys: []identity.TokenKey{key}}}
-	if err := o.check(); err != nil {
+	cluster, err := options.cluster()
+	if err != nil {
 		return err
 	}
+	o := &Operator{Cluster: cluster, Dir: dir, Tokens: &Keyring{dir: filepath.Join(dir, privateDir), keys: []identity.TokenKey{key}}}
 	epoch, err := options.firstEpoch()
 	if err != nil {
 		return err
@@ -139,11 +136,7 @@ func empty(dir string) error {
 // firstOwners returns where each seated collector will report. One that starts there needs
 // no second handshake, and its assignment is built by one aggregator and not by all.
 func (c Cluster) firstOwners(epoch *placement.Epoch) map[string]string {
-	ids := make([]uint64, len(c.Aggregators))
-	for i, member := range c.Aggregators {
-		ids[i] = uint64(member.Index) + 1
-	}
-	first := map[string]string{}
+	ids, first := c.Aggregators.ids(), map[string]string{}
 	for i, committee := range epoch.Committees {
 		owner, _ := c.Member(int(placement.Owners(i, ids)[0]) - 1)
 		for _, id := range committee.Members {

@@ -31,6 +31,8 @@ type Config struct {
 	// addresses on loopback are chosen, 5 by default.
 	Options     folder.Options
 	Aggregators int
+	// Sites, if set, deals the aggregators to so many sites in turn.
+	Sites int
 	// Earlier says that Binary is an earlier release, which cannot read what this one's init writes. Its
 	// own init then makes a synthetic cluster, from the options' counts, aggregators, window and size.
 	Earlier bool
@@ -91,10 +93,11 @@ func Create(config Config) (_ *Cluster, err error) {
 func (c *Cluster) initialise() (err error) {
 	options := c.config.Options
 	if len(options.Aggregators) == 0 {
-		if options.Aggregators, err = FreeAddresses(cmp.Or(c.config.Aggregators, folder.MaxVoters)); err != nil {
+		if options.Aggregators, err = FreeAddresses(cmp.Or(c.config.Aggregators, folder.DefaultVoters)); err != nil {
 			return err
 		}
 	}
+	options.Aggregators = folder.SyntheticSites(options.Aggregators, c.config.Sites)
 	if c.config.Pin {
 		if c.cpus, err = planCPUs(len(options.Aggregators), c.config.Cores); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ type Config struct {
 	// The cluster. Binary is the quorvet program.
 	Binary, Dir                             string
 	Lines, Collectors, Aggregators, PerLine int
+	Sites, Voters                           int
 	Window                                  time.Duration
 	AggregatorCores                         int
 	Pin                                     bool
@@ -60,13 +62,31 @@ func (c Config) check() error {
 		return errors.New("the numbers of aggregators, of readers and of windows between kills must be at least 1")
 	case min(c.Windows, c.ReconnectEvery, c.AggregatorCores, c.PerLine) < 0:
 		return errors.New("a number of windows, cores or collectors cannot be negative")
-	case c.Kill == KillTwo && c.Aggregators < folder.MaxVoters, c.Kill == KillLeader && c.Aggregators < 3:
-		return errors.New("a cluster needs 3 aggregators to survive the loss of one, and 5 to survive that of two")
+	case c.Sites < 0 || c.Sites > c.Aggregators:
+		return fmt.Errorf("%d aggregators cannot stand at %d sites", c.Aggregators, c.Sites)
+	}
+	if err := c.checkKill(); err != nil {
+		return err
 	}
 	if _, err := c.Scenario.World(c.Lines); err != nil {
 		return err
 	}
 	return c.checkOpenFiles()
+}
+
+// checkKill refuses a kill that would stop the cluster, since the demo would wait for its window for ever.
+func (c Config) checkKill() error {
+	voters := cmp.Or(c.Voters, min(c.Aggregators, folder.DefaultVoters))
+	lost := map[Kill]int{KillLeader: 1, KillTwo: 2}[c.Kill]
+	switch {
+	case voters < 1 || voters > c.Aggregators:
+		return fmt.Errorf("the number of voters must be from 1 to %d, the number of aggregators", c.Aggregators)
+	case c.Kill == KillSite && (c.Sites == 0 || voters <= 2*((voters+c.Sites-1)/c.Sites)):
+		return errors.New("a cluster survives the loss of a site only if each has under half of the voters: try --sites 3 --voters 9")
+	case voters <= 2*lost:
+		return errors.New("a cluster needs 3 aggregators to survive the loss of one, and 5 to survive that of two, all of them voters")
+	}
+	return nil
 }
 
 // checkOpenFiles refuses a fleet that could never connect.

@@ -64,10 +64,10 @@ func (r *run) create() (err error) {
 		return err
 	}
 	r.cluster, err = cluster.Create(cluster.Config{
-		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
+		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Sites: r.Sites, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
 		Options: folder.Options{
 			Inventory: inventory, Collectors: collectors,
-			Window: r.Window, PerLine: r.PerLine, Key: &key,
+			Voters: r.Voters, Window: r.Window, PerLine: r.PerLine, Key: &key,
 		},
 	})
 	return err

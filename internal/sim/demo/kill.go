@@ -22,11 +22,15 @@ const (
 	KillLeader Kill = "leader"
 	// KillTwo kills the leader and another, or, every other time, two followers.
 	KillTwo Kill = "two"
+	// KillSite kills every aggregator at the leader's site. If the cluster can bear it, another voter then restarts while they are down.
+	KillSite Kill = "site"
 )
 
 // Failovers is the score of the windows in which aggregators were killed.
 type Failovers struct {
 	Kills int `json:"kills"`
+	// Restarts counts the voters that restarted, and served again, while a site was down.
+	Restarts int `json:"restarts_without_site,omitempty"`
 	// BeforeCommit counts the kills that came before the window's commit, by
 	// the latency in its record. LatencyP99 is over those windows' slowest readers.
 	BeforeCommit int     `json:"kills_before_commit"`
@@ -42,8 +46,8 @@ type killer struct {
 	every   int64
 	key     chance.Key
 
-	kills int
-	hit   []int64 // the windows with a kill before the commit
+	kills, restarts int
+	hit             []int64 // the windows with a kill before the commit
 
 	// read is the last window that every reader has.
 	read atomic.Int64
@@ -60,7 +64,7 @@ func (k *killer) observe(window int64) { k.read.Store(window) }
 
 // run strikes in every Nth window, or as soon after as all aggregators serve again.
 func (k *killer) run(ctx context.Context, first int64, windows int) error {
-	if k.kill != KillLeader && k.kill != KillTwo {
+	if k.kill == "" || k.kill == KillNone {
 		return nil
 	}
 	schedule := k.cluster.Schedule
@@ -101,6 +105,15 @@ func (k *killer) victims(window int64, leader int) []int {
 	if k.kill == KillLeader {
 		return []int{leader}
 	}
+	if k.kill == KillSite {
+		var site []int
+		for _, member := range k.cluster.Aggregators {
+			if member.Site == k.cluster.Aggregators[leader].Site {
+				site = append(site, member.Index)
+			}
+		}
+		return site
+	}
 	count, key := len(k.cluster.Aggregators), k.key.At(uint64(window))
 	step := key.At(0).Below(count - 1)
 	follower := func(step int) int { return (leader + 1 + step%(count-1)) % count }
@@ -132,10 +145,31 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 			k.hit = append(k.hit, window)
 		}
 	}
+	if _, spare := k.cluster.Aggregators.WorstLoss(); k.kill == KillSite && spare > 0 {
+		if err := k.restartLeader(ctx); err != nil {
+			return err
+		}
+	}
 	for _, index := range victims {
 		if err := k.cluster.Restart(index); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// restartLeader kills the new leader at the next close, starts it at once, and waits until it serves and that window is read.
+func (k *killer) restartLeader(ctx context.Context) error {
+	leader, _ := k.cluster.Ready(ctx) // It fails only if the run has ended, which Sleep sees too.
+	window := k.cluster.Schedule.LastClosed(time.Now()) + 1
+	if ctx.Err() != nil || !pace.Sleep(ctx, time.Until(k.cluster.Schedule.Close(window))) {
+		return nil
+	}
+	if err := k.cluster.Restart(leader); err != nil {
+		return err
+	}
+	if _, err := k.cluster.Ready(ctx); err == nil && pace.Until(ctx, func() bool { return k.isRead(window) }) == nil {
+		k.restarts++
 	}
 	return nil
 }
@@ -151,5 +185,5 @@ func (k *killer) failovers(rows []score.Row) Failovers {
 		}
 	}
 	slices.Sort(latencies)
-	return Failovers{Kills: k.kills, BeforeCommit: len(k.hit), LatencyP99: score.Percentile(latencies, 0.99)}
+	return Failovers{Kills: k.kills, Restarts: k.restarts, BeforeCommit: len(k.hit), LatencyP99: score.Percentile(latencies, 0.99)}
 }

@@ -69,6 +69,9 @@ func (r *Result) Print(out io.Writer) {
 	if r.Kills > 0 {
 		fmt.Fprintf(out, "Kills         %d, of which %d came before the commit; those windows' p99 was %.0f ms\n", r.Kills, r.BeforeCommit, r.LatencyP99)
 	}
+	if r.Restarts > 0 {
+		fmt.Fprintf(out, "Restarts      %d of the next leader, while the site was still down\n", r.Restarts)
+	}
 	if r.AggregatorMemory > 0 {
 		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d elections\n",
 			r.AggregatorCPU, r.AggregatorMemory, r.Elections)

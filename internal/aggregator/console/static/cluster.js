@@ -26,8 +26,9 @@ function render(s) {
       figure("Chance of capture", percent(s.capture_probability), `if ${percent(s.compromised)} lie; ${count(s.quarantined)} quarantined`)),
     card("Aggregators", table(s.aggregators, {
       "No.": (a) => String(a.index),
-      "Address:main": (a) => [consoleOf(a), a.index === s.leader && tag("leader"), !a.voter && tag("non-voter")],
+      "Address:main": (a) => [consoleOf(a), a.site && tag(a.site), a.index === s.leader && tag("leader"), !a.voter && tag("non-voter")],
       "State": health,
+      "Safe to stop:wide": (a) => a.safe_to_stop ? "yes" : [tag("no", "warn"), quiet(a.unsafe_because ?? "")],
       "Last window:number:wide": (a) => a.reachable && String(a.last_window),
       "Collectors linked:number:wide": (a) => a.reachable && count(a.links),
       "Clock:number:wide": (a) => a.reachable && `${count(a.clock_offset_ms)} ms`,

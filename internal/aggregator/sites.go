@@ -1,0 +1,97 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+)
+
+// foundingSites returns a command that gives the sites in this folder to the aggregators which the state has
+// never listed, or nil if there are none. Those are a new cluster's, and the ones that a restore brings in.
+func (s *Server) foundingSites(head *state.Head) state.Command {
+	sites := placement.Sites{}
+	for id, site := range s.Folder.Aggregators.Sites() {
+		if s.isMember(id) && head.Address(id) != s.addressInFolder(id) && head.Sites[id] != site {
+			sites[id] = site
+		}
+	}
+	set := &state.SetSites{Sites: sites, Turn: head.MemberTurn}
+	if _, err := set.Result(head); err != nil || len(sites) == 0 { // A misspelt site must not hold up a restore. The status names its aggregator.
+		return nil
+	}
+	return set
+}
+
+func (s *Server) addressInFolder(id uint64) string {
+	member, _ := s.Folder.Member(int(id) - 1)
+	return member.Address
+}
+
+// setSite runs on the leader.
+func (s *Server) setSite(ctx context.Context, change memberChange) error {
+	_, err := s.commit(ctx, &state.SetSites{Sites: placement.Sites{uint64(change.Step.Index) + 1: change.Step.Site}, Turn: change.Turn})
+	return err
+}
+
+// splitSite moves a site that follows a step's address into its own field.
+func splitSite(step *client.Membership) error {
+	if step.Address == "" {
+		return nil
+	}
+	address, site, err := folder.SplitSite(step.Address)
+	switch {
+	case site != "" && step.Site != "" && site != step.Site:
+		return errors.New("the address names one site, and the field site another")
+	case site != "":
+		step.Site = site
+	}
+	step.Address = address
+	return err
+}
+
+// describeSites adds each aggregator's site to a status, and warns if the loss of one would stop the cluster.
+func describeSites(status *client.Status, sites placement.Sites) {
+	var layout folder.Layout
+	for i := range status.Aggregators {
+		a := &status.Aggregators[i]
+		a.Site = sites[uint64(a.Index)+1]
+		layout = append(layout, folder.Member{Index: a.Index, Voter: a.Voter, Site: a.Site})
+	}
+	if weakness, grave := layout.Weakness(); grave {
+		status.Warnings = append(status.Warnings, weakness)
+	}
+}
+
+// judgeStops says of each aggregator whether it alone may be stopped now, given the indexes of those that do all their work.
+// A voter may if the others are a majority. They then go on deciding, and are also enough to answer it when it starts again.
+func judgeStops(aggregators []client.AggregatorStatus, working map[int]bool) {
+	for i := range aggregators {
+		a, voters, others := &aggregators[i], 0, 0
+		var down []int
+		for _, other := range aggregators {
+			if !other.Voter {
+				continue
+			}
+			switch voters++; {
+			case other.Index == a.Index:
+			case working[other.Index]:
+				others++
+			default:
+				down = append(down, other.Index)
+			}
+		}
+		majority := voters/2 + 1
+		if a.SafeToStop = !a.Voter || others >= majority; a.SafeToStop {
+			continue
+		}
+		a.UnsafeBecause = fmt.Sprintf("a majority is %d of %d voters, and it would leave %d at work", majority, voters, others)
+		if len(down) > 0 {
+			a.UnsafeBecause += fmt.Sprintf("; wait for voters %v", down)
+		}
+	}
+}
