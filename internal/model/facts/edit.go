@@ -1,0 +1,138 @@
+package facts
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+)
+
+// A Patch says what some of a line's facts are to be. It leaves alone what it does not name. An empty value removes the fact.
+type Patch struct {
+	Address   *Address
+	PingLimit *PingLimit
+	Labels    []Label
+}
+
+// An Edit patches or retires a line.
+type Edit struct {
+	Line uint32
+	Patch
+	Retire bool
+}
+
+// Differs reports whether a patch would change a line.
+func (t *Table) Differs(line uint32, patch Patch) bool {
+	r := t.row(line)
+	return r.retired || patch.Address != nil && *patch.Address != r.address || patch.PingLimit != nil && *patch.PingLimit != r.limit ||
+		slices.ContainsFunc(patch.Labels, func(l Label) bool { return t.label(r, l.Name) != l.Value })
+}
+
+// Whole returns a patch that also removes the facts of a line that it did not name.
+func (t *Table) Whole(line uint32, patch Patch) Patch {
+	patch.Address, patch.PingLimit = cmp.Or(patch.Address, &noFacts.Address), cmp.Or(patch.PingLimit, &noFacts.PingLimit)
+	for number := range t.row(line).labels.all {
+		if name := t.header.Labels[number].Name; !slices.ContainsFunc(patch.Labels, func(l Label) bool { return l.Name == name }) {
+			patch.Labels = append(slices.Clip(patch.Labels), Label{Name: name})
+		}
+	}
+	return patch
+}
+
+var noFacts Line
+
+// An Amendment is the outcome of some edits.
+type Amendment struct {
+	Table *Table
+	// Pages lists those that must be stored again, and Retargeted the lines whose collectors must be told. Both ascend.
+	Pages, Retargeted []uint32
+}
+
+// Amend makes edits at a revision, which must exceed the table's. It brings the table's index up to the result,
+// unless it fails.
+func (t *Table) Amend(index *Index, revision uint64, edits []Edit) (Amendment, error) {
+	d, moves := newDraft(t), map[uint32]move{}
+	d.header.Revision = revision
+	claimed := func(r row) (a Address) {
+		if r.competes() {
+			return r.address
+		}
+		return a
+	}
+	for _, edit := range edits {
+		before := claimed(d.row(edit.Line))
+		if edit.Retire {
+			d.Retire(edit.Line)
+		} else if err := d.Put(edit.Line, edit.Patch); err != nil {
+			return Amendment{}, err
+		}
+		if now := claimed(d.row(edit.Line)); now != before {
+			moves[edit.Line] = move{claimed(t.row(edit.Line)), now}
+		}
+	}
+	index.follow(d, moves)
+	a := Amendment{Table: d.Table()}
+	slices.Sort(d.written)
+	a.Pages = slices.Compact(d.written)
+	for _, number := range a.Pages {
+		for i, cell := range a.Table.page(number).cells {
+			if decodeRow(cell).retargeted == revision {
+				a.Retargeted = append(a.Retargeted, number*pageLines+i)
+			}
+		}
+	}
+	return a, nil
+}
+
+// The flags of an encoded edit. Its count of labels is above them.
+const (
+	retires = 1 << iota
+	hasAddress
+	hasPingLimit
+	perLabel
+)
+
+// EncodeEdits writes, for each edit, its line, its flags, and then the facts that those announce.
+func EncodeEdits(edits []Edit) (data []byte) {
+	var facts []byte
+	for _, edit := range edits {
+		flags := uint64(len(edit.Labels)) * perLabel
+		if facts = facts[:0]; edit.Retire {
+			flags |= retires
+		}
+		if edit.Address != nil {
+			flags, facts = flags|hasAddress, edit.Address.appendTo(facts)
+		}
+		if edit.PingLimit != nil {
+			flags, facts = flags|hasPingLimit, binary.AppendUvarint(facts, uint64(*edit.PingLimit))
+		}
+		for _, label := range edit.Labels {
+			facts = appendCounted(appendCounted(facts, label.Name), label.Value)
+		}
+		data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(edit.Line)), flags), facts...)
+	}
+	return data
+}
+
+// DecodeEdits is the inverse of EncodeEdits.
+func DecodeEdits(data []byte) (edits []Edit, _ error) {
+	for in := (cursor{text: string(data)}); in.text != ""; {
+		line, flags := in.number(), in.number()
+		edit := Edit{Line: uint32(line), Retire: flags&retires != 0}
+		if flags&hasAddress != 0 {
+			edit.Address = new(in.address())
+		}
+		if flags&hasPingLimit != 0 {
+			edit.PingLimit = new(PingLimit(in.number()))
+		}
+		for left := flags / perLabel; left > 0 && !in.short; left-- {
+			edit.Labels = append(edit.Labels, Label{in.counted(), in.counted()})
+		}
+		if in.short || line > math.MaxUint32 {
+			return nil, errors.New("the edits of facts are malformed")
+		}
+		edits = append(edits, edit)
+	}
+	return edits, nil
+}

@@ -1,0 +1,150 @@
+package facts
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// pageLines is small because a change of one line stores its whole page again.
+const pageLines = 64
+
+// A page holds the rows of pageLines lines, the same in memory as on disk. So a table is loaded without being
+// decoded, and its size does not depend on how often it has changed.
+//
+// It is the latest revision at which any of its lines was retargeted, and then a cell for each line, after its length.
+// A cell is an encoded row, or empty. All numbers are varints. A page with only empty cells is empty.
+type page string
+
+func (p page) retargeted() uint64 {
+	in := cursor{text: string(p)}
+	return in.number()
+}
+
+func (p page) cells(yield func(uint32, string) bool) {
+	in := cursor{text: string(p)}
+	in.number()
+	for i := uint32(0); in.text != "" && yield(i, in.counted()); i++ {
+	}
+}
+
+func (p page) cell(wanted uint32) string {
+	for i, cell := range p.cells {
+		if i == wanted {
+			return cell
+		}
+	}
+	return ""
+}
+
+// A row is all that is kept of a line.
+type row struct {
+	address Address
+	limit   PingLimit
+	labels  labelList
+	// given is the revision at which it got its address, and retargeted the last at which its Target changed.
+	given, retargeted uint64
+	// takenBy is the id of the line that owns its address, plus one, or 0 if it is not displaced.
+	takenBy uint32
+	// retired says that it owns no address. It keeps its Target, since it is watched for a few windows more.
+	retired bool
+}
+
+// competes reports whether the line lays claim to an address.
+func (r row) competes() bool { return !r.retired && r.address != Address{} }
+
+func (r row) target() Target {
+	if r.takenBy != 0 {
+		return Target{PingLimit: r.limit, Displaced: true}
+	}
+	return Target{Address: r.address, PingLimit: r.limit}
+}
+
+func (r row) encode() string {
+	if r == (row{}) {
+		return ""
+	}
+	standing := uint64(r.takenBy) << 1
+	if r.retired {
+		standing++
+	}
+	cell := r.address.appendTo(make([]byte, 0, 128))
+	for _, number := range [...]uint64{uint64(r.limit), r.given, r.retargeted, standing} {
+		cell = binary.AppendUvarint(cell, number)
+	}
+	return string(append(cell, r.labels...))
+}
+
+func decodeRow(cell string) row {
+	in := cursor{text: cell}
+	r := row{address: in.address(), limit: PingLimit(in.number()), given: in.number(), retargeted: in.number()}
+	standing := in.number()
+	r.takenBy, r.retired, r.labels = uint32(standing>>1), standing&1 != 0, labelList(in.text)
+	return r
+}
+
+// A labelList has, for each label, its name's number and then its value after its length.
+type labelList string
+
+func (l labelList) all(yield func(uint64, string) bool) {
+	for in := (cursor{text: string(l)}); in.text != "" && yield(in.number(), in.counted()); {
+	}
+}
+
+// ipv4Prefix is how every IPv4 address begins.
+const ipv4Prefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\xff\xff"
+
+// appendTo writes an address after its length, which is 0, 4 or 16, and 2 more with a port.
+func (a Address) appendTo(b []byte) []byte {
+	short := bytes.TrimPrefix(a[:], []byte(ipv4Prefix))
+	if a == (Address{}) {
+		short = nil
+	} else if a.port() == 0 {
+		short = short[:len(short)-2]
+	}
+	return append(append(b, byte(len(short))), short...)
+}
+
+func appendCounted(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// A cursor reads encoded text. Once that has run short, it returns zeros.
+type cursor struct {
+	text  string
+	short bool
+}
+
+func (c *cursor) number() uint64 {
+	if c.text != "" && c.text[0] < 0x80 {
+		number := c.text[0]
+		c.text = c.text[1:]
+		return uint64(number)
+	}
+	number, size := binary.Uvarint([]byte(c.text[:min(len(c.text), binary.MaxVarintLen64)]))
+	if size <= 0 {
+		*c = cursor{short: true}
+		return 0
+	}
+	c.text = c.text[size:]
+	return number
+}
+
+func (c *cursor) counted() string {
+	size := c.number()
+	if size > uint64(len(c.text)) {
+		*c = cursor{short: true}
+		return ""
+	}
+	text := c.text[:size]
+	c.text = c.text[size:]
+	return text
+}
+
+func (c *cursor) address() (a Address) {
+	short, at := c.counted(), 0
+	if short != "" && len(short) < 16 {
+		at = copy(a[:], ipv4Prefix)
+	}
+	copy(a[at:], short)
+	return a
+}

@@ -1,0 +1,158 @@
+// Package facts holds what is known of each line apart from its name and place: its address, its ping limit and
+// its labels. No window's decision depends on these, so they change at once, and many times a second.
+package facts
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/support/paged"
+)
+
+// A Table has the facts of every line, by its id. It never changes: Amend returns another, which shares
+// the pages that it did not touch. A nil table is empty.
+type Table struct {
+	header Header
+	pages  paged.List[page]
+}
+
+// Header is the part of a table that is in no page.
+type Header struct {
+	// Revision is that of the latest change.
+	Revision uint64 `json:"revision"`
+	// Labels numbers the labels' names. One that no line has gives up its number.
+	Labels []LabelUse `json:"labels,omitempty"`
+}
+
+// LabelUse counts the lines that have a label.
+type LabelUse struct {
+	Name  string `json:"name"`
+	Lines int    `json:"lines"`
+}
+
+// Line is one line's facts.
+type Line struct {
+	Address   Address
+	PingLimit PingLimit
+	// Labels are sorted by name.
+	Labels []Label
+}
+
+// Header returns what must be stored beside the pages.
+func (t *Table) Header() Header {
+	if t == nil {
+		return Header{}
+	}
+	return t.header
+}
+
+func (t *Table) page(number uint32) page {
+	if t == nil {
+		return ""
+	}
+	return t.pages.At(number)
+}
+
+func (t *Table) row(line uint32) row { return decodeRow(t.page(line / pageLines).cell(line % pageLines)) }
+
+// rows yields every line that has a row, ascending.
+func (t *Table) rows(yield func(uint32, row) bool) {
+	for number, text := range t.Pages() {
+		for i, cell := range page(text).cells {
+			if cell != "" && !yield(number*pageLines+i, decodeRow(cell)) {
+				return
+			}
+		}
+	}
+}
+
+// Pages yields each page that is not empty, as it is stored, by ascending number.
+func (t *Table) Pages() iter.Seq2[uint32, string] {
+	return func(yield func(uint32, string) bool) {
+		for number := uint32(0); t != nil && number < t.pages.Cap(); number++ {
+			if p := t.pages.At(number); p != "" && !yield(number, string(p)) {
+				return
+			}
+		}
+	}
+}
+
+// Page returns one of the Pages.
+func (t *Table) Page(number uint32) string { return string(t.page(number)) }
+
+// Of returns a line's facts.
+func (t *Table) Of(line uint32) Line {
+	r := t.row(line)
+	facts := Line{Address: r.address, PingLimit: r.limit}
+	for number, value := range r.labels.all {
+		facts.Labels = append(facts.Labels, Label{t.header.Labels[number].Name, value})
+	}
+	slices.SortFunc(facts.Labels, func(a, b Label) int { return strings.Compare(a.Name, b.Name) })
+	return facts
+}
+
+// Label returns the value of one of a line's labels, or "".
+func (t *Table) Label(line uint32, name string) string { return t.label(t.row(line), name) }
+
+func (t *Table) label(r row, name string) string {
+	for number, value := range r.labels.all {
+		if t.header.Labels[number].Name == name {
+			return value
+		}
+	}
+	return ""
+}
+
+// LabelNames returns the names that some line has, sorted.
+func (t *Table) LabelNames() (names []string) {
+	for _, use := range t.Header().Labels {
+		if use.Lines > 0 {
+			names = append(names, use.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// TakenBy returns the line that was given a line's address after it, if there is one.
+func (t *Table) TakenBy(line uint32) (owner uint32, displaced bool) {
+	r := t.row(line)
+	return r.takenBy - 1, r.takenBy != 0
+}
+
+// Displaced lists the lines whose addresses other lines have taken, ascending. It reads the whole table.
+func (t *Table) Displaced() (lines []uint32) {
+	for line, r := range t.rows {
+		if r.takenBy != 0 && !r.retired {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// Target is what a line's collectors are told.
+type Target struct {
+	// Address is where to probe it. A displaced line has none.
+	Address   Address
+	PingLimit PingLimit
+	Displaced bool
+}
+
+// Target returns a line's target.
+func (t *Table) Target(line uint32) Target { return t.row(line).target() }
+
+// RetargetedSince returns those of some lines whose targets have changed after a revision.
+func (t *Table) RetargetedSince(revision uint64, lines []uint32) (changed []uint32) {
+	untouched := ^uint32(0)
+	for _, line := range lines {
+		switch number := line / pageLines; {
+		case number == untouched:
+		case t.page(number).retargeted() <= revision:
+			untouched = number
+		case t.row(line).retargeted > revision:
+			changed = append(changed, line)
+		}
+	}
+	return changed
+}
