@@ -33,6 +33,8 @@ func (s Spell) Precedes(next Spell) bool {
 type History struct {
 	Place   Place `json:"place"`
 	Retired bool  `json:"retired"`
+	// Labels are those that the line has now.
+	Labels map[string]string `json:"labels,omitempty"`
 	// From and Through are the windows that this page covers. A spell may go on in the next page.
 	From    int64 `json:"from_window"`
 	Through int64 `json:"through_window"`

@@ -51,7 +51,7 @@ func (c revokeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 type tokenCommand struct {
 	Name     string         `arg:"" help:"Who it is for. Events record this name. It is never used twice, unless to renew a token that expires."`
 	Dir      string         `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
-	Role     string         `enum:"reader,responder,operator" default:"reader" help:"reader, responder or operator. A responder also acknowledges, notes and silences. An operator may do anything."`
+	Role     string         `enum:"reader,responder,editor,operator" default:"reader" help:"reader, responder, editor or operator. A responder also acknowledges, notes and silences. An editor also edits the inventory. An operator may do anything."`
 	ValidFor *time.Duration `placeholder:"DURATION" help:"How long it lasts, such as 90d. By default, until it is revoked."`
 }
 
@@ -125,7 +125,7 @@ func (c revokeTokenCommand) roles(ctx context.Context) ([]identity.Role, error) 
 			return nil, fmt.Errorf("%w: %w", err, refusal)
 		}
 	}
-	return []identity.Role{identity.Operator, identity.Responder, identity.Reader}, nil
+	return []identity.Role{identity.Operator, identity.Editor, identity.Responder, identity.Reader}, nil
 }
 
 type rekeyCommand struct {

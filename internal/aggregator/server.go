@@ -152,7 +152,7 @@ func open(config Config) (*Server, error) {
 	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
 	s.contact.aloneFile = s.Folder.AlonePath
 	s.chores = append(s.chores, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
-	s.chores = append(s.chores, s.decideWindows)
+	s.chores = append(s.chores, s.decideWindows, func(ctx context.Context) { s.ingest.PushFacts(ctx, s.store) })
 	s.clock.Logged = s.logged
 	s.wireKeeping()
 	s.wireRevocations()

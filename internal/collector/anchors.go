@@ -39,7 +39,7 @@ func (c *Collector) onAnchors(message wire.Anchors) *wire.Anchors {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var lines []string // none if the message is about another assignment
-	if a := c.lineTable.assignment; a != nil && a.Revision == message.Revision {
+	if a := c.lineTable.assignment; a != nil && a.Revision >= message.Revision {
 		for _, duty := range a.Duties() {
 			if duty.Epoch == message.Epoch {
 				lines = duty.Lines

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -114,14 +115,27 @@ func propose(head *state.Head, request client.ChangeRequest, constraints placeme
 		next.Change.WarmUp = DefaultWarmUp
 	}
 	plan, err := preview(head, next, constraints)
+	amended := factsPlan{after: head.Facts}
+	if request.Lines != nil && err == nil {
+		amended, err = planFacts(head, next.Inventory)
+		next.Inventory.Listed, plan.Risks = amended.after, append(plan.Risks, amended.risks...)
+	}
+	rewired := slices.Compact(slices.Sorted(slices.Values(append(placement.Compare(current, next).LinesRewired, amended.changed...))))
+	plan.LinesRewired = names(rewired, next.Inventory.Name)
+	plan.LinesDisplaced = names(slices.DeleteFunc(amended.after.Displaced(), func(line uint32) bool { return !next.Inventory.Active(line) }), next.Inventory.Name)
 	if what == "cancel" || what == "force" && latest(head).Change.Unfinished {
 		plan.Risks = nil // One keeps what is in force, and the other what was accepted.
 	}
 	plan.Skipped, plan.WarmUpMS = names(skipped, func(name string) string { return name }), next.Change.WarmUp*window
 	if request.ListLines {
 		plan.ChangedLines, plan.PendingLines = changedLines(current, next), changedLines(current, latest(head))
+		for _, line := range amended.changed {
+			if current.Inventory.Place(line) == next.Inventory.Place(line) {
+				plan.ChangedLines = append(plan.ChangedLines, next.Inventory.Name(line))
+			}
+		}
 	}
-	if !busy && !next.Change.Unfinished && placement.Compare(current, next).Empty() {
+	if !busy && len(amended.edits) == 0 && !next.Change.Unfinished && placement.Compare(current, next).Empty() {
 		next, plan.Steps = nil, 0
 	}
 	return next, plan, err

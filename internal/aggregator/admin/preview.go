@@ -27,7 +27,6 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 		Spares: end.Fleet().Collectors(), CaptureProbability: end.Capture(),
 	}
 	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, head.Faults, constraints), line)
-	plan.LinesDisplaced = names(end.Inventory.Displaced(), line)
 	plan.UnknownRegions = placement.UnknownRegions(end.Collectors, end.Inventory)
 	plan.Committees = watching(end)
 	plan.Spares -= plan.Committees * plan.PerLine
@@ -78,9 +77,6 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	}
 	if all := before.Inventory.Count(); retired > 1 && float64(retired) > massRetirement*float64(all) {
 		risks = append(risks, fmt.Sprintf("it retires %d of %d lines", retired, all))
-	}
-	if lost := end.Inventory.AddressesLost(before.Inventory); lost > 1 && float64(lost) > massRetirement*float64(before.Inventory.Count()) {
-		risks = append(risks, fmt.Sprintf("it takes away the addresses of %d lines, which collectors then cannot probe", lost))
 	}
 	was, will := before.Fleet(), end.Fleet()
 	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {

@@ -107,7 +107,7 @@ func (x *Exchange) pollOf(head *state.Head, collector uint32) (*poll, int) {
 // Take implements ingest.Anchors.
 func (x *Exchange) Take(head *state.Head, collector uint32, message wire.Anchors) *wire.Anchors {
 	switch {
-	case message.Revision != head.Revision:
+	case message.Revision < head.Revision || message.Revision >= head.NextRevision():
 		return nil
 	case !message.Poll:
 		return x.answer(head, collector, message)

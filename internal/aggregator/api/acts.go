@@ -15,10 +15,10 @@ func (s *server) act(c *call, kind incident.EventType, text string) state.Act {
 	return state.Act{Type: kind, By: c.who.Name, At: s.Cluster.Now().UTC(), Text: text}
 }
 
-// recordChange has any command of an operators' route make an event. A handler says what it does with describe,
+// recordChange has any command of an editors' or operators' route make an event. A handler says what it does with describe,
 // and one that does not is still recorded, by its request. The responders' routes have events of their own.
 func (s *server) recordChange(r route, c *call) {
-	if r.access == operators {
+	if r.access.Includes(editors) {
 		act := s.act(c, incident.EventChanged, c.Method+" "+c.URL.Path)
 		act.Detail = string(c.content[:min(len(c.content), maxReason)])
 		c.Request = c.WithContext(state.WithAct(c.Context(), act))

@@ -28,6 +28,7 @@ const (
 // state.Refusal or an admin.Invalid says that nothing was changed.
 type Admin interface {
 	Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error)
+	Patch(ctx context.Context, edit client.InventoryEdit, mark state.Mark) (client.InventoryResult, error)
 	Progress(ctx context.Context) (client.ChangeProgress, error)
 	ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error
 	FinishRenewals(ctx context.Context, request client.Renewal, mark state.Mark) error
@@ -128,7 +129,7 @@ func seated(head *state.Head, id uint32) client.Member {
 func (s *server) revoke(c *call) (any, error) {
 	var request client.Revocation
 	c.decode(&request, "role", "name")
-	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Responder, identity.Operator)
+	role := choice(c, "role", request.Role, identity.Collector, identity.Reader, identity.Responder, identity.Editor, identity.Operator)
 	switch {
 	case role == "" || request.Name == "" || max(len(request.Name), len(request.Reason)) > 255:
 		c.reject("give a role and a name; the name and the reason must each fit in 255 bytes")
@@ -231,13 +232,8 @@ type backupStream struct {
 
 func (b backupStream) send(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := b.Admin.Backup(b.call.Context(), b); err != nil {
+	if err := b.Admin.Backup(b.call.Context(), patientWriter{w}); err != nil {
 		b.Logger.Warn("backup failed", "error", err)
 		panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
 	}
-}
-
-func (b backupStream) Write(p []byte) (int, error) {
-	allow(b.call.writer, partTimeout)
-	return b.call.writer.Write(p)
 }

@@ -40,6 +40,9 @@ type call struct {
 	received time.Time
 }
 
+// changes reports whether the request asks for a change.
+func (c *call) changes() bool { return c.Method == http.MethodPost || c.Method == http.MethodPatch }
+
 func (c *call) reject(format string, args ...any) {
 	if c.invalid == nil {
 		c.invalid = refuse(http.StatusBadRequest, format, args...)
@@ -120,7 +123,7 @@ func (c *call) wait() time.Duration {
 // receive reads a POST's body. Only then does the server notice if the sender has gone.
 func (c *call) receive() (err error) {
 	limit, timeout := int64(maxChangeBytes), changeTimeout
-	if c.URL.Path == changesPath {
+	if c.URL.Path == changesPath || c.URL.Path == inventoryPath {
 		limit, timeout = maxInventoryBytes, adminTimeout
 	}
 	control := http.NewResponseController(c.writer)

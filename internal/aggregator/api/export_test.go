@@ -4,7 +4,7 @@ package api
 func Routes() map[string]string {
 	tags := map[string]string{}
 	for _, r := range new(server).routes() {
-		tags[r.method+" "+r.path] = map[access]string{operators: "operator", responders: "responder", readers: "reader", anyone: "public"}[r.access]
+		tags[r.method+" "+r.path] = map[access]string{operators: "operator", responders: "responder", editors: "editor", readers: "reader", anyone: "public"}[r.access]
 	}
 	return tags
 }

@@ -68,7 +68,7 @@ func (s *server) lineHistory(c *call) (any, error) {
 	head := s.Store.Head()
 	lines := head.Current.Inventory
 	history := client.History{Place: placeOf(lines, line), Retired: !lines.Active(line), From: max(from, head.Oldest), Through: min(to-1, head.Last)}
-	history.Items = []client.Spell{}
+	history.Items, history.Labels = []client.Spell{}, publicLabels(head.Facts.Of(line))
 	return readingHistory(c.Context(), s, func() (any, error) {
 		deadline := time.Now().Add(historyBudget)
 		err := s.Store.Sightings(lines.Namesakes(line), history.From, history.Through+1, func(seen state.Sighting) bool {
@@ -163,7 +163,7 @@ func (s *server) evidence(c *call) (any, error) {
 	public := s.publicEvidence(window, e, s.maySeeSeats(c))
 	if head := s.Store.Head(); c.URL.Query().Get("window") == "" {
 		latest := cmp.Or(head.Next, head.Current).Inventory
-		if owner, displaced := latest.TakenBy(line); displaced {
+		if owner, displaced := head.Facts.TakenBy(line); displaced {
 			public.AddressTakenBy = latest.Name(owner)
 		}
 	}

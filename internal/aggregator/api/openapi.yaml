@@ -10,7 +10,8 @@ info:
 security: [{token: []}]
 tags:
   - {name: reader, description: Needs any token.}
-  - {name: responder, description: Needs a responder's or an operator's token.}
+  - {name: responder, description: "Needs a responder's, an editor's or an operator's token."}
+  - {name: editor, description: Needs an editor's or an operator's token.}
   - {name: operator, description: Needs an operator's token.}
   - {name: collector, description: "Needs a collector's TLS certificate, and no token."}
   - {name: public, description: Needs nothing.}
@@ -410,6 +411,43 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Silence'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/inventory:
+    get:
+      operationId: inventory
+      tags: [reader]
+      summary: The lines that are not retired, as of the latest edit. A page may be empty and still have `next`.
+      description: "With `format=csv` or `Accept: text/csv`, all that match come in one stream, which `apply` reads."
+      parameters:
+        - {name: line, in: query, schema: {type: string}}
+        - {name: region, in: query, schema: {type: string}}
+        - {name: node, in: query, schema: {type: string}}
+        - {name: port, in: query, schema: {type: string}}
+        - {name: address, in: query, schema: {type: string}, description: "IP:PORT, or an IP with any port."}
+        - {name: label, in: query, schema: {type: array, items: {type: string}}, description: "NAME=VALUE, in any case."}
+        - {name: search, in: query, schema: {type: string}, description: "Text in the line's name or in a label's value, in any case."}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/InventoryPage'}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Refusal'}
+    patch:
+      operationId: editInventory
+      tags: [editor]
+      summary: Add, change and retire lines, all or none. It is safe to repeat. A 400 names the first wrong row.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/InventoryEdit'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/InventoryResult'}}}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/history:
     get:
@@ -1014,6 +1052,7 @@ components:
       type: object
       required: [place, retired, from_window, through_window, items]
       properties:
+        labels: {$ref: '#/components/schemas/Labels'}
         place: {$ref: '#/components/schemas/Place'}
         retired: {type: boolean}
         from_window: {type: integer, format: int64}
@@ -1143,7 +1182,7 @@ components:
       required: [name, role]
       properties:
         name: {type: string}
-        role: {type: string, enum: [reader, responder, operator]}
+        role: {type: string, enum: [reader, responder, editor, operator]}
         expires: {type: string, format: date-time, description: "When the token ends, if it does."}
     Duty:
       type: object
@@ -1203,6 +1242,58 @@ components:
               metric: {type: string, maxLength: 200}
               value: {type: number}
               expected: {type: number}
+    Labels: {type: object, additionalProperties: {type: string}}
+    InventoryLine:
+      type: object
+      additionalProperties: false
+      required: [line]
+      properties:
+        line: {type: string}
+        region: {type: string}
+        node: {type: string}
+        port: {type: string}
+        address: {type: string}
+        ping_limit: {type: number}
+        labels: {$ref: '#/components/schemas/Labels'}
+        address_taken_by: {type: string, description: "The line that was given this one's address later, which leaves this one blind."}
+    InventoryPage:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/InventoryLine'}}
+        next: {type: string}
+    LinePut:
+      type: object
+      description: What is left out is left alone. An empty value or null removes it. Any further member is a label.
+      required: [line]
+      properties:
+        line: {type: string}
+        region: {type: string, nullable: true}
+        node: {type: string, nullable: true}
+        port: {type: string, nullable: true}
+        address: {type: string, nullable: true, description: "IP or IP:PORT."}
+        ping_limit: {type: number, nullable: true, description: "The pings a second that its modem answers, or 0 if that is not known."}
+        labels: {$ref: '#/components/schemas/Labels'}
+    InventoryEdit:
+      type: object
+      additionalProperties: false
+      properties:
+        put: {type: array, items: {$ref: '#/components/schemas/LinePut'}}
+        retire: {type: array, items: {type: string}}
+        dry_run: {type: boolean}
+        accept_risks: {type: boolean, description: "Without it, an edit that has risks is refused with 409."}
+    InventoryResult:
+      type: object
+      additionalProperties: false
+      required: [added, changed, retired, unchanged]
+      properties:
+        added: {$ref: '#/components/schemas/Names'}
+        changed: {$ref: '#/components/schemas/Names'}
+        retired: {$ref: '#/components/schemas/Names'}
+        unchanged: {type: integer}
+        new_labels: {type: array, items: {type: string}, description: "Names that no line had before. One may be a misspelt column."}
+        risks: {type: array, items: {type: string}}
     Names:
       type: object
       required: [count]
@@ -1319,7 +1410,7 @@ components:
       type: object
       required: [role, name]
       properties:
-        role: {type: string, enum: [collector, reader, responder, operator]}
+        role: {type: string, enum: [collector, reader, responder, editor, operator]}
         name: {type: string}
         reason: {type: string}
         accept_blind_lines: {type: integer, format: int64}

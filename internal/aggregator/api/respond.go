@@ -48,7 +48,7 @@ func (s *server) refusal(c *call, err error) *client.Error {
 	if c.Context().Err() == nil {
 		s.Logger.Warn("request failed", "route", c.Pattern, "error", err)
 	}
-	if c.Method == http.MethodPost { // A 503 would invite the change to be sent again.
+	if c.changes() { // A 503 would invite the change to be sent again.
 		return refuse(http.StatusInternalServerError, "%v", err)
 	}
 	return refuse(http.StatusServiceUnavailable, "this aggregator cannot answer: %v", err)

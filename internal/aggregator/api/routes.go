@@ -18,6 +18,7 @@ type access = identity.Role
 
 const (
 	operators  = identity.Operator
+	editors    = identity.Editor
 	responders = identity.Responder
 	readers    = identity.Reader
 	anyone     = access("anyone")
@@ -75,6 +76,8 @@ func (s *server) routes() []route {
 		{post, "/v1/silences", responders, fresh, s.addSilence},
 		{post, "/v1/silences/{id}/lift", responders, fresh, s.liftSilence},
 
+		{get, inventoryPath, readers, fresh, s.inventory},
+		{http.MethodPatch, inventoryPath, editors, fresh, s.editInventory},
 		{get, "/v1/history", readers, fresh, s.lineHistory},
 		{get, "/v1/evidence", readers, fresh, s.evidence},
 		{get, "/v1/suspects", operators, fresh, s.suspects},
@@ -120,7 +123,7 @@ func (s *server) run(r route, c *call) (any, error) {
 			return nil, err
 		}
 	}
-	if c.Method == http.MethodPost {
+	if c.changes() {
 		answer, err := s.runChange(r, c)
 		if err == nil && r.need == fresh {
 			s.Cluster.Keep(c.Context())
@@ -177,7 +180,7 @@ func (s *server) maySeeSeats(c *call) bool {
 }
 
 func (s *server) freshen(c *call) error {
-	if c.Method == http.MethodPost || !c.flag("stale") {
+	if c.changes() || !c.flag("stale") {
 		if err := s.catchUp(c); err != nil {
 			return err
 		}
@@ -204,7 +207,7 @@ func (s *server) authenticate(c *call, allowed access) error {
 	case allowed == operators:
 		return refuse(http.StatusForbidden, "this needs an operator's token")
 	}
-	return refuse(http.StatusForbidden, "this needs an operator's token, or a %s's", allowed)
+	return refuse(http.StatusForbidden, "this needs an operator's token, or one with the role %s", allowed)
 }
 
 // unrevoked checks the caller's token against the present keys, revocations and time.

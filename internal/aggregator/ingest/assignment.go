@@ -13,7 +13,7 @@ import (
 func (c caller) assignment() *wire.Assignment {
 	h := c.head
 	a := &wire.Assignment{
-		Duty: *c.duty(h.Current), Revision: h.Revision, Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(),
+		Duty: *c.duty(h.Current), Revision: h.RevisionsOf(c.id).Latest(), Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(),
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
 		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / max(1, len(h.Aggregators)),
 	}
@@ -32,16 +32,12 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 	duty := &wire.Duty{Epoch: active.Number, FirstWindow: active.First, Cut: active.Merger.Cut().Float(), Lines: []string{}}
 	committee := c.committee(active)
 	if committee >= 0 {
-		// A new address counts as soon as it is staged, since the old one may be dead already.
 		lines, latest := active.Committees[committee].Lines, cmp.Or(c.head.Next, active).Inventory
-		duty.Lines = make([]string, 0, len(lines))
-		for _, line := range lines {
-			duty.Lines = append(duty.Lines, active.Inventory.Name(line))
-			if _, displaced := latest.TakenBy(line); displaced {
-				duty.Displaced = append(duty.Displaced, active.Inventory.Name(line))
-			}
+		duty.Lines, duty.Nodes = make([]string, len(lines)), latest.Nodes(lines)
+		for position, line := range lines {
+			duty.Lines[position] = active.Inventory.Name(line)
+			duty.SetFacts(position, lineFacts(c.head, duty.Lines[position], line))
 		}
-		duty.Addresses, duty.PingLimits, duty.Nodes = latest.Addresses(lines), latest.PingLimits(lines), latest.Nodes(lines)
 		duty.Accepted = c.head.Acceptances(lines)
 	}
 	for _, id := range c.head.Owners(max(0, committee)) {
@@ -53,14 +49,18 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 // framesKept is how long after the last fetch the frames are dropped. They are as large as a third of the epoch.
 const framesKept = 20 * time.Second
 
-// assignments keeps the frames of one revision while a fleet fetches it, since a committee's members all get the same.
+// assignments keeps each committee's latest frame while a fleet fetches, since its members all get the same.
 type assignments struct {
-	mu       sync.Mutex
-	revision uint64
-	frames   map[[2]int]func() ([]byte, error) // by committee, in this epoch and the next
-	expiry   *time.Timer
+	mu     sync.Mutex
+	frames map[[2]int]sharedFrame // by committee, in this epoch and the next
+	expiry *time.Timer
 	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
 	building sync.Mutex
+}
+
+type sharedFrame struct {
+	revision uint64
+	build    func() ([]byte, error)
 }
 
 func (a *assignments) forget() {
@@ -72,16 +72,17 @@ func (a *assignments) forget() {
 func (a *assignments) frame(c caller) ([]byte, error) {
 	key := [2]int{c.committee(c.head.Current), c.committee(c.head.Next)}
 	a.mu.Lock()
-	if a.frames == nil || a.revision != c.head.Revision {
-		a.revision, a.frames = c.head.Revision, map[[2]int]func() ([]byte, error){}
+	if a.frames == nil {
+		a.frames = map[[2]int]sharedFrame{}
 	}
 	if a.expiry == nil {
 		a.expiry = time.AfterFunc(framesKept, a.forget)
 	}
 	a.expiry.Reset(framesKept)
 	frame := a.frames[key]
-	if frame == nil {
-		frame = sync.OnceValues(func() ([]byte, error) {
+	if revision := c.head.RevisionsOf(c.id).Latest(); frame.build == nil || frame.revision != revision {
+		frame.revision = revision
+		frame.build = sync.OnceValues(func() ([]byte, error) {
 			a.building.Lock()
 			defer a.building.Unlock()
 			body, err := wire.EncodeAssignment(c.assignment())
@@ -90,5 +91,5 @@ func (a *assignments) frame(c caller) ([]byte, error) {
 		a.frames[key] = frame
 	}
 	a.mu.Unlock()
-	return frame()
+	return frame.build()
 }

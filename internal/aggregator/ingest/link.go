@@ -36,6 +36,7 @@ type link struct {
 	sending sync.Mutex
 	asked   questions
 	whys    whys
+	facts   toldFacts
 	// tipping says that a frame of tips is being written.
 	tipping atomic.Bool
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,8 +65,9 @@ func sendStatuses(links []*link) {
 
 func (l *link) sendStatus() {
 	l.owed.Store(false)
+	l.facts.mu.Lock()
 	head := l.Head()
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.Revision}
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.RevisionsOf(l.id.Load()).Latest()}
 	if !l.spare.Load() {
 		status.Faults = notice(head, l.id.Load())
 	}
@@ -73,6 +75,8 @@ func (l *link) sendStatus() {
 	if status.Faults != nil && head.Passed > head.Final {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
-	l.send(frames)
+	l.send(slices.Concat(l.untoldFacts(head, new(factFrames)), frames)) // Or the Status would make it fetch.
+	l.facts.revision = status.Revision
+	l.facts.mu.Unlock()
 	l.ask(head)
 }

@@ -1,7 +1,6 @@
 package facts
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -29,18 +28,49 @@ func (t *Table) Differs(line uint32, patch Patch) bool {
 		slices.ContainsFunc(patch.Labels, func(l Label) bool { return t.label(r, l.Name) != l.Value })
 }
 
-// Whole returns a patch that also removes the facts of a line that it did not name.
-func (t *Table) Whole(line uint32, patch Patch) Patch {
-	patch.Address, patch.PingLimit = cmp.Or(patch.Address, &noFacts.Address), cmp.Or(patch.PingLimit, &noFacts.PingLimit)
-	for number := range t.row(line).labels.all {
-		if name := t.header.Labels[number].Name; !slices.ContainsFunc(patch.Labels, func(l Label) bool { return l.Name == name }) {
-			patch.Labels = append(slices.Clip(patch.Labels), Label{Name: name})
+// PatchTo returns the patch that gives a line the facts that it has in another table.
+func (t *Table) PatchTo(other *Table, line uint32) (patch Patch, differs bool) {
+	was, now := t.row(line), other.row(line)
+	if was.address != now.address || was.retired {
+		patch.Address = new(now.address)
+	}
+	if was.limit != now.limit {
+		patch.PingLimit = new(now.limit)
+	}
+	for number := range was.labels.all {
+		if name := t.header.Labels[number].Name; other.label(now, name) == "" {
+			patch.Labels = append(patch.Labels, Label{Name: name})
 		}
 	}
-	return patch
+	for number, value := range now.labels.all {
+		if name := other.header.Labels[number].Name; t.label(was, name) != value {
+			patch.Labels = append(patch.Labels, Label{name, value})
+		}
+	}
+	return patch, patch.Address != nil || patch.PingLimit != nil || patch.Labels != nil
 }
 
-var noFacts Line
+// NewLabels returns the names that some edits use, and no line has yet. It stops once they are too many.
+func (t *Table) NewLabels(edits []Edit) []string {
+	names := t.LabelNames()
+	used := len(names)
+	for _, edit := range edits {
+		for _, label := range edit.Labels {
+			if label.Value != "" && len(names) <= MaxLabelNames && !slices.Contains(names, label.Name) {
+				names = append(names, label.Name)
+			}
+		}
+	}
+	return names[used:]
+}
+
+// Admits returns nil only if Amend cannot fail.
+func (t *Table) Admits(edits []Edit) error {
+	if len(t.LabelNames())+len(t.NewLabels(edits)) > MaxLabelNames {
+		return ErrTooManyLabels
+	}
+	return nil
+}
 
 // An Amendment is the outcome of some edits.
 type Amendment struct {

@@ -54,7 +54,9 @@ func (t *Table) page(number uint32) page {
 	return t.pages.At(number)
 }
 
-func (t *Table) row(line uint32) row { return decodeRow(t.page(line / pageLines).cell(line % pageLines)) }
+func (t *Table) row(line uint32) row {
+	return decodeRow(t.page(line / pageLines).cell(line % pageLines))
+}
 
 // rows yields every line that has a row, ascending.
 func (t *Table) rows(yield func(uint32, row) bool) {
@@ -90,6 +92,19 @@ func (t *Table) Of(line uint32) Line {
 	}
 	slices.SortFunc(facts.Labels, func(a, b Label) int { return strings.Compare(a.Name, b.Name) })
 	return facts
+}
+
+// Address returns the address that is listed for a line, even if another has taken it.
+func (t *Table) Address(line uint32) Address { return t.row(line).address }
+
+// AnyLabel reports whether the value of one of a line's labels passes a test.
+func (t *Table) AnyLabel(line uint32, passes func(value string) bool) bool {
+	for _, value := range t.row(line).labels.all {
+		if passes(value) {
+			return true
+		}
+	}
+	return false
 }
 
 // Label returns the value of one of a line's labels, or "".

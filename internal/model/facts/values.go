@@ -40,6 +40,11 @@ func (a Address) ip() [16]byte { return [16]byte(a[:16]) }
 
 func (a Address) port() uint16 { return binary.BigEndian.Uint16(a[16:]) }
 
+// Covers reports whether another address is the same, or one of its ports.
+func (a Address) Covers(other Address) bool {
+	return a == other || a.port() == 0 && a.ip() == other.ip()
+}
+
 func (a Address) String() string {
 	ip := netip.AddrFrom16(a.ip()).Unmap()
 	switch {

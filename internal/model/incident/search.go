@@ -5,14 +5,16 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 // Search looks for what an operator has typed: an incident's id, a line's whole name, or else part of a text in any case.
-// The texts are an incident's title, metric, notes and operators, and the names, places and addresses of its lines.
+// The texts are an incident's title, metric, notes and operators, and the names, places, addresses and labels of its lines.
 type Search struct {
 	topology
+	facts  *facts.Table
 	text   string // in lower case
 	named  []uint32
 	number bool
@@ -21,8 +23,8 @@ type Search struct {
 }
 
 // NewSearch prepares to look for a text that is not empty.
-func NewSearch(inventory *placement.Inventory, text string) *Search {
-	s := &Search{topology: topology{inventory}, text: strings.ToLower(text), places: map[site]bool{}, tried: lineset.NewBitmap(inventory.Len())}
+func NewSearch(inventory *placement.Inventory, known *facts.Table, text string) *Search {
+	s := &Search{topology: topology{inventory}, facts: known, text: strings.ToLower(text), places: map[site]bool{}, tried: lineset.NewBitmap(inventory.Len())}
 	_, err := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64)
 	s.number = err == nil
 	if line, ok := inventory.Lookup(text); ok {
@@ -70,7 +72,7 @@ func (s *Search) Finds(lines lineset.Set) bool {
 			found = s.inPlace(s.scope(holder, line).Place)
 			s.places[holder] = found
 		}
-		if found || s.in(s.Name(line)) || address && s.in(s.Address(line)) {
+		if found || s.in(s.Name(line)) || address && s.in(s.facts.Address(line).String()) || s.facts.AnyLabel(line, s.in) {
 			return true
 		}
 		s.tried.Add(line)

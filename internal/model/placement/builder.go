@@ -36,9 +36,6 @@ func NewBuilder(previous *Inventory) *Builder {
 		active:  make([]bool, previous.Len()),
 		placeOf: slices.Clone(previous.placeOf),
 		places:  slices.Clip(previous.places),
-
-		addresses:  slices.Clone(previous.addresses),
-		pingLimits: slices.Clone(previous.pingLimits),
 	}
 	b := &Builder{previous: previous, next: next, index: indexNames(&next.names), placeIDs: map[Place]uint32{}}
 	for id, place := range next.places {

@@ -7,7 +7,7 @@ type Difference struct {
 	LinesAdded, LinesRetired []uint32
 	LinesMoved               []uint32 // to another committee
 	LinesEvacuated           []uint32 // likewise, but from one that is not worth waiting with
-	LinesRewired             []uint32 // to another place in the topology, or another address or ping limit
+	LinesRewired             []uint32 // to another place in the topology
 	Enrolled, Retired        []uint32
 	Amended                  int // collectors whose details change
 	Seats                    int // that get a new member, in committees that have lines
@@ -30,7 +30,7 @@ func Compare(before, after *Epoch) (d Difference) {
 			} else if home != was[id] {
 				d.LinesMoved = append(d.LinesMoved, line)
 			}
-			if rewired(before.Inventory, after.Inventory, line) {
+			if before.Inventory.placeOf[line] != after.Inventory.placeOf[line] {
 				d.LinesRewired = append(d.LinesRewired, line)
 			}
 		}
@@ -52,10 +52,6 @@ func Compare(before, after *Epoch) (d Difference) {
 		}
 	}
 	return d
-}
-
-func rewired(before, after *Inventory, line uint32) bool {
-	return before.placeOf[line] != after.placeOf[line] || before.addresses.at(line) != after.addresses.at(line) || before.pingLimits.at(line) != after.pingLimits.at(line)
 }
 
 // NeedsWarmUp reports whether some collector gets lines that it has not watched.

@@ -79,11 +79,10 @@ func (d *Draft) SetInventory(inventory *Inventory) error {
 	}
 	// A line that is only staged has its id anew, and keeps the collectors that are learning it.
 	for id := uint32(d.current.Inventory.Len()); int(id) < inventory.Len() && d.next.Inventory != d.current.Inventory; id++ {
-		if staged, was := inventory.lastSeen(id, []*Inventory{d.next.Inventory}); staged != nil {
+		if was, known := d.next.Inventory.Lookup(inventory.Name(id)); known && d.next.Inventory.Active(was) {
 			homes[id] = d.homes[was]
 		}
 	}
-	inventory.follow(d.next.Inventory, d.current.Inventory)
 	d.next.Inventory, d.next.Rule, d.homes = inventory, rule, homes
 	return nil
 }

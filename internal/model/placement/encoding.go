@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -23,16 +21,16 @@ import (
 //	names   a count, a byte with each name's length, then all their text
 //	placeOf each line's place, as a signed step from the line before
 //	homes   each line's committee plus one, or 0 if it is retired
-//	address a count, then 18 bytes for each line
-//	limits  a count, then each line's ping limit
-//	leases  a count, then a line and its lease for each, by ascending line
+//	facts   a length, then Inventory.Listed, unless that is nil
 //
-// Numbers are varints. Formats 1 and 2 end after the homes, and format 3 after the addresses.
+// Numbers are varints. Formats 1 and 2 end after the homes. In place of the facts, format 3 has a count and
+// then 18 bytes of address for each line. Format 4 adds two lists to that: ping limits, and pairs of numbers.
 const (
 	epochMagic     = "QVEP"
 	firstVersion   = 1
 	addressVersion = 3
-	epochVersion   = 4
+	limitsVersion  = 4
+	epochVersion   = 5
 )
 
 // MarshalBinary encodes the epoch with its whole inventory.
@@ -60,18 +58,13 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 	for _, home := range e.homes() {
 		body = binary.AppendUvarint(body, uint64(home+1))
 	}
-	body = binary.AppendUvarint(body, uint64(len(v.addresses)))
-	for _, a := range v.addresses {
-		body = append(body, a[:]...)
+	var listed []byte
+	if v.Listed != nil {
+		if listed, err = v.Listed.AppendBinary(nil); err != nil {
+			return nil, err
+		}
 	}
-	body = binary.AppendUvarint(body, uint64(len(v.pingLimits)))
-	for _, limit := range v.pingLimits {
-		body = binary.AppendUvarint(body, uint64(limit))
-	}
-	body = binary.AppendUvarint(body, uint64(len(v.leases)))
-	for _, id := range slices.Sorted(maps.Keys(v.leases)) {
-		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(id)), uint64(v.leases[id]))
-	}
+	body = append(binary.AppendUvarint(body, uint64(len(listed))), listed...)
 
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
@@ -139,22 +132,8 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 		homes[id] = uint32(d.number(len(e.Committees))) - 1
 		v.active[id], homeOf[id] = homes[id] != nowhere, uint16(homes[id])
 	}
-	if version >= addressVersion {
-		v.addresses = make([]address, d.number(v.Len()))
-		for id := range v.addresses {
-			d.fill(v.addresses[id][:])
-		}
-	}
-	if version > addressVersion {
-		v.pingLimits = make([]pingLimit, d.number(v.Len()))
-		for id := range v.pingLimits {
-			v.pingLimits[id] = pingLimit(d.number(mostPings * pingLimitUnit))
-		}
-		v.leases = map[uint32]lease{}
-		for range d.number(len(v.addresses)) {
-			id := uint32(d.number(len(v.addresses) - 1))
-			v.leases[id] = lease(d.number(math.MaxInt32))
-		}
+	if v.Listed, err = d.facts(version, v); err != nil {
+		return nil, err
 	}
 	if _, end := d.body.ReadByte(); d.failed || !errors.Is(end, io.EOF) {
 		return nil, errors.New("the inventory is malformed")

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
 )
 
 // Level is a tier of the topology.
@@ -51,9 +53,9 @@ type Inventory struct {
 	placeOf []uint32 // by line, an index into places
 	places  []Place
 
-	addresses  column[address]
-	pingLimits column[pingLimit]
-	leases     map[uint32]lease // by line
+	// Listed has the facts that came with the lines: from a file, or in a cluster's first epoch or one of 0.4.0 or earlier.
+	// The state takes them out, so it is nil in any epoch that is in use.
+	Listed *facts.Table
 
 	count      int
 	placeSizes []int             // active lines, by place
@@ -62,9 +64,6 @@ type Inventory struct {
 
 	indexOnce sync.Once
 	index     nameIndex
-
-	takenOnce sync.Once
-	takenBy   map[uint32]uint32 // by displaced line, the owner of its address
 }
 
 // summarise derives the counts and groups from the lines and places.
@@ -158,4 +157,10 @@ func (v *Inventory) ActiveIDs() []uint32 {
 		}
 	}
 	return all
+}
+
+// TakeListed removes Listed, and returns it.
+func (v *Inventory) TakeListed() (listed *facts.Table) {
+	listed, v.Listed = v.Listed, nil
+	return listed
 }

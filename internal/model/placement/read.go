@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -33,13 +34,12 @@ var (
 )
 
 // ReadInventory reads the full list of lines, as CSV with a line column and
-// optional region, node, port, address and ping_limit. The result follows previous, which may be nil.
+// optional region, node, port, address, ping_limit and labels. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
-	builder := NewBuilder(previous)
+	builder, listed := NewBuilder(previous), facts.NewDraft()
 	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
-	err := eachRow(r, LineColumns, func(rows *table.Reader, fields []string) error {
-		row := rows.Row()
-		id, err := builder.Add(fields[0], Place{Region: region(fields[1]), Node: optional(fields[2]), Port: optional(fields[3])})
+	err := EachRow(r, func(row int, line Row) error {
+		id, err := builder.Add(line.Line, line.Placed(Place{}))
 		switch {
 		case errors.Is(err, ErrDuplicate):
 			return fmt.Errorf("%w, first in row %d", err, rowOf[id])
@@ -49,16 +49,9 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 			rowOf = append(rowOf, 0)
 		}
 		rowOf[id] = uint32(row)
-		address, err := parseAddress(optional(fields[4]))
-		if err != nil {
+		if err := listed.Put(id, line.Patch); err != nil {
 			return err
 		}
-		limit, err := parsePingLimit(rows, optional(fields[5]))
-		if err != nil {
-			return err
-		}
-		builder.next.addresses.set(id, address)
-		builder.next.pingLimits.set(id, limit)
 		place := builder.next.placeOf[id]
 		return spelt.check(place, builder.next.places[place], row)
 	})
@@ -68,7 +61,9 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return builder.Build(), nil
+	inventory := builder.Build()
+	inventory.Listed = listed.Table()
+	return inventory, nil
 }
 
 // optional returns a cell that may be left empty, or "" for what exports write in place of that.
@@ -92,7 +87,7 @@ func region(field string) string {
 func ReadCollectors(r io.Reader) ([]Collector, error) {
 	var collectors []Collector
 	rowOf := map[string]int{}
-	err := eachRow(r, CollectorColumns, func(rows *table.Reader, fields []string) error {
+	err := eachRow(table.Each, r, CollectorColumns, func(rows *table.Reader, fields []string) error {
 		collector, err := NewCollector(fields[0], optional(fields[1]))
 		if err != nil {
 			return err
@@ -130,10 +125,12 @@ func NewCollector(name, host string) (Collector, error) {
 	return Collector{Name: name, Host: strings.ToLower(host)}, nil
 }
 
+type rowVisitor = func(rows *table.Reader, fields []string) error
+
 // eachRow visits the rows of a list, which must not be empty.
-func eachRow(r io.Reader, columns []table.Column, visit func(rows *table.Reader, fields []string) error) error {
+func eachRow(each func(io.Reader, []table.Column, rowVisitor) error, r io.Reader, columns []table.Column, visit rowVisitor) error {
 	empty := true
-	err := table.Each(r, columns, func(rows *table.Reader, fields []string) error {
+	err := each(r, columns, func(rows *table.Reader, fields []string) error {
 		if empty = false; fields[0] == "" {
 			return rows.Errorf("the %s column is empty", columns[0].Name)
 		}

@@ -61,7 +61,7 @@ func (a *Accept) applyWith(c *change, after func([]Acceptance) []Acceptance) ([]
 		return refuse("there is no line with id %d", slices.Max(a.Lines))
 	}
 	h.Accepted = after(h.Accepted)
-	h.Revision++
+	h.reviseAll()
 	c.markFaults(a.Lines, (*word).accept)
 	c.dropReserves(a.Lines)
 	for _, line := range a.Lines {

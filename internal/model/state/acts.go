@@ -26,6 +26,8 @@ type Act struct {
 	// Text is for every reader. Detail is only for operators, since it may name collectors.
 	Text   string `json:"text"`
 	Detail string `json:"detail,omitempty"`
+	// Lines counts those of a routine edit of the inventory, which may share its event with others.
+	Lines int `json:"lines,omitempty"`
 }
 
 type actKey struct{}
@@ -39,6 +41,13 @@ func WithAct(ctx context.Context, act Act) context.Context {
 func Describe(ctx context.Context, text, detail string) {
 	if act, recorded := ctx.Value(actKey{}).(*Act); recorded {
 		act.Text, act.Detail = text, detail
+	}
+}
+
+// Routine sets the Lines of a request's Act.
+func Routine(ctx context.Context, lines int) {
+	if act, recorded := ctx.Value(actKey{}).(*Act); recorded {
+		act.Lines = lines
 	}
 }
 
@@ -84,6 +93,11 @@ func (r *Recorded) apply(c *change) (result []byte, err error) {
 		}
 		if result, err = command.apply(c); err != nil {
 			return nil, err
+		}
+	}
+	if r.Lines > 0 {
+		if counted, err := c.tallied(r.Act); counted || err != nil {
+			return result, err
 		}
 	}
 	return result, c.appendEvent(incident.Event{Type: r.Type, At: r.At, By: r.By, Text: r.Text, Detail: r.Detail})

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -37,6 +38,8 @@ type change struct {
 	tx    raftlog.Tx
 	head  *Head
 	blind *blindBase
+	// owners is the index of head.Facts.
+	owners *facts.Index
 	// guarded says that the command has passed the guard against late attempts.
 	guarded bool
 }
@@ -53,6 +56,7 @@ var commands = byKind(
 	guardCommands,
 	outboxCommands,
 	actCommands,
+	factCommands,
 	retiredCommands,
 )
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,8 @@ type order struct {
 	Floor uint64 `json:"floor,omitempty"`
 	// Latest has the number of the last command on each topic.
 	Latest map[Kind]uint64 `json:"latest,omitempty"`
+	// Edited is a recent edit of the inventory. Those before it are dropped once it is too old to be a position.
+	Edited Position `json:"edited,omitzero"`
 }
 
 // topics are shared by the kinds that can undo each other. Each is the number of the first such kind.
@@ -116,14 +119,16 @@ func Guard(ctx context.Context, command Command) (Command, error) {
 	}
 	encoded, err := Encode(command)
 	if _, idle := command.(*Touch); idle || err != nil {
-		return &guarded{Seen: seen, command: encoded}, err
+		return &guarded{Seen: seen, Lines: editedBy(ctx), command: encoded}, err
 	}
-	return recorded(ctx, &guarded{Seen: seen, command: encoded})
+	return recorded(ctx, &guarded{Seen: seen, Lines: editedBy(ctx), command: encoded})
 }
 
 // guarded applies another command, unless that was overtaken.
 type guarded struct {
-	Seen    Position `json:"seen"`
+	Seen Position `json:"seen"`
+	// Lines is set for an edit of the inventory.
+	Lines   LineKeys `json:"lines,omitempty"`
 	command []byte
 }
 
@@ -140,10 +145,18 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 	if err := load(c.tx, keyOrder, &o); err != nil {
 		return nil, err
 	}
+	follows, takes := topics(command), topics(command)
+	if len(g.Lines) > 0 { // Any change may have been of the whole list of lines.
+		follows, takes = []Kind{new(Stage).Kind()}, nil
+	}
 	overtaken := func(topic Kind) bool { return g.Seen.Command < max(o.Floor, o.Latest[topic]) }
-	if slices.ContainsFunc(topics(command), overtaken) || g.Seen.Command > o.Count ||
-		g.Seen.Window < c.head.Last-int64(positionLife/c.head.Schedule.Window)-1 {
+	if slices.ContainsFunc(follows, overtaken) || g.Seen.Command > o.Count || c.head.outlived(g.Seen) {
 		return nil, ErrOvertaken
+	}
+	if len(g.Lines) > 0 {
+		if edited, err := c.editedSince(g.Seen, g.Lines); edited || err != nil {
+			return nil, cmp.Or(err, error(ErrOvertaken))
+		}
 	}
 	c.guarded = true
 	if ack, ok := command.(*Acknowledge); ok { // Only its incident's own course can overtake it.
@@ -156,11 +169,18 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.Count++
-	for _, topic := range topics(command) {
+	if o.Count++; len(g.Lines) > 0 {
+		c.noteEdited(&o, g.Lines)
+	}
+	for _, topic := range takes {
 		o.Latest[topic] = o.Count
 	}
 	return result, c.save(keyOrder, o)
+}
+
+// outlived reports whether a position is too old to be used.
+func (h *Head) outlived(p Position) bool {
+	return p.Window < h.Last-int64(positionLife/h.Schedule.Window)-1
 }
 
 // noteNews is called before the events of a change that calls for attention anew.

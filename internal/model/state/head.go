@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // Head is the part of the state that is held in memory. A Head that a Store
@@ -23,6 +25,14 @@ type Head struct {
 	Next *ActiveEpoch
 	// Faults is nil until TrackFaults, which comes before the first window that this build decides.
 	Faults *ActiveFaults
+	// Facts has the lines' addresses, ping limits and labels. factsUnstored says that they came from an epoch, and the next command stores them.
+	Facts         *facts.Table
+	factsUnstored bool
+	// revised has each committee's own revisions, and lastRevised the greatest.
+	revised     paged.List[Revisions]
+	lastRevised uint64
+	// tallies is by operator.
+	tallies map[string]tally
 	// Renewals has the nodes whose renewal was finished.
 	Renewals Renewals
 	// earlier holds the epochs before Current that have a window after Final, oldest first.
@@ -35,7 +45,7 @@ type Head struct {
 type Setup struct {
 	Cluster  string        `json:"cluster"`
 	Schedule wire.Schedule `json:"schedule"`
-	// Revision grows whenever any collector's assignment may have changed.
+	// Revision grows whenever every collector's assignment may have changed. See RevisionsOf.
 	Revision    uint64       `json:"revision"`
 	Aggregators []Aggregator `json:"aggregators"`
 	// Sites may also have an aggregator that is about to be added, or has just left.

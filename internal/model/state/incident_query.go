@@ -38,7 +38,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 			chosen = active.Inventory.Namesakes(*q.Line)
 		}
 		if q.Search != "" {
-			search = incident.NewSearch(active.Inventory, q.Search)
+			search = incident.NewSearch(active.Inventory, s.Head().Facts, q.Search)
 		}
 	}
 	index, before := tableIncidents, uint64(math.MaxUint64)

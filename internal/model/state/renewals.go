@@ -73,7 +73,7 @@ func (f *FinishRenewals) apply(c *change) ([]byte, error) {
 	if h.Renewals = h.Renewals.With(f.Renewals); maps.Equal(told, h.RenewedAggregators()) {
 		return nil, nil
 	}
-	h.Revision++ // Assignments tell collectors which aggregators' certificates to refuse.
+	h.reviseAll() // Assignments tell collectors which aggregators' certificates to refuse.
 	return c.saveSetup()
 }
 

@@ -37,7 +37,7 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 	maps.DeleteFunc(h.Removals, func(id uint64, _ Mark) bool { return h.Address(id) != "" })
 	// This gains 2,048 a millisecond, so it passes every revision since the backup, those of other
 	// restores too. It stays below 2^53, where readers of JSON lose digits.
-	h.Revision = max(h.Revision+1, r.Lineage>>11)
+	h.Revision = max(h.NextRevision(), r.Lineage>>11)
 	var o order
 	if err := load(c.tx, keyOrder, &o); err != nil {
 		return nil, err

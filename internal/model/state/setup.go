@@ -73,9 +73,14 @@ func (s *Stage) apply(c *change) ([]byte, error) {
 	case h.Current != nil && !keepsIDs(h.Current.Epoch, active.Epoch):
 		return refuse("epoch %d reuses or drops a line's or a collector's id", active.Number)
 	}
+	if listed := active.Inventory.TakeListed(); listed != nil {
+		if err := c.adoptFacts(listed); err != nil {
+			return nil, err
+		}
+	}
 	c.tx.Append(streamEpochs, active.Number, s.Epoch)
 	h.Next, h.Tenures[1] = active, Tenure{Epoch: active.Number}
-	h.Revision++
+	h.reviseAll()
 	return c.saveSetup()
 }
 
@@ -113,7 +118,7 @@ func (a *Activate) apply(c *change) ([]byte, error) {
 	}
 	h.Next = &ActiveEpoch{Epoch: h.Next.Epoch, First: a.First, Merger: h.Next.Merger}
 	h.Tenures[1].First = a.First
-	h.Revision++
+	h.reviseAll()
 	if h.Current == nil {
 		h.First, h.Oldest, h.Trimmed = a.First, a.First, a.First
 		if err := c.advance(a.First - 1); err != nil {
@@ -133,7 +138,7 @@ func (*SetAggregators) Kind() Kind { return 19 }
 
 func (s *SetAggregators) apply(c *change) ([]byte, error) {
 	if !slices.EqualFunc(c.head.Aggregators, s.Aggregators, Aggregator.SamePlace) {
-		c.head.Revision++
+		c.head.reviseAll()
 	}
 	c.head.Aggregators = s.Aggregators
 	return c.saveSetup()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -55,6 +56,7 @@ type Store struct {
 	// Only the log's calls touch these.
 	head     Head
 	blind    blindBase
+	owners   *facts.Index
 	position Position
 }
 
@@ -66,7 +68,7 @@ type publication struct {
 
 // NewStore returns an empty store that reads through read, which is a log's Read.
 func NewStore(read func(func(raftlog.Reader) error) error) *Store {
-	s := &Store{read: read}
+	s := &Store{read: read, owners: facts.NewIndex(nil)}
 	s.published.Store(&publication{head: &Head{}, outdated: make(chan struct{})})
 	return s
 }
@@ -114,6 +116,10 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if head.Faults = faults; err != nil {
 		return err
 	}
+	if err := errors.Join(head.loadFacts(r), head.loadRevisions(r), load(r, keyTallies, &head.tallies)); err != nil {
+		return err
+	}
+	s.owners = facts.NewIndex(head.Facts)
 	blind, err := lastBase(r, head.Last, math.MaxInt32)
 	s.head, s.blind = head, blind
 	return errors.Join(err, s.loadPosition(r))
@@ -125,7 +131,13 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, err := command.apply(&change{tx: tx, head: &s.head, blind: &s.blind})
+	c := &change{tx: tx, head: &s.head, blind: &s.blind, owners: s.owners}
+	if s.head.factsUnstored {
+		if err := c.storeFacts(); err != nil {
+			return nil, err
+		}
+	}
+	result, err := command.apply(c)
 	if refusal, ok := errors.AsType[Refusal](err); ok {
 		return append([]byte{refused}, refusal...), s.loadPosition(tx)
 	}

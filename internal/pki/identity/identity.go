@@ -11,17 +11,18 @@ import (
 // Role is what a caller may do.
 type Role string
 
-// Collectors and aggregators hold certificates; readers, responders and operators, tokens.
+// Collectors and aggregators hold certificates; the others, tokens.
 const (
 	Collector  Role = "collector"
 	Aggregator Role = "aggregator"
 	Reader     Role = "reader"
 	Responder  Role = "responder" // a reader who may also acknowledge, note and silence
+	Editor     Role = "editor"    // a responder who may also edit the inventory
 	Operator   Role = "operator"
 )
 
 // TokenRoles are the roles of tokens. Each may do all that those before it may.
-var TokenRoles = []Role{Reader, Responder, Operator}
+var TokenRoles = []Role{Reader, Responder, Editor, Operator}
 
 // Includes reports whether a token of this role may do all that one of another may.
 func (r Role) Includes(other Role) bool {

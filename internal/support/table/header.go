@@ -131,10 +131,18 @@ func Unused(r io.Reader, columns []Column) (names []string) {
 	if err != nil {
 		return nil
 	}
-	for i, name := range split.header.names {
-		if name != "" && !slices.Contains(split.header.index, i) {
-			names = append(names, name)
-		}
+	for _, at := range split.header.further() {
+		names = append(names, split.header.names[at])
 	}
 	return names
+}
+
+// further returns the fields that have a name, and were not wanted.
+func (h header) further() (fields []int) {
+	for i, name := range h.names {
+		if name != "" && !slices.Contains(h.index, i) {
+			fields = append(fields, i)
+		}
+	}
+	return fields
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Column is one that a caller wants. Case, spaces, hyphens and underscores do
@@ -30,6 +31,7 @@ func (p position) Errorf(format string, args ...any) error {
 // Reader parses the fields of one file. Its errors name the row.
 type Reader struct {
 	position
+	split      *splitter
 	marks      marks
 	timeLayout int // the index of the layout that last worked
 	timeSeen   bool
@@ -45,12 +47,37 @@ type Reader struct {
 // reused, but its strings may be kept.
 func Each(r io.Reader, columns []Column, visit func(rows *Reader, fields []string) error) error {
 	split, err := newSplitter(r, columns)
-	for rows := new(Reader); err == nil; {
+	if err != nil {
+		return err
+	}
+	return split.each(visit)
+}
+
+// EachWhole is Each for a file all of whose named columns count. The further ones follow those that were wanted.
+func EachWhole(r io.Reader, columns []Column, visit func(rows *Reader, fields []string) error) error {
+	split, err := newSplitter(r, columns)
+	if err != nil {
+		return err
+	}
+	for _, at := range split.header.further() {
+		split.columns = append(slices.Clip(split.columns), Column{Name: unguard(split.header.names[at]), Optional: true})
+		split.header.index, split.fields = append(split.header.index, at), append(split.fields, "")
+	}
+	return split.each(visit)
+}
+
+// Column returns the name of a field's column, and whether the file has it.
+func (r *Reader) Column(field int) (name string, present bool) {
+	return r.split.columns[field].Name, r.split.header.index[field] >= 0
+}
+
+func (s *splitter) each(visit func(rows *Reader, fields []string) error) (err error) {
+	for rows := (&Reader{split: s}); err == nil; {
 		var fields []string
-		if fields, err = split.next(); errors.Is(err, io.EOF) {
+		if fields, err = s.next(); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
-			rows.position = split.position
+			rows.position = s.position
 			err = visit(rows, fields)
 		}
 	}

@@ -120,3 +120,6 @@ func trim(record []string) []string {
 	}
 	return record[:filled]
 }
+
+// Tidy returns text as it would be read from a field.
+func Tidy(text string) string { return strings.ReplaceAll(strings.TrimSpace(text), "\u00a0", " ") }

@@ -1,0 +1,190 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// InventoryEdit adds, changes and retires lines: all of them, or none. It is safe to repeat.
+type InventoryEdit struct {
+	Put []LinePut `json:"put,omitempty"`
+	// Retire names lines. One that has retired already is passed over.
+	Retire []string `json:"retire,omitempty"`
+	DryRun bool     `json:"dry_run,omitempty"`
+	// AcceptRisks goes ahead with an edit whose result lists risks.
+	AcceptRisks bool `json:"accept_risks,omitempty"`
+}
+
+// LinePut says what a line is to be. A field that is nil, or a label that is not named, is left alone.
+// One that is empty or 0 is removed.
+type LinePut struct {
+	Line   string  `json:"line"`
+	Region *string `json:"region,omitempty"`
+	Node   *string `json:"node,omitempty"`
+	Port   *string `json:"port,omitempty"`
+	// Address is IP or IP:PORT.
+	Address *string `json:"address,omitempty"`
+	// PingLimit is the pings a second that the line's modem answers.
+	PingLimit *float64          `json:"ping_limit,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+}
+
+// UnmarshalJSON takes null for an empty value, and any further member for a label, as a file's further column is.
+func (p *LinePut) UnmarshalJSON(text []byte) error {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(text, &members); err != nil {
+		return errors.New("each put must be an object")
+	}
+	*p = LinePut{}
+	if err := p.take("line", members["line"]); err != nil && members["line"] != nil {
+		return fmt.Errorf("a put's line %w", err)
+	}
+	for name, value := range members {
+		if err := p.take(name, value); err != nil {
+			return fmt.Errorf("line %.60q: %.60s %w", p.Line, name, err)
+		}
+	}
+	return nil
+}
+
+func (p *LinePut) take(name string, value json.RawMessage) error {
+	var labels map[string]cell
+	if name == "labels" && json.Unmarshal(value, &labels) == nil {
+		return p.label(labels)
+	}
+	var c cell
+	if err := json.Unmarshal(value, &c); err != nil {
+		return err
+	}
+	switch text := string(c); name {
+	case "line":
+		p.Line = text
+	case "region":
+		p.Region = &text
+	case "node":
+		p.Node = &text
+	case "port":
+		p.Port = &text
+	case "address":
+		p.Address = &text
+	case "ping_limit":
+		pings, err := strconv.ParseFloat(cmp.Or(text, "0"), 64)
+		if p.PingLimit = &pings; err != nil {
+			return errors.New("must be a number")
+		}
+	default:
+		return p.label(map[string]cell{name: c})
+	}
+	return nil
+}
+
+func (p *LinePut) label(labels map[string]cell) error {
+	for name, value := range labels {
+		if _, twice := p.Labels[name]; twice {
+			return errors.New("gives a label twice")
+		} else if p.Labels == nil {
+			p.Labels = map[string]string{}
+		}
+		p.Labels[name] = string(value)
+	}
+	return nil
+}
+
+// A cell is a JSON string, number, boolean or null, as text.
+type cell string
+
+func (c *cell) UnmarshalJSON(value []byte) error {
+	switch value[0] {
+	case '{', '[':
+		return errors.New("must be text or a number")
+	case '"', 'n':
+		return json.Unmarshal(value, (*string)(c))
+	}
+	*c = cell(value)
+	return nil
+}
+
+// InventoryResult is what an edit did, or would do.
+type InventoryResult struct {
+	Added   Names `json:"added"`
+	Changed Names `json:"changed"`
+	Retired Names `json:"retired"`
+	// Unchanged counts the lines that were as the edit says already.
+	Unchanged int `json:"unchanged"`
+	// NewLabels are names that no line had before. One may be a misspelt column.
+	NewLabels []string `json:"new_labels,omitempty"`
+	Risks     []string `json:"risks,omitempty"`
+}
+
+// Line is one line of the inventory.
+type Line struct {
+	Line      string            `json:"line"`
+	Region    string            `json:"region,omitempty"`
+	Node      string            `json:"node,omitempty"`
+	Port      string            `json:"port,omitempty"`
+	Address   string            `json:"address,omitempty"`
+	PingLimit float64           `json:"ping_limit,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	// AddressTakenBy names the line that was given this one's address later, which leaves this one blind.
+	AddressTakenBy string `json:"address_taken_by,omitempty"`
+}
+
+// LineQuery selects the lines that match all of its fields that are set.
+type LineQuery struct {
+	Line, Region, Node, Port, Address string
+	Labels                            map[string]string
+	// Search is text that the line's name or one of its labels' values contains, in any case.
+	Search string
+}
+
+func (q LineQuery) query() url.Values {
+	query := url.Values{}
+	for name, value := range map[string]string{"line": q.Line, "region": q.Region, "node": q.Node, "port": q.Port, "address": q.Address, "search": q.Search} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	for name, value := range q.Labels {
+		query.Add("label", name+"="+value)
+	}
+	return query
+}
+
+const inventoryPath = "/v1/inventory"
+
+// EditInventory needs an editor's token. An edit with a wrong row is refused whole, with an error that names the row.
+// One with risks that were not accepted fails with ErrConflict. After ErrUncertain, send it again.
+func (c *Client) EditInventory(ctx context.Context, edit InventoryEdit) (InventoryResult, error) {
+	body, err := json.Marshal(edit)
+	if err == nil {
+		// A small edit gives up on a silent replica soon, since a stale address reads as a dead line.
+		const patience, perByte = 5 * time.Second, 5 * time.Microsecond
+		body, err = c.change(ctx, request{method: http.MethodPatch, path: inventoryPath, body: body, wait: min(adminPatience, patience+time.Duration(len(body))*perByte)})
+	}
+	return decode[InventoryResult](body, err)
+}
+
+// Inventory yields the lines that are not retired, as of the latest edit, in the order in which they were added.
+func (c *Client) Inventory(ctx context.Context, query LineQuery) iter.Seq2[Line, error] {
+	return list[Line](ctx, c, inventoryPath, query.query())
+}
+
+// ExportInventory writes the same lines as CSV, all as of one moment. If it fails, what it has written is only a part.
+func (c *Client) ExportInventory(ctx context.Context, w io.Writer, query LineQuery) error {
+	answer, err := c.race(ctx, request{method: http.MethodGet, path: inventoryPath + "?" + query.query().Encode(), accept: "text/csv", wait: time.Minute})
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	_, err = io.Copy(w, answer)
+	return err
+}

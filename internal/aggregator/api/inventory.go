@@ -1,0 +1,153 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+const inventoryPath = "/v1/inventory"
+
+func (s *server) editInventory(c *call) (any, error) {
+	var edit client.InventoryEdit
+	if c.decode(&edit); c.invalid != nil {
+		return nil, c.invalid
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
+	defer cancel()
+	result, err := s.Admin.Patch(ctx, edit, s.mark(c, ""))
+	return result, outcome(err)
+}
+
+// inventory lists the lines a page at a time, or sends them all as CSV.
+func (s *server) inventory(c *call) (any, error) {
+	head := s.Store.Head()
+	found := selectLines(c, cmp.Or(head.Next, head.Current).Inventory, head.Facts)
+	format, limit := choice(c, "format", c.query.Get("format"), "json", "csv"), c.limit()
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	if format == "csv" || format == "" && strings.Contains(c.Header.Get("Accept"), "text/csv") {
+		return found, nil
+	}
+	if found.to-found.from <= maxPage {
+		return found.page(limit), nil
+	}
+	return readingHistory(c.Context(), s, func() (any, error) { return found.page(limit), nil })
+}
+
+// A selection is the active lines with ids in [from, to) that pass some tests.
+type selection struct {
+	lines    *placement.Inventory
+	facts    *facts.Table
+	from, to uint32
+	tests    []func(line uint32) bool
+}
+
+func selectLines(c *call, lines *placement.Inventory, known *facts.Table) selection {
+	s := selection{lines: lines, facts: known, to: uint32(lines.Len()), tests: []func(uint32) bool{lines.Active}}
+	if name := c.query.Get("line"); name != "" {
+		s.to = 0
+		if id, ok := findLine(lines, name); ok {
+			s.from, s.to = id, id+1
+		}
+	}
+	s.from = max(s.from, uint32(min(c.number("cursor", 0), int64(s.to))))
+	if wanted := (placement.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")}); wanted != (placement.Place{}) {
+		s.tests = append(s.tests, func(line uint32) bool {
+			p := lines.Place(line)
+			return p == placement.Place{Region: cmp.Or(wanted.Region, p.Region), Node: cmp.Or(wanted.Node, p.Node), Port: cmp.Or(wanted.Port, p.Port)}
+		})
+	}
+	if text := c.query.Get("address"); text != "" {
+		address, err := facts.ParseAddress(text)
+		if err != nil {
+			c.reject("address must be one host's IP or IP:PORT, not %.60q", text)
+		}
+		s.tests = append(s.tests, func(line uint32) bool { return address.Covers(known.Address(line)) })
+	}
+	for _, label := range c.query["label"] {
+		spelt, value, both := strings.Cut(label, "=")
+		name, err := facts.LabelName(spelt)
+		if err != nil || !both {
+			c.reject("label must be NAME=VALUE, not %.60q", label)
+		}
+		s.tests = append(s.tests, func(line uint32) bool { return strings.EqualFold(known.Label(line, name), value) })
+	}
+	if text := strings.ToLower(strings.TrimSpace(c.query.Get("search"))); text != "" {
+		has := func(value string) bool { return strings.Contains(strings.ToLower(value), text) }
+		s.tests = append(s.tests, func(line uint32) bool { return has(lines.Name(line)) || known.AnyLabel(line, has) })
+	}
+	return s
+}
+
+func (s selection) has(line uint32) bool {
+	return !slices.ContainsFunc(s.tests, func(passes func(uint32) bool) bool { return !passes(line) })
+}
+
+// page may be short, or even empty, before the last: it searches only for so long.
+func (s selection) page(limit int) client.Page[client.Line] {
+	page, deadline := client.Page[client.Line]{Items: []client.Line{}}, time.Now().Add(historyBudget)
+	for line := s.from; line < s.to; line++ {
+		has := s.has(line)
+		if has && len(page.Items) == limit || (line-s.from+1)%(2*maxPage) == 0 && time.Now().After(deadline) {
+			page.Next = fmt.Sprint(line)
+			break
+		}
+		if has {
+			page.Items = append(page.Items, s.public(line))
+		}
+	}
+	return page
+}
+
+func (s selection) public(line uint32) client.Line {
+	place, known := s.lines.Place(line), s.facts.Of(line)
+	public := client.Line{
+		Line: s.lines.Name(line), Region: place.Region, Node: place.Node, Port: place.Port,
+		Address: known.Address.String(), PingLimit: known.PingLimit.PerSecond(), Labels: publicLabels(known),
+	}
+	if owner, displaced := s.facts.TakenBy(line); displaced {
+		public.AddressTakenBy = s.lines.Name(owner)
+	}
+	return public
+}
+
+func publicLabels(known facts.Line) map[string]string {
+	labels := map[string]string{}
+	for _, label := range known.Labels {
+		labels[label.Name] = label.Value
+	}
+	return labels
+}
+
+func (s selection) send(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	allow(w, partTimeout)
+	_ = http.NewResponseController(w).Flush() // A search may be slow to find its first line.
+	out := bufio.NewWriterSize(patientWriter{w}, 64<<10)
+	err := placement.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
+		for line := s.from; line < s.to && (!s.has(line) || yield(line)); line++ {
+		}
+	})
+	if cmp.Or(err, out.Flush()) != nil {
+		panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
+	}
+}
+
+// A patientWriter gives each part of a long answer its own deadline.
+type patientWriter struct{ http.ResponseWriter }
+
+func (w patientWriter) Write(p []byte) (int, error) {
+	allow(w.ResponseWriter, partTimeout)
+	return w.ResponseWriter.Write(p)
+}

@@ -1,0 +1,154 @@
+package placement
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/support/table"
+)
+
+// A Row is what a file or a program says of one line. A nil field was left out.
+type Row struct {
+	Line               string
+	Region, Node, Port *string
+	facts.Patch
+}
+
+// Placed returns where the row puts a line that was at a place.
+func (r Row) Placed(was Place) Place {
+	stated := func(now *string, was string) string {
+		if now == nil {
+			return was
+		}
+		return *now
+	}
+	return Place{Region: stated(r.Region, was.Region), Node: stated(r.Node, was.Node), Port: stated(r.Port, was.Port)}
+}
+
+// set reads the cell of one of the LineColumns, or of a label.
+func (r *Row) set(column, cell string, float func(string) (float64, error)) error {
+	switch column {
+	case "region":
+		r.Region = new(region(cell))
+	case "node":
+		r.Node = new(optional(cell))
+	case "port":
+		r.Port = new(optional(cell))
+	case "address":
+		address, err := facts.ParseAddress(optional(cell))
+		r.Address = &address
+		return err
+	case "ping_limit":
+		limit, err := parsePingLimit(optional(cell), float)
+		r.PingLimit = &limit
+		return err
+	default:
+		label, err := facts.NewLabel(column, region(cell))
+		r.Labels = append(r.Labels, label)
+		return err
+	}
+	return nil
+}
+
+func parsePingLimit(cell string, float func(string) (float64, error)) (facts.PingLimit, error) {
+	if cell == "" {
+		return 0, nil
+	}
+	pings, err := float(cell)
+	limit, ok := facts.NewPingLimit(pings)
+	if err != nil || !ok || strings.HasSuffix(cell, "%") {
+		return 0, fmt.Errorf("ping_limit %.60q is not a plain number of pings a second from %v to %d, like 5; leave it empty if it is not known", cell, facts.LeastPings, facts.MostPings)
+	}
+	return limit, nil
+}
+
+// NewRow reads a row that came from no file, by the same rules. So it can be exported, and read again unchanged.
+func NewRow(line string, cells map[string]string) (Row, error) {
+	row, seen := Row{Line: table.Tidy(line)}, []string{"line"}
+	if err := checkName(row.Line); err != nil {
+		return row, err
+	}
+	for _, column := range slices.Sorted(maps.Keys(cells)) {
+		name, err := ColumnName(column)
+		if err == nil && slices.Contains(seen, name) {
+			err = fmt.Errorf("%s is given twice", name)
+		}
+		if seen = append(seen, name); err == nil {
+			err = row.set(name, table.Tidy(cells[column]), func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
+		}
+		if err != nil {
+			return row, err
+		}
+	}
+	return row, nil
+}
+
+// ColumnName returns the name of one of the LineColumns, or of a label, however it is spelt.
+func ColumnName(spelt string) (string, error) {
+	if at := slices.IndexFunc(LineColumns, func(c table.Column) bool { return table.Fold(c.Name) == table.Fold(spelt) }); at >= 0 {
+		return LineColumns[at].Name, nil
+	}
+	return facts.LabelName(spelt)
+}
+
+// EachRow visits the lines of a CSV file, with the numbers of their rows. Any column beyond the LineColumns is a label.
+func EachRow(r io.Reader, visit func(number int, row Row) error) error {
+	var columns []string // by field, and empty if the file lacks it
+	return eachRow(table.EachWhole, r, LineColumns, func(rows *table.Reader, fields []string) error {
+		for field := len(columns); field < len(fields); field++ {
+			spelt, present := rows.Column(field)
+			name, err := ColumnName(spelt)
+			if err != nil {
+				return err
+			} else if slices.Contains(columns, name) {
+				return fmt.Errorf("the header has two columns for %q", name)
+			}
+			if columns = append(columns, ""); present {
+				columns[field] = name
+			}
+		}
+		row := Row{Line: fields[0]}
+		for field, column := range columns {
+			if field > 0 && column != "" {
+				if err := row.set(column, fields[field], rows.Float); err != nil {
+					return err
+				}
+			}
+		}
+		return visit(rows.Row(), row)
+	})
+}
+
+// WriteInventory writes some lines as CSV that ReadInventory reads back unchanged.
+func WriteInventory(w io.Writer, v *Inventory, known *facts.Table, lines iter.Seq[uint32]) error {
+	var cells []string
+	for _, column := range LineColumns {
+		cells = append(cells, column.Name)
+	}
+	out, labels := table.NewWriter(w), known.LabelNames()
+	if err := out.Write(append(cells, labels...)...); err != nil {
+		return err
+	}
+	for line := range lines {
+		place, its, limit := v.Place(line), known.Of(line), ""
+		if its.PingLimit != 0 {
+			limit = strconv.FormatFloat(its.PingLimit.PerSecond(), 'f', -1, 64)
+		}
+		cells = append(cells[:0], v.Name(line), place.Region, place.Node, place.Port, its.Address.String(), limit)
+		for _, name := range labels { // Both lists are sorted.
+			if cells = append(cells, ""); len(its.Labels) > 0 && its.Labels[0].Name == name {
+				cells[len(cells)-1], its.Labels = its.Labels[0].Value, its.Labels[1:]
+			}
+		}
+		if err := out.Write(cells...); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}

@@ -1,0 +1,120 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+var factCommands = []func() Command{func() Command { return new(Amend) }}
+
+// The table of facts is stored as its header, and its pages by number.
+var keyFacts = []byte("facts")
+
+const tableFacts table = "facts/"
+
+// Amend changes the facts of lines at once.
+type Amend struct {
+	// Edits is what facts.EncodeEdits returned.
+	Edits []byte `json:"-"`
+}
+
+// Kind implements Command.
+func (*Amend) Kind() Kind { return 1750 }
+
+func (a *Amend) bulk() *[]byte { return &a.Edits }
+
+func (a *Amend) apply(c *change) ([]byte, error) {
+	if c.head.Current == nil {
+		return refuse("the cluster has no lines yet")
+	}
+	commit, err := c.prepareFacts(a.Edits, cmp.Or(c.head.Next, c.head.Current).Inventory)
+	if err != nil {
+		return nil, err
+	}
+	return nil, commit()
+}
+
+// prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
+func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit func() error, _ error) {
+	edits, err := facts.DecodeEdits(data)
+	if err = cmp.Or(err, c.head.Facts.Admits(edits)); err != nil {
+		return nil, Refusal(err.Error())
+	}
+	for _, edit := range edits {
+		if !edit.Retire && !lines.Active(edit.Line) {
+			return nil, ErrOvertaken // It was retired after the edit was planned.
+		}
+	}
+	return func() error { return c.amend(edits) }, nil
+}
+
+func (c *change) amend(edits []facts.Edit) error {
+	h, revision := c.head, c.head.NextRevision()
+	amended, err := h.Facts.Amend(c.owners, revision, edits)
+	if err != nil || len(amended.Pages) == 0 {
+		return err
+	}
+	h.Facts = amended.Table
+	for _, number := range amended.Pages {
+		c.tx.Set(tableFacts.key(uint64(number)), []byte(h.Facts.Page(number)))
+	}
+	var committees []int
+	for active := range h.Epochs {
+		for _, line := range amended.Retargeted {
+			if committee, _, watched := active.Position(line); watched {
+				committees = append(committees, committee)
+			}
+		}
+	}
+	slices.Sort(committees)
+	return cmp.Or(c.revise(slices.Compact(committees), Revisions{Facts: revision}), c.save(keyFacts, h.Facts.Header()))
+}
+
+// adoptFacts replaces the whole table with one that came in an epoch: the cluster's first, or one of 0.4.0 or earlier.
+func (c *change) adoptFacts(listed *facts.Table) error {
+	for number := range c.head.Facts.Pages() {
+		if listed.Page(number) == "" {
+			c.tx.Delete(tableFacts.key(uint64(number)))
+		}
+	}
+	c.head.Facts, *c.owners = listed, *facts.NewIndex(listed)
+	return c.storeFacts()
+}
+
+func (c *change) storeFacts() error {
+	for number, page := range c.head.Facts.Pages() {
+		c.tx.Set(tableFacts.key(uint64(number)), []byte(page))
+	}
+	c.head.factsUnstored = false
+	return c.save(keyFacts, c.head.Facts.Header())
+}
+
+// loadFacts follows the loading of the epochs. Up to 0.4.0 those held the addresses, and no table was stored.
+func (h *Head) loadFacts(r raftlog.Reader) error {
+	var header *facts.Header
+	if err := load(r, keyFacts, &header); err != nil {
+		return err
+	}
+	for active := range h.Epochs {
+		h.Facts = active.Inventory.TakeListed()
+	}
+	if h.Current == nil && h.Next != nil {
+		h.Facts = h.Next.Inventory.TakeListed()
+	}
+	if header == nil {
+		h.factsUnstored = h.Facts != nil
+		return nil
+	}
+	loader := facts.NewLoader(*header)
+	err := tableFacts.scan(r, 0, math.MaxUint64, false, func(number uint64, page []byte) (bool, error) {
+		loader.Add(uint32(number), string(page))
+		return true, nil
+	})
+	h.Facts = loader.Table()
+	return err
+}

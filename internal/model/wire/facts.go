@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"encoding/json"
+	"slices"
+)
+
+// KindFacts is a Facts, as JSON. A collector may ignore it: the next Status has a greater revision, and so makes it fetch.
+const KindFacts Kind = 28
+
+// Facts turns any assignment with a revision from From up to To into the one of revision To.
+type Facts struct {
+	From  uint64      `json:"from"`
+	To    uint64      `json:"to"`
+	Lines []LineFacts `json:"lines"`
+}
+
+// LineFacts is a line's part of a Duty's Addresses, PingLimits and Displaced.
+type LineFacts struct {
+	Line      string  `json:"line"`
+	Address   string  `json:"address,omitempty"`
+	PingLimit float64 `json:"ping_limit,omitempty"`
+	Displaced bool    `json:"displaced,omitempty"`
+}
+
+// Frame returns f as a whole frame.
+func (f Facts) Frame() []byte {
+	body, _ := json.Marshal(f) // It is plain data.
+	return Frame(KindFacts, body)
+}
+
+// Amended returns the assignment that some facts make of this one, or nil if they do not follow it.
+func (a *Assignment) Amended(f Facts) *Assignment {
+	if a == nil || a.Revision < f.From || a.Revision >= f.To {
+		return nil
+	}
+	byName := make(map[string]LineFacts, len(f.Lines))
+	for _, line := range f.Lines {
+		byName[line.Line] = line
+	}
+	amended := *a
+	if amended.Revision = f.To; a.Next != nil {
+		amended.Next = new(*a.Next)
+	}
+	for _, d := range amended.Duties() {
+		d.Addresses, d.PingLimits = slices.Clone(d.Addresses), slices.Clone(d.PingLimits)
+		d.Displaced = slices.DeleteFunc(slices.Clone(d.Displaced), func(name string) bool { _, told := byName[name]; return told })
+		for position, name := range d.Lines {
+			if line, told := byName[name]; told {
+				d.SetFacts(position, line)
+			}
+		}
+	}
+	return &amended
+}
+
+// SetFacts enters the facts of the line at a position, which must not be among the Displaced yet.
+func (d *Duty) SetFacts(position int, f LineFacts) {
+	setSparse(&d.Addresses, len(d.Lines), position, f.Address)
+	setSparse(&d.PingLimits, len(d.Lines), position, f.PingLimit)
+	if f.Displaced {
+		d.Displaced = append(d.Displaced, f.Line)
+	}
+}
+
+// setSparse sets an item of a list that is left out for as long as all its items are zero.
+func setSparse[T comparable](list *[]T, size, at int, value T) {
+	var zero T
+	if len(*list) < size && value != zero {
+		*list = append(*list, make([]T, size-len(*list))...)
+	}
+	if at < len(*list) {
+		(*list)[at] = value
+	}
+}
