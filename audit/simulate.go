@@ -84,6 +84,7 @@ var simulatedTraps = map[string]struct {
 	"waits-for-all":     {simulateCommand{Hours: 0.5, Acts: []string{"inventory"}}, check.NotHeld},
 	"waits-for-backlog": {simulateCommand{Hours: 0.5, Acts: []string{"majority"}}, check.NotHeld},
 	"no-backlog":        {simulateCommand{Hours: 0.5, Acts: []string{"majority"}}, check.NotHidden},
+	"no-late-ranking":   {simulateCommand{Hours: 1, Acts: []string{"majority"}}, check.WeakFound},
 	"unguarded":         {simulateCommand{Hours: 2, Acts: []string{"ambush"}, Work: "settings"}, check.NotUndone},
 }
 

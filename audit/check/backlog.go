@@ -32,8 +32,14 @@ func (c *checker) interrupted(number int64) bool {
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
 	// A minority can be behind for as long as it likes, so that counts only within a horizon of the outage.
 	var openUntil, behindUntil record.Time
-	for number := c.First; number <= c.Last; number++ {
+	newest := c.Last
+	for number := range c.sightings {
+		newest = max(newest, number)
+	}
+	for number := c.First; number <= newest; number++ {
 		w, closed := c.windows[number], c.Close(number)
+		// Readers do not wait for the lists after the record's last, and a restore takes those that are open.
+		unread, gone := w == nil || w.late == nil, c.sighting(number, lateStage).gone
 		if c.interrupted(number) {
 			behindUntil = closed.Add(c.horizon())
 		}
@@ -41,7 +47,7 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0:
 			continue
 		case c.interrupted(number):
-		case w == nil || w.late == nil || w.late.Status != "deferred" || min(openUntil, behindUntil) < closed.Add(-c.slack):
+		case unread && number <= c.Last && gone == 0, !unread && w.late.Status != "deferred", min(openUntil, behindUntil) < closed.Add(-c.slack):
 			continue
 		case c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
 			continue
@@ -49,11 +55,8 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		if c.missed[number] = true; w != nil {
 			openUntil = max(openUntil, w.final)
 		}
-	}
-	// Collectors stop after the record's last window, so the later ones lack reports.
-	for number := range c.sightings {
-		if number > c.Last && (c.interrupted(number) || c.Close(number).Add(-c.slack) <= min(openUntil, behindUntil)) {
-			c.missed[number] = true
+		if unread {
+			openUntil = max(openUntil, gone)
 		}
 	}
 }

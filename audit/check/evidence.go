@@ -24,6 +24,8 @@ type testimony struct {
 	// p has each collector's least p-value among those sent before the set was decided, if it is under
 	// the cut. laterP has the same of those sent before the window was final.
 	p, laterP []float64
+	// promptP and timelyP have those of the honest that were sent promptly, and in time for the cutoff.
+	promptP, timelyP []float64
 	// verdicts counts the collectors that sent one before the set was decided.
 	verdicts int
 	// honestClear counts the honest that sent p <= 1e-12 in time for the cutoff,
@@ -81,6 +83,11 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			}
 			t.couldBeClear += one(owed && value <= clearP)
 			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= inTime)
+			if owed && value <= member.Cut && cmp.Or(report.First, report.Sent) <= inTime {
+				if t.timelyP = append(t.timelyP, value); report.Sent <= closed.Add(prompt) {
+					t.promptP = append(t.promptP, value)
+				}
+			}
 			// A liar's flood in JSON is costly to read. It may be read last, so it need not be in time for the set.
 			if flood := member.Lies && member.JSON && 2*len(report.Lines) > len(lines); counts && report.Sent <= closed.Add(prompt) && !flood {
 				swift = swift || value <= 1
@@ -131,6 +138,9 @@ type hearing struct {
 	perLine, need, lines int
 	alerts, late         map[string]uint64
 	blind, undecided     map[string]bool
+	// owed has the least e-value that each line can have had in the ranking, and clear the clear faults.
+	owed  map[string]float64
+	clear map[string]bool
 	// setAstray and lateAstray say how the present committee's reports can have missed the set and the late list.
 	setAstray, lateAstray Excuse
 	// lacking says that some line may be in doubt for good, for want of a report.
@@ -178,9 +188,11 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		for i, t := range c.hear(w, p, byCollector) {
 			t.abstained, t.unrefuted = t.abstained+revoked, t.unrefuted+revoked
 			h.judge(p.lines[i], t, honest)
+			h.noteEvidence(p.lines[i], t, p.members[0].Cut)
 		}
 	}
 	h.judgeIncomplete()
+	h.judgeFound()
 	for line := range h.alerts {
 		h.fail(NotInvented, "%s alerts, and no collector was assigned it", line)
 	}
@@ -210,7 +222,7 @@ func (h *hearing) count(alerts int) {
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, need: e.perLine/2 + 1, alerts: map[string]uint64{}, late: map[string]uint64{},
-		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{},
+		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{}, owed: map[string]float64{}, clear: map[string]bool{},
 	}
 	for _, alert := range w.Alerts {
 		h.alerts[alert.Line] = alert.E
@@ -238,19 +250,16 @@ func (h *hearing) fail(rule Rule, format string, args ...any) {
 
 // judgeLists checks what needs no report.
 func (h *hearing) judgeLists() {
+	h.judgeAdmitted()
 	for line := range h.alerts {
 		if h.blind[line] {
 			h.fail(BlindNamed, "%s both alerts and is blind", line)
 		}
 	}
 	for line, e := range h.late {
-		// A clear fault passes the ranking by itself. E-values are rounded down by up to an eighth.
-		switch {
-		case float64(e) >= float64(h.lines)/alpha*7/8:
-		case !h.window.unranked():
+		// A clear fault passes the ranking by itself.
+		if !h.window.unranked() && float64(e) < float64(h.lines)/alpha*shownShare {
 			h.fail(LateClear, "%s is a late alert with e=%d, which is no clear fault among %d lines", line, e, h.lines)
-		case float64(e) < max(1, float64(h.lines)/float64(2*len(h.late)))/alpha*7/8:
-			h.fail(LateClear, "%s is one of %d late alerts with e=%d, which no ranking of %d lines admits", line, len(h.late), e, h.lines)
 		}
 	}
 	if w := h.window; w.Degraded < w.Blind {
@@ -271,6 +280,7 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 		h.judgeAlert(line, e, t.laterP, t.faulty)
 	}
 	if honest >= need && t.honestClear == honest {
+		h.clear[line] = true
 		if h.result.ClearFaults++; !alerts && !late {
 			h.judgeLost(line)
 		}

@@ -28,6 +28,8 @@ type Result struct {
 	Looks, Excluded int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
+	// WeakFaults counts likewise those that had to alert and were not clear. MissedWeakFaults of them were in windows with no set.
+	WeakFaults, MissedWeakFaults int
 	// Undecided and LateAlerts count lines likewise. Late alerts are among the Alerts too.
 	Undecided, LateAlerts int
 	SumFDP                float64
@@ -83,6 +85,8 @@ func (r *Result) Add(name string, other Result) {
 	r.Events += other.Events
 	r.Alerts += other.Alerts
 	r.ClearFaults += other.ClearFaults
+	r.WeakFaults += other.WeakFaults
+	r.MissedWeakFaults += other.MissedWeakFaults
 	r.BlindLines += other.BlindLines
 	r.Undecided += other.Undecided
 	r.LateAlerts += other.LateAlerts
@@ -123,6 +127,7 @@ func (r Result) Print(w io.Writer, most int) {
 		fmt.Fprintf(w, "changes  %s; %d looks at them, %d reports excluded\n", list(r.Confirmed), r.Looks, r.Excluded)
 	}
 	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
+	fmt.Fprintf(w, "          %d weak faults that had to alert, %d of them in windows with no set\n", r.WeakFaults, r.MissedWeakFaults)
 	if len(r.Excused) > 0 {
 		fmt.Fprintf(w, "excused  %s\n", list(r.Excused))
 	}

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 
@@ -102,7 +103,7 @@ func (c *checker) staleAcknowledgement(history []happening) (_ happening, found 
 
 // misjudged returns the first event of one incident that is wrong about its acknowledgement.
 func misjudged(history []happening) (_ happening, wrong string) {
-	var standing, resolved bool
+	var standing, resolved, critical bool
 	for _, h := range history {
 		with := func(types ...string) bool {
 			return slices.ContainsFunc(history, func(other happening) bool { return other.Window == h.Window && slices.Contains(types, other.Type) })
@@ -111,9 +112,11 @@ func misjudged(history []happening) (_ happening, wrong string) {
 		switch {
 		case standing && renews && !with("unacknowledged"):
 			return h, "stays acknowledged, though it " + h.Type
+		case h.Type == "spread" && !critical && !with("escalated"): // Otherwise that event would excuse any withdrawal.
+			return h, "pages again, though it has never paged"
 		case h.Type == "acknowledged" && standing:
 			return h, "is acknowledged a second time"
-		case h.Type == "unacknowledged" && (!standing || h.Silence == 0 && !with("escalated", "spread", "grew") && (!resolved || !with("relapsed"))):
+		case h.Type == "unacknowledged" && (!standing || h.Silence == 0 && !with("escalated", "spread") && !widens(history, h.Window) && (!resolved || !with("relapsed"))):
 			return h, "loses an acknowledgement for no reason"
 		}
 		switch h.Type {
@@ -121,6 +124,8 @@ func misjudged(history []happening) (_ happening, wrong string) {
 			standing = true
 		case "unacknowledged":
 			standing, resolved = false, false
+		case "escalated":
+			critical = true
 		case "resolved":
 			resolved = true
 		case "relapsed":
@@ -128,4 +133,20 @@ func misjudged(history []happening) (_ happening, wrong string) {
 		}
 	}
 	return happening{}, ""
+}
+
+var counts = regexp.MustCompile(`\b[\d,]+ lines?\b`)
+
+// widens reports whether an incident can have grown to a wider place in a window. It has not if its title changed only in the count of lines.
+func widens(history []happening, window int64) bool {
+	before := ""
+	for _, h := range history {
+		title := counts.ReplaceAllString(h.Text, "")
+		if h.Window == window && h.Type == "grew" {
+			return title != before
+		} else if h.Window != 0 && h.Window < window && h.Type != "unacknowledged" {
+			before = title
+		}
+	}
+	return false
 }

@@ -9,28 +9,34 @@ import (
 )
 
 func TestAnAcknowledgementEndsWhenItShouldAndOnlyThen(t *testing.T) {
-	// Events joined by + are of one window.
+	// Events joined by + are of one window. "widened" is a "grew" that names another place.
 	for history, right := range map[string]bool{
-		"opened acknowledged grew recovering relapsed resolved":             true,
-		"opened acknowledged grew+unacknowledged acknowledged":              true,
-		"opened acknowledged spread+unacknowledged":                         true,
-		"opened acknowledged spread":                                        false,
-		"opened acknowledged grew+escalated+unacknowledged":                 true,
-		"opened resolved acknowledged relapsed+unacknowledged":              true,
-		"opened resolved relapsed acknowledged recovering relapsed":         true,
-		"opened acknowledged escalated":                                     false,
-		"opened acknowledged resolved relapsed":                             false,
-		"opened acknowledged recovering relapsed+unacknowledged":            false,
-		"opened acknowledged resolved unacknowledged":                       false,
-		"opened acknowledged acknowledged":                                  false,
-		"opened escalated+unacknowledged":                                   false,
-		"opened acknowledged grew+unacknowledged acknowledged acknowledged": false,
+		"opened acknowledged grew recovering relapsed resolved":                true,
+		"opened acknowledged widened+unacknowledged acknowledged":              true,
+		"opened acknowledged grew+unacknowledged":                              false,
+		"opened+escalated acknowledged spread+unacknowledged":                  true,
+		"opened+escalated acknowledged spread":                                 false,
+		"opened acknowledged spread+unacknowledged":                            false,
+		"opened acknowledged grew+escalated+unacknowledged":                    true,
+		"opened resolved acknowledged relapsed+unacknowledged":                 true,
+		"opened resolved relapsed acknowledged recovering relapsed":            true,
+		"opened acknowledged escalated":                                        false,
+		"opened acknowledged resolved relapsed":                                false,
+		"opened acknowledged recovering relapsed+unacknowledged":               false,
+		"opened acknowledged resolved unacknowledged":                          false,
+		"opened acknowledged acknowledged":                                     false,
+		"opened escalated+unacknowledged":                                      false,
+		"opened acknowledged widened+unacknowledged acknowledged acknowledged": false,
 	} {
 		t.Run(history, func(t *testing.T) {
 			var items []string
+			place := "on a port"
 			for window, together := range strings.Fields(history) {
 				for what := range strings.SplitSeq(together, "+") {
-					items = append(items, fmt.Sprintf(`{"seq":%d,"incident":1,"window":%d,"type":%q}`, len(items)+1, window+1, what))
+					if what == "widened" {
+						what, place = "grew", "across a node"
+					}
+					items = append(items, fmt.Sprintf(`{"seq":%d,"incident":1,"window":%d,"type":%q,"text":"%d lines %s"}`, len(items)+1, window+1, what, 2+window, place))
 				}
 			}
 			r := tellOfVictim(t, nil)

@@ -37,6 +37,8 @@ func (s Script) onCarrier(window int64, l line) condition {
 	switch u := s.draw("blip", uint64(window), l.hash); {
 	case u < 0.0001:
 		return plain
+	case u < 0.0006:
+		return weak
 	case u > 0.995:
 		return patchy
 	}

@@ -72,6 +72,8 @@ var Mutants = map[string][]Patch{
 	"waits-for-backlog": {{"internal/aggregator/window/commit.go", "through >= next && next > gone", "through >= next && next > gone && now.Sub(all.backlog.since) > 3*wire.Cutoff"}},
 	// A missed window's list ends without its reports.
 	"no-backlog": {{"internal/aggregator/window/turn.go", "t.phase, t.byOwners = pulling,", "t.phase, t.byOwners = ended,"}},
+	// A missed window's list gets only its clear faults.
+	"no-late-ranking": {{"internal/aggregator/window/backlog.go", "!final || t.weak == 0", "true"}},
 	// An operator's command is applied, whatever has overtaken it.
 	"unguarded": {{"internal/model/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
 }
