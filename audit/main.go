@@ -41,6 +41,7 @@ func main() {
 		kong.Vars{
 			"acts": strings.Join(chaos.Acts(), ","), "scenarios": strings.Join(chaos.Scenarios(), ","),
 			"simulated_acts": strings.Join(simulate.Acts(), ","), "works": strings.Join(simulate.Works(), ","),
+			"features": strings.Join(simulate.Features(), ","),
 		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

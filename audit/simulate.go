@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,6 +35,16 @@ type simulateCommand struct {
 	Jobs  int           `default:"4" help:"How many run side by side, on one core each."`
 	Acts  []string      `enum:"${simulated_acts}" placeholder:"NAME" help:"Play just these, in turn, from: ${simulated_acts}."`
 	Work  string        `enum:",${works}" default:"" placeholder:"NAME" help:"What the operators do, from: ${works}. Each seed draws one by default."`
+	With  []string      `enum:"none,${features}" placeholder:"NAME" help:"What the clusters have: none, or any of ${features}. By default each seed draws its own."`
+}
+
+// features returns those that were named, or else each in two seeds of three.
+func (c simulateCommand) features(seed uint64) []string {
+	if c.With != nil {
+		return c.With
+	}
+	random := rand.New(rand.NewPCG(seed, 1))
+	return slices.DeleteFunc(simulate.Features(), func(string) bool { return random.IntN(3) == 0 })
 }
 
 func (c simulateCommand) Run(ctx context.Context) error {
@@ -58,7 +69,7 @@ func (c simulateCommand) run(ctx context.Context, program string, p place) (tota
 	runs.SetLimit(c.Jobs)
 	for seed := p.Seed; seed < p.Seed+uint64(math.Ceil(c.Hours/c.Each.Hours())) && ctx.Err() == nil; seed++ {
 		name := fmt.Sprint("seed-", seed)
-		config := simulate.Config{Seed: seed, Duration: c.Each, Acts: c.Acts, Work: c.Work, Dir: filepath.Join(p.Dir, name)}
+		config := simulate.Config{Seed: seed, Duration: c.Each, Acts: c.Acts, Work: c.Work, With: c.features(seed), Dir: filepath.Join(p.Dir, name)}
 		runs.Go(func() error {
 			result, err := simulateApart(ctx, program, config)
 			mu.Lock()
@@ -96,7 +107,7 @@ func huntSimulated(ctx context.Context, p place) (failures error) {
 		if err := variant.Build(program, "audit", variant.Mutants[mutant]); err != nil {
 			return err
 		}
-		trap.Each, trap.Jobs = 15*time.Minute, 4
+		trap.Each, trap.Jobs, trap.With = 15*time.Minute, 4, append(trap.With, "none")
 		result, err := trap.run(ctx, program, own)
 		found := slices.DeleteFunc(result.Violations, func(v check.Violation) bool { return v.Rule != trap.rule })
 		failures = errors.Join(failures, caught(mutant, found, err))

@@ -45,6 +45,9 @@ const (
 	Confirmed    Rule = "confirmed"
 	Withdrawn    Rule = "withdrawn"
 	Seated       Rule = "seated"
+	Reached      Rule = "reached"
+	Spread       Rule = "spread"
+	WholePorts   Rule = "whole-ports"
 	Rekeyed      Rule = "rekeyed"
 	StaysLost    Rule = "stays-lost"
 	ClockNamed   Rule = "clock-named"
@@ -99,6 +102,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		reports[report.Window] = append(reports[report.Window], report)
 	}
 	c.findMissed(epochs, reports)
+	c.checkRegions(epochs)
 	c.checkOrder()
 	c.checkLateChain()
 	c.checkSweep()
@@ -149,6 +153,13 @@ func (c *checker) fail(rule Rule, window int64, format string, args ...any) {
 		detail = fmt.Sprintf("window %d (closed %v): %s", window, c.Close(window), detail)
 	}
 	c.result.Violations = append(c.result.Violations, Violation{rule, window, detail})
+}
+
+// failOnce is fail for a breach that would be found again in each window.
+func (c *checker) failOnce(rule Rule, window int64, format string, args ...any) {
+	if !c.result.Broke(rule) {
+		c.fail(rule, window, format, args...)
+	}
 }
 
 // count notes how much was put to the test.

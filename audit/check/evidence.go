@@ -49,12 +49,12 @@ type testimony struct {
 func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) []testimony {
 	lines := make([]testimony, len(p.lines))
 	for _, member := range p.members {
-		c.hearMember(w, member, reports[member.Collector], !c.mayBeBanned(member.Collector, w), lines)
+		c.hearMember(w, member, reports[member.Collector], !c.mayBeAbsent(member.Collector, w), lines)
 	}
 	return lines
 }
 
-// hearMember adds one collector's reports to the lines' testimony. counts says that it surely was not banned.
+// hearMember adds one collector's reports to the lines' testimony. counts says that it surely was not banned or cut off.
 func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Report, counts bool, lines []testimony) {
 	closed, owed := c.Close(w.Number), counts && !member.Lies
 	inTime := closed.Add(cutoff - transit)
@@ -168,7 +168,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 			c.result.Excluded++
 		} else if report.Epoch == w.Epoch {
 			byCollector[report.Collector] = append(byCollector[report.Collector], report)
-		} else if !e.lies(report.Collector) {
+		} else if !e.lies(report.Collector) && !c.mayBeDark(report.Collector, w) {
 			untold = report.Collector
 		}
 	}
@@ -181,13 +181,12 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		}
 	}
 	for _, p := range e.panels {
-		honest := len(slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return d.Lies }))
 		owners := ownersOf(p, byCollector)
 		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
 		revoked := max(0, e.perLine-len(p.members)) // Such a member keeps its seat, and is told of no new epoch.
 		for i, t := range c.hear(w, p, byCollector) {
 			t.abstained, t.unrefuted = t.abstained+revoked, t.unrefuted+revoked
-			h.judge(p.lines[i], t, honest)
+			h.judge(p.lines[i], t)
 			h.noteEvidence(p.lines[i], t, p.members[0].Cut)
 		}
 	}
@@ -267,8 +266,8 @@ func (h *hearing) judgeLists() {
 	}
 }
 
-// judge takes one line, of whose collectors so many are honest.
-func (h *hearing) judge(line string, t testimony, honest int) {
+// judge takes one line.
+func (h *hearing) judge(line string, t testimony) {
 	need := h.need
 	e, alerts := h.alerts[line]
 	delete(h.alerts, line)
@@ -279,7 +278,7 @@ func (h *hearing) judge(line string, t testimony, honest int) {
 	if late {
 		h.judgeAlert(line, e, t.laterP, t.faulty)
 	}
-	if honest >= need && t.honestClear == honest {
+	if t.honestClear >= need { // To the cluster, that is a clear fault whose other collectors lie.
 		h.clear[line] = true
 		if h.result.ClearFaults++; !alerts && !late {
 			h.judgeLost(line)

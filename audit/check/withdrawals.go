@@ -14,7 +14,7 @@ import (
 type happening struct {
 	Seq, Window, Incident int64
 	Silence               int64
-	Type, Text            string
+	Type, Text, Severity  string
 	At                    time.Time
 }
 
@@ -103,7 +103,7 @@ func (c *checker) staleAcknowledgement(history []happening) (_ happening, found 
 
 // misjudged returns the first event of one incident that is wrong about its acknowledgement.
 func misjudged(history []happening) (_ happening, wrong string) {
-	var standing, resolved, critical bool
+	var standing, resolved bool
 	for _, h := range history {
 		with := func(types ...string) bool {
 			return slices.ContainsFunc(history, func(other happening) bool { return other.Window == h.Window && slices.Contains(types, other.Type) })
@@ -112,7 +112,7 @@ func misjudged(history []happening) (_ happening, wrong string) {
 		switch {
 		case standing && renews && !with("unacknowledged"):
 			return h, "stays acknowledged, though it " + h.Type
-		case h.Type == "spread" && !critical && !with("escalated"): // Otherwise that event would excuse any withdrawal.
+		case h.Type == "spread" && h.Severity != "critical": // Otherwise that event would excuse any withdrawal.
 			return h, "pages again, though it has never paged"
 		case h.Type == "acknowledged" && standing:
 			return h, "is acknowledged a second time"
@@ -124,8 +124,6 @@ func misjudged(history []happening) (_ happening, wrong string) {
 			standing = true
 		case "unacknowledged":
 			standing, resolved = false, false
-		case "escalated":
-			critical = true
 		case "resolved":
 			resolved = true
 		case "relapsed":

@@ -30,13 +30,16 @@ func TestAnAcknowledgementEndsWhenItShouldAndOnlyThen(t *testing.T) {
 	} {
 		t.Run(history, func(t *testing.T) {
 			var items []string
-			place := "on a port"
+			place, severity := "on a port", "warning"
 			for window, together := range strings.Fields(history) {
 				for what := range strings.SplitSeq(together, "+") {
 					if what == "widened" {
 						what, place = "grew", "across a node"
+					} else if what == "escalated" {
+						severity = "critical"
 					}
-					items = append(items, fmt.Sprintf(`{"seq":%d,"incident":1,"window":%d,"type":%q,"text":"%d lines %s"}`, len(items)+1, window+1, what, 2+window, place))
+					items = append(items, fmt.Sprintf(`{"seq":%d,"incident":1,"window":%d,"type":%q,"text":"%d lines %s","severity":%q}`,
+						len(items)+1, window+1, what, 2+window, place, severity))
 				}
 			}
 			r := tellOfVictim(t, nil)

@@ -55,11 +55,15 @@ type Header struct {
 	Setup
 }
 
-// Setup is what a recorder's caller knows of the machines and the network. The zero value suits real ones.
+// Setup is what a recorder's caller knows of the cluster, its machines and its network. The zero value suits real ones.
 type Setup struct {
 	// Simulated says that work takes no time, and Lossless that no packet is lost either.
 	Simulated bool `json:"simulated,omitempty"`
 	Lossless  bool `json:"lossless,omitempty"`
+	// Founded is the first inventory.
+	Founded []Row `json:"founded,omitempty"`
+	// Vantages has every collector's, if they have regions. No region may then need half of a committee's seats.
+	Vantages map[string]Vantage `json:"vantages,omitempty"`
 }
 
 // Close returns when a window's reports are due.
@@ -83,6 +87,7 @@ type Duty struct {
 	Lines     []string `json:"lines"`
 	// JSON says that it posts its reports, and uses no binary link.
 	JSON bool `json:"json,omitempty"`
+	Vantage
 }
 
 // Table is who sits on which committee in an epoch, as an operator was told.

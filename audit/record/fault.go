@@ -40,6 +40,8 @@ const (
 	Undone Effect = "undone"
 	// Unpaged keeps the aggregators from Alertmanager.
 	Unpaged Effect = "unpaged"
+	// Dark cuts off the collectors of the region that the fault's name gives.
+	Dark Effect = "dark"
 	// None excuses nothing: one wrong clock, a disk that syncs within a second, a change of inventory.
 	None Effect = "none"
 )
@@ -102,7 +104,7 @@ func (f Fault) Victims() []int {
 const Stopping = "stopping"
 
 // Disturbs reports whether the fault excuses anything of a window.
-func (f Fault) Disturbs() bool { return f.Effect != None && f.Effect != Unpaged }
+func (f Fault) Disturbs() bool { return f.Effect != None && f.Effect != Unpaged && f.Effect != Dark }
 
 // Separates reports whether the fault keeps any aggregators from working together.
 func (f Fault) Separates() bool { return f.Effect == Down || f.hasSides() }
@@ -174,8 +176,8 @@ func ParseFault(row string) (f Fault, err error) {
 		return f, err
 	case f.End < f.Start:
 		return f, errors.New("the fault ends before it starts")
-	case !slices.Contains([]Effect{Down, Cut, Stranded, Mute, Split, Slow, Joins, Leaves, Undone, Unpaged, None}, f.Effect):
-		return f, fmt.Errorf("the effect %q is not down, cut, stranded, mute, split, slow, joins, leaves, undone, unpaged or none", f.Effect)
+	case !slices.Contains([]Effect{Down, Cut, Stranded, Mute, Split, Slow, Joins, Leaves, Undone, Unpaged, Dark, None}, f.Effect):
+		return f, fmt.Errorf("the effect %q is not down, cut, stranded, mute, split, slow, joins, leaves, undone, unpaged, dark or none", f.Effect)
 	case slices.Contains([]Effect{Down, Slow, Joins, Leaves}, f.Effect) && f.Nodes == nil, f.hasSides() && (f.Nodes == nil || f.Others == nil):
 		return f, errors.New("name the aggregators, as in `down 0,3` or `cut 0,1/2,3,4`")
 	}

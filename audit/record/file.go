@@ -166,7 +166,9 @@ func (r *Record) add(e Event) error {
 	case e.Span != nil:
 		r.Span = Span{First: max(r.First, e.Span.First), Last: min(r.Last, e.Span.Last)}
 	case e.Duty != nil:
-		r.Duties = append(r.Duties, *e.Duty)
+		if r.Duties = append(r.Duties, *e.Duty); r.Vantages != nil {
+			r.Vantages[e.Duty.Collector] = e.Duty.Vantage // It may have been enrolled since.
+		}
 	case e.Table != nil:
 		r.Tables = append(r.Tables, *e.Table)
 	case e.Report != nil:

@@ -63,7 +63,7 @@ func (o *operator) insist(ctx context.Context, key record.Key, path string, body
 func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet, old *collector) error {
 	done := record.Change{Key: record.Key{Kind: record.Unseat, Subject: old.name}, Began: now(), Code: 200}
 	heir := o.heir(old.seat)
-	request := client.ChangeRequest{Enrol: []client.Enrolment{{Name: heir.name}}, Trust: true, AcceptRisks: true, WarmUpMS: 2000}
+	request := client.ChangeRequest{Enrol: []client.Enrolment{heir.enrolment()}, Trust: true, AcceptRisks: true, WarmUpMS: 2000}
 	if old.lies {
 		request.Enrol[0].Replaces = old.name
 		o.insist(ctx, record.Key{Kind: record.Revoke, Subject: old.name}, "/v1/revocations", map[string]any{"role": "collector", "name": old.name, "accept_blind_lines": anyLines})
@@ -73,11 +73,14 @@ func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet,
 	if _, err := stage(ctx, cluster, request); err != nil {
 		return err
 	}
-	f.seats[slices.Index(f.seats, old.seat)].name = ""
+	f.seats[slices.IndexFunc(f.seats, func(s seat) bool { return s.name == old.name })].name = ""
 	if err := o.host(ctx, f, heir); err != nil {
 		return err
 	}
-	if err := o.seeThrough(ctx, cluster, "replacing "+old.name, func() bool { return seated(ctx, cluster, heir.name) }); err != nil {
+	if err := o.seeThrough(ctx, cluster, "replacing "+old.name, func() bool {
+		seats, known := seated(ctx, cluster)
+		return known && !seats[old.name] && (seats[heir.name] || o.Setup.Vantages != nil) // With regions, there are other spares.
+	}); err != nil {
 		return err
 	}
 	old.leave()
@@ -90,7 +93,14 @@ func (o *operator) unseat(ctx context.Context, cluster *client.Client, f *fleet,
 // heir returns the part of a new collector that behaves as an old one.
 func (o *operator) heir(old seat) seat {
 	old.name = fmt.Sprint("heir-", o.first, "-", o.serial.Add(1))
+	if region := old.vantage.Region; region != "" {
+		old.name += "-" + region
+	}
 	return old
+}
+
+func (s seat) enrolment() client.Enrolment {
+	return client.Enrolment{Name: s.name, Region: s.vantage.Region, Reaches: s.vantage.Reaches}
 }
 
 // host makes a new collector's folder, and starts it.
@@ -144,11 +154,16 @@ func stage(ctx context.Context, cluster *client.Client, request client.ChangeReq
 	return false, ctx.Err()
 }
 
-func seated(ctx context.Context, cluster *client.Client, name string) bool {
+// seated returns the collectors that have seats.
+func seated(ctx context.Context, cluster *client.Client) (_ map[string]bool, known bool) {
+	seats := map[string]bool{}
 	for committee, err := range cluster.Committees(ctx) {
-		if err == nil && slices.ContainsFunc(committee.Members, func(m client.Member) bool { return m.Name == name }) {
-			return true
+		if err != nil {
+			return nil, false
+		}
+		for _, member := range committee.Members {
+			seats[member.Name] = true
 		}
 	}
-	return false
+	return seats, true
 }

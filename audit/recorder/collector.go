@@ -96,7 +96,7 @@ func (c *collector) note(duty *wire.Duty) {
 	if !c.noted[duty.Epoch] {
 		c.noted[duty.Epoch] = true
 		_, posts := c.uplink.(*poster)
-		c.out.Write(record.Event{Duty: &record.Duty{Collector: c.name, Lies: c.lies, Epoch: duty.Epoch, Cut: duty.Cut, Lines: duty.Lines, JSON: posts}})
+		c.out.Write(record.Event{Duty: &record.Duty{Collector: c.name, Lies: c.lies, Epoch: duty.Epoch, Cut: duty.Cut, Lines: duty.Lines, JSON: posts, Vantage: c.vantage}})
 	}
 }
 

@@ -53,10 +53,14 @@ func (m mover) rotate(ctx context.Context, table shown) error {
 	})
 }
 
-// widen adds two seats to every committee, for as long as the fleet can fill two.
+// widen adds two seats to every committee, for as long as the fleet can fill two, and one for each region.
 func (m mover) widen(ctx context.Context, table shown) error {
 	began, size := now(), len(table.Items[0].Members)+2
-	if 2*size > len(m.fleet.seats) {
+	regions := map[string]bool{}
+	for _, vantage := range m.Setup.Vantages {
+		regions[vantage.Region] = true
+	}
+	if max(2, len(regions))*size > len(m.fleet.seats) {
 		<-ctx.Done()
 		return nil
 	}
@@ -95,7 +99,7 @@ func (m mover) rebuild(ctx context.Context, evacuees []string) error {
 	for _, old := range m.fleet.seats {
 		if slices.Contains(evacuees, old.name) {
 			heirs = append(heirs, m.heir(old))
-			request.Enrol = append(request.Enrol, client.Enrolment{Name: heirs[len(heirs)-1].name})
+			request.Enrol = append(request.Enrol, heirs[len(heirs)-1].enrolment())
 		}
 	}
 	for _, c := range m.fleet.collectors {

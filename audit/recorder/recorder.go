@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -47,6 +48,10 @@ type Config struct {
 	Dial func(host string) Dialer `kong:"-"`
 	// Setup goes into the record's header.
 	Setup record.Setup `kong:"-"`
+	// LyingRegion, if set, has the only liars: all of its collectors.
+	LyingRegion string `kong:"-"`
+	// Dead, if set, says which further lines, by number, are clear faults.
+	Dead func(window int64, line int) bool `kong:"-"`
 	// Attempts, if it has a receiver, is told the replica to which an operator is about to send a change.
 	Attempts chan<- int `kong:"-"`
 }
@@ -64,7 +69,7 @@ func (c Config) dialer(host string) Dialer {
 	return c.Dial(host)
 }
 
-func (c Config) script() Script { return Script{Seed: c.Seed, Carrier: c.Carrier} }
+func (c Config) script() Script { return Script{Seed: c.Seed, Carrier: c.Carrier, Dead: c.Dead} }
 
 const (
 	startTimeout = 2 * time.Minute
@@ -227,5 +232,19 @@ func (c Config) cast(ctx context.Context, cluster *client.Client) (seats []seat,
 		}
 		seats = append(seats, c.script().cast(committee.Index, names, share)...)
 	}
-	return seats, nil
+	return c.locate(seats), nil
+}
+
+// locate gives the seats their regions. It adds the spares, since a change may seat them.
+func (c Config) locate(seats []seat) []seat {
+	for _, name := range slices.Sorted(maps.Keys(c.Setup.Vantages)) {
+		at := slices.IndexFunc(seats, func(s seat) bool { return s.name == name })
+		if at < 0 {
+			at, seats = len(seats), append(seats, seat{name: name, committee: -1})
+		}
+		if seats[at].vantage = c.Setup.Vantages[name]; c.LyingRegion != "" {
+			seats[at].lies = seats[at].vantage.Region == c.LyingRegion
+		}
+	}
+	return seats
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
 )
 
 // Script is what the collectors find and do: a function of the seed, so that
@@ -13,6 +15,8 @@ type Script struct {
 	Seed uint64
 	// Carrier has faults stand or last. Otherwise each window has its own, and some have storms.
 	Carrier bool
+	// Dead is that of the Config.
+	Dead func(window int64, line int) bool
 }
 
 // Pace is how promptly a window's reports come.
@@ -94,7 +98,9 @@ const (
 func (c condition) faulty() bool { return c == plain || c == weak || c == partial }
 
 func (s Script) condition(window int64, l line) condition {
-	if s.Carrier {
+	if s.Dead != nil && s.Dead(window, int(l.number)) {
+		return plain
+	} else if s.Carrier {
 		return s.onCarrier(window, l)
 	}
 	share := 0.004
@@ -191,6 +197,7 @@ type seat struct {
 	name            string
 	committee       int
 	lies, straggles bool
+	vantage         record.Vantage
 }
 
 // cast gives a committee's members their parts. About the given share lie, and

@@ -15,6 +15,7 @@
 package simcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -46,6 +47,8 @@ type Config struct {
 	Sites, Voters int
 	// Regions, if set, are those of [placement.SyntheticRegions], and ports stay whole. Otherwise lines are scattered, so that committees are equal.
 	Regions int
+	// LinesFile and CollectorsFile, if set, are CSV files that take the place of the made-up ones. Ports then stay whole.
+	LinesFile, CollectorsFile []byte
 	// Window is 10 s by default.
 	Window time.Duration
 	// Network has a round trip of 2 ms by default.
@@ -110,8 +113,12 @@ func RunHere(t *testing.T, config Config, test func(*testing.T, *Cluster)) {
 func (c *Cluster) found(config Config) {
 	inventory, collectors, err := placement.SyntheticRegions(cmp.Or(config.Lines, 300), cmp.Or(config.Collectors, 9), config.Regions)
 	must.Do(err)
+	if config.LinesFile != nil {
+		inventory = must.Get(placement.ReadInventory(bytes.NewReader(config.LinesFile), nil))
+		collectors = must.Get(placement.ReadCollectors(bytes.NewReader(config.CollectorsFile)))
+	}
 	options := folder.Options{
-		Inventory: inventory, Collectors: collectors, Scatter: config.Regions == 0,
+		Inventory: inventory, Collectors: collectors, Scatter: config.Regions == 0 && config.LinesFile == nil,
 		PerLine: cmp.Or(config.PerLine, 3), Voters: config.Voters, Window: config.Window, Key: new(placement.Key),
 	}
 	binary.BigEndian.PutUint64(options.Key[:], config.Seed)

@@ -38,7 +38,7 @@ func Works() (names []string) {
 // An act begins on a whole cluster, injects some faults, and undoes them.
 type act struct {
 	name string
-	// cards is how often it comes in a deck, and share the share of runs whose decks have it. With none, it must be named.
+	// cards is how often it comes in a deck, and share the share of runs whose decks have it. With none, it must be named, or belong to a feature.
 	cards int
 	share float64
 	play  func(*run)
@@ -63,6 +63,22 @@ var acts = []act{
 	{"vouch", 1, 0.3, (*run).vouch},
 	{"outage", 1, 0.05, (*run).longOutage},
 	{"strand", 1, 0, (*run).strandSome},
+	{"region", 4, 0, (*run).loseRegion},
+}
+
+// A cluster may have any of these features.
+const (
+	withRegions = "regions"
+)
+
+// Features returns their names.
+func Features() []string { return []string{withRegions} }
+
+// needs has the acts that belong to a feature. A run has either both or neither.
+var needs = map[string]string{"region": withRegions}
+
+func (r *run) has(feature string) bool {
+	return slices.Contains(r.With, feature) || slices.ContainsFunc(r.Acts, func(act string) bool { return feature != "" && needs[act] == feature })
 }
 
 // Acts returns the names of the acts.
@@ -79,7 +95,7 @@ func (r *run) deck() (deck []act) {
 		deck = append(deck, acts[slices.Index(Acts(), name)])
 	}
 	for _, a := range acts {
-		if a.share > 0 && r.random.Float64() < a.share && r.Acts == nil {
+		if (a.share > 0 && r.random.Float64() < a.share || r.has(needs[a.name])) && r.Acts == nil {
 			deck = append(deck, slices.Repeat([]act{a}, a.cards)...)
 		}
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Acts []string
 	// Work, if named, is what the operators do. The default is drawn.
 	Work string
+	// With names the cluster's features.
+	With []string
 	// Dir gets the log and the record.
 	Dir string
 }
@@ -58,6 +60,7 @@ type run struct {
 	logger  *slog.Logger
 	work    work
 	network simnet.Conditions
+	setup   record.Setup
 	// attempts has the replicas to which operators are about to send changes.
 	attempts chan int
 
@@ -69,6 +72,7 @@ type run struct {
 	spoiled    int
 	changes    int
 	leader     int
+	dark       darkness
 	faults     record.Faults
 	violations []check.Violation
 }
@@ -89,9 +93,16 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 	if r.work = draw(r, works...); config.Work != "" {
 		r.work = works[slices.Index(Works(), config.Work)]
 	}
+	r.setup = record.Setup{Simulated: true, Lossless: cluster.Network.Loss == 0, Founded: r.rows(0, lines)}
+	if r.has(withRegions) {
+		r.setup.Vantages, cluster.CollectorsFile = vantages()
+		cluster.LinesFile, cluster.PerLine = linesFile(r.setup.Founded), regionalPerLine
+		r.work.config.LyingRegion = draw(r, "", regionName(r.random.IntN(len(collectorsOfRegion))))
+	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
 		r.Cluster, r.ctx, r.network, r.attempts = c, t.Context(), cluster.Network, make(chan int)
-		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name)
+		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name,
+			"with", r.With, "lying", r.work.config.LyingRegion)
 		r.perform()
 		recorded, err := record.Load(r.recordDir())
 		if err != nil {
@@ -160,7 +171,7 @@ func (r *run) startRecorder() (stop func()) {
 	config := r.work.config
 	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
 	config.Carrier, config.Revise, config.Alertmanager, config.Attempts = true, true, simcluster.AlertmanagerAddress, r.attempts
-	config.Setup = record.Setup{Simulated: true, Lossless: r.network.Loss == 0}
+	config.Setup, config.Dead = r.setup, r.dark.dead
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {
 		config.Aggregators = append(config.Aggregators, a.Address)

@@ -12,7 +12,6 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -36,12 +35,7 @@ func (r *run) insist(operator *client.Client, request func(context.Context, *cli
 // changeInventory retires some lines and adds others. The change takes effect during the acts that follow.
 func (r *run) changeInventory() {
 	r.changes++
-	list := []byte("line,port,node,region\n")
-	for line := 20 * r.changes; line < lines+25*r.changes; line++ {
-		port := line / placement.LinesPerPort
-		node := port / placement.PortsPerNode
-		list = fmt.Appendf(list, "line-%d,port-%d,node-%d,region-%d\n", line, port%placement.PortsPerNode, node, node/placement.NodesPerRegion)
-	}
+	list := linesFile(r.rows(20*r.changes, lines+25*r.changes))
 	operator := r.Operator(r.members...)
 	defer operator.Close()
 	if _, err := operator.Change(r.ctx, client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}); err != nil {

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// mayBeDark reports whether a collector's region was lost while its report on a window was needed, or just before.
+func (c *checker) mayBeDark(collector string, w *window) bool {
+	closed := c.Close(w.Number)
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return f.Effect == record.Dark && f.Name == c.Vantages[collector].Region && f.Start <= max(w.final, closed.Add(cutoff)) && f.End >= closed.Add(-relinking)
+	})
+}
+
+// mayBeAbsent reports whether the cluster need not have had a collector's report on a window, even if it was sent.
+func (c *checker) mayBeAbsent(collector string, w *window) bool {
+	return c.mayBeBanned(collector, w) || c.mayBeDark(collector, w)
+}
+
+// straying is how long a port's faulty lines may take to follow the others to a new committee.
+const straying = 4 * time.Minute
+
+// checkRegions holds each window's placement to docs/regions.md. It reports each rule once.
+func (c *checker) checkRegions(epochs map[uint64]*epoch) {
+	splitSince := map[record.Place]record.Time{}
+	for number := c.First; number <= c.Last && c.Vantages != nil; number++ {
+		w, closed := c.windows[number], c.Close(number)
+		if w == nil || epochs[w.Epoch] == nil {
+			continue
+		}
+		e, places := epochs[w.Epoch], c.placesAt(closed)
+		panelOf, split := map[record.Place]*panel{}, map[record.Place]record.Time{}
+		for _, p := range e.panels {
+			regions := map[string]bool{}
+			for _, line := range p.lines {
+				if place, known := places[line]; known {
+					if other := panelOf[place]; other != nil && other != p {
+						split[place] = cmp.Or(splitSince[place], closed)
+					}
+					regions[place.Region], panelOf[place] = true, p
+				}
+			}
+			if !c.underWay(record.Evacuate, closed) { // An evacuated region gets the right members only step by step.
+				c.checkSeats(number, p, e.perLine, slices.Sorted(maps.Keys(regions)))
+			}
+		}
+		for place, since := range split {
+			if from := closed.Add(-straying); since < from && c.timeline.healthy(from, closed) {
+				c.failOnce(WholePorts, number, "the lines of %v have been on two committees since %v", place, since)
+			}
+		}
+		splitSince = split
+	}
+}
+
+// checkSeats takes a committee whose lines are in some regions.
+func (c *checker) checkSeats(window int64, p *panel, perLine int, regions []string) {
+	if len(regions) > 1 {
+		c.failOnce(Reached, window, "the committee of %s serves %v", p.lines[0], regions)
+	}
+	seats := map[string]int{}
+	for _, member := range p.members {
+		vantage := c.Vantages[member.Collector]
+		if seats[vantage.Region]++; 2*seats[vantage.Region] > perLine {
+			c.failOnce(Spread, window, "%s has most of the seats that test %s", vantage.Region, p.lines[0])
+		}
+		for _, region := range regions {
+			if region != vantage.Region && !slices.Contains(vantage.Reaches, region) {
+				c.failOnce(Reached, window, "%s tests lines of %s, which it does not reach", member.Collector, region)
+			}
+		}
+	}
+}
+
+// placesAt returns the place of each line that has been there for long enough to have moved.
+func (c *checker) placesAt(record.Time) map[string]record.Place {
+	places := map[string]record.Place{}
+	for _, row := range c.Founded {
+		places[row.Line] = row.Place
+	}
+	return places
+}
+
+// underWay reports whether a change of many steps had begun, and was not known to be done.
+func (c *checker) underWay(kind record.Kind, at record.Time) bool {
+	return slices.ContainsFunc(c.Tasks, func(t record.Task) bool { return t.What == string(kind) && t.Began <= at && at <= t.Ended })
+}
