@@ -48,6 +48,8 @@ const (
 	Reached      Rule = "reached"
 	Spread       Rule = "spread"
 	WholePorts   Rule = "whole-ports"
+	SitesApart   Rule = "sites-apart"
+	SafeToStop   Rule = "safe-to-stop"
 	Rekeyed      Rule = "rekeyed"
 	StaysLost    Rule = "stays-lost"
 	ClockNamed   Rule = "clock-named"
@@ -103,6 +105,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	}
 	c.findMissed(epochs, reports)
 	c.checkRegions(epochs)
+	c.checkSites()
 	c.checkOrder()
 	c.checkLateChain()
 	c.checkSweep()
@@ -193,13 +196,13 @@ func (c *checker) checkRecovery() {
 		to := from.Add(patience)
 		disturbed := slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
 			// An aggregator that is yet to be added, or has gone for good, disturbs nothing.
-			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Separates() || f.Effect == record.Slow)
+			return f.Start > ends[0] && f.End != record.Never && f.Start < to && f.End > from && (f.Separates() || f.Effect == record.Slow) && !c.losesSite(f)
 		})
 		if disturbed || to > c.Close(c.Last) {
 			continue
 		}
 		for replica := range c.Aggregators {
-			if !c.timeline.down(replica, to) && !c.timeline.leaves(replica, to) && !c.timeline.recoveredWithin(replica, from, to) {
+			if !c.timeline.down(replica, to) && !c.timeline.leaves(replica, to) && !c.atLostSite(replica, from, to) && !c.timeline.recoveredWithin(replica, from, to) {
 				c.fail(Recovers, 0, "aggregator %d did not serve within %v of %v", replica, patience, from)
 			}
 		}

@@ -60,6 +60,8 @@ type Setup struct {
 	// Simulated says that work takes no time, and Lossless that no packet is lost either.
 	Simulated bool `json:"simulated,omitempty"`
 	Lossless  bool `json:"lossless,omitempty"`
+	// Sites has each aggregator's, if they have any.
+	Sites []string `json:"sites,omitempty"`
 	// Founded is the first inventory.
 	Founded []Row `json:"founded,omitempty"`
 	// Vantages has every collector's, if they have regions. No region may then need half of a committee's seats.

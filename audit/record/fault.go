@@ -103,6 +103,9 @@ func (f Fault) Victims() []int {
 // Stopping names the time that a clean stop takes. It is the start of another fault, and does not count as one.
 const Stopping = "stopping"
 
+// SafeStop names the stop of an aggregator that the status had just called safe to stop.
+const SafeStop = "safe-stop"
+
 // Disturbs reports whether the fault excuses anything of a window.
 func (f Fault) Disturbs() bool { return f.Effect != None && f.Effect != Unpaged && f.Effect != Dark }
 

@@ -64,18 +64,21 @@ var acts = []act{
 	{"outage", 1, 0.05, (*run).longOutage},
 	{"strand", 1, 0, (*run).strandSome},
 	{"region", 4, 0, (*run).loseRegion},
+	{"site", 5, 0, (*run).loseSite},
+	{"safe-stops", 1, 0, (*run).stopWhatIsSafe},
 }
 
 // A cluster may have any of these features.
 const (
 	withRegions = "regions"
+	withSites   = "sites"
 )
 
 // Features returns their names.
-func Features() []string { return []string{withRegions} }
+func Features() []string { return []string{withRegions, withSites} }
 
 // needs has the acts that belong to a feature. A run has either both or neither.
-var needs = map[string]string{"region": withRegions}
+var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites}
 
 func (r *run) has(feature string) bool {
 	return slices.Contains(r.With, feature) || slices.ContainsFunc(r.Acts, func(act string) bool { return feature != "" && needs[act] == feature })
@@ -158,9 +161,10 @@ func (r *run) loseMinority() {
 	undo()
 }
 
-// loseMajority takes any number from three to all.
+// loseMajority takes any number from a majority to all.
 func (r *run) loseMajority() {
-	nodes := r.order()[:3+r.random.IntN(len(r.members)-2)]
+	spared := len(r.voters) / 2
+	nodes := r.order()[:spared+1+r.random.IntN(len(r.members)-spared)]
 	r.aim()
 	undos := []func(){draw(r, fatal...)(r, nodes[:2]), draw(r, fatal...)(r, nodes[2:])}
 	r.hold()

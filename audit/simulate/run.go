@@ -87,7 +87,7 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 	defer log.Close()
 	r.logger = slog.New(slog.NewTextHandler(log, nil))
 	cluster := simcluster.Config{
-		Aggregators: draw(r, 5, 5, 7), Collectors: collectors, PerLine: perLine, Lines: lines, Window: Window, Seed: config.Seed, Log: log,
+		Aggregators: draw(r, 5, 5, 7), Voters: 5, Collectors: collectors, PerLine: perLine, Lines: lines, Window: Window, Seed: config.Seed, Log: log,
 		Network: draw(r, simnet.Conditions{RoundTrip: time.Millisecond}, simnet.Conditions{RoundTrip: 30 * time.Millisecond, Loss: 0.001}),
 	}
 	if r.work = draw(r, works...); config.Work != "" {
@@ -99,10 +99,14 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 		cluster.LinesFile, cluster.PerLine = linesFile(r.setup.Founded), regionalPerLine
 		r.work.config.LyingRegion = draw(r, "", regionName(r.random.IntN(len(collectorsOfRegion))))
 	}
+	if r.has(withSites) {
+		cluster.Aggregators, cluster.Voters, cluster.Sites, r.setup.Sites = votersOnSites, votersOnSites, sites, siteNames()
+	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
 		r.Cluster, r.ctx, r.network, r.attempts = c, t.Context(), cluster.Network, make(chan int)
 		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name,
 			"with", r.With, "lying", r.work.config.LyingRegion)
+		r.members, r.voters = r.Indexes(), r.Indexes()[:cluster.Voters]
 		r.perform()
 		recorded, err := record.Load(r.recordDir())
 		if err != nil {
@@ -145,7 +149,6 @@ func (r *run) between(least, most time.Duration) time.Duration {
 func (r *run) recordDir() string { return filepath.Join(r.Config.Dir, "record") }
 
 func (r *run) perform() {
-	r.members, r.voters = r.Indexes(), r.Indexes()[:5]
 	deck := r.deck()
 	if slices.ContainsFunc(deck, func(a act) bool { return a.name == "replace" }) {
 		r.note(absent, record.Down, []int{r.NewAggregator().Index}, nil)

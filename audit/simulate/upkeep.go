@@ -45,21 +45,21 @@ func (r *run) changeInventory() {
 	r.note("inventory-change", record.None, nil, nil)()
 }
 
-// replaceAggregator adds the spare, promotes it and removes a voter, with a fault during each step.
+// replaceAggregator adds the spare, promotes it and removes a voter of its site, with a fault during each step.
 // The one that was removed runs on for a while.
 func (r *run) replaceAggregator() {
 	spare, home := r.Aggregators[len(r.Aggregators)-1], must.Get(folder.LoadOperator(r.Cluster.Dir))
-	if _, added := home.Member(spare.Index); added || !r.despiteFault(client.Membership{Action: "add", Index: spare.Index, Address: spare.Address}, record.None) {
+	if _, added := home.Member(spare.Index); added || !r.despiteFault(client.Membership{Action: "add", Index: spare.Index, Address: spare.Address, Site: r.siteOf(spare.Index)}, record.None) {
 		return
 	}
-	member := folder.Member{Index: spare.Index, Address: spare.Address}
+	member := folder.Member{Index: spare.Index, Address: spare.Address, Site: r.siteOf(spare.Index)}
 	must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
 	r.faults[slices.IndexFunc(r.faults, func(f record.Fault) bool { return f.Name == absent })].End = record.At(time.Now())
 	r.members = append(r.members, spare.Index)
 	if spare.Start(); !r.settle() || !r.despiteFault(client.Membership{Action: "promote", Index: spare.Index}, record.Joins) {
 		return
 	}
-	old := without(r.order(), without(r.members, r.voters))[:1]
+	old := r.beside(spare.Index, without(r.order(), without(r.members, r.voters)))[:1]
 	if r.voters = append(r.voters, spare.Index); !r.settle() || !r.despiteFault(client.Membership{Action: "remove", Index: old[0]}, record.Leaves) {
 		return
 	}
