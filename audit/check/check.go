@@ -50,6 +50,11 @@ const (
 	WholePorts   Rule = "whole-ports"
 	SitesApart   Rule = "sites-apart"
 	SafeToStop   Rule = "safe-to-stop"
+	EditTaken    Rule = "edit-taken"
+	EditKept     Rule = "edit-kept"
+	Atomic       Rule = "atomic"
+	InForce      Rule = "in-force"
+	Addressed    Rule = "addressed"
 	Rekeyed      Rule = "rekeyed"
 	StaysLost    Rule = "stays-lost"
 	ClockNamed   Rule = "clock-named"
@@ -87,7 +92,10 @@ type checker struct {
 	sightings map[int64]*[stages]sighting
 	// missed has the windows whose late lists an outage may have taken out of turn.
 	missed map[int64]bool
-	result Result
+	// founded has the first inventory, and edits those that may have been made since, by line.
+	founded map[string]record.Row
+	edits   map[string][]*edit
+	result  Result
 }
 
 // Check judges a record. slack is how far apart the clocks of the recorders,
@@ -99,6 +107,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
+	c.collectEdits()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {
 		reports[report.Window] = append(reports[report.Window], report)
@@ -106,6 +115,8 @@ func Check(r *record.Record, slack time.Duration) Result {
 	c.findMissed(epochs, reports)
 	c.checkRegions(epochs)
 	c.checkSites()
+	c.checkExports()
+	c.checkAddresses(epochs)
 	c.checkOrder()
 	c.checkLateChain()
 	c.checkSweep()
@@ -134,6 +145,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		c.checkLate(w, epochs[w.Epoch], reports[number])
 		c.checkTiming(w)
 		c.checkBacklog(w)
+		c.checkInForce(w, epochs[w.Epoch], reports[number])
 		if c.probed() {
 			c.checkOutages(w)
 		} else {

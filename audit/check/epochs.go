@@ -1,15 +1,21 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
 
+// An epoch is a move or an edit. A move can change any seat, and gives every collector a new duty. An edit only adds
+// and retires lines, and gives one only to their committees. Reports under the earlier duties of the same move still count.
+
 // epoch is who tests what, as the collectors were told.
 type epoch struct {
 	perLine int
-	duties  map[string]*record.Duty
+	// move is the number of the latest move.
+	move   uint64
+	duties map[string]*record.Duty
 	// panels groups the collectors that were given the same lines.
 	panels []*panel
 }
@@ -17,36 +23,136 @@ type epoch struct {
 type panel struct {
 	lines   []string
 	members []*record.Duty
+	// revisions has the committee's lines in each of its duties under the move.
+	revisions map[uint64][]string
 }
 
 func (e *epoch) lies(collector string) bool {
 	return e.duties[collector] != nil && e.duties[collector].Lies
 }
 
-func (c *checker) epochs() map[uint64]*epoch {
-	epochs := map[uint64]*epoch{}
-	for i := range c.Duties {
-		duty := &c.Duties[i]
-		if epochs[duty.Epoch] == nil {
-			epochs[duty.Epoch] = &epoch{perLine: c.PerLine, duties: map[string]*record.Duty{}}
+// takes reports whether a report on a window of this epoch names a duty that counts.
+func (e *epoch) takes(w *window, r record.Report) bool {
+	return e.move <= r.Epoch && r.Epoch <= w.Epoch
+}
+
+// relist returns a report with the positions of the panel's lines. It has no data on those that its duty lacked.
+func (p *panel) relist(r record.Report) record.Report {
+	listed := p.revisions[r.Epoch]
+	if slices.Equal(listed, p.lines) {
+		return r
+	}
+	sent := r
+	r.Lines, r.P, r.NoData, r.Faulty = nil, nil, nil, nil
+	for i, line := range p.lines {
+		at := slices.Index(listed, line)
+		if at < 0 || slices.Contains(sent.NoData, uint32(at)) {
+			r.NoData = append(r.NoData, uint32(i))
+		} else if j := slices.Index(sent.Lines, uint32(at)); j >= 0 {
+			r.Lines, r.P = append(r.Lines, uint32(i)), append(r.P, sent.P[j])
 		}
-		e := epochs[duty.Epoch]
-		e.duties[duty.Collector] = duty
-		if at := slices.IndexFunc(e.panels, func(p *panel) bool { return slices.Equal(p.lines, duty.Lines) }); at >= 0 {
-			e.panels[at].members = append(e.panels[at].members, duty)
-		} else if len(duty.Lines) > 0 {
-			e.panels = append(e.panels, &panel{duty.Lines, []*record.Duty{duty}})
+		if at >= 0 && slices.Contains(sent.Faulty, uint32(at)) {
+			r.Faulty = append(r.Faulty, uint32(i))
 		}
 	}
-	for number, e := range epochs {
-		if at := slices.IndexFunc(c.Tables, func(t record.Table) bool { return t.Epoch == number }); at >= 0 {
-			e.perLine = c.Tables[at].PerLine
-			c.checkTable(c.Tables[at], e)
-		} else if c.decidedUnder(number) && !c.probed() {
-			c.checkSizes(number, e)
+	return r
+}
+
+// epochs returns those under which a window was decided.
+func (c *checker) epochs() map[uint64]*epoch {
+	moves, epochs := c.moves(), map[uint64]*epoch{}
+	for _, w := range c.windows {
+		at, _ := slices.BinarySearchFunc(moves, w.Epoch+1, func(e *epoch, number uint64) int { return int(e.move) - int(number) })
+		if at == 0 || epochs[w.Epoch] != nil {
+			continue
+		}
+		e := moves[at-1].asOf(w.Epoch)
+		epochs[w.Epoch] = e
+		listed := false
+		for _, table := range c.Tables {
+			if table.Epoch >= e.move && (at == len(moves) || table.Epoch < moves[at].move) {
+				e.perLine, listed = table.PerLine, true
+			}
+			if table.Epoch == w.Epoch {
+				c.checkTable(table, e)
+			}
+		}
+		if !listed && c.decidedUnder(w.Epoch) && !c.probed() {
+			c.checkSizes(w.Epoch, e)
 		}
 	}
 	return epochs
+}
+
+// moves returns each move, in order, with the duties of the edits that followed it.
+func (c *checker) moves() (moves []*epoch) {
+	byEpoch := map[uint64][]*record.Duty{}
+	for i, duty := range c.Duties {
+		byEpoch[duty.Epoch] = append(byEpoch[duty.Epoch], &c.Duties[i])
+	}
+	for _, number := range slices.Sorted(maps.Keys(byEpoch)) {
+		duties := byEpoch[number]
+		// Only a move is announced, but an outage can keep that from every collector.
+		if moves == nil || slices.ContainsFunc(duties, func(d *record.Duty) bool { return d.Announced || c.reseats(moves[len(moves)-1], d) }) {
+			moves = append(moves, &epoch{perLine: c.PerLine, move: number, duties: map[string]*record.Duty{}})
+		}
+		for _, duty := range duties {
+			if !moves[len(moves)-1].add(duty) {
+				c.fail(Seated, 0, "in epoch %d, %s was given other lines than the rest of its committee", number, duty.Collector)
+			}
+		}
+	}
+	return moves
+}
+
+// reseats reports whether a duty has a line that another committee had under a move, and that no edit has retired.
+func (c *checker) reseats(move *epoch, duty *record.Duty) bool {
+	if move.duties[duty.Collector] == nil {
+		return false
+	}
+	own := setOf(duty.Lines)
+	return slices.ContainsFunc(move.panels, func(p *panel) bool {
+		return !p.seats(duty.Collector) && slices.ContainsFunc(p.revisions[move.move], func(line string) bool { return own[line] && !c.everRetired(line) })
+	})
+}
+
+func (p *panel) seats(collector string) bool {
+	return slices.ContainsFunc(p.members, func(d *record.Duty) bool { return d.Collector == collector })
+}
+
+// add puts a duty on one panel with its collector's other duties, and with all that have the same lines. It reports whether they agree.
+func (e *epoch) add(duty *record.Duty) bool {
+	joined := &panel{revisions: map[uint64][]string{duty.Epoch: duty.Lines}}
+	e.panels = slices.DeleteFunc(e.panels, func(p *panel) bool {
+		same := p.seats(duty.Collector) || len(duty.Lines) > 0 && slices.Equal(p.revisions[duty.Epoch], duty.Lines)
+		if same {
+			joined.members = append(joined.members, p.members...)
+			maps.Copy(joined.revisions, p.revisions)
+		}
+		return same
+	})
+	if e.duties[duty.Collector] == nil {
+		e.duties[duty.Collector], joined.members = duty, append(joined.members, duty)
+	}
+	e.panels = append(e.panels, joined)
+	return slices.Equal(joined.revisions[duty.Epoch], duty.Lines)
+}
+
+// asOf returns a move with the lines that its panels had in an epoch.
+func (e *epoch) asOf(number uint64) *epoch {
+	edited := &epoch{perLine: e.perLine, move: e.move, duties: e.duties}
+	for _, p := range e.panels {
+		var newest uint64
+		for revision := range p.revisions {
+			if revision <= number {
+				newest = max(newest, revision)
+			}
+		}
+		if lines := p.revisions[newest]; len(lines) > 0 {
+			edited.panels = append(edited.panels, &panel{lines, p.members, p.revisions})
+		}
+	}
+	return edited
 }
 
 func (c *checker) decidedUnder(epoch uint64) bool {

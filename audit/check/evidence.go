@@ -49,7 +49,11 @@ type testimony struct {
 func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) []testimony {
 	lines := make([]testimony, len(p.lines))
 	for _, member := range p.members {
-		c.hearMember(w, member, reports[member.Collector], !c.mayBeAbsent(member.Collector, w), lines)
+		var sent []record.Report
+		for _, report := range reports[member.Collector] {
+			sent = append(sent, p.relist(report))
+		}
+		c.hearMember(w, member, sent, !c.mayBeAbsent(member.Collector, w), lines)
 	}
 	return lines
 }
@@ -72,6 +76,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 	for i := range lines {
 		t, early, later := &lines[i], math.Inf(1), math.Inf(1) // no verdict
 		swift, timely, abstained := false, false, !counts
+		weakest := 0.0 // After an edit an honest collector may report twice, and either report may count.
 		for r, report := range reports {
 			value := said[r][i]
 			abstained = abstained || value > 1
@@ -81,18 +86,22 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			if report.Sent <= w.final.Add(c.slack) {
 				later = min(later, value)
 			}
-			t.couldBeClear += one(owed && value <= clearP)
-			t.honestClear += one(owed && value <= clearP && cmp.Or(report.First, report.Sent) <= inTime)
-			if owed && value <= member.Cut && cmp.Or(report.First, report.Sent) <= inTime {
-				if t.timelyP = append(t.timelyP, value); report.Sent <= closed.Add(prompt) {
-					t.promptP = append(t.promptP, value)
-				}
-			}
+			weakest = max(weakest, value)
 			// A liar's flood in JSON is costly to read. It may be read last, so it need not be in time for the set.
 			if flood := member.Lies && member.JSON && 2*len(report.Lines) > len(lines); counts && report.Sent <= closed.Add(prompt) && !flood {
 				swift = swift || value <= 1
 			}
 			timely = timely || counts && report.Sent <= inTime
+		}
+		if owed && len(reports) > 0 {
+			made := cmp.Or(reports[0].First, reports[0].Sent)
+			t.couldBeClear += one(weakest <= clearP)
+			t.honestClear += one(weakest <= clearP && made <= inTime)
+			if weakest <= member.Cut && made <= inTime {
+				if t.timelyP = append(t.timelyP, weakest); reports[0].Sent <= closed.Add(prompt) {
+					t.promptP = append(t.promptP, weakest)
+				}
+			}
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
 		t.prompt += one(swift)
@@ -166,7 +175,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	for _, report := range reports {
 		if excluded[report.Collector] {
 			c.result.Excluded++
-		} else if report.Epoch == w.Epoch {
+		} else if e.takes(w, report) {
 			byCollector[report.Collector] = append(byCollector[report.Collector], report)
 		} else if !e.lies(report.Collector) && !c.mayBeDark(report.Collector, w) {
 			untold = report.Collector
@@ -185,6 +194,9 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
 		revoked := max(0, e.perLine-len(p.members)) // Such a member keeps its seat, and is told of no new epoch.
 		for i, t := range c.hear(w, p, byCollector) {
+			if h.mayBeRetired(p.lines[i]) {
+				continue
+			}
 			t.abstained, t.unrefuted = t.abstained+revoked, t.unrefuted+revoked
 			h.judge(p.lines[i], t)
 			h.noteEvidence(p.lines[i], t, p.members[0].Cut)
@@ -199,6 +211,11 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		h.fail(BlindNamed, "it counts %d degraded lines, and %d lacked a third of their verdicts", w.Degraded, h.degraded)
 	}
 	h.count(len(w.Alerts) + len(h.late))
+}
+
+// mayBeRetired reports whether an edit of which no collector heard in time can have taken a line that the window does not name.
+func (h *hearing) mayBeRetired(line string) bool {
+	return h.everRetired(line) && h.presence(line, h.window.Number) != present && !h.window.alerts(line) && !h.window.late.alerts(line)
 }
 
 // ownersOf returns a panel's owners, as its first reporter knew them.

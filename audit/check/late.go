@@ -55,7 +55,7 @@ func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bo
 		return false
 	}
 	for _, r := range reports {
-		if r.Sent < closed.Add(cutoff-time.Second) && r.Epoch == w.Epoch && !mayBeRefused(e.duties[r.Collector]) && !c.mayBeAbsent(r.Collector, w) {
+		if r.Sent < closed.Add(cutoff-time.Second) && e.takes(w, r) && !mayBeRefused(e.duties[r.Collector]) && !c.mayBeAbsent(r.Collector, w) {
 			sent[r.Collector] = true
 		}
 	}

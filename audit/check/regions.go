@@ -77,15 +77,6 @@ func (c *checker) checkSeats(window int64, p *panel, perLine int, regions []stri
 	}
 }
 
-// placesAt returns the place of each line that has been there for long enough to have moved.
-func (c *checker) placesAt(record.Time) map[string]record.Place {
-	places := map[string]record.Place{}
-	for _, row := range c.Founded {
-		places[row.Line] = row.Place
-	}
-	return places
-}
-
 // underWay reports whether a change of many steps had begun, and was not known to be done.
 func (c *checker) underWay(kind record.Kind, at record.Time) bool {
 	return slices.ContainsFunc(c.Tasks, func(t record.Task) bool { return t.What == string(kind) && t.Began <= at && at <= t.Ended })

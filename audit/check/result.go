@@ -26,6 +26,8 @@ type Result struct {
 	// Excluded counts the reports that had to count as missing.
 	Confirmed       map[record.Kind]int
 	Looks, Excluded int
+	// Edits were confirmed, and UnansweredEdits may have been made. Addresses counts those that had to reach a collector in time.
+	Edits, UnansweredEdits, Exports, Addresses int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
 	// WeakFaults counts likewise those that had to alert and were not clear. MissedWeakFaults of them were in windows with no set.
@@ -96,6 +98,10 @@ func (r *Result) Add(name string, other Result) {
 	r.PageDelays = append(r.PageDelays, other.PageDelays...)
 	r.Abandoned += other.Abandoned
 	r.Lost += other.Lost
+	r.Edits += other.Edits
+	r.UnansweredEdits += other.UnansweredEdits
+	r.Exports += other.Exports
+	r.Addresses += other.Addresses
 	r.Looks += other.Looks
 	r.Excluded += other.Excluded
 	r.Faults, r.Confirmed, r.Excused = sum(r.Faults, other.Faults), sum(r.Confirmed, other.Confirmed), sum(r.Excused, other.Excused)
@@ -125,6 +131,9 @@ func (r Result) Print(w io.Writer, most int) {
 		r.Windows, r.Deferred, r.Abandoned, r.OldEpoch, r.Lost)
 	if len(r.Confirmed) > 0 {
 		fmt.Fprintf(w, "changes  %s; %d looks at them, %d reports excluded\n", list(r.Confirmed), r.Looks, r.Excluded)
+	}
+	if r.Edits > 0 {
+		fmt.Fprintf(w, "edits     %d confirmed, %d with no answer; %d exports, %d addresses due at collectors\n", r.Edits, r.UnansweredEdits, r.Exports, r.Addresses)
 	}
 	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
 	fmt.Fprintf(w, "          %d weak faults that had to alert, %d of them in windows with no set\n", r.WeakFaults, r.MissedWeakFaults)

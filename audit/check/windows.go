@@ -205,7 +205,7 @@ func (c *checker) checkHeld(w *window, e *epoch, reports []record.Report) {
 	}
 	closed, reported := c.Close(w.Number), map[string]bool{}
 	for _, r := range reports {
-		if r.Sent <= closed.Add(prompt) && r.Epoch == w.Epoch && !c.mayBeAbsent(r.Collector, w) {
+		if r.Sent <= closed.Add(prompt) && e.takes(w, r) && !c.mayBeAbsent(r.Collector, w) {
 			reported[r.Collector] = true
 		}
 	}

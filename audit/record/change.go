@@ -16,6 +16,9 @@ const (
 	// Retain has no subject.
 	Retain Kind = "retain"
 
+	// EditLines has a serial number as its subject.
+	EditLines Kind = "edit"
+
 	// These have a collector as their subject.
 	Quarantine Kind = "quarantine"
 	Release    Kind = "release"

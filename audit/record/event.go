@@ -39,6 +39,9 @@ type Event struct {
 	Setting *Setting `json:"setting,omitempty"`
 	Task    *Task    `json:"task,omitempty"`
 	Pager   *Pager   `json:"pager,omitempty"`
+	Edit    *Edit    `json:"edit,omitempty"`
+	Export  *Export  `json:"export,omitempty"`
+	Told    *Told    `json:"told,omitempty"`
 	Span    *Span    `json:"span,omitempty"`
 }
 
@@ -80,7 +83,7 @@ type Span struct {
 	Last  int64 `json:"last"`
 }
 
-// Duty is what a collector was assigned in an epoch.
+// Duty is what a collector was assigned from an epoch on.
 type Duty struct {
 	Collector string   `json:"collector"`
 	Lies      bool     `json:"lies,omitempty"`
@@ -89,6 +92,8 @@ type Duty struct {
 	Lines     []string `json:"lines"`
 	// JSON says that it posts its reports, and uses no binary link.
 	JSON bool `json:"json,omitempty"`
+	// Announced says that it was first given as the next duty.
+	Announced bool `json:"announced,omitempty"`
 	Vantage
 }
 

@@ -100,6 +100,9 @@ type Record struct {
 	Settings                        []Setting
 	Tasks                           []Task
 	Pagers                          []Pager
+	Edits                           []Edit
+	Exports                         []Export
+	Told                            []Told
 	Faults                          []Fault
 	Outages                         []Outage
 }
@@ -191,6 +194,12 @@ func (r *Record) add(e Event) error {
 		r.Tasks = append(r.Tasks, *e.Task)
 	case e.Pager != nil:
 		r.Pagers = append(r.Pagers, *e.Pager)
+	case e.Edit != nil:
+		r.Edits = append(r.Edits, *e.Edit)
+	case e.Export != nil:
+		r.Exports = append(r.Exports, *e.Export)
+	case e.Told != nil:
+		r.Told = append(r.Told, *e.Told)
 	case e.Look != nil:
 		r.Looks = append(r.Looks, *e.Look)
 	}

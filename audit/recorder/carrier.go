@@ -19,13 +19,8 @@ func lineNamed(name string) line {
 // Others have faults of one window, or of a few minutes. Now and then a port fails, a line at a time.
 func (s Script) onCarrier(window int64, l line) condition {
 	const episode = 60 // windows
-	switch place := (l.number*617 + s.Seed) % 1000; {
-	case place < 3:
-		return plain
-	case place < 23:
-		return off
-	case place < 25:
-		return partial
+	if always := s.standing(l); always != normal {
+		return always
 	}
 	age, era := window%episode, uint64(window/episode)
 	if s.draw("port", era, l.number/placement.LinesPerPort) < 0.02 && age < episode/2 && int64(l.number%placement.LinesPerPort) <= age*age/4 {
@@ -41,6 +36,19 @@ func (s Script) onCarrier(window int64, l line) condition {
 		return weak
 	case u > 0.995:
 		return patchy
+	}
+	return normal
+}
+
+// standing returns the condition of a line that has the same in every window, or else normal.
+func (s Script) standing(l line) condition {
+	switch place := (l.number*617 + s.Seed) % 1000; {
+	case place < 3:
+		return plain
+	case place < 23:
+		return off
+	case place < 25:
+		return partial
 	}
 	return normal
 }

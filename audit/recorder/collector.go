@@ -54,7 +54,7 @@ type collector struct {
 	// stop ends its playing, and unlink its links.
 	stop, unlink context.CancelFunc
 	// noted holds the epochs whose duties are in the record.
-	noted map[uint64]bool
+	noted sync.Map
 	// revises makes it keep its honest reports, by window, in case their epoch proves to be over.
 	revises bool
 	kept    sync.Map
@@ -70,6 +70,7 @@ func (c *collector) leave() {
 func (c *collector) play(ctx context.Context, first int64) {
 	var late sync.WaitGroup
 	defer late.Wait()
+	late.Go(func() { c.watch(ctx) })
 	schedule := c.uplink.Assignment().Schedule()
 	for window := first; pace.Sleep(ctx, schedule.Close(window).Sub(c.uplink.Now())); window++ {
 		assignment := c.uplink.Assignment()
@@ -77,7 +78,7 @@ func (c *collector) play(ctx context.Context, first int64) {
 			c.uplink.SendWarmupReport(wire.Report{Epoch: next.Epoch, Window: window})
 		}
 		duty := assignment.For(window)
-		c.note(duty)
+		c.note(assignment, duty)
 		c.revise(assignment, window-schedule.Horizon())
 		switch delay, sends := c.script.delay(window, c.seat); {
 		case !sends || len(duty.Lines) == 0 || window < duty.FirstWindow:
@@ -89,14 +90,6 @@ func (c *collector) play(ctx context.Context, first int64) {
 				c.report(schedule, duty, window)
 			})
 		}
-	}
-}
-
-func (c *collector) note(duty *wire.Duty) {
-	if !c.noted[duty.Epoch] {
-		c.noted[duty.Epoch] = true
-		_, posts := c.uplink.(*poster)
-		c.out.Write(record.Event{Duty: &record.Duty{Collector: c.name, Lies: c.lies, Epoch: duty.Epoch, Cut: duty.Cut, Lines: duty.Lines, JSON: posts, Vantage: c.vantage}})
 	}
 }
 
@@ -138,7 +131,7 @@ func (c *collector) revise(assignment *wire.Assignment, horizon int64) {
 		if duty := assignment.For(report.Window); report.Window <= horizon {
 			c.kept.Delete(report.Window)
 		} else if duty.Epoch > report.Epoch && report.Window >= duty.FirstWindow && len(duty.Lines) > 0 {
-			c.note(duty)
+			c.note(assignment, duty)
 			c.verdicts(duty, report.Window, cmp.Or(report.First, report.Sent))
 		}
 	}

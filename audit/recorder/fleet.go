@@ -49,7 +49,7 @@ func (f *fleet) connect(ctx context.Context, seats []seat) error {
 // link starts connecting the collector of the last seat.
 func (f *fleet) link() (*collector, error) {
 	index := len(f.seats) - 1
-	c := &collector{seat: f.seats[index], script: f.script(), out: f.out, addresses: f.addresses, noted: map[uint64]bool{}, revises: f.Revise}
+	c := &collector{seat: f.seats[index], script: f.script(), out: f.out, addresses: f.addresses, revises: f.Revise}
 	own, err := folder.LoadCollector(folder.CollectorDir(f.Dir, c.name))
 	if err != nil {
 		return nil, err

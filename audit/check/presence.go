@@ -1,0 +1,109 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// inForce is the number of windows that may close, after an edit is confirmed, until one must have its lines.
+const inForce = 3
+
+// presence is whether the edits so far have a line in a window's inventory.
+type presence int
+
+const (
+	absent presence = iota
+	present
+	// uncertain is for an edit that need not be in force yet, or whose answer was lost.
+	uncertain
+)
+
+func (c *checker) presence(line string, window int64) presence {
+	state := presence(one(c.founded[line].Line != ""))
+	for _, e := range c.edits[line] {
+		switch made := presence(one(e.row(line).Line != "")); {
+		case e.confirmed != record.Never && window >= c.LastClosed(e.confirmed.Add(c.slack))+inForce:
+			state = made
+		case window >= cmp.Or(e.FirstWindow, c.LastClosed(e.Began.Add(-c.slack))+1) && state != made:
+			state = uncertain
+		}
+	}
+	return state
+}
+
+func (c *checker) everRetired(line string) bool {
+	return slices.ContainsFunc(c.edits[line], func(e *edit) bool { return slices.Contains(e.Retire, line) })
+}
+
+// checkInForce wants a window to name no line that is absent. Unless collectors were disturbed, they must have been told of each that is present.
+func (c *checker) checkInForce(w *window, e *epoch, reports []record.Report) {
+	if len(c.edits) == 0 || e == nil || w.blind == nil {
+		return
+	}
+	named := slices.Clone(w.blind.Lines)
+	for _, a := range slices.Concat(w.Alerts, cmp.Or(w.late, new(document)).Alerts) {
+		named = append(named, a.Line)
+	}
+	for _, line := range named {
+		if c.presence(line, w.Number) == absent {
+			c.failOnce(InForce, w.Number, "it names %s, which had been retired, or had yet to be added", line)
+		}
+	}
+	// A line that no panel is known to have may be in a duty that came and went while collectors were away. It is then blind.
+	tested, undisturbed := map[string]bool{}, c.undisturbed(w, c.Close(w.Number))
+	if !undisturbed {
+		tested = setOf(w.blind.Lines)
+	}
+	for _, p := range e.panels {
+		for _, line := range p.lines {
+			tested[line] = true
+		}
+		for _, r := range reports {
+			if !undisturbed || !e.takes(w, r) || !p.seats(r.Collector) || c.mayBeAbsent(r.Collector, w) || slices.Equal(p.revisions[r.Epoch], p.lines) {
+				continue
+			}
+			known := setOf(p.revisions[r.Epoch])
+			if at := slices.IndexFunc(p.lines, func(line string) bool { return !known[line] && c.presence(line, w.Number) == present }); at >= 0 {
+				c.failOnce(InForce, w.Number, "%s had not been told of %s", r.Collector, p.lines[at])
+			}
+		}
+	}
+	want := func(line string) {
+		if !tested[line] && c.presence(line, w.Number) == present {
+			c.failOnce(InForce, w.Number, "%s is in the inventory, and no collector tests it", line)
+		}
+	}
+	for line := range c.founded {
+		want(line)
+	}
+	for line := range c.edits {
+		want(line)
+	}
+}
+
+// placesAt returns the place of each line that began there, or has been there for long enough to have moved to its committee.
+func (c *checker) placesAt(at record.Time) map[string]record.Place {
+	places := map[string]record.Place{}
+	for line, row := range c.founded {
+		places[line] = row.Place
+	}
+	for line, edits := range c.edits {
+		place, known := places[line]
+		settled := true
+		for _, e := range edits {
+			switch row := e.row(line); {
+			case row.Line == "" || e.Began > at:
+			case !known || e.confirmed < at.Add(-taskLimit):
+				place, known, settled = row.Place, true, true
+			case row.Place != place:
+				settled = false
+			}
+		}
+		if places[line] = place; !known || !settled {
+			delete(places, line)
+		}
+	}
+	return places
+}
