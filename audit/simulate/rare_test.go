@@ -19,3 +19,10 @@ func TestRareActsKeepThePromises(t *testing.T) {
 		"a majority that reaches no collector":          once(6, "strand"),
 	})
 }
+
+func TestRegionsAndSitesKeepThePromises(t *testing.T) {
+	keepThePromises(t, map[string]Config{
+		"a region goes dark":           {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"region"}},
+		"a site is lost, then a voter": {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"site"}},
+	})
+}
