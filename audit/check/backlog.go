@@ -49,7 +49,7 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		case c.interrupted(number):
 		case unread && number <= c.Last && gone == 0, !unread && w.late.Status != "deferred", min(openUntil, behindUntil) < closed.Add(-c.slack):
 			continue
-		case c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
+		case w != nil && c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
 			continue
 		}
 		if c.missed[number] = true; w != nil {

@@ -173,7 +173,7 @@ func (c *checker) checkSizes(number uint64, e *epoch) {
 	}
 }
 
-// checkTable wants each line to have one whole committee, as the table lists it. Only a revoked member may not have been told.
+// checkTable wants each line to have one whole committee, as the table lists it. Only a member that was revoked or cut off may not have been told.
 // The record lacks what real collectors were told.
 func (c *checker) checkTable(table record.Table, e *epoch) {
 	if !c.decidedUnder(table.Epoch) {
@@ -190,7 +190,9 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		if at := slices.IndexFunc(table.Committees, func(names []string) bool { return slices.Contains(names, p.members[0].Collector) }); at >= 0 {
 			seats = table.Committees[at]
 		}
-		told := slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return e.duties[name] == nil && (c.probed() || c.mayBeRevoked(name)) })
+		told := slices.DeleteFunc(slices.Clone(seats), func(name string) bool {
+			return e.duties[name] == nil && (c.probed() || c.mayBeRevoked(name) || c.darkDuring(name, table.Epoch))
+		})
 		if len(seats) != table.PerLine || len(told) != len(p.members) ||
 			slices.ContainsFunc(p.members, func(d *record.Duty) bool { return !slices.Contains(told, d.Collector) }) {
 			c.fail(Seated, 0, "in epoch %d, %d collectors were told to test %s, of a committee of %d that is listed as %v",

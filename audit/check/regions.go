@@ -17,6 +17,16 @@ func (c *checker) mayBeDark(collector string, w *window) bool {
 	})
 }
 
+// darkDuring reports whether a collector may have been cut off for all of an epoch.
+func (c *checker) darkDuring(collector string, epoch uint64) bool {
+	for _, w := range c.windows {
+		if w.Epoch == epoch && !c.mayBeDark(collector, w) {
+			return false
+		}
+	}
+	return true
+}
+
 // mayBeAbsent reports whether the cluster need not have had a collector's report on a window, even if it was sent.
 func (c *checker) mayBeAbsent(collector string, w *window) bool {
 	return c.mayBeBanned(collector, w) || c.mayBeDark(collector, w)
