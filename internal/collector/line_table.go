@@ -36,12 +36,7 @@ func newLineTable(a *wire.Assignment) lineTable {
 	for i, name := range r.lines {
 		r.index[name] = i
 	}
-	r.displaced = map[string]bool{}
-	for _, duty := range a.Duties() {
-		for _, name := range duty.Displaced {
-			r.displaced[name] = true
-		}
-	}
+	r.displaced = displacedIn(a)
 	if a.Next == nil {
 		return r
 	}
@@ -65,6 +60,9 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	if window := a.Schedule().Window; window != c.config.Window {
 		return fmt.Errorf("the cluster's window is %v, and this collector's is %v", window, c.config.Window)
 	}
+	if c.adoptFacts(a) {
+		return nil
+	}
 	r := newLineTable(a)
 	c.mu.Lock()
 	kept := c.memory.Move(r.index, c.now())
@@ -73,6 +71,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		c.detector.SetLines(r.lines)
 		c.generation++
 	}
+	c.voidOldAddresses(r)
 	c.lineTable = r
 	if starting {
 		c.running = c.now()

@@ -75,6 +75,9 @@ type series struct {
 	Paced    bool
 	Answered int64
 
+	// readdressed is when its line last got a new address, or 0: see readdress.go.
+	readdressed int64
+
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
@@ -92,6 +95,9 @@ func noReading(v float64) bool {
 
 // test tests samples that are newer than the series' last, and learns from them.
 func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) {
+	if samples = s.sinceReaddressed(samples, at); len(samples) == 0 {
+		return
+	}
 	r := &s.Reader
 	lapsed := r.LastTime != 0 && s.Until < at.start
 	unwatched := s.unwatched || lapsed

@@ -145,6 +145,8 @@ type Answer struct {
 // A Prober probes a host's lines.
 type Prober struct {
 	Config
+	unusable int // targets that have no address
+
 	clock
 	started time.Time
 	wake    time.Duration // when the next round is due

@@ -56,7 +56,8 @@ func (p *Prober) aim(targets []Target) {
 		}
 	}
 	heap.Init(&p.queue)
-	if len(unusable) > 0 {
+	warned := p.unusable
+	if p.unusable = len(unusable); p.unusable > 0 && warned == 0 || p.unusable > 2*warned {
 		p.Logger.Warn("some lines are not probed: give each an address of its own in the inventory, which for tcp is IP:PORT", "count", len(unusable), "example", unusable[0])
 	}
 }

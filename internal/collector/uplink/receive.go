@@ -32,6 +32,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 			u.onAssignment(l, assignment)
 		}
 		return err
+	case wire.KindFacts:
+		return u.onFacts(l, body)
 	case wire.KindAnchors:
 		return u.onAnchors(l, body)
 	case wire.KindWhy:

@@ -56,6 +56,8 @@ type Assignment struct {
 	// Revision grows whenever any assignment may have changed.
 	Revision uint64 `json:"revision"`
 	Next     *Duty  `json:"next,omitempty"`
+
+	fetched *Assignment // the one from which it was Amended, if any
 }
 
 // Schedule returns the cluster's schedule.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 )
@@ -39,7 +40,7 @@ func (a *Assignment) Amended(f Facts) *Assignment {
 		byName[line.Line] = line
 	}
 	amended := *a
-	if amended.Revision = f.To; a.Next != nil {
+	if amended.Revision, amended.fetched = f.To, cmp.Or(a.fetched, a); a.Next != nil {
 		amended.Next = new(*a.Next)
 	}
 	for _, d := range amended.Duties() {
@@ -52,6 +53,11 @@ func (a *Assignment) Amended(f Facts) *Assignment {
 		}
 	}
 	return &amended
+}
+
+// Amends reports whether an assignment came from another by Amended alone.
+func (a *Assignment) Amends(other *Assignment) bool {
+	return other != nil && a.fetched != nil && a.fetched == cmp.Or(other.fetched, other)
 }
 
 // SetFacts enters the facts of the line at a position, which must not be among the Displaced yet.

@@ -53,6 +53,7 @@ type Config struct {
 	Inventory int
 	Seed      uint64
 	Liars     Liars
+	Leases    Leases
 	NoTips    bool
 	// Every is the members' fixed time between probes, if any. StateLimits has the inventory give each modem's limit.
 	Every       time.Duration
@@ -133,6 +134,7 @@ func New(config Config) *Committee {
 func (c *Committee) Next() []Verdict {
 	for end := c.Now + Window; c.Now < end; {
 		c.Now += step
+		c.announce()
 		c.lie()
 		c.passTips()
 		for _, m := range c.members {

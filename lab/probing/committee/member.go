@@ -61,7 +61,7 @@ func (m *member) Targets() (targets []probe.Target, changed bool) {
 		return nil, false
 	}
 	for line, name := range m.c.names {
-		target := probe.Target{Line: name, Address: access.Address(line).String(), Seat: m.seat, Seats: m.c.Seats}
+		target := probe.Target{Line: name, Address: m.c.address(line, m.c.Now-m.c.Leases.Lag).String(), Seat: m.seat, Seats: m.c.Seats}
 		if m.c.StateLimits {
 			target.Limit = m.c.Lines[line].StatedLimit()
 		}
@@ -104,6 +104,9 @@ func (m *member) Tips() (tips []probe.Tip) {
 
 func (m *member) Send(number uint64, to netip.AddrPort) error {
 	m.sent++
+	if to.Addr() != m.c.address(access.LineAt(to.Addr()), m.c.Now) {
+		return nil
+	}
 	if delay, answered := m.c.Lines[access.LineAt(to.Addr())].Ping(m.c.Now); answered {
 		m.answers = append(m.answers, comingAnswer{probe.Answer{Number: number, From: to.Addr(), Took: delay}, m.c.Now + delay})
 	}

@@ -1,0 +1,40 @@
+package collector
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func TestANewAddressIsATargetAtOnceAndVoidsAPollersLossesAtTheOld(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 10))
+		a.Addresses = slices.Repeat([]string{"192.0.2.1"}, 10)
+		b := newBench(t, t.TempDir(), a)
+		probe := func(seconds int, silent ...string) {
+			for range seconds {
+				for _, line := range a.Lines {
+					b.write("probe,line=%s success=%d", line, map[bool]int{false: 1}[slices.Contains(silent, line)])
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		probe(300)
+		probe(9, "L0", "L1")
+		b.assign(a.Amended(wire.Facts{To: 1, Lines: []wire.LineFacts{{Line: "L0", Address: "192.0.2.7"}, {Line: "L2", Displaced: true}}}))
+		if targets := request(b.handler, http.MethodGet, "/targets", "").Body.String(); !strings.Contains(targets, `["192.0.2.7"],"labels":{"line":"L0"}`) || strings.Contains(targets, "L2") {
+			t.Errorf("the targets are %s", targets)
+		}
+		probe(3, "L1")
+		b.stop()
+		if last := b.reports[len(b.reports)-1]; !slices.Equal(last.Lines, []uint32{1}) || !slices.Equal(last.NoData, []uint32{2}) {
+			t.Errorf("the report is %+v", last)
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package uplink
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+func TestFactsNeedNoFetchUnlessSomeWereMissed(t *testing.T) {
+	scenario(t, func(c *cluster) { c.next = &wire.Duty{Epoch: 2, Lines: []string{"A", "B"}} }, func(t *testing.T, c *cluster) {
+		tell := func(from, to uint64, address string, revision uint64, fetches int, addresses ...string) {
+			t.Helper()
+			c.locked(func() { c.revision, c.fetches = max(c.revision, to), 0 })
+			c.tell("a", wire.Facts{From: from, To: to, Lines: []wire.LineFacts{{Line: "B", Address: address}}}.Frame())
+			time.Sleep(2 * time.Second)
+			c.locked(func() {
+				if got := c.uplink.Assignment(); c.seen[len(c.seen)-1] != revision || c.fetches != fetches || !slices.Equal(got.Next.Addresses, addresses) {
+					t.Errorf("facts %d to %d left revision %d with %q, after %d fetches", from, to, got.Revision, got.Next.Addresses, c.fetches)
+				}
+			})
+		}
+		first := c.uplink.Assignment()
+		tell(1, 5, "192.0.2.5", 5, 0, "", "192.0.2.5")
+		tell(1, 3, "192.0.2.3", 5, 0, "", "192.0.2.5")
+		tell(3, 7, "192.0.2.7", 7, 0, "", "192.0.2.7")
+		tell(8, 9, "192.0.2.9", 9, 1)
+		if first.Next.Addresses != nil {
+			t.Error("the shared assignment was changed")
+		}
+	})
+}
