@@ -15,11 +15,12 @@ type adminCommands struct {
 }
 
 type changingCommands struct {
-	Apply   applyCommand   `cmd:"" help:"Apply a new inventory of lines or collectors."`
-	Changes changesCommand `cmd:"" help:"Show, await, force or cancel the changes under way."`
-	Admin   adminCommand   `cmd:"" help:"Manage collectors, committees, aggregators, credentials and retention."`
-	Backup  backupCommand  `cmd:"" help:"Save the cluster's whole state to a file while it runs."`
-	Restore restoreCommand `cmd:"" help:"Fill a stopped aggregator's data folder from a backup."`
+	Apply     applyCommand     `cmd:"" help:"Apply a new inventory of lines or collectors."`
+	Inventory inventoryCommand `cmd:"" help:"Put, retire, list or export lines, or sync them from NetBox. An editor's token will do."`
+	Changes   changesCommand   `cmd:"" help:"Show, await, force or cancel the changes under way."`
+	Admin     adminCommand     `cmd:"" help:"Manage collectors, committees, aggregators, credentials and retention."`
+	Backup    backupCommand    `cmd:"" help:"Save the cluster's whole state to a file while it runs."`
+	Restore   restoreCommand   `cmd:"" help:"Fill a stopped aggregator's data folder from a backup."`
 }
 
 type adminCommand struct {

@@ -50,7 +50,7 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 		plan, err = cluster.Change(ctx, request)
 	}
 	if errors.Is(err, client.ErrConflict) {
-		return fmt.Errorf("%w; nothing was changed (--dry-run shows the plan, and --accept-risks goes ahead)", err)
+		return riskRefused(err)
 	} else if err != nil {
 		return err
 	}

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
-// warnOfUnused names the columns of a file that will not be read, since a
+// warnOfUnused names the columns of a file that will not be read, or only as labels, since a
 // misspelt optional one would otherwise pass unnoticed. It returns the whole file.
 func warnOfUnused(warnings io.Writer, name string, file io.Reader, columns []table.Column) io.Reader {
 	var top bytes.Buffer
@@ -17,7 +18,11 @@ func warnOfUnused(warnings io.Writer, name string, file io.Reader, columns []tab
 		for i, column := range columns {
 			known[i] = column.Name
 		}
-		fmt.Fprintf(warnings, "warning: %s: ignoring the columns %.60q; those that Quorvet reads are %q\n", name, unused, known)
+		format := "warning: %s: ignoring the columns %.60q; those that Quorvet reads are %q\n"
+		if &columns[0] == &placement.LineColumns[0] {
+			format = "note: %s: the columns %.60q are taken as labels, since they are none of %q\n"
+		}
+		fmt.Fprintf(warnings, format, name, unused, known)
 	}
 	return io.MultiReader(&top, file)
 }

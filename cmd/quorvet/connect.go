@@ -17,7 +17,11 @@ import (
 
 // clusterFlags say how to reach a running cluster. Embed them after a command's own arguments.
 type clusterFlags struct {
-	Dir         string   `arg:"" optional:"" env:"QUORVET_DIR" help:"The folder that init made, or a copy of its cluster.json, ca.pem and token. By default, the current one."`
+	Dir         string `arg:"" optional:"" env:"QUORVET_DIR" help:"The folder that init made, or a copy of its cluster.json, ca.pem and token. By default, the current one."`
+	remoteFlags `embed:""`
+}
+
+type remoteFlags struct {
 	Aggregators []string `group:"Cluster, in place of DIR" env:"QUORVET_AGGREGATORS" placeholder:"HOST:PORT" help:"The aggregators to ask."`
 	CA          string   `group:"Cluster, in place of DIR" env:"QUORVET_CA" name:"ca" placeholder:"FILE" help:"The cluster's ca.pem."`
 	TokenFile   string   `group:"Cluster, in place of DIR" env:"QUORVET_TOKEN_FILE" placeholder:"FILE" help:"A file with your token. Or put the token itself in QUORVET_TOKEN."`

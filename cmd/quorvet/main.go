@@ -101,7 +101,7 @@ func newParser(ctx context.Context, grammar any, logger *slog.Logger) *kong.Kong
 // withHelpFlag turns the other ways of asking for help into --help.
 func withHelpFlag(args []string) []string {
 	switch {
-	case len(args) == 0 || slices.Equal(args, []string{"admin"}):
+	case len(args) == 0 || slices.Equal(args, []string{"admin"}) || slices.Equal(args, []string{"inventory"}):
 		return append(args, "--help")
 	case args[0] == "help":
 		return append(args[1:], "--help")

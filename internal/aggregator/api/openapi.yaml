@@ -745,7 +745,7 @@ paths:
       responses:
         '202':
           description: Taken
-          content: {application/json: {schema: {type: object, properties: {window: {type: integer, format: int64}, decided: {type: integer, format: int64}}}}}
+          content: {application/json: {schema: {type: object, properties: {window: {type: integer, format: int64}, decided: {type: integer, format: int64}, revision: {type: integer, format: int64, description: That of the assignment.}}}}}
         '409': {description: "The window's late alerts are final, or it is too old, or it was already reported otherwise.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '413': {description: "Larger than any report on the caller's lines.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '422': {description: "A bad p-value, a line that is not the caller's, or an old epoch.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}

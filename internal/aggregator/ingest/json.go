@@ -59,6 +59,8 @@ func (c caller) jsonLimit() (limit int) {
 type receipt struct {
 	Window  int64 `json:"window"`
 	Decided int64 `json:"decided"`
+	// Revision is that of its assignment.
+	Revision uint64 `json:"revision"`
 	// Warning says why its reasons were left out. A fault in them must not cost the report.
 	Warning string `json:"warning,omitempty"`
 }
@@ -83,7 +85,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
 	}
 	in.polling(c, report.PollWindows)
-	taken := &receipt{Window: key.Window, Decided: c.head.Final}
+	taken := &receipt{Window: key.Window, Decided: c.head.Final, Revision: c.head.RevisionsOf(c.id).Latest()}
 	if refusal := in.Reports.TakePosted(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
 		return taken, refusal
 	}

@@ -73,7 +73,7 @@ func newReplica(c *Cluster, index int) *Replica {
 }
 
 func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, wrap func(http.Handler) http.Handler) {
-	handler := api.New(api.Config{Store: r.store, Cluster: r, Tokens: node.Tokens, InContact: func(limit time.Duration) bool {
+	handler := api.New(api.Config{Store: r.store, Cluster: r, Admin: editor{Replica: r}, Tokens: node.Tokens, InContact: func(limit time.Duration) bool {
 		return r.DeclaredAlone.Load() || limit > 0 && !r.LongAlone.Load()
 	}})
 	if wrap != nil {

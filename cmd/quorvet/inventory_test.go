@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+func TestInventoryCommands(t *testing.T) {
+	c := newTerminal(t)
+	const file = "Line;Address;Customer\nline-1;192.0.2.1;=Acme\nline-2;;\n"
+	for _, step := range [][3]string{
+		{"inventory put - --dry-run", file, "It would change line-1"},
+		{"inventory put - " + c.Dir, file, "0 added, 1 changed, 0 retired, 1 unchanged.\nNew labels: customer"},
+		{"inventory put - --json", file, `"unchanged":2`},
+		{"inventory put -", "line,address\nline-1,192.0.2.9\nline-3,modem\n", `error: `},
+		{"inventory put -", "line,ping_limit\nline-1,5\n", "1 changed"},
+		{"inventory list --search acme", "", "customer==Acme"},
+		{"inventory export --line line-1", "", ",192.0.2.1,5,'=Acme\n"},
+	} {
+		c.expect(step[0], step[1], step[2])
+	}
+}
+
+func TestASyncFromNetBoxRetiresNothingWhenItsListIsEmpty(t *testing.T) {
+	c := newTerminal(t)
+	netbox := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		devices := map[string]string{"Token secret": `{"id":1,"name":"line-1","primary_ip":{"address":"192.0.2.1/24"}},{"id":2,"name":"line-2","primary_ip":null}`}
+		fmt.Fprintf(w, `{"next":null,"results":[%s]}`, devices[r.Header.Get("Authorization")])
+	}))
+	defer netbox.Close()
+	sync := "inventory netbox " + netbox.URL + "/api/dcim/devices/"
+	t.Setenv("NETBOX_TOKEN", "secret")
+	c.expect(sync, "", "2 changed")
+	c.expect(sync, "", "2 unchanged")
+	t.Setenv("NETBOX_TOKEN", "sees nothing")
+	c.expect(sync, "", "error: NetBox no longer lists 2 of its 2 lines")
+	c.expect("inventory export --address 192.0.2.1", "", ",192.0.2.1,,netbox\n")
+}

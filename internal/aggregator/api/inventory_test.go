@@ -1,0 +1,128 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func (c caller) put(code int, rows string) string {
+	return c.expect(code, http.MethodPatch, "/v1/inventory", `{"put":[`+rows+`]}`)
+}
+
+func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader("line,node,address,ping_limit,cable\nA,n,192.0.2.1,5,c1\nB,n,192.0.2.2,,c1\n"), nil))})
+	ana, reader := newCaller(t, c, 0, identity.Editor), newCaller(t, c, 1, identity.Reader)
+	for _, step := range []struct{ rows, result, export string }{
+		{`{"line":"A","address":"192.0.2.7"}`, `"changed":{"count":1,"first":["A"]}`, ",cable\nA,,n,,192.0.2.7,5,c1\nB,,n,,192.0.2.2,,c1\n"},
+		{`{"line":"B","Line Card":3,"labels":{"cable":"=c2"}},{"line":"A","node":"n"}`, `"unchanged":1,"new_labels":["line_card"]`, ",cable,line_card\nA,,n,,192.0.2.7,5,c1,\nB,,n,,192.0.2.2,,'=c2,3\n"},
+		{`{"line":"A","address":null,"ping_limit":0},{"line":" B ","line_card":""}`, `"changed":{"count":2`, ",cable\nA,,n,,,,c1\nB,,n,,192.0.2.2,,'=c2\n"},
+	} {
+		if first, again := ana.put(200, step.rows), ana.put(200, step.rows); !strings.Contains(first, step.result) || !strings.Contains(again, `"changed":{"count":0}`) {
+			t.Errorf("%s gave %s, and then %s", step.rows, first, again)
+		}
+		same(t, step.rows, reader.get(200, "/v1/inventory?format=csv"), "line,region,node,port,address,ping_limit"+step.export)
+	}
+}
+
+func TestAnEditWithAWrongRowIsRefusedWhole(t *testing.T) {
+	t.Parallel()
+	c := apitest.New(t, apitest.Options{})
+	ana := newCaller(t, c, 0, identity.Editor)
+	before := ana.get(200, "/v1/inventory?format=csv")
+	for row, want := range map[string]string{
+		`{"line":"line-2","address":"192.0.2.0/24"}`:  `put 2 (line \"line-2\"): address`,
+		`{"line":"line-2","ping_limit":-1}`:           `put 2 (line \"line-2\"): ping_limit`,
+		`{"line":"line-2","ping_limit":"fast"}`:       `line \"line-2\": ping_limit must be a number`,
+		`{"line":"line-2","cable":["a"]}`:             `line \"line-2\": cable must be text`,
+		`{"line":"line-2","cable":"a","Cable":"b"}`:   "cable is given twice",
+		`{"line":"line-2","labels":{"line":"other"}}`: "line is given twice",
+		`{"line":"line-2","note":"\u0000"}`:           `put 2 (line \"line-2\"): note`,
+		`{"line":"line-1"}`:                           "listed twice, first in put 1",
+		`{"address":"192.0.2.9"}`:                     `put 2 (line \"\"): the name is empty`,
+	} {
+		if got := ana.put(400, `{"line":"line-1","address":"192.0.2.1"},`+row); !strings.Contains(got, want) {
+			t.Errorf("%s got %s, want %s", row, got, want)
+		}
+	}
+	same(t, "the inventory", ana.get(200, "/v1/inventory?format=csv"), before)
+}
+
+func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{})
+	ana := newCaller(t, c, 0, identity.Editor)
+	for round := range 8 { // What is kept of old edits is dropped more than once meanwhile.
+		address := fmt.Sprintf(`"address":"192.0.2.%d"}`, round+1)
+		late := ana.with(client.PositionHeader, strings.Split(ana.get(200, "/v1/position"), `"`)[3])
+		ana.put(200, `{"line":"line-1",`+address+`,{"line":"line-2","address":""}`)
+		for range 20 {
+			c.Decide(nil, nil)
+			ana.put(200, `{"line":"line-4","address":""}`)
+		}
+		late.put(412, `{"line":"line-3"},{"line":"line-1","address":"192.0.2.99"}`)
+		late.put(412, `{"line":"line-2","address":"192.0.2.99"}`)
+		late.put(412, `{"line":"line-4","address":"192.0.2.99"}`)
+		late.put(200, `{"line":"line-3",`+address)
+	}
+}
+
+func TestAStreamOfEditsMakesAnEventEveryTenMinutes(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{})
+	ana := newCaller(t, c, 0, identity.Editor)
+	for window := range 200 {
+		if window < 70 || window == 199 {
+			ana.put(200, fmt.Sprintf(`{"line":"line-1","address":"192.0.2.%d"},{"line":"line-2","card":%d}`, window+1, window))
+		}
+		c.Decide(nil, nil)
+	}
+	var texts []string
+	for _, event := range all(t, c.Client(identity.Reader).Events(t.Context(), 0)) {
+		texts = append(texts, event.By+" "+event.Text)
+	}
+	same(t, "events", texts, []string{
+		"ana edited lines (2 changed)", "ana put 118 more lines in 59 edits since 2027-01-03T18:13:21Z",
+		"ana put 20 more lines in 10 edits since 2027-01-03T18:23:11Z", "ana edited lines (2 changed)",
+	})
+}
+
+func TestLinesAreFoundByTheirFacts(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{Inventory: placement.SyntheticInventory(2500)})
+	ana, reader := newCaller(t, c, 0, identity.Editor), c.Client(identity.Reader)
+	ana.put(200, `{"line":"line-1","address":"192.0.2.1:80","customer":"St Mary's Hospital"},{"line":"line-2400","cable":"C1"}`)
+	ana.put(200, `{"line":"line-3","address":"192.0.2.1","cable":"c1"}`)
+	for want, query := range map[string]client.LineQuery{
+		"line-1":           {Search: "hospital"},
+		"line-1 line-3":    {Address: "192.0.2.1"},
+		"line-3 line-2400": {Labels: map[string]string{"Cable": "c1"}},
+		"line-3":           {Labels: map[string]string{"cable": "c1"}, Node: c.Head().Current.Inventory.Place(3).Node},
+		"line-7":           {Line: "LINE-7"},
+		"":                 {Line: "none"},
+	} {
+		var names []string
+		for _, line := range all(t, reader.Inventory(t.Context(), query)) {
+			names = append(names, line.Line)
+		}
+		same(t, fmt.Sprint(query), strings.Join(names, " "), want)
+	}
+	lines := all(t, reader.Inventory(t.Context(), client.LineQuery{}))
+	same(t, "lines", len(lines), 2500)
+	same(t, "the owner of line-1's address", lines[1].AddressTakenBy, "line-3")
+	c.Decide(apitest.Lines(0, 48), nil)
+	c.Track()
+	for path, want := range map[string]string{"/v1/history?line=line-3": `"labels":{"cable":"c1"}`, "/v1/incidents?search=hospital": `"id":1`, "/v1/incidents?search=school": `"items":[]`} {
+		if got := ana.get(200, path); !strings.Contains(got, want) {
+			t.Errorf("%s gave %.300s", path, got)
+		}
+	}
+}

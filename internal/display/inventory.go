@@ -1,0 +1,46 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/client"
+)
+
+// Inventory lists lines with their facts.
+var Inventory = Table[client.Line]{
+	Columns: []string{"line", "region", "node", "port", "address", "ping_limit", "labels", "note"},
+	Row: func(l client.Line) []string {
+		var labels []string
+		for _, name := range slices.Sorted(maps.Keys(l.Labels)) {
+			labels = append(labels, name+"="+l.Labels[name])
+		}
+		return []string{l.Line, l.Region, l.Node, l.Port, l.Address, onlyIf(l.PingLimit != 0, strconv.FormatFloat(l.PingLimit, 'f', -1, 64)),
+			strings.Join(labels, "; "), onlyIf(l.AddressTakenBy != "", "its address was given to "+l.AddressTakenBy)}
+	},
+	Empty: "No line matches.",
+}
+
+// InventoryResult prints what an edit did, or would do.
+func InventoryResult(w io.Writer, r client.InventoryResult, dryRun bool) {
+	fmt.Fprintf(w, "%d added, %d changed, %d retired, %d unchanged.\n", r.Added.Count, r.Changed.Count, r.Retired.Count, r.Unchanged)
+	if len(r.NewLabels) > 0 {
+		fmt.Fprintf(w, "New labels: %s\n", Plain(strings.Join(r.NewLabels, ", ")))
+	}
+	for _, risk := range r.Risks {
+		fmt.Fprintf(w, "Risk: %s\n", Plain(risk))
+	}
+	if !dryRun {
+		return
+	}
+	for i, lines := range []client.Names{r.Added, r.Changed, r.Retired} {
+		if shown := lines.First[:min(len(lines.First), 10)]; lines.Count > 0 {
+			fmt.Fprintf(w, "It would %s %s%s\n", [...]string{"add", "change", "retire"}[i], Plain(strings.Join(shown, ", ")), onlyIf(lines.Count > len(shown), "..."))
+		}
+	}
+	fmt.Fprintln(w, "This was a dry run, so nothing was changed.")
+}
