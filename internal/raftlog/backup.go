@@ -31,10 +31,20 @@ func (l *Log) export(ctx context.Context, w io.Writer, request imageRequest) err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.life, cancel)()
-	return r.read(func(v *view) error {
-		request.header = imageHeader{label: label{formatVersion, l.cfg.Cluster}, Term: l.Status().Term}
-		request.lenders = func(head core.Head) []lender { return r.lenders(ctx, head) }
-		return writeImage(haltingWriter{w, ctx}, v, request)
+	return r.read(func(v *view) (err error) {
+		var p *patch
+		// A patch begins with a read of all the keys. A peer is spared that wait unless there is damage, since it asks again if it must.
+		if request.lacking != nil || r.store.damaged.Load() {
+			if p, err = r.patchKeys(ctx, v); err != nil {
+				return err
+			}
+			defer r.drop(p)
+		}
+		return r.readPatched(p, func(v *view) error {
+			request.header = imageHeader{label: label{formatVersion, l.cfg.Cluster}, Term: l.Status().Term}
+			request.lenders = func(head core.Head) []lender { return r.lenders(ctx, head) }
+			return writeImage(haltingWriter{w, ctx}, v, request)
+		})
 	})
 }
 

@@ -122,8 +122,8 @@ func writeImage(out io.Writer, v *view, request imageRequest) error {
 	for _, s := range slices.Sorted(maps.Keys(streams)) {
 		w.record(boundsKey(s), streams[s].lacking(s, gaps).encode())
 	}
-	_ = v.Scan(nil, nil, false, func(key, value []byte) bool { return w.record(keyIn(spaceKeys, key), value) })
-	if err := v.outcome(nil); err != nil {
+	err = v.wholeKeys(func(key, value []byte) bool { return w.record(keyIn(spaceKeys, key[1:]), value) })
+	if err := v.outcome(err); err != nil {
 		return err
 	}
 	w.flush()

@@ -41,9 +41,10 @@ type replica struct {
 	// staged installs the state that was last fetched.
 	staged atomic.Pointer[pebble.Batch]
 
-	// machineMu is held while the machine is called, and guards head.
+	// machineMu is held while the machine is called, and guards head and patches.
 	machineMu sync.Mutex
 	head      core.Head
+	patches   []*patch
 
 	// The rest belongs to the goroutine that owns the node.
 	node      *core.Node

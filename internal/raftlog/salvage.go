@@ -12,8 +12,8 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
 
-// When every voter has a corrupt block, none can give a whole copy. But items never change, so a replica can copy
-// its own store, and take from its peers the items that it cannot read. It does so while it runs, and then stops
+// When every voter has a corrupt block, none may give up its disk. So a replica copies
+// its own store, and takes from its peers the items and keys that it cannot read. It does so while it runs, and then stops
 // to add what has changed since. The copy has its log and its votes too, so the swap is no more than a restart.
 // Once one replica is whole, the others are repaired from it.
 
@@ -29,6 +29,7 @@ var errSalvaged = fmt.Errorf("%w, and a whole copy is ready", ErrDamaged)
 type salvage struct {
 	// copied says how far each stream has come.
 	copied holdings
+	patch  *patch
 	// ready belongs to the goroutine that owns the node.
 	ready bool
 }
@@ -50,12 +51,19 @@ func (r *replica) advanceSalvage() {
 			err = r.store.checkRoomForCopy()
 		}
 		if err == nil {
+			err = r.store.read(func(v *view) (err error) {
+				s.patch, err = r.patchKeys(r.life, v)
+				return err
+			})
+		}
+		if err == nil {
 			err = r.copyStore(r.life, s)
 		}
 		if err == nil {
 			r.post(func() { s.ready = true })
 			return
 		}
+		r.drop(s.patch)
 		err = errors.Join(err, f.fs.RemoveAll(f.path(restoringName)))
 		if r.life.Err() == nil {
 			r.log.Error("every voter is damaged, and no whole copy could be put together", "error", err)
@@ -91,14 +99,13 @@ func (r *replica) copyStore(ctx context.Context, s *salvage) error {
 	if err != nil {
 		return err
 	}
-	snapshot := r.store.db.NewSnapshot()
-	defer snapshot.Close()
-	own := &view{store: r.store, source: snapshot}
-	err = to.fs.await(func() error {
-		if err := copyMutable(own, to); err != nil {
-			return err
-		}
-		return errors.Join(r.copyItems(ctx, s, own, to), to.sync())
+	err = r.readPatched(s.patch, func(own *view) error {
+		return to.fs.await(func() error {
+			if err := copyMutable(own, to); err != nil {
+				return err
+			}
+			return errors.Join(r.copyItems(ctx, s, own, to), to.sync())
+		})
 	})
 	if to.fs.failed.Err() == nil {
 		err = errors.Join(err, to.close())
@@ -106,11 +113,15 @@ func (r *replica) copyStore(ctx context.Context, s *salvage) error {
 	return err
 }
 
-// copyMutable copies all but the items. A peer's would be of another moment, so a corrupt block among these ends the attempt.
+// copyMutable copies all but the items. The log and the votes are this replica's own, so a corrupt block among those ends the attempt.
 func copyMutable(own *view, to *store) error {
 	w := &batchWriter{store: to, batch: to.db.NewBatch()}
-	clearSpace(w.batch, otherKeySpace(own.keySpace()))
-	for _, space := range []byte{spaceBounds, own.keySpace(), spaceLog, spaceMeta} {
+	clearSpace(w.batch, spaceKeys)
+	clearSpace(w.batch, spaceOtherKeys)
+	if err := errors.Join(own.wholeKeys(w.set), w.err); err != nil {
+		return err
+	}
+	for _, space := range []byte{spaceBounds, spaceLog, spaceMeta} {
 		clearSpace(w.batch, space)
 		from, end := span(space)
 		if err := errors.Join(own.scan(from, end, false, w.set), w.err); err != nil {

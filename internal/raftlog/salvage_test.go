@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -54,37 +52,6 @@ func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
 			c.agree()
 		})
 	}
-}
-
-// Unlike items, keys change, so a replica cannot take the ones that it lacks from a peer.
-func TestKnownIssueVotersWithDifferentCorruptKeysGiveNoBackup(t *testing.T) {
-	c := startWithHistory(t, 3)
-	value := func(id uint64) []byte { return noise(40<<10, 100+byte(id)) }
-	write := func(tx Tx, _ []byte) error {
-		for id := range uint64(5) {
-			tx.Set([]byte{'k', byte(id)}, value(id))
-		}
-		return nil
-	}
-	for _, n := range c.nodes {
-		n.machine.hook.Store(&write)
-	}
-	c.propose([]byte("write the keys"))
-	c.agree()
-	held := make(chan struct{})
-	defer close(held)
-	for id, n := range c.nodes {
-		n.compact()
-		n.raftLog.Load().replica.Load().post(func() { <-held }) // No repair begins while the loops are held.
-		n.flip(value(id))
-	}
-	refused := 0
-	for _, n := range c.nodes {
-		if errors.Is(n.raftLog.Load().Backup(t.Context(), io.Discard), ErrDamaged) {
-			refused++
-		}
-	}
-	knownbug.Shows(t, refused == len(c.nodes), "%d voters give no backup, although each key is intact on two", refused)
 }
 
 func TestASalvageIsFinishedAfterAPowerCut(t *testing.T) {

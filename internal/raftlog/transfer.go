@@ -36,10 +36,11 @@ func (r *replica) fetch(ctx context.Context, peer uint64) {
 	}
 }
 
-// transferRequest opens a transfer. It asks for some items, or else for the state.
+// transferRequest opens a transfer. It asks for some items or keys, or else for the state.
 type transferRequest struct {
 	Have  holdings     `json:"have,omitempty"`
 	Items *itemRequest `json:"items,omitempty"`
+	Keys  *keyRequest  `json:"keys,omitempty"`
 }
 
 // transfer sends a request to a peer, and has its answer read.
@@ -101,9 +102,13 @@ func (l *Log) serveTransfer(conn net.Conn) {
 	if err == nil {
 		err = json.Unmarshal(body, &request)
 	}
-	if err == nil && request.Items != nil {
+	switch {
+	case err != nil:
+	case request.Items != nil:
 		err = l.exportItems(movingConn{conn}, *request.Items)
-	} else if err == nil {
+	case request.Keys != nil:
+		err = l.exportKeys(movingConn{conn}, *request.Keys)
+	default:
 		err = l.export(context.Background(), movingConn{conn}, imageRequest{have: request.Have})
 	}
 	if err != nil {

@@ -20,6 +20,8 @@ type view struct {
 	failure atomic.Pointer[error]
 	// keys is the keySpace, once it has been read.
 	keys atomic.Uint32
+	// patch is for wholeKeys alone.
+	patch patch
 }
 
 // read calls f with a view that no write changes.

@@ -61,7 +61,7 @@ func (r *replica) install(w core.Write) error {
 	if err := r.store.writeLog(r.staged.Swap(nil), []core.Write{w}, true); err != nil {
 		return err
 	}
-	r.head = *w.Install
+	r.head, r.patches = *w.Install, nil
 	r.post(r.installed)
 	return r.loadMachine()
 }
@@ -99,6 +99,9 @@ func (r *replica) applyStep(step core.Step) (o outcome, err error) {
 	if step.Membership != nil {
 		r.head.Membership = *step.Membership
 		r.raftLog.remember(r.head, 0)
+	}
+	for _, p := range r.patches {
+		p.note(t.batch)
 	}
 	setJSON(t.batch, headKey, r.head)
 	if err := r.store.commit(t.batch, false); err != nil {
