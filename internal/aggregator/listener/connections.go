@@ -61,7 +61,7 @@ type visits struct {
 	account, background account
 }
 
-// debtor is an address on one route, or a collector there that has shown its ticket.
+// debtor is an address on one route, or a collector there that has shown its pass or ticket.
 type debtor struct {
 	source    netip.Addr
 	route     int

@@ -144,8 +144,10 @@ func (d *server) queue(c *conn, protocols []string) error {
 		return refusal("out_of_files")
 	}
 	closed := func() bool { return route.Open != nil && !route.Open() }
-	if route.Resume && !d.connections.inCredit(c.debtor) { // That may be a neighbour's doing.
-		c.collector = d.Credentials.TicketHolder(offeredTicket(c.handshake.hello))
+	if route.Role != identity.Aggregator && !d.connections.inCredit(c.debtor) { // That may be a neighbour's doing.
+		if c.collector = d.Credentials.PassHolder(protocols); c.collector == "" && route.Resume {
+			c.collector = d.Credentials.TicketHolder(offeredTicket(c.handshake.hello))
+		}
 	}
 	c.handshake.hello = nil
 	lane, full := d.lanes[c.route], refusal("busy")

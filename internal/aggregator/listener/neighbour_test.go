@@ -29,12 +29,13 @@ func onSite(t *testing.T, test func(site)) {
 		network := simnet.New(simnet.Conditions{RoundTrip: 2 * time.Millisecond}, 1)
 		s := site{must.Get(identity.NewAuthority("test")), network.Start("site")}
 		ctx, stop := context.WithCancel(context.Background())
+		admit := func(conn net.Conn, _ identity.Identity) {
+			_, _ = conn.Write([]byte{1})
+			conn.Close()
+		}
 		go Serve(ctx, network.Start("aggregator").Listen(siteAggregator), Config{
 			Credentials: s.node(identity.Aggregator, "0"), Window: time.Second, Refused: func(string) {}, Logger: slog.New(slog.DiscardHandler),
-			Routes: []Route{{Protocol: wire.ReportProtocol, Role: identity.Collector, Resume: true, Serve: func(conn net.Conn, _ identity.Identity) {
-				_, _ = conn.Write([]byte{1})
-				conn.Close()
-			}}},
+			Routes: []Route{{Protocol: wire.ReportProtocol, Role: identity.Collector, Resume: true, Serve: admit}, {Protocol: "http/1.1", Serve: admit}},
 		})
 		test(s)
 		stop()
@@ -60,7 +61,17 @@ func (f *firstTicket) Put(_ string, session *tls.ClientSessionState) {
 
 // collector returns a function that connects, and reports whether it was let in.
 func (s site) collector(name string) func() bool {
-	config := s.node(identity.Collector, name).ClientTLS(wire.ReportProtocol)
+	return s.caller(s.node(identity.Collector, name).ClientTLS(wire.ReportProtocol))
+}
+
+// passless is collector for one whose key has no pass, or whose program cannot offer it.
+func (s site) passless(name, protocol string) func() bool {
+	config := s.node(identity.Collector, name).ClientTLS(protocol)
+	config.NextProtos = []string{protocol}
+	return s.caller(config)
+}
+
+func (s site) caller(config *tls.Config) func() bool {
 	config.ClientSessionCache = new(firstTicket)
 	return func() bool {
 		conn := tls.Client(must.Get(s.host.Dial(context.Background(), "tcp", siteAggregator)), config)
@@ -96,12 +107,34 @@ func admittedInFlood(liar, neighbour func() bool) (admitted int) {
 
 func TestALiarCannotKeepItsNeighboursFromReconnecting(t *testing.T) {
 	onSite(t, func(s site) {
-		liar, neighbour := s.collector("liar"), s.collector("neighbour")
+		liar, neighbour := s.passless("liar", wire.ReportProtocol), s.passless("neighbour", wire.ReportProtocol)
 		if !liar() || !neighbour() {
 			t.Error("the first connections failed")
 		}
 		if admitted := admittedInFlood(liar, neighbour); admitted != 10 {
 			t.Errorf("the neighbour got in %d times of 10", admitted)
+		}
+	})
+}
+
+func TestALiarCannotDelayTheFirstConnectionsFromItsAddress(t *testing.T) {
+	t.Parallel()
+	for _, protocol := range []string{wire.ReportProtocol, "http/1.1"} {
+		onSite(t, func(s site) {
+			start := func(name string) func() bool { return s.caller(s.node(identity.Collector, name).ClientTLS(protocol)) }
+			if admitted := admittedInFlood(start("liar"), func() bool { return start("new")() }); admitted != 10 {
+				t.Errorf("%s: a collector that has just started got in %d times of 10", protocol, admitted)
+			}
+		})
+	}
+}
+
+// Without a pass or a ticket, its hello is one that the liar can send too. To admit them all would let the liar stall the windows.
+func TestLimitACallerWithoutAPassSharesTheCreditOfItsAddress(t *testing.T) {
+	t.Parallel()
+	onSite(t, func(s site) {
+		if admitted := admittedInFlood(s.passless("liar", "http/1.1"), s.passless("new", "http/1.1")); admitted >= 5 {
+			t.Errorf("it got in %d times of 10, so the liar's handshakes have no bound", admitted)
 		}
 	})
 }

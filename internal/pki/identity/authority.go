@@ -94,7 +94,11 @@ func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, 
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	addHosts(template, hosts)
-	return sign(template, validity, &a.parsed)
+	pair, err := sign(template, validity, &a.parsed)
+	if err == nil {
+		pair.Key, err = a.addPass(pair.Key, id)
+	}
+	return pair, err
 }
 
 // SelfSigned makes a server's certificate that belongs to no cluster, and can sign no other.

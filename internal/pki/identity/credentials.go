@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,7 @@ type Credentials struct {
 	mu       sync.Mutex
 	current  *tls.Certificate
 	loadedAs os.FileInfo // the certificate file behind current
+	pass     string      // see passLabel
 }
 
 type toldDistrust struct {
@@ -60,7 +62,7 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	if !ok {
 		return nil, errors.New(CertFile + " is not the certificate of a collector or aggregator")
 	}
-	c.id, c.current, c.distrust = id, &cert, DistrustIn(ca)
+	c.id, c.current, c.distrust, c.pass = id, &cert, DistrustIn(ca), passIn(pair.Key)
 	return c, nil
 }
 
@@ -144,7 +146,7 @@ func (c *Credentials) certificate() *tls.Certificate {
 		return c.current
 	}
 	if renewed, err := Load(c.dir); err == nil && renewed.id == c.id && c.verify(renewed.current.Leaf, x509.ExtKeyUsageClientAuth) == nil {
-		c.current, c.loadedAs = renewed.current, renewed.loadedAs
+		c.current, c.loadedAs, c.pass = renewed.current, renewed.loadedAs, renewed.pass
 	}
 	return c.current
 }
@@ -182,6 +184,9 @@ func (c *Credentials) ClientTLS(proto string) *tls.Config {
 	}
 	if proto != "" {
 		config.NextProtos = []string{proto}
+		if pass := c.currentPass(); strings.HasPrefix(pass, passPrefix) {
+			config.NextProtos = append(config.NextProtos, pass)
+		}
 	}
 	return config
 }
