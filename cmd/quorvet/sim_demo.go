@@ -25,6 +25,8 @@ type demoCommand struct {
 	Scenario scenario.Scenario `embed:"" group:"Scenario"`
 	Fleet    fleetFlags        `embed:"" group:"Load and failures"`
 
+	AddressChanges  int       `group:"Load and failures" placeholder:"N" help:"Give so many lines a new address each second."`
+	NewLines        int       `group:"Load and failures" placeholder:"N" help:"Add so many healthy lines, in one edit near the start."`
 	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two,site" help:"Kill the leader, two aggregators or the leader's site, between a window's close and its commit; then restart them. While a site is down the next leader restarts too, if enough voters are left."`
 	Hang            bool      `group:"Load and failures" help:"Freeze them instead, so that their connections stay open and silent, as after a power cut."`
 	KillEvery       int       `group:"Load and failures" default:"5" help:"Windows from one kill to the next."`
@@ -41,6 +43,7 @@ Examples:
   quorvet demo --windows 200 --window 200ms --attack flood --json
   quorvet demo --regions 5 --lose-region
   quorvet demo --kill leader --windows 0
+  quorvet demo --sites 3 --voters 9 --kill site --address-changes 25
   quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values`
 }
 
@@ -54,6 +57,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		Aggregators: *cmp.Or(c.Aggregators, new(cmp.Or(c.Voters, folder.DefaultVoters))), Voters: c.Voters, Sites: c.Sites,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live,
+		AddressChanges: c.AddressChanges, NewLines: c.NewLines,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
 		AggregatorCores: c.AggregatorCores, Pin: c.Pin, PerProcess: c.Fleet.PerProcess,
 		Progress: c.Scoring.narration(), OnWindow: c.Scoring.table(),

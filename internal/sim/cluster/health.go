@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -12,20 +13,20 @@ import (
 const statusTimeout = 2 * time.Second
 
 // Leader returns the index of the leader, if every aggregator that is running
-// serves. Otherwise the error says what is amiss.
-func (c *Cluster) Leader(ctx context.Context) (int, error) {
+// serves, but for any that are known to be paused. Otherwise the error says what is amiss.
+func (c *Cluster) Leader(ctx context.Context, paused ...int) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := c.reader.Status(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if leader := c.Aggregator(status.Leader); status.Leader == client.NoLeader || leader == nil || !leader.Running() {
+	if leader := c.Aggregator(status.Leader); status.Leader == client.NoLeader || leader == nil || !leader.Running() || slices.Contains(paused, status.Leader) {
 		return 0, fmt.Errorf("aggregator %d knows of no leader", status.Self)
 	}
 	for _, aggregator := range status.Aggregators {
 		process := c.Aggregator(aggregator.Index)
-		if process != nil && process.Running() && (!aggregator.Reachable || !aggregator.Serving) {
+		if process != nil && process.Running() && !slices.Contains(paused, aggregator.Index) && (!aggregator.Reachable || !aggregator.Serving) {
 			return 0, fmt.Errorf("aggregator %d is not serving (%s)", aggregator.Index, aggregator.Phase)
 		}
 	}
@@ -40,11 +41,11 @@ func (c *Cluster) Term() uint64 {
 	return status.Term
 }
 
-// Ready waits until Leader succeeds. A paused aggregator keeps it waiting.
-func (c *Cluster) Ready(ctx context.Context) (leader int, err error) {
+// Ready waits until Leader succeeds. A paused aggregator keeps it waiting, unless it is listed.
+func (c *Cluster) Ready(ctx context.Context, paused ...int) (leader int, err error) {
 	if ended := pace.Until(ctx, func() bool {
 		var amiss error
-		if leader, amiss = c.Leader(ctx); err == nil || ctx.Err() == nil {
+		if leader, amiss = c.Leader(ctx, paused...); err == nil || ctx.Err() == nil {
 			err = amiss
 		}
 		return amiss == nil

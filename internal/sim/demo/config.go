@@ -34,6 +34,9 @@ type Config struct {
 	Live                       bool
 	LogDir                     string
 
+	// The inventory: addresses a second, and lines that are added once.
+	AddressChanges, NewLines int
+
 	// The failures.
 	Kill      Kill
 	KillEvery int
@@ -62,6 +65,8 @@ func (c Config) check() error {
 		return errors.New("the numbers of aggregators, of readers and of windows between kills must be at least 1")
 	case min(c.Windows, c.ReconnectEvery, c.AggregatorCores, c.PerLine) < 0:
 		return errors.New("a number of windows, cores or collectors cannot be negative")
+	case min(c.AddressChanges, c.NewLines) < 0 || max(c.AddressChanges, c.NewLines) > min(c.Lines, mostPuts):
+		return fmt.Errorf("the numbers of address changes and of new lines must be from 0 to %d", min(c.Lines, mostPuts))
 	case c.Sites < 0 || c.Sites > c.Aggregators:
 		return fmt.Errorf("%d aggregators cannot stand at %d sites", c.Aggregators, c.Sites)
 	}

@@ -12,9 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/sim/chance"
 	"github.com/quorvet/quorvet/internal/sim/child"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/fleet"
@@ -157,12 +159,19 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	defer watcher.Close()
+	operator, err := r.operator()
+	if err != nil {
+		return nil, err
+	}
+	defer operator.Close()
+	editor := &editor{cluster: operator, inventory: r.stage.Epoch.Inventory, key: chance.Key(r.Scenario.Seed).Named("edits")}
 
 	before := r.sample()
 	following, done := context.WithCancel(ctx)
 	defer done()
 	group, following := errgroup.WithContext(following)
 	group.Go(func() error { return killer.run(following, watcher.From(), r.Windows) })
+	group.Go(func() error { return editor.run(following, r.AddressChanges, r.NewLines) })
 	group.Go(func() error {
 		defer done()
 		return watcher.Follow(following)
@@ -173,5 +182,15 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 	after := r.sample()
 	watcher.Compare(ctx)
 	scored := watcher.Result()
-	return r.result(scored, killer.failovers(scored.Rows), before, after), nil
+	result := r.result(scored, killer.failovers(scored.Rows), before, after)
+	result.Edits = editor.result()
+	return result, nil
+}
+
+func (r *run) operator() (*client.Client, error) {
+	access, err := r.cluster.Access(identity.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(access)
 }

@@ -58,6 +58,15 @@ func TestEndToEnd(t *testing.T) {
 		}
 	})
 
+	t.Run("with the leader's site frozen in a storm, while addresses change", func(t *testing.T) {
+		config := small(binary)
+		config.Scenario.Source, config.Scenario.StormEvery, config.AddressChanges = scenario.PValues, 1, 25
+		config.Sites, config.Kill, config.Hang = 5, demo.KillSite, true
+		if result := run(t, config); !result.Passed || result.Kills == 0 || result.AddressesChanged == 0 {
+			t.Errorf("%+v", result)
+		}
+	})
+
 	t.Run("with the leader killed by hand", func(t *testing.T) {
 		config, once := small(binary), sync.Once{}
 		var pids pidReader

@@ -146,7 +146,7 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 		}
 	}
 	if _, spare := k.cluster.Aggregators.WorstLoss(); k.kill == KillSite && spare > 0 {
-		if err := k.restartLeader(ctx); err != nil {
+		if err := k.restartLeader(ctx, victims); err != nil {
 			return err
 		}
 	}
@@ -159,8 +159,8 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 }
 
 // restartLeader kills the new leader at the next close, starts it at once, and waits until it serves and that window is read.
-func (k *killer) restartLeader(ctx context.Context) error {
-	leader, _ := k.cluster.Ready(ctx) // It fails only if the run has ended, which Sleep sees too.
+func (k *killer) restartLeader(ctx context.Context, lost []int) error {
+	leader, _ := k.cluster.Ready(ctx, lost...) // It fails only if the run has ended, which Sleep sees too.
 	window := k.cluster.Schedule.LastClosed(time.Now()) + 1
 	if ctx.Err() != nil || !pace.Sleep(ctx, time.Until(k.cluster.Schedule.Close(window))) {
 		return nil
@@ -168,7 +168,7 @@ func (k *killer) restartLeader(ctx context.Context) error {
 	if err := k.cluster.Restart(leader); err != nil {
 		return err
 	}
-	if _, err := k.cluster.Ready(ctx); err == nil && pace.Until(ctx, func() bool { return k.isRead(window) }) == nil {
+	if _, err := k.cluster.Ready(ctx, lost...); err == nil && pace.Until(ctx, func() bool { return k.isRead(window) }) == nil {
 		k.restarts++
 	}
 	return nil

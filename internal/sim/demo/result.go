@@ -15,6 +15,7 @@ import (
 type Result struct {
 	watch.Result
 	Failovers
+	Edits
 	// KilledByHand counts the aggregators that something other than the demo killed.
 	KilledByHand int `json:"killed_by_hand"`
 	// Elections counts the terms that began while windows were being scored.
@@ -71,6 +72,9 @@ func (r *Result) Print(out io.Writer) {
 	}
 	if r.Restarts > 0 {
 		fmt.Fprintf(out, "Restarts      %d of the next leader, while the site was still down\n", r.Restarts)
+	}
+	if r.Edits != (Edits{}) {
+		fmt.Fprintf(out, "Edits         %d addresses changed and %d lines added; an edit's p99 was %.0f ms\n", r.AddressesChanged, r.LinesAdded, r.EditLatencyP99)
 	}
 	if r.AggregatorMemory > 0 {
 		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d elections\n",
