@@ -14,8 +14,6 @@ const (
 	// hedgeAfter is how long a read waits before it asks one more replica as well.
 	// A paused replica looks just like a long poll, so only asking others bounds the delay.
 	hedgeAfter = 250 * time.Millisecond
-	// maxHedged replicas include a healthy one while a majority of five is.
-	maxHedged = 3
 	// largeBody is the size from which it matters which replica sends an answer.
 	largeBody = 1 << 20
 	// retryAfter is the pause after every replica has failed.
@@ -72,6 +70,10 @@ func (c *Client) read(ctx context.Context, path string, wait time.Duration) ([]b
 	return nil, fmt.Errorf("%w: %w", ErrUnavailable, broken)
 }
 
+// maxHedged replicas include a healthy one while a third of them, which is one site in three, and one more are silent.
+// Every long poll ends up at that many, so it stops growing at 15 replicas.
+func (c *Client) maxHedged() int { return min(len(c.addresses), 15)/3 + 2 }
+
 // moveOn prefers the next replica.
 func (c *Client) moveOn() {
 	c.preferred.Store((c.preferred.Load() + 1) % int32(len(c.addresses)))
@@ -105,7 +107,7 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 	for {
 		if len(dropped) > 0 && !patient {
 			running[dropped[0]], dropped = c.launch(ctx, dropped[0], r, attempts), dropped[1:]
-		} else if asked < len(c.addresses) && len(running) < maxHedged && len(dropped) == 0 {
+		} else if asked < len(c.addresses) && len(running) < c.maxHedged() && len(dropped) == 0 {
 			replica := (first + asked) % len(c.addresses)
 			asked++
 			running[replica] = c.launch(ctx, replica, r, attempts)
