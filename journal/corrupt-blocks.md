@@ -24,6 +24,20 @@ Three rules do it:
 
 The salvage stays, with a third of its code gone. A replica that gave up its disk instead might hold the only good copy of a block.
 
+## Keys
+
+Keys change, and no two replicas can be read at the same entry. So at first only history was borrowed, and voters with different corrupt blocks of keys gave no backup.
+
+| option | why not, or what it gave |
+| --- | --- |
+| An entry of the log at which every replica takes a snapshot | It needs a leader, which a backup of survivors lacks. A salvage ends at a later entry, when its replica has stopped. Not built. |
+| Peers keep a snapshot of each entry while somebody borrows | State on every peer, and a salvage would need them to its last moment. Not built. |
+| The borrower notes its own writes to the hidden range, and takes a peer's copy of any later moment (chosen) | Peers keep nothing. Backups, transfers and salvages share it. A backup reads the keys twice. |
+
+The ends of a hidden range are found byte by byte, with at most 512 reads for each. A scan that fails at once does not show that its first key is hidden, since it opens a block of every level.
+`TestVotersWithDifferentCorruptKeysGiveBackupsAndAreRepaired` replaces the test that was expected to fail.
+A store that has been set aside, because its replica could not run on it, still lends nothing.
+
 ## Compression
 
 A cluster of 50,000 lines had a backup of 409,606 bytes. It is now 78,657, and `gzip -1` made the old one 84,670.
