@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -12,16 +13,16 @@ import (
 )
 
 // foundingSites returns a command that gives the sites in this folder to the aggregators which the state has
-// never listed, or nil if there are none. Those are a new cluster's, and the ones that a restore brings in.
+// never listed, or nil if that is done. Those are a new cluster's, and the ones that a restore brings in.
 func (s *Server) foundingSites(head *state.Head) state.Command {
 	sites := placement.Sites{}
 	for id, site := range s.Folder.Aggregators.Sites() {
-		if s.isMember(id) && head.Address(id) != s.addressInFolder(id) && head.Sites[id] != site {
+		if s.isMember(id) && head.Address(id) != s.addressInFolder(id) {
 			sites[id] = site
 		}
 	}
 	set := &state.SetSites{Sites: sites, Turn: head.MemberTurn}
-	if _, err := set.Result(head); err != nil || len(sites) == 0 { // A misspelt site must not hold up a restore. The status names its aggregator.
+	if after, err := set.Result(head); err != nil || maps.Equal(after, head.Sites) { // A misspelt site must not hold up a restore. The status names its aggregator.
 		return nil
 	}
 	return set

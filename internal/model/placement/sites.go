@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Sites has each aggregator's site, by id. A site is whatever can fail as one, such as a data centre.
@@ -43,8 +45,8 @@ func (s Sites) Check() error {
 			return fmt.Errorf("a site's name is up to 64 letters, digits, inner spaces and . _ -, not %.80q", name)
 		}
 		for _, other := range names[:i] {
-			if strings.EqualFold(name, other) {
-				return fmt.Errorf("the sites %q and %q differ only in case: spell each site one way", other, name)
+			if strings.EqualFold(norm.NFC.String(name), norm.NFC.String(other)) {
+				return fmt.Errorf("the sites %q and %q differ only in case or Unicode form: spell each site one way", other, name)
 			}
 		}
 	}

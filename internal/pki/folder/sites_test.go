@@ -42,7 +42,7 @@ func TestVotersAreSpreadAndAWeakLayoutIsNamed(t *testing.T) {
 func TestALayoutThatIsMistypedIsRefused(t *testing.T) {
 	for list, cause := range map[string]string{
 		"a:1@x,b:1": "b:1 has no site", "a:1@,b:1@": "a site's name", "a:1@x@y,b:1@x": "a site's name", "x@a:1,y@b:1": "not HOST:PORT",
-		"a:1@Leeds,b:1@leeds": "only in case", "a:1@=1+1,b:1@x": "a site's name", "a:1": "from 1 to 1",
+		"a:1@Leeds,b:1@leeds": "only in case", "a:1@K\u00f6ln,b:1@Ko\u0308ln": "Unicode form", "a:1@=1+1,b:1@x": "a site's name", "a:1": "from 1 to 1",
 	} {
 		if _, err := NewLayout(strings.Split(list, ","), 2); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: got %v, want %q", list, err, cause)
