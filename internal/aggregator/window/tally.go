@@ -239,7 +239,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
 	wants, news, lacking, mendable := t.wants(m, live, lastCall, heard && answered)
 	if t.phase == open && t.noteAsked(wants) {
-		called, heard, news = false, false, true // A holder is gone, and the others need their time to get its reports again.
+		called, heard, news = false, false, wants // A holder is gone, and the others need their time to get its reports again.
 	}
 	waited := m.now.Sub(t.calledAt) >= lastWait && m.now.Sub(t.unansweredAt) >= shortWait
 	detoured := t.awaitsDetour(m, lastCall)
@@ -255,8 +255,10 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 		return nil
 	case !called && !m.now.Before(lastCall):
 		t.calledAt = m.now
-	case len(wants) == 0, !news && m.now.Sub(t.requestedAt) < repeat:
+	case len(wants) == 0, len(news) == 0 && m.now.Sub(t.requestedAt) < repeat:
 		return nil
+	case m.now.Sub(t.requestedAt) < repeat: // Holders send again all that a request names, and the rest is on its way.
+		return &request{Key: t.key, Call: t.calledAt, Wants: news}
 	}
 	t.requestedAt = m.now
 	return &request{Key: t.key, Call: t.calledAt, Wants: wants}
@@ -269,9 +271,9 @@ func (t *tally) resume(m moment) {
 	}
 }
 
-// wants lists the committees to ask for. news says that the last request did not, lacking
-// that the phase has reason to go on, and mendable that holders have what would make a better view.
-func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bool) (wants []want, news, lacking, mendable bool) {
+// wants lists the committees to ask for. news are those that no request has asked for yet. lacking
+// says that the phase has reason to go on, and mendable that holders have what would make a better view.
+func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bool) (wants, news []want, lacking, mendable bool) {
 	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
 	for i := range t.committees {
 		c := &t.committees[i]
@@ -323,7 +325,9 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bo
 				w.Fetch &^= own.held[i]
 			}
 		}
-		news = news || !c.wanted || fetching && !c.fetching
+		if !c.wanted || fetching && !c.fetching {
+			news = append(news, w)
+		}
 		c.wanted, c.fetching, wants = true, fetching, append(wants, w)
 	}
 	return wants, news, lacking, mendable
