@@ -115,7 +115,7 @@ func (s *Scorer) hiding(p *panel, seat int, c conduct, usual norms) departure {
 
 // hidingSeldom is hiding for a committee that polls every so many windows.
 func (s *Scorer) hidingSeldom(seat int, c conduct, usual norms, every int) departure {
-	if c.hidden > 0 && s.faults.passed(seat, func(f fault) bool { return f.windows >= lasting*every }) > usual.marked/10 {
+	if c.hidden > 0 && s.faults.passed(seat, func(f fault) bool { return int(f.windows) >= lasting*every }) > usual.marked/10 {
 		return departure{weight: damning, lines: c.hidden}
 	}
 	return departure{}

@@ -2,6 +2,7 @@ package suspects
 
 import (
 	"math/bits"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 )
@@ -15,15 +16,21 @@ type openFaults []fault
 
 type fault struct {
 	line               uint32
-	windows, doubtless int    // for how long it has stood, and been beyond doubt
+	windows, doubtless uint16 // for how long it has stood, and been beyond doubt
 	witnesses, deniers uint64 // the seats that have listed it, and passed it, in all their reports since
 }
 
+// followed lends room for a window's faults, which in a storm are all lines.
+var followed = sync.Pool{New: func() any { return new(openFaults) }}
+
 // follow takes a window's reports.
 func (s *openFaults) follow(p *panel, reports []*fdr.Report) {
-	before, now := *s, openFaults(nil)
+	now := followed.Get().(*openFaults)
+	defer followed.Put(now)
+	before := *s
+	*now = (*now)[:0]
 	for _, line := range p.doubted.IDs() {
-		f, absent := fault{line: line, windows: 1, doubtless: int(one(p.beyondDoubt.Has(line)))}, uint64(0)
+		f, absent := fault{line: line, windows: 1, doubtless: uint16(one(p.beyondDoubt.Has(line)))}, uint64(0)
 		for seat, report := range reports {
 			switch v, bit := &p.ballots[seat][line/64], uint64(1)<<(line%64); {
 			case report == nil:
@@ -40,9 +47,12 @@ func (s *openFaults) follow(p *panel, reports []*fdr.Report) {
 		if len(before) > 0 && before[0].line == line {
 			f.prolong(before[0], absent, p.rule.Need())
 		}
-		now = append(now, f)
+		*now = append(*now, f)
 	}
-	*s = now
+	if len(*now) < cap(*s)/2 { // A storm is over.
+		*s = nil
+	}
+	*s = append((*s)[:0], *now...)
 }
 
 // prolong joins a window's fault to that of the window before, if it still stands.
@@ -50,9 +60,12 @@ func (f *fault) prolong(before fault, absent uint64, need int) {
 	witnesses, deniers := before.witnesses&(f.witnesses|absent), before.deniers&(f.deniers|absent)
 	if bits.OnesCount64(witnesses) >= need && deniers&f.deniers != 0 {
 		f.witnesses, f.deniers = witnesses, deniers
-		f.windows, f.doubtless = before.windows+1, f.doubtless*(before.doubtless+1)
+		f.windows, f.doubtless = oneMore(before.windows), f.doubtless*oneMore(before.doubtless)
 	}
 }
+
+// oneMore stops counting where it would wrap.
+func oneMore(windows uint16) uint16 { return max(windows, windows+1) }
 
 // passed counts the faults of some kind that a seat has passed throughout.
 func (s openFaults) passed(seat int, suits func(fault) bool) (n int) {

@@ -103,6 +103,9 @@ func (t *tally) resolve(committee int, v *view) {
 			next++
 		}
 		if next < len(candidates) && candidates[next] == position && v.level(next) >= clear {
+			if len(t.late) == cap(t.late) { // append would copy a storm's list five times over.
+				t.late = slices.Grow(t.late, min(3*len(t.late), t.activeEpoch.Inventory.Len()-len(t.late)))
+			}
 			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[position], E: strengths()[v.level(next)]})
 			c.alerted++
 			return false

@@ -145,6 +145,9 @@ type noticeKey struct {
 	committee, seen int
 }
 
+// noticeLists lends room for a notice's positions. In a storm, each commit has every line listed afresh.
+var noticeLists = sync.Pool{New: func() any { return new([2][]uint32) }}
+
 // Notice returns what the members of a committee are told. The caller must not change it.
 // A line that the last window did not cover is blind: one that is only staged, or any after a restore.
 func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
@@ -156,7 +159,9 @@ func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
 	if notice, ok := f.notices.Load(key); ok {
 		return notice.(wire.ActiveFaults)
 	}
-	var faulty, blind []uint32
+	lists := noticeLists.Get().(*[2][]uint32)
+	defer noticeLists.Put(lists)
+	faulty, blind := lists[0][:0], lists[1][:0]
 	unwell := f.Unwell()
 	for position, line := range active.Committees[committee].Lines {
 		unseen := int(line) >= key.seen
@@ -172,6 +177,7 @@ func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
 	}
 	notice := wire.ActiveFaults(nil).Append(active.Number, faulty, blind)
 	f.notices.Store(key, notice)
+	*lists = [2][]uint32{faulty, blind}
 	return notice
 }
 
@@ -200,10 +206,18 @@ func (f *ActiveFaults) covered(lines int) int {
 
 // with returns f with each word of an inventory edited. It shares the blocks that stay the same.
 func (f *ActiveFaults) with(lines int, edit func(index int, w *word)) *ActiveFaults {
+	return f.withSome(lines, func(int) bool { return true }, edit)
+}
+
+// withSome is with, for only the blocks that are touched. Words are edited in order.
+func (f *ActiveFaults) withSome(lines int, touched func(block int) bool, edit func(index int, w *word)) *ActiveFaults {
 	next := &ActiveFaults{windows: f.windows, issued: f.issued, outlastsRetirement: f.outlastsRetirement, judged: f.judged, blocks: make([]*block, f.covered(lines)/blockLines)}
 	copy(next.blocks, f.blocks)
 	edited := new(block)
 	for b := range next.blocks {
+		if !touched(b) {
+			continue
+		}
 		*edited = *f.block(b)
 		for i := range min(blockWords, (lines+63)/64-b*blockWords) {
 			edit(b*blockWords+i, &edited[i])
@@ -219,16 +233,22 @@ func (f *ActiveFaults) with(lines int, edit func(index int, w *word)) *ActiveFau
 	return next
 }
 
-// marked returns f with some lines of an inventory edited.
+// marked returns f with some lines of an inventory edited. A storm has hundreds of small edits a window, so it visits only their blocks.
 func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines uint64)) *ActiveFaults {
 	if f == nil || len(ids) == 0 {
 		return f
 	}
-	set := lineset.NewBitmap(lines)
-	set.Add(ids...)
-	return f.with(lines, func(i int, w *word) {
-		if set[i] != 0 {
-			edit(w, set[i])
+	if !slices.IsSorted(ids) {
+		ids = slices.Sorted(slices.Values(ids))
+	}
+	touched := func(block int) bool { return len(ids) > 0 && int(ids[0]/blockLines) == block }
+	return f.withSome(lines, touched, func(i int, w *word) {
+		var set uint64
+		for ; len(ids) > 0 && int(ids[0]/64) == i; ids = ids[1:] {
+			set |= 1 << (ids[0] % 64)
+		}
+		if set != 0 {
+			edit(w, set)
 		}
 	})
 }
