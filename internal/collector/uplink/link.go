@@ -36,9 +36,10 @@ var (
 // that lives only while there is something to write writes it, so a stuck link
 // holds up nothing else. Silence ends it through the read deadline.
 type link struct {
-	route *route
-	conn  *tls.Conn
-	mu    *sync.Mutex // the Uplink's
+	route  *route
+	conn   *tls.Conn
+	socket *socket
+	mu     *sync.Mutex // the Uplink's
 
 	queue    [][]byte
 	writing  bool
@@ -70,14 +71,15 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 
-	conn, err := u.handshake(r, raw, spare)
+	socket := &socket{Conn: raw}
+	conn, err := u.handshake(r, socket, spare)
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 		return fmt.Errorf("%w: turned away, as happens while an aggregator starts or is busy: %w", errHandshake, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	server := conn.ConnectionState().PeerCertificates[0]
-	l := &link{route: r, conn: conn, mu: &u.mu}
+	l := &link{route: r, conn: conn, socket: socket, mu: &u.mu}
 	l.ping = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -166,8 +168,8 @@ func (l *link) flush() {
 			return
 		}
 		for _, frame := range frames {
-			if _, err := l.conn.Write(frame); err != nil {
-				_ = l.conn.NetConn().Close()
+			if err := l.socket.writeFrame(l.conn, frame); err != nil {
+				_ = l.socket.Close()
 				return
 			}
 		}

@@ -66,7 +66,7 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 
 // onStatus reports whether this Status opened the link.
 func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool {
-	offset := u.clock.offsetOf(status.NowMS) + oneWayDelay(l.conn.NetConn())
+	offset := u.clock.offsetOf(status.NowMS) + oneWayDelay(l.socket.Conn)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if ctx.Err() != nil { // Hung up on meanwhile.
