@@ -145,10 +145,10 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	}
 }
 
-// liveNeedsRoom reports whether the next set is about to be gathered, or is likely to be decided in a moment.
+// liveNeedsRoom reports whether the next set is about to be gathered, is likely to be decided in a moment, or waits for a fleet that is linking again.
 func liveNeedsRoom(head *state.Head, next moment) bool {
 	lull := head.Schedule.Lull()
-	return next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
+	return next.now.After(next.closed.Add(-lull/3)) && next.now.Before(later(next.start.Add(lull), next.resumed.Add(wire.Cutoff)))
 }
 
 // beginTurns takes first the windows that are ending, then those that have waited longest, and of those the oldest.
