@@ -14,15 +14,7 @@ import (
 
 // The owners still take the reports, and cannot pass them on. Each committee has its turn, unless most voters would go with it.
 func TestASetHasACommitteeWhoseOwnersAreCutOffAtTheClose(t *testing.T) {
-	for name, cut := range map[string]func(owners, rest []string) func(simnet.Flow) bool{
-		"together": simnet.Between,
-		"each alone": func(owners, rest []string) func(simnet.Flow) bool {
-			return simnet.Between(owners, slices.Concat(owners, rest))
-		},
-		"one way": func(owners, rest []string) func(simnet.Flow) bool {
-			return func(f simnet.Flow) bool { return slices.Contains(owners, f.From) && slices.Contains(rest, f.To) }
-		},
-	} {
+	for name, cut := range cuts {
 		t.Run(name, func(t *testing.T) {
 			config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
 			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
@@ -120,4 +112,15 @@ func TestASetHasACommitteeWhoseThirdOwnerHasJustRestartedWhenTheOthersFail(t *te
 			t.Errorf("with the owners %v, %d lines are blind after %v", owners, set.BlindLines, took)
 		}
 	})
+}
+
+// cuts are the ways in which owners can be cut off from the other aggregators.
+var cuts = map[string]func(owners, rest []string) func(simnet.Flow) bool{
+	"together": simnet.Between,
+	"each alone": func(owners, rest []string) func(simnet.Flow) bool {
+		return simnet.Between(owners, slices.Concat(owners, rest))
+	},
+	"one way": func(owners, rest []string) func(simnet.Flow) bool {
+		return func(f simnet.Flow) bool { return slices.Contains(owners, f.From) && slices.Contains(rest, f.To) }
+	},
 }

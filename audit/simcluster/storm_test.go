@@ -223,8 +223,21 @@ func TestAStormsBacklogInJSONLosesNoFault(t *testing.T) {
 	}
 }
 
-// Each collector sends its report again after a second, to the first three aggregators that answer.
 func TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff(t *testing.T) {
+	for name, first := range map[string]time.Duration{"sent at the cut": 0, "answered before it": -time.Second} {
+		t.Run(name, func(t *testing.T) { postBesideACut(t, simnet.Between, first, time.Second) })
+	}
+}
+
+func TestACommitteeWhoseOwnersAreAllCutOffAtTheCloseIsInThatSet(t *testing.T) {
+	for name, cut := range cuts {
+		t.Run(name, func(t *testing.T) { postBesideACut(t, cut, 0, 3500*time.Millisecond) })
+	}
+}
+
+// postBesideACut cuts off a committee's owners at a close. At some times from then,
+// each collector sends its report to the first three aggregators that answer.
+func postBesideACut(t *testing.T, cut func(owners, rest []string) func(simnet.Flow) bool, times ...time.Duration) {
 	config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		links := c.StartCollectors(storm)
@@ -238,8 +251,8 @@ func TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff(t *testing.T) {
 			link.Stop()
 			p := newPoster(c, name)
 			running.Go(func() {
-				for repeat := range time.Duration(2) {
-					time.Sleep(time.Until(c.Schedule.Close(window).Add(repeat * time.Second)))
+				for _, after := range times {
+					time.Sleep(time.Until(c.Schedule.Close(window).Add(after)))
 					for i, answered := 0, 0; i < len(p.Aggregators) && answered < wire.Owners; i++ {
 						if _, next := p.post(p.Aggregators[i], window); !next {
 							answered++
@@ -249,7 +262,7 @@ func TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Until(c.Schedule.Close(window)))
-		c.Network.Cut(simnet.Between(simcluster.Hosts(owners...), simcluster.Hosts(rest...)))
+		c.Network.Cut(cut(simcluster.Hosts(owners...), simcluster.Hosts(rest...)))
 		if set := must.Get(c.Operator(rest[0]).Set(t.Context(), window, wire.Deadline)); set.BlindLines > 0 {
 			t.Errorf("with %v cut off, %d lines are blind", owners, set.BlindLines)
 		}

@@ -182,8 +182,7 @@ func (in *Server) postReport(w http.ResponseWriter, r *http.Request, c caller) *
 	} else if in.Reports.Taken(c.id) == taken && len(body) > smallBody && !in.excusesRepeat(c, answer, refusal) {
 		c.meter.ReserveN(time.Now(), largest-1)
 	}
-	// A report is answered before its owner can know that it is cut off. Only a repeat can send the collector further.
-	if refusal == nil && in.Reports.Taken(c.id) == taken && in.Isolated != nil && in.Isolated() {
+	if refusal == nil && answer.Window > c.head.Decided() && in.Strands != nil && in.Strands(r.Context()) {
 		return notServing()
 	}
 	if refusal == nil {

@@ -38,6 +38,8 @@ type Config struct {
 	Ready func() bool
 	// Isolated, if set, reports whether it cannot pass reports on just now. It then acknowledges none, so collectors look further.
 	Isolated func() bool
+	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.
+	Strands func(context.Context) bool
 	// Answered is told the HTTP status of each report, whichever way it came.
 	Answered func(code int)
 	// Polling, if set, is told how many windows a collector says pass between its polls: 0 if it has not said.

@@ -227,18 +227,6 @@ func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
 	}
 }
 
-// The owners answer a JSON report before they can know. They refuse its repeat, which here comes an Outage later.
-func TestKnownIssueACommitteeWhoseOwnersAreAllCutOffAtTheCloseIsBlindInThatSet(t *testing.T) {
-	scenario(t, func(t *testing.T, r *rig) {
-		other := r.loseOwners(1)
-		for seat := range seats {
-			r.post(0, seat, Outage+500*ms, normal, other)
-		}
-		got := r.result()
-		knownbug.Shows(t, got.BlindLines > 0, "%d healthy lines are blind, though their reports were sent at the close", got.BlindLines)
-	})
-}
-
 func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.loseOwners(3)
