@@ -136,7 +136,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			busy = true
 		}
 	}
-	if liveNeedsRoom(head, m) {
+	if all.liveNeedsRoom(head, m) {
 		return
 	}
 	all.proposeMissedLists(head)
@@ -146,9 +146,10 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 }
 
 // liveNeedsRoom reports whether the next set is about to be gathered, is likely to be decided in a moment, or waits for a fleet that is linking again.
-func liveNeedsRoom(head *state.Head, next moment) bool {
-	lull := head.Schedule.Lull()
-	return next.now.After(next.closed.Add(-lull/3)) && next.now.Before(later(next.start.Add(lull), next.resumed.Add(wire.Cutoff)))
+func (all *tallies) liveNeedsRoom(head *state.Head, next moment) bool {
+	lull, t := head.Schedule.Lull(), all.windows[keyOf(head, head.Decided()+1)]
+	linking := next.now.Sub(next.resumed) < wire.Cutoff && t != nil && slices.ContainsFunc(t.committees, func(c committee) bool { return c.known != 0 })
+	return linking || next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
 }
 
 // beginTurns takes first the windows that are ending, then those that have waited longest, and of those the oldest.
