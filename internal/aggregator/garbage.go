@@ -7,6 +7,8 @@ import (
 	runtimemetrics "runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // headroom is how many bytes of garbage may collect: so many, and so many more for each line.
@@ -21,12 +23,10 @@ var operatorsLimit = debug.SetMemoryLimit(-1)
 var (
 	// resting lets about two calm windows pass between collections.
 	resting = headroom{16 << 20, 5}
-	// pulling is for a backlog, which makes garbage all the time, and needs memory of its own.
-	pulling = headroom{32 << 20, 15}
-	// working is enough for a storm.
+	// working is for a close, and for a storm or a backlog, which make garbage all the time.
 	working = headroom{32 << 20, 80}
 	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take outside the runtime.
-	allowed = headroom{290 << 20, 120}
+	allowed = headroom{270 << 20, 120}
 )
 
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
@@ -34,24 +34,35 @@ const rushLinks = 200
 
 // paceGarbage keeps the garbage collector from taking half of the cores between a close and its readers.
 func (s *Server) paceGarbage(ctx context.Context) {
-	var closing atomic.Bool
+	var busy atomic.Bool
 	// The runtime takes a share of the live heap, so that is worked out again whenever the live heap is.
-	afterEachCollection(ctx, func() { s.allowGarbage(closing.Load()) })
+	afterEachCollection(ctx, func() { s.allowGarbage(busy.Load()) })
 	schedule := s.Folder.Schedule
 	for {
-		links := s.ingest.Links()
-		closing.Store(false)
-		s.allowGarbage(false)
+		links, storm := s.ingest.Links(), s.inStorm()
+		busy.Store(storm)
+		s.allowGarbage(storm)
 		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
 		if s.clock.SleepUntil(ctx, closes.Add(-schedule.Window/20)) != nil {
 			return
 		}
-		closing.Store(s.ingest.Links() < links+rushLinks)
-		s.allowGarbage(closing.Load())
+		busy.Store(storm || s.ingest.Links() < links+rushLinks)
+		s.allowGarbage(busy.Load())
 		if s.clock.SleepUntil(ctx, closes.Add(min(schedule.Window/2, 1500*time.Millisecond))) != nil {
 			return
 		}
 	}
+}
+
+// inStorm reports whether over a tenth of the lines alerted in the latest window.
+func (s *Server) inStorm() (storm bool) {
+	if head := s.store.Head(); head.Current != nil {
+		_ = s.store.Summaries(head.Latest, head.Latest+1, false, func(latest wire.Summary) bool { // It is false until that can be read.
+			storm = 10*latest.AlertLines > head.Current.Inventory.Len()
+			return false
+		})
+	}
+	return storm
 }
 
 func afterEachCollection(ctx context.Context, do func()) {
@@ -63,7 +74,7 @@ func afterEachCollection(ctx context.Context, do func()) {
 	}, struct{}{})
 }
 
-func (s *Server) allowGarbage(closing bool) {
+func (s *Server) allowGarbage(busy bool) {
 	// Until there is an epoch the heap is about to grow, so its size says little.
 	const startingPercent = 25
 	head, room := s.store.Head(), resting
@@ -71,9 +82,7 @@ func (s *Server) allowGarbage(closing bool) {
 	case head.Current == nil:
 		debug.SetGCPercent(startingPercent)
 		return
-	case len(head.Missed) > 0:
-		room = pulling
-	case closing:
+	case busy || len(head.Missed) > 0:
 		room = working
 	}
 	heap := []runtimemetrics.Sample{
