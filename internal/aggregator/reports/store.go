@@ -292,7 +292,7 @@ func (s *Store) Sweep() (ended []Key) {
 			}
 		}
 		kept += w.bytes
-		if kept > room && w.missed || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
+		if kept > room && (w.missed || len(head.Missed) > 0) || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
 			delete(s.windows, key)
 		}
 	}
