@@ -52,8 +52,8 @@ func (t *tally) live(m moment, members []uint64, hurried bool) (live []*account,
 }
 
 // awaitsDetour reports whether reports may still be looking for an aggregator, since their committee's owners are all silent.
-// Owners that are cut off keep their collectors for an Outage, which only a list waits out. The reports come together, so
-// a set goes on soon after the first view. It waits only just after the owners have failed, which liars cannot bring about.
+// Owners that are cut off keep their collectors for an Outage, which only a list waits out. A set goes on once it has four fifths
+// of their reports. It waits only just after the owners have failed, which liars cannot bring about.
 func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 	switch {
 	case t.phase == open && m.now.Sub(lastCall) >= Outage+repeat:
@@ -68,13 +68,13 @@ func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 		case t.phase == gathering || waited < 0:
 			return !m.silent(id)
 		case m.silent(id): // One that failed well before has let its collectors go.
-			return waited >= detour && lastCall.Sub(m.lostAt) > Outage
+			return waited >= longestDetour && lastCall.Sub(m.lostAt) > Outage
 		}
 		return a != nil && !a.answers.Before(lastCall) // Between windows, silence is slow to show.
 	}
 	for i := range t.committees {
 		c := &t.committees[i]
-		arrived := 5*count(c.merged) >= 4*count(c.counted) || c.merged != 0 && m.now.Sub(c.viewedAt) >= detour/2 && m.now.Sub(m.start) >= detour
+		arrived := 5*count(c.merged) >= 4*count(c.counted)
 		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && arrived {
 			continue
 		}

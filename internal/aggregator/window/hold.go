@@ -197,14 +197,14 @@ func (all *holders) ask(key reports.Key, active *state.ActiveEpoch, picks []repo
 
 // deliver does the chores that are for the leader. It fills in last, which follows all the views.
 func (all *holders) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) (packedView, error)) {
-	if leader == 0 || len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
+	if leader == 0 || len(todo.arrived)+len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {
 		all.send(head, leader, note{Delivery: &delivery{Key: last.Key, Views: all.mergeAll(last.Key, todo.merge[:viewsAtOnce], merge)}})
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
-	last.Held, last.Views, last.Answers = todo.held, all.mergeAll(last.Key, todo.merge, merge), todo.answers
+	last.Arrived, last.Held, last.Views, last.Answers = todo.arrived, todo.held, all.mergeAll(last.Key, todo.merge, merge), todo.answers
 	for _, pick := range todo.fetch {
 		if len(last.Reports) == batchesAtOnce {
 			all.send(head, leader, note{Delivery: &delivery{Key: last.Key, Reports: last.Reports, Deserted: last.Deserted}})

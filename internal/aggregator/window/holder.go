@@ -8,12 +8,8 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
-const (
-	// stragglerWait, and an eighth of the window's age, is how long the rest of a committee's reports have after most have come.
-	stragglerWait = 25 * time.Millisecond
-	// answerTime is the least that collectors have to answer a request.
-	answerTime = 120 * time.Millisecond
-)
+// answerTime is the least that collectors have to answer a request.
+const answerTime = 120 * time.Millisecond
 
 // holderPhase says which committees a holder delivers to the leader. Each phase adds to the one before, but for the last.
 type holderPhase int
@@ -59,6 +55,8 @@ type holding struct {
 	expected bool
 	// told are the seats that the leader knows to be here, and merged those of the best view that it is known to have.
 	told, merged uint64
+	// named are those that it has heard of before the committee was due.
+	named uint64
 	// toAsk are the collectors that should be asked for their reports, and asked those that have been.
 	toAsk, asked uint64
 	// fetch are the reports to send on, and fetched those that have been.
@@ -87,9 +85,9 @@ func (m moment) interrupted() bool { return m.resumed.After(m.closed) }
 
 // chores is what a holder's step leaves to be done.
 type chores struct {
-	ask, held, merge, fetch []reports.Pick
-	answers                 time.Time
-	over, changed           bool // changed is about toldDeserted
+	ask, arrived, held, merge, fetch []reports.Pick
+	answers                          time.Time
+	over, changed                    bool // changed is about toldDeserted
 }
 
 func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
@@ -122,7 +120,7 @@ func (h *holder) newLeader() {
 	h.answered, h.toldOver, h.toldDeserted = false, false, false
 	for i := range h.committees {
 		c := &h.committees[i]
-		c.told, c.merged, c.fetched = 0, 0, 0
+		c.named, c.told, c.merged, c.fetched = 0, 0, 0, 0
 	}
 }
 
@@ -190,7 +188,11 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 		add(&todo.ask, i, c.toAsk&^c.asked&^seats)
 		add(&todo.fetch, i, c.fetch&seats&^c.fetched)
 		c.asked, c.fetched = c.asked|c.toAsk, c.fetch&seats
-		if !h.due(c, seats, m, answering) {
+		if !h.due(c, seats, m) {
+			if h.phase != setDecided {
+				add(&todo.arrived, i, seats&^c.named)
+				c.named = seats
+			}
 			continue
 		}
 		if seats != c.told || c.wanted && answering { // An earlier note may be lost.
@@ -265,18 +267,16 @@ func (h *holder) received(held []uint64) (got, all int) {
 }
 
 // due reports whether the leader should now have what is here of a committee.
-func (h *holder) due(c *holding, seats uint64, m moment, answering bool) bool {
+func (h *holder) due(c *holding, seats uint64, m moment) bool {
 	missing := count(c.counted &^ seats)
 	switch {
 	case h.phase == setDecided:
 		return c.wanted
-	case missing == 0, h.phase >= nearlyAllIn && 10*missing <= count(c.counted), c.wanted && answering:
+	case missing == 0, h.phase >= nearlyAllIn && 10*missing <= count(c.counted), c.wanted && h.answered:
 		return true
-	case c.wanted && h.answered:
-		return m.now.Sub(c.majorityAt) >= stragglerWait
 	case h.phase < ripe && !c.wanted:
 		return false
 	}
 	// A standby's reports come in a rush of their own.
-	return !majority(seats, c.counted) || m.now.Sub(c.majorityAt) >= stragglerWait+c.majorityAt.Sub(m.start)/8
+	return !majority(seats, c.counted) || m.now.Sub(c.majorityAt) >= c.majorityAt.Sub(m.start)/8
 }

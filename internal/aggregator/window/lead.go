@@ -114,19 +114,17 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		if all.backlog.noteTurnout(t, now); all.backlog.misses(t, m) {
 			t.phase, t.delayed = missing, !m.interrupted()
 		}
-		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, splitTime)))
+		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, 10*tallyTick)))
 		return m
 	}
-	// A window that an outage interrupted gives way to a live one that has been ready for a moment.
-	var waiting, overtaken int64
-	first, last := liveWindows(head, now)
-	for window := first; window <= last; window++ {
+	var interrupted []*tally
+	var overtaken int64
+	for window, last := liveWindows(head, now); window <= last; window++ {
 		t := all.tally(head, keyOf(head, window))
-		m := advance(t)
-		if t.phase == gathering && m.interrupted() && window == max(first, waiting+1) {
-			waiting = window
-		} else if t.phase == gathered && !m.interrupted() && now.Sub(t.endedAt) >= splitPatience {
-			overtaken = waiting
+		if advance(t).interrupted() {
+			interrupted = append(interrupted, t)
+		} else if t.phase == gathered && now.Sub(t.endedAt) >= soonestCall { // Their reports may be just behind.
+			overtaken = giveWay(interrupted, at)
 		}
 	}
 	all.proposeSets(head, overtaken)
@@ -140,9 +138,26 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	}
 	all.proposeLateLists(head)
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
-		pause = min(pause, splitTime)
+		pause = min(pause, 10*tallyTick)
 	}
 	return pause
+}
+
+// giveWay ends the wait of the windows that an outage interrupted, since a later one is ready. Those that still
+// wait for their turnout would lose weak faults if they were ranked, so it returns the last to defer, or 0.
+func giveWay(interrupted []*tally, at func(window int64) moment) (deferred int64) {
+	for _, t := range interrupted {
+		if m := at(t.key.Window); t.phase == gathering && m.now.Sub(m.resumed) >= longPatience && !later(t.turnedOutAt, t.calledAt).Before(m.start) {
+			t.phase, t.endedAt = gathered, m.now
+		}
+	}
+	for _, t := range interrupted {
+		if t.phase != gathering {
+			break
+		}
+		deferred = t.key.Window
+	}
+	return deferred
 }
 
 // liveLists yields the open windows that are not missed, in order.

@@ -36,6 +36,8 @@ type delivery struct {
 	// Held has the seats that the holder has, for the committees in which that is news.
 	Held  []reports.Pick
 	Views []packedView
+	// Arrived has the seats that are there in the committees which it does not deliver yet.
+	Arrived []reports.Pick
 	// Reports are those that a request fetched.
 	Reports []reports.Batch
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.

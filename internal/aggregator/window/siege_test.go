@@ -279,7 +279,7 @@ func (s *siege) hold(p *post, m moment) {
 	eachSeat(todo.fetch, func(at seat) {
 		s.carry(p, func() { s.posts[0].put(sending{seat: at, report: p.reports[at]}) })
 	})
-	d := &delivery{Held: todo.held, Answers: todo.answers, Over: todo.over}
+	d := &delivery{Arrived: todo.arrived, Held: todo.held, Answers: todo.answers, Over: todo.over}
 	for _, pick := range todo.merge {
 		batch, counted := make([]*fdr.Report, p.activeEpoch.Rule.PerLine), p.committees[pick.Committee].counted
 		eachSeat([]reports.Pick{pick}, func(at seat) { batch[at.seat] = p.reports[at] })

@@ -66,7 +66,7 @@ func TestCommitteesThatCannotReportAreNoSilentMajority(t *testing.T) {
 func TestNoPromptVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(1, normal)
-		r.send(0, 0, stragglerWait, normal)
+		r.send(0, 0, 25*ms, normal)
 		for seat := 1; seat < seats; seat++ {
 			r.send(0, seat, 0, map[bool]fdr.Report{true: normal, false: {NoData: []uint32{7}}}[seat < need])
 		}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // These tests hold that a report which was taken by the cutoff counts.
@@ -211,6 +211,7 @@ func (r *rig) loseOwners(windows int64) uint64 {
 }
 
 func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
+	const detour = 2 * time.Second
 	for _, c := range []struct {
 		after, spread time.Duration
 		withheld      int
@@ -284,18 +285,63 @@ func TestANewLeaderHasNoDoubtOfALateAlertThatIsCommitted(t *testing.T) {
 }
 
 // One collector has yet to return to its first owner. The others are one short of a majority either way.
-func TestKnownIssueALineThatHangsOnOneReportAtAnotherOwnerIsBlind(t *testing.T) {
+func TestALineThatHangsOnOneReportAtAnotherOwnerIsJudged(t *testing.T) {
+	for _, c := range []struct{ most, last int }{{0, 1}, {0, 2}, {0, 4}, {1, 0}, {2, 1}} {
+		for alerts, deciding := range []fdr.Report{normal, strong(7)} {
+			scenario(t, func(t *testing.T, r *rig) {
+				r.prompt(1, normal)
+				owners := r.Head().Owners(0)
+				for seat := range seats - 1 {
+					r.post(0, seat, 0, []fdr.Report{strong(7), normal}[min(seat/(need-1), 1)], owners[c.most])
+				}
+				r.post(0, seats-1, 0, deciding, owners[c.last])
+				if got := r.result(); got.BlindLines > 0 || len(got.Alerts) != alerts || len(got.late.Alerts) > 0 || !got.late.Complete || got.took > 200*ms {
+					t.Errorf("%+v, with %d faults: %v", c, alerts, got)
+				}
+			})
+		}
+	}
+}
+
+// Three honest seats see a fault, and one is dead. The liars send to another owner, one after another, and the line stays in doubt.
+func TestLiarsThatStrayCostASetOneFetch(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(1, normal)
-		owners := r.owners(0)
-		for seat := range seats - 1 {
-			r.post(0, seat, 0, []fdr.Report{strong(7), normal}[min(seat/(need-1), 1)], owners[0])
+		for seat := range need - 1 {
+			r.send(0, seat, 0, strong(7))
+			r.post(0, need+seat, time.Duration(seat)*90*ms, normal, r.owners(0)[1])
 		}
-		r.post(0, seats-1, 0, normal, owners[1])
+		if got := r.result(); got.took > 200*ms || len(got.undecided) != 1 {
+			t.Error(got)
+		}
+	})
+}
+
+// A storm's committees report one by one, split between three holders. A repeat and a last call can each ask again.
+func TestSplitReportsAreNotSentToTheLeaderOverAndOver(t *testing.T) {
+	scenarioOf(t, 20_000, wire.Schedule{Window: 10 * time.Second}, 0, func(t *testing.T, r *rig) {
+		sentOn := 0
+		r.locked(func() {
+			r.lose = func(_, _ uint64, n note) bool {
+				for _, batch := range cmp.Or(n.Delivery, new(delivery)).Reports {
+					sentOn += count(batch.Seats)
+				}
+				return false
+			}
+		})
+		for committee, c := range r.activeEpoch.Committees {
+			all := make([]uint32, len(c.Lines))
+			for i := range all {
+				all[i] = uint32(i)
+			}
+			for seat := range seats {
+				r.post(committee, seat, longPatience+time.Duration(committee)*12*ms, strong(all...), uint64(2+seat%3))
+			}
+		}
+		r.locked(func() { r.slow[2], r.slow[3], r.slow[4] = 80*ms, 80*ms, 80*ms })
 		got := r.result()
-		if len(got.found()) > 0 || !got.late.Complete {
-			t.Fatalf("%+v", got.late)
+		if r.locked(func() { r.lose = nil }); len(got.Alerts) != r.activeEpoch.Inventory.Len() || sentOn > 3*seats*committees {
+			t.Errorf("%v, and %d reports were sent on %d times", got, seats*committees, sentOn)
 		}
-		knownbug.Shows(t, got.BlindLines > 0, "%d lines are blind, though most of their collectors promptly found them healthy", got.BlindLines)
 	})
 }

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -12,17 +11,11 @@ import (
 const (
 	// soonestCall is the least time before the leader asks for the committees that nobody has delivered.
 	soonestCall = 200 * time.Millisecond
-	// splitTime is how long reports stay split between holders before the leader fetches them.
-	splitTime = 100 * time.Millisecond
-	// splitPatience is how long after the last call a set waits for the rest of a committee that has a view.
-	splitPatience = 300 * time.Millisecond
 	// lastWait bounds the wait for the answers to a last call.
 	lastWait = 2 * time.Second
 	// shortWait is how long a holder may say nothing after a last call, once its late list is lastWait past the cutoff.
 	shortWait = 400 * time.Millisecond
-	// detour is how long a report takes to reach another aggregator, if all that its collector is linked to are silent.
-	detour = 2 * time.Second
-	// longestDetour bounds a set's wait for such reports. Every other committee's alerts wait too.
+	// longestDetour is how long a report may take to reach another aggregator, if all that its collector is linked to are silent.
 	longestDetour = 2750 * time.Millisecond
 	// repeat is how often a request is sent again.
 	repeat = time.Second
@@ -81,8 +74,8 @@ type tally struct {
 	holders     map[uint64]*account
 	// viewBytes is the size of the committees' first views.
 	viewBytes int
-	// thin counts the committees that have been thin.
-	thin int
+	// thin counts the committees that have been thin, and awaitedLines the lines of those that have awaited seats.
+	thin, awaitedLines int
 	// mostAt is when most committees were accounted for, halfAt when most seats had reported, and turnedOutAt when views had four fifths.
 	mostAt, halfAt, turnedOutAt time.Time
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
@@ -113,12 +106,12 @@ type committee struct {
 	examined []uint64
 	// view is the best one, until the set is committed.
 	view *view
-	// viewedAt is about when the first came.
-	viewedAt time.Time
 	// doubts are the positions of the undecided lines that may yet be clear faults.
 	doubts []uint32
-	// splitAt is since when its reports have been split between holders.
-	splitAt time.Time
+	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
+	awaited uint64
+	// arrived are the seats that holders have named ahead of their views.
+	arrived uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
 	// recounted says that its holders must be told which seats count now.
@@ -196,6 +189,9 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 		a.behind = d.Behind
 	}
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
+	for _, pick := range d.Arrived {
+		t.committees[pick.Committee].arrived |= pick.Seats
+	}
 	for _, pick := range d.None {
 		t.committees[pick.Committee].none |= pick.Seats
 	}
@@ -219,7 +215,8 @@ func (t *tally) takeView(packed packedView) error {
 		t.resolve(packed.Committee, v)
 	default:
 		if c.merged == 0 {
-			t.viewBytes, c.viewedAt = t.viewBytes+len(packed.Lists), t.steppedAt
+			t.viewBytes += len(packed.Lists)
+			t.awaitStrays(packed.Committee, v)
 		}
 		c.merged, c.view = v.seats, v
 	}
@@ -237,7 +234,7 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	called := !t.calledAt.Before(lastCall)
 	heard := t.heardByMost(m, voters) && called
 	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
-	wants, news, lacking, mendable := t.wants(m, live, lastCall, heard && answered)
+	wants, news, lacking, mendable := t.wants(m, live, lastCall)
 	if t.phase == open && t.noteAsked(wants) {
 		called, heard, news = false, false, wants // A holder is gone, and the others need their time to get its reports again.
 	}
@@ -269,68 +266,6 @@ func (t *tally) resume(m moment) {
 	if (t.phase == gathered || t.phase == finished) && m.start.After(t.endedAt) {
 		t.phase, t.calledAt, t.confirmed = t.phase-1, time.Time{}, false
 	}
-}
-
-// wants lists the committees to ask for. news are those that no request has asked for yet. lacking
-// says that the phase has reason to go on, and mendable that holders have what would make a better view.
-func (t *tally) wants(m moment, live []*account, lastCall time.Time, answered bool) (wants, news []want, lacking, mendable bool) {
-	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
-	for i := range t.committees {
-		c := &t.committees[i]
-		if c.merged == c.counted || t.phase == open && len(c.doubts) == 0 {
-			continue
-		}
-		held, most := uint64(0), 0
-		for _, a := range live {
-			held, most = held|a.held[i], max(most, count(a.held[i]))
-		}
-		all, better := held|c.merged, majority(held, c.counted) && count(held) > count(c.merged)
-		most = max(most, count(c.merged))
-		w := want{Committee: i, Counted: c.counted, Merged: c.merged, Ask: c.counted}
-		split := majority(all, c.counted) && count(all) > most
-		switch {
-		case t.phase == open:
-			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
-			better = majority(held, c.counted) && !c.covers(held)
-			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
-		case split && m.start.Sub(m.resumed) < wire.Cutoff && t.viewBytes < calmViewBytes:
-			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
-		case c.merged != 0 && len(c.view.undecided) > 0 && t.owner(m, i) == nil:
-			// Its owner may have taken the rest and failed, and their copies may be with another holder.
-		case c.merged != 0 && !c.view.provisional:
-			// The rest may be just behind, or its holder may not have told of it yet.
-			bare := 2*max(len(c.view.undecided), len(c.view.blind)) > len(t.activeEpoch.Committees[i].Lines)
-			untold := bare && m.now.Sub(m.start) < soonestCall
-			if split = split && (bare || 3*(count(all)-most) > count(c.counted)); (split || untold) && !c.thin {
-				c.thin, t.thin = true, t.thin+1
-			}
-			// Liars can make a few views thin, and an owner's trouble makes many so. A set waits only for many, and not for long.
-			if !split && !untold || 100*t.thin <= len(t.committees) || m.now.Sub(lastCall) >= splitPatience {
-				continue
-			}
-		}
-		lacking, mendable = true, mendable || better
-		if !split {
-			c.splitAt = time.Time{}
-		} else if c.splitAt.IsZero() {
-			c.splitAt = m.now
-		}
-		if t.phase == gathering && !split && !overdue && !c.recounted {
-			continue
-		}
-		fetching := split && (answered || m.now.Sub(c.splitAt) >= splitTime)
-		if fetching {
-			w.Fetch = c.counted
-			if own := t.holders[t.self]; own != nil {
-				w.Fetch &^= own.held[i]
-			}
-		}
-		if !c.wanted || fetching && !c.fetching {
-			news = append(news, w)
-		}
-		c.wanted, c.fetching, wants = true, fetching, append(wants, w)
-	}
-	return wants, news, lacking, mendable
 }
 
 func later(a, b time.Time) time.Time {

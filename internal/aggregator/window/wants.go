@@ -1,0 +1,108 @@
+package window
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// This file says which committees the leader still lacks, and whose reports it fetches to merge them itself.
+
+// calm reports whether the window is no storm, as far as the leader can tell yet.
+func (t *tally) calm() bool { return t.viewBytes < calmViewBytes }
+
+// awaitStrays has the set wait for the reports that could settle a first view's undecided lines, if another holder has them already.
+// Those that come later are not awaited, so liars can cost a set one fetch at most.
+func (t *tally) awaitStrays(committee int, first *view) {
+	c := &t.committees[committee]
+	if elsewhere := (c.arrived | c.known) & c.counted &^ first.seats; elsewhere != 0 && len(first.undecided) > 0 && t.awaitedLines < linesPerFetch {
+		c.awaited, t.awaitedLines = first.seats|elsewhere, t.awaitedLines+len(t.activeEpoch.Committees[committee].Lines)
+	}
+}
+
+// wants lists the committees to ask for. news are those that no request has asked for yet. lacking
+// says that the phase has reason to go on, and mendable that holders have what would make a better view.
+func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, news []want, lacking, mendable bool) {
+	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
+	for i := range t.committees {
+		c := &t.committees[i]
+		if c.merged == c.counted || t.phase == open && len(c.doubts) == 0 {
+			continue
+		}
+		held, most := uint64(0), 0
+		for _, a := range live {
+			held, most = held|a.held[i], max(most, count(a.held[i]))
+		}
+		all, better := held|c.merged, majority(held, c.counted) && count(held) > count(c.merged)
+		most = max(most, count(c.merged))
+		w := want{Committee: i, Counted: c.counted, Merged: c.merged, Ask: c.counted}
+		hanging := t.phase == gathering && count(c.merged) < count(c.awaited) && len(c.view.undecided) > 0
+		split := hanging || majority(all, c.counted) && count(all) > most
+		switch {
+		case t.phase == open:
+			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
+			better = majority(held, c.counted) && !c.covers(held)
+			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
+		case split && m.start.Sub(m.resumed) < wire.Cutoff && t.calm():
+			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
+		case c.merged != 0 && len(c.view.undecided) > 0 && t.owner(m, i) == nil:
+			// Its owner may have taken the rest and failed, and their copies may be with another holder.
+		case c.merged != 0 && !c.view.provisional && !hanging:
+			// The rest may be just behind, or its holder may not have told of it yet.
+			bare := 2*max(len(c.view.undecided), len(c.view.blind)) > len(t.activeEpoch.Committees[i].Lines)
+			untold := bare && m.now.Sub(m.start) < soonestCall
+			if split = split && (bare || 3*(count(all)-most) > count(c.counted)); (split || untold) && !c.thin {
+				c.thin, t.thin = true, t.thin+1
+			}
+			// Liars can make a few views thin, and an owner's trouble makes many so. A set waits only for many.
+			if !split && !untold || 100*t.thin <= len(t.committees) {
+				continue
+			}
+		}
+		lacking, mendable = true, mendable || better
+		if t.phase == gathering && !split && !overdue && !c.recounted {
+			continue
+		}
+		if split {
+			w.Fetch = c.counted
+		}
+		wants = append(wants, w)
+	}
+	wants, news = t.ration(wants, !t.calm() && (t.phase == gathering || m.now.Before(lastCall)))
+	return wants, news, lacking, mendable
+}
+
+// ration trims what wants fetch, and picks out those that holders have yet to be told. A storm's reports would swamp the leader.
+// So if room is scarce, it fetches a few committees at a time. The rest mostly meet at an owner meanwhile.
+func (t *tally) ration(wants []want, scarce bool) (all, news []want) {
+	room, own, listed := linesPerFetch, t.holders[t.self], make([]bool, len(t.committees))
+	for _, underWay := range []bool{true, false} {
+		for i, w := range wants {
+			if !scarce || w.Fetch == 0 || t.committees[w.Committee].fetching != underWay {
+				continue
+			} else if room <= 0 {
+				wants[i].Fetch = 0
+			}
+			room -= len(t.activeEpoch.Committees[w.Committee].Lines)
+		}
+	}
+	for i := range wants {
+		w := &wants[i]
+		c, fetching := &t.committees[w.Committee], w.Fetch != 0
+		if own != nil {
+			w.Fetch &^= own.held[w.Committee]
+		}
+		if !c.wanted || fetching && !c.fetching || scarce && fetching != c.fetching {
+			news = append(news, *w)
+		}
+		c.wanted, c.fetching, listed[w.Committee] = true, fetching, true
+	}
+	for i := range t.committees {
+		if c := &t.committees[i]; scarce && c.fetching && !listed[i] { // A fetch stands until it is called off.
+			off := want{Committee: i, Counted: c.counted, Merged: c.merged}
+			c.fetching, wants, news = false, append(wants, off), append(news, off)
+		}
+	}
+	return wants, news
+}
