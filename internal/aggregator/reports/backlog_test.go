@@ -58,3 +58,31 @@ func TestABacklogStaysWithinItsBudget(t *testing.T) {
 		expectWithinBudget()
 	}
 }
+
+// After an outage, each new link brings the newest reports again, although their windows may be final.
+func TestAFinalWindowLeavesTheBacklogItsMemory(t *testing.T) {
+	t.Parallel()
+	const missed, live, collectors, lines = 1000, 1001, 63, 200_000
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	replica := statetest.New(t, schedule, must.Get(placement.Synthetic(lines*collectors/21, collectors, 21, placement.Key{})), missed)
+	now := schedule.Close(live)
+	replica.Must(t, &state.Defer{Through: missed, NowMS: now.UnixMilli()}, state.NewDecide(live, 1, nil, nil, nil, 0), &state.AppendRecord{Window: live, NowMS: now.UnixMilli()})
+	store, key := New(replica.Head, func() time.Time { return now }), Key{live, 1}
+	var storm fdr.Report
+	for line := range uint32(lines * 9 / 10) {
+		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+	}
+	findings := wire.AppendFindings(nil, &storm)
+	for collector := range uint32(collectors) {
+		if refusal := store.Take(collector, key, findings); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	if held := store.windows[key].bytes; held > keptBytes-backlogBytes+size(findings) {
+		t.Errorf("%d bytes are held", held)
+	}
+	now = now.Add(wire.Cutoff)
+	if store.Sweep(); store.windows[key] != nil {
+		t.Error("they are held past the cutoff")
+	}
+}

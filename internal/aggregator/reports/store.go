@@ -233,7 +233,7 @@ func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, comm
 		return true, nil
 	case first != nil:
 		return true, wire.Refuse(key.Window, http.StatusConflict, "window %d is already reported, and the first report stands", key.Window)
-	case inBacklog && slot.spent:
+	case inBacklog && slot.spent, len(head.Missed) > 0 && head.LateFinal(key.Window) && w.bytes > evidenceRoom(head):
 		return true, nil
 	case inBacklog && !s.hasRoom(head, key, w, committee, collector, size(findings)):
 		return true, wire.Refuse(key.Window, http.StatusTooManyRequests, "no room for more reports on missed windows: send it again later")
@@ -247,6 +247,14 @@ func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, comm
 	}
 	a.taken, a.posts = a.taken+1, how == posted
 	return true, nil
+}
+
+// evidenceRoom returns how many bytes of final windows' reports are kept. Only a storm's evidence needs more.
+func evidenceRoom(head *state.Head) int {
+	if len(head.Missed) > 0 {
+		return keptBytes - backlogBytes
+	}
+	return keptBytes
 }
 
 // Taken returns how many reports a collector has had taken, repeats aside.
@@ -270,11 +278,7 @@ func (s *Store) Sweep() (ended []Key) {
 		s.finals, s.finalsAt = [2]int64{s.finals[1], head.Final}, now
 	}
 	s.shed(head, now)
-	room := keptBytes
-	if len(head.Missed) > 0 { // The backlog has the rest. Only a storm's evidence needs more.
-		room -= backlogBytes
-	}
-	kept, oldest := 0, lastOver(head, now)-wire.EvidenceWindows+1
+	room, kept, oldest := evidenceRoom(head), 0, lastOver(head, now)-wire.EvidenceWindows+1
 	for _, key := range slices.Backward(s.keys()) {
 		w := s.windows[key]
 		if _, missed := head.FindMissed(key.Window); missed || w.pulled {

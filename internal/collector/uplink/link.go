@@ -72,7 +72,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 
 	socket := &socket{Conn: raw}
-	conn, err := u.handshake(r, socket, spare)
+	conn, err := u.handshake(r, socket, spare && !u.overtakeFirst(ctx, r))
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 		return fmt.Errorf("%w: turned away, as happens while an aggregator starts or is busy: %w", errHandshake, err)
 	} else if err != nil {

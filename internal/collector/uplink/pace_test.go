@@ -117,3 +117,22 @@ func TestABusyAggregatorIsAskedOftenOnlyForAFirstLink(t *testing.T) {
 		}
 	})
 }
+
+// The two that are up have no leader, and keep the collector waiting in their queues.
+func TestAfterAnOutageTheFirstLinkGoesToTheFirstOwner(t *testing.T) {
+	for outage := 20 * time.Second; outage < 40*time.Second; outage += 3 * time.Second {
+		scenario(t, nil, func(t *testing.T, c *cluster) {
+			c.locked(func() { c.nodes["d"].frozen, c.nodes["e"].frozen = true, true })
+			c.kill("a", "b", "c")
+			time.Sleep(outage)
+			c.forgetDials()
+			c.locked(func() { c.nodes["a"].down = false })
+			time.Sleep(wire.LinkTimeout)
+			c.locked(func() {
+				if hinted := c.nodes["a"].hinted; !slices.Equal(hinted, []bool{false}) {
+					t.Errorf("after %v, the hints of a were %v: want one first link", outage, hinted)
+				}
+			})
+		})
+	}
+}

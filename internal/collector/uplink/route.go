@@ -124,6 +124,20 @@ func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 	})
 }
 
+// overtakeFirst makes a dial that has just connected the one for the first link, if that one is waiting at a later aggregator.
+// In an outage the whole fleet waits at the few that are up. It would stay there when the others
+// return, so its first links would take several times as long, and a committee's reports would be scattered.
+func (u *Uplink) overtakeFirst(ctx context.Context, r *route) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if ctx.Err() != nil || u.hasLink() || r.rebuffs > 0 || slices.Index(u.routes, u.first) <= slices.Index(u.routes, r) {
+		return false
+	}
+	u.first.close()
+	u.first = r
+	return true
+}
+
 // close ends a route's link or dial, if it has one.
 func (r *route) close() {
 	if r.hangUp != nil {
