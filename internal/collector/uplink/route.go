@@ -130,7 +130,8 @@ func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 func (u *Uplink) overtakeFirst(ctx context.Context, r *route) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if ctx.Err() != nil || u.hasLink() || r.rebuffs > 0 || slices.Index(u.routes, u.first) <= slices.Index(u.routes, r) {
+	waitsFurtherOff := slices.Index(u.routes, u.first) > slices.Index(u.routes, r) && time.Since(u.first.dialled) >= headStart
+	if !waitsFurtherOff || ctx.Err() != nil || u.linked() > 0 || r.rebuffs > 0 {
 		return false
 	}
 	u.first.close()
