@@ -76,8 +76,9 @@ func (p *pass) missed(window int64) (missed bool, err error) {
 
 // nextLate takes the first news, joined with those of its window that follow it.
 func (p *pass) nextLate() state.LateNews {
-	joined := state.LateNews{Window: p.late[0].Window}
-	for ; len(p.late) > 0 && p.late[0].Window == joined.Window; p.late = p.late[1:] {
+	joined := p.late[0]
+	p.late[0].Alerts = nil // A storm's would otherwise stay in memory until the next are read.
+	for p.late = p.late[1:]; len(p.late) > 0 && p.late[0].Window == joined.Window; p.late = p.late[1:] {
 		joined.Seq, joined.Alerts = p.late[0].Seq, append(joined.Alerts, p.late[0].Alerts...)
 	}
 	slices.SortFunc(joined.Alerts, func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) })

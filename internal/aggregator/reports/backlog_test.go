@@ -81,8 +81,9 @@ func TestAFinalWindowLeavesTheBacklogItsMemory(t *testing.T) {
 	if held := store.windows[key].bytes; held > keptBytes-backlogBytes+size(findings) {
 		t.Errorf("%d bytes are held", held)
 	}
-	now = now.Add(wire.Cutoff)
+	store.Sweep()
+	now = now.Add(keptAtLeast + time.Second)
 	if store.Sweep(); store.windows[key] != nil {
-		t.Error("they are held past the cutoff")
+		t.Error("they are held until the next close")
 	}
 }

@@ -66,8 +66,8 @@ type window struct {
 	bytes       int
 	// pulled says that the leader is pulling its reports, and missed that it was seen to be a missed window.
 	pulled, missed bool
-	// ended is when Sweep first saw that the window was over.
-	ended time.Time
+	// final and ended are when Sweep first saw that the window was final, and over.
+	final, ended time.Time
 }
 
 // slot is one committee's reports. A seat's findings never change while they are held.
@@ -284,7 +284,12 @@ func (s *Store) Sweep() (ended []Key) {
 		if _, missed := head.FindMissed(key.Window); missed || w.pulled {
 			w.missed = true
 		}
-		if gone(head, now, key.Window) {
+		if w.final.IsZero() && head.LateFinal(key.Window) {
+			w.final = now
+		}
+		// During a backlog, a storm's evidence must be gone before the next window's reports come.
+		crowds := len(head.Missed) > 0 && w.bytes > room && !w.final.IsZero() && now.Sub(w.final) > keptAtLeast
+		if crowds || gone(head, now, key.Window) {
 			delete(s.windows, key)
 		}
 		if !over(head, now, key.Window) {

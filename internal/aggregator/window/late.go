@@ -41,9 +41,14 @@ func (t *tally) doubt(among func(lines []uint32) []uint32) {
 	}
 }
 
-func (t *tally) inDoubt() bool {
-	return slices.ContainsFunc(t.committees, func(c committee) bool { return len(c.doubts) > 0 })
+func (t *tally) doubts() (lines int) {
+	for i := range t.committees {
+		lines += len(t.committees[i].doubts)
+	}
+	return lines
 }
+
+func (t *tally) inDoubt() bool { return t.doubts() > 0 }
 
 // keepDoubts ends those that keep does not want. It never changes the list in place, since that may be shared.
 func (c *committee) keepDoubts(keep func(position uint32) bool) {
@@ -104,7 +109,7 @@ func (t *tally) resolve(committee int, v *view) {
 		}
 		if next < len(candidates) && candidates[next] == position && v.level(next) >= clear {
 			if len(t.late) == cap(t.late) { // append would copy a storm's list five times over.
-				t.late = slices.Grow(t.late, min(3*len(t.late), t.activeEpoch.Inventory.Len()-len(t.late)))
+				t.late = slices.Grow(t.late, min(3*len(t.late), t.doubts()))
 			}
 			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[position], E: strengths()[v.level(next)]})
 			c.alerted++
