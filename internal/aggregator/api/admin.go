@@ -121,7 +121,7 @@ func seated(head *state.Head, id uint32) client.Member {
 	case collector.Leaving:
 		member.State = "leaving"
 	case collector.Doubtful:
-		member.State = "doubtful"
+		member.State = "untrusted"
 	}
 	return member
 }
