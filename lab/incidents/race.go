@@ -20,7 +20,7 @@ import (
 type raceCommand struct {
 	Hours   int   `default:"300" help:"Hours for each polling interval."`
 	Poll    []int `default:"1,6,30" help:"Windows between a line's polls."`
-	Verbose bool  `help:"List the outages that paged nobody, and the pages that never ended."`
+	Verbose bool  `help:"List each outage's wait or miss, and the pages that never ended. Two builds' lists can be compared with diff."`
 }
 
 // outage is one true cause. It may come back once, and may be repaired but for a few lines.
@@ -122,6 +122,7 @@ type runner struct {
 	tracker
 	pager   pager
 	members map[incident.ID]lineset.Set
+	titles  map[incident.ID]string
 	opened  map[incident.ID]int64 // the window of its last page
 	held    map[int]bool          // by outage
 	paged   map[int]int64         // by outage: the first page that held some of its lines while it lasted
@@ -131,7 +132,7 @@ type runner struct {
 func (h *hour) play(tallies []tally, verbose bool) {
 	var runners []*runner
 	for _, d := range designs {
-		runners = append(runners, &runner{d.start(), pager{}, map[incident.ID]lineset.Set{}, map[incident.ID]int64{}, map[int]bool{}, map[int]int64{}})
+		runners = append(runners, &runner{d.start(), pager{}, map[incident.ID]lineset.Set{}, map[incident.ID]string{}, map[incident.ID]int64{}, map[int]bool{}, map[int]int64{}})
 	}
 	lines := uint32(h.epoch.Inventory.Len())
 	lastBad, fresh := make([]int64, lines), make([]lineset.Bitmap, len(h.outages))
@@ -164,6 +165,7 @@ func (h *hour) play(tallies []tally, verbose bool) {
 
 func (r *runner) see(change incident.Change, window int64, h *hour, fresh []lineset.Bitmap, t *tally) {
 	id := change.Incident.ID
+	r.titles[id] = fmt.Sprint(change.Incident.State, ": ", change.Incident.Headline())
 	r.members[id] = r.members[id].Union(change.Gained()).Without(change.Left)
 	if slices.Contains(change.Events, incident.EventOpened) && window > settled {
 		t.incidents++
@@ -203,12 +205,13 @@ func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, report func(st
 			report(fmt.Sprintf("missed %d lines from %d, blind %v, in %v", o.lines.Len(), o.lines.First(), o.blind, o.spells))
 		} else {
 			t.delay += int(r.paged[n] - o.spells[0][0])
+			report(fmt.Sprintf("paged for outage %d after %d windows", n, r.paged[n]-o.spells[0][0]))
 		}
 	}
 	for id, paging := range r.pager {
 		if paging && r.opened[id] != 0 {
 			t.unending++
-			report(fmt.Sprint("never ended the page of incident ", id))
+			report(fmt.Sprint("never ended the page of incident ", id, ", ", r.titles[id]))
 		}
 	}
 }

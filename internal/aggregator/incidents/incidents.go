@@ -169,6 +169,11 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 			return err
 		}
 	}
+	for window := range p.tracker.Glimpses(head.Oldest) {
+		if old, err := p.Store.Record(window); err == nil { // One that cannot be read is not worth a page's delay.
+			p.tracker.Glimpse(old)
+		}
+	}
 	p.tracker.Restore(tracking.Next, tracking.Saved, tracking.Usual, head.Current.Inventory)
 	return nil
 }

@@ -19,6 +19,14 @@ type cluster struct {
 
 func (c *cluster) first() uint32 { return c.parts[0].Lines.First() }
 
+// push adds the next line of a part. source numbers the parts, which come in order.
+func (c *cluster) push(source int, p part, line uint32) {
+	if c.last != source+1 {
+		c.last, c.parts = source+1, append(c.parts, p.with(nil))
+	}
+	c.parts[len(c.parts)-1].Lines.Push(line)
+}
+
 // heap sums up the trouble within one site.
 type heap struct {
 	lines   int    // loose lines and those of seeds
@@ -110,11 +118,7 @@ func (g *grouping) clusters(parts []part, seeds []*tracked) (clusters []*cluster
 				top.cluster = &cluster{site: top.site, lines: top.lines}
 				clusters = append(clusters, top.cluster)
 			}
-			c := top.cluster
-			if c.last != source+1 {
-				c.last, c.parts = source+1, append(c.parts, p.with(nil))
-			}
-			c.parts[len(c.parts)-1].Lines.Push(line)
+			top.cluster.push(source, p, line)
 		}
 		if len(others) > 0 {
 			rest = append(rest, p.with(others))
@@ -176,10 +180,7 @@ func (g *grouping) countUnheard() {
 func (g *grouping) holder(line uint32) *branch { return g.branch(g.topology.holding(line), line) }
 
 func (g *grouping) branch(s site, line uint32) *branch {
-	if short := int(s.id) + 1 - len(g.branches[s.tier]); short > 0 {
-		g.branches[s.tier] = append(g.branches[s.tier], make([]*branch, short)...)
-	}
-	b := g.branches[s.tier][s.id]
+	b := *slot(&g.branches[s.tier], s.id)
 	if b == nil {
 		b = &branch{site: s, size: g.topology.size(s)}
 		if s != network {
@@ -259,15 +260,20 @@ func (g *grouping) oneCause(b *branch) bool {
 	if b.site == network {
 		thin = b.pieces-b.paging >= crowd
 	}
-	return b.wholes >= 3 || b.paging >= crowd || b.pieces >= 2 && 10*b.lines >= 9*b.size || thin && notable(b.thin-2*b.largest[1], b.size)
+	return b.wholes >= 3 || b.paging >= crowd || b.pieces >= 2 && nearlyAll(b.lines, b.size) || thin && notable(b.thin-2*b.largest[1], b.size)
 }
 
 // standsOut reports whether the trouble elsewhere, such as modems that are switched off in the evening,
-// would seldom give any site of this size so many lines. It uses Chernoff's bound for a Poisson count.
+// would seldom give any site of this size so many lines.
 func (g *grouping) standsOut(b *branch) bool {
-	lines, sites := float64(b.lines), float64(g.topology.Count())/float64(b.size)
-	expected := g.background*float64(b.size) - lines/sites
-	return b.dense() || expected <= 0 || lines > expected && sites*math.Exp(lines-expected+lines*math.Log(expected/lines)) < 0.01
+	sites := float64(g.topology.Count()) / float64(b.size)
+	return b.dense() || unlikely(b.lines, g.background*float64(b.size)-float64(b.lines)/sites, sites)
+}
+
+// unlikely reports whether chance would seldom give any of some sites so many lines. It uses Chernoff's bound for a Poisson count.
+func unlikely(count int, expected, sites float64) bool {
+	lines := float64(count)
+	return expected <= 0 || lines > expected && sites*math.Exp(lines-expected+lines*math.Log(expected/lines)) < 0.01
 }
 
 // convincing reports whether lines that are not sure one by one are sure together.
@@ -283,6 +289,7 @@ func (g *grouping) convincing(b *branch) bool {
 		g.recurs(b.windows, b.windows.count()-b.most+1, b.size, b.alerts)
 }
 
-// notable and dominant report whether so many lines are 5% and 25% of a site.
-func notable(lines, size int) bool  { return lines >= size/20 }
-func dominant(lines, size int) bool { return 4*lines >= size }
+// notable, dominant and nearlyAll report whether so many lines are 5%, 25% and 90% of a site.
+func notable(lines, size int) bool   { return lines >= size/20 }
+func dominant(lines, size int) bool  { return 4*lines >= size }
+func nearlyAll(lines, size int) bool { return 10*lines >= 9*size }

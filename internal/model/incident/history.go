@@ -18,6 +18,7 @@ type history struct {
 	issued    [Memory]int    // the line ids that existed, newest first
 	unseen    lineset.Bitmap // the lines that were blind or undecided in a recent window
 	never     lineset.Bitmap // the lines that were blind in all of Memory
+	measured  lineset.Bitmap // the lines that have had a verdict, however long ago
 
 	// The alerts that are being placed, and their lines.
 	latest    []wire.Alert
@@ -41,6 +42,7 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	for first := 0; w.AllBlind && first < ids; first += 64 {
 		dark[first/64] = ^uint64(0) >> max(0, first+64-ids)
 	}
+	h.measure(dark, ids)
 	dark.Exclude(undecided)
 	h.blind.push(dark)
 	h.blind.backfill(dark, h.issued[0]) // Those have never been seen.
@@ -54,6 +56,13 @@ func (h *history) add(w Window, ids int, decisive float64) {
 		h.unseen.Include(lines)
 	}
 	h.never = h.blind.always(h.never)
+}
+
+// measure notes that all the lines below an id have had a verdict, but for the dark ones.
+func (h *history) measure(dark lineset.Bitmap, ids int) {
+	for first := 0; first < ids; first += 64 {
+		*slot((*[]uint64)(&h.measured), uint32(first/64)) |= ^uint64(0) >> max(0, first+64-ids) &^ dark.Word(first/64)
+	}
 }
 
 // addLate marks alerts of so many windows ago.
@@ -113,6 +122,12 @@ func (h *history) unsettled(at int) uint64 {
 
 // dark gives the lines that have no verdict.
 func (h *history) dark(at int) uint64 { return h.blind.word(at, 0) }
+
+// gone gives the lines that have had a verdict, and have had none for longer than a blip.
+func (h *history) gone(at int) uint64 { return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) }
+
+// failing gives the lines that alerted in the newest window.
+func (h *history) failing(at int) uint64 { return h.alerts.word(at, 0) }
 
 // quiet gives the lines that have a verdict, and no alert within Memory.
 func (h *history) quiet(at int) uint64 {

@@ -192,6 +192,11 @@ func (s *scene) rebuild(policy incident.Policy, records []incident.Window, late 
 	for _, record := range records[from:] {
 		must.Do(tracker.Recall(record, late[record.Window], s.epoch))
 	}
+	for window := range tracker.Glimpses(s.window-int64(len(records))) {
+		if at := slices.IndexFunc(records, func(w incident.Window) bool { return w.Window == window }); at >= 0 {
+			tracker.Glimpse(records[at].Record)
+		}
+	}
 	var current []incident.Saved
 	for _, i := range s.saved {
 		if i.State.Live() || i.CanReopen(schedule.End(s.tracker.Last()), schedule.Window) {

@@ -22,13 +22,15 @@ func (t *Tracker) sides(kind Kind, do func(side)) {
 	}
 }
 
-// has gives the side's lines that are in no incident.
-func (s side) has(at int) uint64 {
+// covers gives the side's lines, and has those of them that are in no incident.
+func (s side) covers(at int) uint64 {
 	if s.silenced {
-		return s.free(at) & s.Tracker.silenced.Word(at)
+		return s.Tracker.silenced.Word(at)
 	}
-	return s.free(at) &^ s.Tracker.silenced.Word(at)
+	return ^s.Tracker.silenced.Word(at)
 }
+
+func (s side) has(at int) uint64 { return s.free(at) & s.covers(at) }
 
 // admits reports whether an incident can take the side's lines.
 func (s side) admits(c *tracked) bool {

@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"iter"
+
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -22,6 +24,33 @@ func (t *Tracker) Recall(w Window, late []wire.Alert, epoch *placement.Epoch) er
 		t.history.markClear(t.decisive)
 	}
 	return err
+}
+
+// Glimpses yields the old windows, from one on, that Glimpse should be given after Recall. Each is twice
+// as old as the one before, so a line is known if it had verdicts for as long as it has been without, up to a week.
+func (t *Tracker) Glimpses(oldest int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for age := int64(Memory); age < furthestGlimpse && t.window-age >= oldest && yield(max(oldest, t.window-2*age)); {
+			age *= 2
+		}
+	}
+}
+
+// Glimpse notes which lines had a verdict in a window that is older than those recalled.
+func (t *Tracker) Glimpse(old *wire.Record) {
+	if old.AllBlind || t.epoch == nil {
+		return
+	}
+	ids := t.topology.Len()
+	if old.Epoch != t.epoch.Number { // Loading its inventory would delay pages. It had every id up to the last that it lists.
+		if ids = 0; len(old.Blind) > 0 {
+			ids = int(old.Blind[len(old.Blind)-1])
+		}
+		if len(old.Alerts) > 0 {
+			ids = max(ids, int(old.Alerts[len(old.Alerts)-1].Line))
+		}
+	}
+	t.history.measure(lineset.SetOf(old.Blind...).Bitmap(), ids)
 }
 
 // Restore takes over the incidents that are live or can still reopen, in order of id, in the present

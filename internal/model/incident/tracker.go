@@ -34,9 +34,11 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //     A line is loose if it has no incident, or if its onset is young and no page stands for it.
 //  3. Each such place's lines go to its incident (place.go).
 //  4. The others are scattered. They page only if they far exceed the usual rate (scatter.go).
+//  5. Old lines and young ones together page for a place that has far more down than its neighbours (slow.go).
 //
 // Its decisions depend only on the changes made so far, on Usual, and on the last Memory published windows with their late
 // alerts. So one that is given those, by Recall and Restore, goes on as the one that made the changes would have.
+// Only which lines have ever had a verdict lies further back, and Glimpse gives it that from a few old windows.
 type Tracker struct {
 	policy   Policy
 	schedule wire.Schedule
@@ -87,6 +89,8 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	if w.Status == wire.Published {
 		t.handOverRemnants()
 		t.place(Blind)
+		t.placeSlow(Fault)
+		t.placeSlow(Blind)
 		t.placeUnmeasured()
 		t.usual.fade()
 	} else {

@@ -68,14 +68,20 @@ type counted struct {
 }
 
 func (t *tally) of(s site, line uint32) *counted {
-	if short := int(s.id) + 1 - len(t.byID[s.tier]); short > 0 {
-		t.byID[s.tier] = append(t.byID[s.tier], make([]*counted, short)...)
+	at := slot(&t.byID[s.tier], s.id)
+	if *at == nil {
+		*at = &counted{site: s, line: line}
+		t.all = append(t.all, *at)
 	}
-	if t.byID[s.tier][s.id] == nil {
-		t.byID[s.tier][s.id] = &counted{site: s, line: line}
-		t.all = append(t.all, t.byID[s.tier][s.id])
+	return *at
+}
+
+// slot returns the element of a list for an id, and makes room for it.
+func slot[T any](list *[]T, id uint32) *T {
+	if short := int(id) + 1 - len(*list); short > 0 {
+		*list = append(*list, make([]T, short)...)
 	}
-	return t.byID[s.tier][s.id]
+	return &(*list)[id]
 }
 
 // Row is one place of an incident's Breakdown.
