@@ -192,7 +192,7 @@ func (s *scene) rebuild(policy incident.Policy, records []incident.Window, late 
 	for _, record := range records[from:] {
 		must.Do(tracker.Recall(record, late[record.Window], s.epoch))
 	}
-	for window := range tracker.Glimpses(s.window-int64(len(records))) {
+	for window := range tracker.Glimpses(s.window - int64(len(records))) {
 		if at := slices.IndexFunc(records, func(w incident.Window) bool { return w.Window == window }); at >= 0 {
 			tracker.Glimpse(records[at].Record)
 		}

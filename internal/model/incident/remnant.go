@@ -48,13 +48,19 @@ func (t *Tracker) separateSilenced() {
 		if t.silenced == nil || c.silenced || c.Scattered {
 			continue
 		}
-		if parts := c.parts(math.MinInt64, t.silenced.Word); len(parts) > 0 {
-			s, before := side{t, c.Kind, true}, c.Lines
-			clusters, rest := s.regroup(parts)
-			s.rehouse(c, clusters, rest)
-			c.Peak = max(c.Lines, c.Peak-(before-c.Lines))
-		}
+		side{t, c.Kind, true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
 	}
+}
+
+// expel regroups some lines that no longer belong in their incident. It is no nearer its end for that.
+func (s side) expel(c *tracked, parts []part) {
+	if len(parts) == 0 {
+		return
+	}
+	before := c.Lines
+	clusters, rest := s.regroup(parts)
+	s.rehouse(c, clusters, rest)
+	c.Peak = max(c.Lines, c.Peak-(before-c.Lines))
 }
 
 func (t *Tracker) sortSilenced() {

@@ -1,13 +1,23 @@
 package incident
 
-// rescope follows a change of the inventory. An incident whose lines were moved,
-// or whose place was renamed, takes the narrowest place that now holds them all.
+import (
+	"math"
+	"slices"
+)
+
+// rescope follows a change of the inventory. A few lines that were moved out of an incident's place leave it.
+// If many were, or the place was renamed, it takes the narrowest place that now holds them all.
 func (t *Tracker) rescope() {
-	for _, c := range t.cases {
+	for _, c := range slices.Clone(t.cases) {
 		if c.Lines == 0 || c.site == network {
 			continue
 		}
 		lines := LinesOf(c.cohorts)
+		away := lines.Where(func(line uint32) bool { return t.topology.from(c.site.tier, line) != c.site })
+		if n := away.Len(); n > 0 && (!dominant(n, c.Lines) || n < t.policy.PageLines && 2*n < c.Lines) {
+			t.sides(c.Kind, func(s side) { s.expel(c, c.parts(math.MinInt64, away.In(s.covers).Word)) })
+			lines = lines.Without(away)
+		}
 		first := lines.First()
 		if to := t.topology.widen(t.topology.from(c.site.tier, first), first, lines); t.topology.scope(to, first) != c.Scope {
 			t.relocate(c, to, first)

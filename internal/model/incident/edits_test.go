@@ -1,0 +1,108 @@
+package incident_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// edit begins an epoch with those lines of an inventory that keep returns true for. It may move them.
+func (s *scene) edit(from *placement.Inventory, keep func(line uint32, at *placement.Place) bool) {
+	builder := placement.NewBuilder(s.epoch.Inventory)
+	for line := range uint32(from.Len()) {
+		if at := from.Place(line); keep(line, &at) {
+			must.Get(builder.Add(from.Name(line), at))
+		}
+	}
+	s.epoch = epochOf(s.t, builder.Build())
+}
+
+func TestLinesThatReturnToTheInventoryWarmUpLikeNewOnes(t *testing.T) {
+	t.Parallel()
+	for lines, warmUp := range map[int]int{16: 100, 128: 100, 320: 30} {
+		for _, away := range []int{1, 50} {
+			s := newTown(t)
+			whole := s.epoch.Inventory
+			s.play(40, seen{})
+			s.edit(whole, func(line uint32, _ *placement.Place) bool { return int(line) >= lines })
+			s.play(away, seen{})
+			s.edit(whole, func(uint32, *placement.Place) bool { return true })
+			if s.play(warmUp, seen{blind: span(0, lines)}); len(s.saved) > 0 {
+				t.Errorf("%d lines, away for %d windows: %q", lines, away, s.titles())
+			}
+		}
+	}
+}
+
+func TestALineThatIsMovedAwayDoesNotWidenItsIncident(t *testing.T) {
+	t.Parallel()
+	for kind, down := range ways {
+		s := newTown(t)
+		s.play(40, down(span(0, 16)))
+		s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+			if line == 0 {
+				*at = s.epoch.Inventory.Place(600)
+			}
+			return true
+		})
+		s.play(40, down(span(0, 16)))
+		if cut := s.holder(1); cut.ID != 1 || cut.Scope.String() != "port north/olt-0/p0" || cut.Lines != 15 || s.pages() != 1 {
+			t.Errorf("%s: %q", kind, s.titles())
+		}
+		if kind == incident.Fault && s.holder(0).Scope.Region != "south" {
+			t.Errorf("the line is in %q", s.holder(0).Title())
+		}
+	}
+}
+
+// Every window has an epoch, in which lines come, go and move. A line is blind for its first 20 windows.
+func TestACutAndSilencedWorkPageOnceThroughADayOfEdits(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s, random := newTown(t), rand.New(rand.NewPCG(seed, 4))
+		town, names := s.epoch.Inventory, placement.SyntheticInventory(900)
+		places, arrived := map[uint32]placement.Place{}, map[uint32]int64{}
+		for line := range uint32(town.Len()) {
+			places[line] = town.Place(line)
+		}
+		s.silences = silenceOf(incident.Place{Node: "olt-1"})
+		for next := uint32(town.Len()); next < 900; next++ {
+			somewhere := func() placement.Place { return town.Place(256 + random.Uint32N(384)) }
+			places[next], arrived[next] = somewhere(), s.window
+			line := random.Uint32N(next)
+			if _, present := places[line]; !present {
+				places[line], arrived[line] = somewhere(), s.window
+			} else if places[line] = somewhere(); random.IntN(2) == 0 {
+				delete(places, line)
+			}
+			s.edit(names, func(line uint32, at *placement.Place) (present bool) {
+				*at, present = places[line]
+				return present
+			})
+			var now seen
+			for line := range places {
+				if id, _ := s.epoch.Inventory.Lookup(names.Name(line)); s.window-arrived[line] < 20 {
+					now.blind = append(now.blind, id)
+				} else if id < 256 {
+					now.clear = append(now.clear, id)
+				}
+			}
+			s.play(1, now)
+		}
+		var got []string
+		for _, i := range s.saved {
+			if i.pages > 0 {
+				work := []incident.Silence{{ID: 1, Place: s.silences[0].Place}}
+				got = append(got, fmt.Sprint(i.Scope, " ", i.pages, " ", incident.Cover(work, incident.LinesOf(i.cohorts), s.epoch.Inventory).By))
+			}
+		}
+		if want := []string{"node north/olt-0 1 0", "node north/olt-1 1 1"}; !slices.Equal(got, want) {
+			t.Errorf("seed %d: the places, their pages and their silences are %q", seed, got)
+		}
+	}
+}
