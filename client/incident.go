@@ -30,6 +30,8 @@ type Incident struct {
 	// TotalLines is all the lines of its place. Where names the nodes or ports within it that have most of those affected.
 	TotalLines int    `json:"total_lines,omitempty"`
 	Where      string `json:"where,omitempty"`
+	// Shared is empty if no label sets its lines apart.
+	Shared Shared `json:"shared,omitzero"`
 	// Window is the one that opened it, or brought it back after it was resolved. Opened is that window's end.
 	Window     int64     `json:"window"`
 	Opened     time.Time `json:"opened"`
@@ -45,6 +47,15 @@ type Incident struct {
 	Notes        []Note `json:"notes,omitempty"`
 	// SilencedBy is the id of one of the silences that cover all its affected lines, or 0.
 	SilencedBy uint64 `json:"silenced_by,omitempty"`
+}
+
+// Shared is a label of the inventory, such as a cable, that an incident's lines have far more often than their neighbours do.
+type Shared struct {
+	Label string `json:"label"`
+	Value string `json:"value"`
+	// Lines and Neighbours are the percentages of each that had it, at the incident's height.
+	Lines      int `json:"lines_percent"`
+	Neighbours int `json:"neighbours_percent"`
 }
 
 // Place names a part of the topology. An empty field stands for any.

@@ -9,6 +9,7 @@ type readCommands struct {
 type readerCommands struct {
 	Alerts    alertsCommand    `cmd:"" help:"Print a window's alerts, or follow them."`
 	Windows   windowsCommand   `cmd:"" help:"List windows with their counts and latency; by default, five minutes of them."`
+	Network   networkCommand   `cmd:"" help:"Count the faulty, blind and silenced lines by region, node or port."`
 	Incidents incidentsCommand `cmd:"" help:"List incidents; by default, the live ones."`
 	Incident  incidentCommand  `cmd:"" help:"Show one incident, or its lines, history or evidence."`
 	Events    eventsCommand    `cmd:"" help:"Print what happened to incidents, silences and the cluster, or follow it."`

@@ -55,6 +55,9 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 	field("state", strings.TrimSpace(i.State+", "+i.Severity+" "+flags(i)))
 	field("merged into", onlyIf(i.MergedInto != 0, unsigned(i.MergedInto)))
 	field("place", i.Place.String())
+	if s := i.Shared; s.Label != "" {
+		field("shared", fmt.Sprintf("%s %s (%d%% of its lines, %d%% of their neighbours)", s.Label, s.Value, s.Lines, s.Neighbours))
+	}
 	field("worst", i.Where)
 	field("lines", fmt.Sprintf("%d now, %d of them blind; %d at most", i.Lines, i.BlindLines, i.PeakLines)+
 		onlyIf(i.TotalLines > 1, "; its place has "+number(i.TotalLines)))
@@ -84,6 +87,15 @@ var IncidentPlaces = Table[client.IncidentPlace]{
 	Columns: []string{"region", "node", "port", "lines", "ever_lines", "total_lines", "onset"},
 	Row: func(p client.IncidentPlace) []string {
 		return []string{p.Place.Region, p.Place.Node, p.Place.Port, number(p.Lines), number(p.EverLines), number(p.TotalLines), when(p.Onset)}
+	},
+	Empty: "No lines.",
+}
+
+// Areas is the table of the network at a glance.
+var Areas = Table[client.Area]{
+	Columns: []string{"region", "node", "port", "faulty", "blind", "silenced", "lines"},
+	Row: func(a client.Area) []string {
+		return []string{a.Place.Region, a.Place.Node, a.Place.Port, number(a.FaultyLines), number(a.BlindLines), number(a.SilencedLines), number(a.TotalLines)}
 	},
 	Empty: "No lines.",
 }

@@ -18,21 +18,25 @@ import (
 
 // raceCommand plays hard hours to each design. It draws the alerts themselves, so it is quick enough for many hours.
 type raceCommand struct {
-	Hours   int   `default:"300" help:"Hours for each polling interval."`
-	Poll    []int `default:"1,6,30" help:"Windows between a line's polls."`
-	Verbose bool  `help:"List each outage's wait or miss, and the pages that never ended. Two builds' lists can be compared with diff."`
+	Hours   int    `default:"300" help:"Hours for each polling interval."`
+	Poll    []int  `default:"1,6,30" help:"Windows between a line's polls."`
+	Weak    bool   `help:"Make every other fault weak: a poll shows it faintly, on 60% of its lines."`
+	Only    string `help:"Run only this design: shipped or former."`
+	Trace   *int   `placeholder:"HOUR" help:"Play only this hour, and list its outages and what happens to its critical incidents."`
+	Verbose bool   `help:"List each outage's wait or miss, and the pages that never ended. Two builds' lists can be compared with diff."`
 }
 
 // outage is one true cause. It may come back once, and may be repaired but for a few lines.
 type outage struct {
 	lines, leaves lineset.Set
 	spells        [][2]int64
-	blind         bool
+	blind, weak   bool
 }
 
 // hour is a small carrier with modems that come and go, and some outages, which often lie within each other.
 type hour struct {
 	number  int
+	traced  bool
 	epoch   *placement.Epoch
 	outages []outage
 	off     [][2]int64 // by line: when its modem is off, which alerts
@@ -90,7 +94,7 @@ func (h *hour) state(line uint32, window int64) (alerts, blind bool, cause int) 
 	within := func(spell [2]int64) bool { return spell[0] <= polled && polled < spell[1] }
 	for n, o := range h.outages {
 		if polled >= o.spells[0][0] && o.lines.Has(line) {
-			if slices.ContainsFunc(o.spells, within) {
+			if slices.ContainsFunc(o.spells, within) && (!o.weak || rand.NewPCG(uint64(line), uint64(polled)).Uint64()%5 < 3) {
 				return !o.blind, o.blind, n
 			}
 			blind = blind || o.leaves.Has(line)
@@ -104,7 +108,9 @@ func (h *hour) record(window int64, see func(line uint32, bad bool, cause int)) 
 	record := &wire.Record{Summary: wire.Summary{Window: window, Status: wire.Published}}
 	for line := range uint32(h.epoch.Inventory.Len()) {
 		alerts, blind, cause := h.state(line, window)
-		if alerts {
+		if alerts && cause >= 0 && h.outages[cause].weak {
+			record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: wire.StrengthOf(float64(h.epoch.Rule.Lines))})
+		} else if alerts {
 			record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: math.MaxUint8})
 		} else if blind {
 			record.Blind = append(record.Blind, line)
@@ -138,6 +144,9 @@ func (h *hour) play(tallies []tally, verbose bool) {
 	lastBad, fresh := make([]int64, lines), make([]lineset.Bitmap, len(h.outages))
 	for n := range fresh {
 		fresh[n] = lineset.NewBitmap(int(lines))
+		if o := h.outages[n]; h.traced && len(o.lines) > 0 {
+			fmt.Printf("outage %d: %d lines from %d, blind %v, weak %v, in %v\n", n, o.lines.Len(), o.lines.First(), o.blind, o.weak, o.spells)
+		}
 	}
 	for window := int64(1); window < settled+troubles+200+afterward; window++ {
 		record := h.record(window, func(line uint32, bad bool, cause int) {
@@ -166,6 +175,9 @@ func (h *hour) play(tallies []tally, verbose bool) {
 func (r *runner) see(change incident.Change, window int64, h *hour, fresh []lineset.Bitmap, t *tally) {
 	id := change.Incident.ID
 	r.titles[id] = fmt.Sprint(change.Incident.State, ": ", change.Incident.Headline())
+	if h.traced && change.Incident.Severity == incident.Critical && len(change.Events) > 0 {
+		fmt.Println(window, id, change.Events, r.titles[id])
+	}
 	r.members[id] = r.members[id].Union(change.Gained()).Without(change.Left)
 	if slices.Contains(change.Events, incident.EventOpened) && window > settled {
 		t.incidents++
@@ -217,6 +229,7 @@ func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, report func(st
 }
 
 func (c *raceCommand) Run(f *fleet) error {
+	designs = slices.DeleteFunc(designs, func(d design) bool { return c.Only != "" && d.name != c.Only })
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "poll\tdesign\toutages\tmissed\tunheld\tunending\tpages\tfor nothing new\tincidents\tmean wait")
 	for _, poll := range c.Poll {
@@ -224,7 +237,12 @@ func (c *raceCommand) Run(f *fleet) error {
 		for n := range c.Hours {
 			h := drawHour(rand.New(rand.NewPCG(f.Seed, uint64(n))), poll)
 			h.number = n
-			h.play(tallies, c.Verbose)
+			for i := range h.outages {
+				h.outages[i].weak = c.Weak && !h.outages[i].blind && (n+i)%2 == 0
+			}
+			if h.traced = c.Trace != nil; !h.traced || *c.Trace == n {
+				h.play(tallies, c.Verbose)
+			}
 		}
 		for n, t := range tallies {
 			fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d s\n", poll, designs[n].name,

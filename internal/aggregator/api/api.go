@@ -75,7 +75,8 @@ type Config struct {
 
 type server struct {
 	Config
-	bodies bodyCache
+	bodies   bodyCache
+	surveyed lastSurvey
 	// history lets one walk through old windows run at a time, so that such
 	// walks leave the other cores to the window being decided.
 	history chan struct{}

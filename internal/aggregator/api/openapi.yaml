@@ -214,6 +214,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/ChainSpan'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/network:
+    get:
+      operationId: network
+      tags: [reader]
+      summary: The regions, a region's nodes or a node's ports in the latest window, with the most lines in trouble first.
+      parameters:
+        - {name: region, in: query, description: "List its nodes. - stands for the lines that have no region.", schema: {type: string}}
+        - {name: node, in: query, description: "List its ports. The region is needed too if several have a node of this name.", schema: {type: string}}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Glance'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/incidents:
     get:
       operationId: incidents
@@ -912,6 +928,7 @@ components:
         blind_lines: {type: integer, format: int64, description: "Those of lines that have no verdict."}
         peak_lines: {type: integer, format: int64}
         total_lines: {type: integer, format: int64, description: "All the lines of its place."}
+        shared: {$ref: '#/components/schemas/Shared'}
         where: {type: string, description: "The nodes or ports within its place that have most of its lines, for people."}
         window: {type: integer, format: int64, description: "The window that opened it."}
         opened: {type: string, format: date-time, description: "When it opened, or came back after it was resolved."}
@@ -940,6 +957,33 @@ components:
         line: {type: string}
         affected: {type: boolean}
         place: {$ref: '#/components/schemas/Place'}
+    Shared:
+      type: object
+      description: A label of the inventory that an incident's lines had far more often than their neighbours, at its height.
+      required: [label, value, lines_percent, neighbours_percent]
+      properties:
+        label: {type: string}
+        value: {type: string}
+        lines_percent: {type: integer, format: int64}
+        neighbours_percent: {type: integer, format: int64}
+    Area:
+      type: object
+      required: [place, total_lines, faulty_lines, blind_lines, silenced_lines]
+      properties:
+        place: {$ref: '#/components/schemas/Place'}
+        total_lines: {type: integer, format: int64}
+        faulty_lines: {type: integer, format: int64, description: "With an alert or a late alert."}
+        blind_lines: {type: integer, format: int64, description: "With no verdict. None of them is faulty."}
+        silenced_lines: {type: integer, format: int64, description: "Under a silence now. They may also be faulty or blind."}
+    Glance:
+      type: object
+      required: [items, whole, window, end]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Area'}}
+        next: {type: string}
+        whole: {$ref: '#/components/schemas/Area'}
+        window: {type: integer, format: int64, description: "The latest when the first page was read."}
+        end: {type: string, format: date-time, description: "That window's end."}
     IncidentPlace:
       type: object
       required: [level, place, lines, ever_lines, total_lines]

@@ -18,6 +18,7 @@ interface Reason { metric?: string; value?: number; expected?: number; why?: str
 
 interface Incident extends Reason {
   id: number; title: string; kind: string; state: string; severity: string; place: Place;
+  shared?: { label: string; value: string; lines_percent: number; neighbours_percent: number };
   where?: string; total_lines?: number; level: string;
   lines: number; blind_lines: number; peak_lines: number; window: number; opened: string; ended?: string;
   flapping: boolean; flaps: number; merged_into?: number; acknowledged?: Stamp; silenced_by?: number;
@@ -25,6 +26,8 @@ interface Incident extends Reason {
 
 interface IncidentLine { line: string; affected: boolean; place: Place }
 interface IncidentPlace { place: Place; lines: number; ever_lines: number; total_lines: number; window?: number; onset?: string }
+interface Area { place: Place; total_lines: number; faulty_lines: number; blind_lines: number; silenced_lines: number }
+interface Glance extends Page<Area> { whole: Area; window: number; end: string }
 interface IncidentEvent { seq: number; type: string; at: string; incident?: number; by?: string; text: string }
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
 interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }

@@ -219,7 +219,7 @@ func (p *pass) read(window int64) (w incident.Window, err error) {
 	}
 	if err == nil {
 		w.Silences, err = p.Store.Silences()
-		w.Silences = incident.InForce(w.Silences, p.schedule.End(window))
+		w.Silences, w.Labels = incident.InForce(w.Silences, p.schedule.End(window)), p.Store.Head().Facts
 	}
 	switch {
 	case gone(err):

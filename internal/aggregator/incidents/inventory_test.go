@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -56,4 +57,24 @@ func TestANewLeaderJudgesPastWindowsByTheirOwnInventory(t *testing.T) {
 	if got, want := play(true), play(false); !reflect.DeepEqual(got, want) {
 		t.Errorf("the last event is %+v, and without a failover %+v", got[len(got)-1], want[len(want)-1])
 	}
+}
+
+func TestANewLeaderKnowsThatLinesWhichWentBlindLongAgoHadVerdicts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		stop := c.Lead()
+		for dark := range 13 {
+			if dark == 12 {
+				stop()
+				c.Lead()
+			}
+			for range 35 {
+				c.Decide(nil, incidentstest.Lines(0, dark, 1), nil)
+			}
+		}
+		if i, err := c.Incident(1, time.Now()); err != nil || !i.Paging() || i.Lines != 12 {
+			t.Errorf("a quarter of a port is blind: %+v, %v", i, err)
+		}
+	})
 }

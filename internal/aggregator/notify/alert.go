@@ -89,6 +89,9 @@ func annotations(i *incident.Incident) map[string]string {
 		a["summary"] += " (" + r.String() + ")"
 		a["metric"], a["value"], a["expected"] = r.Metric, fmt.Sprint(r.Value), fmt.Sprint(r.Expected)
 	}
+	if shared := i.Shared.String(); shared != "" {
+		a["summary"], a["shared"] = a["summary"]+"; shared: "+shared, shared
+	}
 	if where := i.Where(); where != "" {
 		a["summary"], a["where"] = a["summary"]+"; worst: "+where, where
 	}

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -204,5 +207,18 @@ func TestARelapseThatWaitsForItsReasonGoesOnFiring(t *testing.T) {
 		c.Play(8)
 		c.Play(2, port...)
 		managers["a"].expect(t, []string{critical}, critical)
+	})
+}
+
+func TestAPageNamesTheCableThatItsLinesShare(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		for _, line := range port {
+			c.Must(t, statetest.Amend(line, facts.Patch{Labels: []facts.Label{{Name: "cable", Value: "K7"}}}))
+		}
+		c.Play(1, port...)
+		const want = "cable K7 (100% of its lines, 0% of their neighbours)"
+		if got := m.find(critical).Annotations; got["shared"] != want || !strings.HasSuffix(got["summary"], "; shared: "+want) {
+			t.Error(got)
+		}
 	})
 }

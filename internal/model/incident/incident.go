@@ -60,10 +60,15 @@ type Incident struct {
 	// Size is the lines that its place has in all, and Worst the places within it that have most of its lines.
 	Size  int     `json:"place_lines,omitempty"`
 	Worst []Share `json:"worst,omitempty"`
+	// Shared is the label that set its lines apart at its Height, if any did.
+	Shared Shared `json:"shared,omitzero"`
 	// Scattered says that its lines share no cause that the topology shows. It takes no part of its place for granted.
 	Scattered bool `json:"scattered,omitempty"`
 	// Past says that it only records faults which were found afterwards, in windows that the cluster had missed.
 	Past bool `json:"past,omitempty"`
+
+	// Height is its peak since it opened, or last came back from being resolved.
+	Height int `json:"height_lines,omitempty"`
 
 	// Settles is the last window whose new faults its page stands for.
 	// News counts the lines that it has gained since, and never had before.

@@ -2,41 +2,17 @@ package incident_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-// Several lines of a small port can return in one window by chance, just as if that port had died.
-func TestKnownIssueARelapseOverUnevenPortsOnTheSlowestPollsCanPageAgain(t *testing.T) {
-	t.Parallel()
-	again := unevenRelapses(t, 200)
-	knownbug.Shows(t, again != nil, "the draws %v paged again", again)
-}
-
-// Its first node is just like a new outage of that node, which must page.
-func TestKnownIssueAWideRelapseThatIsPolledNodeByNodePagesAgain(t *testing.T) {
-	t.Parallel()
-	s := relapseNodeByNode(t)
-	knownbug.Shows(t, s.pages() > 1, "%d pages: %q", s.pages(), s.titles())
-}
-
-// With slow polls, a storm's return begins just so.
-func TestKnownIssueScatteredFaultsPageTwiceAfterAResolvedStorm(t *testing.T) {
-	t.Parallel()
-	pages := scatteredPages(t, smallCarrier/40)
-	knownbug.Shows(t, pages[1] != pages[0]+1, "they page %d times, and %d times after a storm", pages[0], pages[1]-1)
-}
-
 // The lines that it finds late are just like a fault that spreads, which must page.
 func TestKnownIssueAWeakFaultOnSlowPollsPagesAgainForLinesThatShowLate(t *testing.T) {
 	t.Parallel()
-	s, draw := newScene(t, 10*node), rand.New(rand.NewPCG(1, 1))
-	for range 6 {
-		s.play(30, seen{weak: slices.DeleteFunc(span(0, 4*port), func(uint32) bool { return draw.IntN(3) > 0 })})
-	}
+	s := newScene(t, 10*node)
+	s.weakPolls(6, span(0, 4*port), rand.New(rand.NewPCG(1, 1)))
 	knownbug.Shows(t, s.pages() > 1, "%d pages: %q", s.pages(), s.titles())
 }
 
@@ -50,10 +26,6 @@ func TestKnownIssueALineGetsATicketBesideTheIncidentThatItBelongsTo(t *testing.T
 	s.play(10, seen{})
 	s.play(1, seen{clear: span(0, 1)})
 	shows("a line that is polled after its node's repair", s, 0, 1)
-
-	s = newScene(t, 10*node)
-	s.polling("xxx", span(2, 30), seen{clear: span(0, 2)})
-	shows("a dead line of a weak port", s, 0, 1)
 
 	s, broken := summarised(t, 7)
 	s.play(1, seen{clear: append(broken.clear, 7)})

@@ -110,6 +110,7 @@ func (t *Tracker) record(lines lineset.Set) []Change {
 	first = c.ever.First()
 	t.relocate(c, t.topology.widen(site{tierLine, first}, first, c.ever), first)
 	c.Origin, c.Peak, c.Updated, c.pending = c.Scope, c.ever.Len(), t.now, pending{}
+	c.Height = c.Peak
 	c.Size, c.Worst = t.topology.size(c.site), t.topology.worst(c.site, c.ever)
 	return []Change{{Incident: c.Incident, Joined: []Cohort{{t.source, joined}}, Left: joined, Events: events}}
 }

@@ -38,6 +38,7 @@ func (t *Tracker) reopen(c *tracked) {
 	}
 	if c.pages = c.State == Resolved; c.pages {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
+		c.Height = 0
 	}
 	c.waited = c.hold()
 	c.back, c.Relapsed, c.LongestGap = true, t.source, max(c.LongestGap, t.window-c.Since)
@@ -91,7 +92,10 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		return Change{}, false
 	}
 	if c.Updated, c.Size = t.now, t.topology.size(c.site); c.Lines > 0 && (regrouped || c.Worst == nil) {
-		c.Worst = t.topology.worst(c.site, LinesOf(c.cohorts))
+		lines := LinesOf(c.cohorts)
+		if c.Worst = t.topology.worst(c.site, lines); c.Lines == c.Height && !c.gathers() {
+			c.Shared = t.shared(c, lines)
+		}
 	}
 	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
 	return change, true
@@ -102,7 +106,7 @@ func (t *Tracker) recordPeak(c *tracked) {
 	if bits.Len(uint(c.Lines)) > bits.Len(uint(c.Peak)) {
 		c.note(EventGrew) // Once for each doubling.
 	}
-	c.Peak = max(c.Peak, c.Lines)
+	c.Peak, c.Height = max(c.Peak, c.Lines), max(c.Height, c.Lines)
 	marks := &t.history.alerts
 	if c.Kind == Blind {
 		marks = &t.history.blind

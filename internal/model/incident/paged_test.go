@@ -107,6 +107,19 @@ func TestAWideRelapseThatIsPolledNodeByNodeKeepsItsNumber(t *testing.T) {
 	}
 }
 
+// Nodes that return a minute apart give the same alerts as nodes that die for new reasons just after their region's
+// repair. Those must page, so these do too, and as often as they would with no outage before them.
+func TestLimitAWideRelapseThatComesNodeByNodePagesAsNewOutagesWould(t *testing.T) {
+	t.Parallel()
+	fresh := newSmallCarrier(t)
+	for nodes := range 5 {
+		fresh.play(6, seen{clear: span(0, (nodes+1)*node)})
+	}
+	if s := relapseNodeByNode(t); s.pages() != 1+fresh.pages() {
+		t.Errorf("%d pages, and %d for new outages: %q", s.pages(), fresh.pages(), s.titles())
+	}
+}
+
 func TestTenSlowlyPolledLinesPageWithinAnOldOutage(t *testing.T) {
 	for _, size := range []int{10, 11, 12} {
 		for _, lines := range []int{node / 2, 3 * node} {

@@ -25,7 +25,11 @@ func (g *grouping) findRelapse(b *branch) {
 		}
 		had, back := g.hadIn(c, b.site)
 		expected := float64((max(around.loose, c.Lines)-b.loose)*had) / float64(max(1, c.ever.Len()-had))
-		if 2*back <= b.lines || b.lines-back >= g.PageLines || float64(b.lines) > expected+max(expected, 3*math.Sqrt(expected)) {
+		chance := 3 * math.Sqrt(expected)
+		if !dominant(b.lines, had) {
+			chance *= 2 // Early in a return, the pace of the rest is as uncertain as its own.
+		}
+		if 2*back <= b.lines || b.lines-back >= g.PageLines || float64(b.lines) > expected+max(expected, chance) {
 			continue
 		}
 		if c.State == Recovering {

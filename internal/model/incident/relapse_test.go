@@ -66,9 +66,9 @@ func scatteredPages(t *testing.T, few int) (pages [2]int) {
 	return pages
 }
 
-func TestScatteredFaultsPageAfterAResolvedStorm(t *testing.T) {
+func TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout(t *testing.T) {
 	for _, few := range []int{smallCarrier / 40, smallCarrier / 25} {
-		if pages := scatteredPages(t, few); pages != [2]int{1, 3} { // They pass for the storm's return, and page again once that has stalled.
+		if pages := scatteredPages(t, few); pages != [2]int{1, 2} {
 			t.Errorf("%d faults page %d times, and %d times after a storm", few, pages[0], pages[1]-1)
 		}
 	}
@@ -205,8 +205,9 @@ func unevenRelapses(t *testing.T, draws int) (again []uint64) {
 	return again
 }
 
-func TestTinyPortsSeldomMakeARelapsePageAgain(t *testing.T) {
-	if again := unevenRelapses(t, 100); len(again) > 3 {
+func TestARelapseOverUnevenPortsOnTheSlowestPollsPagesNoMore(t *testing.T) {
+	t.Parallel()
+	if again := unevenRelapses(t, 200); again != nil {
 		t.Errorf("the draws %v paged again", again)
 	}
 }

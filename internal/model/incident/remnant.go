@@ -15,7 +15,7 @@ func (t *Tracker) spent(c *tracked) bool {
 	if c.Relapsed != 0 && c.State == Open && t.window-c.Since < young {
 		return false
 	}
-	return !dominant(c.Lines, c.Peak) || c.Lines < t.policy.PageLines && 2*c.Lines <= c.Peak
+	return !dominant(c.Lines, c.Height) || c.Lines < t.policy.PageLines && 2*c.Lines <= c.Height
 }
 
 // handOverRemnants takes apart the spent incidents that have stopped shrinking.
@@ -24,13 +24,13 @@ func (t *Tracker) handOverRemnants() {
 		if c.Lines == 0 || c.Kind == Fault && c.Severity != Critical || !t.spent(c) || dominant(c.count(t.history.mending), c.Lines) {
 			continue
 		}
-		if c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young {
-			continue // The other lines of a weak fault may be back with their next poll.
+		if c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young+int64(t.policy.Persist) {
+			continue // The other lines of a weak fault may be back with their next poll, and take some windows to be sure.
 		}
 		s := side{t, c.Kind, c.silenced}
 		clusters, rest := s.regroup(c.parts(math.MinInt64, all))
 		// While a place within it is down that would page, it stands for that place. A storm does not for long, as it may have hidden that fault.
-		storm := c.site.tier >= tierRegion && !notable(c.Lines, c.Peak)
+		storm := c.site.tier >= tierRegion && !notable(c.Lines, c.Height)
 		if slices.ContainsFunc(clusters, func(left *cluster) bool {
 			return !storm && left.lines >= t.policy.PageLines || left.site.tier >= c.site.tier && left.scattered == c.Scattered
 		}) {
@@ -60,7 +60,8 @@ func (s side) expel(c *tracked, parts []part) {
 	before := c.Lines
 	clusters, rest := s.regroup(parts)
 	s.rehouse(c, clusters, rest)
-	c.Peak = max(c.Lines, c.Peak-(before-c.Lines))
+	gone := before - c.Lines
+	c.Peak, c.Height = max(c.Lines, c.Peak-gone), max(c.Lines, c.Height-gone)
 }
 
 func (t *Tracker) sortSilenced() {

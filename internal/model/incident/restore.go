@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -61,6 +62,7 @@ func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *place
 	for _, s := range saved {
 		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever}
 		c.Handling, t.cases = Handling{}, append(t.cases, c)
+		c.Height = cmp.Or(c.Height, c.Peak)
 		t.file(c)
 		t.held.Include(LinesOf(s.Members))
 		if c.Size == 0 {

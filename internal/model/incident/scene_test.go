@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -87,6 +88,7 @@ type scene struct {
 	window   int64
 	saved    []saved // by id, from 1
 	silences []incident.Silence
+	labels   *facts.Table
 	events   map[incident.ID][]incident.EventType
 	commits  int
 }
@@ -126,7 +128,7 @@ func (s *scene) record(w seen) incident.Window {
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return incident.Window{Record: record, Silences: s.silences, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {

@@ -1,6 +1,7 @@
 package incident_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -54,7 +55,7 @@ func TestANewSummaryTakesWeakLinesOnceTheyCrowdTheList(t *testing.T) {
 func TestAWeakPortPagesOnceThoughItsLinesLeaveBetweenPolls(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.polling("xxxxxx", span(2, 30), seen{clear: span(0, 2)})
-	if s.pages() != 1 || s.holder(2).ID != 1 || s.holder(2).Lines < 30 {
+	if s.pages() != 1 || s.holder(2).ID != 1 || s.holder(2).Lines != 32 {
 		t.Errorf("%d pages, and the incidents are %q", s.pages(), s.titles())
 	}
 }
@@ -76,4 +77,30 @@ func TestScatteredLinesThatGoBlindOnSlowPollsPage(t *testing.T) {
 		s.play(1, seen{blind: every(19, 0, 7*min(window+1, 30))})
 	}
 	s.expect("blind open critical region r 210")
+}
+
+// weakPolls plays polls that each show a weak fault on another third of some lines.
+func (s *scene) weakPolls(polls int, lines []uint32, draw *rand.Rand) {
+	for range polls {
+		s.play(30, seen{weak: slices.DeleteFunc(slices.Clone(lines), func(uint32) bool { return draw.IntN(3) > 0 })})
+	}
+}
+
+func TestAWeakFaultOnSlowPollsHidesNothingWorse(t *testing.T) {
+	t.Parallel()
+	for name, worse := range map[string]func(*scene, *rand.Rand){
+		"it spreads to other ports": func(s *scene, draw *rand.Rand) { s.weakPolls(1, span(0, 6*port), draw) },
+		"one of its ports dies":     func(s *scene, _ *rand.Rand) { s.play(1, seen{clear: span(0, port)}) },
+		"its lines die after a pause": func(s *scene, _ *rand.Rand) {
+			s.play(25, seen{})
+			s.play(1, seen{clear: s.saved[0].Ever})
+		},
+	} {
+		s, draw := newScene(t, 10*node), rand.New(rand.NewPCG(1, 1))
+		s.weakPolls(2, span(0, 4*port), draw)
+		before := s.pages()
+		if worse(s, draw); s.pages() == before {
+			t.Errorf("%s, and the incidents are %q", name, s.titles())
+		}
+	}
 }

@@ -21,12 +21,12 @@ type Silence struct {
 	Lifted  *Stamp    `json:"lifted,omitempty"` // set if it was ended early
 }
 
-// unnamed, in a silence's place, stands for a level that a line lacks. No inventory file can give it as a name.
-const unnamed = "-"
+// Unnamed, in a silence's place, stands for a level that a line lacks. No inventory file can give it as a name.
+const Unnamed = "-"
 
 // Holds reports whether a silence for the place is one for a line.
 func (p Place) Holds(line Place) bool {
-	line.Region, line.Node, line.Port = cmp.Or(line.Region, unnamed), cmp.Or(line.Node, unnamed), cmp.Or(line.Port, unnamed)
+	line.Region, line.Node, line.Port = cmp.Or(line.Region, Unnamed), cmp.Or(line.Node, Unnamed), cmp.Or(line.Port, Unnamed)
 	return p.Covers(line)
 }
 

@@ -8,17 +8,38 @@ import (
 
 // placeSlow pages for the places whose lines have failed too far apart to be one fault, as when water gets into a cable.
 // It looks at all the lines that are down, and for which no place's page stands, however old their trouble is.
-func (t *Tracker) placeSlow(kind Kind) {
+// Those that alert are also judged by themselves, since many networks always have far more lines without data.
+func (t *Tracker) placeSlow() {
 	if t.window%recent != 0 { // It is no news of one window, and visits every modem that is off.
 		return
 	}
-	parts := t.unpaged(kind)
+	t.houseStricken(t.unpaged(t.history.failing), notable)
+	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free)}}
+	t.houseStricken(append(t.unpaged(func(at int) uint64 { return t.history.failing(at) | t.history.dark(at) }), gone), dominant)
+}
+
+// unpaged returns those lines of a mask that are in an incident, unless that has paged for a place.
+func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
+	for _, c := range t.cases {
+		paged := c.Severity == Critical || c.Lines >= t.policy.PageLines // The latter pages as this window ends.
+		if !paged || c.Scattered && !c.whole && t.window > c.Settles {
+			parts = append(parts, c.parts(math.MinInt64, mask)...)
+		}
+	}
+	return parts
+}
+
+// houseStricken gives some lines to the incidents of the places in which they stand out, and are a large enough share.
+func (t *Tracker) houseStricken(parts []part, enough func(lines, size int) bool) {
+	suffice := func(d *district, lines int) bool {
+		return lines >= t.policy.PageLines && enough(lines, d.size) && d.standsOut(lines)
+	}
 	down := t.topology.takeCensus(parts)
-	stricken := down.stricken(kind, t.policy.PageLines)
+	stricken := down.stricken(suffice)
 	if len(stricken) == 0 {
 		return
 	}
-	t.sides(kind, func(s side) {
+	t.sides(Fault, func(s side) {
 		clusters := map[*district]*cluster{}
 		for source, p := range parts {
 			for line := range p.Lines.In(s.covers).All() {
@@ -32,40 +53,38 @@ func (t *Tracker) placeSlow(kind Kind) {
 			}
 		}
 		for _, d := range stricken {
-			if c := clusters[d]; c != nil && c.lines >= t.policy.PageLines && d.standsOut(kind, c.lines) && s.mostlyOld(c) {
-				s.house(c)
+			if c := clusters[d]; c != nil && suffice(d, c.lines) && t.mostlyOld(c) {
+				s.houseOwn(c)
+				side{t, Blind, s.silenced}.houseOwn(c)
 			}
 		}
 	})
 }
 
+// houseOwn houses the lines of a cluster that have the side's kind of trouble. Those in no incident are blind.
+func (s side) houseOwn(c *cluster) {
+	own := cluster{site: c.site}
+	for _, p := range c.parts {
+		if p.from == nil && s.kind == Blind || p.from != nil && p.from.Kind == s.kind {
+			own.parts, own.lines = append(own.parts, p), own.lines+p.Lines.Len()
+		}
+	}
+	if own.lines > 0 {
+		s.house(&own)
+	}
+}
+
 // mostlyOld reports whether half of a cluster is no longer young. Young lines are grouped by what else fails with them.
-func (s side) mostlyOld(c *cluster) bool {
+func (t *Tracker) mostlyOld(c *cluster) bool {
 	old := 0
 	for _, p := range c.parts {
-		if s.kind == Blind {
-			old += p.Lines.CountIn(s.history.never.Word)
-		} else if p.Onset <= s.window-young {
+		if p.Onset <= t.window-young {
 			old += p.Lines.Len()
+		} else {
+			old += p.Lines.CountIn(t.history.never.Word)
 		}
 	}
 	return 2*old >= c.lines
-}
-
-// unpaged returns the lines that are down, and in no incident that has paged for a place.
-func (t *Tracker) unpaged(kind Kind) (parts []part) {
-	showing := lineset.Mask(t.history.failing)
-	if kind == Blind {
-		showing = t.history.gone
-		parts = []part{{nil, Cohort{t.window, lineset.Select(t.topology.Len(), showing).In(t.free)}}}
-	}
-	for _, c := range t.cases {
-		paged := c.Severity == Critical || c.Lines >= t.policy.PageLines // The latter pages as this window ends.
-		if c.Kind == kind && (!paged || c.Scattered && !c.whole && t.window > c.Settles) {
-			parts = append(parts, c.parts(math.MinInt64, showing)...)
-		}
-	}
-	return parts
 }
 
 // district is a site with the lines that are down in it.
@@ -114,12 +133,12 @@ func (c *census) of(s site, line uint32) *district {
 	return *at
 }
 
-// stricken finds the narrowest districts that stand out by at least so many lines.
-// The worst place within one does not suffice, or one stray line would blame a node for its port.
-func (c *census) stricken(kind Kind, least int) (found []*district) {
+// stricken finds the narrowest districts whose lines suffice.
+// The worst place within one is not enough, or one stray line would blame a node for its port.
+func (c *census) stricken(suffice func(*district, int) bool) (found []*district) {
 	for _, districts := range c.tiers {
 		for _, d := range districts {
-			if d.stricken = d.open >= least && d.standsOut(kind, d.open) && dominant(d.open-d.worst, d.open); d.stricken {
+			if d.stricken = suffice(d, d.open) && dominant(d.open-d.worst, d.open); d.stricken {
 				found = append(found, d)
 			} else if d.parent != nil {
 				d.parent.open, d.parent.worst = d.parent.open+d.open, max(d.parent.worst, d.open)
@@ -139,7 +158,7 @@ func (d *district) cause() *district {
 
 // standsOut reports whether so many lines are too many to be modems that were switched off. Its neighbours show how
 // many of those to expect. Habits differ from street to street, so twice as many must be no explanation either.
-func (d *district) standsOut(kind Kind, lines int) bool {
+func (d *district) standsOut(lines int) bool {
 	around := d.parent
 	for around != nil && around.size == d.size {
 		around = around.parent
@@ -149,7 +168,7 @@ func (d *district) standsOut(kind Kind, lines int) bool {
 		return true
 	case around == nil:
 		return 2*lines >= d.size
-	case !notable(lines, d.size), (kind == Blind || d.tier == tierRegion) && !dominant(lines, d.size):
+	case d.tier == tierRegion && !dominant(lines, d.size): // Night may come there first.
 		return false
 	}
 	whole := around

@@ -97,3 +97,28 @@ func TestLinesThatWereNeverMeasuredAreNoPartOfASlowDeath(t *testing.T) {
 	s.play(40, seen{blind: span(10*node, node)})
 	s.expect()
 }
+
+func TestAPortThatDiesLineByLinePagesThoughSomeAlertAndOthersHaveNoData(t *testing.T) {
+	t.Parallel()
+	for name, goesBlind := range map[string]func(line, newest uint32) bool{
+		"every other line":  func(line, _ uint32) bool { return line%2 == 0 },
+		"after their alert": func(line, newest uint32) bool { return line < newest },
+	} {
+		s := newTown(t)
+		for newest := range uint32(16) {
+			var now seen
+			for line := range newest + 1 {
+				if now.clear = append(now.clear, line); goesBlind(line, newest) {
+					now.blind = append(now.blind, line)
+				}
+			}
+			if s.play(35, now); s.pages() != int(newest+1)/10 {
+				t.Errorf("%s: %d pages for %d lines: %q", name, s.pages(), newest+1, s.titles())
+				break
+			}
+		}
+		if s.play(20, seen{}); slices.ContainsFunc(s.saved, func(i saved) bool { return i.State.Live() }) {
+			t.Errorf("%s: after the repair, %q", name, s.titles())
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -19,6 +20,8 @@ type Window struct {
 	Undecided []uint32
 	// Silences are those in force at its end.
 	Silences []Silence
+	// Labels are the lines' labels as they are now, if they have any.
+	Labels *facts.Table
 }
 
 // Missed reports whether a window says only that the cluster was out. Its faults come later, as late alerts.
@@ -55,6 +58,7 @@ type Tracker struct {
 	topology  topology
 	active    lineset.Bitmap
 	rewired   bool // the epoch has changed since the scopes were last checked
+	labels    *facts.Table
 	silences  []Silence
 	silenced  lineset.Bitmap // nil if there are no silences
 	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
@@ -89,8 +93,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	if w.Status == wire.Published {
 		t.handOverRemnants()
 		t.place(Blind)
-		t.placeSlow(Fault)
-		t.placeSlow(Blind)
+		t.placeSlow()
 		t.placeUnmeasured()
 		t.usual.fade()
 	} else {
@@ -116,7 +119,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.silences, t.silenced = w.Silences, t.topology.silencedLines(w.Silences)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
-	t.darkPorts = nil
+	t.darkPorts, t.labels = nil, w.Labels
 	t.history.add(w, t.topology.Len(), t.decisive)
 	return nil
 }

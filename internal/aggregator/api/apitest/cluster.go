@@ -165,7 +165,7 @@ func (c *Cluster) Track() {
 	c.t.Helper()
 	head := c.Head()
 	for window := max(c.tracked+1, head.Oldest); window <= head.Last; window++ {
-		changes := must.Get(c.tracker.Step(incident.Window{Record: must.Get(c.primary.store.Record(window))}, head.Current.Epoch))
+		changes := must.Get(c.tracker.Step(incident.Window{Record: must.Get(c.primary.store.Record(window)), Labels: head.Facts}, head.Current.Epoch))
 		c.Commit(state.NewTrack(c.tracked, window, changes))
 		c.tracked = window
 		for _, change := range changes {

@@ -26,7 +26,11 @@ const above = (place) => path({ ...place, line: "" });
 const placeOf = (i) => i.kind !== "outage" && quiet(i.level === "network" ? "the whole network" : above(i.place));
 
 /** @param {Incident} i */
-const worst = (i) => i.where && h("div", { class: "reason" }, quiet("Worst: ", i.where));
+const worst = ({ shared, where }) => [
+  shared && h("div", { class: "reason" }, quiet("Shared: "), `${shared.label} ${shared.value} `,
+    quiet(`(${shared.lines_percent}% of its lines, ${shared.neighbours_percent}% of their neighbours)`)),
+  where && h("div", { class: "reason" }, quiet("Worst: ", where)),
+];
 
 /** @param {Incident} i whose reason is only one line's, which must not pass for another's */
 const strongest = (i) => i.why && h("div", { class: "reason" }, i.level !== "line" && quiet("Strongest line: "), i.why);

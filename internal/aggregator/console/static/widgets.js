@@ -67,7 +67,7 @@ export function table(items, columns, empty) {
  * @param {Context} context
  * @param {string} path
  * @param {number} limit
- * @param {(items: T[]) => Child} render
+ * @param {(items: T[], page: Page<T>) => Child} render
  */
 export function pagedList(context, path, limit, render) {
   const element = h("div");
@@ -93,7 +93,7 @@ export function pagedList(context, path, limit, render) {
     const page = await get(path, { ...query, limit, cursor });
     if (encode(query) !== asked || cursor !== trail.at(-1)) return; // The reader has moved on.
     [next, drawn] = [page.next ?? "", encode({ ...query, cursor })];
-    draw(element, render(page.items), Boolean(next || cursor) && h("div", { class: "pager" },
+    draw(element, render(page.items, page), Boolean(next || cursor) && h("div", { class: "pager" },
       turn("Previous", Boolean(cursor), () => trail.pop()),
       turn("Next", Boolean(next), () => next !== trail.at(-1) && trail.push(next))));
   }

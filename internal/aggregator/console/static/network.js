@@ -1,0 +1,73 @@
+// @ts-check
+// The network at a glance: its regions, then a region's nodes, then a node's ports.
+import { draw, h, svg } from "./dom.js";
+import { count, moment, path, percent, plural } from "./format.js";
+import { address, card, figure, link, pagedList, quiet, table, tag } from "./widgets.js";
+
+const levels = /** @type {const} */ (["region", "node", "port"]);
+
+/**
+ * @param {Place} place
+ * @param {typeof levels[number]} level
+ */
+const nameOf = (place, level) => (place[level] === "-" ? `(no ${level})` : place[level]);
+
+/** @param {Place} place */
+const incidentsIn = (place) => address("incidents", { search: path(Object.fromEntries(Object.entries(place).filter(([, name]) => name !== "-"))) });
+
+/**
+ * @param {number} lines
+ * @param {"bad" | "blind" | "plain"} tone
+ */
+const cell = (lines, tone) => (lines ? tag(count(lines), tone) : quiet("0"));
+
+/** @param {Area} area whose faulty and blind lines are drawn as shares of it. A few among millions still show. */
+function shares({ faulty_lines, blind_lines, total_lines }) {
+  const [faulty, blind] = [faulty_lines, blind_lines].map((lines) => lines && Math.max(0.5, (100 * lines) / total_lines));
+  return svg("svg", { class: "shares", viewBox: "0 0 100 1", preserveAspectRatio: "none", "aria-hidden": "true" },
+    svg("rect", { class: "alert", width: faulty, height: 1 }), svg("rect", { class: "blind", x: faulty, width: blind, height: 1 }));
+}
+
+/**
+ * @param {Context} context
+ * @param {Glance} glance
+ */
+function heading(context, { whole, window, end }) {
+  const { place } = whole, share = (/** @type {number} */ lines) => `${percent(lines / whole.total_lines)} of its lines`;
+  return [
+    h("div", { class: "heading" },
+      h("h1", {}, place.region ? link("network", {}, "Network") : "Network",
+        place.region && [quiet(" / "), place.node ? link("network", { region: place.region }, nameOf(place, "region")) : nameOf(place, "region")],
+        place.node && [quiet(" / "), nameOf(place, "node")]),
+      place.region && h("div", { class: "actions" }, h("a", { class: "button", href: incidentsIn(place) }, "Its incidents"),
+        context.me.role !== "reader" && h("a", { class: "button", href: address("silences", { ...place }) }, "Silence…"))),
+    h("div", { class: "figures" },
+      figure("Faulty", count(whole.faulty_lines), share(whole.faulty_lines), whole.faulty_lines > 0 && "bad"),
+      figure("Blind", count(whole.blind_lines), share(whole.blind_lines), whole.blind_lines > 0 && "blind"),
+      figure("Silenced", count(whole.silenced_lines), share(whole.silenced_lines)),
+      figure("Lines", count(whole.total_lines), link("window", { number: window }, `at ${moment(end)}`))),
+  ];
+}
+
+/**
+ * @param {Context} context
+ * @returns {View}
+ */
+export function networkView(context) {
+  const within = { region: context.params.get("region") ?? "", node: context.params.get("node") ?? "" };
+  const depth = within.node ? 2 : within.region ? 1 : 0, level = levels[depth], head = h("div", { class: "stack" });
+  const list = pagedList(context, "network", 100, (/** @type {Area[]} */ items, page) => {
+    draw(head, heading(context, /** @type {Glance} */ (page)));
+    return table(items, {
+      [`${["Region", "Node", "Port"][depth]}:main`]: (/** @type {Area} */ a) =>
+        [h("a", { href: level === "port" ? incidentsIn(a.place) : address("network", { ...a.place }) }, nameOf(a.place, level)),
+          h("div", { class: "narrow" }, quiet(plural(a.total_lines, "line")))],
+      "Share in trouble:wide": shares,
+      "Faulty:number": (a) => cell(a.faulty_lines, "bad"),
+      "Blind:number": (a) => cell(a.blind_lines, "blind"),
+      "Silenced:number": (a) => cell(a.silenced_lines, "plain"),
+      "Lines:number:wide": (a) => count(a.total_lines),
+    }, "There are none.");
+  });
+  return { title: "Network", element: h("div", { class: "network" }, head, card("", list.element)), refresh: () => list.refresh(within) };
+}

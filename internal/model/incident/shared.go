@@ -1,0 +1,88 @@
+package incident
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// Shared is a label of the inventory, such as a cable, that an incident's lines have far more often than their neighbours do.
+type Shared struct {
+	Label string `json:"label"`
+	Value string `json:"value"`
+	// These are the percentages of its lines, and of their neighbours, that have it.
+	Lines      int `json:"lines_percent"`
+	Neighbours int `json:"neighbours_percent"`
+}
+
+// String gives it for people, or "" if there is none.
+func (s Shared) String() string {
+	if s.Label == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s %s (%d%% of its lines, %d%% of their neighbours)", s.Label, s.Value, s.Lines, s.Neighbours)
+}
+
+// Labels are compared on samples, so that the cost does not grow with the network.
+const (
+	labelSample      = 512
+	fewestNeighbours = 16
+	furthestSteps    = 4096 // to either side, in the search for neighbours
+)
+
+// shared returns the label that best sets an incident's lines apart, or none.
+// Two thirds of them must have it, which must be four times their neighbours' share, and no coincidence.
+func (t *Tracker) shared(c *tracked, lines lineset.Set) (best Shared) {
+	if c.Lines < 3 || len(t.labels.LabelNames()) == 0 {
+		return best
+	}
+	var labels []facts.Label
+	counts, sampled, seen, every := map[facts.Label]int{}, 0, 0, c.Lines/labelSample|1
+	for line := range lines.All() {
+		if seen++; seen < every {
+			continue
+		}
+		sampled, seen = sampled+1, 0
+		for _, label := range t.labels.Of(line).Labels {
+			if counts[label]++; counts[label] == 1 {
+				labels = append(labels, label)
+			}
+		}
+	}
+	neighbours := t.neighbours(c.site, lines.First())
+	for _, label := range labels {
+		if 3*counts[label] < 2*sampled || len(neighbours) == 0 {
+			continue
+		}
+		others := 0
+		for _, line := range neighbours {
+			if t.labels.Label(line, label.Name) == label.Value {
+				others++
+			}
+		}
+		s := Shared{label.Name, label.Value, 100 * counts[label] / sampled, (100*others + len(neighbours) - 1) / len(neighbours)}
+		chance := math.Pow(float64(others+1)/float64(len(neighbours)), float64(counts[label]-1))
+		if s.Lines >= 4*s.Neighbours && chance < 0.01 && s.Lines-s.Neighbours > best.Lines-best.Neighbours {
+			best = s
+		}
+	}
+	return best
+}
+
+// neighbours returns some lines that are in no incident, from the narrowest site at or above one that has enough.
+// An inventory mostly lists a place's lines together, so it looks for them around the id of a line that is there.
+func (t *Tracker) neighbours(s site, line uint32) (found []uint32) {
+	step := t.topology.size(s)/labelSample | 1
+	first, last := int(line)-min(furthestSteps, int(line)/step)*step, min(t.topology.Len()-1, int(line)+furthestSteps*step)
+	for id := first; id <= last; id += step {
+		if other := uint32(id); t.active.Has(other) && !t.held.Has(other) && t.topology.from(s.tier, other) == s {
+			found = append(found, other)
+		}
+	}
+	if len(found) < fewestNeighbours && s != network {
+		return t.neighbours(t.topology.above(s, line), line)
+	}
+	return found
+}
