@@ -96,7 +96,7 @@ func TestAReportFromBeforeAnEditCountsForTheOtherLines(t *testing.T) {
 	inEpochTwo := func(announced bool) func(*record.Record) {
 		return func(r *record.Record) {
 			replace(`"epoch":1`, `"epoch":2`, record.AskWindow, record.AskSet)(r)
-			r.Duties = append(r.Duties, record.Duty{Collector: "c", Lies: true, Epoch: 2, Announced: announced, Lines: slices.Concat([]string{"a new one"}, r.Duties[0].Lines)})
+			r.Duties = append(r.Duties, record.Duty{Collector: "c", Lies: true, Epoch: 2, FirstWindow: victim, Announced: announced, Lines: slices.Concat([]string{"a new one"}, r.Duties[0].Lines)})
 		}
 	}
 	cases := map[string]excuse{"an edit": {after: inEpochTwo(false)}, "a move": {after: inEpochTwo(true), holds: true}}
@@ -107,6 +107,7 @@ func TestAReportFromBeforeAnEditCountsForTheOtherLines(t *testing.T) {
 
 func TestACommitteesMembersGetTheSameEdit(t *testing.T) {
 	r := tellOfVictim(t, nil)
-	r.Duties = append(r.Duties, record.Duty{Collector: "a", Epoch: 2, Lines: []string{"bad"}}, record.Duty{Collector: "b", Epoch: 2, Lines: []string{"ok"}})
+	r.Duties = append(r.Duties, record.Duty{Collector: "a", Epoch: 2, FirstWindow: last + 1, Lines: []string{"bad"}},
+		record.Duty{Collector: "b", Epoch: 2, FirstWindow: last + 1, Lines: []string{"ok"}})
 	expect(t, r, Seated)
 }

@@ -13,8 +13,8 @@ import (
 // epoch is who tests what, as the collectors were told.
 type epoch struct {
 	perLine int
-	// move is the number of the latest move.
-	move   uint64
+	// moved is the first window of the latest move.
+	moved  int64
 	duties map[string]*record.Duty
 	// panels groups the collectors that were given the same lines.
 	panels []*panel
@@ -33,7 +33,7 @@ func (e *epoch) lies(collector string) bool {
 
 // takes reports whether a report on a window of this epoch names a duty that counts.
 func (e *epoch) takes(w *window, r record.Report) bool {
-	return e.move <= r.Epoch && r.Epoch <= w.Epoch
+	return r.Epoch <= w.Epoch && slices.ContainsFunc(e.panels, func(p *panel) bool { return p.revisions[r.Epoch] != nil })
 }
 
 // relist returns a report with the positions of the panel's lines. It has no data on those that its duty lacked.
@@ -60,45 +60,44 @@ func (p *panel) relist(r record.Report) record.Report {
 
 // epochs returns those under which a window was decided.
 func (c *checker) epochs() map[uint64]*epoch {
-	moves, epochs := c.moves(), map[uint64]*epoch{}
+	moves, moveOf := c.moves(), map[uint64]*epoch{}
 	for _, w := range c.windows {
-		at, _ := slices.BinarySearchFunc(moves, w.Epoch+1, func(e *epoch, number uint64) int { return int(e.move) - int(number) })
-		if at == 0 || epochs[w.Epoch] != nil {
-			continue
-		}
-		e := moves[at-1].asOf(w.Epoch)
-		epochs[w.Epoch] = e
-		listed := false
-		for _, table := range c.Tables {
-			if table.Epoch >= e.move && (at == len(moves) || table.Epoch < moves[at].move) {
-				e.perLine, listed = table.PerLine, true
-			}
-			if table.Epoch == w.Epoch {
-				c.checkTable(table, e)
+		for _, move := range moves {
+			if move.moved <= w.Number {
+				moveOf[w.Epoch] = move
 			}
 		}
-		if !listed && c.decidedUnder(w.Epoch) && !c.probed() {
-			c.checkSizes(w.Epoch, e)
+	}
+	epochs, listed := map[uint64]*epoch{}, map[*epoch]bool{}
+	for _, table := range c.Tables {
+		if move := moveOf[table.Epoch]; move != nil {
+			move.perLine, listed[move] = table.PerLine, true
+			c.checkTable(table, move.asOf(table.Epoch))
+		}
+	}
+	for number, move := range moveOf {
+		if epochs[number] = move.asOf(number); !listed[move] && c.decidedUnder(number) && !c.probed() {
+			c.checkSizes(number, epochs[number])
 		}
 	}
 	return epochs
 }
 
-// moves returns each move, in order, with the duties of the edits that followed it.
+// moves returns each move, in order, with the duties of the edits that followed it. A move can have a lower number than the edits before it.
 func (c *checker) moves() (moves []*epoch) {
-	byEpoch := map[uint64][]*record.Duty{}
+	starting := map[int64][]*record.Duty{}
 	for i, duty := range c.Duties {
-		byEpoch[duty.Epoch] = append(byEpoch[duty.Epoch], &c.Duties[i])
+		starting[duty.FirstWindow] = append(starting[duty.FirstWindow], &c.Duties[i])
 	}
-	for _, number := range slices.Sorted(maps.Keys(byEpoch)) {
-		duties := byEpoch[number]
+	for _, window := range slices.Sorted(maps.Keys(starting)) {
+		duties := starting[window]
 		// Only a move is announced, but an outage can keep that from every collector.
 		if moves == nil || slices.ContainsFunc(duties, func(d *record.Duty) bool { return d.Announced || c.reseats(moves[len(moves)-1], d) }) {
-			moves = append(moves, &epoch{perLine: c.PerLine, move: number, duties: map[string]*record.Duty{}})
+			moves = append(moves, &epoch{perLine: c.PerLine, moved: window, duties: map[string]*record.Duty{}})
 		}
 		for _, duty := range duties {
 			if !moves[len(moves)-1].add(duty) {
-				c.fail(Seated, 0, "in epoch %d, %s was given other lines than the rest of its committee", number, duty.Collector)
+				c.fail(Seated, 0, "in epoch %d, %s was given other lines than the rest of its committee", duty.Epoch, duty.Collector)
 			}
 		}
 	}
@@ -112,7 +111,7 @@ func (c *checker) reseats(move *epoch, duty *record.Duty) bool {
 	}
 	own := setOf(duty.Lines)
 	return slices.ContainsFunc(move.panels, func(p *panel) bool {
-		return !p.seats(duty.Collector) && slices.ContainsFunc(p.revisions[move.move], func(line string) bool { return own[line] && !c.everRetired(line) })
+		return !p.seats(duty.Collector) && slices.ContainsFunc(p.members[0].Lines, func(line string) bool { return own[line] && !c.everRetired(line) })
 	})
 }
 
@@ -140,7 +139,7 @@ func (e *epoch) add(duty *record.Duty) bool {
 
 // asOf returns a move with the lines that its panels had in an epoch.
 func (e *epoch) asOf(number uint64) *epoch {
-	edited := &epoch{perLine: e.perLine, move: e.move, duties: e.duties}
+	edited := &epoch{perLine: e.perLine, moved: e.moved, duties: e.duties}
 	for _, p := range e.panels {
 		var newest uint64
 		for revision := range p.revisions {

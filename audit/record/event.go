@@ -91,7 +91,8 @@ type Duty struct {
 	Cut       float64  `json:"cut"`
 	Lines     []string `json:"lines"`
 	// JSON says that it posts its reports, and uses no binary link.
-	JSON bool `json:"json,omitempty"`
+	JSON        bool  `json:"json,omitempty"`
+	FirstWindow int64 `json:"first_window,omitempty"`
 	// Announced says that it was first given as the next duty.
 	Announced bool `json:"announced,omitempty"`
 	Vantage

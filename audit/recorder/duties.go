@@ -41,7 +41,7 @@ func (c *collector) note(assignment *wire.Assignment, duty *wire.Duty) {
 		_, posts := c.uplink.(*poster)
 		c.out.Write(record.Event{Duty: &record.Duty{
 			Collector: c.name, Lies: c.lies, Vantage: c.vantage, JSON: posts,
-			Epoch: duty.Epoch, Announced: duty == assignment.Next, Cut: duty.Cut, Lines: duty.Lines,
+			Epoch: duty.Epoch, FirstWindow: duty.FirstWindow, Announced: duty == assignment.Next, Cut: duty.Cut, Lines: duty.Lines,
 		}})
 	}
 }
