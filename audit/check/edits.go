@@ -128,7 +128,8 @@ func (c *checker) checkAddresses(epochs map[uint64]*epoch) {
 		for i, e := range edits {
 			from, due := e.confirmed.Add(-patience), e.confirmed.Add(addressing+c.slack)
 			w := c.windows[c.LastClosed(e.confirmed)]
-			if w == nil || e.row(line).Address == "" || !c.timeline.calm(from, due) {
+			returns := i > 0 && edits[i-1].row(line).Line == "" // Its former collectors have no more use for an address.
+			if w == nil || e.row(line).Address == "" || returns || !c.timeline.calm(from, due) {
 				continue
 			}
 			later := testers(epochs, c.windows[c.LastClosed(due)+1], line)
