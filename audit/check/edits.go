@@ -39,7 +39,8 @@ func (c *checker) collectEdits() {
 		case a.Wrong && a.Confirmed():
 			c.failOnce(EditTaken, 0, "edit %s has a wrong row, and was confirmed at %v", a.Subject, a.Ended)
 		case a.Wrong || a.Confirmed() || a.Hasty && a.Code == 0:
-		case a.Code/100 == 4 && a.Code != http.StatusConflict, c.timeline.calm(from, a.Ended) && !c.timeline.stood(record.Down, from, a.Ended):
+		case a.Code/100 == 4 && a.Code != http.StatusConflict,
+			c.timeline.calm(from, a.Ended) && !c.timeline.stood(record.Down, from, a.Ended) && !c.timeline.stood(record.None, a.Began, a.Ended):
 			c.failOnce(EditTaken, 0, "edit %s is sound, and at %v it got %d: %s", a.Subject, a.Ended, a.Code, a.Error)
 		}
 		if a.Refused() || a.Wrong {

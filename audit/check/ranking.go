@@ -65,8 +65,9 @@ func (h *hearing) leastEvidence(t testimony, cut float64) (e float64) {
 
 // noteEvidence keeps what a line is owed in the ranking, unless its committee's reports can have missed that.
 func (h *hearing) noteEvidence(line string, t testimony, cut float64) {
-	astray := h.setAstray != ""
-	if h.window.unranked() { // Its reports are fetched after the outage, from the collectors that can then be reached.
+	astray := h.setAstray != "" || !h.Simulated // The record does not show which reports a busy machine kept from a set.
+	if h.window.unranked() {
+		// Its reports are fetched after the outage, from the collectors that can then be reached.
 		astray = slices.Contains([]Excuse{Horizon, Marooned, KeptAway}, h.lateAstray)
 	}
 	if e := h.leastEvidence(t, cut); e > 0 && !astray {

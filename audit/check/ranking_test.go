@@ -80,6 +80,6 @@ func TestASetHasTheWeakFaultsOfItsPromptReports(t *testing.T) {
 	tryExcuses(t, WeakFound, func(*told) {}, map[string]excuse{
 		"nothing":       {after: lossless(func(*record.Report) {})},
 		"a late report": {after: lossless(sentLate), holds: true},
-		"a lost packet": {after: weaken, holds: true},
+		"a lost packet": {after: func(r *record.Record) { weaken(r); r.Simulated = true }, holds: true},
 	})
 }
