@@ -162,7 +162,7 @@ func (k *killer) strike(ctx context.Context, window int64, delay time.Duration, 
 func (k *killer) restartLeader(ctx context.Context, lost []int) error {
 	leader, _ := k.cluster.Ready(ctx, lost...) // It fails only if the run has ended, which Sleep sees too.
 	window := k.cluster.Schedule.LastClosed(time.Now()) + 1
-	if ctx.Err() != nil || !pace.Sleep(ctx, time.Until(k.cluster.Schedule.Close(window))) {
+	if !pace.Sleep(ctx, time.Until(k.cluster.Schedule.Close(window))) {
 		return nil
 	}
 	if err := k.cluster.Restart(leader); err != nil {
