@@ -41,3 +41,21 @@ The same sum gives `init`'s warnings. Seven voters on three sites leave four, wh
 
 The window's code needed no change for sites. In a simulated cluster with 80 ms of round trip and every line faulty, a calm window took 224 ms.
 The one in which the leader's site crashed took 380 ms, and 562 ms if it fell silent. The next leader's restart cost about the same.
+
+With real programs, each row ran once. Nine aggregators and the fleet shared 7 cores over loopback, on a machine whose other cores were overloaded. A tenth of the collectors lied.
+
+    quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values --regions 25 --windows 18 --aggregator-cores 2 \
+      --sites 3 --voters 9 --kill site --storm-every 1 --storm-share 0.1 --address-changes 25
+
+| the site | losses, each with a restart | deferred | clear faults found | median and worst window | an edit's p99 |
+| --- | --- | --- | --- | --- | --- |
+| Crashes | 3 | 0 of 18 | 100.00% | 275 and 795 ms | 3.3 s |
+| Freezes (`--hang`) | 3 | 0 of 18 | 100.00% | 321 and 783 ms | 2.9 s |
+
+We have not looked into where those edits waited. Nothing has run with real distances between the sites.
+
+## Wrong guesses
+
+- We took readers to need no change. But the client asked at most three replicas at once, a number chosen for five voters. If those were one silent site, it waited for their timeouts.
+  No run showed it, since the demo deals addresses to the sites in turn, and a carrier lists them site by site. It now asks a third of them, and two more.
+- The demo's first runs with `--hang` made one kill and no restart, and still passed. It was waiting for the frozen site to serve. The count of restarts in its result showed that.
