@@ -34,7 +34,7 @@ type ChangeRequest struct {
 	Evacuate []int `json:"evacuate,omitempty"`
 	// Force goes ahead although collectors are not ready, or the anchors of faulty lines are not stored.
 	Force bool `json:"force,omitempty"`
-	// Cancel drops whatever has not yet taken effect.
+	// Cancel drops the moves that have not yet taken effect.
 	Cancel bool `json:"cancel,omitempty"`
 
 	// WarmUpMS is the least time that collectors get to learn new lines.
@@ -42,7 +42,7 @@ type ChangeRequest struct {
 	DryRun   bool  `json:"dry_run,omitempty"`
 	// AcceptRisks goes ahead with a change whose plan lists risks.
 	AcceptRisks bool `json:"accept_risks,omitempty"`
-	// ListLines asks for the plan's ChangedLines and PendingLines.
+	// ListLines asks for the plan's ChangedLines.
 	ListLines bool `json:"list_lines,omitempty"`
 }
 
@@ -66,8 +66,10 @@ type Names struct {
 // ChangePlan is what a change does by its last step, with any earlier change
 // that is still under way, if no line is held back.
 type ChangePlan struct {
-	// Epoch is the one that was staged, or 0 if nothing was.
+	// Epoch is the one with which the change begins, or 0 if nothing was changed.
 	Epoch uint64 `json:"epoch"`
+	// FirstWindow is the first that has the new list of lines, if any were added, retired or given another place.
+	FirstWindow int64 `json:"first_window,omitempty"`
 	// Steps is how many epochs the change takes, and WarmUpMS the least warm-up of one that needs it.
 	Steps    int   `json:"steps"`
 	WarmUpMS int64 `json:"warm_up_ms"`
@@ -79,10 +81,8 @@ type ChangePlan struct {
 	LinesRewired Names `json:"lines_rewired"`
 	// LinesDisplaced list an address that another line was given later. They are blind until they get one of their own.
 	LinesDisplaced Names `json:"lines_displaced"`
-	// ChangedLines lists in full those that are added, retired or rewired, and PendingLines
-	// those that were to be, by a change that was already under way.
+	// ChangedLines lists in full those that are added, retired or rewired.
 	ChangedLines []string `json:"changed_lines,omitempty"`
-	PendingLines []string `json:"pending_lines,omitempty"`
 	// AlertsAtRisk are faulty, and are evacuated or forced to another committee without
 	// their baselines. They stay blind until they improve or are accepted.
 	AlertsAtRisk Names `json:"alerts_at_risk"`
@@ -112,6 +112,10 @@ type ChangeProgress struct {
 	Done  bool   `json:"done"`
 	What  string `json:"what,omitempty"`
 	By    string `json:"by,omitempty"`
+	// LastWindow is the last that was decided.
+	LastWindow int64 `json:"last_window,omitempty"`
+	// LearntAt is when the lines that were added will have had their warm-up.
+	LearntAt time.Time `json:"learnt_at,omitzero"`
 	// Staged is the epoch that is warming up, until ReadyAt at least.
 	// FirstWindow is set once its start is committed.
 	Staged      uint64    `json:"staged,omitempty"`
@@ -136,6 +140,12 @@ type StagedChange struct {
 	Epoch uint64 `json:"epoch"`
 	What  string `json:"what,omitempty"`
 	By    string `json:"by,omitempty"`
+	// Move is set if the epoch only edits the lines. It is the epoch whose seats it keeps.
+	Move uint64 `json:"move,omitempty"`
+	// After is the latest epoch that was sure to take effect when those seats were staged.
+	After uint64 `json:"after,omitempty"`
+	// LearntWindow is the one by which the lines that were added have had their warm-up.
+	LearntWindow int64 `json:"learnt_window,omitempty"`
 	// ReadyWindow is the first after its warm-up.
 	ReadyWindow int64 `json:"ready_window,omitempty"`
 	// Unfinished says that more steps must follow it.

@@ -120,6 +120,9 @@ type InventoryResult struct {
 	Retired Names `json:"retired"`
 	// Unchanged counts the lines that were as the edit says already.
 	Unchanged int `json:"unchanged"`
+	// Epoch and FirstWindow are where lines are added, retired or given another place. Facts change at once.
+	Epoch       uint64 `json:"epoch,omitempty"`
+	FirstWindow int64  `json:"first_window,omitempty"`
 	// NewLabels are names that no line had before. One may be a misspelt column.
 	NewLabels []string `json:"new_labels,omitempty"`
 	Risks     []string `json:"risks,omitempty"`

@@ -56,7 +56,7 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 	}
 	if f.JSON {
 		shown := plan
-		shown.ChangedLines, shown.PendingLines = nil, nil
+		shown.ChangedLines = nil
 		err = display.Object(os.Stdout, shown)
 	} else {
 		display.ChangePlan(os.Stdout, plan)
@@ -152,7 +152,7 @@ type changesCommand struct {
 	Cluster clusterFlags `embed:""`
 	Wait    bool         `help:"Return only when all have taken effect."`
 	Force   bool         `xor:"act" help:"Stop waiting for collectors, and for the anchors of faulty lines. A faulty line without them is then blind until you accept it."`
-	Cancel  bool         `xor:"act" help:"Drop whatever has not yet taken effect."`
+	Cancel  bool         `xor:"act" help:"Drop the moves that have not yet taken effect."`
 	JSON    bool         `help:"Print JSON."`
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 	trail := changeTrail{cluster: cluster, own: plan.Epoch, cancellable: !request.Cancel && !request.Force}
 	err := awaitChanges(ctx, cluster, func(p client.ChangeProgress) (bool, error) {
 		done, err := trail.follow(ctx, p)
-		if done && !p.Done {
+		if done = done && p.LastWindow >= trail.seen[0].LearntWindow; done && !p.Done {
 			fmt.Fprintln(os.Stderr, "This change has taken effect. A later one is under way.")
 		}
 		return done, err
@@ -35,15 +36,14 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 	return checkLinesStand(ctx, cluster, request.Lines, plan)
 }
 
-// checkLinesStand fails if a line that a change altered is not as its file says. So it does for one
-// that an earlier change was about to alter, since the file overrode that. Any other is a later change's affair.
+// checkLinesStand fails if a line that a change altered is not as its file says. Any other is a later change's affair.
 func checkLinesStand(ctx context.Context, cluster *client.Client, file []byte, plan client.ChangePlan) error {
 	left, err := cluster.Change(ctx, client.ChangeRequest{Lines: file, DryRun: true, ListLines: true})
 	if err != nil {
 		return fmt.Errorf("the change has ended, but could not be checked: %w", err)
 	}
 	slices.Sort(left.ChangedLines)
-	for _, name := range slices.Concat(plan.ChangedLines, plan.PendingLines) {
+	for _, name := range plan.ChangedLines {
 		if _, differs := slices.BinarySearch(left.ChangedLines, name); differs {
 			return errors.New("a later change has taken its place: --dry-run shows what differs")
 		}
@@ -87,8 +87,7 @@ func (t *changeTrail) follow(ctx context.Context, progress client.ChangeProgress
 	if err := t.rewind(ctx, latest); err != nil {
 		return false, err
 	}
-	finished := func(c client.StagedChange) bool { return c.Epoch == progress.Epoch && !c.Unfinished }
-	for epoch := t.own + uint64(len(t.seen)); !slices.ContainsFunc(t.seen, finished); epoch++ {
+	for epoch := t.own + uint64(len(t.seen)); !t.doneBy(progress.Epoch); epoch++ {
 		if epoch > latest {
 			return false, nil
 		}
@@ -96,12 +95,25 @@ func (t *changeTrail) follow(ctx context.Context, progress client.ChangeProgress
 		if err != nil {
 			return false, err
 		}
-		if change.What == "cancel" && t.cancellable {
+		if t.doneBy(change.After) {
+			return progress.Epoch >= change.After, nil
+		}
+		if change.What == "cancel" && change.Move == 0 && t.cancellable {
 			return false, fmt.Errorf("%s cancelled whatever had not taken effect", change.By)
 		}
 		t.seen = append(t.seen, change)
 	}
 	return true, nil
+}
+
+// doneBy reports whether the change is complete once some epoch is in effect.
+func (t *changeTrail) doneBy(epoch uint64) bool {
+	if len(t.seen) > 0 && t.seen[0].Move != 0 { // Every later epoch has its lines.
+		return epoch >= t.own
+	}
+	return slices.ContainsFunc(t.seen, func(c client.StagedChange) bool {
+		return c.Epoch == epoch && cmp.Or(c.Move, c.Epoch) >= t.own && !c.Unfinished
+	})
 }
 
 // rewind forgets the epochs that a restore has undone. Other changes may have their numbers by now.

@@ -15,7 +15,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -46,7 +45,8 @@ func answering(t *testing.T, progress client.ChangeProgress, left client.ChangeP
 func stage(c *apitest.Cluster, changes ...client.StagedChange) {
 	for _, change := range changes {
 		epoch := placement.Cancel(c.Head().Current.Epoch, nil)
-		epoch.Number, epoch.Change = change.Epoch, placement.Change{What: change.What, By: change.By, Ready: change.ReadyWindow, Unfinished: change.Unfinished}
+		epoch.Number, epoch.Change = change.Epoch, placement.Change{What: change.What, By: change.By, Ready: change.ReadyWindow, Unfinished: change.Unfinished, After: change.After}
+		epoch.Edit.Move = change.Move
 		c.Commit(&state.Stage{Epoch: must.Get(epoch.MarshalBinary()), After: 1})
 	}
 }
@@ -59,11 +59,11 @@ func TestAWaitSucceedsThoughALaterChangeAddedLines(t *testing.T) {
 }
 
 func TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers(t *testing.T) {
-	own := client.ChangePlan{Epoch: 5, LinesRetired: client.Names{Count: 200}, PendingLines: []string{"saved"}}
+	own := client.ChangePlan{Epoch: 5, LinesRetired: client.Names{Count: 200}}
 	for i := range own.LinesRetired.Count {
 		own.ChangedLines = append(own.ChangedLines, fmt.Sprint("old-", i))
 	}
-	for name, fails := range map[string]bool{"other": false, "old-150": true, "saved": true} {
+	for name, fails := range map[string]bool{"other": false, "old-150": true} {
 		one := client.Names{Count: 1, First: []string{name}}
 		for _, left := range []client.ChangePlan{{LinesAdded: one}, {LinesRetired: one}, {LinesRewired: one}} {
 			left.ChangedLines = one.First
@@ -75,11 +75,24 @@ func TestAWaitFailsOnlyIfOneOfItsOwnLinesDiffers(t *testing.T) {
 	}
 }
 
-// Epoch 5 took effect, and then 6 was staged and cancelled. The epochs do not say which of them took effect.
-func TestKnownIssueAWaitThatSleepsThroughALaterCancelFails(t *testing.T) {
-	c := answering(t, client.ChangeProgress{Epoch: 7, Done: true, What: "cancel", By: "ana"}, client.ChangePlan{}, client.StagedChange{Epoch: 6, What: "lines"})
-	err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Rotate: true}, client.ChangePlan{Epoch: 5})
-	knownbug.Shows(t, err != nil, "it says: %v", err)
+// Epoch 5 took effect, and then 6 was staged and cancelled.
+func TestAWaitThatSleepsThroughALaterCancelSucceeds(t *testing.T) {
+	c := answering(t, client.ChangeProgress{Epoch: 7, Done: true, What: "cancel", By: "ana"}, client.ChangePlan{}, client.StagedChange{Epoch: 6, What: "collectors", After: 5})
+	if err := awaitOwnChange(t.Context(), c.Client(identity.Operator), client.ChangeRequest{Rotate: true}, client.ChangePlan{Epoch: 5}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWaitIsNotEndedByAnEditThatOvertakesItsMove(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	stage(c, client.StagedChange{Epoch: 2, What: "collectors", After: 1},
+		client.StagedChange{Epoch: 3, What: "lines", Move: 1}, client.StagedChange{Epoch: 4, What: "collectors", After: 1, Move: 2})
+	trail := changeTrail{cluster: c.Client(identity.Operator), own: 2, cancellable: true}
+	for _, progress := range []client.ChangeProgress{{Epoch: 3, Staged: 4}, {Epoch: 4, Done: true}} {
+		if done, err := trail.follow(t.Context(), progress); done != progress.Done || err != nil {
+			t.Errorf("in epoch %d, got %v, %v", progress.Epoch, done, err)
+		}
+	}
 }
 
 func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {

@@ -61,7 +61,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A change waits for collectors that are not ready, so its new lines are not watched.
+          summary: A change waits for collectors that are not ready.
           description: quorvet changes names them.
       - alert: QuorvetCaptureLikely
         # Raise this limit if you chose a --per-line that is above it.

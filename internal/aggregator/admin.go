@@ -19,7 +19,7 @@ type administration struct {
 
 func (s *Server) wireAdmin() {
 	s.admin.Planner, s.admin.server = admin.New(s.store, s, s.Logger), s
-	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run})
+	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run}, duty{"storing checkpoints of the inventory", s.admin.Checkpoint})
 	readinessCall.Serve(s.mesh, func(_ context.Context, epoch uint64) ([]admin.Readiness, error) {
 		head := s.store.Head()
 		if head.Current == nil {

@@ -21,7 +21,7 @@ func (c *Collector) reportWarmup(news *memory.News) {
 		return
 	}
 	last := &c.readings[len(c.readings)-1]
-	if last.lineTable.assignment != c.lineTable.assignment || next.FirstWindow != 0 && last.window >= next.FirstWindow {
+	if next.FirstWindow != 0 && last.window >= next.FirstWindow {
 		return
 	}
 	values := last.values()
@@ -29,6 +29,7 @@ func (c *Collector) reportWarmup(news *memory.News) {
 	unfit, fed := false, sync.OnceValue(c.fedMetrics)
 	for position, name := range next.Lines {
 		line := c.lineTable.index[name]
+		was, tested := last.lineTable.index[name] // The assignment may change in every window.
 		ready, lacks := c.memory.Ready(line)
 		switch sampled := len(c.detector.Survey(line)) > 0; {
 		case lacks != "" && !fed()[lacks]:
@@ -40,7 +41,7 @@ func (c *Collector) reportWarmup(news *memory.News) {
 			}
 		case !ready && sampled:
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
-		case math.IsNaN(values[line]) && (!sampled || c.memory.Doubt(name).Reason == ""):
+		case (!tested || math.IsNaN(values[was])) && (!sampled || c.memory.Doubt(name).Reason == ""):
 			unready.NoData = append(unready.NoData, uint32(position))
 		}
 	}

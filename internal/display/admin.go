@@ -58,6 +58,9 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	case p.Epoch == 0:
 		fmt.Fprintf(w, "Nothing was changed. It would take %s; one that gives collectors new lines has a warm-up of %v.\n", count(p.Steps, "step"), warmUp)
 	default:
+		if p.FirstWindow != 0 {
+			fmt.Fprintf(w, "The lines change at window %d. A new line is blind until its collectors have learnt it.\n", p.FirstWindow)
+		}
 		fmt.Fprintf(w, "Staged as epoch %d. It takes %s; one that gives collectors new lines has a warm-up of %v.\n", p.Epoch, count(p.Steps, "step"), warmUp)
 	}
 }
@@ -74,6 +77,9 @@ func ChangeProgress(w io.Writer, p client.ChangeProgress) {
 		fmt.Fprintf(w, "%-20s epoch %d starts at window %d\n", "next", p.Staged, p.FirstWindow)
 	case p.Staged != 0:
 		fmt.Fprintf(w, "%-20s epoch %d warms up until %s at least\n", "next", p.Staged, when(p.ReadyAt))
+	}
+	if !p.LearntAt.IsZero() {
+		fmt.Fprintf(w, "%-20s they warm up until %s\n", "new lines", when(p.LearntAt))
 	}
 	some(w, "collectors not ready", p.WaitingFor)
 	some(w, "lines not warm", p.ColdLines)

@@ -1,10 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +19,8 @@ const maxWarmUp = 365 * 24 * time.Hour
 // Invalid says what is wrong with a request. Nothing was changed.
 type Invalid struct{ error }
 
-// Change plans what an operator asks for, on top of any change that is staged,
-// and stages its first step. A state.Refusal says why it may not be done now.
+// Change plans what an operator asks for, on top of any change that is staged. It commits the edit of
+// the lines, and stages the first step of the rest. A state.Refusal says why it may not be done now.
 func (o *Planner) Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
 	select {
 	case o.turn <- struct{}{}:
@@ -29,26 +29,26 @@ func (o *Planner) Change(ctx context.Context, request client.ChangeRequest, mark
 		return client.ChangePlan{}, ctx.Err()
 	}
 	for {
-		// An epoch whose start is committed cannot be amended, and is only a few windows away.
+		// A move whose start is committed cannot be amended, and is only a few windows away.
 		head, err := o.store.Await(ctx, func(h *state.Head) bool {
-			return (h.Next == nil || h.Next.First == 0) && (request.Cancel || !resuming(h))
+			return (h.Next == nil || h.Next.First == 0 || describe(request) == "lines") && (request.Cancel || !resuming(h))
 		})
 		if err != nil {
 			return client.ChangePlan{}, err
 		}
 		plan, err := o.attempt(ctx, head, request, mark)
-		if _, refused := errors.AsType[state.Refusal](err); !refused || errors.Is(err, state.ErrOvertaken) || o.store.Head().Tenures == head.Tenures {
+		if !errors.Is(err, state.ErrReplan) {
 			return plan, err
 		}
 	}
 }
 
 func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error) {
-	constraints, err := o.constraints(head, o.cluster.Readiness(ctx, latest(head).Number))
+	constraints, err := o.constraints(head, o.cluster.Readiness(ctx, latest(head).Move()))
 	if err != nil {
 		return client.ChangePlan{}, err
 	}
-	next, plan, err := propose(head, request, constraints)
+	wanted, plan, err := propose(head, request, constraints)
 	for _, name := range plan.Enrolled { // A cancel or a restore may have taken it out of the epoch.
 		if err == nil && head.IsRevoked(identity.Identity{Role: identity.Collector, Name: name}) {
 			err = fmt.Errorf("the name %q has been revoked, and cannot be enrolled again", name)
@@ -57,55 +57,67 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 	switch {
 	case err != nil:
 		return plan, Invalid{err}
-	case request.DryRun || next == nil:
+	case request.DryRun || plan.Steps == 0:
 		return plan, nil
 	case len(plan.Risks) > 0 && !request.AcceptRisks:
 		return plan, state.Refusal(strings.Join(plan.Risks, "; "))
 	}
-	next.Change.By = mark.By
-	quarantine := state.Quarantine{Mark: mark}
-	quarantine.Reason = "its committee was evacuated"
+	wanted.lines.why.By, wanted.evacuated.Mark = mark.By, mark
+	wanted.evacuated.Reason = "its committee was evacuated"
 	for _, c := range request.Evacuate {
-		quarantine.Collectors = append(quarantine.Collectors, head.Current.Committees[c].Members...)
+		wanted.evacuated.Collectors = append(wanted.evacuated.Collectors, head.Current.Committees[c].Members...)
 	}
-	done := fmt.Sprint("staged epoch ", next.Number)
-	if request.Force {
-		done += " by force"
+	what := describe(request)
+	if wanted.move != nil {
+		wanted.move.Change.By, what = mark.By, wanted.move.Change.What
 	}
-	state.Describe(ctx, done, strings.Join(append([]string{next.Change.What}, plan.Risks...), "; "))
-	if err := o.stage(ctx, head, next, quarantine); err != nil {
-		return plan, err
+	wanted.announce = func(p state.Plan) {
+		done := "changed lines"
+		if p.Edited != nil {
+			plan.Epoch, plan.FirstWindow = p.Edited.Number, p.Edited.Edit.First
+		}
+		if wanted.move != nil {
+			plan.Epoch = p.Staged.Number
+		}
+		if plan.Epoch != 0 {
+			done = fmt.Sprint("staged epoch ", plan.Epoch)
+		}
+		if request.Force {
+			done += " by force"
+		}
+		state.Describe(ctx, done, strings.Join(append([]string{what}, plan.Risks...), "; "))
 	}
-	plan.Epoch = next.Number
-	return plan, nil
+	_, err = o.commit(ctx, head, wanted)
+	plan.Epoch = cmp.Or(plan.Epoch, head.Current.Number) // Facts change within the current epoch.
+	return plan, err
 }
 
-// propose returns the first step of a change, or nil if it would change nothing.
-func propose(head *state.Head, request client.ChangeRequest, constraints placement.Constraints) (*placement.Epoch, client.ChangePlan, error) {
-	current, what := head.Current.Epoch, describe(request)
-	var next *placement.Epoch
-	var skipped []string
+// propose returns what to commit for a request. Its plan has no steps if nothing would change.
+func propose(head *state.Head, request client.ChangeRequest, constraints placement.Constraints) (wanted intent, plan client.ChangePlan, err error) {
+	what, window := describe(request), head.Schedule.Window.Milliseconds()
 	switch {
 	case what == "":
-		return nil, client.ChangePlan{}, errors.New("the request asks for no change")
+		return wanted, plan, errors.New("the request asks for no change")
 	case request.Cancel && what != "cancel":
-		return nil, client.ChangePlan{}, errors.New("cancel cannot be combined with another change")
+		return wanted, plan, errors.New("cancel cannot be combined with another change")
 	case request.WarmUpMS < 0 || request.WarmUpMS > maxWarmUp.Milliseconds():
-		return nil, client.ChangePlan{}, errors.New("a warm-up must be from 0 to 365 days; warm_up_ms is in milliseconds")
-	case request.Cancel:
-		next = placement.Cancel(current, staged(head))
-	default:
-		draft := placement.NewDraft(current, staged(head))
-		var err error
-		if skipped, err = edit(draft, current, request); err == nil {
-			next, err = draft.Step(constraints)
-		}
-		if err != nil {
-			return nil, client.ChangePlan{}, err
-		}
+		return wanted, plan, errors.New("a warm-up must be from 0 to 365 days; warm_up_ms is in milliseconds")
+	}
+	var amended factsPlan
+	if wanted.lines, amended, err = readLines(head, request); err != nil {
+		return wanted, plan, err
+	}
+	edited, err := wanted.lines.plan(head)
+	if err != nil {
+		return wanted, plan, err
+	}
+	current := cmp.Or(edited.Edited, head.Newest().Epoch)
+	next, skipped, err := firstStep(current, cmp.Or(edited.Staged, head.Staged()), request, constraints)
+	if err != nil {
+		return wanted, plan, err
 	}
 
-	busy, window := head.Next != nil || current.Change.Unfinished, head.Schedule.Window.Milliseconds()
+	busy := head.Next != nil || head.Newest().Change.Unfinished
 	if !busy || !request.Force {
 		next.Change.What = what
 	}
@@ -114,31 +126,36 @@ func propose(head *state.Head, request client.ChangeRequest, constraints placeme
 	} else if !busy || next.Change.WarmUp == 0 {
 		next.Change.WarmUp = DefaultWarmUp
 	}
-	plan, err := preview(head, next, constraints)
-	amended := factsPlan{after: head.Facts}
-	if request.Lines != nil && err == nil {
-		amended, err = planFacts(head, next.Inventory)
-		next.Inventory.Listed, plan.Risks = amended.after, append(plan.Risks, amended.risks...)
+	if len(wanted.lines.LinesAdded) > 0 {
+		wanted.learning = next.Change.WarmUp
 	}
-	rewired := slices.Compact(slices.Sorted(slices.Values(append(placement.Compare(current, next).LinesRewired, amended.changed...))))
-	plan.LinesRewired = names(rewired, next.Inventory.Name)
-	plan.LinesDisplaced = names(slices.DeleteFunc(amended.after.Displaced(), func(line uint32) bool { return !next.Inventory.Active(line) }), next.Inventory.Name)
+	plan, err = preview(head, next, constraints)
+	previewLines(&plan, wanted.lines.Difference, amended, next.Inventory, request.ListLines)
 	if what == "cancel" || what == "force" && latest(head).Change.Unfinished {
 		plan.Risks = nil // One keeps what is in force, and the other what was accepted.
 	}
-	plan.Skipped, plan.WarmUpMS = names(skipped, func(name string) string { return name }), next.Change.WarmUp*window
-	if request.ListLines {
-		plan.ChangedLines, plan.PendingLines = changedLines(current, next), changedLines(current, latest(head))
-		for _, line := range amended.changed {
-			if current.Inventory.Place(line) == next.Inventory.Place(line) {
-				plan.ChangedLines = append(plan.ChangedLines, next.Inventory.Name(line))
-			}
-		}
+	plan.Skipped, plan.WarmUpMS = listed(skipped), next.Change.WarmUp*window
+
+	// Lines alone never disturb a move that is under way. If they call for another, that follows it.
+	if busy && what != "lines" || !busy && (next.Change.Unfinished || !placement.Compare(current, next).Empty()) {
+		wanted.move, wanted.warmsUp = next, true
+	} else if plan.Steps = 1; wanted.lines.Empty() && len(amended.edits) == 0 {
+		plan.Steps = 0
 	}
-	if !busy && len(amended.edits) == 0 && !next.Change.Unfinished && placement.Compare(current, next).Empty() {
-		next, plan.Steps = nil, 0
+	return wanted, plan, err
+}
+
+// firstStep returns the move with which a request begins, and the listed collectors that it skipped.
+func firstStep(current, staged *placement.Epoch, request client.ChangeRequest, constraints placement.Constraints) (_ *placement.Epoch, skipped []string, err error) {
+	if request.Cancel {
+		return placement.Cancel(current, staged), nil, nil
 	}
-	return next, plan, err
+	draft := placement.NewDraft(current, staged)
+	if skipped, err = edit(draft, request); err != nil {
+		return nil, nil, err
+	}
+	next, err := draft.Step(constraints)
+	return next, skipped, err
 }
 
 func describe(r client.ChangeRequest) string {

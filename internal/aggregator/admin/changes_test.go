@@ -32,9 +32,12 @@ func TestANewInventoryLeavesThePastAlone(t *testing.T) {
 	d.refused(`row 4: line "a" is listed twice`, "apply", "--lines", twice)
 
 	d.run("apply", "--lines", d.lineFile(0, 700))
-	d.run("apply", "--lines", file) // It takes the place of the mistake.
+	d.run("apply", "--lines", file, "--accept-risks") // It undoes the mistake.
 	d.Aggregator(must.Get(d.Ready(t.Context()))).Kill()
 	d.run("changes", "--wait")
+	for id := 600; id < 700; id++ {
+		d.learnt.Store(fmt.Sprint("line-", id), d.now())
+	}
 	d.collapse("line-605")
 	d.sound(since, "line-300")
 	if status := must.Get(d.operator.Status(t.Context())); status.Lines != 603 || must.Get(d.raw(since)) != past {

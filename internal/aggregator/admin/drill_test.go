@@ -56,6 +56,7 @@ type drill struct {
 	starved sync.Map // the names of collectors whose feeds are down
 	lying   sync.Map // the names of collectors that see nothing wrong
 	silent  sync.Map // the names of lines that no poller reaches
+	learnt  sync.Map // the name of a line that was added to the window from which it must have verdicts
 	stops   sync.Map // a collector's name to the function that stops it
 	slow    slowMetric
 	sent    sentReports

@@ -8,26 +8,32 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // maxInventoryText bounds a file once it is unzipped, which can make it a thousand times larger. It allows 100 bytes for each of 20 million lines.
 const maxInventoryText = 2 << 30
 
-// edit writes a request into a draft, and returns the listed collectors that it skipped.
-func edit(draft *placement.Draft, current *placement.Epoch, request client.ChangeRequest) (skipped []string, err error) {
+// readLines returns what a request's list of lines changes. Without one, that is nothing.
+func readLines(head *state.Head, request client.ChangeRequest) (lineEdit, factsPlan, error) {
+	before, amended := head.Newest().Inventory, factsPlan{after: head.Facts}
 	if table.Exceeds(request.Lines, maxInventoryText) || table.Exceeds(request.Collectors, maxInventoryText) {
-		return nil, fmt.Errorf("a file is over %d GiB once it is unzipped", maxInventoryText>>30)
+		return lineEdit{}, amended, fmt.Errorf("a file is over %d GiB once it is unzipped", maxInventoryText>>30)
 	}
-	if request.Lines != nil {
-		inventory, err := placement.ReadInventory(bytes.NewReader(request.Lines), current.Inventory)
-		if err != nil {
-			return nil, fmt.Errorf("lines: %w", err)
-		}
-		if err := draft.SetInventory(inventory); err != nil {
-			return nil, err
-		}
+	if request.Lines == nil {
+		return lineEdit{}, amended, nil
 	}
+	after, err := placement.ReadInventory(bytes.NewReader(request.Lines), before)
+	if err != nil {
+		return lineEdit{}, amended, fmt.Errorf("lines: %w", err)
+	}
+	amended, err = planFacts(head, after)
+	return newLineEdit(before, after, amended.edits), amended, err
+}
+
+// edit writes the rest of a request into a draft, and returns the listed collectors that it skipped.
+func edit(draft *placement.Draft, request client.ChangeRequest) (skipped []string, err error) {
 	if skipped, err = editCollectors(draft, request); err != nil {
 		return nil, err
 	}

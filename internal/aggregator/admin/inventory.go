@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -24,38 +26,83 @@ type patch struct {
 }
 
 // Patch puts and retires lines, all or none.
-func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, _ state.Mark) (client.InventoryResult, error) {
+func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark state.Mark) (client.InventoryResult, error) {
 	p, err := readPatch(request)
 	if err != nil {
 		return client.InventoryResult{}, Invalid{err}
 	}
 	head := o.store.Head()
-	lines := latest(head).Inventory
+	lines, result, err := p.plan(head)
+	switch {
+	case err != nil:
+		return client.InventoryResult{}, Invalid{err}
+	case request.DryRun || len(p.keys) == 0:
+		return result, nil
+	case len(result.Risks) > 0 && !request.AcceptRisks:
+		return result, state.Refusal(strings.Join(result.Risks, "; "))
+	}
+	describePatch(ctx, result)
+	ctx, lines.why.By = state.WithEdited(ctx, p.keys), mark.By
+	if lines.Empty() && len(lines.facts) == 0 { // Asking for things as they are overtakes an older request too.
+		_, err = o.cluster.Submit(ctx, &state.Touch{Topic: new(state.Amend).Kind()})
+		return result, err
+	}
+	done, err := o.commit(ctx, head, intent{lines: lines})
+	if done.Edited != nil {
+		result.Epoch, result.FirstWindow = done.Edited.Number, done.Edited.Edit.First
+	}
+	return result, err
+}
+
+// plan returns what the patch changes of a head.
+func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryResult, err error) {
+	before := head.Newest().Inventory
+	// Most patches change only facts, and need no other inventory.
+	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
 	var edits []facts.Edit
 	var changed []string
 	for i, row := range p.put {
-		id, known := lines.Lookup(row.Line)
-		if !known || !lines.Active(id) || row.Placed(lines.Place(id)) != lines.Place(id) {
-			return client.InventoryResult{}, Invalid{putError(i, row.Line, errors.New("only apply can add a line, or change its place"))}
+		var was placement.Place
+		id, known := before.Lookup(row.Line)
+		if known = known && before.Active(id); known {
+			was = before.Place(id)
 		}
-		if head.Facts.Differs(id, row.Patch) {
-			edits, changed = append(edits, facts.Edit{Line: id, Patch: row.Patch}), append(changed, row.Line)
+		placed := !known || row.Placed(was) != was
+		if edited = edited || placed; placed {
+			if id, err = editor().Add(row.Line, row.Placed(was)); err != nil {
+				return lines, result, putError(i, row.Line, err)
+			}
+		}
+		differs := head.Facts.Differs(id, row.Patch)
+		if differs {
+			edits = append(edits, facts.Edit{Line: id, Patch: row.Patch})
+		}
+		if known && (differs || placed) {
+			changed = append(changed, row.Line)
 		}
 	}
-	if len(p.retire) > 0 {
-		return client.InventoryResult{}, Invalid{errors.New("only apply can retire a line")}
+	for i, name := range p.retire {
+		if _, known := before.Lookup(name); !known {
+			return lines, result, fmt.Errorf("retire %d: there is no line %.200q", i+1, name)
+		}
+		if id, active, twice := editor().Retire(name); active && twice == nil {
+			edits = append(edits, facts.Edit{Line: id, Retire: true})
+		}
 	}
-	result := client.InventoryResult{Changed: listed(changed), Unchanged: len(p.put) - len(changed), NewLabels: head.Facts.NewLabels(edits)}
-	if request.DryRun || len(p.keys) == 0 {
-		return result, nil
+	if lines = (lineEdit{before: before, after: before, facts: edits}); edited {
+		lines = newLineEdit(before, editor().Build(), edits)
 	}
-	var command state.Command = &state.Amend{Edits: facts.EncodeEdits(edits)}
-	if len(edits) == 0 { // Asking for things as they are overtakes an older request too.
-		command = &state.Touch{Topic: command.Kind()}
+	result = client.InventoryResult{
+		Added: names(lines.LinesAdded, lines.after.Name), Changed: listed(changed), Retired: names(lines.LinesRetired, before.Name),
+		Unchanged: len(p.put) - len(changed) - len(lines.LinesAdded), NewLabels: head.Facts.NewLabels(edits),
+		Risks: retirementRisk(len(lines.LinesRetired), before),
 	}
-	describePatch(ctx, result)
-	_, err = o.cluster.Submit(state.WithEdited(ctx, p.keys), command)
-	return result, err
+	if err = head.Facts.Admits(edits); err == nil && 100*len(edits) > before.Count() { // Trying them reads the whole table.
+		var risks []string
+		_, risks, err = tryFacts(head, edits)
+		result.Risks = append(result.Risks, risks...)
+	}
+	return lines, result, cmp.Or(err, lines.check(head))
 }
 
 func listed(lines []string) client.Names {

@@ -18,7 +18,7 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 	if err != nil {
 		return client.ChangePlan{}, err
 	}
-	d, line := placement.Compare(head.Current.Epoch, end), end.Inventory.Name
+	d, line := placement.Compare(head.Newest().Epoch, end), end.Inventory.Name
 	plan := client.ChangePlan{
 		Steps:      1 + steps,
 		LinesAdded: names(d.LinesAdded, line), LinesRetired: names(d.LinesRetired, line),
@@ -47,13 +47,16 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 	return plan, nil
 }
 
-// changedLines names the lines that a later epoch adds, retires or rewires. A change's first step has its whole inventory.
-func changedLines(before, after *placement.Epoch) (lines []string) {
-	d := placement.Compare(before, after)
-	for _, line := range slices.Concat(d.LinesAdded, d.LinesRetired, d.LinesRewired) {
-		lines = append(lines, after.Inventory.Name(line))
+// previewLines adds what becomes of the lines' facts. With list, it also names every line that changes.
+func previewLines(plan *client.ChangePlan, d placement.Difference, amended factsPlan, lines *placement.Inventory, list bool) {
+	rewired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.LinesRewired, amended.changed))))
+	plan.LinesRewired, plan.Risks = names(rewired, lines.Name), append(plan.Risks, amended.risks...)
+	plan.LinesDisplaced = names(slices.DeleteFunc(amended.after.Displaced(), func(line uint32) bool { return !lines.Active(line) }), lines.Name)
+	if list {
+		for _, line := range slices.Concat(d.LinesAdded, d.LinesRetired, rewired) {
+			plan.ChangedLines = append(plan.ChangedLines, lines.Name(line))
+		}
 	}
-	return lines
 }
 
 // alertsAtRisk returns the faulty lines that go to collectors who will not be told their baselines.
@@ -69,15 +72,7 @@ func alertsAtRisk(d placement.Difference, forced bool, faults *state.ActiveFault
 
 // risks lists what an operator must accept, beyond what was accepted for the epoch before.
 func risks(before, end *placement.Epoch) (risks []string) {
-	retired := 0
-	for id := range uint32(min(before.Inventory.Len(), end.Inventory.Len())) {
-		if before.Inventory.Active(id) && !end.Inventory.Active(id) {
-			retired++
-		}
-	}
-	if all := before.Inventory.Count(); retired > 1 && float64(retired) > massRetirement*float64(all) {
-		risks = append(risks, fmt.Sprintf("it retires %d of %d lines", retired, all))
-	}
+	risks = retirementRisk(len(placement.CompareLines(before.Inventory, end.Inventory).LinesRetired), before.Inventory)
 	was, will := before.Fleet(), end.Fleet()
 	if lost := was.Collectors() - will.Collectors(); lost > before.Rule.PerLine && float64(lost) > massRetirement*float64(was.Collectors()) {
 		risks = append(risks, fmt.Sprintf("it leaves %d of %d collectors", will.Collectors(), was.Collectors()))
@@ -95,6 +90,13 @@ func risks(before, end *placement.Epoch) (risks []string) {
 		risks = append(risks, risk)
 	}
 	return risks
+}
+
+func retirementRisk(retired int, before *placement.Inventory) []string {
+	if retired > 1 && float64(retired) > massRetirement*float64(before.Count()) {
+		return []string{fmt.Sprintf("it retires %d of %d lines", retired, before.Count())}
+	}
+	return nil
 }
 
 // regionRisks lists what a cluster that has regions would lose of them.

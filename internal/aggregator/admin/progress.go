@@ -15,13 +15,19 @@ func (o *Planner) Progress(ctx context.Context) (client.ChangeProgress, error) {
 	head := o.store.Head()
 	current, next := head.Current.Epoch, latest(head)
 	p := client.ChangeProgress{
-		Epoch: current.Number, Done: head.Next == nil && !current.Change.Unfinished,
+		Epoch: current.Number, Done: next == current && !current.Change.Unfinished && head.Last >= next.Change.Learnt, LastWindow: head.Last,
 		What: next.Change.What, By: next.Change.By,
 	}
-	if p.Done {
+	if head.Last < next.Change.Learnt {
+		p.LearntAt = head.Schedule.Start(next.Change.Learnt)
+	}
+	if head.Next == nil && next != current {
+		p.Staged, p.FirstWindow = next.Number, head.Newest().First
+	}
+	if head.Next == nil && !next.Change.Unfinished {
 		return p, nil
 	}
-	readiness := o.cluster.Readiness(ctx, next.Number)
+	readiness := o.cluster.Readiness(ctx, next.Move())
 	constraints, err := o.constraints(head, readiness)
 	if err != nil {
 		return p, err

@@ -4,19 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
-const (
-	// lookEvery is how many windows pass between looks at a change that has to wait.
-	lookEvery = 4
-	// An epoch starts at least this far ahead, so that every collector hears of it in time.
-	noticeWindows = 3
-	noticeTime    = 10 * time.Second
-)
+// lookEvery is how many windows pass between looks at a change that has to wait.
+const lookEvery = 4
 
 // resuming reports whether no window has been decided since a restore. The active
 // faults are then as old as the backup, so no step may be planned or activated.
@@ -32,14 +26,14 @@ func (o *Planner) Run(ctx context.Context) error {
 				return false
 			}
 			if h.Next == nil { // Who backs a fault shows only once the epoch has decided a window.
-				return h.Current.Change.Unfinished && h.Last >= h.Current.First
+				return h.Newest().Change.Unfinished && h.Last >= h.RevisedAt(h.Current, -1)
 			}
 			return h.Next.First == 0 && h.Last+2 >= h.Next.Change.Ready
 		})
 		if err != nil {
 			return err
 		}
-		readiness := o.cluster.Readiness(ctx, latest(head).Number)
+		readiness := o.cluster.Readiness(ctx, latest(head).Move())
 		constraints, err := o.constraints(head, readiness)
 		if err != nil {
 			return err
@@ -57,12 +51,13 @@ func (o *Planner) Run(ctx context.Context) error {
 
 // carryOn stages the next step of unfinished work, if any is safe now.
 func (o *Planner) carryOn(ctx context.Context, head *state.Head, constraints placement.Constraints) error {
-	draft := placement.CarryOn(head.Current.Epoch, staged(head))
+	draft := placement.CarryOn(head.Newest().Epoch, head.Staged())
 	next, err := draft.Step(constraints)
 	if err != nil || (head.Next == nil && !draft.Moved() && next.Change.Unfinished) {
 		return err
 	}
-	return o.stage(ctx, head, next, state.Quarantine{})
+	_, err = o.commit(ctx, head, intent{move: next, warmsUp: true})
+	return err
 }
 
 // activate commits the staged epoch's first window, once its collectors are
@@ -85,15 +80,15 @@ func (o *Planner) activate(ctx context.Context, head *state.Head, constraints pl
 			}
 		}
 	}
-	if held := placement.HoldBack(head.Current.Epoch, next, constraints); held != next {
-		if err := o.submit(ctx, head, held, state.Quarantine{}); err != nil {
+	if held := placement.HoldBack(head.Newest().Epoch, next, constraints); held != next {
+		staged, err := o.commit(ctx, head, intent{move: held})
+		if err != nil {
 			return err
 		}
-		next = held
+		next = staged.Staged
 	}
-	now := o.cluster.Now()
-	first := max(head.Schedule.LastClosed(now)+noticeWindows, head.Schedule.LastClosed(now.Add(noticeTime))+1)
-	if _, err := o.cluster.Submit(ctx, &state.Activate{Epoch: next.Number, First: first}); err != nil {
+	first := head.Schedule.FirstAnnounceable(o.cluster.Now())
+	if _, err := o.cluster.Submit(ctx, &state.Activate{Epoch: next.Move(), First: first}); err != nil {
 		return err
 	}
 	o.logger.Info("epoch activated", "epoch", next.Number, "first_window", first)

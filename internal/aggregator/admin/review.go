@@ -31,7 +31,7 @@ type reviewer struct {
 }
 
 func reviewStaged(head *state.Head, constraints placement.Constraints, answers []Readiness) review {
-	r := reviewer{head: head, current: head.Current.Epoch, next: head.Next.Epoch, heard: latestWord(answers)}
+	r := reviewer{head: head, current: head.Newest().Epoch, next: head.Next.Epoch, heard: latestWord(answers)}
 	maps.DeleteFunc(r.heard, func(id uint32, _ Readiness) bool { return constraints.Excluded[id] })
 	for _, committee := range r.current.Committees {
 		said := make([]int64, len(committee.Members))
@@ -42,12 +42,31 @@ func reviewStaged(head *state.Head, constraints placement.Constraints, answers [
 	}
 	for c, committee := range r.next.Committees {
 		if len(committee.Lines) > 0 {
+			r.relist(c)
 			r.lines(c, committee)
 			r.seats(c, committee)
 		}
 	}
 	r.endangered = placement.Endangered(r.current, r.next, constraints)
 	return r.review
+}
+
+// relist brings what a committee's members have said up to date with the edits since.
+func (r *reviewer) relist(c int) {
+	for _, id := range r.next.Committees[c].Members {
+		if heard := r.heard[id]; heard.Revision != 0 {
+			listed, _ := r.next.LinesAt(c, heard.Revision)
+			heard.Findings, _ = heard.Findings.Relisted(listed, r.next.Committees[c].Lines) // What cannot be read counts as not ready.
+			r.heard[id] = heard
+		}
+	}
+}
+
+// added reports whether a line is newer than the staged move. Nobody has known it for longer than the move's
+// collectors, so the move does not wait for it. Otherwise a steady trickle of lines would hold it up for ever.
+func (r *reviewer) added(line uint32) bool {
+	wasActive, known := r.next.Inventory.ActiveIn(r.next.Move())
+	return known && !wasActive(line)
 }
 
 // within reports whether the staged epoch has had fewer than so many warm-ups.
@@ -134,7 +153,7 @@ func (r *reviewer) lines(c int, committee placement.Committee) {
 	mostWatched := majorityReaches(watched)
 	for position, line := range committee.Lines {
 		was, _, moves := r.current.Position(line)
-		if moves && (was == c || r.next.Committees[was].Evacuated) || !moves && r.next.Change.Joined {
+		if moves && (was == c || r.next.Committees[was].Evacuated) || r.added(line) {
 			continue
 		}
 		if moves && r.tooSoon(was, mostWatched) {
@@ -181,7 +200,7 @@ func (r *reviewer) seats(c int, committee placement.Committee) {
 	judged := make([]bool, len(committee.Lines))
 	total, fed := 0, r.fedMembers(committee)
 	for position, line := range committee.Lines {
-		if was, _, had := r.current.Position(line); had && was == c && (!r.dark(line) || 2*fed[position] > len(committee.Members)) {
+		if was, _, had := r.current.Position(line); had && was == c && !r.added(line) && (!r.dark(line) || 2*fed[position] > len(committee.Members)) {
 			judged[position] = true
 			total++
 		}

@@ -29,11 +29,14 @@ func newHead(t *testing.T, collectors int) (*state.Head, placement.Constraints) 
 
 func stageFor(t *testing.T, head *state.Head, request client.ChangeRequest) client.ChangePlan {
 	t.Helper()
-	next, plan, err := propose(head, request, placement.Constraints{})
+	wanted, plan, err := propose(head, request, placement.Constraints{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	head.Next = &state.ActiveEpoch{Epoch: next}
+	head.Next = &state.ActiveEpoch{Epoch: wanted.move}
+	if wanted.move == nil {
+		head.Next = nil
+	}
 	return plan
 }
 
@@ -233,23 +236,18 @@ func TestAMomentsBlindnessEndsNoWarmUp(t *testing.T) {
 	}
 }
 
-func TestAPlanListsEveryLineThatItOrAnEarlierChangeAlters(t *testing.T) {
-	head, _ := newHead(t, 14)
-	apply := func(from, to int) client.ChangePlan {
+func TestAPlanListsEveryLineThatItAlters(t *testing.T) {
+	d := newDesk(t, 14, 7)
+	apply := func(from, to int) []string {
 		file := []byte("line\n")
 		for id := from; id < to; id++ {
 			file = fmt.Appendln(file, fmt.Sprint("line-", id))
 		}
-		return stageFor(t, head, client.ChangeRequest{Lines: file, ListLines: true})
+		return must.Get(d.Change(t.Context(), client.ChangeRequest{Lines: file, ListLines: true, AcceptRisks: true}, state.Mark{})).ChangedLines
 	}
 	first, second := apply(150, 400), apply(150, 280)
-	for _, name := range []string{"line-149", "line-399"} {
-		if !slices.Contains(first.ChangedLines, name) || !slices.Contains(second.PendingLines, name) {
-			t.Errorf("%s is not listed", name)
-		}
-	}
-	if len(first.PendingLines) > 0 || !slices.Contains(second.ChangedLines, "line-149") || slices.Contains(second.ChangedLines, "line-399") {
-		t.Errorf("the first has %d lines pending, and the second changes %v", len(first.PendingLines), second.ChangedLines)
+	if !slices.Contains(first, "line-149") || !slices.Contains(first, "line-399") || slices.Contains(second, "line-149") || !slices.Contains(second, "line-399") {
+		t.Errorf("the first changes %v, and the second %v", first, second)
 	}
 }
 

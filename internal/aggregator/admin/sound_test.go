@@ -40,10 +40,13 @@ func (s *sentReports) add(a *wire.Assignment, r wire.Report) {
 	s.all = append(s.all, sent)
 }
 
-func (s *sentReports) of(w *client.Window) []sentReport {
+// of returns the reports on a window that name a revision since its move.
+func (s *sentReports) of(w *client.Window, move uint64) []sentReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.all), func(r sentReport) bool { return r.Window != w.Number || r.Epoch != w.Epoch || r.duty.Epoch != w.Epoch })
+	return slices.DeleteFunc(slices.Clone(s.all), func(r sentReport) bool {
+		return r.Window != w.Number || r.Epoch < move || r.Epoch > w.Epoch || r.duty.Epoch != r.Epoch
+	})
 }
 
 // sound checks that every window from the given one up to now was published with no blind
@@ -56,7 +59,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 			d.Fatal(err)
 		}
 		missing := slices.DeleteFunc(slices.Clone(alerting), func(line string) bool { return alerts(w, line) })
-		if w.Status != "published" || w.BlindLines > 0 && len(d.unexplained(w)) > 0 || len(missing) > 0 {
+		if w.Status != "published" || w.BlindLines > 0 && len(d.warmedUp(w, d.unexplained(w))) > 0 || len(missing) > 0 {
 			if excused++; w.Status != "published" {
 				d.Fatalf("window %d of %d was %s", w.Number-from, end-from, w.Status)
 			}
@@ -79,7 +82,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 func (d *drill) excuse(w *client.Window, missing []string) error {
 	time.Sleep(time.Until(w.End.Add(wire.Cutoff)))
 	late, undecided := must.Get(d.operator.Late(d.Context(), w.Number, time.Minute)), must.Get(d.operator.Undecided(d.Context(), w.Number))
-	blind, reports := d.blind(w), d.sent.of(w)
+	blind, reports := d.blind(w), d.sent.of(w, cmp.Or(must.Get(d.operator.StagedChange(d.Context(), w.Epoch)).Move, w.Epoch))
 	if !late.Complete || len(blind) != w.BlindLines {
 		return fmt.Errorf("%d blind lines are listed, and the late list is %+v", len(blind), late)
 	}
@@ -89,7 +92,7 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest.delay)
 		}
 	}
-	for _, line := range d.unexplained(w) {
+	for _, line := range d.warmedUp(w, d.unexplained(w)) {
 		var members, onTime, strong int
 		var delays []time.Duration // of its verdicts
 		for _, r := range reports {
@@ -114,6 +117,14 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 		}
 	}
 	return nil
+}
+
+// warmedUp leaves out the lines that were added, and may still be warming up in a window.
+func (d *drill) warmedUp(w *client.Window, lines []string) []string {
+	return slices.DeleteFunc(lines, func(line string) bool {
+		from, added := d.learnt.Load(line)
+		return added && w.Number < from.(int64)
+	})
 }
 
 // untilDecided is until for the windows that left no line undecided.

@@ -3,11 +3,16 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -47,12 +52,7 @@ func (l learners) add(count int) {
 	for id := range 280 {
 		text = fmt.Appendf(text, "line-%d\n", id)
 	}
-	done := make(chan error, 1)
-	go func() { done <- l.change(client.ChangeRequest{Lines: text}) }()
-	for synctest.Wait(); len(done) == 0; { // It waits for an epoch whose start is committed.
-		l.pass(1, 0)
-	}
-	must.Do(<-done)
+	must.Do(l.change(client.ChangeRequest{Lines: text}))
 }
 
 func newLearners(t *testing.T) learners {
@@ -71,7 +71,7 @@ func TestASteadyTrickleOfNewLinesTakesEffect(t *testing.T) {
 				l.pass(every, 0)
 				head := l.store.Head()
 				for name, window := range l.added {
-					if _, known := head.Current.Inventory.Lookup(name); !known && head.Last > window+DefaultWarmUp+10 {
+					if _, known := head.Current.Inventory.Lookup(name); !known && head.Last > window+2 {
 						t.Fatalf("with a line every %d windows, %s has waited for %d", every, name, head.Last-window)
 					}
 				}
@@ -80,24 +80,80 @@ func TestASteadyTrickleOfNewLinesTakesEffect(t *testing.T) {
 	}
 }
 
-func TestALargeBatchHasItsOwnWarmUpAndStagedLinesKeepTheirCollectors(t *testing.T) {
+func TestLinesAddedDuringAMoveKeepItsWarmUpAndTheirCollectors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLearners(t)
 		defer l.lead()()
-		l.add(8)
+		must.Do(l.change(client.ChangeRequest{Enrol: []client.Enrolment{{Name: "heir", Replaces: "collector-1"}}}))
+		staged := l.store.Head().Next
 		l.pass(30, 0)
-		first := l.store.Head().Next
 		l.add(30)
 		head := l.store.Head()
-		if head.Next.Change.Ready < head.Last+DefaultWarmUp {
-			t.Errorf("the batch is ready after %d windows", head.Next.Change.Ready-head.Last)
+		if head.Next.Move() != staged.Number || head.Next.Change.Ready != staged.Change.Ready {
+			t.Errorf("the move was staged again, as %+v", head.Next.Change)
 		}
-		for id := uint32(280); id < 288; id++ {
-			was, _, _ := first.Position(id)
-			line, _ := head.Next.Inventory.Lookup(first.Inventory.Name(id))
-			if now, _, _ := head.Next.Position(line); now != was {
-				t.Errorf("%s went from committee %d to %d", first.Inventory.Name(id), was, now)
-			}
+		if moved := placement.Compare(head.Newest().Epoch, head.Next.Epoch); len(moved.LinesMoved)+len(moved.LinesAdded) > 0 {
+			t.Errorf("the move differs by %+v", moved)
 		}
 	})
+}
+
+// interrupted is a desk at which something else gets into the log just before the planner's first command.
+type interrupted struct {
+	*desk
+	first func()
+}
+
+func (i interrupted) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	i.first()
+	return i.desk.Submit(ctx, command)
+}
+
+func TestAChangeOfLinesAndCollectorsKeepsAnEditThatOvertookIt(t *testing.T) {
+	d := newDesk(t, 14, 7)
+	other := New(d.store, d, d.logger)
+	d.cluster = interrupted{d, sync.OnceFunc(func() {
+		edit := client.InventoryEdit{Put: []client.LinePut{{Line: "theirs", Address: new("192.0.2.1")}}, Retire: []string{"line-7"}}
+		must.Get(other.Patch(t.Context(), edit, state.Mark{}))
+	})}
+	request := enrolling(7)
+	request.Lines = []byte("line,address,region,node,port\nours,192.0.2.2,,,\n")
+	for id := 1; id < 280; id++ {
+		request.Lines = fmt.Appendf(request.Lines, "line-%d,,region-0,node-0,port-%d\n", id, id/placement.LinesPerPort)
+	}
+	must.Do(d.change(request))
+	head := d.replica.Restarted(t).Head()
+	for name, want := range map[string]string{"theirs": "true 192.0.2.1", "ours": "true 192.0.2.2", "line-0": "false ", "line-7": "false "} {
+		line, _ := head.Next.Inventory.Lookup(name)
+		if _, _, watched := head.Next.Position(line); fmt.Sprint(watched, " ", head.Facts.Target(line).Address) != want {
+			t.Errorf("%s is watched: %v, at %v", name, watched, head.Facts.Target(line).Address)
+		}
+	}
+	if watching(head.Next.Epoch) != 3 {
+		t.Error("the new committee gets no lines")
+	}
+}
+
+func TestAnEditIsSafeToRepeatAndRefusedWholeIfARowIsWrong(t *testing.T) {
+	d := newDesk(t, 14, 7)
+	put := func(line, region, node string) client.LinePut {
+		return client.LinePut{Line: line, Region: &region, Node: &node}
+	}
+	good := client.InventoryEdit{Put: []client.LinePut{put("new", "region-0", "node-9"), put("line-1", "region-0", "node-9")}, Retire: []string{"line-2", "line-2"}}
+	for want, edit := range map[string]client.InventoryEdit{
+		`retire 2: there is no line "typo"`:   {Retire: []string{"line-3", "typo"}},
+		`line "b": "region-0/NODE-0" differs`: {Put: []client.LinePut{put("b", "region-0", "NODE-0")}},
+		`line "b": "Region-0" differs`:        {Put: []client.LinePut{put("b", "Region-0", "other")}},
+		`line "b": "region-0/Node-9" differs`: {Put: []client.LinePut{put("b", "region-0", "Node-9")}},
+		`"line-3." differs`:                   {Put: []client.LinePut{{Line: "line-3."}}, Retire: []string{"line-3"}},
+	} {
+		edit.Put = append(slices.Clone(good.Put), edit.Put...)
+		if _, err := d.Patch(t.Context(), edit, state.Mark{}); !strings.Contains(fmt.Sprint(err), want) || d.store.Head().NextNumber() != 2 {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	first, second := must.Get(d.Patch(t.Context(), good, state.Mark{})), must.Get(d.Patch(t.Context(), good, state.Mark{}))
+	if first.Added.Count != 1 || first.Changed.Count != 1 || first.Retired.Count != 1 || first.FirstWindow != 1001 || second.Unchanged != 2 || d.store.Head().NextNumber() != 3 {
+		t.Errorf("got %+v, and then %+v", first, second)
+	}
 }

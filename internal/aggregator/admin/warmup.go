@@ -16,7 +16,9 @@ type Readiness struct {
 	Rehearses bool
 	// Findings has no data for its lines without samples, and a p-value for those that
 	// it is learning. It is nil if the collector has not yet reported on the epoch in question.
-	Window   int64
+	Window int64
+	// Revision names the list of lines that its positions refer to.
+	Revision uint64
 	Findings wire.Findings
 	// Polling is how many windows it says pass between its polls, and Known for how many it has been heard of.
 	Polling, Known int64
@@ -105,8 +107,8 @@ func (r *WarmupReports) List(head *state.Head, reporting []uint64, epoch uint64)
 		}
 		entry := Readiness{Collector: id, Rehearses: last.expected || last.epoch != 0 || time.Since(last.first) < firstRehearsal}
 		entry.Polling, entry.Known = int64(r.polling[id]), int64(time.Since(last.first)/head.Schedule.Window)
-		if last.epoch == epoch {
-			entry.Window, entry.Findings = last.window, last.findings
+		if last.epoch >= epoch {
+			entry.Window, entry.Revision, entry.Findings = last.window, last.epoch, last.findings
 		}
 		list = append(list, entry)
 	}

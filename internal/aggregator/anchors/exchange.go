@@ -122,18 +122,13 @@ func (x *Exchange) Take(head *state.Head, collector uint32, message wire.Anchors
 
 // answer tells a collector what the log holds of some of its own lines.
 func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Anchors) *wire.Anchors {
-	active := head.Current
-	if head.Next != nil && head.Next.Number == question.Epoch {
-		active = head.Next
+	own, known := listOf(head.Current, collector, question.Epoch)
+	if !known {
+		own, known = listOf(head.Next, collector, question.Epoch)
 	}
-	if active == nil || active.Number != question.Epoch {
+	if !known {
 		return nil
 	}
-	c, _, seated := active.Seat(collector)
-	if !seated {
-		return nil
-	}
-	own := active.Committees[c].Lines
 	asked := slices.DeleteFunc(question.Asked, func(position uint32) bool { return int64(position) >= int64(len(own)) })
 	found, err := x.Store.Anchors(head, linesAt(own, asked))
 	if err != nil {
@@ -148,6 +143,16 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Anch
 	reply := question.Reply()
 	reply.Lines = pack.Bytes()
 	return reply
+}
+
+// listOf returns the lines that a collector has in an epoch, which may be nil, at some revision of its committee.
+func listOf(active *state.ActiveEpoch, collector uint32, revision uint64) (lines []uint32, known bool) {
+	if active != nil {
+		if c, _, seated := active.Seat(collector); seated {
+			return active.LinesAt(c, revision)
+		}
+	}
+	return nil, false
 }
 
 func linesAt(lines, positions []uint32) []uint32 {

@@ -77,7 +77,7 @@ func (x *Exchange) openPolls(head *state.Head) {
 			continue
 		}
 		t.pollAt, p.answers = head.Last+restWindows, make([]*wire.Anchors, len(committees[c].Members))
-		p.question = &wire.Anchors{Revision: head.Revision, Epoch: head.Current.Number, Window: head.Last, Poll: true, Asked: asked}
+		p.question = &wire.Anchors{Revision: head.CommitteeRevisions(c).Duty, Epoch: head.Current.Revision(c), Window: head.Last, Poll: true, Asked: asked}
 		x.mu.Lock()
 		x.polls[c] = p
 		x.mu.Unlock()
@@ -146,7 +146,7 @@ func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
 
 // settle commits what a poll has agreed on, and notes which lines are due.
 func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll) {
-	t, lines, majority := x.turns[c], head.Current.Committees[c].Lines, head.Current.Merger.Need()
+	t, lines, majority := x.turns[c], p.head.Current.Committees[c].Lines, head.Current.Merger.Need()
 	excluded := head.Excluded(head.Current, c)
 	offers, moved := map[uint32][][]anchor.Anchor{}, make([]int, len(lines))
 	heard := 0

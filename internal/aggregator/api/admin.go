@@ -84,14 +84,17 @@ func (s *server) stagedChange(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	epoch, err := s.Store.Epoch(uint64(number))
+	epoch, err := s.Store.EpochHeading(uint64(number))
 	if errors.Is(err, state.ErrNoEpoch) {
 		return nil, refuse(http.StatusNotFound, "%v: it has not been staged, or has expired", err)
 	} else if err != nil {
 		return nil, err
 	}
 	change := epoch.Change
-	return client.StagedChange{Epoch: epoch.Number, What: change.What, By: change.By, ReadyWindow: change.Ready, Unfinished: change.Unfinished}, nil
+	return client.StagedChange{
+		Epoch: epoch.Number, What: change.What, By: change.By, ReadyWindow: change.Ready, Unfinished: change.Unfinished,
+		LearntWindow: change.Learnt, After: change.After, Move: epoch.Edit.Move,
+	}, nil
 }
 
 func (s *server) committees(c *call) (any, error) {

@@ -31,7 +31,7 @@ func (s *server) editInventory(c *call) (any, error) {
 // inventory lists the lines a page at a time, or sends them all as CSV.
 func (s *server) inventory(c *call) (any, error) {
 	head := s.Store.Head()
-	found := selectLines(c, cmp.Or(head.Next, head.Current).Inventory, head.Facts)
+	found := selectLines(c, head.Newest().Inventory, head.Facts)
 	format, limit := choice(c, "format", c.query.Get("format"), "json", "csv"), c.limit()
 	if c.invalid != nil {
 		return nil, c.invalid

@@ -162,7 +162,7 @@ func (s *server) evidence(c *call) (any, error) {
 	}
 	public := s.publicEvidence(window, e, s.maySeeSeats(c))
 	if head := s.Store.Head(); c.URL.Query().Get("window") == "" {
-		latest := cmp.Or(head.Next, head.Current).Inventory
+		latest := head.Newest().Inventory
 		if owner, displaced := head.Facts.TakenBy(line); displaced {
 			public.AddressTakenBy = latest.Name(owner)
 		}

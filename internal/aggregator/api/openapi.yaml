@@ -1336,6 +1336,8 @@ components:
         changed: {$ref: '#/components/schemas/Names'}
         retired: {$ref: '#/components/schemas/Names'}
         unchanged: {type: integer}
+        epoch: {type: integer, format: int64, description: "The epoch in which lines are added, retired or given another place."}
+        first_window: {type: integer, format: int64, description: "Its first window. Addresses, ping limits and labels change at once."}
         new_labels: {type: array, items: {type: string}, description: "Names that no line had before. One may be a misspelt column."}
         risks: {type: array, items: {type: string}}
     Names:
@@ -1372,12 +1374,13 @@ components:
         warm_up_ms: {type: integer, format: int64, description: "At most 365 days."}
         dry_run: {type: boolean}
         accept_risks: {type: boolean}
-        list_lines: {type: boolean, description: "Asks for the plan's changed_lines and pending_lines."}
+        list_lines: {type: boolean, description: "Asks for the plan's changed_lines."}
     ChangePlan:
       type: object
       required: [epoch, steps, warm_up_ms, lines_added, lines_retired, lines_moved, lines_rewired, alerts_at_risk, retired, skipped, seats_changed, committees, per_line, spares, capture_probability]
       properties:
-        epoch: {type: integer, format: int64, description: "The staged epoch, or 0 if nothing was changed."}
+        epoch: {type: integer, format: int64, description: "The epoch with which the change begins, or 0 if nothing was changed."}
+        first_window: {type: integer, format: int64, description: "The first window that has the new list of lines, if any were added, retired or given another place."}
         steps: {type: integer, format: int64}
         warm_up_ms: {type: integer, format: int64}
         lines_added: {$ref: '#/components/schemas/Names'}
@@ -1386,7 +1389,6 @@ components:
         lines_displaced: {$ref: '#/components/schemas/Names'}
         lines_rewired: {$ref: '#/components/schemas/Names'}
         changed_lines: {type: array, items: {type: string}, description: "Every line that is added, retired or rewired."}
-        pending_lines: {type: array, items: {type: string}, description: "Every line that was to be, by a change that was already under way."}
         alerts_at_risk: {$ref: '#/components/schemas/Names'}
         enrolled: {type: array, items: {type: string}}
         retired: {$ref: '#/components/schemas/Names'}
@@ -1408,6 +1410,8 @@ components:
         what: {type: string}
         by: {type: string}
         staged: {type: integer, format: int64}
+        last_window: {type: integer, format: int64, description: "The last that was decided."}
+        learnt_at: {type: string, format: date-time, description: "When the lines that were added will have had their warm-up."}
         ready_at: {type: string, format: date-time}
         first_window: {type: integer, format: int64}
         waiting_for: {$ref: '#/components/schemas/Names'}
@@ -1424,6 +1428,9 @@ components:
         epoch: {type: integer, format: int64}
         what: {type: string}
         by: {type: string}
+        move: {type: integer, format: int64, description: "Set if the epoch only edits the lines. It is the epoch whose seats it keeps."}
+        after: {type: integer, format: int64, description: "The latest epoch that was sure to take effect when those seats were staged."}
+        learnt_window: {type: integer, format: int64, description: "The window by which the lines that were added have had their warm-up."}
         ready_window: {type: integer, format: int64, description: "The first window after its warm-up."}
         unfinished: {type: boolean, description: "More steps must follow it."}
     Committees:

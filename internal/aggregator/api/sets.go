@@ -93,6 +93,6 @@ func (s *server) isEveryLine(number int64, count int) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	epoch, err := s.Store.Epoch(set.Epoch)
-	return err == nil && count == epoch.Inventory.Count(), err
+	epoch, err := s.Store.EpochHeading(set.Epoch)
+	return err == nil && count == epoch.Rule.Lines, err
 }

@@ -91,11 +91,9 @@ func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page
 		return page, nil, s.explain(number, err)
 	}
 	if record.AllBlind {
-		epoch, err := s.Store.Epoch(record.Epoch)
-		if err != nil {
+		if record.Blind, err = s.Store.LinesIn(record.Epoch); err != nil {
 			return page, nil, err
 		}
-		record.Blind = epoch.Inventory.ActiveIDs()
 	}
 	page = client.WindowLines{UndecidedLines: len(undecided), LateAlerts: len(late.Alerts), LateFinal: late.Final, LateComplete: late.Complete}
 	page.Items = []client.WindowLine{}

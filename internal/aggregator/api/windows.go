@@ -42,11 +42,11 @@ func (s *server) blind(c *call) (any, error) {
 		if !record.AllBlind {
 			return lineList(number, false, record.Blind, s.Store.Head().Current.Inventory), nil
 		}
-		epoch, err := s.Store.Epoch(record.Epoch)
+		lines, err := s.Store.LinesIn(record.Epoch)
 		if err != nil {
 			return document{}, err
 		}
-		return lineList(number, true, epoch.Inventory.ActiveIDs(), epoch.Inventory), nil
+		return lineList(number, true, lines, s.Store.Head().Current.Inventory), nil
 	})
 }
 

@@ -27,12 +27,12 @@ type questions struct {
 	first atomic.Bool
 }
 
-// ask sends the collector any question that it has not had yet.
-func (l *link) ask(head *state.Head) {
+// ask sends the collector any question that it has not had yet. told is the revision that it has had time to fetch.
+func (l *link) ask(head *state.Head, told uint64) {
 	if l.Anchors == nil || !l.asked.first.Load() || l.asked.unanswered.Load() >= mostUnanswered {
 		return
 	}
-	if question := l.Anchors.Question(head, l.id.Load()); question != nil && l.asked.last.Swap(question) != question {
+	if question := l.Anchors.Question(head, l.id.Load()); question != nil && question.Revision <= told && l.asked.last.Swap(question) != question {
 		l.asked.unanswered.Add(1)
 		l.send(question.Frame())
 	}

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -29,11 +28,11 @@ func (c caller) assignment() *wire.Assignment {
 }
 
 func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
-	duty := &wire.Duty{Epoch: active.Number, FirstWindow: active.First, Cut: active.Merger.Cut().Float(), Lines: []string{}}
 	committee := c.committee(active)
+	duty := &wire.Duty{Epoch: active.Revision(committee), FirstWindow: c.head.RevisedAt(active, committee), Cut: active.Merger.Cut().Float(), Lines: []string{}}
 	if committee >= 0 {
-		lines, latest := active.Committees[committee].Lines, cmp.Or(c.head.Next, active).Inventory
-		duty.Lines, duty.Nodes = make([]string, len(lines)), latest.Nodes(lines)
+		lines := active.Committees[committee].Lines
+		duty.Lines, duty.Nodes = make([]string, len(lines)), active.Inventory.Nodes(lines)
 		for position, line := range lines {
 			duty.Lines[position] = active.Inventory.Name(line)
 			duty.SetFacts(position, lineFacts(c.head, duty.Lines[position], line))

@@ -25,7 +25,7 @@ func (c caller) faulty(active *state.ActiveEpoch) (names []string) {
 		return nil
 	}
 	lines := active.Committees[committee].Lines
-	positions, _, _ := notice(c.head, c.id).Of(&wire.Duty{Epoch: active.Number, Lines: make([]string, len(lines))})
+	positions, _, _ := notice(c.head, c.id).Of(&wire.Duty{Epoch: active.Revision(committee), Lines: make([]string, len(lines))})
 	for _, position := range positions {
 		names = append(names, active.Inventory.Name(lines[position]))
 	}

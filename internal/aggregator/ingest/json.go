@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -75,12 +76,12 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	position := func(name string) (uint32, bool) {
-		line, known := active.Inventory.Lookup(name)
-		position, own := slices.BinarySearch(active.Committees[committee].Lines, line)
-		return uint32(position), known && own
+	// A program may fetch its assignment only when it is told to, and would then never learn of a new line.
+	if edits, _ := active.EditsSince(committee, key.Epoch); len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
+		return nil, reports.Outdated(key, active.Revision(committee))
 	}
-	findings, err := report.findings(len(active.Committees[committee].Lines), position, active.Merger.Cut())
+	listed, _ := active.LinesAt(committee, key.Epoch)
+	findings, err := report.findings(len(listed), positionsIn(active.Inventory, listed), active.Merger.Cut())
 	if err != nil {
 		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
 	}
@@ -89,12 +90,24 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if refusal := in.Reports.TakePosted(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
 		return taken, refusal
 	}
-	if reasons, err := parseReasons(report.Why, position); err != nil {
+	if reasons, err := parseReasons(report.Why, positionsIn(active.Inventory, active.Committees[committee].Lines)); err != nil {
 		taken.Warning = fmt.Sprintf(`the report was taken without its "why": %v`, err)
 	} else {
 		in.Reasons.Tell(c.id, len(active.Collectors), key.Window, reasons)
 	}
 	return taken, nil
+}
+
+// positionsIn returns what finds a name in a committee's list of lines.
+func positionsIn(inventory *placement.Inventory, lines []uint32) func(name string) (uint32, bool) {
+	return func(name string) (uint32, bool) {
+		line, known := inventory.Lookup(name)
+		position, own := slices.BinarySearch(lines, line)
+		if known && !own { // It may have been retired and added again since the list was made.
+			position = slices.IndexFunc(lines, func(line uint32) bool { return inventory.Name(line) == name })
+		}
+		return uint32(position), known && position >= 0
+	}
 }
 
 func notAssigned(line string) error {

@@ -76,7 +76,8 @@ func (l *link) sendStatus() {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
 	l.send(slices.Concat(l.untoldFacts(head, new(factFrames)), frames)) // Or the Status would make it fetch.
+	told := l.facts.revision
 	l.facts.revision = status.Revision
 	l.facts.mu.Unlock()
-	l.ask(head)
+	l.ask(head, told)
 }

@@ -16,7 +16,7 @@ func (c caller) seatFrames() (frames []byte) {
 			continue
 		}
 		if committee, seat, seated := active.Seat(c.id); seated {
-			frames = append(frames, wire.Seat{Epoch: active.Number, Seat: seat, Seats: len(active.Committees[committee].Members)}.Frame()...)
+			frames = append(frames, wire.Seat{Epoch: active.Revision(committee), Seat: seat, Seats: len(active.Committees[committee].Members)}.Frame()...)
 		}
 	}
 	return frames
@@ -47,8 +47,9 @@ func (l *link) takeTips(c caller, body []byte) error {
 		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
 	}
 	for active := range c.head.Epochs {
-		if committee, seat, seated := active.Seat(c.id); seated && active.Number == sent.Epoch {
+		if committee, seat, seated := active.Seat(c.id); seated && active.Revision(committee) == sent.Epoch {
 			l.relayTips(tipped{sent.Epoch, committee}, active.Committees[committee].Members, seat, sent.Tips)
+			break
 		}
 	}
 	return nil

@@ -29,7 +29,7 @@ func (s *Store) HeldAndCopies(key Key, active *state.ActiveEpoch) (held, copies 
 	held, copies = make([]uint64, len(active.Committees)), make([]uint64, len(active.Committees))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w := s.windows[key]; w != nil {
+	if w := s.held(key, active); w != nil {
 		for c := range w.slots {
 			held[c], copies[c] = w.slots[c].seats, w.slots[c].copies
 		}

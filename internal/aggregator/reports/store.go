@@ -139,7 +139,7 @@ func (s *Store) epochFor(head *state.Head, window int64) *state.ActiveEpoch {
 	return active
 }
 
-// Admit returns the epoch and committee in which a collector may report on a window.
+// Admit returns the epoch and committee in which a collector may report on a window. key has the revision that the report names.
 func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, committee, seat int, refusal *wire.Refusal) {
 	head, now := s.head(), s.now()
 	s.Hear(collector)
@@ -154,14 +154,13 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
 	case stale(head, now, key.Window):
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
-	case key.Epoch > active.Number: // This replica may be the one that is behind.
-		return refuse(http.StatusTooEarly, "window %d is in epoch %d, not %d", key.Window, active.Number, key.Epoch)
-	case key.Epoch < active.Number:
-		return refuse(http.StatusUnprocessableEntity, "window %d is in epoch %d, not %d: fetch the assignment", key.Window, active.Number, key.Epoch)
 	}
 	committee, seat, seated := active.Seat(collector)
 	if !seated {
-		return refuse(http.StatusUnprocessableEntity, "this collector has no lines in epoch %d", active.Number)
+		committee = -1
+	}
+	if refusal := checkRevision(active, committee, key); refusal != nil {
+		return nil, 0, 0, refusal
 	}
 	return active, committee, seat, nil
 }
@@ -198,12 +197,17 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	if refusal != nil {
 		return refusal
 	}
+	listed, _ := active.LinesAt(committee, key.Epoch)
+	findings, err := findings.Relisted(listed, active.Committees[committee].Lines)
+	if key.Epoch = active.Number; err != nil {
+		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
+	}
 	// A backlog is mostly reports that are not needed now, so those are turned away before they are decoded.
 	if settled, refusal := s.offer(collector, key, active, committee, seat, findings, how, false); settled {
 		return refusal
 	}
 	report := scratch.Get().(*fdr.Report)
-	err := findings.Decode(report, len(active.Committees[committee].Lines))
+	err = findings.Decode(report, len(active.Committees[committee].Lines))
 	scratch.Put(report)
 	if err != nil {
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
@@ -319,7 +323,7 @@ func (s *Store) account(collector uint32) *account {
 }
 
 func (s *Store) open(key Key, active *state.ActiveEpoch) *window {
-	w := s.windows[key]
+	w := s.held(key, active)
 	if w == nil {
 		w = &window{activeEpoch: active, slots: make([]slot, len(active.Committees))}
 		s.windows[key] = w

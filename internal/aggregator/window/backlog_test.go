@@ -179,7 +179,7 @@ func TestAnEpochThatIsActivatedLateHasAWholeCutoff(t *testing.T) {
 		time.Sleep(time.Until(r.closed().Add(stall)))
 		r.trip.Store(uint64(2 * hop))
 		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
-		next := r.Head().Next
+		next := r.Head().Newest()
 		r.window = next.First
 		time.Sleep(2 * time.Second)
 		for i, committee := range next.Committees {

@@ -58,6 +58,15 @@ func nearP(p float64) P { return min(roundUp(min(p, 0.5)), Strong) }
 // Alpha returns the bound on the false discovery rate.
 func (p Params) Alpha() float64 { return float64(p.AlphaPPB) / billion }
 
+// Cut returns the weakest P that counts. A report may leave out weaker ones.
+func (p Params) Cut() P {
+	cut := Strong
+	for _, band := range p.Bands {
+		cut = min(cut, band.Cut)
+	}
+	return cut
+}
+
 func (p Params) validate() error {
 	switch {
 	case p.Version != paramsVersion:

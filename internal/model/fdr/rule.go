@@ -26,13 +26,12 @@ func NewRule(params Params) (*Rule, error) {
 	params.Bands = slices.Clone(params.Bands)
 	r := &Rule{
 		params:  params,
-		cut:     Strong,
+		cut:     params.Cut(),
 		need:    params.PerLine/2 + 1,
 		table:   make([]E, int(Strong)+1),
 		network: sortingNetwork(params.PerLine),
 	}
 	for _, band := range params.Bands {
-		r.cut = min(r.cut, band.Cut)
 		band.addTo(r.table)
 	}
 	// Lines with m/(alpha (1-slack)) each are an alert set whatever their number.

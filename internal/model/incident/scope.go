@@ -137,13 +137,3 @@ func (t topology) scope(s site, line uint32) Scope {
 	}
 	return scope
 }
-
-func (t topology) activeLines() lineset.Bitmap {
-	lines := lineset.NewBitmap(t.Len())
-	for line := range uint32(t.Len()) {
-		if t.Active(line) {
-			lines.Add(line)
-		}
-	}
-	return lines
-}

@@ -112,7 +112,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		}
 		t.rewired = true
 		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
-		t.active = t.topology.activeLines()
+		t.active = t.topology.ActiveLines()
 		t.makeRoom(t.topology.Len())
 	}
 	if changed || !slices.EqualFunc(w.Silences, t.silences, func(a, b Silence) bool { return a.Place == b.Place }) {

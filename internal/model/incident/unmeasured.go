@@ -14,7 +14,7 @@ func (t *Tracker) placeUnmeasured() {
 		return
 	}
 	t.sides(Blind, func(s side) {
-		lines, regions := s.history.unmeasured(s.has), map[site]*lineset.Set{}
+		lines, regions := s.history.unmeasured(s.has).Where(func(line uint32) bool { return !s.epoch.AwaitsRegion(line) }), map[site]*lineset.Set{}
 		for line := range lines.All() {
 			region := s.topology.from(tierRegion, line)
 			if regions[region] == nil {

@@ -14,7 +14,7 @@ const slack = 0.2
 
 // indivisible reports whether a place is a port. One with more lines than a collector should have is no real port.
 func (v *Inventory) indivisible(place uint32) bool {
-	return v.places[place].Port != "" && v.placeSizes[place] <= comfortable
+	return v.places.at(place).Port != "" && v.placeSizes.at(place) <= comfortable
 }
 
 // moveLines houses the lines that have no committee or the wrong one, and evens out
@@ -64,7 +64,7 @@ type housing struct {
 
 func newHousing(s *step) *housing {
 	v := s.Inventory
-	places := len(v.places)
+	places := v.places.len()
 	h := &housing{
 		step: s, node: slices.Repeat([]GroupID{noGroup}, places), rank: make([]uint32, places), whole: make([]bool, places),
 		home: slices.Repeat([]uint32{nowhere}, places), nodeHomes: map[GroupID][]int{},
@@ -74,9 +74,9 @@ func newHousing(s *step) *housing {
 	}
 	order := make([]uint32, places)
 	for place := range uint32(places) {
-		order[place], h.whole[place], h.node[place] = place, v.indivisible(place), v.groupsOf[place][Node]
+		order[place], h.whole[place], h.node[place] = place, v.indivisible(place), v.groupsOf.at(place)[Node]
 		if h.node[place] == noGroup && h.whole[place] {
-			h.node[place] = GroupID(len(v.sizes[Node])) + v.groupsOf[place][Port]
+			h.node[place] = GroupID(v.sizes[Node].len()) + v.groupsOf.at(place)[Port]
 		}
 	}
 	slices.SortStableFunc(order, func(a, b uint32) int { return cmp.Compare(h.node[a], h.node[b]) })
@@ -86,7 +86,7 @@ func newHousing(s *step) *housing {
 	return h
 }
 
-func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.placeOf[line] }
+func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.placeOf.at(line) }
 
 // evict takes from their committees the lines that must move, and returns all that have none, by region.
 func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
@@ -118,7 +118,7 @@ func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
 	homeless := map[string][]uint32{}
 	for id, home := range h.homes {
 		line, place := uint32(id), h.placeOf(uint32(id))
-		if !h.Inventory.active[id] || welcome(line, home) && (!h.whole[place] || h.home[place] == home) {
+		if !h.Inventory.Active(uint32(id)) || welcome(line, home) && (!h.whole[place] || h.home[place] == home) {
 			continue
 		}
 		if home != nowhere && h.Pinned.Has(line) && !h.Committees[home].Evacuated {
@@ -182,10 +182,14 @@ type district struct {
 
 func (h *housing) newDistrict(committees []int, coming int) *district {
 	d := &district{housing: h, committees: slices.Clone(committees)}
-	mean := float64(coming+sum(committees, func(c int) int { return h.loads[c] })) / float64(len(committees))
-	d.share, d.floor, d.ceiling = int(mean), max(1, int((1-slack)*mean)), int((1+slack)*mean+1)
+	d.share, d.floor, d.ceiling = loadBounds(coming+sum(committees, func(c int) int { return h.loads[c] }), len(committees))
 	slices.SortFunc(d.committees, d.lighter)
 	return d
+}
+
+func loadBounds(lines, committees int) (share, floor, ceiling int) {
+	mean := float64(lines) / float64(committees)
+	return int(mean), max(1, int((1-slack)*mean)), int((1+slack)*mean + 1)
 }
 
 func (d *district) lighter(a, b int) int { return cmp.Or(d.loads[a]-d.loads[b], a-b) }

@@ -1,11 +1,12 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // MaxLines is the most line ids that a cluster can issue.
@@ -14,12 +15,17 @@ const MaxLines = 200_000_000
 // ErrDuplicate says that a name was listed twice.
 var ErrDuplicate = errors.New("listed twice")
 
-// Builder makes an inventory from the full list of its active lines.
+// Builder makes the inventory that follows another.
 type Builder struct {
 	previous *Inventory
-	next     *Inventory
-	index    nameIndex
-	placeIDs map[Place]uint32
+	next     *amendment
+	// whole says that the lines which are not listed are retired.
+	whole bool
+	// listed has the lines of previous that have been added or retired.
+	listed lineset.Bitmap
+	// These find what previous does not have.
+	newNames  hashIndex[string]
+	newPlaces map[Place]uint32
 	// Today's file is mostly yesterday's, in the same order, and neighbours share a
 	// place. These two guesses spare most lookups, each of which misses the cache.
 	expected, lastPlace uint32
@@ -28,20 +34,18 @@ type Builder struct {
 // NewBuilder starts the inventory that follows previous, or a first one if
 // previous is nil. Lines that are not added again are retired.
 func NewBuilder(previous *Inventory) *Builder {
-	if previous == nil {
-		previous = &Inventory{}
-	}
-	next := &Inventory{
-		names:   previous.names.clip(),
-		active:  make([]bool, previous.Len()),
-		placeOf: slices.Clone(previous.placeOf),
-		places:  slices.Clip(previous.places),
-	}
-	b := &Builder{previous: previous, next: next, index: indexNames(&next.names), placeIDs: map[Place]uint32{}}
-	for id, place := range next.places {
-		b.placeIDs[place] = uint32(id)
-	}
+	b := NewEditor(cmp.Or(previous, &Inventory{}))
+	b.whole = true
 	return b
+}
+
+// NewEditor is NewBuilder, except that lines which it is not told of stay as they are. It costs only what changes.
+func NewEditor(previous *Inventory) *Builder {
+	issued := uint32(previous.Len())
+	return &Builder{
+		previous: previous, next: previous.amend(), listed: lineset.NewBitmap(previous.Len()),
+		newNames: hashIndex[string]{from: issued, to: issued}, newPlaces: map[Place]uint32{},
+	}
 }
 
 // Add lists a line and returns its id: the same as before if it was active,
@@ -50,43 +54,61 @@ func (b *Builder) Add(name string, place Place) (uint32, error) {
 	if err := checkName(name); err != nil {
 		return 0, err
 	}
-	v := b.next
-	id, known := b.find(name)
-	if known && v.active[id] {
-		return id, fmt.Errorf("line %q is %w", name, ErrDuplicate)
+	id, active, err := b.list(name)
+	if err != nil {
+		return id, err
 	}
 	placeID, err := b.placeID(place)
 	if err != nil {
 		return 0, err
 	}
-	if known && b.previous.Active(id) {
-		v.active[id], v.placeOf[id] = true, placeID
-		return id, nil
+	if !active {
+		if b.next.Len() >= MaxLines {
+			return 0, fmt.Errorf("the inventory is full at %d lines", b.next.Len())
+		}
+		id = b.next.issue(name)
+		b.newNames.grow(b.next.Name)
 	}
-	if v.Len() >= MaxLines || len(v.names.text)+len(name) > math.MaxInt32 {
-		return 0, fmt.Errorf("the inventory is full at %d lines", v.Len())
-	}
-	v.active = append(v.active, true)
-	v.placeOf = append(v.placeOf, placeID)
-	return b.index.add(&v.names, name), nil
+	b.next.put(id, placeID)
+	return id, nil
 }
 
-// find returns the latest id of a name.
-func (b *Builder) find(name string) (id uint32, known bool) {
-	if id, known = b.expected, true; !b.previous.Active(id) || b.previous.Name(id) != name {
-		id, known = b.index.find(&b.next.names, name)
+// Retire retires a line, and returns its id if it was active. A name that is not active is left as it is.
+func (b *Builder) Retire(name string) (id uint32, active bool, err error) {
+	if id, active, err = b.list(name); active && err == nil {
+		b.next.retire(id)
 	}
-	if known {
+	return id, active, err
+}
+
+// list notes that a name has been dealt with, and returns its id if it is active in the inventory before.
+func (b *Builder) list(name string) (id uint32, active bool, _ error) {
+	if id, active = b.expected, true; !b.previous.Active(id) || b.previous.Name(id) != name {
+		id, active = b.previous.Lookup(name)
+		active = active && b.previous.Active(id)
+	}
+	repeated := b.listed.Has(id)
+	if active {
 		b.expected = id + 1
+		b.listed.Add(id)
+	} else {
+		id, repeated = b.newNames.find(b.next.Name, name)
 	}
-	return id, known
+	if repeated {
+		return id, active, fmt.Errorf("line %q is %w", name, ErrDuplicate)
+	}
+	return id, active, nil
 }
 
 func (b *Builder) placeID(place Place) (uint32, error) {
-	if places := b.next.places; len(places) > 0 && places[b.lastPlace] == place {
+	if places := &b.next.places; places.len() > 0 && places.at(b.lastPlace) == place {
 		return b.lastPlace, nil
 	}
-	if id, ok := b.placeIDs[place]; ok {
+	id, known := b.newPlaces[place]
+	if !known {
+		id, known = b.previous.placeIndex.find(b.previous.places.at, place)
+	}
+	if known {
 		b.lastPlace = id
 		return id, nil
 	}
@@ -99,14 +121,17 @@ func (b *Builder) placeID(place Place) (uint32, error) {
 		}
 		*name = strings.Clone(*name) // It may be a slice of a whole buffer of input.
 	}
-	id := uint32(len(b.next.places))
-	b.next.places = append(b.next.places, place)
-	b.placeIDs[place] = id
-	return id, nil
+	b.newPlaces[place] = b.next.addPlace(place)
+	return b.newPlaces[place], nil
 }
 
 // Build returns the inventory. The builder must not be used again.
 func (b *Builder) Build() *Inventory {
-	b.next.summarise()
-	return b.next
+	for line := uint32(0); b.whole && int(line) < b.previous.Len(); line++ {
+		if !b.listed.Has(line) {
+			b.next.retire(line)
+		}
+	}
+	b.next.livesFrom = 0 // Only the log can say in which epoch these changes are made.
+	return b.next.done()
 }

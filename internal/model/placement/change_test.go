@@ -22,6 +22,7 @@ func settle(e *Epoch, constraints Constraints, edit func(*Draft) error) ([]*Epoc
 	if err := edit(d); err != nil {
 		return nil, err
 	}
+	history[0] = d.current // Its lines may have been edited.
 	for {
 		next, err := d.Step(constraints)
 		if err != nil {
@@ -329,7 +330,8 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 			var err error
 			switch rapid.IntRange(0, 9).Draw(t, "edit") {
 			case 0:
-				err = d.SetInventory(must.Get(ReadInventory(lineList(n*5, n*20+3), current.Inventory)))
+				current, staged = editLines(current, staged, must.Get(ReadInventory(lineList(n*5, n*20+3), current.Inventory)))
+				d = NewDraft(current, staged)
 			case 1:
 				err = enrol(fmt.Sprintf("new-%d-", round), n)(d)
 			case 2:
@@ -359,7 +361,7 @@ func TestAnyEditsKeepTheTableWhole(t *testing.T) {
 				continue
 			}
 			if staged = next; rapid.Bool().Draw(t, "activate") {
-				current, staged = must.Get(UnmarshalEpoch(must.Get(HoldBack(current, next, pinned(current, uint32(n), 50)).MarshalBinary()))), nil
+				current, staged = throughLog(t, current, HoldBack(current, next, pinned(current, uint32(n), 50))), nil
 			}
 			for c, committee := range current.Committees {
 				if len(committee.Lines) > 0 && slices.ContainsFunc(committee.Members, func(id uint32) bool { return current.Collectors[id].Retired }) {

@@ -1,6 +1,10 @@
 package placement
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
 
 // Difference is what changes between two epochs, by line and collector id.
 type Difference struct {
@@ -13,26 +17,28 @@ type Difference struct {
 	Seats                    int // that get a new member, in committees that have lines
 }
 
+// CompareLines returns the lines that a later inventory has added, retired and rewired.
+func CompareLines(before, after *Inventory) (d Difference) {
+	d.LinesAdded = lineset.Select(after.Len(), func(at int) uint64 { return after.active[at] &^ before.active.Word(at) }).IDs()
+	d.LinesRetired = lineset.Select(before.Len(), func(at int) uint64 { return before.active[at] &^ after.active.Word(at) }).IDs()
+	for line := range after.placeOf.unlike(&before.placeOf) {
+		if before.Active(line) && after.Active(line) {
+			d.LinesRewired = append(d.LinesRewired, line)
+		}
+	}
+	return d
+}
+
 // Compare returns the difference between an epoch and a later one.
-func Compare(before, after *Epoch) (d Difference) {
-	was := before.homes()
-	for id, home := range after.homes() {
-		line := uint32(id)
-		switch active := before.Inventory.Active(line); {
-		case !active && home != nowhere:
-			d.LinesAdded = append(d.LinesAdded, line)
-		case !active:
-		case home == nowhere:
-			d.LinesRetired = append(d.LinesRetired, line)
+func Compare(before, after *Epoch) Difference {
+	d, was, now := CompareLines(before.Inventory, after.Inventory), before.homeIndex(), after.homeIndex()
+	for line := range now.unlike(was) {
+		switch from := was.at(line); {
+		case from == 0 || now.at(line) == 0:
+		case after.Committees[from-1].Evacuated:
+			d.LinesEvacuated = append(d.LinesEvacuated, line)
 		default:
-			if home != was[id] && after.Committees[was[id]].Evacuated {
-				d.LinesEvacuated = append(d.LinesEvacuated, line)
-			} else if home != was[id] {
-				d.LinesMoved = append(d.LinesMoved, line)
-			}
-			if before.Inventory.placeOf[line] != after.Inventory.placeOf[line] {
-				d.LinesRewired = append(d.LinesRewired, line)
-			}
+			d.LinesMoved = append(d.LinesMoved, line)
 		}
 	}
 	for id, collector := range after.Collectors {
@@ -54,10 +60,10 @@ func Compare(before, after *Epoch) (d Difference) {
 	return d
 }
 
-// NeedsWarmUp reports whether some collector gets lines that it has not watched.
-func (d Difference) NeedsWarmUp() bool { return len(d.LinesAdded)+len(d.LinesMoved)+d.Seats > 0 }
+// NeedsWarmUp reports whether some collector takes over lines that others have watched.
+func (d Difference) NeedsWarmUp() bool { return len(d.LinesMoved)+d.Seats > 0 }
 
 // Empty reports whether nothing changes.
 func (d Difference) Empty() bool {
-	return !d.NeedsWarmUp() && len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Amended == 0
+	return !d.NeedsWarmUp() && len(d.LinesAdded)+len(d.LinesRetired)+len(d.LinesEvacuated)+len(d.LinesRewired)+len(d.Enrolled)+len(d.Retired)+d.Amended == 0
 }

@@ -3,8 +3,6 @@ package placement
 import (
 	"fmt"
 	"slices"
-
-	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
 // Draft is the next epoch in the making. Its methods record what an operator
@@ -45,13 +43,20 @@ func CarryOn(current, staged *Epoch) *Draft {
 	return d
 }
 
-// successor returns a copy that may be changed, but for its lists of lines.
-func (e *Epoch) successor() *Epoch {
+// derive returns a move with the next number, which shares all that e has.
+func (e *Epoch) derive() *Epoch {
 	return &Epoch{
-		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key,
-		Collectors: slices.Clone(e.Collectors), Committees: cloneCommittees(e.Committees),
+		Number: e.Number + 1, Inventory: e.Inventory, Rule: e.Rule, key: e.key, Collectors: e.Collectors, Committees: e.Committees,
 		Compromised: e.Compromised, Whole: e.Whole, Quotas: e.Quotas, Departed: e.Departed, Change: e.Change,
 	}
+}
+
+// successor returns a copy that may be changed, but for its lists of lines.
+func (e *Epoch) successor() *Epoch {
+	next := e.derive()
+	next.Collectors, next.Committees = slices.Clone(e.Collectors), cloneCommittees(e.Committees)
+	forgetEdits(next.Committees)
+	return next
 }
 
 func cloneCommittees(committees []Committee) []Committee {
@@ -60,31 +65,6 @@ func cloneCommittees(committees []Committee) []Committee {
 		committees[c].Members = slices.Clone(committees[c].Members)
 	}
 	return committees
-}
-
-// SetInventory replaces the lines with an inventory that was built on the
-// current epoch's, and that nothing uses yet. Lines that stay keep their committees.
-func (d *Draft) SetInventory(inventory *Inventory) error {
-	rule, err := fdr.DefaultParams(inventory.Count(), d.next.Rule.PerLine, d.next.Rule.Alpha())
-	if err != nil {
-		return err
-	}
-	homes := slices.Repeat([]uint32{nowhere}, inventory.Len())
-	for id, home := range d.current.homes() {
-		if inventory.active[id] {
-			if homes[id] = d.homes[id]; homes[id] == nowhere {
-				homes[id] = home
-			}
-		}
-	}
-	// A line that is only staged has its id anew, and keeps the collectors that are learning it.
-	for id := uint32(d.current.Inventory.Len()); int(id) < inventory.Len() && d.next.Inventory != d.current.Inventory; id++ {
-		if was, known := d.next.Inventory.Lookup(inventory.Name(id)); known && d.next.Inventory.Active(was) {
-			homes[id] = d.homes[was]
-		}
-	}
-	d.next.Inventory, d.next.Rule, d.homes = inventory, rule, homes
-	return nil
 }
 
 // Evacuate moves all of a committee's lines, whatever it says about them, and

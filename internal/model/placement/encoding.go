@@ -3,12 +3,14 @@ package placement
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -22,15 +24,18 @@ import (
 //	placeOf each line's place, as a signed step from the line before
 //	homes   each line's committee plus one, or 0 if it is retired
 //	facts   a length, then Inventory.Listed, unless that is nil
+//	lives   the first epoch that they cover, a count, then for each line that has one:
+//	        the step from the id before, and the epochs that added and retired it
 //
 // Numbers are varints. Formats 1 and 2 end after the homes. In place of the facts, format 3 has a count and
-// then 18 bytes of address for each line. Format 4 adds two lists to that: ping limits, and pairs of numbers.
+// then 18 bytes of address for each line. Format 4 adds two lists to that: ping limits, and pairs of numbers. Only format 6 has lives.
 const (
 	epochMagic     = "QVEP"
 	firstVersion   = 1
 	addressVersion = 3
 	limitsVersion  = 4
-	epochVersion   = 5
+	livesVersion   = 6
+	epochVersion   = 6
 )
 
 // MarshalBinary encodes the epoch with its whole inventory.
@@ -40,23 +45,23 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 		return nil, err
 	}
 	v := e.Inventory
-	body := appendText(make([]byte, 0, len(header)+len(v.names.text)+6*v.Len()), string(header))
-	body = binary.AppendUvarint(append(body, e.key[:]...), uint64(len(v.places)))
-	for _, place := range v.places {
-		body = appendText(appendText(appendText(body, place.Region), place.Node), place.Port)
-	}
+	body := appendText(make([]byte, 0, len(header)+sum(v.names.pages, func(l nameList) int { return len(l.text) })+6*v.Len()), string(header))
+	body = v.appendPlaces(append(body, e.key[:]...), 0)
 	body = binary.AppendUvarint(body, uint64(v.Len()))
 	for id := range uint32(v.Len()) {
 		body = append(body, byte(len(v.Name(id))))
 	}
-	body = append(body, v.names.text...)
+	for _, page := range v.names.pages {
+		body = append(body, page.text...)
+	}
 	var previous int64
-	for _, place := range v.placeOf {
+	for _, place := range v.placeOf.all {
 		body = binary.AppendVarint(body, int64(place)-previous)
 		previous = int64(place)
 	}
-	for _, home := range e.homes() {
-		body = binary.AppendUvarint(body, uint64(home+1))
+	homes := e.homeIndex()
+	for id := range uint32(v.Len()) {
+		body = binary.AppendUvarint(body, uint64(homes.at(id)))
 	}
 	var listed []byte
 	if v.Listed != nil {
@@ -65,12 +70,38 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 		}
 	}
 	body = append(binary.AppendUvarint(body, uint64(len(listed))), listed...)
+	body = v.appendLives(body, e.Number)
+	return appendPacked(append([]byte(epochMagic), epochVersion), body)
+}
 
+func appendPacked(head, body []byte) ([]byte, error) {
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
-	return packer.EncodeAll(body, append([]byte(epochMagic), epochVersion)), nil
+	return packer.EncodeAll(body, head), nil
+}
+
+// appendPlaces encodes all places but the first so many.
+func (v *Inventory) appendPlaces(body []byte, known int) []byte {
+	body = binary.AppendUvarint(body, uint64(v.places.len()-known))
+	for id := known; id < v.places.len(); id++ {
+		place := v.places.at(uint32(id))
+		body = appendText(appendText(appendText(body, place.Region), place.Node), place.Port)
+	}
+	return body
+}
+
+func (v *Inventory) appendLives(body []byte, epoch uint64) []byte {
+	var lives []byte
+	var count, last uint32
+	for line, l := range v.lives.all {
+		if l != (life{}) {
+			lives = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(lives, uint64(line-last)), uint64(l.from)), uint64(l.until))
+			count, last = count+1, line
+		}
+	}
+	return append(binary.AppendUvarint(binary.AppendUvarint(body, cmp.Or(v.livesFrom, epoch)), uint64(count)), lives...)
 }
 
 func appendText(b []byte, text string) []byte {
@@ -89,6 +120,9 @@ func UnmarshalEpoch(data []byte) (*Epoch, error) {
 	}
 	return e, nil
 }
+
+// IsWhole reports whether some data is an epoch that UnmarshalEpoch can read by itself.
+func IsWhole(data []byte) bool { return bytes.HasPrefix(data, []byte(epochMagic)) }
 
 // versionOf returns the format of an encoded epoch, if this build reads it.
 func versionOf(data []byte) (byte, error) {
@@ -119,36 +153,51 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 		return nil, err
 	}
 	d.fill(e.key[:])
-	v := &Inventory{places: make([]Place, d.count())}
-	for i := range v.places {
-		v.places[i] = Place{Region: d.text(), Node: d.text(), Port: d.text()}
+	v := new(Inventory).amend()
+	d.places(v)
+	d.names(v)
+	var place uint32
+	for id := range uint32(v.Len()) {
+		place = d.step(place, v.places.len())
+		v.placeOf.set(id, place)
 	}
-	v.names = d.names()
-	v.placeOf = d.steps(v.Len(), len(v.places))
-	v.active = make([]bool, v.Len())
 	homes := make([]uint32, v.Len())
-	homeOf := make([]uint16, v.Len())
 	for id := range homes {
-		homes[id] = uint32(d.number(len(e.Committees))) - 1
-		v.active[id], homeOf[id] = homes[id] != nowhere, uint16(homes[id])
+		if homes[id] = uint32(d.number(len(e.Committees))) - 1; homes[id] != nowhere {
+			v.put(uint32(id), v.placeOf.at(uint32(id)))
+		}
 	}
-	if v.Listed, err = d.facts(version, v); err != nil {
+	if v.Listed, err = d.facts(version, v.Inventory); err != nil {
 		return nil, err
 	}
-	if _, end := d.body.ReadByte(); d.failed || !errors.Is(end, io.EOF) {
-		return nil, errors.New("the inventory is malformed")
+	if version >= livesVersion {
+		d.lives(v)
 	}
-	v.summarise()
-	e.Inventory = v
+	if err := d.end(); err != nil {
+		return nil, err
+	}
+	v.livesFrom = cmp.Or(v.livesFrom, e.Number)
+	e.Inventory = v.done()
 	e.setLines(homes)
-	e.linesOnce.Do(func() { e.homeOf = homeOf }) // Finding them again would outlast the first question for evidence.
+	e.linesOnce.Do(func() { // Finding them again would outlast the first question for evidence.
+		for _, home := range homes {
+			e.homeOf.add(home + 1)
+		}
+	})
 	return e, e.check()
+}
+
+func (e *Epoch) checkRule() error {
+	if e.Rule.Lines != e.Inventory.Count() {
+		return fmt.Errorf("the rule is for %d lines, and the inventory has %d", e.Rule.Lines, e.Inventory.Count())
+	}
+	return nil
 }
 
 // check verifies what the rest of the program assumes about an epoch.
 func (e *Epoch) check() error {
-	if e.Rule.Lines != e.Inventory.Count() {
-		return fmt.Errorf("the rule is for %d lines, and the inventory has %d", e.Rule.Lines, e.Inventory.Count())
+	if err := e.checkRule(); err != nil {
+		return err
 	}
 	seated := make([]bool, len(e.Collectors))
 	for c, committee := range e.Committees {
@@ -208,28 +257,45 @@ func (d *decoder) take(n int) []byte {
 
 func (d *decoder) text() string { return string(d.take(d.count())) }
 
-func (d *decoder) names() nameList {
-	lengths := d.take(d.count())
-	list, end := nameList{ends: make([]uint16, 0, len(lengths))}, 0
-	for _, length := range lengths {
-		list.mark(end, end+int(length))
-		end += int(length)
+// end fails unless all was well, and all has been read.
+func (d *decoder) end() error {
+	if _, end := d.body.ReadByte(); d.failed || !errors.Is(end, io.EOF) {
+		return errors.New("the inventory is malformed")
 	}
-	list.text = d.take(end)
-	return list
+	return nil
 }
 
-// steps reads n values below limit, each stored as a step from the last.
-func (d *decoder) steps(n, limit int) []uint32 {
-	values := make([]uint32, n)
-	var value int64
-	for i := range values {
-		step, err := binary.ReadVarint(d.body)
-		if value += step; err != nil || value < 0 || value >= int64(limit) {
-			d.failed = true
-			break
-		}
-		values[i] = uint32(value)
+func (d *decoder) places(into *amendment) {
+	for left := d.count(); left > 0 && !d.failed; left-- {
+		into.addPlace(Place{Region: d.text(), Node: d.text(), Port: d.text()})
 	}
-	return values
+}
+
+func (d *decoder) names(into *amendment) {
+	var name [MaxNameLength]byte
+	for _, length := range d.take(d.count()) {
+		if d.fill(name[:length]); d.failed {
+			return
+		}
+		into.issue(unsafe.String(&name[0], length)) // It makes a copy.
+	}
+}
+
+// step reads a value below limit, which is stored as a step from the last.
+func (d *decoder) step(last uint32, limit int) uint32 {
+	step, err := binary.ReadVarint(d.body)
+	value := int64(last) + step
+	if d.failed = d.failed || err != nil || value < 0 || value >= int64(limit); d.failed {
+		return 0
+	}
+	return uint32(value)
+}
+
+func (d *decoder) lives(into *amendment) {
+	into.livesFrom = uint64(d.number(math.MaxInt32))
+	line := 0
+	for range d.number(into.Len()) {
+		line += d.number(into.Len() - 1 - line)
+		into.lives.set(uint32(line), life{from: uint32(d.number(math.MaxInt32)), until: uint32(d.number(math.MaxInt32))})
+	}
 }

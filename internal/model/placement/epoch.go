@@ -43,6 +43,9 @@ type Committee struct {
 	Members []uint32 `json:"members"`
 	// Lines gives the line id at each position, ascending. It may be empty.
 	Lines []uint32 `json:"-"`
+	// Revision is the last edit of its lines since the move, or 0. Edits has the recent ones, oldest first. See revision.go.
+	Revision uint64     `json:"revision,omitempty"`
+	Edits    []ListEdit `json:"edits,omitempty"`
 
 	// Newcomers masks the seats whose members took them in this epoch.
 	Newcomers uint64 `json:"newcomers,omitempty"`
@@ -58,12 +61,14 @@ type Committee struct {
 type Change struct {
 	What string `json:"what,omitempty"`
 	By   string `json:"by,omitempty"`
+	// After is the latest epoch that was sure to take effect when this move was staged.
+	After uint64 `json:"after,omitempty"`
 	// Ready is the first window after its warm-up.
 	Ready int64 `json:"ready,omitempty"`
+	// Learnt is the window by which the lines that a whole file added have had a warm-up. Only those who wait for the change use it.
+	Learnt int64 `json:"learnt,omitempty"`
 	// WarmUp is how many windows a collector is given to learn new lines.
 	WarmUp int64 `json:"warm_up,omitempty"`
-	// Joined says that it took over the warm-up of an earlier change, so its new lines are not waited for.
-	Joined bool `json:"joined,omitempty"`
 	// Batch is how many committees a rotation touches at a time.
 	Batch int `json:"batch,omitempty"`
 	// PerLine is the size to which committees are being widened, or were in this epoch.
@@ -95,6 +100,7 @@ type Epoch struct {
 	// Departed counts the collectors that ever left a seat without a successor.
 	Departed int    `json:"departed,omitempty"`
 	Change   Change `json:"change,omitzero"`
+	Edit     Edit   `json:"edit,omitzero"`
 
 	key Key // draws the next change
 
@@ -103,7 +109,7 @@ type Epoch struct {
 	ids       map[string]uint32
 
 	linesOnce sync.Once
-	homeOf    []uint16 // the low bits of each line's committee
+	homeOf    paged[uint32] // see homeIndex
 }
 
 // slot is a seat in a committee.
@@ -147,25 +153,28 @@ func (e *Epoch) CollectorID(name string) (uint32, bool) {
 // Position returns the committee that watches a line, and the line's place in
 // its list. A retired line has none.
 func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
-	e.linesOnce.Do(e.indexLines)
-	if int(line) >= len(e.homeOf) {
+	home := e.homeIndex().at(line)
+	if home == 0 {
 		return 0, 0, false
 	}
-	for committee = int(e.homeOf[line]); committee < len(e.Committees); committee += 1 << 16 {
-		if at, found := slices.BinarySearch(e.Committees[committee].Lines, line); found {
-			return committee, uint32(at), true
-		}
-	}
-	return 0, 0, false
+	at, _ := slices.BinarySearch(e.Committees[home-1].Lines, line)
+	return int(home - 1), uint32(at), true
 }
 
-func (e *Epoch) indexLines() {
-	e.homeOf = make([]uint16, e.Inventory.Len())
-	for c, committee := range e.Committees {
-		for _, line := range committee.Lines {
-			e.homeOf[line] = uint16(c)
+// homeIndex returns each line's committee plus one, or 0 if it is retired.
+func (e *Epoch) homeIndex() *paged[uint32] {
+	e.linesOnce.Do(func() {
+		for _, home := range e.homes() {
+			e.homeOf.add(home + 1)
 		}
-	}
+	})
+	return &e.homeOf
+}
+
+// shareSeats spares e an index of its own. The other epoch has the same collectors and members.
+func (e *Epoch) shareSeats(other *Epoch) {
+	other.seatsOnce.Do(other.indexSeats)
+	e.seatsOnce.Do(func() { e.seats, e.ids = other.seats, other.ids })
 }
 
 // Secret derives a secret for some purpose from the epoch's key, which it does not reveal.

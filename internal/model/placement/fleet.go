@@ -93,19 +93,19 @@ func groupsOf(collectors []Collector, counts func(id uint32) bool) (groups []gro
 // demands sums the lines by region, or all as one unless regions bind.
 func (v *Inventory) demands(regional, whole bool) (demands []demand) {
 	indexOf := map[string]int{}
-	for id, size := range v.placeSizes {
+	for id, size := range v.placeSizes.all {
 		if size == 0 {
 			continue
 		}
-		region := v.served(uint32(id), regional)
+		region := v.served(id, regional)
 		at, known := indexOf[region]
 		if !known {
 			at, indexOf[region], demands = len(demands), len(demands), append(demands, demand{region: region})
 		}
-		if demands[at].lines += size; whole && v.indivisible(uint32(id)) {
+		if demands[at].lines += int(size); whole && v.indivisible(id) {
 			size = 1
 		}
-		demands[at].parts += size
+		demands[at].parts += int(size)
 	}
 	slices.SortFunc(demands, func(a, b demand) int { return cmp.Compare(a.region, b.region) })
 	return demands
@@ -116,7 +116,7 @@ func (v *Inventory) served(place uint32, regional bool) string {
 	if !regional {
 		return ""
 	}
-	return v.places[place].Region
+	return v.places.at(place).Region
 }
 
 // Regional reports whether some collector has a region.

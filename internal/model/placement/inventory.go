@@ -5,9 +5,9 @@ package placement
 import (
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // Level is a tier of the topology.
@@ -47,53 +47,41 @@ func (p Place) upTo(level Level) (Place, bool) {
 // Inventory is an immutable registry of lines. Each inventory extends the one
 // before it: an id is never reused or renamed, and a retired line keeps its
 // name, so that old windows can be read with the newest inventory.
+//
+// It shares with the one before it all that has not changed (amendment.go).
 type Inventory struct {
-	names   nameList
-	active  []bool
-	placeOf []uint32 // by line, an index into places
-	places  []Place
+	names   pagedNames
+	active  lineset.Bitmap
+	count   int
+	placeOf paged[uint32] // by line, an index into places
+
+	// lives is by line. It is complete from the epoch livesFrom on, if that is not 0.
+	lives     paged[life]
+	livesFrom uint64
 
 	// Listed has the facts that came with the lines: from a file, or in a cluster's first epoch or one of 0.4.0 or earlier.
 	// The state takes them out, so it is nil in any epoch that is in use.
 	Listed *facts.Table
 
-	count      int
-	placeSizes []int             // active lines, by place
-	groupsOf   [][levels]GroupID // by place
-	sizes      [levels][]int     // active lines, by group
+	places     paged[Place]
+	placeSizes paged[int32]           // active lines, by place
+	groupsOf   paged[[levels]GroupID] // by place
+	sizes      [levels]paged[int32]   // active lines, by group
+	firstPlace [levels]paged[uint32]  // by group
 
-	indexOnce sync.Once
-	index     nameIndex
+	nameIndex  layers[string]
+	placeIndex layers[Place]
+	groupIndex [levels]layers[Place]
 }
 
-// summarise derives the counts and groups from the lines and places.
-func (v *Inventory) summarise() {
-	sizes := make([]int, len(v.places))
-	for id, active := range v.active {
-		if active {
-			v.count++
-			sizes[v.placeOf[id]]++
-		}
-	}
-	v.placeSizes, v.groupsOf = sizes, make([][levels]GroupID, len(v.places))
-	for level := range levels {
-		ids := map[Place]GroupID{}
-		for i, place := range v.places {
-			prefix, ok := place.upTo(level)
-			if !ok {
-				v.groupsOf[i][level] = noGroup
-				continue
-			}
-			id, known := ids[prefix]
-			if !known {
-				id = GroupID(len(ids))
-				ids[prefix] = id
-				v.sizes[level] = append(v.sizes[level], 0)
-			}
-			v.groupsOf[i][level] = id
-			v.sizes[level][id] += sizes[i]
-		}
-	}
+// A life is the epochs that added and retired a line. Either is 0 if there is none, or it is not known.
+type life struct{ from, until uint32 }
+
+func (v *Inventory) findGroup(level Level, prefix Place) (uint32, bool) {
+	return v.groupIndex[level].find(func(group uint32) Place {
+		own, _ := v.places.at(v.firstPlace[level].at(group)).upTo(level)
+		return own
+	}, prefix)
 }
 
 // Len returns the number of ids ever issued.
@@ -103,7 +91,18 @@ func (v *Inventory) Len() int { return v.names.len() }
 func (v *Inventory) Count() int { return v.count }
 
 // Active reports whether id has been issued and not retired.
-func (v *Inventory) Active(id uint32) bool { return int(id) < len(v.active) && v.active[id] }
+func (v *Inventory) Active(id uint32) bool { return v.active.Has(id) }
+
+// ActiveLines returns the ids that are active. The caller must not change it.
+func (v *Inventory) ActiveLines() lineset.Bitmap { return v.active }
+
+// ActiveIn returns a test for whether a line was active in an earlier epoch. It fails for one that is older than it knows of.
+func (v *Inventory) ActiveIn(epoch uint64) (test func(line uint32) bool, known bool) {
+	return func(line uint32) bool {
+		l := v.lives.at(line)
+		return uint64(l.from) <= epoch && (v.Active(line) || epoch < uint64(l.until))
+	}, v.livesFrom != 0 && v.livesFrom <= epoch
+}
 
 // Name returns the name of an issued id, without allocating.
 func (v *Inventory) Name(id uint32) string { return v.names.at(id) }
@@ -111,12 +110,11 @@ func (v *Inventory) Name(id uint32) string { return v.names.at(id) }
 // Lookup returns the latest id issued for name, which is the active one if
 // there is one. The first call builds the index.
 func (v *Inventory) Lookup(name string) (uint32, bool) {
-	v.indexOnce.Do(func() { v.index = indexNames(&v.names) })
-	return v.index.find(&v.names, name)
+	return v.nameIndex.find(v.Name, name)
 }
 
 // Place returns where an issued line is, or last was.
-func (v *Inventory) Place(id uint32) Place { return v.places[v.placeOf[id]] }
+func (v *Inventory) Place(id uint32) Place { return v.places.at(v.placeOf.at(id)) }
 
 // Nodes returns the names of the nodes that some lines are on, sorted.
 func (v *Inventory) Nodes(ids []uint32) []string {
@@ -130,12 +128,12 @@ func (v *Inventory) Nodes(ids []uint32) []string {
 
 // Group returns the line's group at a level, if the inventory names one.
 func (v *Inventory) Group(id uint32, level Level) (GroupID, bool) {
-	g := v.groupsOf[v.placeOf[id]][level]
+	g := v.groupsOf.at(v.placeOf.at(id))[level]
 	return g, g != noGroup
 }
 
 // GroupSize returns the number of active lines in a group.
-func (v *Inventory) GroupSize(level Level, id GroupID) int { return v.sizes[level][id] }
+func (v *Inventory) GroupSize(level Level, id GroupID) int { return int(v.sizes[level].at(uint32(id))) }
 
 // Namesakes returns an id, and the ids that its name had before it was retired and added again.
 func (v *Inventory) Namesakes(line uint32) []uint32 {
@@ -149,15 +147,7 @@ func (v *Inventory) Namesakes(line uint32) []uint32 {
 }
 
 // ActiveIDs lists the ids that are active, ascending.
-func (v *Inventory) ActiveIDs() []uint32 {
-	all := make([]uint32, 0, v.Count())
-	for id := range uint32(v.Len()) {
-		if v.Active(id) {
-			all = append(all, id)
-		}
-	}
-	return all
-}
+func (v *Inventory) ActiveIDs() []uint32 { return v.active.IDs() }
 
 // TakeListed removes Listed, and returns it.
 func (v *Inventory) TakeListed() (listed *facts.Table) {

@@ -1,10 +1,9 @@
 package placement
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
@@ -30,7 +29,7 @@ func checkName(name string) error {
 	return nil
 }
 
-// nameList holds millions of names in three allocations that the garbage
+// nameList holds many names in three allocations that the garbage
 // collector need not scan. Bytes are only ever appended to text.
 type nameList struct {
 	text []byte
@@ -73,63 +72,37 @@ func (l *nameList) at(id uint32) string {
 	return unsafe.String(unsafe.SliceData(name), len(name))
 }
 
-// names is a list that only grows, and numbers its names from 0.
-type names interface {
-	len() int
-	add(name string) uint32
-	at(id uint32) string
+const namesPerPage = 1 << 14
+
+// pagedNames never copies more than a page in order to grow, so that tens of
+// millions of names need no room for a second copy.
+type pagedNames struct {
+	pages []nameList
+	count uint32
 }
 
-// nameIndex is an open-addressed table from a name to its latest id in a list.
-// At least a quarter of its slots are free, and hold 0. The others hold id+1
-// under four bits of the name's hash, which spare most looks at other names.
-type nameIndex struct {
-	seed  maphash.Seed
-	slots []uint32
-}
+func (p *pagedNames) len() int { return int(p.count) }
 
-// idMask has room for MaxLines.
-const idMask = 1<<28 - 1
-
-func indexNames(l names) nameIndex {
-	index := nameIndex{seed: maphash.MakeSeed(), slots: make([]uint32, 1<<bits.Len(uint(4*l.len()/3)))}
-	for id := range uint32(l.len()) {
-		index.enter(l, id)
+func (p *pagedNames) add(name string) uint32 {
+	id := p.count
+	if id%namesPerPage == 0 {
+		p.pages = append(p.pages, nameList{ends: make([]uint16, 0, namesPerPage)})
 	}
-	return index
-}
-
-// slot returns the slot that holds name, or the free one where it belongs, and the name's bits of hash.
-func (x *nameIndex) slot(l names, name string) (slot *uint32, tag uint32) {
-	hash, mask := maphash.String(x.seed, name), uint64(len(x.slots)-1)
-	tag = uint32(hash>>32) &^ idMask
-	for i := hash; ; i++ {
-		if slot = &x.slots[i&mask]; *slot == 0 || *slot&^idMask == tag && l.at(*slot&idMask-1) == name {
-			return slot, tag
-		}
+	page := &p.pages[id/namesPerPage]
+	if page.add(name); page.len() == namesPerPage {
+		page.text = bytes.Clone(page.text) // It needs no spare capacity now.
 	}
-}
-
-func (x *nameIndex) enter(l names, id uint32) {
-	slot, tag := x.slot(l, l.at(id))
-	*slot = tag | (id + 1)
-}
-
-func (x *nameIndex) find(l names, name string) (uint32, bool) {
-	slot, _ := x.slot(l, name)
-	if *slot == 0 {
-		return 0, false
-	}
-	return *slot&idMask - 1, true
-}
-
-// add appends name to l, and makes it the id that find returns.
-func (x *nameIndex) add(l names, name string) uint32 {
-	id := l.add(name)
-	if 4*l.len() > 3*len(x.slots) {
-		*x = indexNames(l)
-	} else {
-		x.enter(l, id)
-	}
+	p.count++
 	return id
+}
+
+func (p *pagedNames) at(id uint32) string { return p.pages[id/namesPerPage].at(id % namesPerPage) }
+
+// fork returns the list, such that adding to it leaves p alone.
+func (p *pagedNames) fork() pagedNames {
+	pages := slices.Clone(p.pages)
+	if last := len(pages) - 1; last >= 0 {
+		pages[last] = pages[last].clip()
+	}
+	return pagedNames{pages, p.count}
 }

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"bytes"
 	"fmt"
 )
 
@@ -10,7 +9,7 @@ import (
 // ready to use.
 type Numbering struct {
 	list  pagedNames
-	index nameIndex
+	index hashIndex[string]
 	last  uint32 // the number that it gave last
 }
 
@@ -24,11 +23,9 @@ func (n *Numbering) Number(name string) (uint32, error) {
 			return id, nil
 		}
 	}
-	if n.list.len() > 0 {
-		if id, ok := n.index.find(&n.list, name); ok {
-			n.last = id
-			return id, nil
-		}
+	if id, ok := n.index.find(n.list.at, name); ok {
+		n.last = id
+		return id, nil
 	}
 	if err := checkName(name); err != nil {
 		return 0, err
@@ -36,7 +33,8 @@ func (n *Numbering) Number(name string) (uint32, error) {
 	if n.list.len() == MaxLines {
 		return 0, fmt.Errorf("there are more than %d different names", MaxLines)
 	}
-	n.last = n.index.add(&n.list, name)
+	n.last = n.list.add(name)
+	n.index.grow(n.list.at)
 	return n.last, nil
 }
 
@@ -45,29 +43,3 @@ func (n *Numbering) Name(number uint32) string { return n.list.at(number) }
 
 // Len returns how many names have a number.
 func (n *Numbering) Len() int { return n.list.len() }
-
-const namesPerPage = 1 << 14
-
-// pagedNames never copies more than a page in order to grow, so that tens of
-// millions of names need no room for a second copy.
-type pagedNames struct {
-	pages []nameList
-	count uint32
-}
-
-func (p *pagedNames) len() int { return int(p.count) }
-
-func (p *pagedNames) add(name string) uint32 {
-	id := p.count
-	if id%namesPerPage == 0 {
-		p.pages = append(p.pages, nameList{ends: make([]uint16, 0, namesPerPage)})
-	}
-	page := &p.pages[id/namesPerPage]
-	if page.add(name); page.len() == namesPerPage {
-		page.text = bytes.Clone(page.text) // It needs no spare capacity now.
-	}
-	p.count++
-	return id
-}
-
-func (p *pagedNames) at(id uint32) string { return p.pages[id/namesPerPage].at(id % namesPerPage) }

@@ -37,7 +37,7 @@ var (
 // optional region, node, port, address, ping_limit and labels. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder, listed := NewBuilder(previous), facts.NewDraft()
-	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous)
+	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous.livePlaces(nil))
 	err := EachRow(r, func(row int, line Row) error {
 		id, err := builder.Add(line.Line, line.Placed(Place{}))
 		switch {
@@ -52,16 +52,16 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 		if err := listed.Put(id, line.Patch); err != nil {
 			return err
 		}
-		place := builder.next.placeOf[id]
-		return spelt.check(place, builder.next.places[place], row)
+		place := builder.next.placeOf.at(id)
+		return spelt.check(place, builder.next.places.at(place), row)
 	})
-	if err == nil {
-		err = checkRespeltLines(builder.previous, builder.next, rowOf)
-	}
 	if err != nil {
 		return nil, err
 	}
 	inventory := builder.Build()
+	if err := checkRespeltLines(builder.previous, inventory, func(line uint32) string { return fmt.Sprint("row ", rowOf[line]) }); err != nil {
+		return nil, err
+	}
 	inventory.Listed = listed.Table()
 	return inventory, nil
 }

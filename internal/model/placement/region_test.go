@@ -354,7 +354,7 @@ func TestAnyEditsOfARegionalClusterEndByTheRules(t *testing.T) {
 				}
 				continue
 			}
-			history := []*Epoch{e, next}
+			history := []*Epoch{d.current, next}
 			for last(history).Change.Unfinished && len(history) < 300 {
 				history = append(history, must.Get(CarryOn(last(history), nil).Step(Constraints{})))
 			}

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -38,18 +39,60 @@ type spellings struct {
 
 type spelling struct {
 	place Place
-	row   int
+	row   int // 0 if it is in no file
 }
 
-func newSpellings(earlier *Inventory) *spellings {
-	s := &spellings{first: map[Place]spelling{}, earlier: map[Place]bool{}, unplain: map[Place]Place{}}
-	seen := make([]bool, len(earlier.places))
-	for line, id := range earlier.placeOf {
-		if !earlier.active[line] || seen[id] {
-			continue
+// livePlaces yields the places that have lines. If nodes is not nil, it yields only the region of a
+// place whose node, plain and in lower case, is not among them.
+func (v *Inventory) livePlaces(nodes map[Place]bool) iter.Seq[Place] {
+	return func(yield func(Place) bool) {
+		last, wanted := Place{}, nodes == nil || nodes[Place{}]
+		for id, place := range v.places.all {
+			if v.placeSizes.at(id) == 0 {
+				continue
+			}
+			if node, _ := place.upTo(Node); nodes != nil && node != last {
+				if last, wanted = node, nodes[node.spelt(plainLower)]; !wanted && !yield(Place{Region: place.Region}) {
+					return
+				}
+			}
+			if wanted && !yield(place) {
+				return
+			}
 		}
-		seen[id] = true
-		for _, level := range earlier.places[id].levels() {
+	}
+}
+
+// CheckSpelling refuses an edit that spells a place or a line in a second way.
+func CheckSpelling(before, after *Inventory) error {
+	d, nodes := CompareLines(before, after), map[Place]bool{}
+	arrivals := slices.DeleteFunc(slices.Concat(d.LinesRewired, d.LinesAdded), func(line uint32) bool { return before.placeSizes.at(after.placeOf.at(line)) > 0 })
+	for _, line := range arrivals {
+		node, _ := after.Place(line).upTo(Node)
+		nodes[node.spelt(plainLower)] = true
+	}
+	if len(arrivals) > 0 {
+		s := newSpellings(before.livePlaces(nodes))
+		for place := range after.livePlaces(nodes) {
+			for _, level := range place.levels() {
+				if s.earlier[level] {
+					s.first[level.spelt(plainLower)] = spelling{place: level}
+				}
+			}
+		}
+		for _, line := range arrivals {
+			if err := s.check(after.placeOf.at(line), after.Place(line), 0); err != nil {
+				return fmt.Errorf("line %q: %w", after.Name(line), err)
+			}
+		}
+	}
+	return checkRespeltLines(before, after, func(uint32) string { return "the edit retires one line for another" })
+}
+
+func newSpellings(earlier iter.Seq[Place]) *spellings {
+	s := &spellings{first: map[Place]spelling{}, earlier: map[Place]bool{}, unplain: map[Place]Place{}}
+	for place := range earlier {
+		for _, level := range place.levels() {
 			s.earlier[level] = true
 			if key := level.spelt(plain); key != level {
 				s.unplain[key] = level
@@ -86,6 +129,8 @@ func (s *spellings) check(id uint32, place Place, row int) error {
 		case first.place == level:
 		case s.earlier[level] && s.earlier[first.place]:
 			return nil
+		case first.row == 0:
+			return fmt.Errorf("%+q differs only in case, Unicode form or a final dot from %+q: spell them alike", level.path(), first.place.path())
 		default:
 			return fmt.Errorf("%q differs only in case, Unicode form or a final dot from %q in row %d: spell them alike", level.path(), first.place.path(), first.row)
 		}
@@ -106,17 +151,18 @@ func (s *spellings) present(place Place) (Place, bool) {
 }
 
 // checkRespeltLines refuses to retire a line for a new one with the same plain name,
-// which would lose its baselines and its feed. rowOf is by line.
-func checkRespeltLines(previous, next *Inventory, rowOf []uint32) error {
-	retired := map[string]uint32{}
-	for id := uint32(0); int(id) < previous.Len() && next.Len() > previous.Len(); id++ {
-		if previous.Active(id) && !next.Active(id) {
-			retired[plain(next.Name(id))] = id
-		}
+// which would lose its baselines and its feed. where says where a new line is listed.
+func checkRespeltLines(previous, next *Inventory, where func(line uint32) string) error {
+	d, retired := CompareLines(previous, next), map[string]uint32{}
+	if len(d.LinesAdded) == 0 || len(d.LinesRetired) == 0 {
+		return nil
 	}
-	for id := uint32(previous.Len()); int(id) < next.Len() && len(retired) > 0; id++ {
+	for _, id := range d.LinesRetired {
+		retired[plain(next.Name(id))] = id
+	}
+	for _, id := range d.LinesAdded {
 		if old, found := retired[plain(next.Name(id))]; found {
-			return fmt.Errorf("row %d: %w", rowOf[id], respelt("line", next.Name(id), next.Name(old)))
+			return fmt.Errorf("%s: %w", where(id), respelt("line", next.Name(id), next.Name(old)))
 		}
 	}
 	return nil

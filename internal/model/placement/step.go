@@ -117,7 +117,7 @@ func (s *step) leavers() bool {
 
 // regionOf returns the region whose committees test a line.
 func (s *step) regionOf(line uint32) string {
-	return s.Inventory.served(s.Inventory.placeOf[line], s.regional)
+	return s.Inventory.served(s.Inventory.placeOf.at(line), s.regional)
 }
 
 // freezeLeftBehind keeps a committee's members while it has a pinned line of another region, which new ones might not reach.
@@ -259,7 +259,8 @@ func HoldBack(current, staged *Epoch, during Constraints) *Epoch {
 	}
 	homes, held := staged.homes(), false
 	for c, committee := range current.Committees {
-		if staged.Committees[c].Evacuated {
+		// A committee that had no lines may have lost its members in staged, and been given a new line since.
+		if after := staged.Committees[c]; after.Evacuated || slices.ContainsFunc(after.Members, func(id uint32) bool { return staged.Collectors[id].Retired }) {
 			continue
 		}
 		for _, line := range committee.Lines {

@@ -22,24 +22,23 @@ const DefaultAlpha = 0.05
 // SyntheticInventory returns lines named line-0, line-1 and so on, whose ids are
 // their numbers. So are the group ids: line i is in port group i/LinesPerPort.
 func SyntheticInventory(lines int) *Inventory {
-	v := &Inventory{active: slices.Repeat([]bool{true}, lines), placeOf: make([]uint32, lines)}
-	name := []byte("line-")
-	v.names = nameList{text: make([]byte, 0, lines*(len(name)+len(strconv.Itoa(lines)))), ends: make([]uint16, 0, lines)}
-	name = slices.Grow(name, 20)
-	for id := range lines {
-		v.names.add(string(strconv.AppendInt(name, int64(id), 10)))
-		v.placeOf[id] = uint32(id / LinesPerPort)
-	}
-	for port := 0; port*LinesPerPort < lines; port++ {
-		node := port / PortsPerNode
-		v.places = append(v.places, Place{
-			Region: "region-" + strconv.Itoa(node/NodesPerRegion),
-			Node:   "node-" + strconv.Itoa(node),
+	return syntheticInventory(lines, func(port int) int { return port / PortsPerNode / NodesPerRegion })
+}
+
+func syntheticInventory(lines int, regionOf func(port int) int) *Inventory {
+	v := new(Inventory).amend()
+	for port := range divideUp(lines, LinesPerPort) {
+		v.addPlace(Place{
+			Region: "region-" + strconv.Itoa(regionOf(port)),
+			Node:   "node-" + strconv.Itoa(port/PortsPerNode),
 			Port:   "port-" + strconv.Itoa(port%PortsPerNode),
 		})
 	}
-	v.summarise()
-	return v
+	name := slices.Grow([]byte("line-"), 20)
+	for id := range lines {
+		v.put(v.issue(string(strconv.AppendInt(name, int64(id), 10))), uint32(id/LinesPerPort))
+	}
+	return v.done()
 }
 
 // SyntheticCollectors returns collector-0, collector-1 and so on, each on a
@@ -65,24 +64,20 @@ func Synthetic(lines, collectors, perLine int, key Key) (*Epoch, error) {
 // regions: the nth has 1/n as many of each as the first. They form a ring, and a collector reaches both neighbours.
 // A region is a stretch of whole nodes, or of whole ports if nodes are too few. With 0 regions, collectors have none.
 func SyntheticRegions(lines, collectors, regions int) (*Inventory, []Collector, error) {
-	v, fleet := SyntheticInventory(lines), SyntheticCollectors(collectors)
+	ports, fleet := divideUp(lines, LinesPerPort), SyntheticCollectors(collectors)
 	if regions == 0 {
-		return v, fleet, nil
+		return SyntheticInventory(lines), fleet, nil
 	}
-	if most := min(len(v.places), collectors); regions < 0 || regions > most {
+	if most := min(ports, collectors); regions < 0 || regions > most {
 		return nil, nil, fmt.Errorf("%d lines and %d collectors allow from 0 to %d regions", lines, collectors, most)
 	}
 	name := func(region int) string { return "region-" + strconv.Itoa((region+regions)%regions) }
 	unit := PortsPerNode
-	if len(v.places) < regions*PortsPerNode {
+	if ports < regions*PortsPerNode {
 		unit = 1
 	}
-	of := unevenRegions(divideUp(len(v.places), unit), regions)
-	for port := range v.places {
-		v.places[port].Region = name(of[port/unit])
-	}
-	v = &Inventory{names: v.names, active: v.active, placeOf: v.placeOf, places: v.places}
-	v.summarise()
+	of := unevenRegions(divideUp(ports, unit), regions)
+	v := syntheticInventory(lines, func(port int) int { return of[port/unit] })
 	for id, region := range unevenRegions(collectors, regions) {
 		fleet[id].Vantage, _ = NewVantage(name(region), []string{name(region - 1), name(region + 1)}) // The names are sound.
 	}

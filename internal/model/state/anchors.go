@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -157,25 +155,6 @@ func (c *change) distrust(lines []uint32) error {
 				anchors[j].Mark(anchor.Distrusted, true)
 			}
 			table.put(c.tx, lines[i], anchors)
-		}
-	}
-	return err
-}
-
-// carryAnchors gives the lines that a staged inventory adds the anchors with which they were retired.
-func (c *change) carryAnchors(current, staged *placement.Inventory) error {
-	issued := uint32(current.Len())
-	var stale [][]byte // An epoch that was staged before may have given these ids to other lines.
-	err := c.tx.Scan(numberedKey(prefixAnchors, issued), numberedKey(prefixAnchors, math.MaxUint32), false, func(key, _ []byte) bool {
-		stale = append(stale, slices.Clone(key))
-		return true
-	})
-	for _, key := range stale {
-		c.tx.Delete(key)
-	}
-	for line := issued; int(line) < staged.Len() && current.Count() < current.Len() && err == nil; line++ {
-		if was, ok := current.Lookup(staged.Name(line)); ok {
-			err = c.copyValue(numberedKey(prefixAnchors, was), numberedKey(prefixAnchors, line))
 		}
 	}
 	return err

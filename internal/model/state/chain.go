@@ -246,15 +246,8 @@ func (c *change) advance(last int64) error {
 	if err := c.closeTallies(); err != nil {
 		return err
 	}
-	if h.EpochFor(last+1) != h.Current {
-		if h.Current != nil {
-			h.earlier, h.Earlier = append(slices.Clip(h.earlier), h.Current), append(slices.Clip(h.Earlier), h.Tenures[0])
-		}
-		h.Current, h.Next, h.Tenures = h.Next, nil, [2]Tenure{h.Tenures[1]}
-		h.reviseAll()
-		if _, err := c.saveSetup(); err != nil {
-			return err
-		}
+	if err := c.enterEpoch(); err != nil {
+		return err
 	}
 	h.advanceFinal()
 	return c.save(keyChain, h.Chain)

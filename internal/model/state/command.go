@@ -48,6 +48,7 @@ type change struct {
 var commands = byKind(
 	chainCommands,
 	setupCommands,
+	epochCommands,
 	incidentCommands,
 	restoreCommands,
 	siteCommands,

@@ -32,7 +32,7 @@ func (a *Amend) apply(c *change) ([]byte, error) {
 	if c.head.Current == nil {
 		return refuse("the cluster has no lines yet")
 	}
-	commit, err := c.prepareFacts(a.Edits, cmp.Or(c.head.Next, c.head.Current).Inventory)
+	commit, err := c.prepareFacts(a.Edits, c.head.Newest().Inventory)
 	if err != nil {
 		return nil, err
 	}

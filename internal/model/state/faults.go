@@ -175,7 +175,7 @@ func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
 			blind = append(blind, uint32(position))
 		}
 	}
-	notice := wire.ActiveFaults(nil).Append(active.Number, faulty, blind)
+	notice := wire.ActiveFaults(nil).Append(active.Revision(committee), faulty, blind)
 	f.notices.Store(key, notice)
 	*lists = [2][]uint32{faulty, blind}
 	return notice

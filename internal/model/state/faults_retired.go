@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 // Nobody sees a line that is out of the inventory, so its fault stays active.
 // If it is added again it gets a new id, and the fault and its anchors are copied to that.
 
-// StageWithFaults is a Stage that keeps the faults of retired lines for their return.
+// StageWithFaults is a Stage that keeps the faults of retired lines for their return. Only 0.4.0 and earlier proposed it.
 type StageWithFaults struct{ Stage }
 
 // Kind implements Command.
@@ -25,14 +26,17 @@ func (s *StageWithFaults) apply(c *change) ([]byte, error) {
 	if _, err := s.Stage.apply(c); err != nil {
 		return nil, err
 	}
-	if c.head.Current != nil {
-		slices.Sort(distrusted)
-		lines := slices.DeleteFunc(c.head.evacuating(), func(line uint32) bool { _, done := slices.BinarySearch(distrusted, line); return done })
-		if err := c.distrust(lines); err != nil {
-			return nil, err
-		}
+	if c.head.Current == nil {
+		return nil, nil
 	}
-	return nil, c.carryFaults()
+	current, staged := c.head.Current.Inventory, c.head.Next.Inventory
+	return nil, errors.Join(c.distrustEvacuated(distrusted), c.forgetUnissued(), c.carryFaults(returning(current, staged), staged.Len()))
+}
+
+// distrustEvacuated marks the anchors of the lines that the staged epoch evacuates, but for some that are done.
+func (c *change) distrustEvacuated(done []uint32) error {
+	slices.Sort(done)
+	return c.distrust(slices.DeleteFunc(c.head.evacuating(), func(line uint32) bool { _, found := slices.BinarySearch(done, line); return found }))
 }
 
 // outOfService returns those of a word's active faults whose lines are retired, or only staged.
@@ -45,51 +49,74 @@ func outOfService(inventory *placement.Inventory, index int, w *word) (lines uin
 	return lines
 }
 
-// carryFaults gives the lines that the staged epoch adds the faults and anchors with which they were retired.
-func (c *change) carryFaults() error {
-	h := c.head
-	if h.Faults == nil || h.Current == nil {
+// returning pairs the new id of each line that a later inventory adds again with its last one.
+func returning(before, after *placement.Inventory) (pairs [][2]uint32) {
+	for line := uint32(before.Len()); int(line) < after.Len() && before.Count() < before.Len(); line++ {
+		if was, known := before.Lookup(after.Name(line)); known {
+			pairs = append(pairs, [2]uint32{line, was})
+		}
+	}
+	return pairs
+}
+
+// carryFaults gives returning lines the faults and anchors with which they were retired. ids is how many are issued by now.
+func (c *change) carryFaults(returning [][2]uint32, ids int) (err error) {
+	before := c.head.Faults
+	if before == nil {
 		return nil
 	}
-	before, issued, staged := h.Faults, h.Current.Inventory.Len(), h.Next.Inventory
-	retired := map[string]bool{}
-	next := before.with(before.covered(issued), func(i int, w *word) {
-		if unissued := uint64(math.MaxUint64) << max(0, issued-64*i); unissued != 0 {
-			w.accept(unissued) // An epoch that was staged before may have given these ids to other lines.
-			w.blind &^= unissued
+	var faulty, mended, kept lineset.Set
+	for i := 0; i < len(returning) && err == nil; i++ {
+		line, was := returning[i][0], returning[i][1]
+		if err = c.copyValue(numberedKey(prefixAnchors, was), numberedKey(prefixAnchors, line)); !before.Has(was) {
+			continue
 		}
-		for line := range linesOf(i, outOfService(h.Current.Inventory, i, w)) {
-			retired[staged.Name(line)] = true
+		if faulty.Push(line); before.Mended(was) {
+			mended.Push(line)
+		}
+		if before.Kept(was) {
+			kept.Push(line)
+			err = errors.Join(err, c.copyValue(numberedKey(prefixExpected, was), numberedKey(prefixExpected, line)))
+		}
+	}
+	if len(faulty) == 0 {
+		if ids = 0; before.outlastsRetirement {
+			return err
+		}
+	}
+	isFaulty := faulty.Bitmap()
+	next := before.with(ids, func(i int, w *word) {
+		if lines := isFaulty.Word(i); lines != 0 {
+			w.alert(lines)
+			w.blind |= lines
+			w.well.increment(mended.Word(i))
+			w.keep(kept.Word(i))
 		}
 	})
 	next.outlastsRetirement = true
 	c.setFaults(next, unchanged)
+	return err
+}
 
-	faulty, mended, kept := lineset.NewBitmap(staged.Len()), lineset.NewBitmap(staged.Len()), lineset.NewBitmap(staged.Len())
-	for line := uint32(issued); int(line) < staged.Len(); line++ {
-		if !retired[staged.Name(line)] {
-			continue
-		}
-		was, _ := h.Current.Inventory.Lookup(staged.Name(line))
-		if !before.Has(was) {
-			continue
-		}
-		if faulty.Add(line); before.Mended(was) {
-			mended.Add(line)
-		}
-		if !before.Kept(was) {
-			continue
-		}
-		if err := c.copyValue(numberedKey(prefixExpected, was), numberedKey(prefixExpected, line)); err != nil {
-			return err
-		}
-		kept.Add(line)
+// forgetUnissued drops the faults and anchors of the ids that only a staged epoch of 0.4.0 or earlier had. Other lines may get them.
+func (c *change) forgetUnissued() error {
+	before, issued := c.head.Faults, c.head.Current.Inventory.Len()
+	if before == nil {
+		return nil
 	}
-	c.setFaults(next.with(staged.Len(), func(i int, w *word) {
-		w.alert(faulty[i])
-		w.blind |= faulty[i]
-		w.well.increment(mended[i])
-		w.keep(kept[i])
+	c.setFaults(before.with(before.covered(issued), func(i int, w *word) {
+		if unissued := uint64(math.MaxUint64) << max(0, issued-64*i); unissued != 0 {
+			w.accept(unissued)
+			w.blind &^= unissued
+		}
 	}), unchanged)
-	return c.carryAnchors(h.Current.Inventory, staged)
+	var stale [][]byte
+	err := c.tx.Scan(numberedKey(prefixAnchors, uint32(issued)), numberedKey(prefixAnchors, math.MaxUint32), false, func(key, _ []byte) bool {
+		stale = append(stale, slices.Clone(key))
+		return true
+	})
+	for _, key := range stale {
+		c.tx.Delete(key)
+	}
+	return err
 }

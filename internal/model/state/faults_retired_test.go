@@ -7,23 +7,74 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// stageLines stages an inventory of 1,024 lines less line-5, and some more. It returns what activates it.
+// asReleased returns the commands with which 0.4.0 and earlier changed the lines.
+func asReleased(head *state.Head, lines string) []state.Command {
+	inventory := must.Get(placement.ReadInventory(strings.NewReader(lines), head.Current.Inventory))
+	next := must.Get(head.Current.Edited(inventory, head.NextNumber(), 0, placement.Change{}))
+	next.Edit = placement.Edit{}
+	return []state.Command{
+		&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: head.Current.Number},
+		&state.Activate{Epoch: next.Number, First: head.Last + 2},
+	}
+}
+
+// stageLines stages an inventory as 0.4.0 did. It returns what activates it.
 func stageLines(t *testing.T, r *statetest.Replica, more ...string) state.Command {
+	commands := asReleased(r.Head(), withoutLine5(more...))
+	r.Must(t, &state.StageWithFaults{Stage: *commands[0].(*state.Stage)})
+	return commands[1]
+}
+
+// withoutLine5 lists 1,024 lines less line-5, and some more.
+func withoutLine5(more ...string) string {
 	names := slices.Concat([]string{"line"}, more)
 	for id := range 1024 {
 		if id != 5 {
 			names = append(names, fmt.Sprint("line-", id))
 		}
 	}
-	commands := statetest.ChangeLines(r.Head(), strings.Join(names, "\n"))
-	r.Must(t, &state.StageWithFaults{Stage: *commands[0].(*state.Stage)})
-	return commands[1]
+	return strings.Join(names, "\n")
+}
+
+func TestALineThatAnEditBringsBackHasItsFaultAndItsAnchors(t *testing.T) {
+	r := faultsReplica(t, 1024, 3, 3)
+	play(t, r, 3, []uint32{5}, nil)
+	r.Must(t, statetest.Keep(r.Head(), 5, downLink))
+	r.Must(t, statetest.ChangeLines(r.Head(), withoutLine5())...)
+	play(t, r, 100, nil, nil)
+	r = r.Restarted(t)
+	r.Must(t, statetest.ChangeLines(r.Head(), withoutLine5("line-5"))...)
+	play(t, r, 1, nil, nil)
+	for _, r := range []*statetest.Replica{r, r.Restarted(t)} {
+		current := r.Head().Current
+		faulty, blind, _ := r.Head().Notice(current, 0).Of(&wire.Duty{Epoch: current.Revision(0), Lines: make([]string, 1024)})
+		found := stored(r, 1024)
+		if last := []uint32{1023}; !slices.Equal(faulty, last) || !slices.Equal(blind, last) || len(found.Anchors) != 1 || !found.Anchors[0].Has(anchor.Worked) {
+			t.Fatalf("%v are faulty, %v are blind, and the log holds %+v", faulty, blind, found)
+		}
+	}
+}
+
+func TestANewLineInheritsNothingFromOneThatAnOlderReleaseOnlyStaged(t *testing.T) {
+	r := faultsReplica(t, 1024, 3, 3)
+	play(t, r, 3, []uint32{5}, nil)
+	r.Must(t, statetest.Keep(r.Head(), 5, downLink))
+	r.Must(t, stageLines(t, r))
+	play(t, r, 2, nil, nil)
+	stageLines(t, r, "line-5")
+	head := r.Head()
+	r.Must(t, must.Get(state.NewChangeEpoch(head, state.Plan{Staged: placement.Cancel(head.Current.Epoch, head.Staged())})))
+	r.Must(t, statetest.ChangeLines(r.Head(), withoutLine5("another"))...)
+	if found := stored(r, 1024); !head.StagesLines() || found.Past != anchor.New || len(found.Anchors) > 0 {
+		t.Errorf("it has %+v", found)
+	}
 }
 
 func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
@@ -65,7 +116,7 @@ func TestLimitAFaultThatAnOlderBuildRetiredIsForgotten(t *testing.T) {
 	for id := 6; id < 1024; id++ {
 		names = append(names, fmt.Sprint("line-", id))
 	}
-	for _, command := range statetest.ChangeLines(r.Head(), strings.Join(names, "\n")) {
+	for _, command := range asReleased(r.Head(), strings.Join(names, "\n")) {
 		r.Must(t, command)
 	}
 	play(t, r, 100, nil, nil)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -31,16 +32,19 @@ func DescribeGap(g raftlog.Gap) string {
 	return fmt.Sprintf("%s %d to %d", what, g.From, g.To-1)
 }
 
-// Held implements raftlog.Holder, for the epochs that are in use.
-func (s *Store) Held(stream raftlog.Stream, from, to uint64) iter.Seq2[uint64, []byte] {
+// Held implements raftlog.Holder. The epochs in use may be derived from any epoch or checkpoint that is
+// corrupt. So a bundle of them all takes the place of the first.
+func (s *Store) Held(stream raftlog.Stream, from, _ uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
+		if stream != streamEpochs && stream != streamCheckpoints {
+			return
+		}
+		var inUse []*placement.Epoch
 		for active := range s.Head().Epochs {
-			if stream != streamEpochs || active.Number < from || active.Number >= to {
-				continue
-			}
-			if encoded, err := active.MarshalBinary(); err == nil && !yield(active.Number, encoded) {
-				return
-			}
+			inUse = append(inUse, active.Epoch)
+		}
+		if bundle, err := bundleOf(inUse...); err == nil {
+			yield(from, bundle)
 		}
 	}
 }

@@ -85,6 +85,13 @@ func topics(command Command) []Kind {
 		return []Kind{new(Stage).Kind(), command.Quarantine.Kind()}
 	case *StageWithFaults:
 		return []Kind{new(Stage).Kind()}
+	case *ChangeEpoch:
+		if len(command.Evacuated.Collectors) > 0 {
+			return topics(new(Evacuate))
+		}
+		return []Kind{new(Stage).Kind()}
+	case *Assemble:
+		return command.Topics
 	case *BeginMemberChange:
 		return []Kind{new(SetAggregators).Kind()}
 	case *Release:
@@ -114,7 +121,7 @@ func PositionFrom(ctx context.Context) (seen Position, ok bool) {
 // A request submits one such command, so that a refusal leaves nothing half done.
 func Guard(ctx context.Context, command Command) (Command, error) {
 	seen, ok := PositionFrom(ctx)
-	if !ok {
+	if _, inert := command.(*Piece); inert || !ok {
 		return command, nil
 	}
 	encoded, err := Encode(command)

@@ -1,11 +1,7 @@
 package state
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/quorvet/quorvet/internal/model/facts"
-	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -21,7 +17,7 @@ type Head struct {
 	// the cluster's first epoch is active. Its inventory names every line of
 	// every record, since ids are never reused.
 	Current *ActiveEpoch
-	// Next is the epoch that is staged to follow, or nil.
+	// Next is the move that is staged to follow, or nil.
 	Next *ActiveEpoch
 	// Faults is nil until TrackFaults, which comes before the first window that this build decides.
 	Faults *ActiveFaults
@@ -37,6 +33,9 @@ type Head struct {
 	Renewals Renewals
 	// earlier holds the epochs before Current that have a window after Final, oldest first.
 	earlier []*ActiveEpoch
+	// coming holds the edits after Current, and recent some epochs that are over. Both are oldest first. See timeline.go.
+	coming []*ActiveEpoch
+	recent []recentEpoch
 	// unlabelled is the set of window Last+1, while it awaits its label.
 	unlabelled *wire.Set
 }
@@ -72,6 +71,13 @@ type Setup struct {
 	KeptRemovals bool `json:"kept_removals,omitempty"`
 	// Tenures locates Current and Next in the stream of epochs.
 	Tenures [2]Tenure `json:"tenures"`
+	// Coming locates Head.coming there.
+	Coming []Tenure `json:"coming,omitempty"`
+	// MovedAt is the first window of the last move, if Current is an edit.
+	MovedAt int64 `json:"moved_at,omitempty"`
+	// Checkpointed is the epoch of the last checkpoint, and Differences the bytes that epochs have taken since.
+	Checkpointed uint64 `json:"checkpointed,omitempty"`
+	Differences  int    `json:"differences,omitempty"`
 }
 
 // Chain is what changes with every window.
@@ -133,60 +139,6 @@ type Mark struct {
 type Span struct {
 	From    int64 `json:"from"`
 	Through int64 `json:"through"`
-}
-
-// Tenure is an epoch's place in time.
-type Tenure struct {
-	Epoch uint64 `json:"epoch"`
-	// First is the epoch's first window, or 0 while it is only staged.
-	First int64 `json:"first"`
-}
-
-// ActiveEpoch is an epoch, ready for use.
-type ActiveEpoch struct {
-	*placement.Epoch
-	// First is the epoch's first window, or 0 while it is only staged.
-	First int64
-	// Merger is the epoch's rule.
-	Merger *fdr.Rule
-}
-
-func openEpoch(encoded []byte, first int64) (*ActiveEpoch, error) {
-	epoch, err := placement.UnmarshalEpoch(encoded)
-	if err != nil {
-		return nil, err
-	}
-	rule, err := fdr.NewRule(epoch.Rule)
-	if err != nil {
-		return nil, fmt.Errorf("epoch %d: %w", epoch.Number, err)
-	}
-	return &ActiveEpoch{Epoch: epoch, First: first, Merger: rule}, nil
-}
-
-// EpochFor returns the epoch of a window after Final, or nil if there is none yet.
-func (h *Head) EpochFor(window int64) *ActiveEpoch {
-	if h.Next != nil && h.Next.First != 0 && window >= h.Next.First {
-		return h.Next
-	}
-	active := h.Current
-	for _, before := range slices.Backward(h.earlier) {
-		if window < active.First {
-			active = before
-		}
-	}
-	return active
-}
-
-// Epochs yields every epoch that may still take reports, oldest first: those of the windows after Final.
-func (h *Head) Epochs(yield func(*ActiveEpoch) bool) {
-	for _, active := range h.earlier {
-		if !yield(active) {
-			return
-		}
-	}
-	if h.Current != nil && yield(h.Current) && h.Next != nil {
-		yield(h.Next)
-	}
 }
 
 // Owners returns all aggregators, in a committee's order of preference. The first are at different sites.

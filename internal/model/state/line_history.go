@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -76,7 +77,8 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 	})
 }
 
-// watchedIn returns a test for whether an epoch, from that of a window on, has any of some lines. Decoding an epoch is slow.
+// watchedIn returns a test for whether an epoch, from that of a window on, has any of some lines. The inventory knows,
+// except for epochs of 0.4.0 and earlier, and decoding those is slow.
 // But a line that is active now has been ever since its id was issued, so it is enough to know how many had been.
 func (s *Store) watchedIn(r raftlog.Reader, head *Head, ids []uint32, from int64) func(epoch uint64) (bool, error) {
 	known := map[uint64]bool{head.Current.Number: slices.ContainsFunc(ids, head.Current.Inventory.Active)}
@@ -85,10 +87,13 @@ func (s *Store) watchedIn(r raftlog.Reader, head *Head, ids []uint32, from int64
 		if is, found := known[number]; found {
 			return is, nil
 		}
+		if wasActive, found := head.Current.Inventory.ActiveIn(number); found {
+			return slices.ContainsFunc(ids, wasActive), nil
+		}
 		if issued, found := s.issued.Load(number); found && lasting {
 			return ids[0] < issued.(uint32), nil
 		}
-		epoch, err := readEpoch(r, number)
+		epoch, err := epochReader{r, map[uint64]*placement.Epoch{}}.read(number)
 		if err != nil {
 			return false, err
 		}

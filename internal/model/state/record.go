@@ -140,6 +140,5 @@ func trimRecords(tx raftlog.Tx, below int64) error {
 		oldest, err = decodeRecord(int64(seq), value)
 		return false
 	})
-	tx.Trim(streamEpochs, oldest.Epoch)
-	return errors.Join(scanErr, err)
+	return errors.Join(scanErr, err, trimEpochs(tx, oldest.Epoch))
 }

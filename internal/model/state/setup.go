@@ -40,8 +40,8 @@ func (f *Bootstrap) apply(c *change) ([]byte, error) {
 	return c.saveSetup()
 }
 
-// Stage announces the epoch that follows the current one, so that collectors
-// can warm up on its lines. It replaces a staged epoch that is not yet activated.
+// Stage announces a whole epoch: a cluster's first, or any of 0.4.0 and earlier.
+// It replaces a staged epoch that is not yet activated.
 type Stage struct {
 	// Epoch is a placement.Epoch, marshalled. Its number must exceed the
 	// current and the staged epoch's.
@@ -61,10 +61,10 @@ func (s *Stage) apply(c *change) ([]byte, error) {
 	switch {
 	case staged.First != 0:
 		return refuse("epoch %d starts at window %d: wait for it", staged.Epoch, staged.First)
-	case s.After != now.Epoch:
+	case s.After != now.Epoch || len(h.coming) > 0:
 		return refuse("the change was made for epoch %d, and the cluster is in epoch %d", s.After, now.Epoch)
 	}
-	active, err := openEpoch(s.Epoch, 0)
+	active, err := openEpoch(s.Epoch)
 	switch {
 	case err != nil:
 		return refuse("%v", err)
@@ -84,6 +84,14 @@ func (s *Stage) apply(c *change) ([]byte, error) {
 	return c.saveSetup()
 }
 
+func openEpoch(encoded []byte) (*ActiveEpoch, error) {
+	epoch, err := placement.UnmarshalEpoch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return activeEpoch(epoch, 0)
+}
+
 // keepsIDs reports whether every id of one epoch has the same name in the next.
 func keepsIDs(old, next *placement.Epoch) bool {
 	if next.Inventory.Len() < old.Inventory.Len() || len(next.Collectors) < len(old.Collectors) {
@@ -101,6 +109,7 @@ func keepsIDs(old, next *placement.Epoch) bool {
 // Activate fixes the staged epoch's first window. Choose one that closes at
 // least three windows and ten seconds later, so that every collector hears of it in time.
 type Activate struct {
+	// Epoch is the number under which it was staged.
 	Epoch uint64 `json:"epoch"`
 	First int64  `json:"first"`
 }
@@ -111,13 +120,17 @@ func (*Activate) Kind() Kind { return 18 }
 func (a *Activate) apply(c *change) ([]byte, error) {
 	h := c.head
 	switch {
-	case h.Next == nil || h.Next.Number != a.Epoch || h.Next.First != 0:
+	case h.Next == nil || h.Next.Move() != a.Epoch || h.Next.First != 0:
 		return refuse("epoch %d is not the one that waits to be activated", a.Epoch)
 	case a.First <= h.Last+1:
 		return refuse("window %d is too soon for a new epoch", a.First)
 	}
-	h.Next = &ActiveEpoch{Epoch: h.Next.Epoch, First: a.First, Merger: h.Next.Merger}
-	h.Tenures[1].First = a.First
+	first := a.First
+	if h.Current != nil { // It has the lines of every coming edit.
+		first = max(first, h.Newest().First)
+	}
+	h.Next = &ActiveEpoch{Epoch: h.Next.Epoch, First: first, Merger: h.Next.Merger}
+	h.Tenures[1].First = first
 	h.reviseAll()
 	if h.Current == nil {
 		h.First, h.Oldest, h.Trimmed = a.First, a.First, a.First
@@ -176,7 +189,7 @@ func (q *Quarantine) apply(c *change) ([]byte, error) {
 	return c.saveSetup()
 }
 
-// Evacuate stages the move of some committees' lines and quarantines their members, or does neither.
+// Evacuate, which 0.4.0 and earlier proposed, stages the move of some committees' lines and quarantines their members, or does neither.
 type Evacuate struct {
 	Stage      StageWithFaults `json:"stage"`
 	Quarantine Quarantine      `json:"quarantine"`

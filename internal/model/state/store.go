@@ -2,11 +2,11 @@ package state
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -24,8 +24,9 @@ const (
 	streamLate      raftlog.Stream = 5
 	streamKept      raftlog.Stream = 6
 
-	streamLateNews   raftlog.Stream = 7 // by Chain.LateSeq
-	streamLateMissed raftlog.Stream = 8 // by Chain.MissedSeq
+	streamLateNews    raftlog.Stream = 7  // by Chain.LateSeq
+	streamLateMissed  raftlog.Stream = 8  // by Chain.MissedSeq
+	streamCheckpoints raftlog.Stream = 12 // by epoch
 )
 
 var (
@@ -43,15 +44,13 @@ var (
 	ErrLost      = raftlog.ErrLost
 )
 
-// ErrNoEpoch says that an epoch has not been staged, or has expired.
-var ErrNoEpoch = errors.New("there is no epoch")
-
 // Store is the state machine, and the way to read it. Its reading methods are
 // safe for concurrent use.
 type Store struct {
 	read      func(func(raftlog.Reader) error) error
 	published atomic.Pointer[publication]
 	issued    sync.Map // by the number of a past epoch that has been read: its line ids
+	lastRead  atomic.Pointer[weak.Pointer[placement.Epoch]]
 
 	// Only the log's calls touch these.
 	head     Head
@@ -82,23 +81,10 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if err := head.recoverLateChain(r); err != nil {
 		return err
 	}
-	head.earlier = make([]*ActiveEpoch, len(head.Earlier))
-	epochs := []**ActiveEpoch{&head.Current, &head.Next}
-	for i := range head.earlier {
-		epochs = append(epochs, &head.earlier[i])
+	if err := head.loadEpochs(r); err != nil {
+		return err
 	}
-	for i, tenure := range slices.Concat(head.Tenures[:], head.Earlier) {
-		if tenure.Epoch == 0 {
-			continue
-		}
-		encoded, err := r.Item(streamEpochs, tenure.Epoch)
-		if err != nil {
-			return err
-		}
-		if *epochs[i], err = openEpoch(encoded, tenure.First); err != nil {
-			return err
-		}
-	}
+	s.lastRead.Store(nil)
 	if head.advanceFinal(); head.Pending {
 		decided, served, err := head.pendingDecision(r)
 		if err != nil {
@@ -212,26 +198,4 @@ func (s *Store) Summaries(from, to int64, reverse bool, visit func(wire.Summary)
 		}
 		return err
 	})
-}
-
-// Epoch returns an epoch by its number, unless all its windows have expired. One that is over is decoded anew on each call.
-func (s *Store) Epoch(number uint64) (*placement.Epoch, error) {
-	head := s.Head()
-	for _, active := range append([]*ActiveEpoch{head.Current, head.Next}, head.earlier...) {
-		if active != nil && active.Number == number {
-			return active.Epoch, nil
-		}
-	}
-	return view(s, func(r raftlog.Reader) (*placement.Epoch, error) { return readEpoch(r, number) })
-}
-
-func readEpoch(r raftlog.Reader, number uint64) (*placement.Epoch, error) {
-	encoded, err := r.Item(streamEpochs, number)
-	if err != nil {
-		return nil, err
-	}
-	if encoded == nil {
-		return nil, fmt.Errorf("%w %d", ErrNoEpoch, number)
-	}
-	return placement.UnmarshalEpoch(encoded)
 }

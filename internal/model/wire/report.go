@@ -91,6 +91,35 @@ func (f Findings) Decode(r *fdr.Report, lines int) error {
 	return nil
 }
 
+// Relisted turns findings on one list of line ids into findings on another. Both are ascending.
+// A line that only the second has gets no data.
+func (f Findings) Relisted(from, to []uint32) (Findings, error) {
+	if len(from) == len(to) && (unsafe.SliceData(from) == unsafe.SliceData(to) || slices.Equal(from, to)) {
+		return f, nil
+	}
+	var old, r fdr.Report
+	if err := f.Decode(&old, len(from)); err != nil {
+		return nil, err
+	}
+	was, tested, lacking := 0, 0, 0
+	for position, line := range to {
+		if !seek(from, &was, line) || seek(old.NoData, &lacking, uint32(was)) {
+			r.NoData = append(r.NoData, uint32(position))
+		} else if seek(old.Lines, &tested, uint32(was)) {
+			r.Lines, r.P = append(r.Lines, uint32(position)), append(r.P, old.P[tested])
+		}
+	}
+	return AppendFindings(nil, &r), nil
+}
+
+// seek moves an index of an ascending list on to a value, and reports whether the list has it.
+func seek(list []uint32, at *int, value uint32) bool {
+	for *at < len(list) && list[*at] < value {
+		*at++
+	}
+	return *at < len(list) && list[*at] == value
+}
+
 // decodeValues is a plain copy on most processors, which matters in floods and storms.
 func decodeValues(values []fdr.P, data []byte) {
 	if !cpu.IsBigEndian {

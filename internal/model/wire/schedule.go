@@ -49,6 +49,11 @@ func (s Schedule) Overdue(window int64, t time.Time) bool { return window <= s.L
 // every line blind.
 func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }
 
+// FirstAnnounceable returns the first window by whose close every collector has had time to hear of what is announced at some time.
+func (s Schedule) FirstAnnounceable(at time.Time) int64 {
+	return max(s.LastClosed(at)+3, s.LastClosed(at.Add(10*time.Second))+1)
+}
+
 // Lull is how long after its close an undecided window keeps spare links from
 // being made. It covers a failover, and leaves most of any window to them.
 func (s Schedule) Lull() time.Duration { return min(3*time.Second, 3*s.Window/10) }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -15,6 +17,7 @@ type Disk struct {
 	keys    map[string][]byte
 	streams map[raftlog.Stream][]item
 	trimmed [256]uint64
+	gaps    [256][]raftlog.Gap
 }
 
 type item struct {
@@ -85,7 +88,20 @@ func (d *Disk) Tidy(work func(raftlog.Tx) error) error {
 
 func (d *Disk) Trimmed(stream raftlog.Stream) (uint64, error) { return d.trimmed[stream], nil }
 
-func (*Disk) Gaps(raftlog.Stream) ([]raftlog.Gap, error) { return nil, nil }
+func (d *Disk) Gaps(stream raftlog.Stream) ([]raftlog.Gap, error) { return d.gaps[stream], nil }
+
+// lose replaces a gap's items with some that begin it.
+func (d *Disk) lose(gap raftlog.Gap, held iter.Seq2[uint64, []byte]) {
+	after := d.span(gap.Stream, gap.To, math.MaxUint64)
+	d.streams[gap.Stream] = slices.Clip(d.span(gap.Stream, 0, gap.From))
+	for seq, value := range held {
+		d.Append(gap.Stream, seq, value)
+		gap.From = seq + 1
+	}
+	if d.streams[gap.Stream] = append(d.streams[gap.Stream], after...); gap.From < gap.To {
+		d.gaps[gap.Stream] = []raftlog.Gap{gap}
+	}
+}
 
 // Stored returns an item's own bytes, for a test to spoil.
 func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
@@ -93,7 +109,7 @@ func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
 }
 
 func (d *Disk) clone() *Disk {
-	twin := &Disk{keys: maps.Clone(d.keys), trimmed: d.trimmed, streams: map[raftlog.Stream][]item{}}
+	twin := &Disk{keys: maps.Clone(d.keys), trimmed: d.trimmed, gaps: d.gaps, streams: map[raftlog.Stream][]item{}}
 	for stream, items := range d.streams {
 		twin.streams[stream] = slices.Clone(items)
 	}

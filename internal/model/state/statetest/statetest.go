@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -63,6 +64,14 @@ func (r *Replica) Restarted(t testing.TB) *Replica {
 	return again
 }
 
+// RestoredWithout is Restarted, from a backup that could not read some items, and took what the store holds in their place.
+func (r *Replica) RestoredWithout(t testing.TB, gap raftlog.Gap) *Replica {
+	t.Helper()
+	backup := r.Restarted(t)
+	backup.disk.lose(gap, r.Held(gap.Stream, gap.From, gap.To))
+	return backup.Restarted(t)
+}
+
 // AlterKey replaces a key's stored value, which only a restart reads.
 func (r *Replica) AlterKey(key string, alter func([]byte) []byte) {
 	r.mu.Lock()
@@ -115,18 +124,20 @@ func (r *Replica) Size() int {
 
 // ChangeLines returns the commands that put an inventory, given as CSV, in force after the next window.
 func ChangeLines(head *state.Head, lines string) []state.Command {
-	current := head.Current.Epoch
-	var staged *placement.Epoch
-	if head.Next != nil {
-		staged = head.Next.Epoch
+	latest := head.Newest()
+	inventory := must.Get(placement.ReadInventory(strings.NewReader(lines), latest.Inventory))
+	plan := state.Plan{Edited: must.Get(latest.Edited(inventory, head.NextNumber(), head.FirstEditable(), placement.Change{}))}
+	if staged := head.Staged(); staged != nil {
+		plan.Staged = must.Get(staged.Following(plan.Edited))
 	}
-	draft := placement.NewDraft(current, staged)
-	must.Do(draft.SetInventory(must.Get(placement.ReadInventory(strings.NewReader(lines), current.Inventory))))
-	next := must.Get(draft.Step(placement.Constraints{}))
-	return []state.Command{
-		&state.Stage{Epoch: must.Get(next.MarshalBinary()), After: current.Number},
-		&state.Activate{Epoch: next.Number, First: head.Last + 2},
+	var edits []facts.Edit
+	for _, line := range inventory.ActiveIDs() {
+		if patch, differs := head.Facts.PatchTo(inventory.Listed, line); differs {
+			edits = append(edits, facts.Edit{Line: line, Patch: patch})
+		}
 	}
+	plan.Facts = facts.EncodeEdits(edits)
+	return []state.Command{must.Get(state.NewChangeEpoch(head, plan))}
 }
 
 // Keep returns the command that stores some anchors for a line, from answers that have just come.

@@ -1,0 +1,135 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// An intent is what was planned on some head. Planning a move or reading a whole file takes seconds, and small edits
+// may never pause for that long. So an intent is brought up to date with those, and not planned again.
+type intent struct {
+	lines lineEdit
+	// learning is for how many windows the change counts as under way once its lines are in effect.
+	learning int64
+	// move, unless it is nil, was planned with those lines.
+	move *placement.Epoch
+	// warmsUp says that its warm-up is yet to begin.
+	warmsUp   bool
+	evacuated state.Quarantine
+	// announce, if set, is told of each plan before it is submitted.
+	announce func(state.Plan)
+}
+
+// beginWarmUp fixes when a move may be activated.
+func (o *Planner) beginWarmUp(head *state.Head, current, move *placement.Epoch) {
+	if move.Change.Ready = head.Schedule.At(o.cluster.Now()); placement.Compare(current, move).NeedsWarmUp() {
+		move.Change.Ready += 1 + move.Change.WarmUp
+	}
+}
+
+// commit returns what it committed. It fails with state.ErrReplan if the intent has a move, and another has come in between.
+func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent) (state.Plan, error) {
+	if !wanted.lines.Empty() || wanted.move != nil {
+		select {
+		case o.committing <- struct{}{}:
+			defer func() { <-o.committing }()
+		case <-ctx.Done():
+			return state.Plan{}, ctx.Err()
+		}
+	}
+	for needed := planned.Schedule.Window / 10; ctx.Err() == nil; {
+		head, began := o.store.Head(), time.Now()
+		if wanted.move != nil && !sameMoves(planned, head) {
+			return state.Plan{}, state.ErrReplan
+		}
+		plan, err := wanted.plan(head)
+		if err != nil {
+			return state.Plan{}, Invalid{err}
+		}
+		// The lines change with the first window that starts after the command is in the log.
+		plan.StartAt(max(head.FirstEditable(), head.Schedule.At(o.cluster.Now().Add(needed))+1))
+		for _, epoch := range []*placement.Epoch{plan.Edited, plan.Staged} {
+			if wanted.learning > 0 && plan.Edited != nil && epoch != nil {
+				epoch.Change.Learnt = plan.Edited.Edit.First + wanted.learning
+			}
+		}
+		if wanted.warmsUp {
+			o.beginWarmUp(head, cmp.Or(plan.Edited, head.Newest().Epoch), plan.Staged)
+		}
+		if wanted.announce != nil {
+			wanted.announce(plan)
+		}
+		command, err := state.NewChangeEpoch(head, plan)
+		if err == nil {
+			err = o.submit(ctx, command)
+		}
+		if move := plan.Staged; err == nil && wanted.move != nil {
+			o.logger.Info("epoch staged", "epoch", move.Number, "change", move.Change.What, "by", move.Change.By, "ready", move.Change.Ready)
+		}
+		if !errors.Is(err, state.ErrReplan) {
+			return plan, err
+		}
+		needed = max(needed, 2*time.Since(began))
+	}
+	return state.Plan{}, ctx.Err()
+}
+
+func sameMoves(a, b *state.Head) bool {
+	return a.Newest().Move() == b.Newest().Move() && latest(a).Move() == latest(b).Move() && (b.Next == nil || b.Staged() != nil)
+}
+
+// plan brings the intent up to date with the edits that a head has.
+func (in intent) plan(head *state.Head) (state.Plan, error) {
+	lines, err := in.lines.on(head.Newest().Inventory)
+	if err != nil {
+		return state.Plan{}, err
+	}
+	plan, err := lines.plan(head)
+	if plan.Evacuated = in.evacuated; in.move == nil || err != nil {
+		return plan, err
+	}
+	move, current := in.move, cmp.Or(plan.Edited, head.Newest().Epoch)
+	if head.StagesLines() && move.Inventory != current.Inventory {
+		return plan, errStagesLines
+	}
+	var withdrawn []uint32
+	if lines.after != in.lines.after {
+		withdrawn = in.lines.LinesAdded
+	}
+	plan.Staged, err = move.Rebased(current, withdrawn, max(head.NextNumber(), current.Number+1))
+	return plan, err
+}
+
+// submit commits a command, in pieces if it is large.
+func (o *Planner) submit(ctx context.Context, command state.Command) error {
+	pieces, err := state.InPieces(command)
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		_, err = o.cluster.Submit(ctx, pieces[i])
+	}
+	return err
+}
+
+// Checkpoint stores the inventory whole whenever many differences have piled up, until ctx ends or a command fails. It is the leader's duty.
+func (o *Planner) Checkpoint(ctx context.Context) error {
+	for {
+		head, err := o.store.Await(ctx, (*state.Head).CheckpointDue)
+		if err == nil { // Just after a window is decided, it is furthest from the next.
+			head, err = o.store.Await(ctx, func(h *state.Head) bool { return h.Last > head.Last })
+		}
+		if err != nil {
+			return err
+		}
+		command, err := state.NewCheckpoint(head)
+		if err == nil {
+			err = o.submit(ctx, command)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+const errStagesLines = state.Refusal("a change of lines from before the upgrade is still staged: wait for it, or cancel it and apply it again")
+
+// A lineEdit is what a request does to the lines and their facts. The zero value does nothing.
+type lineEdit struct {
+	before, after *placement.Inventory
+	placement.Difference
+	facts []facts.Edit
+	// why is the reason of its epoch, and of any move that it calls for.
+	why placement.Change
+}
+
+func newLineEdit(before, after *placement.Inventory, edits []facts.Edit) lineEdit {
+	return lineEdit{before, after, placement.CompareLines(before, after), edits, placement.Change{What: "lines", WarmUp: DefaultWarmUp}}
+}
+
+// on returns the same edit, by name, of an inventory that other edits have changed since. New lines get other ids there.
+func (e lineEdit) on(lines *placement.Inventory) (lineEdit, error) {
+	if e.before == nil || e.before == lines {
+		return e, nil
+	}
+	editor := placement.NewEditor(lines)
+	for _, line := range slices.Concat(e.LinesRewired, e.LinesAdded) {
+		if _, err := editor.Add(e.after.Name(line), e.after.Place(line)); err != nil {
+			return e, err
+		}
+	}
+	for _, line := range e.LinesRetired {
+		if _, _, err := editor.Retire(e.after.Name(line)); err != nil {
+			return e, err
+		}
+	}
+	again := newLineEdit(lines, editor.Build(), slices.Clone(e.facts))
+	for i, edit := range again.facts {
+		again.facts[i].Line, _ = again.after.Lookup(e.after.Name(edit.Line))
+	}
+	again.why = e.why
+	return again, nil
+}
+
+// plan returns the epochs that the edit makes of those of the head that it is on.
+func (e lineEdit) plan(head *state.Head) (plan state.Plan, err error) {
+	if len(e.facts) > 0 {
+		plan.Facts = facts.EncodeEdits(e.facts)
+	}
+	if e.Empty() {
+		return plan, nil
+	}
+	if head.StagesLines() {
+		return plan, errStagesLines
+	}
+	plan.Edited, err = head.Newest().Edited(e.after, head.NextNumber(), head.FirstEditable(), e.why)
+	if staged := head.Staged(); staged != nil && err == nil {
+		plan.Staged, err = staged.Following(plan.Edited)
+	}
+	return plan, err
+}
+
+// check refuses an edit that no file could make. It rehearses a move only for a new region, since that takes a look at every line.
+func (e lineEdit) check(head *state.Head) error {
+	if e.Empty() {
+		return nil
+	}
+	plan, err := e.plan(head)
+	if err = cmp.Or(placement.CheckSpelling(e.before, e.after), err); err != nil {
+		return err
+	}
+	served, isNew := e.before.ByRegion(), false
+	for region := range e.after.ByRegion() {
+		isNew = isNew || served[region] == 0
+	}
+	if !isNew || !cmp.Or(plan.Staged, plan.Edited).Regional() {
+		return nil
+	}
+	constraints := placement.Constraints{Excluded: excluded(head)}
+	next, err := placement.NewDraft(plan.Edited, plan.Staged).Step(constraints)
+	if err == nil {
+		_, _, err = next.Finish(constraints.Excluded)
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package reports
+
+import (
+	"net/http"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A report names its committee's revision, and is held under the epoch of its window. If the committee's lines have
+// been edited since that revision, the report counts as missing for the new lines, and stands for the others.
+// So no edit depends on how soon collectors hear of it.
+
+// checkRevision refuses a report whose positions this replica cannot interpret.
+func checkRevision(active *state.ActiveEpoch, committee int, reported Key) *wire.Refusal {
+	if committee >= 0 {
+		if _, known := active.EditsSince(committee, reported.Epoch); known {
+			return nil
+		}
+	}
+	switch own := active.Revision(committee); {
+	case reported.Epoch > active.Number: // This replica may be the one that is behind.
+		return wire.Refuse(reported.Window, http.StatusTooEarly, "window %d is in epoch %d, not %d", reported.Window, own, reported.Epoch)
+	case reported.Epoch == own:
+		return wire.Refuse(reported.Window, http.StatusUnprocessableEntity, "this collector has no lines in epoch %d", own)
+	}
+	return Outdated(reported, active.Revision(committee))
+}
+
+// Outdated refuses a report that should have named another revision.
+func Outdated(reported Key, revision uint64) *wire.Refusal {
+	return wire.Refuse(reported.Window, http.StatusUnprocessableEntity, "window %d is in epoch %d, not %d: fetch the assignment", reported.Window, revision, reported.Epoch)
+}
+
+// held returns a window's reports, or nil. An edit that was slow to commit can change the epoch of a
+// window that has been reported on already. Those reports are then carried over. It needs s.mu.
+func (s *Store) held(key Key, active *state.ActiveEpoch) *window {
+	if s.windows[key] != nil || !active.IsEdit() {
+		return s.windows[key]
+	}
+	for former, old := range s.windows {
+		if former.Window != key.Window || former.Epoch > key.Epoch || old.activeEpoch.Move() != active.Move() {
+			continue
+		}
+		w := *old
+		w.activeEpoch, w.slots = active, make([]slot, len(old.slots))
+		for c, reports := range old.slots {
+			w.slots[c] = reports.relisted(old.activeEpoch.Committees[c].Lines, active.Committees[c].Lines)
+		}
+		delete(s.windows, former)
+		s.windows[key] = &w
+		break
+	}
+	return s.windows[key]
+}
+
+func (s slot) relisted(from, to []uint32) slot {
+	findings := s.findings
+	s.findings = nil
+	for _, f := range findings {
+		if f != nil {
+			f, _ = f.Relisted(from, to) // It was checked when it came.
+		}
+		s.findings = append(s.findings, f)
+	}
+	return s
+}

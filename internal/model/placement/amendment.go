@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"slices"
+)
+
+// An amendment is an inventory in the making. It shares with the one before it all that it does not change,
+// so it costs what it changes. It checks nothing.
+type amendment struct {
+	*Inventory
+	// newGroups has the nodes and regions that the inventory's indexes do not cover yet.
+	newGroups [levels]map[Place]uint32
+}
+
+func (v *Inventory) amend() *amendment {
+	next := *v
+	next.Listed = nil
+	next.names, next.active, next.placeOf, next.lives = v.names.fork(), slices.Clone(v.active), v.placeOf.fork(), v.lives.fork()
+	next.places, next.placeSizes, next.groupsOf = v.places.fork(), v.placeSizes.fork(), v.groupsOf.fork()
+	a := &amendment{Inventory: &next}
+	for level := range levels {
+		next.sizes[level], next.firstPlace[level], a.newGroups[level] = v.sizes[level].fork(), v.firstPlace[level].fork(), map[Place]uint32{}
+	}
+	return a
+}
+
+// addPlace takes a place that the inventory does not have.
+func (a *amendment) addPlace(place Place) uint32 {
+	id, groups := a.places.add(place), [levels]GroupID{noGroup, noGroup, noGroup}
+	for level := range levels {
+		if prefix, named := place.upTo(level); named {
+			groups[level] = GroupID(a.groupFor(level, prefix, id))
+		}
+	}
+	a.groupsOf.add(groups)
+	return a.placeSizes.add(0)
+}
+
+func (a *amendment) groupFor(level Level, prefix Place, place uint32) uint32 {
+	if level != Port { // A new place is always a new port.
+		group, known := a.newGroups[level][prefix]
+		if !known {
+			group, known = a.findGroup(level, prefix)
+		}
+		if known {
+			return group
+		}
+		a.newGroups[level][prefix] = uint32(a.sizes[level].len())
+	}
+	a.firstPlace[level].add(place)
+	return a.sizes[level].add(0)
+}
+
+// issue gives a name the next id. The line is not active until it is put somewhere.
+func (a *amendment) issue(name string) uint32 {
+	if a.Len() == 64*len(a.active) {
+		a.active = append(a.active, 0)
+	}
+	a.placeOf.add(0)
+	return a.names.add(name)
+}
+
+// put makes an issued line active at a place.
+func (a *amendment) put(line, place uint32) {
+	if a.Active(line) && a.placeOf.at(line) == place {
+		return
+	}
+	a.retire(line)
+	a.active.Add(line)
+	a.placeOf.set(line, place)
+	a.resize(place, 1)
+}
+
+func (a *amendment) retire(line uint32) {
+	if a.Active(line) {
+		a.active[line/64] &^= 1 << (line % 64)
+		a.resize(a.placeOf.at(line), -1)
+	}
+}
+
+func (a *amendment) resize(place uint32, by int32) {
+	a.count += int(by)
+	a.placeSizes.set(place, a.placeSizes.at(place)+by)
+	for level, group := range a.groupsOf.at(place) {
+		if sizes := &a.sizes[level]; group != noGroup {
+			sizes.set(uint32(group), sizes.at(uint32(group))+by)
+		}
+	}
+}
+
+// done returns the inventory. The amendment must not be used again.
+func (a *amendment) done() *Inventory {
+	a.nameIndex, a.placeIndex = a.nameIndex.upTo(a.Len()), a.placeIndex.upTo(a.places.len())
+	for level := range levels {
+		a.groupIndex[level] = a.groupIndex[level].upTo(a.sizes[level].len())
+	}
+	return a.Inventory
+}

@@ -1,0 +1,244 @@
+package placement
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// Edited returns the epoch, under a new number, with the lines of an inventory that was built on its own.
+// No line and no seat moves. If some should, as when a line is rewired to another port, the result is
+// [Change.Unfinished], and a move follows. why is its reason, unless e has unfinished work of its own.
+func (e *Epoch) Edited(inventory *Inventory, number uint64, first int64, why Change) (*Epoch, error) {
+	next := e.derive()
+	next.Number, next.Edit = number, Edit{Move: e.Move(), Epoch: number, First: first}
+	if !e.Change.Unfinished {
+		next.Change, next.Change.Learnt = why, e.Change.Learnt
+	}
+	return next, next.takeLines(e, inventory, nil)
+}
+
+// Following returns a staged move, edited as the epoch before it has just been.
+func (e *Epoch) Following(edited *Epoch) (*Epoch, error) {
+	next := e.derive()
+	next.Number, next.Edit = edited.Number+1, Edit{Move: e.Move(), Epoch: edited.Number, First: edited.Edit.First}
+	return next, next.takeLines(e, edited.Inventory, edited)
+}
+
+// Rebased returns a move that is yet to be staged, with the lines of the epoch that it now follows.
+// withdrawn lists the new lines that it was planned with, if their ids have gone to others since.
+func (e *Epoch) Rebased(base *Epoch, withdrawn []uint32, number uint64) (*Epoch, error) {
+	next := e.derive()
+	next.Number, next.Change.After = number, base.Number
+	if e.Inventory == base.Inventory {
+		return next, nil
+	}
+	if len(withdrawn) > 0 {
+		fewer, without := e.Inventory.amend(), e.derive()
+		for _, line := range withdrawn {
+			fewer.retire(line)
+		}
+		without.retireLines(e, fewer.done(), withdrawn)
+		e = without
+	}
+	return next, next.takeLines(e, base.Inventory, base)
+}
+
+// retireLines gives e, which was derived from base, an inventory in which some of its lines are retired.
+func (e *Epoch) retireLines(base *Epoch, inventory *Inventory, lines []uint32) {
+	e.Inventory, e.Committees = inventory, slices.Clone(base.Committees)
+	e.shareSeats(base)
+	e.linesOnce.Do(func() { e.homeOf = base.homeIndex().fork() })
+	e.rehouse(lines, slices.Repeat([]uint32{nowhere}, len(lines)))
+}
+
+// takeLines gives e, which was derived from base, another inventory. New lines go where like has them, if they can.
+func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, like *Epoch) (err error) {
+	if inventory.Count() == 0 {
+		return errors.New("no line would be left")
+	}
+	if e.Rule, err = fdr.DefaultParams(inventory.Count(), base.Rule.PerLine, base.Rule.Alpha()); err != nil {
+		return err
+	}
+	if _, err := fdr.NewRule(e.Rule); err != nil { // A lone clear fault must still alert among so many lines.
+		return err
+	}
+	d := CompareLines(base.Inventory, inventory)
+	e.retireLines(base, inventory, d.LinesRetired)
+	arrivals := e.newArrivals(slices.Concat(d.LinesAdded, d.LinesRewired))
+	e.rehouse(d.LinesAdded, arrivals.house(len(d.LinesAdded), like))
+
+	if e.Regional() && !maps.EqualFunc(base.Inventory.ByRegion(), inventory.ByRegion(), alikeInSize) {
+		e.Quotas, e.Change.Unfinished = nil, true
+	}
+	e.Change.Unfinished = e.Change.Unfinished || arrivals.astray() || e.drifted() > base.drifted()
+	return nil
+}
+
+// alikeInSize reports whether two counts of lines are on the same step of a scale that rises by slack.
+func alikeInSize(a, b int) bool {
+	step := func(lines int) int { return int(math.Log(float64(lines)) / math.Log(1+slack)) }
+	return step(a) == step(b)
+}
+
+// rehouse retires some lines, or gives new ones their committees. The lines are ascending.
+func (e *Epoch) rehouse(lines, homes []uint32) {
+	changes := map[uint32][]uint32{}
+	for i, line := range lines {
+		c := min(homes[i], e.homeOf.at(line)-1) // The other is nowhere.
+		changes[c] = append(changes[c], line)
+		e.homeOf.set(line, homes[i]+1)
+	}
+	for c, changed := range changes {
+		e.Committees[c].Lines = lineset.Xor(e.Committees[c].Lines, changed)
+	}
+}
+
+// drifted counts the open committees whose loads are too far from their region's mean.
+func (e *Epoch) drifted() (count int) {
+	loads := map[string][]int{}
+	for _, c := range e.open() {
+		loads[e.Committees[c].Region] = append(loads[e.Committees[c].Region], len(e.Committees[c].Lines))
+	}
+	for _, region := range loads {
+		_, floor, ceiling := loadBounds(sum(region, func(load int) int { return load }), len(region))
+		for _, load := range region {
+			if load < floor || load > ceiling {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// arrivals are the lines that an edit puts at some place. They are housed by the rules of any
+// step, in a model whose inventory has only them, so that the cost does not grow with the other lines.
+type arrivals struct {
+	epoch *Epoch
+	// lines has the real id of each of the model's lines.
+	lines  []uint32
+	model  *housing
+	takers map[string][]int
+}
+
+func (e *Epoch) newArrivals(lines []uint32) *arrivals {
+	v, few, placeIn := e.Inventory, new(Inventory).amend(), map[uint32]uint32{}
+	for _, line := range lines {
+		place := v.placeOf.at(line)
+		if _, known := placeIn[place]; !known {
+			placeIn[place] = few.addPlace(v.places.at(place))
+		}
+		few.put(few.issue(""), placeIn[place])
+	}
+	model := e.derive()
+	model.Inventory = few.done()
+	s := newStep(model, slices.Repeat([]uint32{nowhere}, len(lines)), Constraints{})
+	for c, committee := range e.Committees {
+		s.loads[c] = len(committee.Lines)
+	}
+	a := &arrivals{epoch: e, lines: lines, model: newHousing(s), takers: s.takers()}
+	if e.Whole && len(lines) > 0 {
+		a.findNeighbours(placeIn)
+	}
+	return a
+}
+
+// findNeighbours tells the model which committees have the other lines of its ports and nodes.
+func (a *arrivals) findNeighbours(placeIn map[uint32]uint32) {
+	v, h, nodeIn := a.epoch.Inventory, a.model, map[GroupID]GroupID{}
+	unseen, arriving := lineset.NewBitmap(v.places.len()), lineset.NewBitmap(v.Len())
+	for real, place := range placeIn {
+		if h.whole[place] = v.indivisible(real); h.whole[place] {
+			unseen.Add(real)
+		}
+		if node := v.groupsOf.at(real)[Node]; node != noGroup {
+			nodeIn[node] = h.node[place]
+		}
+	}
+	for real, groups := range v.groupsOf.all {
+		if _, wanted := nodeIn[groups[Node]]; wanted {
+			unseen.Add(real)
+		}
+	}
+	arriving.Add(a.lines...)
+	for line, real := range v.placeOf.all {
+		if !unseen.Has(real) || arriving.Has(line) {
+			continue
+		}
+		home := a.epoch.homeOf.at(line) - 1
+		if !a.takes(home, v.served(real, h.regional)) {
+			continue
+		}
+		if place, wanted := placeIn[real]; wanted {
+			h.home[place] = home
+		}
+		if node, wanted := nodeIn[v.groupsOf.at(real)[Node]]; wanted && !slices.Contains(h.nodeHomes[node], int(home)) {
+			h.nodeHomes[node] = append(h.nodeHomes[node], int(home))
+		}
+		if v.indivisible(real) { // One line tells where a port is.
+			unseen[real/64] &^= 1 << (real % 64)
+		}
+	}
+}
+
+func (a *arrivals) takes(committee uint32, region string) bool {
+	_, found := slices.BinarySearch(a.takers[region], int(committee))
+	return found
+}
+
+// house returns the committees of the first so many lines.
+func (a *arrivals) house(count int, like *Epoch) []uint32 {
+	h, homeless := a.model, map[string][]uint32{}
+	for line := range uint32(count) {
+		if like != nil {
+			if home := like.homeIndex().at(a.lines[line]) - 1; a.suits(line, home) {
+				h.homes[line] = home
+				h.loads[home]++
+				continue
+			}
+		}
+		homeless[h.regionOf(line)] = append(homeless[h.regionOf(line)], line)
+	}
+	for _, region := range slices.Sorted(maps.Keys(homeless)) {
+		takers := a.takers[region]
+		if len(takers) == 0 { // They wait there for the move that gives their region a committee.
+			open := h.open()
+			takers = []int{slices.MaxFunc(open, func(a, b int) int { return h.reachers(a, region) - h.reachers(b, region) })}
+		}
+		h.newDistrict(takers, len(homeless[region])).house(homeless[region])
+	}
+	return h.homes[:count]
+}
+
+// suits reports whether a committee takes the region of one of the model's lines, and has its port or node if any does.
+func (a *arrivals) suits(line, committee uint32) bool {
+	h := a.model
+	place := h.placeOf(line)
+	if !a.takes(committee, h.regionOf(line)) {
+		return false
+	}
+	if h.whole[place] && h.home[place] != nowhere {
+		return h.home[place] == committee
+	}
+	homes := h.nodeHomes[h.node[place]]
+	return len(homes) == 0 || slices.Contains(homes, int(committee))
+}
+
+// astray reports whether some line, once all are housed, is on a committee of another region, or apart from its port.
+func (a *arrivals) astray() bool {
+	h := a.model
+	for i, line := range a.lines {
+		home, place := a.epoch.homeOf.at(line)-1, h.placeOf(uint32(i))
+		if h.home[place] == nowhere {
+			h.home[place] = home
+		}
+		if !a.takes(home, h.regionOf(uint32(i))) || h.whole[place] && h.home[place] != home {
+			return true
+		}
+	}
+	return false
+}

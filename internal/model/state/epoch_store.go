@@ -1,0 +1,143 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"weak"
+
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// streamEpochs has an item for each epoch. The first is whole, as are all of 0.4.0 and earlier. Any other is its
+// difference from an earlier one. So an epoch is read by following its bases back to one that is whole, that
+// has a checkpoint (checkpoint.go), or that is in memory.
+
+// ErrNoEpoch says that an epoch has not been staged, or has expired.
+var ErrNoEpoch = errors.New("there is no epoch")
+
+func (c *change) storeDifference(number uint64, data []byte) {
+	c.tx.Append(streamEpochs, number, data)
+	c.head.Differences += len(data)
+}
+
+// epochReader reads epochs, and remembers them.
+type epochReader struct {
+	raftlog.Reader
+	known map[uint64]*placement.Epoch
+}
+
+func (r epochReader) read(wanted uint64) (*placement.Epoch, error) {
+	source, err := openEpochs(r, wanted)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := r.follow(&source, wanted)
+	if errors.Is(err, ErrLost) { // It may have come upon a bundle that has one of the epochs on its way.
+		epoch, err = r.follow(&source, wanted)
+	}
+	r.known[wanted] = epoch
+	return epoch, err
+}
+
+func (r epochReader) follow(source *epochSource, number uint64) (*placement.Epoch, error) {
+	var differences [][]byte
+	for r.known[number] == nil {
+		encoded, err := source.encoded(number)
+		if err != nil {
+			return nil, err
+		}
+		if base := placement.BaseOf(encoded); base != 0 && base < number {
+			differences, number = append(differences, encoded), base
+		} else if r.known[number], err = placement.UnmarshalEpoch(encoded); err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(differences)
+	return r.known[number].After(differences...)
+}
+
+// loadEpochs reads those that the setup and the chain locate.
+func (h *Head) loadEpochs(r raftlog.Reader) error {
+	tenures := slices.Concat(h.Earlier, h.Tenures[:], h.Coming)
+	slices.SortFunc(tenures, func(a, b Tenure) int { return cmp.Compare(a.Epoch, b.Epoch) }) // Each is then the base of the next.
+	reader, loaded := epochReader{r, map[uint64]*placement.Epoch{}}, map[Tenure]*ActiveEpoch{}
+	for _, tenure := range tenures {
+		if tenure.Epoch == 0 {
+			continue
+		}
+		epoch, err := reader.read(tenure.Epoch)
+		if err != nil {
+			return err
+		}
+		if edited := reader.known[epoch.Edit.Epoch]; edited != nil { // A staged move has the same lines.
+			epoch.Inventory = edited.Inventory
+		}
+		if loaded[tenure], err = activeEpoch(epoch, tenure.First); err != nil {
+			return err
+		}
+	}
+	h.Current, h.Next = loaded[h.Tenures[0]], loaded[h.Tenures[1]]
+	for _, tenure := range h.Earlier {
+		h.earlier = append(h.earlier, loaded[tenure])
+	}
+	for _, tenure := range h.Coming {
+		h.coming = append(h.coming, loaded[tenure])
+	}
+	return nil
+}
+
+// Epoch returns an epoch by its number, unless all its windows have expired. One that has been over for long
+// is decoded anew, unless the caller still holds the one before it.
+func (s *Store) Epoch(number uint64) (*placement.Epoch, error) {
+	head, known := s.Head(), map[uint64]*placement.Epoch{}
+	if last := s.lastRead.Load(); last != nil {
+		if epoch := last.Value(); epoch != nil {
+			known[epoch.Number] = epoch
+		}
+	}
+	for _, over := range head.recent {
+		known[over.Number] = over.Epoch
+	}
+	for active := range head.Epochs {
+		known[active.Number] = active.Epoch
+	}
+	if epoch := known[number]; epoch != nil {
+		return epoch, nil
+	}
+	epoch, err := view(s, func(r raftlog.Reader) (*placement.Epoch, error) { return epochReader{r, known}.read(number) })
+	s.lastRead.Store(new(weak.Make(epoch)))
+	return epoch, err
+}
+
+// EpochHeading returns an epoch's number, rule and reason, without its lines.
+func (s *Store) EpochHeading(number uint64) (*placement.Epoch, error) {
+	return view(s, func(r raftlog.Reader) (*placement.Epoch, error) {
+		encoded, err := (&epochSource{Reader: r}).encoded(number)
+		if err != nil {
+			return nil, err
+		}
+		return placement.ReadHeading(encoded)
+	})
+}
+
+// LinesIn lists the lines that were active in the epoch of a decided window. It reads nothing, unless that epoch is of 0.4.0 or earlier.
+func (s *Store) LinesIn(number uint64) ([]uint32, error) {
+	inventory := s.Head().Newest().Inventory
+	wasActive, known := inventory.ActiveIn(number)
+	if !known {
+		epoch, err := s.Epoch(number)
+		if err != nil {
+			return nil, err
+		}
+		return epoch.Inventory.ActiveIDs(), nil
+	}
+	lines := make([]uint32, 0, inventory.Count())
+	for line := range uint32(inventory.Len()) {
+		if wasActive(line) {
+			lines = append(lines, line)
+		}
+	}
+	return lines, nil
+}

@@ -1,0 +1,114 @@
+package state
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A large command would hold up the windows that follow it in the log. So it is sent as small
+// pieces, between which windows can pass. They do nothing until one last command assembles them.
+
+const (
+	pieceSize = 1 << 20
+	// uploadLife is how long pieces wait for their Assemble.
+	uploadLife = 30 * time.Minute
+
+	// tableUploads has the window in which each upload began. tablePieces is by upload plus index.
+	tableUploads table = "upload/"
+	tablePieces  table = "piece/"
+	// mostPieces is how far apart the ids of uploads are.
+	mostPieces = 1 << 16
+)
+
+// InPieces returns commands that, committed in order, do what one does. None is much larger than a MiB.
+func InPieces(command Command) ([]Command, error) {
+	encoded, err := Encode(command)
+	if err != nil || len(encoded) <= pieceSize {
+		return []Command{command}, err
+	}
+	var all []Command
+	upload := rand.Uint64() >> 1 &^ (mostPieces - 1)
+	for data := range slices.Chunk(encoded, pieceSize) {
+		all = append(all, &Piece{Upload: upload, Index: uint64(len(all)), data: data})
+	}
+	return append(all, &Assemble{Upload: upload, Size: len(encoded), Topics: topics(command)}), nil
+}
+
+// Piece stores a part of a command.
+type Piece struct {
+	Upload uint64 `json:"upload"`
+	Index  uint64 `json:"index"`
+	data   []byte
+}
+
+// Kind implements Command.
+func (*Piece) Kind() Kind { return 1722 }
+
+func (p *Piece) bulk() *[]byte { return &p.data }
+
+func (p *Piece) apply(c *change) ([]byte, error) {
+	c.tx.Set(tablePieces.key(p.Upload+p.Index), p.data)
+	if p.Index > 0 {
+		return nil, nil
+	}
+	return nil, errors.Join(c.dropAbandonedUploads(), c.save(tableUploads.key(p.Upload), c.head.Last))
+}
+
+func (c *change) dropAbandonedUploads() error {
+	var abandoned []uint64
+	err := tableUploads.scan(c.tx, 0, 1<<63, false, func(upload uint64, row []byte) (bool, error) {
+		var began int64
+		err := decodeRow(row, &began)
+		if began < c.head.Last-int64(uploadLife/c.head.Schedule.Window) {
+			abandoned = append(abandoned, upload)
+		}
+		return true, err
+	})
+	for i := 0; i < len(abandoned) && err == nil; i++ {
+		_, err = c.takeUpload(abandoned[i], 0)
+	}
+	return err
+}
+
+// takeUpload deletes an upload's pieces, and returns them joined.
+func (c *change) takeUpload(upload uint64, size int) ([]byte, error) {
+	var keys []uint64
+	joined := make([]byte, 0, size)
+	err := tablePieces.scan(c.tx, upload, upload+mostPieces, false, func(key uint64, data []byte) (bool, error) {
+		keys, joined = append(keys, key), append(joined, data...)
+		return true, nil
+	})
+	for _, key := range keys {
+		c.tx.Delete(tablePieces.key(key))
+	}
+	c.tx.Delete(tableUploads.key(upload))
+	return joined, err
+}
+
+// Assemble applies the command that an upload's pieces make up. Even if that is refused, the pieces are gone.
+type Assemble struct {
+	Upload uint64 `json:"upload"`
+	Size   int    `json:"size"`
+	// Topics are those of the command, for the guard against late attempts.
+	Topics []Kind `json:"topics"`
+}
+
+// Kind implements Command.
+func (*Assemble) Kind() Kind { return 1723 }
+
+func (a *Assemble) apply(c *change) ([]byte, error) {
+	encoded, err := c.takeUpload(a.Upload, a.Size)
+	if err != nil {
+		return nil, err
+	}
+	if len(encoded) != a.Size {
+		return refuse("only %d of the change's %d bytes have arrived", len(encoded), a.Size)
+	}
+	command, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return command.apply(c)
+}
