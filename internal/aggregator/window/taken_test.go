@@ -228,6 +228,21 @@ func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
 	}
 }
 
+// The collectors find two different aggregators, at any time between the leader's calls.
+func TestReportsThatADetourSplitsAreFetchedAtOnce(t *testing.T) {
+	for after := 1500 * ms; after < 2500*ms; after += 200 * ms {
+		scenario(t, func(t *testing.T, r *rig) {
+			holders := []uint64{r.loseOwners(1), r.leader.Load()}
+			for seat := range seats {
+				r.post(0, seat, after, weakFault(), holders[min(seat/3, 1)])
+			}
+			if got := r.result(); got.BlindLines > 0 || len(got.Alerts) != committees || got.took > after+400*ms {
+				t.Errorf("with reports after %v: %v", after, got)
+			}
+		})
+	}
+}
+
 func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.loseOwners(3)

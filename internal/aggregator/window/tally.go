@@ -242,12 +242,9 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	detoured := t.awaitsDetour(m, lastCall)
 	lacking = lacking || detoured
 	switch {
-	case heard && detoured:
-		if m.now.Sub(t.calledAt) < repeat {
-			return nil
-		}
+	case heard && detoured && m.now.Sub(t.calledAt) >= repeat:
 		t.calledAt = m.now
-	case !lacking && !t.recovering(m), heard && (answered && !mendable || waited):
+	case !lacking && !t.recovering(m), heard && !detoured && (answered && !mendable || waited):
 		t.phase, t.endedAt = t.phase+1, m.now
 		return nil
 	case !called && !m.now.Before(lastCall):
