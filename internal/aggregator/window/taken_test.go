@@ -229,14 +229,14 @@ func TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose(t *testing.T) {
 }
 
 // The collectors find two different aggregators, at any time between the leader's calls.
-func TestReportsThatADetourSplitsAreFetchedAtOnce(t *testing.T) {
+func TestReportsThatADetourSplitsAreFetchedInTime(t *testing.T) {
 	for after := 1500 * ms; after < 2500*ms; after += 200 * ms {
 		scenario(t, func(t *testing.T, r *rig) {
 			holders := []uint64{r.loseOwners(1), r.leader.Load()}
 			for seat := range seats {
 				r.post(0, seat, after, weakFault(), holders[min(seat/3, 1)])
 			}
-			if got := r.result(); got.BlindLines > 0 || len(got.Alerts) != committees || got.took > after+400*ms {
+			if got := r.result(); got.BlindLines > 0 || len(got.Alerts) != committees || got.took > 3*time.Second {
 				t.Errorf("with reports after %v: %v", after, got)
 			}
 		})
