@@ -307,3 +307,25 @@ func TestJustAfterAnOutageASetFetchesTheReportsThatWentElsewhere(t *testing.T) {
 		}
 	})
 }
+
+// A silent seat keeps line 7 in doubt. Collectors drop their reports a minute after the horizon.
+func TestAListThatIsHeldToTheHorizonKeepsItsWeakFaultsUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, wire.Schedule{Window: 3 * time.Second}, 20*time.Second, func(t *testing.T, r *rig) {
+		first, horizon := r.window, time.Duration(r.schedule.Horizon())*r.schedule.Window
+		r.nodes[2].weakBudget.Store(0)
+		r.prompt(1, weakFault())
+		for seat := range seats - 1 {
+			r.send(0, seat, 0, []fdr.Report{strong(7), normal}[seat/(need-1)])
+		}
+		r.at(horizon+time.Second, func() { r.elect(2) })
+		r.at(horizon+time.Minute, func() { r.locked(func() { clear(r.reports) }) })
+		for r.window++; r.window < first+r.schedule.Horizon()+25; r.window++ {
+			r.prompt(0, normal)
+		}
+		r.window = first
+		if got := r.result(); len(got.found()) != committees-1 || got.final < horizon || got.final > horizon+time.Minute {
+			t.Error(got)
+		}
+	})
+}

@@ -211,7 +211,8 @@ func (u *Uplink) submit(report *pending) {
 	}
 	u.pending = slices.Insert(u.pending, at, report)
 	if a := u.Assignment(); a != nil {
-		u.forget(report.window - a.Schedule().Horizon())
+		// A list that is held to the horizon is ranked just after it, and the leader may have to pull its reports again for that.
+		u.forget(report.window - a.Schedule().Horizon() - max(3, int64(time.Minute/a.Schedule().Window)))
 	}
 	u.deliver(report)
 }

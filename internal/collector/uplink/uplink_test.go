@@ -88,7 +88,7 @@ func TestAnOutageKeepsReportsWithinTheHorizon(t *testing.T) {
 		c.wantLinks("")
 		var kept []int64
 		for w := range int64(200) {
-			if c.send(w + 1); w+1 > 200-90 {
+			if c.send(w + 1); w+1 > 200-90-6 { // The horizon, and a minute.
 				kept = append(kept, w+1)
 			}
 		}
