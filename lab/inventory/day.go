@@ -23,9 +23,10 @@ import (
 
 // day commits a day's changes to a real log with one voter, as fast as it can, and times restarts before and after.
 type day struct {
-	Lines int `default:"20000000"`
-	Rate  int `default:"250" help:"Addresses a second. Each second's are one command."`
-	Hours int `default:"24"`
+	Lines     int  `default:"20000000"`
+	Rate      int  `default:"250" help:"Addresses a second. Each second's are one command."`
+	Hours     int  `default:"24"`
+	Scattered bool `help:"Change random lines, and not each in turn. That writes 60 times as much, for the same table."`
 }
 
 func (d day) Run() error {
@@ -47,10 +48,14 @@ func (d day) Run() error {
 	restart()
 	run(func(commit func(state.Command)) {
 		var took []int64
-		for range d.Hours * 3600 {
+		for second := range d.Hours * 3600 {
 			edits := make([]facts.Edit, d.Rate)
 			for i := range edits {
-				edits[i] = facts.Edit{Line: random.Uint32N(uint32(d.Lines)), Patch: patch(random.IntN(2 * d.Lines))}
+				line := (second*d.Rate + i) % d.Lines
+				if d.Scattered {
+					line = random.IntN(d.Lines)
+				}
+				edits[i] = facts.Edit{Line: uint32(line), Patch: patch(random.IntN(2 * d.Lines))}
 			}
 			began := time.Now()
 			commit(&state.Amend{Edits: facts.EncodeEdits(edits)})

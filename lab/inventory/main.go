@@ -3,6 +3,7 @@
 //	go run ./lab/inventory lag    false alerts, by how late a new address is heard of
 //	go run ./lab/inventory load   windows' latency, on a real cluster
 //	go run ./lab/inventory day    restarts after a day of changes
+//	go run ./lab/inventory probes the FDP of real collectors
 package main
 
 import (
@@ -11,9 +12,10 @@ import (
 
 func main() {
 	var commands struct {
-		Lag  lag  `cmd:""`
-		Day  day  `cmd:""`
-		Load load `cmd:""`
+		Lag    lag    `cmd:""`
+		Day    day    `cmd:""`
+		Probes probes `cmd:""`
+		Load   load   `cmd:""`
 	}
 	parsed := kong.Parse(&commands)
 	parsed.FatalIfErrorf(parsed.Run())

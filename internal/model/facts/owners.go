@@ -35,11 +35,18 @@ func NewIndex(t *Table) *Index {
 		size += pageLines
 	}
 	x := &Index{seed: maphash.MakeSeed(), first: make([]uint32, 1<<bits.Len(uint(size/4)))}
+	// Each chain's head misses the processor's cache. In a tight loop, those misses overlap.
+	batch := make([]entry, 0, 1024)
 	for line, r := range t.rows {
+		if len(batch) == cap(batch) {
+			x.add(batch...)
+			batch = batch[:0]
+		}
 		if r.competes() {
-			x.add(line, r.address.ip())
+			batch = append(batch, entry{line, x.chain(r.address.ip())})
 		}
 	}
+	x.add(batch...)
 	return x
 }
 
@@ -54,10 +61,16 @@ func (x *Index) after(line uint32) *uint32 {
 	return &x.next[line/linksPerBlock][line%linksPerBlock]
 }
 
-func (x *Index) add(line uint32, ip [16]byte) {
-	chain := x.chain(ip)
-	*x.after(line), *chain = *chain, line+1
-	x.size++
+type entry struct {
+	line  uint32
+	chain *uint32
+}
+
+func (x *Index) add(entries ...entry) {
+	for _, e := range entries {
+		*x.after(e.line), *e.chain = *e.chain, e.line+1
+	}
+	x.size += len(entries)
 }
 
 // A move is a change in what a line claims. A zero address is none.
@@ -102,7 +115,7 @@ func (x *Index) relink(concerned map[[16]byte]bool, moves map[uint32]move) {
 	}
 	for line, m := range moves {
 		if m.to != (Address{}) {
-			x.add(line, m.to.ip())
+			x.add(entry{line, x.chain(m.to.ip())})
 		}
 	}
 }
