@@ -24,9 +24,9 @@ import (
 // day commits a day's changes to a real log with one voter, as fast as it can, and times restarts before and after.
 type day struct {
 	Lines     int  `default:"20000000"`
-	Rate      int  `default:"250" help:"Addresses a second. Each second's are one command."`
+	Rate      int  `default:"250" help:"Addresses a second. Each minute's are one command."`
 	Hours     int  `default:"24"`
-	Scattered bool `help:"Change random lines, and not each in turn. That writes 60 times as much, for the same table."`
+	Scattered bool `help:"Change random lines, and not each in turn. That writes far more, for the same table."`
 }
 
 func (d day) Run() error {
@@ -48,10 +48,10 @@ func (d day) Run() error {
 	restart()
 	run(func(commit func(state.Command)) {
 		var took []int64
-		for second := range d.Hours * 3600 {
-			edits := make([]facts.Edit, d.Rate)
+		for minute := range d.Hours * 60 {
+			edits := make([]facts.Edit, 60*d.Rate)
 			for i := range edits {
-				line := (second*d.Rate + i) % d.Lines
+				line := (minute*len(edits) + i) % d.Lines
 				if d.Scattered {
 					line = random.IntN(d.Lines)
 				}
@@ -61,7 +61,7 @@ func (d day) Run() error {
 			commit(&state.Amend{Edits: facts.EncodeEdits(edits)})
 			took = append(took, time.Since(began).Milliseconds())
 		}
-		summarise("a second's changes", took)
+		summarise("a minute's changes", took)
 	})
 	restart()
 	return nil

@@ -81,6 +81,7 @@ func (l load) Run() error {
 		end()
 		editing.Wait()
 	}
+	fmt.Println("in order:", calm, busy)
 	summarise("a calm window's latency", calm)
 	summarise("with changes", busy)
 	summarise("an edit's answer", answers)

@@ -26,6 +26,15 @@ func BenchmarkTable(b *testing.B) {
 			NewIndex(table)
 		}
 	})
+	b.Run("10000 new lines", func(b *testing.B) {
+		grown, index, edits, line := table, NewIndex(table), make([]Edit, 10_000), uint32(lines)
+		for b.Loop() {
+			for i := range edits {
+				edits[i], line = Edit{Line: line, Patch: numbered(line)}, line+1
+			}
+			grown = must.Get(grown.Amend(index, grown.Header().Revision+1, edits)).Table
+		}
+	})
 	b.Run("250 addresses", func(b *testing.B) {
 		index, edits := NewIndex(table), make([]Edit, 250)
 		for b.Loop() {

@@ -21,12 +21,18 @@ import (
 type Index struct {
 	seed  maphash.Seed
 	first []uint32 // by chain
-	// next is by line. It is in blocks so that it grows without being copied.
-	next [][]uint32
-	size int
+	// The lines are in blocks so that the index grows without being copied.
+	blocks []*block
+	size   int
 }
 
-const linksPerBlock = 1 << 12
+const blockLines = 1 << 12
+
+type block struct {
+	next [blockLines]uint32
+	// tag is another byte of the hash. It spares reading the rows of nearly all other addresses in a chain.
+	tag [blockLines]byte
+}
 
 // NewIndex reads a whole table.
 func NewIndex(t *Table) *Index {
@@ -43,32 +49,39 @@ func NewIndex(t *Table) *Index {
 			batch = batch[:0]
 		}
 		if r.competes() {
-			batch = append(batch, entry{line, x.chain(r.address.ip())})
+			batch = append(batch, entry{line, x.slot(r.address.ip())})
 		}
 	}
 	x.add(batch...)
 	return x
 }
 
-func (x *Index) chain(ip [16]byte) *uint32 {
-	return &x.first[maphash.Comparable(x.seed, ip)&uint64(len(x.first)-1)]
+// A slot is where an IP address belongs.
+type slot struct {
+	chain *uint32
+	tag   byte
 }
 
-func (x *Index) after(line uint32) *uint32 {
-	for int(line/linksPerBlock) >= len(x.next) {
-		x.next = append(x.next, make([]uint32, linksPerBlock))
-	}
-	return &x.next[line/linksPerBlock][line%linksPerBlock]
+func (x *Index) slot(ip [16]byte) slot {
+	hash := maphash.Comparable(x.seed, ip)
+	return slot{&x.first[hash&uint64(len(x.first)-1)], byte(hash >> 56)}
 }
+
+func (x *Index) after(line uint32) *uint32 { return &x.blocks[line/blockLines].next[line%blockLines] }
+
+func (x *Index) tag(line uint32) *byte { return &x.blocks[line/blockLines].tag[line%blockLines] }
 
 type entry struct {
-	line  uint32
-	chain *uint32
+	line uint32
+	slot
 }
 
 func (x *Index) add(entries ...entry) {
 	for _, e := range entries {
-		*x.after(e.line), *e.chain = *e.chain, e.line+1
+		for int(e.line/blockLines) >= len(x.blocks) {
+			x.blocks = append(x.blocks, new(block))
+		}
+		*x.after(e.line), *x.tag(e.line), *e.chain = *e.chain, e.tag, e.line+1
 	}
 	x.size += len(entries)
 }
@@ -78,11 +91,10 @@ type move struct{ from, to Address }
 
 // follow enters the moves that a draft has made, and settles who owns each address that they concern.
 func (x *Index) follow(d *Draft, moves map[uint32]move) {
-	concerned := make(map[[16]byte]bool, 2*len(moves))
+	concerned := make(map[[16]byte]bool, len(moves))
 	for _, m := range moves {
-		concerned[m.from.ip()], concerned[m.to.ip()] = true, true
+		concerned[m.from.ip()] = true
 	}
-	delete(concerned, [16]byte{})
 	const longestChains = 8
 	if x.size+len(moves) > longestChains*len(x.first) {
 		d.open(noPage)
@@ -90,21 +102,32 @@ func (x *Index) follow(d *Draft, moves map[uint32]move) {
 	} else {
 		x.relink(concerned, moves)
 	}
+	for _, m := range moves {
+		concerned[m.to.ip()] = true
+	}
+	delete(concerned, [16]byte{})
+	var claims []claim
 	for ip := range concerned {
-		var claims []claim
-		for link := *x.chain(ip); link != 0; link = *x.after(link - 1) {
+		at := x.slot(ip)
+		claims = claims[:0]
+		for link := *at.chain; link != 0; link = *x.after(link - 1) {
+			if *x.tag(link - 1) != at.tag {
+				continue
+			}
 			if r := d.row(link - 1); r.address.ip() == ip {
 				claims = append(claims, claim{link - 1, r})
 			}
 		}
-		d.settle(claims)
+		if len(claims) > 1 || len(claims) == 1 && claims[0].takenBy != 0 {
+			d.settle(claims)
+		}
 	}
 }
 
-// relink walks each address's chain once, however many of the lines behind one gateway move.
-func (x *Index) relink(concerned map[[16]byte]bool, moves map[uint32]move) {
-	for ip := range concerned {
-		for link := x.chain(ip); *link != 0; {
+// relink walks the chain of each address that was left once, however many of the lines behind one gateway move.
+func (x *Index) relink(left map[[16]byte]bool, moves map[uint32]move) {
+	for ip := range left {
+		for link := x.slot(ip).chain; *link != 0; {
 			if _, moved := moves[*link-1]; moved {
 				*link = *x.after(*link - 1)
 				x.size--
@@ -115,7 +138,7 @@ func (x *Index) relink(concerned map[[16]byte]bool, moves map[uint32]move) {
 	}
 	for line, m := range moves {
 		if m.to != (Address{}) {
-			x.add(entry{line, x.chain(m.to.ip())})
+			x.add(entry{line, x.slot(m.to.ip())})
 		}
 	}
 }

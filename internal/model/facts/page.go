@@ -28,12 +28,15 @@ func (p page) cells(yield func(uint32, string) bool) {
 }
 
 func (p page) cell(wanted uint32) string {
-	for i, cell := range p.cells {
-		if i == wanted {
-			return cell
+	in := cursor{text: string(p)}
+	for in.number(); wanted > 0 && in.text != ""; wanted-- {
+		if size := int(in.text[0]); size < min(0x80, len(in.text)) { // Nearly all are this short.
+			in.text = in.text[1+size:]
+		} else {
+			in.counted()
 		}
 	}
-	return ""
+	return in.counted()
 }
 
 // A row is all that is kept of a line.
