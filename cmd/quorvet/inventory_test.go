@@ -18,6 +18,12 @@ func TestInventoryCommands(t *testing.T) {
 		{"inventory put -", "line,ping_limit\nline-1,5\n", "1 changed"},
 		{"inventory list --search acme", "", "customer==Acme"},
 		{"inventory export --line line-1", "", ",192.0.2.1,5,'=Acme\n"},
+		{"inventory put -", "line,node,address\nnew,olt-9,192.0.2.1\n", "1 added"},
+		{"inventory list --line line-1", "", "its address was given to new"},
+		{"inventory retire new nobody", "", `error: retire 2: there is no line "nobody"`},
+		{"inventory retire new line-2 " + c.Dir, "", "2 retired"},
+		{"inventory retire new", "", "0 retired"},
+		{"inventory list --address 192.0.2.1 --json", "", `"labels":{"customer":"=Acme"}}`},
 	} {
 		c.expect(step[0], step[1], step[2])
 	}

@@ -66,6 +66,8 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 		id, known := before.Lookup(row.Line)
 		if known = known && before.Active(id); known {
 			was = before.Place(id)
+		} else { // Its id may have been that of a line which 0.4.0 staged, and which was cancelled.
+			row.Address = cmp.Or(row.Address, new(facts.Address))
 		}
 		placed := !known || row.Placed(was) != was
 		if edited = edited || placed; placed {

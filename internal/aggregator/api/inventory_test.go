@@ -126,3 +126,13 @@ func TestLinesAreFoundByTheirFacts(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLineInheritsNoAddressFromOneThatAnOldReleaseOnlyStaged(t *testing.T) {
+	t.Parallel()
+	lines := placement.SyntheticInventory(2)
+	lines.Listed = must.Get(placement.ReadInventory(strings.NewReader("line,address\nA,\nB,\ncancelled,192.0.2.1\n"), nil)).Listed
+	c := start(t, apitest.Options{Inventory: lines})
+	ana := newCaller(t, c, 0, identity.Editor)
+	ana.put(200, `{"line":"new"}`)
+	same(t, "the new line", ana.get(200, "/v1/inventory?line=new"), `{"items":[{"line":"new"}]}`+"\n")
+}

@@ -12,6 +12,9 @@ func (u *Uplink) onFacts(l *link, body []byte) error {
 	if err := json.Unmarshal(body, &facts); err != nil {
 		return err
 	}
+	if u.config.NoFacts {
+		facts.Lines = nil
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if amended := u.Assignment().Amended(facts); amended != nil {

@@ -43,6 +43,9 @@ type Config struct {
 	Why func(window int64, line string) []wire.Reason
 	// WarmsUp says that the collector sends warm-up reports, so that a change waits for them however slow the first is.
 	WarmsUp bool
+	// NoFacts says that the collector has no use for changes to its lines' addresses and ping limits. A simulated
+	// fleet sets it, since one process cannot keep a copy of those for each of thousands of collectors.
+	NoFacts bool
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }

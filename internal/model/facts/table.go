@@ -80,6 +80,9 @@ func (t *Table) Pages() iter.Seq2[uint32, string] {
 	}
 }
 
+// Empty reports whether no line has ever had a fact.
+func (t *Table) Empty() bool { return t == nil || t.pages.Cap() == 0 }
+
 // Page returns one of the Pages.
 func (t *Table) Page(number uint32) string { return string(t.page(number)) }
 

@@ -18,13 +18,10 @@ func (d *decoder) facts(version byte, v *Inventory) (*facts.Table, error) {
 }
 
 // columnsOfFacts reads those of the formats that had no labels, so that no Put can fail.
+// A retired line keeps its address, which any later claim displaces.
 func (d *decoder) columnsOfFacts(version byte, v *Inventory) *facts.Table {
 	listed := facts.NewDraft()
-	put := func(line uint32, patch facts.Patch) {
-		if _ = listed.Put(line, patch); !v.Active(line) {
-			listed.Retire(line)
-		}
-	}
+	put := func(line uint32, patch facts.Patch) { _ = listed.Put(line, patch) }
 	if version >= addressVersion {
 		var address facts.Address
 		for line := range uint32(d.number(v.Len())) {

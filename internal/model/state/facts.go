@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -76,14 +77,25 @@ func (c *change) amend(edits []facts.Edit) error {
 }
 
 // adoptFacts replaces the whole table with one that came in an epoch: the cluster's first, or one of 0.4.0 or earlier.
-func (c *change) adoptFacts(listed *facts.Table) error {
+func (c *change) adoptFacts(listed *facts.Table, epoch *ActiveEpoch) error {
 	for number := range c.head.Facts.Pages() {
 		if listed.Page(number) == "" {
 			c.tx.Delete(tableFacts.key(uint64(number)))
 		}
 	}
-	c.head.Facts, *c.owners = listed, *facts.NewIndex(listed)
+	c.head.Facts, *c.owners = listed, *indexFacts(listed, epoch)
 	return c.storeFacts()
+}
+
+// indexFacts returns a table's index. If there are any facts, it also builds the index of names meanwhile.
+// That takes seconds at 20 million lines, for which the first edit of an address cannot wait.
+func indexFacts(known *facts.Table, epoch *ActiveEpoch) *facts.Index {
+	var naming sync.WaitGroup
+	defer naming.Wait()
+	if !known.Empty() && epoch != nil {
+		naming.Go(func() { epoch.Inventory.Lookup("") })
+	}
+	return facts.NewIndex(known)
 }
 
 func (c *change) storeFacts() error {

@@ -105,7 +105,7 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if err := errors.Join(head.loadFacts(r), head.loadRevisions(r), load(r, keyTallies, &head.tallies)); err != nil {
 		return err
 	}
-	s.owners = facts.NewIndex(head.Facts)
+	s.owners = indexFacts(head.Facts, head.Current)
 	blind, err := lastBase(r, head.Last, math.MaxInt32)
 	s.head, s.blind = head, blind
 	return errors.Join(err, s.loadPosition(r))

@@ -43,6 +43,9 @@ func (a *Assignment) Amended(f Facts) *Assignment {
 	if amended.Revision, amended.fetched = f.To, cmp.Or(a.fetched, a); a.Next != nil {
 		amended.Next = new(*a.Next)
 	}
+	if len(f.Lines) == 0 {
+		return &amended
+	}
 	for _, d := range amended.Duties() {
 		d.Addresses, d.PingLimits = slices.Clone(d.Addresses), slices.Clone(d.PingLimits)
 		d.Displaced = slices.DeleteFunc(slices.Clone(d.Displaced), func(name string) bool { _, told := byName[name]; return told })

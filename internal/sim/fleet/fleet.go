@@ -135,7 +135,7 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
 	m.folder = own
-	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses(), First: own.First}
+	link := uplink.Config{Credentials: own.Credentials, Seeds: own.Addresses(), First: own.First, NoFacts: true}
 	link.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialer.dial(ctx, id, address) }
 	if logs {
 		link.Logger = f.logger.With("collector", m.name)
