@@ -15,8 +15,8 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// grow adds so many lines, and plays the last window without them.
-func grow(t *testing.T, c *incidentstest.Cluster, added int, faulty []uint32) {
+// withMore returns the inventory's file with so many more lines.
+func withMore(c *incidentstest.Cluster, added int) string {
 	current := c.Head().Current.Epoch
 	var file strings.Builder
 	file.WriteString("line,region,node,port\n")
@@ -27,7 +27,12 @@ func grow(t *testing.T, c *incidentstest.Cluster, added int, faulty []uint32) {
 	for n := range added {
 		fmt.Fprintf(&file, "added-%d,,,\n", n)
 	}
-	c.Must(t, statetest.ChangeLines(c.Head(), file.String())...)
+	return file.String()
+}
+
+// grow adds so many lines, and plays the last window without them.
+func grow(t *testing.T, c *incidentstest.Cluster, added int, faulty []uint32) {
+	c.Must(t, statetest.ChangeLines(c.Head(), withMore(c, added))...)
 	c.Play(1, faulty...)
 }
 
@@ -66,6 +71,10 @@ func TestANewLeaderKnowsThatLinesWhichWentBlindLongAgoHadVerdicts(t *testing.T) 
 		stop := c.Lead()
 		for dark := range 13 {
 			if dark == 12 {
+				c.Must(t, statetest.ChangeLines(c.Head(), withMore(c, 5))...) // The old windows are of another epoch.
+				for range 35 {
+					c.Decide(nil, incidentstest.Lines(0, 11, 1), nil)
+				}
 				stop()
 				c.Lead()
 			}

@@ -106,3 +106,24 @@ func TestACutAndSilencedWorkPageOnceThroughADayOfEdits(t *testing.T) {
 		}
 	}
 }
+
+func TestASilenceCoversTheLinesThatComeIntoItsPlaceAndNotThoseThatLeave(t *testing.T) {
+	t.Parallel()
+	s := newTown(t)
+	town := s.epoch.Inventory
+	s.silences = silenceOf(incident.Place{Node: "olt-0", Port: "p0"})
+	s.play(1, seen{})
+	s.edit(placement.SyntheticInventory(642), func(line uint32, at *placement.Place) bool {
+		switch line {
+		case 0:
+			*at = town.Place(16)
+		case 16, 17, 640, 641:
+			*at = town.Place(0)
+		default:
+			*at = town.Place(line)
+		}
+		return true
+	})
+	s.play(1, seen{clear: append(span(0, 32), 640, 641)})
+	s.expect("fault open critical port north/olt-0/p1 15", "fault open critical port north/olt-0/p0 19")
+}

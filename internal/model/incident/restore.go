@@ -43,12 +43,13 @@ func (t *Tracker) Glimpse(old *wire.Record) {
 		return
 	}
 	ids := t.topology.Len()
-	if old.Epoch != t.epoch.Number { // Loading its inventory would delay pages. It had every id up to the last that it lists.
-		if ids = 0; len(old.Blind) > 0 {
-			ids = int(old.Blind[len(old.Blind)-1])
+	if old.Epoch != t.epoch.Number {
+		wasActive, known := t.topology.ActiveIn(old.Epoch)
+		if !known {
+			return
 		}
-		if len(old.Alerts) > 0 {
-			ids = max(ids, int(old.Alerts[len(old.Alerts)-1].Line))
+		for ids > 0 && !wasActive(uint32(ids-1)) { // The lines that have come since have the highest ids.
+			ids--
 		}
 	}
 	t.history.measure(lineset.SetOf(old.Blind...).Bitmap(), ids)

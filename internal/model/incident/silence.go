@@ -65,17 +65,13 @@ func (t topology) silencedLines(silences []Silence) lineset.Bitmap {
 		return nil
 	}
 	lines := lineset.NewBitmap(t.Len())
-	holds := func(line uint32, name string) bool {
-		at := t.Place(line)
-		return slices.ContainsFunc(silences, func(s Silence) bool { return s.Place.Holds(Place{at.Region, at.Node, at.Port, name}) })
-	}
 	// Lines with the same narrowest site have the same place.
 	held, last, silenced := map[site]bool{}, site{}, false
 	for line := range uint32(t.Len()) {
 		if s := t.holding(line); s != last {
 			known := false
 			if silenced, known = held[s]; !known {
-				silenced = holds(line, "")
+				silenced = t.under(silences, line, "")
 				held[s] = silenced
 			}
 			last = s
@@ -88,11 +84,29 @@ func (t topology) silencedLines(silences []Silence) lineset.Bitmap {
 		if s.Place.Line == "" {
 			continue
 		}
-		if line, ok := t.Lookup(s.Place.Line); ok && holds(line, s.Place.Line) {
+		if line, ok := t.Lookup(s.Place.Line); ok && t.under(silences, line, s.Place.Line) {
 			lines.Add(line)
 		}
 	}
 	return lines
+}
+
+// under reports whether some silences hold a line. Without its name, that is whether they hold its place.
+func (t topology) under(silences []Silence, line uint32, name string) bool {
+	at := t.Place(line)
+	return slices.ContainsFunc(silences, func(s Silence) bool { return s.Place.Holds(Place{at.Region, at.Node, at.Port, name}) })
+}
+
+// resilence looks again only at the lines that are new, or have moved, since an earlier inventory. Every window can have its own.
+func (t *Tracker) resilence(before *placement.Inventory) {
+	d := placement.CompareLines(before, t.topology.Inventory)
+	t.silenced = append(t.silenced, make(lineset.Bitmap, max(0, len(t.held)-len(t.silenced)))...)
+	t.silenced.Exclude(lineset.SetOf(d.LinesRewired...))
+	for _, line := range slices.Concat(d.LinesAdded, d.LinesRewired) {
+		if t.topology.under(t.silences, line, t.topology.Name(line)) {
+			t.silenced.Add(line)
+		}
+	}
 }
 
 // Mute says that silences cover an incident. The zero value says that they do not.

@@ -104,8 +104,8 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 
 // enter makes a window the newest.
 func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
-	changed := epoch != t.epoch
-	if changed {
+	before := t.topology.Inventory
+	if epoch != t.epoch {
 		rule, err := fdr.NewRule(epoch.Rule)
 		if err != nil {
 			return err
@@ -115,8 +115,10 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.active = t.topology.ActiveLines()
 		t.makeRoom(t.topology.Len())
 	}
-	if changed || !slices.EqualFunc(w.Silences, t.silences, func(a, b Silence) bool { return a.Place == b.Place }) {
+	if !slices.EqualFunc(w.Silences, t.silences, func(a, b Silence) bool { return a.Place == b.Place }) {
 		t.silences, t.silenced = w.Silences, t.topology.silencedLines(w.Silences)
+	} else if t.silenced != nil && before != epoch.Inventory {
+		t.resilence(before)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.labels = nil, w.Labels
