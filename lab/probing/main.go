@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/alecthomas/kong"
 )
@@ -27,6 +28,7 @@ const workVariable = "QUORVET_PROBING_WORK"
 type options struct {
 	Simulate simulate `cmd:"" help:"Run a committee on a made-up access network, in simulated time."`
 	Tails    tails    `cmd:"" help:"Count strong evidence against healthy lines, while liars time their tips to harmless bursts."`
+	Young    young    `cmd:"" help:"Time how soon an added line is judged, and a newcomer is warm, in simulated time."`
 	Live     live     `cmd:"" help:"Run real collectors on that network, through a TUN device."`
 	Onset    onset    `cmd:"" help:"Time faults from their onset to Alertmanager."`
 	Cost     cost     `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
@@ -39,7 +41,7 @@ type options struct {
 func main() {
 	var o options
 	parsed := kong.Parse(&o, kong.Name("probing"))
-	if parsed.Command() == "simulate" || parsed.Command() == "tails" {
+	if slices.Contains([]string{"simulate", "tails", "young"}, parsed.Command()) {
 		parsed.FatalIfErrorf(parsed.Run())
 		return
 	}

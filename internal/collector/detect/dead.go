@@ -72,3 +72,11 @@ func (d *Detector) deadLines(b *batch) []bool {
 	}
 	return dead
 }
+
+// afterOutage reports whether a steady series has just come back from the loss of much of its level.
+// That was an outage, however short, and no noise for other lines to allow for.
+func (t *sideTest) afterOutage() bool {
+	const left, steady = 0.6, 20
+	s := t.series
+	return t.side == low && !s.Reader.Counter && t.level > steady*t.noise && t.previous < left*t.level && s.Baseline.Last >= left*t.level
+}

@@ -233,7 +233,7 @@ func (t *sideTest) test(side int) float64 {
 		pending := &s.Sides[side].Pending
 		// The first few steps of a slow series are measured against a noise that is only a guess.
 		guessed := !t.events && s.Baseline.Steps < trustedSteps && found[0] > rungOf(wanderMargin) && s.Baseline.Age < patience
-		pending.Spoilt, pending.Unscaled = pending.Spoilt || alerting || guessed, pending.Unscaled || !t.scaled()
+		pending.Spoilt, pending.Unscaled = pending.Spoilt || alerting || guessed || t.afterOutage(), pending.Unscaled || !t.scaled()
 		t.teach(pending, found, alerting || rarest <= unusualAt || c.Run > 0)
 	} else {
 		s.Sides[side].Pending = lesson{Spoilt: true}

@@ -92,26 +92,22 @@ func TestLimitASmallStepIsMissedWithNoTolerance(t *testing.T) {
 	}
 }
 
-// Outages that were too short to alert have been learnt as noise.
-func TestKnownIssueShortOutagesOfOtherLinesDelayAFault(t *testing.T) {
-	b := newBench(t, 200, Config{})
-	s := shortOutages(b)
-	b.alertsOf(200, s)
-	dead := with(polled(constant(2)), s)
-	clear := b.alertsOf(6, dead)
-	b.within(6, dead)
-	b.alerting(50, dead)
-	knownbug.Shows(t, clear == 0, "a fall from 100 to 2 is clear in %d of its first 6 polls", clear)
-}
-
-// Between its outages, the line gives the samples of one that has been repaired.
-func TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem(t *testing.T) {
-	b := newProbes(t, 20)
-	b.quiet(20, constant(1))
-	bursts := with(func(_, second int) float64 { return oneIf(second%70 >= 10) }, constant(1))
-	b.within(10, bursts)
-	healthy := b.healthyOf(1000, bursts)
-	knownbug.Shows(t, healthy > 0, "%d of 1,000 windows are healthy at 14%% loss", healthy)
+func TestShortOutagesOfOtherLinesAreNotLearntAsNoise(t *testing.T) {
+	for fallen, alert := range map[float64]float64{2: clearAt, 30: 10 * clearAt, 50: 10 * clearAt} {
+		b := newBench(t, 200, Config{})
+		b.alert = alert
+		outages := shortOutages(b)
+		s := func(line, second int) float64 {
+			if v := outages(line, second); v != noSample {
+				return max(v, fallen)
+			}
+			return noSample
+		}
+		b.alertsOf(200, s)
+		dead := with(polled(constant(fallen)), s)
+		b.within(4, dead)
+		b.alerting(50, dead)
+	}
 }
 
 func TestLimitAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
@@ -125,10 +121,12 @@ func TestLimitAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 	}
 }
 
-// It has too few lines to learn from within the time for which a dead line may wait.
-func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
-	alerts := alertsOnCommonBursts(t, 50)
-	knownbug.Shows(t, alerts > 0, "%d of 100,000 verdicts alert on bursts that all the lines have", alerts)
+// Short outages of a few lines give the very same samples. Those must alert, and must not teach the collector to wait longer for the next.
+func TestLimitASmallNewCollectorTakesALongBurstOfLossForAnOutage(t *testing.T) {
+	stated := Config{Others: MetricConfig{Burst: 4 * time.Second}}
+	if unstated, stated := alertsOnCommonBursts(t, 50, Config{}), alertsOnCommonBursts(t, 50, stated); unstated == 0 || unstated > 100 || stated > 0 {
+		t.Errorf("%d of 100,000 verdicts alert on bursts that all the lines have, and %d if their length is stated", unstated, stated)
+	}
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.

@@ -67,9 +67,16 @@ func TestLossyLinesDeafenNoOther(t *testing.T) {
 func TestEachOutageOfAFlappingLineAlertsAndEnds(t *testing.T) {
 	b := newProbes(t, 5)
 	b.quiet(1, constant(1))
-	for _, up := range []int{1, 2, 3, 10, 100, 1, 1} {
-		b.alerting(1, with(constant(0), constant(1)))
-		b.sighted(up, constant(1))
+	// From the third outage of a series, the line is blind between them.
+	for _, ups := range [][]int{{1, 2, 3, 10, 100}, {1, 1}} {
+		for i, up := range ups {
+			if b.alerting(1, with(constant(0), constant(1))); i < 2 {
+				b.sighted(up, constant(1))
+			} else {
+				b.quiet(up, constant(1))
+			}
+		}
+		b.sighted(30, constant(1))
 	}
 	across := 10*b.window + 5
 	s := func(_, second int) float64 { return oneIf(second < across || second >= across+10) }
@@ -359,10 +366,10 @@ func TestSteadyLossAlertsAtAnyPaceOfPolls(t *testing.T) {
 }
 
 // alertsOnCommonBursts counts the alerts of 20 new collectors, whose lines all lose probes in bursts of 4 s.
-func alertsOnCommonBursts(t *testing.T, lines int) (alerts int) {
+func alertsOnCommonBursts(t *testing.T, lines int, config Config) (alerts int) {
 	for seed := range uint64(20) {
-		b := newProbes(t, lines)
-		b.random = rand.New(rand.NewPCG(seed, 7))
+		b := newBench(t, lines, config)
+		b.metric, b.random = probeSuccess, rand.New(rand.NewPCG(seed, 7))
 		bursty := b.gilbert(0.002, 0.75)
 		for range 100 {
 			for _, p := range b.next(bursty) {

@@ -6,8 +6,9 @@ const (
 	// A line that has alerted on partial loss is healthy again once a lull has repairedEvidence against its fault.
 	repairedEvidence = 10
 	// Where healthy lines are so noisy that this may never come, the doubt ends mostPauses after the last alert.
-	mostPauses = 30
-	// Loss is partial once it has had partialAfter bad samples in bursts that were no outages.
+	// A fault that has had few pauses gets only doubtByPause for each.
+	mostPauses, doubtByPause = 30, 2
+	// Loss is partial once it has had partialAfter bad samples. An outage counts as one, so a line that keeps having them is not healthy in between.
 	partialAfter = 3
 	// The usual pause follows about pauseMemory of them.
 	pauseMemory = 16
@@ -57,9 +58,11 @@ func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
 
 func (l *lull) endBurst(length uint16, outage bool) {
 	pause := float32(l.Latest)
-	if !outage {
-		l.Partial = uint8(min(int(l.Partial)+max(int(length), 1), partialAfter))
+	losses := max(int(length), 1)
+	if outage {
+		losses = 1
 	}
+	l.Partial = uint8(min(int(l.Partial)+losses, partialAfter))
 	if chance := l.Alerted && length < 2 && pause > heldGaps*l.Pause; pause == 0 || chance { // A repaired line loses a probe now and then.
 		return
 	}
@@ -77,5 +80,5 @@ func (l *lull) alert() {
 	if l.Left == 0 {
 		l.Owed = repairedEvidence
 	}
-	l.Doubt, l.Left = l.Owed > 0, mostPauses*l.Pause
+	l.Doubt, l.Left = l.Owed > 0, min(mostPauses, doubtByPause*float32(l.Pauses))*l.Pause
 }

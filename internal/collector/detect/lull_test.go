@@ -36,3 +36,36 @@ func TestTheDoubtAfterLossEndsOnALineThatLosesAllThatItMay(t *testing.T) {
 		}
 	}
 }
+
+// outages has line 0 lose every probe for 10 s in each period, from the bench's next window.
+func (b *bench) outages(period int) signal {
+	start := 10 * b.window
+	return with(func(_, second int) float64 { return oneIf((second-start)%period >= 10) }, constant(1))
+}
+
+func TestLossInLongBurstsIsNotHealthyBetweenThem(t *testing.T) {
+	for _, period := range []int{30, 70, 125, 200} {
+		b := newProbes(t, 20)
+		b.quiet(20, constant(1))
+		bursts := b.outages(period)
+		b.alertsOf(2*period/10+2, bursts)
+		if healthy := b.healthyOf(1000, bursts); healthy > 0 {
+			t.Errorf("%d of 1,000 windows are healthy with an outage every %d s", healthy, period)
+		}
+		b.alertsOf(period+2, constant(1))
+		b.sighted(20, constant(1))
+	}
+}
+
+// A line that has been repaired gives the very same samples.
+func TestLimitALineIsHealthyAfterItsFirstTwoOutages(t *testing.T) {
+	b := newProbes(t, 20)
+	b.quiet(20, constant(1))
+	bursts := b.outages(70)
+	for range 2 {
+		b.alerting(1, bursts)
+		b.sighted(6, bursts)
+	}
+	b.alerting(1, bursts)
+	b.blind(6, bursts)
+}

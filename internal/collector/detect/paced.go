@@ -29,6 +29,8 @@ const (
 	burstyFade = 0.03
 	// A prober may slow down at enoughEvidence, which is a clear fault in any window.
 	enoughEvidence = 34
+	// From likelyEvidence it should find out whether its own pings cause the loss.
+	likelyEvidence = 8
 )
 
 // A Pace is what the prober knows of one probe.
@@ -46,6 +48,8 @@ type Pace struct {
 	Lately  float64
 	// Unchecked says that the prober has yet to make sure that the modem answers no pings at all. Its silence is no fault until then.
 	Unchecked bool
+	// Unproven says that the committee's own pings may explain the line's partial loss, which is no fault until they cannot.
+	Unproven bool
 	// Afresh says that the modem has turned out to answer fewer pings than it was sent, so its earlier losses say nothing.
 	Afresh bool
 	// Young says that its delay is the least of too few probes to rule out a full queue.
@@ -119,9 +123,12 @@ func (at moment) paceOf(m *metric, s sample) Pace {
 }
 
 // notePace takes the place of a learnt polling interval. The verdict stands only until the next probe is overdue.
-func (s *series) notePace(p Pace, at moment) {
+func (s *series) notePace(m *metric, p Pace, at moment) {
 	r := &s.Reader
 	r.Interval, r.Spacing, r.Unconfirmed, r.opening = float32(p.Every), 0, false, 0
+	if b := &s.Baseline; m.role == noRole && !p.Young && b.Age >= seeds { // The least delay of many probes has no noise left to learn.
+		b.Age = max(b.Age, WarmUp)
+	}
 	s.Until = max(at.start+at.length, r.LastTime+int64(p.Every+paceSlack))
 }
 
@@ -136,7 +143,9 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	var pace Pace
 	c := &s.Counts[limit]
 	for i, one := range samples[len(samples)-len(badness):] {
-		pace = at.paceOf(m, one)
+		if pace = at.paceOf(m, one); pace.Afresh {
+			outage, loss = 0, 0
+		}
 		silence, partial := c.weighProbe(badness[i], pace, m.allowed(), m.burst())
 		if outage, loss = max(outage, silence), max(loss, partial); badness[i] == 0 {
 			s.Answered = at.timeOf(one)
@@ -153,7 +162,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	if silent <= silenceAt {
 		p = silent
 	}
-	if partial <= partialAt && !pace.Limited {
+	if partial <= partialAt && !pace.Limited && !pace.Unproven {
 		p = min(p, partial)
 	}
 	return p, partial <= partialAt
@@ -211,6 +220,12 @@ func (l *Losses) Silent() int { return int(l.Run) }
 
 // Suspect reports whether the evidence of partial loss is at least half of what one lost probe gives.
 func (l *Losses) Suspect() bool { return l.Steady > 1.5 }
+
+// Partial returns the evidence of partial loss, whether or not it stands.
+func (l *Losses) Partial() float32 { return max(l.Steady, l.Bursty) }
+
+// Likely reports whether the evidence of partial loss is a third of the way to a fault.
+func (l *Losses) Likely() bool { return l.Partial() > likelyEvidence }
 
 // Found reports whether more losses would add nothing to the line's verdict.
 func (l *Losses) Found() bool { return l.standing >= enoughEvidence }

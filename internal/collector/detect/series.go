@@ -123,7 +123,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	var trains trains
 	pace := at.paceOf(m, samples[len(samples)-1])
 	if s.Paced = pace.Every > 0; s.Paced {
-		s.notePace(pace, at)
+		s.notePace(m, pace, at)
 	} else {
 		trains = buffers.findTrains(m, r, previous, samples, at)
 	}

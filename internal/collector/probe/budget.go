@@ -31,6 +31,8 @@ type budget struct {
 	turn, pace time.Duration
 	// limited is as in [detect.Pace].
 	limited bool
+	// rate is the pings a second that the modem is believed to answer, or 0.
+	rate float64
 	// slowed says that it would go faster if the modem were known to answer more.
 	slowed bool
 	// eager says that it may follow a silence at full speed, though it knows nothing of the modem yet.
@@ -41,7 +43,7 @@ type budget struct {
 
 // budgetFor shares among a committee the pings a second that a modem is known to answer, which may be 0.
 func budgetFor(seats int, rate float64) budget {
-	b := budget{turn: time.Duration(seats) * probeGap, limited: rate < fewPings && seats >= fewestWithLiars}
+	b := budget{turn: time.Duration(seats) * probeGap, limited: rate < fewPings && seats >= fewestWithLiars, rate: rate}
 	most := int(b.turn.Round(fastest) / fastest)
 	each := max(min(int(min(headroom*rate*probeGap.Seconds(), math.MaxInt16)), most), 1)
 	// With a common factor, several members would probe a limited modem at the same moment.

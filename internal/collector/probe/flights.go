@@ -9,17 +9,20 @@ import (
 // A flight is a probe whose result has not been given yet.
 type flight struct {
 	line        *line
-	train       *train // if it is one of its pings
+	train       *train  // if it is one of its pings
+	volley      *volley // likewise
 	sent, tipAt time.Duration
 	took        time.Duration
 	answered    bool
-	excused     bool // a train may have used up the modem's answers
+	turn        bool // it was sent in the member's turn
+	inSlot      bool // a train may have been running
+	excused     bool // and may have used up the modem's answers
 	unrouted    bool // it never left, since this machine has no route to its line
 }
 
 // probe sends a line a probe that counts, and reports whether it left.
-func (p *Prober) probe(l *line) bool {
-	left := p.launch(flight{line: l, tipAt: l.tips.moved, excused: p.excused(l)})
+func (p *Prober) probe(l *line, turn bool) bool {
+	left := p.launch(flight{line: l, turn: turn, tipAt: l.tips.moved, inSlot: p.inSlot(l), excused: p.excused(l)})
 	if l.noteSent(p.now); left {
 		l.tips.moved = longAgo
 	} else {
@@ -56,7 +59,13 @@ func (p *Prober) answered(a Answer) {
 	if !f.answered {
 		return
 	}
-	if p.noteAnswer(f.line); f.train == nil {
+	switch p.noteAnswer(f.line); {
+	case f.volley != nil:
+		f.line.spare.hearVolley(p.now)
+	case f.train != nil:
+		f.train.answers++
+	default:
+		f.line.bookVolley(f, p.now)
 		f.line.noteAnswer(f.sent, cmp.Or(f.took, f.line.delay))
 	}
 	p.requeue(f.line)
@@ -65,14 +74,14 @@ func (p *Prober) answered(a Answer) {
 // giveUp is shortly before TCP repeats a request.
 const giveUp = 900 * time.Millisecond
 
-// spareRepeats ends the wait for those probes whose repeats would double the load on a line: a train's, and a dead line's.
+// spareRepeats ends the wait for those probes whose repeats would double the load on a line: a train's, a volley's, and a dead line's.
 func (p *Prober) spareRepeats() {
 	for p.waited = max(p.waited, p.first); p.waited-p.first < uint64(len(p.flights)); p.waited++ {
 		f := &p.flights[p.waited-p.first]
 		if f.sent+giveUp > p.now {
 			return
 		}
-		if f.train != nil || f.line.dead() {
+		if f.train != nil || f.volley != nil || f.line.dead() {
 			p.Transport.Forget(p.waited)
 		}
 	}
@@ -97,6 +106,9 @@ func (p *Prober) judge(ctx context.Context) {
 		case f.train != nil:
 			p.judgePing(f, void || f.line.index < 0)
 		case f.line.index < 0:
+		case f.volley != nil:
+			f.volley.waiting, f.volley.void = f.volley.waiting-1, f.volley.void || void
+			p.finishVolley(f.line)
 		case void:
 			f.line.overdue = 0
 			p.requeue(f.line)
@@ -124,7 +136,6 @@ func (p *Prober) give(f *flight) {
 		p.tell(l)
 	}
 	if l.troubled != troubled {
-		l.modem.doubted = l.modem.doubted || l.troubled && !l.limited
 		p.bookTrain(l)
 	}
 	p.checkSilence(l)

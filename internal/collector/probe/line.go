@@ -37,6 +37,7 @@ type line struct {
 	hash    uint64
 	budget
 	modem modem
+	spare spare
 
 	wake  time.Duration // when it next needs attention
 	index int           // in the queue, or -1 once it is no longer a target
@@ -69,7 +70,7 @@ func newLine(name string) *line {
 	return &line{
 		hash: xxhash.Sum64String(name), credit: mostCredit, index: -1,
 		fastAt: never, overdueAt: never, restUntil: longAgo, sent: longAgo, heard: longAgo, lostAt: longAgo,
-		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never},
+		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never}, spare: spare{sendAt: never},
 	}
 }
 
@@ -101,12 +102,12 @@ func (l *line) urgency() (urgent, costs bool) {
 		return false, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
-	case l.modem.doubted && l.share > heavyShare && l.losses.Unsettled() && l.losses.Clean < 2 && l.losses.Silent() < 2:
-		return false, false // Such loss may be of the committee's own making.
+	case l.resting() && !silent:
+		return false, false
 	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
 		return true, false
 	case l.losses.Found():
-		return l.left > 0, false
+		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false
 	}
 	return l.credit > 0 && (l.left > 0 || l.watching || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
 }
@@ -118,7 +119,7 @@ func (l *line) book(c clock) {
 	} else if l.fastAt == never {
 		l.bookFast(max(c.now, l.sent+l.step()/2))
 	}
-	l.wake = min(l.turnAt, l.fastAt, l.overdueAt, l.modem.trainAt)
+	l.wake = min(l.turnAt, l.fastAt, l.overdueAt, l.modem.trainAt, l.spare.sendAt)
 }
 
 // step is the time between its fast probes. A modem that has ignored a whole train has no limit to keep to.
@@ -175,8 +176,9 @@ func (l *line) judge(f *flight, law detect.Probing) (_ detect.Pace, tell bool) {
 	pace.Lately = l.lately
 	l.losses.Add(lost, pace, law)
 	l.remember(f)
+	pace.Unproven = l.ownDoing(f, pace, law)
 
-	tell = repaired || again && l.watching && !l.losses.Found()
+	tell = repaired && !pace.Unproven || again && l.watching && !l.losses.Found()
 	l.watching = (l.watching || again) && l.losses.Suspect()
 	l.troubled = l.losses.Unsettled() && (l.troubled || l.lately > troubledShare)
 	if l.limited && l.troubled {

@@ -1,7 +1,7 @@
 // Package probe pings lines, or connects to them, and gives the result of each probe.
 //
 // A line's collectors share one budget of probes (budget.go). They take turns, and a member that
-// has cause goes faster (line.go), within what it knows the modem to answer (train.go), and tips the others (tips.go).
+// has cause goes faster (line.go), within what it knows the modem to answer (train.go, volley.go), and tips the others (tips.go).
 //
 // One goroutine does it all, in rounds a few milliseconds apart: it collects the
 // answers, gives the results of probes whose time is up, and sends those that

@@ -5,6 +5,8 @@ import (
 	"container/heap"
 	"net/netip"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // A queue is a heap of lines, by when they wake.
@@ -65,9 +67,9 @@ func (p *Prober) aim(targets []Target) {
 // stated returns the pings a second that the operator says a line's modem answers, or 0.
 func (p *Prober) stated(l *line) float64 { return cmp.Or(l.Limit, p.Probing.PingLimit) }
 
-// known returns those that it is said or seen to answer, or 0. A stated limit holds unless a train has found it to be far too high.
+// known returns those that it is said or seen to answer, or 0. A stated limit holds unless the modem has been seen to answer fewer.
 func (p *Prober) known(l *line) float64 {
-	if stated, m := p.stated(l), &l.modem; stated != 0 && (m.Stated != stated || m.Rate >= fewPings) {
+	if stated, m := p.stated(l), &l.modem; stated != 0 && (m.Stated != stated || m.Rate >= min(stated, headroom*trainRate)) {
 		return stated
 	}
 	return l.modem.Rate
@@ -78,7 +80,9 @@ func (p *Prober) replan(l *line) {
 	before, known := l.turn, p.known(l)
 	switch {
 	case p.Every != 0:
-		l.budget = budget{turn: p.Every, pace: p.Every}
+		if l.budget = (budget{turn: p.Every, pace: p.Every}); l.Seats > 1 && l.spare.apart == nil {
+			l.spare.apart = new(detect.Losses)
+		}
 	case known != 0 && known == p.stated(l):
 		l.budget = statedBudget(l.Seats, known)
 	default:
@@ -142,17 +146,19 @@ func (p *Prober) attend(l *line) {
 		}
 	case l.modem.trainAt:
 		p.runTrain(l)
+	case l.spare.sendAt:
+		p.runVolley(l, late)
 	case l.turnAt:
 		l.turnAt, l.credit = p.slot(max(p.now, l.turnAt+l.turn/2), l.turn, l.phase()), min(l.credit+1, mostCredit)
 		if late {
 			l.left = max(l.left, 1)
 		} else {
-			p.probe(l)
+			p.probe(l, true)
 		}
 	default:
 		if _, costs := l.urgency(); late || !p.fast.AllowN(p.started.Add(p.now), 1) {
 			l.bookFast(p.now + l.step()/2)
-		} else if l.fastAt = never; p.probe(l) && costs {
+		} else if l.fastAt = never; p.probe(l, false) && costs {
 			l.credit--
 		}
 	}
@@ -161,5 +167,7 @@ func (p *Prober) attend(l *line) {
 
 // excused reports whether a train may be using up a line's answers now.
 func (p *Prober) excused(l *line) bool {
-	return l.measured && l.modem.drainable() && !l.modem.ignoring() && !l.eager && l.calendar().busy(p.now+p.offset)
+	return l.measured && l.modem.drainable() && !l.modem.ignoring() && !l.eager && p.inSlot(l)
 }
+
+func (p *Prober) inSlot(l *line) bool { return l.calendar().busy(p.now + p.offset) }

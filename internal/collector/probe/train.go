@@ -1,9 +1,6 @@
 package probe
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Many modems answer only so many pings a second. A committee that sped up past that limit would cause the loss that it
 // looks for, and so speed up for good. A member therefore goes no faster than its share of a rate that it has seen the modem answer.
@@ -16,10 +13,10 @@ const (
 	trainEvery = 24 * time.Hour
 	// A result is doubted if a line that seems limited was losing doubtfulShare of its other probes too.
 	doubtfulShare = 0.25
-	// Under the loss of over heavyShare, only the rhythm of a train's answers can show a limit.
-	heavyShare = 0.5
+	// A line's first train waits for no slot, since most modems answer all of it. It gives up once mostOverdue pings are, before others lose many.
+	mostOverdue = 4
 	// mostTrains run at a time. Other lines wait for their next slot.
-	mostTrains = 64
+	mostTrains = 128
 	// A check follows so many losses in a row, and waits at most checkAgain after one that was answered.
 	checkAfterLosses = 2
 	checkAgain       = 10 * time.Minute
@@ -82,10 +79,11 @@ type Learnt struct {
 // A modem is what a member knows of a line's limit, and its work to find out.
 type modem struct {
 	Learnt
-	doubted bool          // the line's own loss may have spoilt the result, or may come from a new modem's limit
+	doubted bool          // the line's own loss may have spoilt the result
 	tries   int           // trains in a row that were sent on a doubt
+	rushed  bool          // it has had its train that waits for no slot
 	spoilt  bool          // by a burst of loss, so the modem may answer more
-	fell    bool          // the last train showed that this member had been too fast
+	fell    bool          // this member has turned out to have been too fast
 	trainAt time.Duration // when a train is to begin or send its next ping, or never
 	train   *train
 	checkAt time.Duration // the earliest time for the next check
@@ -106,6 +104,8 @@ func (p *Prober) noteAnswer(l *line) {
 	}
 }
 
+func (m *modem) rushes() bool { return m.At == 0 && !m.rushed }
+
 // drainable reports whether another member's train could make this one lose a probe.
 func (m *modem) drainable() bool { return m.Rate < headroom*trainRate }
 
@@ -114,8 +114,11 @@ type train struct {
 	answered []bool // by ping
 	sent     int
 	judged   int
+	answers  int
+	rushed   bool // it is outside the calendar, so it ends once a few pings are overdue
 	check    bool // it looks for any answer, and ends at the first
 	heard    bool // the line has answered something since it began
+	spare    bool // the volley at its end passed, so whatever it lost was not lost to a limit
 	void     bool // the collector's own trouble may have cost it pings
 }
 
@@ -132,23 +135,15 @@ func (t *train) measure() (rate float64, spoilt bool) {
 	return trainRate * float64(max(answers-1, 0)) / float64(len(counted)), longest >= 3 && 2*longest > len(counted)-answers && 2*answers >= len(counted)-longest
 }
 
-// even reports whether a train's answers came slowly and in a steady rhythm, as a limit gives them and chance does not.
-func (t *train) even() bool {
-	var gaps []int
-	last := -1
-	for i, answered := range t.answered {
-		if answered && last >= 0 {
-			gaps = append(gaps, i-last)
-		}
-		if answered {
-			last = i
-		}
+// disbelieve has a modem count as the strictest kind until its next train.
+func (p *Prober) disbelieve(l *line) {
+	if !l.measured {
+		p.Logger.Warn("a modem answers fewer pings than its ping_limit says, so its line is probed more slowly", "line", l.Line)
 	}
-	if slices.Sort(gaps); len(gaps) < 5 {
-		return false
-	}
-	shorter, longer := gaps[len(gaps)/6], gaps[len(gaps)-1-len(gaps)/6]
-	return shorter >= 4 && 4*longer <= 5*shorter
+	m := &l.modem
+	m.Learnt, m.rushed, m.fell = Learnt{Stated: p.stated(l)}, true, true
+	p.Host.Learn(l.Line, m.Learnt)
+	p.plan(l)
 }
 
 // bookTrain sets when the line's next train is to begin.
@@ -157,8 +152,11 @@ func (p *Prober) bookTrain(l *line) {
 	if m.train != nil {
 		return
 	}
-	// A stated limit may be wrong. A train can show that without passing it, if it is high.
-	if m.trainAt = never; !l.measured && !(m.doubted && p.stated(l) >= 2*trainRate) {
+	if m.trainAt = never; !l.measured {
+		return
+	}
+	if m.rushes() {
+		m.trainAt = l.turnAt + timeout/2
 		return
 	}
 	c, now := l.calendar(), p.now+p.offset
@@ -186,35 +184,33 @@ func (p *Prober) checkSilence(l *line) {
 
 // unfit reports whether a train would only measure the line's fault.
 func (l *line) unfit() bool {
-	if l.limited {
-		return l.losses.Silent() > afterLoss || l.modem.At != 0 && !l.modem.spoilt && l.share > doubtfulShare
-	}
-	return !l.modem.doubted && (l.losses.Silent() > afterLoss || l.share > heavyShare)
+	return l.modem.Deaf || !l.checks() && l.losses.Silent() > afterLoss
 }
 
 // runTrain begins a line's train, or sends its next ping.
 func (p *Prober) runTrain(l *line) {
 	m, late := &l.modem, p.now-l.modem.trainAt > stall
 	if m.train == nil {
-		if late || p.trains == mostTrains || l.heard == longAgo || l.unfit() {
+		if late || p.trains == mostTrains || l.heard == longAgo || l.spare.volley != nil || l.unfit() {
 			p.bookTrain(l)
 			return
 		}
 		p.trains++
-		length := l.calendar().length
-		if m.doubted && !m.drainable() { // It must be long enough to show a rhythm.
-			length = longestTrain
-		}
-		m.train = &train{start: m.trainAt, answered: make([]bool, length*trainRate/time.Second)}
+		m.train = &train{start: m.trainAt, answered: make([]bool, (l.calendar().length-volleyLasts)*trainRate/time.Second), rushed: m.rushes()}
+		m.rushed = true
 	}
 	t := m.train
-	if late || t.check && t.heard || !p.launch(flight{line: l, train: t}) {
+	overdue := t.sent - t.answers - int(l.patience()*trainRate/time.Second)
+	if late || t.check && t.heard || t.rushed && overdue >= mostOverdue || !p.launch(flight{line: l, train: t}) {
 		t.void, t.answered = true, t.answered[:t.sent]
 	} else {
 		t.sent++
 	}
 	if m.trainAt = t.start + time.Duration(t.sent)*time.Second/trainRate; t.sent == len(t.answered) {
-		m.trainAt = never
+		if m.trainAt = never; !t.check && !t.void {
+			l.spare.begin(p.now, trainRate, mostInRound)
+			l.spare.volley.ends = t
+		}
 		p.finishTrain(l, t)
 	}
 }
@@ -228,7 +224,7 @@ func (p *Prober) judgePing(f *flight, void bool) {
 
 // finishTrain learns from a train, once all its pings are judged.
 func (p *Prober) finishTrain(l *line, t *train) {
-	if t.judged < len(t.answered) || l.index < 0 {
+	if t.judged < len(t.answered) || l.spare.volley != nil && l.spare.volley.ends == t || l.index < 0 {
 		return
 	}
 	m := &l.modem
@@ -252,9 +248,9 @@ func (p *Prober) learn(l *line, t *train) {
 	m, now := &l.modem, p.now+p.offset
 	before := min(p.known(l), trainRate)
 	rate, spoilt := t.measure()
-	// A train that did about as well as the line's other probes met a fault, and no limit.
-	even, heavy := t.even(), !l.limited && l.share > heavyShare
-	if !even && (spoilt || heavy || l.troubled && rate > (1-l.share)*trainRate/2) {
+	if t.spare {
+		rate = trainRate
+	} else if spoilt || l.share > doubtfulShare { // If the modem answers fewer than before, volleys will show it.
 		rate = max(rate, before)
 	}
 	if m.tries++; now-time.Duration(m.At)*time.Second >= trainEvery/2 {
@@ -263,8 +259,5 @@ func (p *Prober) learn(l *line, t *train) {
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
 	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
 	// A burst in a train's first half lets a limited modem save up again, so a middling rate needs a second train.
-	m.doubted = m.spoilt || heavy && !even && t.heard || rate < fewPings && l.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
-	if m.fell && !l.measured {
-		p.Logger.Warn("a modem answers fewer pings than its ping_limit says, so its line is probed more slowly", "line", l.Line, "answers", rate)
-	}
+	m.doubted = m.spoilt || rate < fewPings && l.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
 }

@@ -60,7 +60,9 @@ type Config struct {
 	StateLimits bool
 	// Budgeted is how many members keep to the budget in spite of Every.
 	Budgeted int
-	Test     detect.Config
+	// Coming has the members warm up on the lines, as newcomers do before a move.
+	Coming bool
+	Test   detect.Config
 	// OnProbe, if set, sees each result of an honest member.
 	OnProbe func(seat int, result probe.Result)
 }
@@ -156,6 +158,22 @@ func (c *Committee) Next() []Verdict {
 		verdicts[alert.Line], c.faulty = Alert, append(c.faulty, c.names[alert.Line])
 	}
 	return verdicts
+}
+
+// Warm returns the share of the lines that answer whose delay the first member has learnt.
+func (c *Committee) Warm() float64 {
+	warm, answering := 0.0, 0.0
+	for line := range c.Lines {
+		if !c.Lines[line].Mute {
+			answering++
+		}
+		for _, s := range c.members[0].detector.Survey(line) {
+			if s.Name == probe.DurationMetric && !s.Learning() {
+				warm++
+			}
+		}
+	}
+	return warm / answering
 }
 
 // passTips is the owner's part.

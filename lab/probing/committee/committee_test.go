@@ -99,3 +99,22 @@ func TestAStatedLimitIsNeverPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedLineIsJudgedAsSoonAsAnOldOneAfterAMinute(t *testing.T) {
+	t.Parallel()
+	lines := access.New(100, access.Usual, 115)
+	Plant(lines, 115, 0.25, time.Minute, Window, time.Hour, Dead, Lossy, Slow)
+	s, _ := score(Config{Lines: lines, Seats: 21, Seed: 115}, 0, 6*time.Minute)
+	for kind, most := range map[Kind]float64{Dead: 30, Lossy: 150, Slow: 150} {
+		if found := s.Found(kind, 0); !(found.Quantile(1) <= most) || s.False > 0 {
+			t.Errorf("%s: found after %.0f s, with %d false alerts", kind, found, s.False)
+		}
+	}
+}
+
+func TestANewcomerLearnsItsLinesDelaysInMinutes(t *testing.T) {
+	t.Parallel()
+	if _, run := score(Config{Lines: access.New(200, access.Mix{Queued: 1.0 / 3}, 116), Seats: 21, Seed: 116, Coming: true}, 0, 7*time.Minute); run.Warm() < 0.9 {
+		t.Errorf("it has learnt %.0f%%", 100*run.Warm())
+	}
+}

@@ -61,7 +61,7 @@ func (m *member) Targets() (targets []probe.Target, changed bool) {
 		return nil, false
 	}
 	for line, name := range m.c.names {
-		target := probe.Target{Line: name, Address: m.c.address(line, m.c.Now-m.c.Leases.Lag).String(), Seat: m.seat, Seats: m.c.Seats}
+		target := probe.Target{Line: name, Address: m.c.address(line, m.c.Now-m.c.Leases.Lag).String(), Seat: m.seat, Seats: m.c.Seats, Coming: m.c.Coming}
 		if m.c.StateLimits {
 			target.Limit = m.c.Lines[line].StatedLimit()
 		}
