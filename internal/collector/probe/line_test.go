@@ -93,3 +93,18 @@ func TestLinesThatLeaveDuringTheirTrainsLeaveRoomForOthers(t *testing.T) {
 		})
 	})
 }
+
+func TestFrequentChangesOfTheLinesPutOffNoFirstTrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldAt(t, 10, 0, roundTrip, func(w *world) { w.seats = 21 })
+		for range 120 {
+			time.Sleep(time.Second / 2)
+			w.change(func() { w.changed = true })
+		}
+		w.change(func() {
+			if got := sum(w.to); got < 10*7*trainRate {
+				t.Errorf("ten new lines got %d pings in a minute", got)
+			}
+		})
+	})
+}

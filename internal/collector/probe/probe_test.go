@@ -199,7 +199,7 @@ func (w *world) Linked(to netip.AddrPort) bool {
 	return w.refuse == nil || w.refuse(to) == nil
 }
 
-func sum(byLine map[string]int) (total int) {
+func sum[K comparable](byLine map[K]int) (total int) {
 	for _, n := range byLine {
 		total += n
 	}

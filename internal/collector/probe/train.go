@@ -149,7 +149,7 @@ func (p *Prober) disbelieve(l *line) {
 // bookTrain sets when the line's next train is to begin.
 func (p *Prober) bookTrain(l *line) {
 	m := &l.modem
-	if m.train != nil {
+	if m.train != nil || m.rushes() && l.measured && p.now < m.trainAt && m.trainAt != never {
 		return
 	}
 	if m.trainAt = never; !l.measured {
