@@ -45,7 +45,7 @@ type change struct {
 
 // newOperator returns nil if this recorder makes no changes.
 func (c Config) newOperator(r *readers) (*operator, error) {
-	if !c.hosts(0) || !c.Operate && !c.Adjust && !c.Churn && c.Move == "" {
+	if !c.hosts(0) || !c.Operate && !c.Adjust && !c.Churn && !c.Edit && c.Move == "" {
 		return nil, nil
 	}
 	home, err := folder.LoadOperator(c.Dir)

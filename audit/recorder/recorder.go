@@ -52,6 +52,10 @@ type Config struct {
 	LyingRegion string `kong:"-"`
 	// Dead, if set, says which further lines, by number, are clear faults.
 	Dead func(window int64, line int) bool `kong:"-"`
+	// Edit has the inventory of the Setup edited all the time.
+	Edit bool `kong:"-"`
+	// Rewiring, if set, has room for one token. No line is added, retired or moved while somebody else's is in it.
+	Rewiring chan struct{} `kong:"-"`
 	// Attempts, if it has a receiver, is told the replica to which an operator is about to send a change.
 	Attempts chan<- int `kong:"-"`
 }
@@ -138,7 +142,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	if operator != nil && c.Operate {
 		operating.Go(func() { operator.run(ctx) })
 	}
-	var adjusted, churned, moved error
+	var adjusted, churned, moved, edited error
 	if operator != nil && c.Adjust {
 		operating.Go(func() { adjusted = operator.adjust(ctx, fleet.seats) })
 	}
@@ -147,6 +151,9 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	}
 	if operator != nil && c.Move != "" {
 		operating.Go(func() { moved = operator.move(ctx, fleet) })
+	}
+	if operator != nil && c.Edit {
+		operating.Go(func() { edited = operator.edit(ctx) })
 	}
 	<-ctx.Done()
 	span.Last = header.LastClosed(now().Add(-margin))
@@ -164,7 +171,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	finish()
 	reading.Wait()
 	out.Write(record.Event{Span: &span})
-	return errors.Join(adjusted, churned, moved)
+	return errors.Join(adjusted, churned, moved, edited)
 }
 
 func (c Config) hosts(part int) bool { return len(c.Part) == 0 || slices.Contains(c.Part, part) }

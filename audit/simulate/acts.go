@@ -72,10 +72,11 @@ var acts = []act{
 const (
 	withRegions = "regions"
 	withSites   = "sites"
+	withEdits   = "edits"
 )
 
 // Features returns their names.
-func Features() []string { return []string{withRegions, withSites} }
+func Features() []string { return []string{withRegions, withSites, withEdits} }
 
 // needs has the acts that belong to a feature. A run has either both or neither.
 var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites}

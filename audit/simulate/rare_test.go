@@ -20,9 +20,10 @@ func TestRareActsKeepThePromises(t *testing.T) {
 	})
 }
 
-func TestRegionsAndSitesKeepThePromises(t *testing.T) {
+func TestRegionsSitesAndEditsKeepThePromises(t *testing.T) {
 	keepThePromises(t, map[string]Config{
-		"a region goes dark":           {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"region"}},
-		"a site is lost, then a voter": {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"site"}},
+		"a region goes dark":                  {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"region"}},
+		"a site is lost, then a voter":        {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"site"}},
+		"edits amid a rotation and an outage": {Seed: 1, Duration: time.Minute, Work: "rotate", Acts: []string{"majority"}, With: []string{withEdits}},
 	})
 }

@@ -63,6 +63,8 @@ type run struct {
 	setup   record.Setup
 	// attempts has the replicas to which operators are about to send changes.
 	attempts chan int
+	// rewiring is that of the recorder.
+	rewiring chan struct{}
 
 	// members are the aggregators in the cluster, and voters those of them that vote.
 	members, voters []int
@@ -103,7 +105,7 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 		cluster.Aggregators, cluster.Voters, cluster.Sites, r.setup.Sites = votersOnSites, votersOnSites, sites, siteNames()
 	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
-		r.Cluster, r.ctx, r.network, r.attempts = c, t.Context(), cluster.Network, make(chan int)
+		r.Cluster, r.ctx, r.network, r.attempts, r.rewiring = c, t.Context(), cluster.Network, make(chan int), make(chan struct{}, 1)
 		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name,
 			"with", r.With, "lying", r.work.config.LyingRegion)
 		r.members, r.voters = r.Indexes(), r.Indexes()[:cluster.Voters]
@@ -175,6 +177,7 @@ func (r *run) startRecorder() (stop func()) {
 	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
 	config.Carrier, config.Revise, config.Alertmanager, config.Attempts = true, true, simcluster.AlertmanagerAddress, r.attempts
 	config.Setup, config.Dead = r.setup, r.dark.dead
+	config.Edit, config.Rewiring = r.has(withEdits), r.rewiring
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {
 		config.Aggregators = append(config.Aggregators, a.Address)

@@ -34,6 +34,9 @@ func (r *run) insist(operator *client.Client, request func(context.Context, *cli
 
 // changeInventory retires some lines and adds others. The change takes effect during the acts that follow.
 func (r *run) changeInventory() {
+	if r.has(withEdits) {
+		return // A whole file would undo them.
+	}
 	r.changes++
 	list := linesFile(r.rows(20*r.changes, lines+25*r.changes))
 	operator := r.Operator(r.members...)
@@ -93,6 +96,9 @@ func (r *run) restore() {
 	if r.work.config.Churn || r.work.config.Move != "" {
 		return
 	}
+	if r.has(withEdits) {
+		defer r.pauseRewiring()()
+	}
 	var backup bytes.Buffer
 	restored := r.note("restore", record.Undone, nil, nil)
 	if err := r.insist(r.Operator(r.members...), func(ctx context.Context, c *client.Client) error {
@@ -120,6 +126,20 @@ func (r *run) restore() {
 	}
 	restored()
 	restart()
+}
+
+// pauseRewiring leaves only addresses to change, and waits until the lines have moved to their committees.
+func (r *run) pauseRewiring() (resume func()) {
+	r.rewiring <- struct{}{}
+	operator := r.Operator(r.members...)
+	defer operator.Close()
+	for began := time.Now(); time.Since(began) < 20*time.Minute; {
+		time.Sleep(3 * Window)
+		if progress, err := operator.Progress(r.ctx); err == nil && progress.Done {
+			break
+		}
+	}
+	return func() { <-r.rewiring }
 }
 
 // vouch cuts all power, and starts all but one voter. They must serve once an operator has vouched for their disks.
