@@ -24,6 +24,7 @@ const firstNewLine = 100_000
 type editor struct {
 	*operator
 	cluster *client.Client
+	random  *rand.Rand
 	// rows are surely in the inventory, and former ones may not be.
 	rows, former []record.Row
 	added        int
@@ -36,25 +37,31 @@ func (o *operator) edit(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	editors := [2]editor{{operator: o, cluster: cluster}, {operator: o, cluster: cluster}}
+	var editors [2]editor
+	for i := range editors {
+		editors[i] = editor{operator: o, cluster: cluster, random: rand.New(rand.NewPCG(o.Seed, hash("editor")+uint64(i)))}
+	}
 	for i, row := range o.Setup.Founded {
 		editors[i%2].rows = append(editors[i%2].rows, row)
 	}
 	var group sync.WaitGroup
-	for beats, step := range map[time.Duration]func(context.Context){
-		3: editors[0].readdress, 15: editors[1].rewire, 20: func(ctx context.Context) { o.export(ctx, cluster, o.anyReplica()) },
-	} {
-		group.Go(func() {
-			for pace.Sleep(ctx, rand.N(beats*o.beat())) {
-				step(ctx)
-			}
-		})
+	group.Go(func() { editors[0].repeat(ctx, 3*o.beat(), editors[0].readdress) })
+	group.Go(func() { editors[1].repeat(ctx, 15*o.beat(), editors[1].rewire) })
+	for pace.Sleep(ctx, 11*o.beat()) {
+		o.export(ctx, cluster, o.anyReplica())
 	}
 	group.Wait()
 	for replica := range o.access.Addresses {
 		o.export(context.WithoutCancel(ctx), cluster, replica)
 	}
 	return nil
+}
+
+// repeat takes a step after each pause of up to some length.
+func (e *editor) repeat(ctx context.Context, pause time.Duration, step func(context.Context)) {
+	for pace.Sleep(ctx, time.Duration(e.random.Int64N(int64(pause)))) {
+		step(ctx)
+	}
 }
 
 // address returns one that no line has had.
@@ -68,7 +75,7 @@ func (e *editor) readdress(ctx context.Context) {
 	const busy = 4
 	var edit record.Edit
 	var request client.InventoryEdit
-	for _, row := range append([]record.Row{e.rows[rand.N(busy)]}, e.rows[busy+rand.N(len(e.rows)-2*busy):][:rand.N(busy)]...) {
+	for _, row := range append([]record.Row{e.rows[e.random.IntN(busy)]}, e.rows[busy+e.random.IntN(len(e.rows)-2*busy):][:e.random.IntN(busy)]...) {
 		row.Address = e.address()
 		edit.Put, request.Put = append(edit.Put, row), append(request.Put, client.LinePut{Line: row.Line, Address: &row.Address})
 	}
@@ -86,22 +93,22 @@ func (e *editor) rewire(ctx context.Context) {
 	put := func(line string, place record.Place) {
 		edit.Put = append(edit.Put, record.Row{Line: line, Place: place, Address: e.address()})
 	}
-	anywhere := func() record.Place { return e.Setup.Founded[rand.N(len(e.Setup.Founded))].Place }
-	marker := takeAny(&e.rows) // Its address shows whether the edit was made.
+	anywhere := func() record.Place { return e.Setup.Founded[e.random.IntN(len(e.Setup.Founded))].Place }
+	marker := e.takeAny(&e.rows) // Its address shows whether the edit was made.
 	put(marker.Line, marker.Place)
-	for range 1 + rand.N(4) {
-		switch draw := rand.N(40); {
+	for range 1 + e.random.IntN(4) {
+		switch draw := e.random.IntN(40); {
 		case draw < 16:
 			put(e.newLine(draw == 0), anywhere())
 		case draw < 20 && len(e.former) > 0:
-			put(takeAny(&e.former).Line, anywhere())
+			put(e.takeAny(&e.former).Line, anywhere())
 		case draw < 38:
-			retired = append(retired, takeAny(&e.rows))
+			retired = append(retired, e.takeAny(&e.rows))
 			edit.Retire = append(edit.Retire, retired[len(retired)-1].Line)
 		default:
 			at := slices.IndexFunc(e.rows, func(row record.Row) bool { return e.standsFaulty(row.Line) })
 			if draw == 38 || at < 0 {
-				at = rand.N(len(e.rows))
+				at = e.random.IntN(len(e.rows))
 			}
 			put(e.rows[at].Line, anywhere())
 			e.rows = slices.Delete(e.rows, at, at+1)
@@ -118,8 +125,8 @@ func (e *editor) rewire(ctx context.Context) {
 	}
 }
 
-func takeAny(rows *[]record.Row) record.Row {
-	at := rand.N(len(*rows))
+func (e *editor) takeAny(rows *[]record.Row) record.Row {
+	at := e.random.IntN(len(*rows))
 	row := (*rows)[at]
 	*rows = slices.Delete(*rows, at, at+1)
 	return row
@@ -141,13 +148,13 @@ func (e *editor) newLine(faulty bool) string {
 // no answer since their sender hangs up. One whose fate is unknown may be repeated, or left at that.
 func (e *editor) send(ctx context.Context, edit record.Edit, request client.InventoryEdit) (confirmed bool) {
 	edit.Key = record.Key{Kind: record.EditLines, Subject: fmt.Sprint(e.serial.Add(1))}
-	if edit.Wrong = rand.N(20) == 0; edit.Wrong {
+	if edit.Wrong = e.random.IntN(20) == 0; edit.Wrong {
 		request.Put = append(request.Put, client.LinePut{Line: e.rows[len(e.rows)-1].Line, Address: new("nowhere at all")})
 	}
-	for again := true; again && ctx.Err() == nil; again = rand.N(8) == 0 || !confirmed && !edit.Wrong && rand.N(2) == 0 {
+	for again := true; again && ctx.Err() == nil; again = e.random.IntN(8) == 0 || !confirmed && !edit.Wrong && e.random.IntN(2) == 0 {
 		patience := changeTimeout
-		if edit.Hasty = rand.N(8) == 0; edit.Hasty {
-			patience = time.Millisecond << rand.N(9)
+		if edit.Hasty = e.random.IntN(8) == 0; edit.Hasty {
+			patience = time.Millisecond << e.random.IntN(9)
 		}
 		asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 		edit.Began, edit.Error = now(), ""

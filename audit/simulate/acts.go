@@ -66,6 +66,7 @@ var acts = []act{
 	{"region", 4, 0, (*run).loseRegion},
 	{"site", 5, 0, (*run).loseSite},
 	{"safe-stops", 1, 0, (*run).stopWhatIsSafe},
+	{"backlog", 1, 0, (*run).backlog},
 }
 
 // A cluster may have any of these features.
@@ -79,7 +80,7 @@ const (
 func Features() []string { return []string{withRegions, withSites, withEdits} }
 
 // needs has the acts that belong to a feature. A run has either both or neither.
-var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites}
+var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites, "backlog": withEdits}
 
 func (r *run) has(feature string) bool {
 	return slices.Contains(r.With, feature) || slices.ContainsFunc(r.Acts, func(act string) bool { return feature != "" && needs[act] == feature })
@@ -259,10 +260,16 @@ func (r *run) losePager() {
 	undo()
 }
 
-// longOutage takes the majority for longer than reports are kept. Not every way to lose it restarts a process.
-func (r *run) longOutage() {
+// longOutage lasts for longer than reports are kept.
+func (r *run) longOutage() { r.outage(16 * time.Minute) }
+
+// backlog leaves minutes of reports, often made without knowing of the last edit.
+func (r *run) backlog() { r.outage(r.between(time.Minute, draw(r, 3*time.Minute, 14*time.Minute))) }
+
+// outage takes the majority. Not every way to lose it restarts a process.
+func (r *run) outage(length time.Duration) {
 	r.aim()
 	undo := draw(r, (*run).powerLoss, (*run).freeze, (*run).isolateFromAll)(r, r.voters[:len(r.voters)/2+1])
-	time.Sleep(16 * time.Minute)
+	time.Sleep(length)
 	undo()
 }
