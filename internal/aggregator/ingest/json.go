@@ -77,7 +77,9 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 		return nil, refusal
 	}
 	// A program may fetch its assignment only when it is told to, and would then never learn of a new line.
-	if edits, _ := active.EditsSince(committee, key.Epoch); len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
+	// But it could not have heard of an edit during an outage, and the list of a past window may no longer be served.
+	live := key.Window > max(c.head.Decided(), c.head.Schedule.LastOverdue(in.Now()))
+	if edits, _ := active.EditsSince(committee, key.Epoch); live && len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
 		return nil, reports.Outdated(key, active.Revision(committee))
 	}
 	listed, _ := active.LinesAt(committee, key.Epoch)
