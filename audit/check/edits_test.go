@@ -1,6 +1,8 @@
 package check
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -110,4 +112,21 @@ func TestACommitteesMembersGetTheSameEdit(t *testing.T) {
 	r.Duties = append(r.Duties, record.Duty{Collector: "a", Epoch: 2, FirstWindow: last + 1, Lines: []string{"bad"}},
 		record.Duty{Collector: "b", Epoch: 2, FirstWindow: last + 1, Lines: []string{"ok"}})
 	expect(t, r, Seated)
+}
+
+func TestEveryCollectorHearsOfANewLine(t *testing.T) {
+	toldOnlyTheLiar := func(at int64) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Founded, r.Edits = []record.Row{{Line: "bad"}, {Line: "off"}, {Line: "ok"}}, []record.Edit{put("x", at, 200, "new")}
+			r.Duties = append(r.Duties, record.Duty{Collector: "c", Epoch: 2, FirstWindow: at + 1, Lines: append(slices.Clone(r.Duties[0].Lines), "new")})
+			for window := at + 1; window <= last; window++ {
+				sum := fmt.Sprint(record.AskWindow, window)
+				r.Bodies[sum] = bytes.Replace(r.Bodies[sum], []byte(`"epoch":1`), []byte(`"epoch":2`), 1)
+			}
+		}
+	}
+	tryExcuses(t, InForce, nil, map[string]excuse{
+		"by the third close": {after: toldOnlyTheLiar(last - 2), holds: true},
+		"by the fourth":      {after: toldOnlyTheLiar(last - 3)},
+	})
 }

@@ -199,9 +199,20 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		}
 	}
 	assigned := len(lines)
-	if slices.Sort(lines); assigned > table.Lines || assigned < table.Lines && !c.probed() || len(slices.Compact(lines)) != assigned {
+	miscounted := (assigned > table.Lines || assigned < table.Lines && !c.probed()) && !c.mayBeUnheard(table.Epoch, e)
+	if slices.Sort(lines); miscounted || len(slices.Compact(lines)) != assigned {
 		c.fail(Seated, 0, "epoch %d has %d lines, and its committees were given %d, or some line twice", table.Epoch, table.Lines, assigned)
 	}
+}
+
+// mayBeUnheard reports whether an epoch is an edit that came and went while collectors may have been away.
+func (c *checker) mayBeUnheard(number uint64, e *epoch) bool {
+	for _, w := range c.windows {
+		if w.Epoch == number && (w.Number == e.moved && len(c.edits) == 0 || c.undisturbed(w, w.committed)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *checker) mayBeRevoked(collector string) bool {

@@ -65,7 +65,10 @@ func (c *checker) checkInForce(w *window, e *epoch, reports []record.Report) {
 				continue
 			}
 			known := setOf(p.revisions[r.Epoch])
-			if at := slices.IndexFunc(p.lines, func(line string) bool { return !known[line] && c.presence(line, w.Number) == present }); at >= 0 {
+			// The third close can come after little more than two windows' time, and collectors have three.
+			if at := slices.IndexFunc(p.lines, func(line string) bool {
+				return !known[line] && c.presence(line, w.Number) == present && c.presence(line, w.Number-1) == present
+			}); at >= 0 {
 				c.failOnce(InForce, w.Number, "%s had not been told of %s", r.Collector, p.lines[at])
 			}
 		}
