@@ -129,6 +129,21 @@ func TestAnEmptyDiskRejoinsAfterItsSeedsHaveLeft(t *testing.T) {
 	c.agree()
 }
 
+func TestAConfirmedRemovalOutlastsTheLeadersDisk(t *testing.T) {
+	c := startSmall(t, 4, false)
+	gone := c.follower()
+	check(t, c.onLeader(func(ctx context.Context, l *Log) error { return l.RemoveMember(ctx, gone.id) }))
+	leader := c.leader()
+	c.cutPower(c.running()...)
+	leader.wipe()
+	for _, n := range c.nodes {
+		if n != gone {
+			n.start()
+		}
+	}
+	c.agree()
+}
+
 func TestMembersThatLeftAreNotWaitedFor(t *testing.T) {
 	c := startSmall(t, 3, true)
 	for _, id := range []uint64{3, 2} {

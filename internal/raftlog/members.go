@@ -36,7 +36,15 @@ func (l *Log) RemoveMember(ctx context.Context, id uint64) error {
 	return l.change(ctx, func(n *core.Node, proposal uint64) error { return n.Remove(proposal, id) })
 }
 
+// change confirms a change even if it had been made before, since that call may have failed in between.
 func (l *Log) change(ctx context.Context, propose func(*core.Node, uint64) error) error {
+	if err := l.commitChange(ctx, propose); err != nil {
+		return err
+	}
+	return l.commitChange(ctx, (*core.Node).Confirm)
+}
+
+func (l *Log) commitChange(ctx context.Context, propose func(*core.Node, uint64) error) error {
 	for {
 		_, err := l.replica.Load().propose(ctx, newProposalID(), true, propose)
 		if errors.Is(err, core.ErrNoChange) {

@@ -75,6 +75,14 @@ func (n *Node) Remove(proposal, id uint64) error {
 	})
 }
 
+// Confirm proposes the same members again. A replica goes by the old ones until it knows a change to be committed,
+// and it syncs that knowledge only with a later entry. Without one, it could come to need the vote of a member that has gone.
+func (n *Node) Confirm(proposal uint64) error {
+	return n.change(proposal, n.cfg.ID, func(self Member, _ bool) (pb.ConfChangeType, *Member, error) {
+		return pb.ConfChangeUpdateNode, &self, nil
+	})
+}
+
 // An edit says what becomes of one member. A nil member leaves.
 type edit func(old Member, known bool) (pb.ConfChangeType, *Member, error)
 
