@@ -42,36 +42,66 @@ func outage(c *simcluster.Cluster, length time.Duration) {
 	}
 }
 
-// changeLines asks an aggregator for an inventory of so many lines, with a short warm-up.
-func changeLines(t *testing.T, c *simcluster.Cluster, through, lines int) {
+// changeLines asks an aggregator for an inventory of so many lines, and returns its first window.
+func changeLines(t *testing.T, c *simcluster.Cluster, through, lines int) int64 {
 	list := []byte("line\n")
 	for line := range lines {
 		list = fmt.Appendf(list, "line-%d\n", line)
 	}
-	must.Get(c.Operator(through).Change(t.Context(), client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}))
+	return must.Get(c.Operator(through).Change(t.Context(), client.ChangeRequest{Lines: list, AcceptRisks: true})).FirstWindow
 }
 
-// The allowance depends on the number of lines, which changes early in the backlog. One collector of three is dead.
+// The allowance depends on a committee's lines, whose number a move changes early in the backlog. One collector of three is dead.
 func TestAStormsBacklogAcrossAnEpochLosesNoFault(t *testing.T) {
-	for name, lines := range map[string][2]int{"more lines": {3500, 7000}, "fewer": {12000, 3500}} {
+	for name, scene := range map[string]struct{ lines, collectors, enrolled int }{"more lines": {7000, 6, 0}, "fewer": {12000, 3, 9}} {
 		t.Run(name, func(t *testing.T) {
-			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines[0], Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-				doomed := c.StartCollectors(storm)[c.CollectorNames()[0]]
+			config := simcluster.Config{Collectors: scene.collectors, PerLine: 3, Lines: scene.lines, Window: 2 * time.Second, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				members := committees(t, c)
+				doomed := c.StartCollectors(storm)[members[0][0]]
 				time.Sleep(5 * time.Second)
-				changeLines(t, c, c.Leader(), lines[1])
+				move := client.ChangeRequest{Remove: slices.Concat(members[1:]...), WarmUpMS: 2000, Force: true, AcceptRisks: true}
+				for i := range scene.enrolled {
+					move.Enrol = append(move.Enrol, client.Enrolment{Name: fmt.Sprint("new-", i)})
+				}
+				enrolled := must.Get(c.Operator(c.Leader()).Change(t.Context(), move)).Enrolled
+				must.Do(must.Get(folder.LoadOperator(c.Dir)).WriteCollectors(enrolled))
+				for _, name := range enrolled {
+					c.StartCollector(name, storm)
+				}
 				c.Await("the epoch's first window", func() bool { return doomed.Assignment().Next != nil && doomed.Assignment().Next.FirstWindow != 0 })
-				changed := doomed.Assignment().Next.FirstWindow
+				if a := doomed.Assignment(); max(len(a.Lines), len(a.Next.Lines)) < 2*min(len(a.Lines), len(a.Next.Lines)) || len(a.Next.Lines) == 0 {
+					t.Fatalf("the move turns %d lines into %d", len(a.Lines), len(a.Next.Lines))
+				}
 				time.Sleep(3 * time.Second)
-				doomed.Stop()
-				first := c.Schedule.At(time.Now())
-				outage(c, 200*time.Second)
-				ended := time.Now()
-				time.Sleep(time.Minute)
-				expectAlerts(t, c, first, changed-1, lines[0])
-				expectRecovery(t, c, changed, ended, lines[1])
+				expectBacklog(t, c, doomed, func(first int64) int64 { return first }, scene.lines)
 			})
 		})
 	}
+}
+
+// The collectors cannot hear of the edit until the outage is over, so their whole backlog is on the old list.
+func TestAStormsBacklogAfterAnEditLosesNoFault(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: 7000, Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		doomed := c.StartCollectors(storm)[c.CollectorNames()[0]]
+		time.Sleep(5 * time.Second)
+		changed := changeLines(t, c, c.Leader(), 3500)
+		expectBacklog(t, c, doomed, func(first int64) int64 {
+			expectAlerts(t, c, first, changed-1, 7000)
+			return changed
+		}, 3500)
+	})
+}
+
+// expectBacklog stops a collector, and then the cluster for 200 s. It wants so many alerts in every window from
+// the one that from returns, which is given the outage's first.
+func expectBacklog(t *testing.T, c *simcluster.Cluster, doomed simcluster.Collector, from func(first int64) int64, alerts int) {
+	doomed.Stop()
+	first := c.Schedule.At(time.Now())
+	outage(c, 200*time.Second)
+	ended := time.Now()
+	time.Sleep(time.Minute)
+	expectRecovery(t, c, from(first), ended, alerts)
 }
 
 // Many small reports fill the allowance, so any difference in how the two sides count them adds up.

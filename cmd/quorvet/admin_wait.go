@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -150,10 +149,10 @@ func awaitChanges(ctx context.Context, cluster *client.Client, check func(client
 		if err != nil && !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
-		var text bytes.Buffer
-		if display.ChangeProgress(&text, progress); err == nil && text.String() != shown {
-			shown = text.String()
-			fmt.Fprint(os.Stderr, "\n", shown)
+		if err == nil && gist(progress) != shown {
+			shown = gist(progress)
+			fmt.Fprintln(os.Stderr)
+			display.ChangeProgress(os.Stderr, progress)
 		}
 		if err == nil {
 			if done, err := check(progress); done || err != nil && !errors.Is(err, client.ErrUnavailable) {
@@ -164,4 +163,12 @@ func awaitChanges(ctx context.Context, cluster *client.Client, check func(client
 			return errors.New("stopped waiting; the change goes on")
 		}
 	}
+}
+
+// gist words some progress without its epochs' numbers, which every edit changes.
+func gist(p client.ChangeProgress) string {
+	var text strings.Builder
+	p.Epoch, p.Staged, p.FirstWindow = 0, min(p.Staged, 1), min(p.FirstWindow, 1)
+	display.ChangeProgress(&text, p)
+	return text.String()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // An intent is what was planned on some head. Planning a move or reading a whole file takes seconds, and small edits
@@ -34,7 +35,8 @@ func (o *Planner) beginWarmUp(head *state.Head, current, move *placement.Epoch) 
 
 // commit returns what it committed. It fails with state.ErrReplan if the intent has a move, and another has come in between.
 func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent) (state.Plan, error) {
-	if !wanted.lines.Empty() || wanted.move != nil {
+	makesEpoch := !wanted.lines.Empty() || wanted.move != nil
+	if makesEpoch {
 		select {
 		case o.committing <- struct{}{}:
 			defer func() { <-o.committing }()
@@ -66,7 +68,7 @@ func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent
 		}
 		command, err := state.NewChangeEpoch(head, plan)
 		if err == nil {
-			err = o.submit(ctx, command)
+			err = o.submit(ctx, command, makesEpoch)
 		}
 		if move := plan.Staged; err == nil && wanted.move != nil {
 			o.logger.Info("epoch staged", "epoch", move.Number, "change", move.Change.What, "by", move.Change.By, "ready", move.Change.Ready)
@@ -106,12 +108,22 @@ func (in intent) plan(head *state.Head) (state.Plan, error) {
 }
 
 // submit commits a command, in pieces if it is large.
-func (o *Planner) submit(ctx context.Context, command state.Command) error {
+func (o *Planner) submit(ctx context.Context, command state.Command, costly bool) error {
 	pieces, err := state.InPieces(command)
 	for i := 0; i < len(pieces) && err == nil; i++ {
+		if costly {
+			o.yield(ctx)
+		}
 		_, err = o.cluster.Submit(ctx, pieces[i])
 	}
 	return err
+}
+
+// yield waits while a window is about to close, or is being decided. Replicas apply one command
+// at a time, so its set would otherwise wait for as long as an edit takes them.
+func (o *Planner) yield(ctx context.Context) {
+	for o.store.Head().Gathering(o.cluster.Now()) && clock.Sleep(ctx, 10*time.Millisecond) == nil {
+	}
 }
 
 // Checkpoint stores the inventory whole whenever many differences have piled up, until ctx ends or a command fails. It is the leader's duty.
@@ -126,7 +138,7 @@ func (o *Planner) Checkpoint(ctx context.Context) error {
 		}
 		command, err := state.NewCheckpoint(head)
 		if err == nil {
-			err = o.submit(ctx, command)
+			err = o.submit(ctx, command, true)
 		}
 		if err != nil {
 			return err

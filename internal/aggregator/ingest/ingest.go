@@ -83,16 +83,19 @@ func New(config Config) *Server { return &Server{Config: config, budget: listene
 // Links returns how many collectors' frame connections are open.
 func (in *Server) Links() int { return int(in.links.Load()) }
 
-// largestReport is the answer of LargestReport at one revision of the assignments.
+// largestReport is the answer of LargestReport at one revision of the assignments, and before some epoch.
 type largestReport struct {
-	revision uint64
-	size     int
+	revision, epoch uint64
+	size            int
 }
 
 // LargestReport returns the size of the largest binary report that any collector may send.
 func (in *Server) LargestReport() int {
 	head := in.Head()
-	if known := in.largest.Load(); known != nil && known.revision == head.Revision {
+	if head.Current == nil {
+		return wire.MaxReportSize(0)
+	}
+	if known := in.largest.Load(); known != nil && known.revision == head.Revision && known.epoch == head.NextNumber() {
 		return known.size
 	}
 	lines := 0
@@ -101,21 +104,13 @@ func (in *Server) LargestReport() int {
 			lines = max(lines, len(committee.Lines))
 		}
 	}
-	in.largest.Store(&largestReport{head.Revision, wire.MaxReportSize(lines)})
+	in.largest.Store(&largestReport{head.Revision, head.NextNumber(), wire.MaxReportSize(lines)})
 	return wire.MaxReportSize(lines)
 }
 
 // Gathering reports whether a window is in its lull, or about to be: its
 // reports and its decision then need the processor more than spare links do.
-func (in *Server) Gathering() bool {
-	head, now := in.Head(), in.Now()
-	if head.Current == nil { // An empty disk has no schedule yet.
-		return false
-	}
-	lull := head.Schedule.Lull()
-	window := head.Schedule.LastClosed(now.Add(lull / 10))
-	return window > head.Decided() && now.Before(head.Schedule.Close(window).Add(lull))
-}
+func (in *Server) Gathering() bool { return in.Head().Gathering(in.Now()) }
 
 // caller is an enrolled collector, as of one head.
 type caller struct {

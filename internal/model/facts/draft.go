@@ -12,7 +12,7 @@ import (
 // A Draft is a table in the making. It is quickest if lines come in the order of their ids.
 type Draft struct {
 	header Header
-	pages  *paged.Draft[page]
+	pages  paged.List[page]
 	// written lists the pages that differ from the first table's.
 	written []uint32
 
@@ -33,7 +33,7 @@ func newDraft(t *Table) *Draft {
 	if t == nil {
 		t = &Table{}
 	}
-	return &Draft{header: Header{t.header.Revision, slices.Clone(t.header.Labels)}, pages: t.pages.Draft(), number: noPage}
+	return &Draft{header: Header{t.header.Revision, slices.Clone(t.header.Labels)}, pages: t.pages.Fork(), number: noPage}
 }
 
 // Put gives a line some facts.
@@ -56,7 +56,7 @@ func (d *Draft) Retire(line uint32) {
 // Table returns the result. The draft must not be used again.
 func (d *Draft) Table() *Table {
 	d.open(noPage)
-	return &Table{header: d.header, pages: d.pages.List}
+	return &Table{header: d.header, pages: d.pages.Fork()}
 }
 
 func (d *Draft) open(number uint32) {

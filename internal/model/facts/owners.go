@@ -98,7 +98,7 @@ func (x *Index) follow(d *Draft, moves map[uint32]move) {
 	const longestChains = 8
 	if x.size+len(moves) > longestChains*len(x.first) {
 		d.open(noPage)
-		*x = *NewIndex(&Table{pages: d.pages.List})
+		*x = *NewIndex(&Table{pages: d.pages.Fork()})
 	} else {
 		x.relink(concerned, moves)
 	}

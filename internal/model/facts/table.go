@@ -72,7 +72,7 @@ func (t *Table) rows(yield func(uint32, row) bool) {
 // Pages yields each page that is not empty, as it is stored, by ascending number.
 func (t *Table) Pages() iter.Seq2[uint32, string] {
 	return func(yield func(uint32, string) bool) {
-		for number := uint32(0); t != nil && number < t.pages.Cap(); number++ {
+		for number := uint32(0); t != nil && int(number) < t.pages.Len(); number++ {
 			if p := t.pages.At(number); p != "" && !yield(number, string(p)) {
 				return
 			}
@@ -81,7 +81,7 @@ func (t *Table) Pages() iter.Seq2[uint32, string] {
 }
 
 // Empty reports whether no line has ever had a fact.
-func (t *Table) Empty() bool { return t == nil || t.pages.Cap() == 0 }
+func (t *Table) Empty() bool { return t == nil || t.pages.Len() == 0 }
 
 // Page returns one of the Pages.
 func (t *Table) Page(number uint32) string { return string(t.page(number)) }

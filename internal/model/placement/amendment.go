@@ -15,25 +15,25 @@ type amendment struct {
 func (v *Inventory) amend() *amendment {
 	next := *v
 	next.Listed = nil
-	next.names, next.active, next.placeOf, next.lives = v.names.fork(), slices.Clone(v.active), v.placeOf.fork(), v.lives.fork()
-	next.places, next.placeSizes, next.groupsOf = v.places.fork(), v.placeSizes.fork(), v.groupsOf.fork()
+	next.names, next.active, next.placeOf, next.lives = v.names.fork(), slices.Clone(v.active), v.placeOf.Fork(), v.lives.Fork()
+	next.places, next.placeSizes, next.groupsOf = v.places.Fork(), v.placeSizes.Fork(), v.groupsOf.Fork()
 	a := &amendment{Inventory: &next}
 	for level := range levels {
-		next.sizes[level], next.firstPlace[level], a.newGroups[level] = v.sizes[level].fork(), v.firstPlace[level].fork(), map[Place]uint32{}
+		next.sizes[level], next.firstPlace[level], a.newGroups[level] = v.sizes[level].Fork(), v.firstPlace[level].Fork(), map[Place]uint32{}
 	}
 	return a
 }
 
 // addPlace takes a place that the inventory does not have.
 func (a *amendment) addPlace(place Place) uint32 {
-	id, groups := a.places.add(place), [levels]GroupID{noGroup, noGroup, noGroup}
+	id, groups := a.places.Add(place), [levels]GroupID{noGroup, noGroup, noGroup}
 	for level := range levels {
 		if prefix, named := place.upTo(level); named {
 			groups[level] = GroupID(a.groupFor(level, prefix, id))
 		}
 	}
-	a.groupsOf.add(groups)
-	return a.placeSizes.add(0)
+	a.groupsOf.Add(groups)
+	return a.placeSizes.Add(0)
 }
 
 func (a *amendment) groupFor(level Level, prefix Place, place uint32) uint32 {
@@ -45,10 +45,10 @@ func (a *amendment) groupFor(level Level, prefix Place, place uint32) uint32 {
 		if known {
 			return group
 		}
-		a.newGroups[level][prefix] = uint32(a.sizes[level].len())
+		a.newGroups[level][prefix] = uint32(a.sizes[level].Len())
 	}
-	a.firstPlace[level].add(place)
-	return a.sizes[level].add(0)
+	a.firstPlace[level].Add(place)
+	return a.sizes[level].Add(0)
 }
 
 // issue gives a name the next id. The line is not active until it is put somewhere.
@@ -56,43 +56,43 @@ func (a *amendment) issue(name string) uint32 {
 	if a.Len() == 64*len(a.active) {
 		a.active = append(a.active, 0)
 	}
-	a.placeOf.add(0)
+	a.placeOf.Add(0)
 	return a.names.add(name)
 }
 
 // put makes an issued line active at a place.
 func (a *amendment) put(line, place uint32) {
-	if a.Active(line) && a.placeOf.at(line) == place {
+	if a.Active(line) && a.placeOf.At(line) == place {
 		return
 	}
 	a.retire(line)
 	a.active.Add(line)
-	a.placeOf.set(line, place)
+	a.placeOf.Set(line, place)
 	a.resize(place, 1)
 }
 
 func (a *amendment) retire(line uint32) {
 	if a.Active(line) {
 		a.active[line/64] &^= 1 << (line % 64)
-		a.resize(a.placeOf.at(line), -1)
+		a.resize(a.placeOf.At(line), -1)
 	}
 }
 
 func (a *amendment) resize(place uint32, by int32) {
 	a.count += int(by)
-	a.placeSizes.set(place, a.placeSizes.at(place)+by)
-	for level, group := range a.groupsOf.at(place) {
+	a.placeSizes.Set(place, a.placeSizes.At(place)+by)
+	for level, group := range a.groupsOf.At(place) {
 		if sizes := &a.sizes[level]; group != noGroup {
-			sizes.set(uint32(group), sizes.at(uint32(group))+by)
+			sizes.Set(uint32(group), sizes.At(uint32(group))+by)
 		}
 	}
 }
 
 // done returns the inventory. The amendment must not be used again.
 func (a *amendment) done() *Inventory {
-	a.nameIndex, a.placeIndex = a.nameIndex.upTo(a.Len()), a.placeIndex.upTo(a.places.len())
+	a.nameIndex, a.placeIndex = a.nameIndex.upTo(a.Len()), a.placeIndex.upTo(a.places.Len())
 	for level := range levels {
-		a.groupIndex[level] = a.groupIndex[level].upTo(a.sizes[level].len())
+		a.groupIndex[level] = a.groupIndex[level].upTo(a.sizes[level].Len())
 	}
 	return a.Inventory
 }

@@ -14,7 +14,7 @@ const slack = 0.2
 
 // indivisible reports whether a place is a port. One with more lines than a collector should have is no real port.
 func (v *Inventory) indivisible(place uint32) bool {
-	return v.places.at(place).Port != "" && v.placeSizes.at(place) <= comfortable
+	return v.places.At(place).Port != "" && v.placeSizes.At(place) <= comfortable
 }
 
 // moveLines houses the lines that have no committee or the wrong one, and evens out
@@ -64,7 +64,7 @@ type housing struct {
 
 func newHousing(s *step) *housing {
 	v := s.Inventory
-	places := v.places.len()
+	places := v.places.Len()
 	h := &housing{
 		step: s, node: slices.Repeat([]GroupID{noGroup}, places), rank: make([]uint32, places), whole: make([]bool, places),
 		home: slices.Repeat([]uint32{nowhere}, places), nodeHomes: map[GroupID][]int{},
@@ -74,9 +74,9 @@ func newHousing(s *step) *housing {
 	}
 	order := make([]uint32, places)
 	for place := range uint32(places) {
-		order[place], h.whole[place], h.node[place] = place, v.indivisible(place), v.groupsOf.at(place)[Node]
+		order[place], h.whole[place], h.node[place] = place, v.indivisible(place), v.groupsOf.At(place)[Node]
 		if h.node[place] == noGroup && h.whole[place] {
-			h.node[place] = GroupID(v.sizes[Node].len()) + v.groupsOf.at(place)[Port]
+			h.node[place] = GroupID(v.sizes[Node].Len()) + v.groupsOf.At(place)[Port]
 		}
 	}
 	slices.SortStableFunc(order, func(a, b uint32) int { return cmp.Compare(h.node[a], h.node[b]) })
@@ -86,7 +86,7 @@ func newHousing(s *step) *housing {
 	return h
 }
 
-func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.placeOf.at(line) }
+func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.placeOf.At(line) }
 
 // evict takes from their committees the lines that must move, and returns all that have none, by region.
 func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
@@ -121,7 +121,7 @@ func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
 		if !h.Inventory.Active(uint32(id)) || welcome(line, home) && (!h.whole[place] || h.home[place] == home) {
 			continue
 		}
-		if home != nowhere && h.Pinned.Has(line) && !h.Committees[home].Evacuated {
+		if home != nowhere && (h.Pinned.Has(line) && !h.Committees[home].Evacuated || len(takers[h.regionOf(line)]) == 0) {
 			continue
 		}
 		if home != nowhere {

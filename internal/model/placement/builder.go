@@ -101,12 +101,12 @@ func (b *Builder) list(name string) (id uint32, active bool, _ error) {
 }
 
 func (b *Builder) placeID(place Place) (uint32, error) {
-	if places := &b.next.places; places.len() > 0 && places.at(b.lastPlace) == place {
+	if places := &b.next.places; places.Len() > 0 && places.At(b.lastPlace) == place {
 		return b.lastPlace, nil
 	}
 	id, known := b.newPlaces[place]
 	if !known {
-		id, known = b.previous.placeIndex.find(b.previous.places.at, place)
+		id, known = b.previous.placeIndex.find(b.previous.places.At, place)
 	}
 	if known {
 		b.lastPlace = id

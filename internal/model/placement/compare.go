@@ -21,7 +21,7 @@ type Difference struct {
 func CompareLines(before, after *Inventory) (d Difference) {
 	d.LinesAdded = lineset.Select(after.Len(), func(at int) uint64 { return after.active[at] &^ before.active.Word(at) }).IDs()
 	d.LinesRetired = lineset.Select(before.Len(), func(at int) uint64 { return before.active[at] &^ after.active.Word(at) }).IDs()
-	for line := range after.placeOf.unlike(&before.placeOf) {
+	for line := range after.placeOf.Unlike(&before.placeOf) {
 		if before.Active(line) && after.Active(line) {
 			d.LinesRewired = append(d.LinesRewired, line)
 		}
@@ -32,9 +32,9 @@ func CompareLines(before, after *Inventory) (d Difference) {
 // Compare returns the difference between an epoch and a later one.
 func Compare(before, after *Epoch) Difference {
 	d, was, now := CompareLines(before.Inventory, after.Inventory), before.homeIndex(), after.homeIndex()
-	for line := range now.unlike(was) {
-		switch from := was.at(line); {
-		case from == 0 || now.at(line) == 0:
+	for line := range now.Unlike(was) {
+		switch from := was.At(line); {
+		case from == 0 || now.At(line) == 0:
 		case after.Committees[from-1].Evacuated:
 			d.LinesEvacuated = append(d.LinesEvacuated, line)
 		default:

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // An epoch is mostly stored as its difference from an earlier one, its base. That is
@@ -82,7 +83,7 @@ func (e *Epoch) MarshalAfter(base *Epoch) ([]byte, error) {
 	}
 	was, v := base.Inventory, e.Inventory
 	body := append(appendText(nil, string(header)), e.key[:]...)
-	body = binary.AppendUvarint(v.appendPlaces(body, was.places.len()), uint64(v.Len()-was.Len()))
+	body = binary.AppendUvarint(v.appendPlaces(body, was.places.Len()), uint64(v.Len()-was.Len()))
 	for id := was.Len(); id < v.Len(); id++ {
 		body = appendText(body, v.Name(uint32(id)))
 	}
@@ -90,8 +91,8 @@ func (e *Epoch) MarshalAfter(base *Epoch) ([]byte, error) {
 	body = binary.AppendUvarint(body, uint64(len(changed)))
 	var lastLine, lastPlace uint32
 	for _, line := range changed {
-		place := v.placeOf.at(line)
-		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(line-lastLine)), uint64(homes.at(line)))
+		place := v.placeOf.At(line)
+		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(line-lastLine)), uint64(homes.At(line)))
 		body = binary.AppendVarint(body, int64(place)-int64(lastPlace))
 		lastLine, lastPlace = line, place
 	}
@@ -107,10 +108,10 @@ func (c Committee) seating() Committee {
 // changedSince lists the lines whose committee or place differs from an earlier epoch's.
 func (e *Epoch) changedSince(base *Epoch) []uint32 {
 	changed := lineset.NewBitmap(e.Inventory.Len())
-	for line := range e.homeIndex().unlike(base.homeIndex()) {
+	for line := range e.homeIndex().Unlike(base.homeIndex()) {
 		changed.Add(line)
 	}
-	for line := range e.Inventory.placeOf.unlike(&base.Inventory.placeOf) {
+	for line := range e.Inventory.placeOf.Unlike(&base.Inventory.placeOf) {
 		changed.Add(line)
 	}
 	return changed.IDs()
@@ -165,7 +166,7 @@ func (e *Epoch) After(differences ...[]byte) (*Epoch, error) {
 	}
 	r := &replay{
 		heading: e, collectors: e.Collectors, committees: slices.Clone(e.Committees),
-		inventory: e.Inventory.amend(), homes: e.homeIndex().fork(), traffic: map[uint32][]uint32{},
+		inventory: e.Inventory.amend(), homes: e.homeIndex().Fork(), traffic: map[uint32][]uint32{},
 	}
 	for _, data := range differences {
 		if err := r.take(data); err != nil {
@@ -189,7 +190,7 @@ type replay struct {
 	collectors []Collector
 	committees []Committee
 	inventory  *amendment
-	homes      paged[uint32]
+	homes      paged.List[uint32]
 	// traffic has, by committee, the lines that have come or gone.
 	traffic                    map[uint32][]uint32
 	seatsChanged, linesChanged bool
@@ -226,7 +227,7 @@ func (r *replay) take(data []byte) error {
 	for range d.count() {
 		line += uint32(d.number(MaxLines))
 		home := uint32(d.number(len(r.committees))) - 1
-		place = d.step(place, r.inventory.places.len())
+		place = d.step(place, r.inventory.places.Len())
 		if d.failed = d.failed || int(line) >= r.inventory.Len() || line < issued && !r.inventory.Active(line); d.failed {
 			break
 		}
@@ -254,9 +255,9 @@ func (r *replay) takeSeats(header differenceHeader) {
 }
 
 func (r *replay) takeLine(line, home, place uint32) {
-	v, was, edit := r.inventory, r.homes.at(line)-1, r.heading.IsEdit()
-	r.linesChanged = r.linesChanged || home == nowhere || place != v.placeOf.at(line)
-	life, now := v.lives.at(line), uint32(cmp.Or(r.heading.Edit.Epoch, r.heading.Number))
+	v, was, edit := r.inventory, r.homes.At(line)-1, r.heading.IsEdit()
+	r.linesChanged = r.linesChanged || home == nowhere || place != v.placeOf.At(line)
+	life, now := v.lives.At(line), uint32(cmp.Or(r.heading.Edit.Epoch, r.heading.Number))
 	if v.put(line, place); home == nowhere {
 		v.retire(line)
 		life.until = now
@@ -264,8 +265,8 @@ func (r *replay) takeLine(line, home, place uint32) {
 	if was == nowhere {
 		life.from = now
 	}
-	v.lives.set(line, life)
-	r.homes.set(line, home+1)
+	v.lives.Set(line, life)
+	r.homes.Set(line, home+1)
 	for _, c := range [2]uint32{was, home} {
 		if c == nowhere {
 			continue
@@ -287,7 +288,7 @@ func (r *replay) finish() *Epoch {
 		committee := &r.committees[c]
 		committee.Lines = lineset.Xor(committee.Lines, slices.DeleteFunc(slices.Compact(lines), func(line uint32) bool {
 			_, had := slices.BinarySearch(committee.Lines, line)
-			return had == (r.homes.at(line) == c+1)
+			return had == (r.homes.At(line) == c+1)
 		}))
 	}
 	e := r.heading

@@ -52,7 +52,7 @@ func (e *Epoch) Rebased(base *Epoch, withdrawn []uint32, number uint64) (*Epoch,
 func (e *Epoch) retireLines(base *Epoch, inventory *Inventory, lines []uint32) {
 	e.Inventory, e.Committees = inventory, slices.Clone(base.Committees)
 	e.shareSeats(base)
-	e.linesOnce.Do(func() { e.homeOf = base.homeIndex().fork() })
+	e.linesOnce.Do(func() { e.homeOf = base.homeIndex().Fork() })
 	e.rehouse(lines, slices.Repeat([]uint32{nowhere}, len(lines)))
 }
 
@@ -89,9 +89,9 @@ func alikeInSize(a, b int) bool {
 func (e *Epoch) rehouse(lines, homes []uint32) {
 	changes := map[uint32][]uint32{}
 	for i, line := range lines {
-		c := min(homes[i], e.homeOf.at(line)-1) // The other is nowhere.
+		c := min(homes[i], e.homeOf.At(line)-1) // The other is nowhere.
 		changes[c] = append(changes[c], line)
-		e.homeOf.set(line, homes[i]+1)
+		e.homeOf.Set(line, homes[i]+1)
 	}
 	for c, changed := range changes {
 		e.Committees[c].Lines = lineset.Xor(e.Committees[c].Lines, changed)
@@ -128,9 +128,9 @@ type arrivals struct {
 func (e *Epoch) newArrivals(lines []uint32) *arrivals {
 	v, few, placeIn := e.Inventory, new(Inventory).amend(), map[uint32]uint32{}
 	for _, line := range lines {
-		place := v.placeOf.at(line)
+		place := v.placeOf.At(line)
 		if _, known := placeIn[place]; !known {
-			placeIn[place] = few.addPlace(v.places.at(place))
+			placeIn[place] = few.addPlace(v.places.At(place))
 		}
 		few.put(few.issue(""), placeIn[place])
 	}
@@ -141,7 +141,7 @@ func (e *Epoch) newArrivals(lines []uint32) *arrivals {
 		s.loads[c] = len(committee.Lines)
 	}
 	a := &arrivals{epoch: e, lines: lines, model: newHousing(s), takers: s.takers()}
-	if e.Whole && len(lines) > 0 {
+	if slices.ContainsFunc(a.model.node, func(node GroupID) bool { return node != noGroup }) {
 		a.findNeighbours(placeIn)
 	}
 	return a
@@ -150,33 +150,33 @@ func (e *Epoch) newArrivals(lines []uint32) *arrivals {
 // findNeighbours tells the model which committees have the other lines of its ports and nodes.
 func (a *arrivals) findNeighbours(placeIn map[uint32]uint32) {
 	v, h, nodeIn := a.epoch.Inventory, a.model, map[GroupID]GroupID{}
-	unseen, arriving := lineset.NewBitmap(v.places.len()), lineset.NewBitmap(v.Len())
+	unseen, arriving := lineset.NewBitmap(v.places.Len()), lineset.NewBitmap(v.Len())
 	for real, place := range placeIn {
 		if h.whole[place] = v.indivisible(real); h.whole[place] {
 			unseen.Add(real)
 		}
-		if node := v.groupsOf.at(real)[Node]; node != noGroup {
+		if node := v.groupsOf.At(real)[Node]; node != noGroup {
 			nodeIn[node] = h.node[place]
 		}
 	}
-	for real, groups := range v.groupsOf.all {
+	for real, groups := range v.groupsOf.All {
 		if _, wanted := nodeIn[groups[Node]]; wanted {
 			unseen.Add(real)
 		}
 	}
 	arriving.Add(a.lines...)
-	for line, real := range v.placeOf.all {
+	for line, real := range v.placeOf.All {
 		if !unseen.Has(real) || arriving.Has(line) {
 			continue
 		}
-		home := a.epoch.homeOf.at(line) - 1
+		home := a.epoch.homeOf.At(line) - 1
 		if !a.takes(home, v.served(real, h.regional)) {
 			continue
 		}
 		if place, wanted := placeIn[real]; wanted {
 			h.home[place] = home
 		}
-		if node, wanted := nodeIn[v.groupsOf.at(real)[Node]]; wanted && !slices.Contains(h.nodeHomes[node], int(home)) {
+		if node, wanted := nodeIn[v.groupsOf.At(real)[Node]]; wanted && !slices.Contains(h.nodeHomes[node], int(home)) {
 			h.nodeHomes[node] = append(h.nodeHomes[node], int(home))
 		}
 		if v.indivisible(real) { // One line tells where a port is.
@@ -195,7 +195,7 @@ func (a *arrivals) house(count int, like *Epoch) []uint32 {
 	h, homeless := a.model, map[string][]uint32{}
 	for line := range uint32(count) {
 		if like != nil {
-			if home := like.homeIndex().at(a.lines[line]) - 1; a.suits(line, home) {
+			if home := like.homeIndex().At(a.lines[line]) - 1; a.suits(line, home) {
 				h.homes[line] = home
 				h.loads[home]++
 				continue
@@ -232,7 +232,7 @@ func (a *arrivals) suits(line, committee uint32) bool {
 func (a *arrivals) astray() bool {
 	h := a.model
 	for i, line := range a.lines {
-		home, place := a.epoch.homeOf.at(line)-1, h.placeOf(uint32(i))
+		home, place := a.epoch.homeOf.At(line)-1, h.placeOf(uint32(i))
 		if h.home[place] == nowhere {
 			h.home[place] = home
 		}

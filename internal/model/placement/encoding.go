@@ -55,13 +55,13 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 		body = append(body, page.text...)
 	}
 	var previous int64
-	for _, place := range v.placeOf.all {
+	for _, place := range v.placeOf.All {
 		body = binary.AppendVarint(body, int64(place)-previous)
 		previous = int64(place)
 	}
 	homes := e.homeIndex()
 	for id := range uint32(v.Len()) {
-		body = binary.AppendUvarint(body, uint64(homes.at(id)))
+		body = binary.AppendUvarint(body, uint64(homes.At(id)))
 	}
 	var listed []byte
 	if v.Listed != nil {
@@ -84,9 +84,9 @@ func appendPacked(head, body []byte) ([]byte, error) {
 
 // appendPlaces encodes all places but the first so many.
 func (v *Inventory) appendPlaces(body []byte, known int) []byte {
-	body = binary.AppendUvarint(body, uint64(v.places.len()-known))
-	for id := known; id < v.places.len(); id++ {
-		place := v.places.at(uint32(id))
+	body = binary.AppendUvarint(body, uint64(v.places.Len()-known))
+	for id := known; id < v.places.Len(); id++ {
+		place := v.places.At(uint32(id))
 		body = appendText(appendText(appendText(body, place.Region), place.Node), place.Port)
 	}
 	return body
@@ -95,7 +95,7 @@ func (v *Inventory) appendPlaces(body []byte, known int) []byte {
 func (v *Inventory) appendLives(body []byte, epoch uint64) []byte {
 	var lives []byte
 	var count, last uint32
-	for line, l := range v.lives.all {
+	for line, l := range v.lives.All {
 		if l != (life{}) {
 			lives = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(lives, uint64(line-last)), uint64(l.from)), uint64(l.until))
 			count, last = count+1, line
@@ -158,13 +158,13 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	d.names(v)
 	var place uint32
 	for id := range uint32(v.Len()) {
-		place = d.step(place, v.places.len())
-		v.placeOf.set(id, place)
+		place = d.step(place, v.places.Len())
+		v.placeOf.Set(id, place)
 	}
 	homes := make([]uint32, v.Len())
 	for id := range homes {
 		if homes[id] = uint32(d.number(len(e.Committees))) - 1; homes[id] != nowhere {
-			v.put(uint32(id), v.placeOf.at(uint32(id)))
+			v.put(uint32(id), v.placeOf.At(uint32(id)))
 		}
 	}
 	if v.Listed, err = d.facts(version, v.Inventory); err != nil {
@@ -181,7 +181,7 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	e.setLines(homes)
 	e.linesOnce.Do(func() { // Finding them again would outlast the first question for evidence.
 		for _, home := range homes {
-			e.homeOf.add(home + 1)
+			e.homeOf.Add(home + 1)
 		}
 	})
 	return e, e.check()
@@ -296,6 +296,6 @@ func (d *decoder) lives(into *amendment) {
 	line := 0
 	for range d.number(into.Len()) {
 		line += d.number(into.Len() - 1 - line)
-		into.lives.set(uint32(line), life{from: uint32(d.number(math.MaxInt32)), until: uint32(d.number(math.MaxInt32))})
+		into.lives.Set(uint32(line), life{from: uint32(d.number(math.MaxInt32)), until: uint32(d.number(math.MaxInt32))})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // Collector is one enrolled collector. Its id is its index in an epoch's
@@ -109,7 +110,7 @@ type Epoch struct {
 	ids       map[string]uint32
 
 	linesOnce sync.Once
-	homeOf    paged[uint32] // see homeIndex
+	homeOf    paged.List[uint32] // see homeIndex
 }
 
 // slot is a seat in a committee.
@@ -153,7 +154,7 @@ func (e *Epoch) CollectorID(name string) (uint32, bool) {
 // Position returns the committee that watches a line, and the line's place in
 // its list. A retired line has none.
 func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
-	home := e.homeIndex().at(line)
+	home := e.homeIndex().At(line)
 	if home == 0 {
 		return 0, 0, false
 	}
@@ -162,10 +163,10 @@ func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) 
 }
 
 // homeIndex returns each line's committee plus one, or 0 if it is retired.
-func (e *Epoch) homeIndex() *paged[uint32] {
+func (e *Epoch) homeIndex() *paged.List[uint32] {
 	e.linesOnce.Do(func() {
 		for _, home := range e.homes() {
-			e.homeOf.add(home + 1)
+			e.homeOf.Add(home + 1)
 		}
 	})
 	return &e.homeOf

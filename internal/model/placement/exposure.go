@@ -181,7 +181,7 @@ func (t *seating) byChoice(standing map[string]int) int {
 // Pollers returns how many collectors test the lines of the median node, and of the node with most. Both are 0 if no line has a node.
 func (e *Epoch) Pollers() (median, most int) {
 	v := e.Inventory
-	committees, latest := make([]int, v.sizes[Node].len()), make([]int, v.sizes[Node].len())
+	committees, latest := make([]int, v.sizes[Node].Len()), make([]int, v.sizes[Node].Len())
 	for c, committee := range e.Committees {
 		for _, line := range committee.Lines {
 			if node, named := v.Group(line, Node); named && latest[node] != c+1 {

@@ -93,7 +93,7 @@ func groupsOf(collectors []Collector, counts func(id uint32) bool) (groups []gro
 // demands sums the lines by region, or all as one unless regions bind.
 func (v *Inventory) demands(regional, whole bool) (demands []demand) {
 	indexOf := map[string]int{}
-	for id, size := range v.placeSizes.all {
+	for id, size := range v.placeSizes.All {
 		if size == 0 {
 			continue
 		}
@@ -116,7 +116,7 @@ func (v *Inventory) served(place uint32, regional bool) string {
 	if !regional {
 		return ""
 	}
-	return v.places.at(place).Region
+	return v.places.At(place).Region
 }
 
 // Regional reports whether some collector has a region.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // Level is a tier of the topology.
@@ -53,21 +54,21 @@ type Inventory struct {
 	names   pagedNames
 	active  lineset.Bitmap
 	count   int
-	placeOf paged[uint32] // by line, an index into places
+	placeOf paged.List[uint32] // by line, an index into places
 
 	// lives is by line. It is complete from the epoch livesFrom on, if that is not 0.
-	lives     paged[life]
+	lives     paged.List[life]
 	livesFrom uint64
 
 	// Listed has the facts that came with the lines: from a file, or in a cluster's first epoch or one of 0.4.0 or earlier.
 	// The state takes them out, so it is nil in any epoch that is in use.
 	Listed *facts.Table
 
-	places     paged[Place]
-	placeSizes paged[int32]           // active lines, by place
-	groupsOf   paged[[levels]GroupID] // by place
-	sizes      [levels]paged[int32]   // active lines, by group
-	firstPlace [levels]paged[uint32]  // by group
+	places     paged.List[Place]
+	placeSizes paged.List[int32]           // active lines, by place
+	groupsOf   paged.List[[levels]GroupID] // by place
+	sizes      [levels]paged.List[int32]   // active lines, by group
+	firstPlace [levels]paged.List[uint32]  // by group
 
 	nameIndex  layers[string]
 	placeIndex layers[Place]
@@ -79,7 +80,7 @@ type life struct{ from, until uint32 }
 
 func (v *Inventory) findGroup(level Level, prefix Place) (uint32, bool) {
 	return v.groupIndex[level].find(func(group uint32) Place {
-		own, _ := v.places.at(v.firstPlace[level].at(group)).upTo(level)
+		own, _ := v.places.At(v.firstPlace[level].At(group)).upTo(level)
 		return own
 	}, prefix)
 }
@@ -99,7 +100,7 @@ func (v *Inventory) ActiveLines() lineset.Bitmap { return v.active }
 // ActiveIn returns a test for whether a line was active in an earlier epoch. It fails for one that is older than it knows of.
 func (v *Inventory) ActiveIn(epoch uint64) (test func(line uint32) bool, known bool) {
 	return func(line uint32) bool {
-		l := v.lives.at(line)
+		l := v.lives.At(line)
 		return uint64(l.from) <= epoch && (v.Active(line) || epoch < uint64(l.until))
 	}, v.livesFrom != 0 && v.livesFrom <= epoch
 }
@@ -114,7 +115,7 @@ func (v *Inventory) Lookup(name string) (uint32, bool) {
 }
 
 // Place returns where an issued line is, or last was.
-func (v *Inventory) Place(id uint32) Place { return v.places.at(v.placeOf.at(id)) }
+func (v *Inventory) Place(id uint32) Place { return v.places.At(v.placeOf.At(id)) }
 
 // Nodes returns the names of the nodes that some lines are on, sorted.
 func (v *Inventory) Nodes(ids []uint32) []string {
@@ -128,12 +129,12 @@ func (v *Inventory) Nodes(ids []uint32) []string {
 
 // Group returns the line's group at a level, if the inventory names one.
 func (v *Inventory) Group(id uint32, level Level) (GroupID, bool) {
-	g := v.groupsOf.at(v.placeOf.at(id))[level]
+	g := v.groupsOf.At(v.placeOf.At(id))[level]
 	return g, g != noGroup
 }
 
 // GroupSize returns the number of active lines in a group.
-func (v *Inventory) GroupSize(level Level, id GroupID) int { return int(v.sizes[level].at(uint32(id))) }
+func (v *Inventory) GroupSize(level Level, id GroupID) int { return int(v.sizes[level].At(uint32(id))) }
 
 // Namesakes returns an id, and the ids that its name had before it was retired and added again.
 func (v *Inventory) Namesakes(line uint32) []uint32 {

@@ -5,8 +5,8 @@ import "iter"
 // Places yields every place that a line has had, with the lines that are active in it. PlaceIndex says which of them is a line's.
 func (v *Inventory) Places() iter.Seq2[Place, int] {
 	return func(yield func(Place, int) bool) {
-		for at, place := range v.places.all {
-			if !yield(place, int(v.placeSizes.at(at))) {
+		for at, place := range v.places.All {
+			if !yield(place, int(v.placeSizes.At(at))) {
 				return
 			}
 		}
@@ -14,7 +14,7 @@ func (v *Inventory) Places() iter.Seq2[Place, int] {
 }
 
 // PlaceIndex returns the position of an issued line's place among the Places.
-func (v *Inventory) PlaceIndex(id uint32) uint32 { return v.placeOf.at(id) }
+func (v *Inventory) PlaceIndex(id uint32) uint32 { return v.placeOf.At(id) }
 
 // PlaceCount returns how many Places there are.
-func (v *Inventory) PlaceCount() int { return v.places.len() }
+func (v *Inventory) PlaceCount() int { return v.places.Len() }

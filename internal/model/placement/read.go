@@ -52,8 +52,8 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 		if err := listed.Put(id, line.Patch); err != nil {
 			return err
 		}
-		place := builder.next.placeOf.at(id)
-		return spelt.check(place, builder.next.places.at(place), row)
+		place := builder.next.placeOf.At(id)
+		return spelt.check(place, builder.next.places.At(place), row)
 	})
 	if err != nil {
 		return nil, err

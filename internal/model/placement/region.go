@@ -68,16 +68,16 @@ func (e *Epoch) Regional() bool {
 
 // AwaitsRegion reports whether a line is on a committee of another region, until a move gives it one of its own.
 func (e *Epoch) AwaitsRegion(line uint32) bool {
-	home := e.homeIndex().at(line)
+	home := e.homeIndex().At(line)
 	return e.Change.Unfinished && home != 0 && !slices.Contains([]string{"", e.Inventory.Place(line).Region}, e.Committees[home-1].Region)
 }
 
 // ByRegion counts the active lines of each region. Those that have none are under "".
 func (v *Inventory) ByRegion() map[string]int {
 	lines, unnamed := map[string]int{}, v.count
-	for region, size := range v.sizes[Region].all {
+	for region, size := range v.sizes[Region].All {
 		if unnamed -= int(size); size > 0 {
-			lines[v.places.at(v.firstPlace[Region].at(region)).Region] = int(size)
+			lines[v.places.At(v.firstPlace[Region].At(region)).Region] = int(size)
 		}
 	}
 	if unnamed > 0 {

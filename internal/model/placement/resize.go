@@ -71,9 +71,33 @@ func (s *step) meetQuotas() {
 	}
 	for _, quota := range s.Quotas {
 		if len(open[quota.Region]) == 0 {
-			s.newExchange().found(quota.Region, anybody)
+			s.foundFirst(quota.Region)
 		}
 	}
+}
+
+// foundFirst gives a region its first committee. If the spares cannot sit together, and one step cannot free enough
+// members who can, it frees as many as it may. The region's lines stay where they are until a later step.
+func (s *step) foundFirst(region string) {
+	if s.newExchange().found(region, anybody) || s.closing() || s.regrouping { // Then no line can stay where it is.
+		return
+	}
+	x := s.newExchange()
+	c, vacant := s.addCommittee(region)
+	fill := func() { vacant = slices.DeleteFunc(vacant, func(at seat) bool { return x.fillBest(at, anybody) }) }
+	changed, worn := s.changed, slices.Clone(s.worn[:c])
+	fill()
+	paced := len(x.undo)
+	x.movable = func(int, int) bool { return true }
+	fill()
+	if s.preparations++; len(vacant) > 0 || s.preparations > maxPreparations {
+		paced = 0
+	} else {
+		s.awaited = append(s.awaited, region)
+	}
+	x.undoTo(paced)
+	s.dropCommittee(c)
+	s.changed = changed || !slices.Equal(worn, s.worn)
 }
 
 // leastUseful orders committees by the members that they must lose, the most first, and then by load.
@@ -154,17 +178,26 @@ func (s *step) grow() {
 
 // found adds a committee for a region, if all its seats can be filled.
 func (x *exchange) found(region string, least rigour) bool {
-	s, c := x.step, len(x.Committees)
-	if sum(x.pools, func(p *pool) int { return len(p.spares) }) < s.Rule.PerLine {
+	if sum(x.pools, func(p *pool) int { return len(p.spares) }) < x.Rule.PerLine {
 		return false
 	}
-	s.Committees = append(s.Committees, Committee{Region: region})
-	s.loads, s.worn, s.idle, s.frozen, s.relabelled = append(s.loads, 0), append(s.worn, 0), append(s.idle, true), append(s.frozen, false), append(s.relabelled, false)
-	_, ok := x.fillAll(s.addSeats(c, s.Rule.PerLine), least)
+	c, vacant := x.addCommittee(region)
+	_, ok := x.fillAll(vacant, least)
 	if !ok {
-		s.Committees, s.loads, s.worn, s.idle, s.frozen, s.relabelled = s.Committees[:c], s.loads[:c], s.worn[:c], s.idle[:c], s.frozen[:c], s.relabelled[:c]
+		x.dropCommittee(c)
 	}
 	return ok
+}
+
+func (s *step) addCommittee(region string) (c int, vacant []seat) {
+	c, s.Committees = len(s.Committees), append(s.Committees, Committee{Region: region})
+	s.loads, s.worn, s.idle, s.frozen, s.relabelled = append(s.loads, 0), append(s.worn, 0), append(s.idle, true), append(s.frozen, false), append(s.relabelled, false)
+	return c, s.addSeats(c, s.Rule.PerLine)
+}
+
+// dropCommittee takes back the one that was just added.
+func (s *step) dropCommittee(c int) {
+	s.Committees, s.loads, s.worn, s.idle, s.frozen, s.relabelled = s.Committees[:c], s.loads[:c], s.worn[:c], s.idle[:c], s.frozen[:c], s.relabelled[:c]
 }
 
 // addSeats gives a committee vacant seats until it has k, and returns them.

@@ -47,8 +47,8 @@ type spelling struct {
 func (v *Inventory) livePlaces(nodes map[Place]bool) iter.Seq[Place] {
 	return func(yield func(Place) bool) {
 		last, wanted := Place{}, nodes == nil || nodes[Place{}]
-		for id, place := range v.places.all {
-			if v.placeSizes.at(id) == 0 {
+		for id, place := range v.places.All {
+			if v.placeSizes.At(id) == 0 {
 				continue
 			}
 			if node, _ := place.upTo(Node); nodes != nil && node != last {
@@ -66,7 +66,7 @@ func (v *Inventory) livePlaces(nodes map[Place]bool) iter.Seq[Place] {
 // CheckSpelling refuses an edit that spells a place or a line in a second way.
 func CheckSpelling(before, after *Inventory) error {
 	d, nodes := CompareLines(before, after), map[Place]bool{}
-	arrivals := slices.DeleteFunc(slices.Concat(d.LinesRewired, d.LinesAdded), func(line uint32) bool { return before.placeSizes.at(after.placeOf.at(line)) > 0 })
+	arrivals := slices.DeleteFunc(slices.Concat(d.LinesRewired, d.LinesAdded), func(line uint32) bool { return before.placeSizes.At(after.placeOf.At(line)) > 0 })
 	for _, line := range arrivals {
 		node, _ := after.Place(line).upTo(Node)
 		nodes[node.spelt(plainLower)] = true
@@ -81,7 +81,7 @@ func CheckSpelling(before, after *Inventory) error {
 			}
 		}
 		for _, line := range arrivals {
-			if err := s.check(after.placeOf.at(line), after.Place(line), 0); err != nil {
+			if err := s.check(after.placeOf.At(line), after.Place(line), 0); err != nil {
 				return fmt.Errorf("line %q: %w", after.Name(line), err)
 			}
 		}

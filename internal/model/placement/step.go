@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -37,8 +38,10 @@ type step struct {
 	heirOf     map[string]uint32
 	vacant     uint32 // see vacancy
 	changed    bool
-	// preparations counts the steps that made room for wider committees.
+	// preparations counts the steps that made room for wider committees, or for a new one.
 	preparations int
+	// awaited has the regions for whose first committee this step is making room.
+	awaited []string
 }
 
 // Step returns the next epoch. The draft must not be edited or stepped again.
@@ -94,7 +97,7 @@ func newStep(e *Epoch, homes []uint32, constraints Constraints) *step {
 }
 
 func (s *step) advance() {
-	s.heirOf = s.heirs()
+	s.heirOf, s.awaited = s.heirs(), nil
 	s.retireSpares()
 	s.meetQuotas()
 	s.freezeLeftBehind()
@@ -117,7 +120,7 @@ func (s *step) leavers() bool {
 
 // regionOf returns the region whose committees test a line.
 func (s *step) regionOf(line uint32) string {
-	return s.Inventory.served(s.Inventory.placeOf.at(line), s.regional)
+	return s.Inventory.served(s.Inventory.placeOf.At(line), s.regional)
 }
 
 // freezeLeftBehind keeps a committee's members while it has a pinned line of another region, which new ones might not reach.
@@ -137,7 +140,7 @@ func (s *step) checkServed() error {
 	}
 	for _, quota := range s.Quotas {
 		switch {
-		case len(open[quota.Region]) > 0:
+		case len(open[quota.Region]) > 0, slices.Contains(s.awaited, quota.Region):
 		case s.regional:
 			return fmt.Errorf("no committee would be left to take the lines of region %q: let any change under way end first, or enrol more collectors that reach it, on other hosts%s", quota.Region, trust)
 		default:
@@ -244,7 +247,8 @@ func (e *Epoch) Finish(excluded map[uint32]bool) (*Epoch, int, error) {
 	if s.Widening() {
 		return nil, 0, fmt.Errorf("too few collectors can sit together in a committee of %d: enrol others on more hosts, or trust the new ones with apply --trust", s.Change.PerLine)
 	}
-	if err := s.checkReach(); err != nil && e.Quotas != nil { // A cancel leaves everything where it is.
+	s.awaited = nil
+	if err := cmp.Or(s.checkServed(), s.checkReach()); err != nil && e.Quotas != nil { // A cancel leaves everything where it is.
 		return nil, 0, err
 	}
 	s.setLines(s.homes)

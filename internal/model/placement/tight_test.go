@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -93,14 +92,17 @@ func TestEnrollingWhatARefusalAsksForGivesASafeSize(t *testing.T) {
 
 // addRegion gives lines to r1, and enrols collectors there.
 func addRegion(e *Epoch, collectors []Collector, trust bool) error {
-	_, err := carryOut(e, func(d *Draft) error {
+	history, err := carryOut(e, func(d *Draft) error {
 		err := errors.Join(d.SetInventory(carrier(e.Inventory, 40, 40)), editRoster(func(r []Collector) []Collector { return append(r, collectors...) })(d))
 		if trust {
 			d.Trust()
 		}
 		return err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return errors.Join(checkRules(last(history)), checkPace(history))
 }
 
 func TestANewRegionOfDoubtfulCollectorsIsRefusedWithItsCure(t *testing.T) {
@@ -120,13 +122,36 @@ func TestANewRegionThatCannotBeFilledEndsItsRehearsal(t *testing.T) {
 	must.Do(addRegion(e, ring(0, 0, 3), true))
 }
 
-// The new committee must be whole at once, and would need more members of the old one than one step may move.
-func TestKnownIssueANewRegionIsRefusedIfItsSparesShareHosts(t *testing.T) {
-	all := ring(1, 9, 9)
-	for i := range all[9:] {
-		all[9+i].Host = fmt.Sprint("shared-", i/2)
+// The new committee needs more members of the old one than one step may move.
+func TestANewRegionIsFoundedInStepsIfItsSparesShareHosts(t *testing.T) {
+	for _, k := range []int{5, 9, 21} {
+		for key := range byte(5) {
+			all := ring(1, k, k)
+			for i := range all[k:] {
+				all[k+i].Host = fmt.Sprint("shared-", i/2)
+			}
+			if err := addRegion(must.Get(dealt(carrier(nil, 40), all[:k], k, Key{key})), all[k:], true); err != nil {
+				t.Errorf("with committees of %d: %v", k, err)
+			}
+		}
 	}
-	must.Get(dealt(carrier(nil, 40, 40), all, 9, Key{}))
-	err := addRegion(must.Get(dealt(carrier(nil, 40), all[:9], 9, Key{})), all[9:], true)
-	knownbug.Shows(t, err != nil, "a first deal finds room, and a change says: %v", err)
+}
+
+func TestATightFleetTakesANewRegionWheneverAFirstDealFindsRoom(t *testing.T) {
+	t.Parallel()
+	tried := 0
+	for seed := range uint64(1000) {
+		k := []int{5, 9, 15}[seed%3]
+		all := tightFleet(rand.New(rand.NewPCG(seed, 2)), 2, k)
+		e, err := dealt(carrier(nil, 40), all, k, Key{})
+		if _, noRoom := dealt(carrier(nil, 40, 40), all, k, Key{}); err != nil || noRoom != nil {
+			continue
+		}
+		if tried++; addRegion(e, nil, false) != nil {
+			t.Errorf("seed %d: %v", seed, addRegion(e, nil, false))
+		}
+	}
+	if tried < 100 {
+		t.Errorf("only %d fleets had room", tried)
+	}
 }

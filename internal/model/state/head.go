@@ -1,6 +1,8 @@
 package state
 
 import (
+	"time"
+
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -139,6 +141,16 @@ type Mark struct {
 type Span struct {
 	From    int64 `json:"from"`
 	Through int64 `json:"through"`
+}
+
+// Gathering reports whether an undecided window is in its lull at some time, or about to be.
+func (h *Head) Gathering(now time.Time) bool {
+	if h.Current == nil { // An empty disk has no schedule yet.
+		return false
+	}
+	lull := h.Schedule.Lull()
+	window := h.Schedule.LastClosed(now.Add(lull / 10))
+	return window > h.Decided() && now.Before(h.Schedule.Close(window).Add(lull))
 }
 
 // Owners returns all aggregators, in a committee's order of preference. The first are at different sites.

@@ -56,7 +56,7 @@ func (h *Head) reviseAll() { h.Revision = h.NextRevision() }
 // revise raises the revisions of some committees.
 func (c *change) revise(committees []int, to Revisions) error {
 	h := c.head
-	draft := h.revised.Draft()
+	draft := h.revised.Fork()
 	for _, committee := range committees {
 		r := draft.At(uint32(committee)).join(to)
 		draft.Set(uint32(committee), r)
@@ -65,12 +65,12 @@ func (c *change) revise(committees []int, to Revisions) error {
 		}
 		h.lastRevised = max(h.lastRevised, r.Latest())
 	}
-	h.revised = draft.List
+	h.revised = draft
 	return nil
 }
 
 func (h *Head) loadRevisions(r raftlog.Reader) error {
-	draft := h.revised.Draft()
+	draft := h.revised.Fork()
 	err := tableRevisions.scan(r, 0, math.MaxUint64, false, func(committee uint64, value []byte) (bool, error) {
 		var stored Revisions
 		err := decodeRow(value, &stored)
@@ -78,6 +78,6 @@ func (h *Head) loadRevisions(r raftlog.Reader) error {
 		h.lastRevised = max(h.lastRevised, stored.Latest())
 		return true, err
 	})
-	h.revised = draft.List
+	h.revised = draft
 	return err
 }

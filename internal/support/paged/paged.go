@@ -1,44 +1,96 @@
 // Package paged has a long list that is cheap to copy with a few changes.
 package paged
 
-import "slices"
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
 
-const pageSize = 256
+const pageSize = 1024
 
-// A List never changes. It holds the zero value wherever nothing was set.
-type List[T any] struct{ pages []*[pageSize]T }
+// A List holds zero wherever nothing was set. A fork shares every page that it has not written to.
+// A page of zeros takes no memory.
+type List[T comparable] struct {
+	pages []*[pageSize]T
+	// own marks the pages that no other list shares. While it is nil, pages itself is shared.
+	own    []bool
+	length uint32
+}
 
-// At returns the value at an index.
-func (l List[T]) At(i uint32) (value T) {
-	if page := int(i / pageSize); page < len(l.pages) && l.pages[page] != nil {
-		return l.pages[page][i%pageSize]
+// Fork returns a copy that may be changed. The original must not change again.
+func (p *List[T]) Fork() List[T] { return List[T]{pages: p.pages, length: p.length} }
+
+// Len exceeds every index that was set.
+func (p *List[T]) Len() int { return int(p.length) }
+
+// At returns zero beyond the end.
+func (p *List[T]) At(i uint32) (value T) {
+	if page := p.page(i / pageSize); page != nil {
+		return page[i%pageSize]
 	}
 	return value
 }
 
-// Cap exceeds every index that was set.
-func (l List[T]) Cap() uint32 { return uint32(len(l.pages)) * pageSize }
-
-// A Draft is a changed copy of a list, with which it shares the pages that it has not set.
-// It must not be set again once its List is in use.
-type Draft[T any] struct {
-	List[T]
-	base List[T]
+func (p *List[T]) page(index uint32) *[pageSize]T {
+	if int(index) < len(p.pages) {
+		return p.pages[index]
+	}
+	return nil
 }
 
-// Draft starts a copy.
-func (l List[T]) Draft() *Draft[T] { return &Draft[T]{List[T]{slices.Clone(l.pages)}, l} }
+// Set lengthens the list if it must.
+func (p *List[T]) Set(i uint32, value T) {
+	if p.length = max(p.length, i+1); p.At(i) == value {
+		return
+	}
+	if p.own == nil {
+		p.pages, p.own = slices.Clone(p.pages), make([]bool, len(p.pages))
+	}
+	index := int(i / pageSize)
+	for len(p.pages) <= index {
+		p.pages, p.own = append(p.pages, nil), append(p.own, false)
+	}
+	if !p.own[index] {
+		page := new([pageSize]T)
+		if shared := p.pages[index]; shared != nil {
+			*page = *shared
+		}
+		p.pages[index], p.own[index] = page, true
+	}
+	p.pages[index][i%pageSize] = value
+}
 
-// Set changes the value at an index.
-func (d *Draft[T]) Set(i uint32, value T) {
-	page := int(i / pageSize)
-	for page >= len(d.pages) {
-		d.pages = append(d.pages, nil)
+// Add appends a value, and returns its index.
+func (p *List[T]) Add(value T) uint32 {
+	p.Set(p.length, value)
+	return p.length - 1
+}
+
+// All yields each index and its value.
+func (p *List[T]) All(yield func(uint32, T) bool) {
+	var zeros [pageSize]T
+	for from := uint32(0); from < p.length; from += pageSize {
+		for i, value := range cmp.Or(p.page(from/pageSize), &zeros)[:min(pageSize, p.length-from)] {
+			if !yield(from+uint32(i), value) {
+				return
+			}
+		}
 	}
-	if d.pages[page] == nil {
-		d.pages[page] = new([pageSize]T)
-	} else if page < len(d.base.pages) && d.pages[page] == d.base.pages[page] {
-		d.pages[page] = new(*d.pages[page])
+}
+
+// Unlike yields where p differs from another list. It skips the pages that they share.
+func (p *List[T]) Unlike(other *List[T]) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for from := uint32(0); from < p.length; from += pageSize {
+			if p.page(from/pageSize) == other.page(from/pageSize) {
+				continue
+			}
+			for i := from; i < min(from+pageSize, p.length); i++ {
+				if p.At(i) != other.At(i) && !yield(i) {
+					return
+				}
+			}
+		}
 	}
-	d.pages[page][i%pageSize] = value
 }
