@@ -23,7 +23,7 @@ type bench struct {
 // them halfway through each window, when the window before is usually decided,
 // so that a window's latency is the cluster's and not the generator's.
 func (f *fleet) play(ctx context.Context) error {
-	var benches map[*wire.Duty]*bench
+	var benches map[*string]*bench
 	for number := f.schedule.LastClosed(f.now()) + 1; ; number++ {
 		if !f.sleepUntil(ctx, f.schedule.Close(number).Add(-f.schedule.Window/2)) {
 			return ctx.Err()
@@ -50,24 +50,25 @@ func (f *fleet) sleepUntil(ctx context.Context, t time.Time) bool {
 
 // seat groups the members by their duty in a window. It reuses the line ids of
 // the benches before.
-func (f *fleet) seat(number int64, before map[*wire.Duty]*bench) (map[*wire.Duty]*bench, error) {
-	benches := map[*wire.Duty]*bench{}
+func (f *fleet) seat(number int64, before map[*string]*bench) (map[*string]*bench, error) {
+	benches := map[*string]*bench{}
 	for _, m := range f.members {
 		duty := m.uplink.Assignment().For(number)
 		if f.tests(m) || len(duty.Lines) == 0 {
 			continue
 		}
-		if benches[duty] == nil {
+		lines := &duty.Lines[0] // A duty is copied whenever an address changes, but its list of lines stays shared.
+		if benches[lines] == nil {
 			b := &bench{duty: duty}
 			var err error
-			if old := before[duty]; old != nil {
+			if old := before[lines]; old != nil {
 				b.lines = old.lines
 			} else if b.lines, err = lineIDs(duty.Lines); err != nil {
 				return nil, err
 			}
-			benches[duty] = b
+			benches[lines] = b
 		}
-		benches[duty].members = append(benches[duty].members, m)
+		benches[lines].members = append(benches[lines].members, m)
 	}
 	return benches, nil
 }
@@ -82,7 +83,7 @@ func lineIDs(names []string) (ids []uint32, err error) {
 	return ids, nil
 }
 
-func (f *fleet) prepare(number int64, benches map[*wire.Duty]*bench) error {
+func (f *fleet) prepare(number int64, benches map[*string]*bench) error {
 	if len(benches) == 0 {
 		return nil
 	}
