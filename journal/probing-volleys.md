@@ -99,6 +99,11 @@ None of the schedules reaches 16 s or 50 s, and the nearest would take the load 
 The last row bounds what alerts before the close could win: 4.6 s at the median, and 8 s at p95. Allowing for ten looks in a window would give back about 0.7 s.
 That would meet both targets for a dead line. It needs a new kind of report, of command and of read, and is not built.
 
+## Checks
+
+`tails --seed 813 --length 1h` had 4.5 million honest probes. Odds of 1e2, 1e4, 1e5 and 1e6 came in shares of 8.7e-3, 7.1e-6, 5.1e-6 and 0.
+With real collectors, `live --lines 300 --seed 815 --warm 2m --length 4m --lasts 3m --faults 0.08` had no false alert of 912. On lines with no limit, which were two minutes old, it found all dead ones after a median of 19 s, and 30% loss after 67 s.
+
 ## Tests that changed
 
 `TestEachOutageOfAFlappingLineAlertsAndEnds` required a healthy verdict after every outage, which was the wrong answer. It still requires that each alerts and ends, and a healthy verdict after the first two and after the series.
