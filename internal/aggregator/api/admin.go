@@ -18,8 +18,10 @@ import (
 
 const (
 	changesPath = "/v1/changes"
-	// maxInventoryBytes bounds a change's JSON. Gzipped, 20 million lines take a third of it.
+	// maxInventoryBytes bounds the JSON of an edit or a change. A change that states its length may have maxFileBytes,
+	// which is 40 gzipped bytes for each of 20 million lines.
 	maxInventoryBytes = 256 << 20
+	maxFileBytes      = 1 << 30
 	// adminTimeout allows for a large inventory, or a new aggregator that has a long history to fetch.
 	adminTimeout = 4 * time.Minute
 )

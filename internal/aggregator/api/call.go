@@ -126,6 +126,9 @@ func (c *call) receive() (err error) {
 	if c.URL.Path == changesPath || c.URL.Path == inventoryPath {
 		limit, timeout = maxInventoryBytes, adminTimeout
 	}
+	if c.URL.Path == changesPath && c.ContentLength <= maxFileBytes {
+		limit = max(limit, c.ContentLength)
+	}
 	control := http.NewResponseController(c.writer)
 	_ = control.SetReadDeadline(time.Now().Add(timeout))
 	c.content, err = io.ReadAll(http.MaxBytesReader(c.writer, c.Body, limit))

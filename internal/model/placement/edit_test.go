@@ -135,6 +135,16 @@ func TestAnEditRevisesOnlyItsCommitteeAndCallsForAMoveOnlyIfALineIsAstray(t *tes
 	}
 }
 
+func TestTheLinesOfANewRegionAwaitItsCommittee(t *testing.T) {
+	t.Parallel()
+	e := must.Get(dealt(carrier(nil, 40), ring(0, 5, 5), 5, Key{}))
+	e, _ = editLines(e, nil, carrier(e.Inventory, 40, 40))
+	end, _, err := e.Finish(nil)
+	if must.Do(err); e.AwaitsRegion(39) || !e.AwaitsRegion(40) || end.AwaitsRegion(40) || checkRules(end) != nil {
+		t.Errorf("a new line waits: %v, and in the end %v", e.AwaitsRegion(40), checkRules(end))
+	}
+}
+
 func TestAnEditIsRefusedIfALoneClearFaultWouldNoLongerAlert(t *testing.T) {
 	t.Parallel()
 	e := must.Get(NewEpoch(SyntheticInventory(100), SyntheticCollectors(63), must.Get(fdr.DefaultParams(100, 63, 1e-6)), Key{}))

@@ -139,8 +139,8 @@ func (v *Inventory) GroupSize(level Level, id GroupID) int { return int(v.sizes[
 // Namesakes returns an id, and the ids that its name had before it was retired and added again.
 func (v *Inventory) Namesakes(line uint32) []uint32 {
 	ids := []uint32{line}
-	for id := uint32(0); id < line && v.Count() < v.Len(); id++ {
-		if !v.Active(id) && v.Name(id) == v.Name(line) {
+	for id := range lineset.Select(int(line), func(at int) uint64 { return ^v.active[at] }).All() {
+		if id < line && v.Name(id) == v.Name(line) {
 			ids = append(ids, id)
 		}
 	}
