@@ -48,5 +48,10 @@ func TestEditsInEveryWindowOfARotationCostOtherLinesNothing(t *testing.T) {
 		if incidents := must.Get(c.operator.Raw(c.t.Context(), "/v1/incidents")); bytes.Contains(incidents, []byte(`"kind":"blind"`)) {
 			c.t.Errorf("new lines have opened an incident: %s", incidents)
 		}
+		c.restart(c.CollectorNames()...) // Now only anchors that were stored between the edits can show the faults.
+		c.skip(2 * detect.WarmUp)
+		if alerts, _ := c.next(); len(without(c.faulty, alerts)) > 0 {
+			c.t.Errorf("with no baselines, %v do not alert", without(c.faulty, alerts))
+		}
 	})
 }
