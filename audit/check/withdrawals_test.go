@@ -33,9 +33,10 @@ func TestAnAcknowledgementEndsWhenItShouldAndOnlyThen(t *testing.T) {
 			place, severity := "on a port", "warning"
 			for window, together := range strings.Fields(history) {
 				for what := range strings.SplitSeq(together, "+") {
-					if what == "widened" {
+					switch what {
+					case "widened":
 						what, place = "grew", "across a node"
-					} else if what == "escalated" {
+					case "escalated":
 						severity = "critical"
 					}
 					items = append(items, fmt.Sprintf(`{"seq":%d,"incident":1,"window":%d,"type":%q,"text":"%d lines %s","severity":%q}`,
