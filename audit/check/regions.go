@@ -32,8 +32,8 @@ func (c *checker) mayBeAbsent(collector string, w *window) bool {
 	return c.mayBeBanned(collector, w) || c.mayBeDark(collector, w)
 }
 
-// straying is how long a port's faulty lines may take to follow the others to a new committee.
-const straying = 4 * time.Minute
+// straying is how long some of a port's lines may take to join the others: two steps of a move, with their warm-ups.
+const straying = 15 * time.Minute
 
 // checkRegions holds each window's placement to docs/regions.md. It reports each rule once.
 func (c *checker) checkRegions(epochs map[uint64]*epoch) {
@@ -60,7 +60,7 @@ func (c *checker) checkRegions(epochs map[uint64]*epoch) {
 			}
 		}
 		for place, since := range split {
-			if from := closed.Add(-straying); since < from && c.timeline.healthy(from, closed) {
+			if from := closed.Add(-straying); w.Epoch == 1 || since < from && c.timeline.healthy(from, closed) {
 				c.failOnce(WholePorts, number, "the lines of %v have been on two committees since %v", place, since)
 			}
 		}
