@@ -22,7 +22,7 @@ import (
 // of its own, which needs Linux. The lines move in turn, the dead ones too.
 type probes struct {
 	Binary  string
-	Lines   int           `default:"1500"`
+	Lines   int           `default:"2000"`
 	Dead    int           `default:"10" help:"Lines that die before the changes begin."`
 	Seats   int           `default:"21"`
 	Rate    int           `default:"25" help:"Addresses a second."`

@@ -1,35 +1,62 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
-// Readdress says that a line has just been given a new address. The old one may have fallen silent some time before,
-// so the probes that were lost there say nothing of the line. A fault that has been found stands until the line answers.
+// An old address falls silent some seconds before the collector hears of the new one. So a silence that is no older than
+// staleFor by then is void. An older one is the line's own, and so is any between two changes within reconnecting.
+const (
+	staleFor     = 10 * time.Second
+	reconnecting = time.Minute
+)
+
+// Readdress says that a line has just been given a new address. A fault that has been found stands until the line answers.
 func (d *Detector) Readdress(line int, now time.Time) {
 	d.beforeChange()
 	for m, s := range d.seriesOf(line) {
 		c := &s.Counts[limit]
-		if m.name != probeSuccess || s.P > 0 && s.P <= alertAt || c.Lull.Doubt {
+		if m.name != probeSuccess {
 			continue
 		}
-		// A probe's result is stamped a little ahead.
-		if *c, s.readdressed = (count{History: c.History}), now.Add(time.Second/10).UnixNano(); s.P < 1 {
+		settled := now.Sub(time.Unix(0, s.addressedAt)) >= reconnecting
+		if s.addressedAt = now.UnixNano(); !settled || s.P > 0 && s.P <= alertAt || c.Lull.Doubt {
+			continue
+		}
+		s.voidUntil = now.Add(time.Second / 10).UnixNano() // A probe's result is stamped a little ahead.
+		if !s.staleSilence() {
+			continue
+		}
+		if *c = (count{History: c.History}); s.P < 1 {
 			s.P = 0
 		}
 	}
 }
 
-// sinceReaddressed returns the samples after the last that was lost at an old address.
-func (s *series) sinceReaddressed(samples []sample, at moment) []sample {
-	if s.readdressed == 0 {
+// staleSilence reports whether the line is silent, and its last change of address explains that.
+func (s *series) staleSilence() bool {
+	return s.silentSince != 0 && time.Duration(s.voidUntil-s.silentSince) <= staleFor
+}
+
+// unvoided follows the line's silences, and returns the samples but for those that were lost at an old address.
+func (s *series) unvoided(m *metric, samples []sample, at moment) []sample {
+	if m.name != probeSuccess {
 		return samples
 	}
-	for i, one := range slices.Backward(samples) {
-		if one.value == 0 && at.timeOf(one) <= s.readdressed {
-			return samples[i+1:]
+	began, from, to := 0, 0, 0
+	for i, one := range samples {
+		if one.value != 0 {
+			s.silentSince, began = 0, i+1
+			continue
+		}
+		if s.silentSince = cmp.Or(s.silentSince, at.timeOf(one)); at.timeOf(one) <= s.voidUntil && s.staleSilence() {
+			from, to = began, i+1
 		}
 	}
-	return samples
+	if from == to {
+		return samples
+	}
+	return slices.Concat(samples[:from], samples[to:])
 }

@@ -75,8 +75,8 @@ type series struct {
 	Paced    bool
 	Answered int64
 
-	// readdressed is when its line last got a new address, or 0: see readdress.go.
-	readdressed int64
+	// See readdress.go. These are when its line last got an address, when that last voided anything, and when its present silence began, or 0.
+	addressedAt, voidUntil, silentSince int64
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
@@ -95,7 +95,7 @@ func noReading(v float64) bool {
 
 // test tests samples that are newer than the series' last, and learns from them.
 func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) {
-	if samples = s.sinceReaddressed(samples, at); len(samples) == 0 {
+	if samples = s.unvoided(m, samples, at); len(samples) == 0 {
 		return
 	}
 	r := &s.Reader
