@@ -20,6 +20,8 @@ type InventoryEdit struct {
 	// Retire names lines. One that has retired already is passed over.
 	Retire []string `json:"retire,omitempty"`
 	DryRun bool     `json:"dry_run,omitempty"`
+	// KnownOnly passes over a put of a line that is unknown or retired, which would otherwise add it. A feed of leases sets it.
+	KnownOnly bool `json:"known_only,omitempty"`
 	// AcceptRisks goes ahead with an edit whose result lists risks.
 	AcceptRisks bool `json:"accept_risks,omitempty"`
 }
@@ -47,6 +49,9 @@ func (p *LinePut) UnmarshalJSON(text []byte) error {
 	*p = LinePut{}
 	if err := p.take("line", members["line"]); err != nil && members["line"] != nil {
 		return fmt.Errorf("a put's line %w", err)
+	}
+	if p.Line == "" { // Refused at once, since millions of empty puts fit in a request.
+		return errors.New("a put names no line")
 	}
 	for name, value := range members {
 		if err := p.take(name, value); err != nil {
@@ -123,6 +128,8 @@ type InventoryResult struct {
 	// Epoch and FirstWindow are where lines are added, retired or given another place. Facts change at once.
 	Epoch       uint64 `json:"epoch,omitempty"`
 	FirstWindow int64  `json:"first_window,omitempty"`
+	// Unknown are the lines that KnownOnly passed over.
+	Unknown Names `json:"unknown,omitzero"`
 	// NewLabels are names that no line had before. One may be a misspelt column.
 	NewLabels []string `json:"new_labels,omitempty"`
 	Risks     []string `json:"risks,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 
 	"github.com/quorvet/quorvet/client"
@@ -42,6 +43,9 @@ func (f editFlags) send(ctx context.Context, cluster *client.Client, edit client
 }
 
 func riskRefused(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusPreconditionFailed {
+		return err
+	}
 	return fmt.Errorf("%w; nothing was changed (--dry-run shows the plan, and --accept-risks goes ahead)", err)
 }
 
@@ -66,9 +70,10 @@ func (f editFlags) run(ctx context.Context, logger *slog.Logger, where clusterFl
 }
 
 type putCommand struct {
-	File    *os.File     `arg:"" help:"CSV with the column line, and any others to set; - for standard input."`
-	Cluster clusterFlags `embed:""`
-	Edit    editFlags    `embed:""`
+	File      *os.File     `arg:"" help:"CSV with the column line, and any others to set; - for standard input."`
+	Cluster   clusterFlags `embed:""`
+	KnownOnly bool         `help:"Pass over the lines that are unknown or retired, and add none."`
+	Edit      editFlags    `embed:""`
 }
 
 func (putCommand) Help() string {
@@ -81,7 +86,7 @@ Example:
 
 func (c putCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer c.File.Close()
-	var edit client.InventoryEdit
+	edit := client.InventoryEdit{KnownOnly: c.KnownOnly}
 	rowOf := map[string]int{}
 	err := placement.EachRow(c.File, func(number int, row placement.Row) error {
 		if first, twice := rowOf[row.Line]; twice {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -68,6 +69,15 @@ func (c netboxCommand) pass(ctx context.Context, cluster *client.Client, sync ne
 		edit.Put = append(edit.Put, linePut(row))
 	}
 	result, err := c.Edit.send(ctx, cluster, edit)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusBadRequest && !c.Edit.DryRun {
+		// One wrong place must not hold up the other lines' addresses.
+		for i := range edit.Put {
+			edit.Put[i].Region, edit.Put[i].Node, edit.Put[i].Port = nil, nil, nil
+		}
+		if _, failure := c.Edit.send(ctx, cluster, client.InventoryEdit{Put: edit.Put, KnownOnly: true}); failure == nil {
+			return fmt.Errorf("%w; so only the addresses, ping limits and labels of known lines were synced", err)
+		}
+	}
 	if result.Unchanged += plan.Unchanged; plan.Risk != nil {
 		result.Risks = append(result.Risks, plan.Risk.Error())
 	}

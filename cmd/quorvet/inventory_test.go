@@ -22,6 +22,7 @@ func TestInventoryCommands(t *testing.T) {
 		{"inventory list --line line-1", "", "its address was given to new"},
 		{"inventory retire new nobody", "", `error: retire 2: there is no line "nobody"`},
 		{"inventory retire new line-2 " + c.Dir, "", "2 retired"},
+		{"inventory put - --known-only", "line,address\nnew,192.0.2.1\nline-3,192.0.2.3\n", "0 added, 1 changed, 0 retired, 0 unchanged.\nPassed over as unknown: 1, such as new"},
 		{"inventory retire new", "", "0 retired"},
 		{"inventory list --address 192.0.2.1 --json", "", `"labels":{"customer":"=Acme"}}`},
 	} {
@@ -33,6 +34,7 @@ func TestASyncFromNetBoxRetiresNothingWhenItsListIsEmpty(t *testing.T) {
 	c := newTerminal(t)
 	netbox := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		devices := map[string]string{"Token secret": `{"id":1,"name":"line-1","primary_ip":{"address":"192.0.2.1/24"}},{"id":2,"name":"line-2","primary_ip":null}`}
+		devices["Token slips"] = `{"id":1,"name":"line-1","olt":"Olt","primary_ip":{"address":"192.0.2.9/24"}},{"id":2,"name":"line-2","olt":"olt","primary_ip":null}`
 		fmt.Fprintf(w, `{"next":null,"results":[%s]}`, devices[r.Header.Get("Authorization")])
 	}))
 	defer netbox.Close()
@@ -43,4 +45,7 @@ func TestASyncFromNetBoxRetiresNothingWhenItsListIsEmpty(t *testing.T) {
 	t.Setenv("NETBOX_TOKEN", "sees nothing")
 	c.expect(sync, "", "error: NetBox no longer lists 2 of its 2 lines")
 	c.expect("inventory export --address 192.0.2.1", "", ",192.0.2.1,,netbox\n")
+	t.Setenv("NETBOX_TOKEN", "slips")
+	c.expect(sync+" --column node=olt", "", "error: ")
+	c.expect("inventory export --line line-1", "", ",192.0.2.9,")
 }

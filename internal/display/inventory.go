@@ -28,6 +28,9 @@ var Inventory = Table[client.Line]{
 // InventoryResult prints what an edit did, or would do.
 func InventoryResult(w io.Writer, r client.InventoryResult, dryRun bool) {
 	fmt.Fprintf(w, "%d added, %d changed, %d retired, %d unchanged.\n", r.Added.Count, r.Changed.Count, r.Retired.Count, r.Unchanged)
+	if r.Unknown.Count > 0 {
+		fmt.Fprintf(w, "Passed over as unknown: %d, such as %s\n", r.Unknown.Count, Plain(r.Unknown.First[0]))
+	}
 	if len(r.NewLabels) > 0 {
 		fmt.Fprintf(w, "New labels: %s\n", Plain(strings.Join(r.NewLabels, ", ")))
 	}

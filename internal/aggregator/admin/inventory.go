@@ -20,9 +20,10 @@ import (
 
 // A patch is an edit of the inventory whose rows have been read.
 type patch struct {
-	put    []placement.Row
-	retire []string
-	keys   state.LineKeys
+	put       []placement.Row
+	retire    []string
+	keys      state.LineKeys
+	knownOnly bool
 }
 
 // Patch puts and retires lines, all or none.
@@ -60,12 +61,15 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 	// Most patches change only facts, and need no other inventory.
 	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
 	var edits []facts.Edit
-	var changed []string
+	var changed, unknown []string
 	for i, row := range p.put {
 		var was placement.Place
 		id, known := before.Lookup(row.Line)
 		if known = known && before.Active(id); known {
 			was = before.Place(id)
+		} else if p.knownOnly {
+			unknown = append(unknown, row.Line)
+			continue
 		} else { // Its id may have been that of a line which 0.4.0 staged, and which was cancelled.
 			row.Address = cmp.Or(row.Address, new(facts.Address))
 		}
@@ -96,7 +100,7 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 	}
 	result = client.InventoryResult{
 		Added: names(lines.LinesAdded, lines.after.Name), Changed: listed(changed), Retired: names(lines.LinesRetired, before.Name),
-		Unchanged: len(p.put) - len(changed) - len(lines.LinesAdded), NewLabels: head.Facts.NewLabels(edits),
+		Unknown: listed(unknown), Unchanged: len(p.put) - len(unknown) - len(changed) - len(lines.LinesAdded), NewLabels: head.Facts.NewLabels(edits),
 		Risks: retirementRisk(len(lines.LinesRetired), before),
 	}
 	if err = head.Facts.Admits(edits); err == nil && 100*len(edits) > before.Count() { // Trying them reads the whole table.
@@ -132,6 +136,7 @@ func putError(index int, line string, err error) error {
 }
 
 func readPatch(request client.InventoryEdit) (p patch, _ error) {
+	p.knownOnly = request.KnownOnly
 	first := make(map[string]int, len(request.Put))
 	for i, put := range request.Put {
 		row, err := readPut(put)
@@ -141,14 +146,14 @@ func readPatch(request client.InventoryEdit) (p patch, _ error) {
 		if err != nil {
 			return p, putError(i, put.Line, err)
 		}
-		p.put, p.keys, first[row.Line] = append(p.put, row), p.keys.Add(row.Line), i
+		p.put, p.keys, first[row.Line] = append(p.put, row), p.keys.Add(row.Line, aspectsOf(row)), i
 	}
 	for _, name := range request.Retire {
 		name = table.Tidy(name)
 		if i, both := first[name]; both {
 			return p, putError(i, name, errors.New("the same edit retires it"))
 		}
-		p.retire, p.keys = append(p.retire, name), p.keys.Add(name)
+		p.retire, p.keys = append(p.retire, name), p.keys.Add(name, state.AllAspects)
 	}
 	return p, nil
 }
@@ -171,4 +176,17 @@ func readPut(put client.LinePut) (placement.Row, error) {
 		}
 	}
 	return placement.NewRow(put.Line, cells)
+}
+
+func aspectsOf(row placement.Row) (all state.Aspects) {
+	add := func(aspect state.Aspects, set bool) {
+		if set {
+			all |= aspect
+		}
+	}
+	add(state.AddressAspect, row.Address != nil)
+	add(state.PingLimitAspect, row.PingLimit != nil)
+	add(state.LabelsAspect, row.Labels != nil)
+	add(state.PlaceAspect, all == 0 || cmp.Or(row.Region, row.Node, row.Port) != nil)
+	return all
 }

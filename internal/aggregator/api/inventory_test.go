@@ -24,7 +24,7 @@ func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
 	for _, step := range []struct{ rows, result, export string }{
 		{`{"line":"A","address":"192.0.2.7"}`, `"changed":{"count":1,"first":["A"]}`, ",cable\nA,,n,,192.0.2.7,5,c1\nB,,n,,192.0.2.2,,c1\n"},
 		{`{"line":"B","Line Card":3,"labels":{"cable":"=c2"}},{"line":"A","node":"n"}`, `"unchanged":1,"new_labels":["line_card"]`, ",cable,line_card\nA,,n,,192.0.2.7,5,c1,\nB,,n,,192.0.2.2,,'=c2,3\n"},
-		{`{"line":"A","address":null,"ping_limit":0},{"line":" B ","line_card":""}`, `"changed":{"count":2`, ",cable\nA,,n,,,,c1\nB,,n,,192.0.2.2,,'=c2\n"},
+		{`{"line":"A","address":null,"ping_limit":0},{"line":"\ufeff B ","line_card":""}`, `"changed":{"count":2`, ",cable\nA,,n,,,,c1\nB,,n,,192.0.2.2,,'=c2\n"},
 	} {
 		if first, again := ana.put(200, step.rows), ana.put(200, step.rows); !strings.Contains(first, step.result) || !strings.Contains(again, `"changed":{"count":0}`) {
 			t.Errorf("%s gave %s, and then %s", step.rows, first, again)
@@ -47,7 +47,8 @@ func TestAnEditWithAWrongRowIsRefusedWhole(t *testing.T) {
 		`{"line":"line-2","labels":{"line":"other"}}`: "line is given twice",
 		`{"line":"line-2","note":"\u0000"}`:           `put 2 (line \"line-2\"): note`,
 		`{"line":"line-1"}`:                           "listed twice, first in put 1",
-		`{"address":"192.0.2.9"}`:                     `put 2 (line \"\"): the name is empty`,
+		`{"address":"192.0.2.9"}`:                     "a put names no line",
+		`{"line":" "}`:                                `put 2 (line \" \"): the name is empty`,
 	} {
 		if got := ana.put(400, `{"line":"line-1","address":"192.0.2.1"},`+row); !strings.Contains(got, want) {
 			t.Errorf("%s got %s, want %s", row, got, want)
@@ -71,7 +72,8 @@ func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
 		late.put(412, `{"line":"line-3"},{"line":"line-1","address":"192.0.2.99"}`)
 		late.put(412, `{"line":"line-2","address":"192.0.2.99"}`)
 		late.put(412, `{"line":"line-4","address":"192.0.2.99"}`)
-		late.put(200, `{"line":"line-3",`+address)
+		late.put(200, `{"line":"line-1","cable":"c1"},{"line":"line-3",`+address)
+		late.expect(412, http.MethodPatch, "/v1/inventory", `{"retire":["line-1"]}`)
 	}
 }
 

@@ -1326,6 +1326,7 @@ components:
         put: {type: array, items: {$ref: '#/components/schemas/LinePut'}}
         retire: {type: array, items: {type: string}}
         dry_run: {type: boolean}
+        known_only: {type: boolean, description: "Pass over a put of a line that is unknown or retired, which would otherwise add it."}
         accept_risks: {type: boolean, description: "Without it, an edit that has risks is refused with 409."}
     InventoryResult:
       type: object
@@ -1336,6 +1337,7 @@ components:
         changed: {$ref: '#/components/schemas/Names'}
         retired: {$ref: '#/components/schemas/Names'}
         unchanged: {type: integer}
+        unknown: {$ref: '#/components/schemas/Names'}
         epoch: {type: integer, format: int64, description: "The epoch in which lines are added, retired or given another place."}
         first_window: {type: integer, format: int64, description: "Its first window. Addresses, ping limits and labels change at once."}
         new_labels: {type: array, items: {type: string}, description: "Names that no line had before. One may be a misspelt column."}

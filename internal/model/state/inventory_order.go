@@ -14,7 +14,7 @@ import (
 )
 
 // Programs edit the inventory many times a second, so these requests have a guard and a record of their own.
-// One overtakes another only if both name the same line. And an operator's edits make one event in tallyPeriod.
+// One overtakes another only if both set the same aspect of a line. And an operator's edits make one event in tallyPeriod.
 
 // streamEdited has, by the count of operators' commands, the LineKeys of each edit that a position can still precede.
 const streamEdited raftlog.Stream = 32
@@ -23,16 +23,40 @@ var keyTallies = []byte("tallies")
 
 const tallyPeriod = 10 * time.Minute
 
-// LineKeys stands for some lines' names, with lineKeySize bytes of each one's hash. Should two names
-// share a key, an edit may be refused as overtaken when it was not, and its sender asks again.
+// Aspects are the parts of a line that can be edited apart.
+type Aspects byte
+
+// The aspects. Retiring a line concerns them all.
+const (
+	PlaceAspect Aspects = 1 << iota
+	AddressAspect
+	PingLimitAspect
+	LabelsAspect
+	AllAspects Aspects = 1<<iota - 1
+)
+
+// LineKeys has lineKeySize bytes for each line of an edit: the hash of its name, with its Aspects in the lowest bits.
+// Should two names share a hash, an edit may be refused as overtaken when it was not, and its sender asks again.
 type LineKeys []byte
 
 const lineKeySize = 5
 
+type lineHash [lineKeySize]byte
+
 // Add returns the keys with one more.
-func (k LineKeys) Add(name string) LineKeys {
+func (k LineKeys) Add(name string, aspects Aspects) LineKeys {
 	sum := sha256.Sum256([]byte(name))
+	sum[0] = sum[0]&^byte(AllAspects) | byte(aspects)
 	return append(k, sum[:lineKeySize]...)
+}
+
+func (k LineKeys) all(yield func(lineHash, Aspects) bool) {
+	for key := range slices.Chunk(k, lineKeySize) {
+		hash := lineHash(key)
+		if hash[0] &^= byte(AllAspects); !yield(hash, Aspects(key[0])&AllAspects) {
+			return
+		}
+	}
 }
 
 type editedKey struct{}
@@ -47,15 +71,15 @@ func editedBy(ctx context.Context) LineKeys {
 	return lines
 }
 
-// editedSince reports whether an edit after a position has named one of some lines.
+// editedSince reports whether an edit after a position has set any of the same.
 func (c *change) editedSince(seen Position, lines LineKeys) (edited bool, _ error) {
-	named := make(map[[lineKeySize]byte]bool, len(lines)/lineKeySize)
-	for key := range slices.Chunk(lines, lineKeySize) {
-		named[[lineKeySize]byte(key)] = true
+	named := make(map[lineHash]Aspects, len(lines)/lineKeySize)
+	for line, aspects := range lines.all {
+		named[line] |= aspects
 	}
 	err := c.tx.Items(streamEdited, seen.Command+1, math.MaxUint64, false, func(_ uint64, others []byte) bool {
-		for key := range slices.Chunk(others, lineKeySize) {
-			edited = edited || named[[lineKeySize]byte(key)]
+		for line, aspects := range LineKeys(others).all {
+			edited = edited || named[line]&aspects != 0
 		}
 		return !edited
 	})

@@ -122,4 +122,6 @@ func trim(record []string) []string {
 }
 
 // Tidy returns text as it would be read from a field.
-func Tidy(text string) string { return strings.ReplaceAll(strings.TrimSpace(text), "\u00a0", " ") }
+func Tidy(text string) string {
+	return strings.ReplaceAll(strings.TrimSpace(strings.ReplaceAll(text, "\ufeff", "")), "\u00a0", " ")
+}
