@@ -172,7 +172,7 @@ func (c *change) copyValue(from, to []byte) error {
 func (c *change) expireAnchors(window int64) error {
 	inventory, round := c.head.Current.Inventory, max(1, int64(expiryRound/c.head.Schedule.Window))
 	for id := window % round; id < int64(inventory.Len()); id += round {
-		if inventory.Active(uint32(id)) {
+		if inventory.Active(uint32(id)) || c.head.Faults.Has(uint32(id)) { // Only its anchors can show that a fault has ended.
 			continue
 		}
 		anchors, absent := numberedKey(prefixAnchors, uint32(id)), numberedKey(prefixAbsent, uint32(id))

@@ -85,6 +85,20 @@ func TestARetiredLinesAnchorsWaitAMonthForItsReturn(t *testing.T) {
 	}
 }
 
+// A subscriber who leaves unplugs the modem first, and the port may be let again months later.
+// With its fault and no anchors, the line would then be blind until somebody accepted it.
+func TestARetiredLinesAnchorsLastAsLongAsItsFault(t *testing.T) {
+	r := statetest.New(t, wire.Schedule{Window: time.Hour}, must.Get(placement.Synthetic(1024, 3, 3, placement.Key{})), 1000)
+	play(t, r, 3, []uint32{5}, nil)
+	r.Must(t, statetest.Keep(r.Head(), 5, signal))
+	r.Must(t, statetest.ChangeLines(r.Head(), withoutLine5())...)
+	play(t, r, 40*24, nil, nil)
+	r.Must(t, statetest.ChangeLines(r.Head(), withoutLine5("line-5"))...)
+	if found := stored(r, 1024); found.Past&anchor.Faulty == 0 || len(found.Anchors) != 1 {
+		t.Errorf("after 40 days it came back with %+v", found)
+	}
+}
+
 // oldCommand is an entry as 0.4.0 logged it.
 func oldCommand(r *statetest.Replica, kind uint16, lines string) state.Command {
 	fields := fmt.Sprintf(`{"revision":%d,"asked":%d,"lines":{%s}}`, r.Head().Revision, r.Head().Last, lines)
