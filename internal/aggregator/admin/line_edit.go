@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -75,11 +76,8 @@ func (e lineEdit) check(head *state.Head) error {
 	if err = cmp.Or(placement.CheckSpelling(e.before, e.after), err); err != nil {
 		return err
 	}
-	served, isNew := e.before.ByRegion(), false
-	for region := range e.after.ByRegion() {
-		isNew = isNew || served[region] == 0
-	}
-	if !isNew || !cmp.Or(plan.Staged, plan.Edited).Regional() {
+	firsts := e.firstsInRegion()
+	if len(firsts) == 0 || !cmp.Or(plan.Staged, plan.Edited).Regional() {
 		return nil
 	}
 	constraints := placement.Constraints{Excluded: excluded(head)}
@@ -87,5 +85,20 @@ func (e lineEdit) check(head *state.Head) error {
 	if err == nil {
 		_, _, err = next.Finish(constraints.Excluded)
 	}
-	return err
+	if err != nil {
+		const shown = 5
+		return fmt.Errorf("lines %q: %w", firsts[:min(len(firsts), shown)], err)
+	}
+	return nil
+}
+
+// firstsInRegion names one line of each region that had none before the edit.
+func (e lineEdit) firstsInRegion() (names []string) {
+	served, seen := e.before.ByRegion(), map[string]bool{}
+	for _, line := range slices.Concat(e.LinesAdded, e.LinesRewired) {
+		if region := e.after.Place(line).Region; served[region] == 0 && !seen[region] {
+			names, seen[region] = append(names, e.after.Name(line)), true
+		}
+	}
+	return names
 }

@@ -86,7 +86,25 @@ func CheckSpelling(before, after *Inventory) error {
 			}
 		}
 	}
+	for _, line := range d.LinesAdded {
+		if twin, found := before.twinOf(after.Name(line)); found {
+			return respelt("line", after.Name(line), twin)
+		}
+	}
 	return checkRespeltLines(before, after, func(uint32) string { return "the edit retires one line for another" })
+}
+
+// twinOf returns an active line that a new name may be meant for. It tries the usual spellings, since an edit cannot look at every line.
+func (v *Inventory) twinOf(name string) (string, bool) {
+	bare := plain(name)
+	for _, form := range slices.Compact([]string{bare, norm.NFD.String(bare)}) {
+		for _, twin := range [...]string{form, form + "."} {
+			if id, known := v.Lookup(twin); known && v.Active(id) {
+				return twin, true
+			}
+		}
+	}
+	return "", false
 }
 
 func newSpellings(earlier iter.Seq[Place]) *spellings {
