@@ -92,14 +92,16 @@ func TestADeadLineAlertsIfItsAnchorSaysThatItWorked(t *testing.T) {
 	}
 }
 
-// The old collectors are dead, and this one may be the only one that cannot reach the line.
-func TestLimitALineThatDiesWithItsCommitteeIsOnlyBlind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBenchKeeping(t, "", worked("probe_success"))
-		b.tell(troubleOf(nil, l3))
-		wantStory(t, b.feedLevels(100, levels{"probe_success": 1}, levels{"probe_success": 0}), 3, `\?+`)
-		b.wantReason("outside_anchor probe_success")
-	})
+// The old collectors are dead. If no line answers, this one may be the only one that cannot reach them.
+func TestALineThatDiesWithItsCommitteeAlertsIfOtherLinesAnswer(t *testing.T) {
+	for others, want := range map[float64]string{1: `\?{0,20}A+`, 0: `\?+`} {
+		synctest.Test(t, func(t *testing.T) {
+			b, up := newBenchKeeping(t, "", worked("probe_success")), levels{"probe_success": 1}
+			b.tell(troubleOf(nil, b.everyLine()))
+			wantStory(t, b.feedLevels(100, levels{"probe_success": others}, levels{"probe_success": 0}), 3, want)
+			wantStory(t, b.feedLevels(40, up, up), 3, `.{5}\.+`)
+		})
+	}
 }
 
 // Nobody else is left to judge the line.

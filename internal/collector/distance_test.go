@@ -7,7 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
-// The old collectors were 40 ms from the line, and nobody else is left to judge it. A new one may be 50 ms further.
+// The old collectors were 40 ms from the line, and nobody else is left to judge it. No other line has an anchor. A new one may be 50 ms further.
 func TestADelayIsJudgedWithinTheAllowanceForDistanceAndBlindBeyondIt(t *testing.T) {
 	const well, blind = `\?{0,36}\.+`, `\?+`
 	rtt := gauge("rtt_ms", 40.5, 0.02)
@@ -117,14 +117,12 @@ func answeringIn(ms float64) levels { return levels{"probe_success": 1, "rtt_ms"
 func TestADeadLinesDelayOfZeroIsNotLearnt(t *testing.T) {
 	for _, moves := range []bool{false, true} {
 		for back, want := range map[float64]string{40: `[?A]{0,25}\.+`, 300: `[.?]{0,3}A+`} {
-			if moves && back == 300 {
-				want = `A?\?+`
-			}
 			synctest.Test(t, func(t *testing.T) {
 				b, healthy, dead := newBenchOn(t, "", nil), answeringIn(40), levels{"probe_success": 0, "rtt_ms": 0}
 				b.feedLevels(60, healthy, healthy)
 				if b.feedLevels(100, healthy, dead); moves {
-					b = heirOf(t, b, nil)
+					b = successorOf(t, b)
+					b.tell(troubleOf(l3, nil))
 				}
 				wantStory(t, b.feedLevels(100, healthy, dead), 3, `\?*A+`)
 				wantStory(t, b.feedLevels(100, healthy, answeringIn(back)), 3, want)

@@ -38,10 +38,10 @@ func TestAnHeirWaitsForEachMetricThatMayShowTheFault(t *testing.T) {
 		old, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 10.5}
 		old.feedLevels(60, healthy, healthy)
 		old.feedLevels(10, healthy, levels{"snr_margin_db": 5.5, "rtt_ms": 10.5})
-		b, rest := heirOf(t, old, nil), levels{"snr_margin_db": 20.5}
+		b, rest := successorOf(t, old), levels{"snr_margin_db": 20.5}
+		b.tell(troubleOf(l3, nil))
 		wantStory(t, b.feedLevels(100, rest, rest), 3, `\?+`)
-		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 200.5}), 3, `\?+`)
-		b.wantReason("outside_anchor rtt_ms")
+		wantStory(t, b.feedLevels(100, healthy, levels{"snr_margin_db": 20.5, "rtt_ms": 200.5}), 3, `\?*A+`)
 	})
 }
 
@@ -173,7 +173,7 @@ func TestAnHeirOfALineThatIsOffTakesEveryBaseline(t *testing.T) {
 		b.tell(troubleOf(nil, l3))
 		b.answering(gauge("snr_margin_db", 30.5, 0.02))
 		b.feedLevels(10, healthy, nil)
-		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `\?{0,15}A+`)
+		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5}), 3, `\?{0,5}A+`)
 	})
 }
 
@@ -190,4 +190,32 @@ func TestARestartMakesNoFaultOfAMetricThatHasStopped(t *testing.T) {
 			t.Errorf("it offers %+v", got)
 		}
 	})
+}
+
+// A new collector would take many polls to find these beats, and would test single polls against their mean meanwhile.
+func TestAnHeirKeepsTheBeatOfACache(t *testing.T) {
+	for metric, c := range map[string]struct {
+		cache       int64 // windows
+		rise, fault float64
+	}{"ifHCInUcastPkts": {3, 300, 0}, "ifInErrors": {12, 60, 3000}} {
+		t.Run(metric, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				totals, rise := map[string]float64{}, c.rise
+				model := func(line string, window int64) levels {
+					if window%c.cache == 0 {
+						totals[line] += math.Round(map[bool]float64{true: rise, false: c.rise}[line == "L3"] * (1 + float64(window%7)/100))
+					}
+					return levels{metric: 1e6 + totals[line]}
+				}
+				old := newBenchOn(t, "", nil)
+				old.feedModel(300, model)
+				rise = c.fault
+				wantStory(t, old.feedModel(100, model), 3, `.*A`)
+				b := heirOf(t, old, nil)
+				wantStory(t, b.feedModel(100, model), 3, `\?+A+`)
+				rise = c.rise
+				wantStory(t, b.feedModel(200, model), 3, `.{100}\.+`)
+			})
+		})
+	}
 }

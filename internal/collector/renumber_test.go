@@ -86,7 +86,7 @@ func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
 	})
 }
 
-func TestADirectionThatIsSpeltAnewDuringAFaultIsBlind(t *testing.T) {
+func TestADirectionThatIsSpeltAnewInARestartKeepsItsFault(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
@@ -94,7 +94,7 @@ func TestADirectionThatIsSpeltAnewDuringAFaultIsBlind(t *testing.T) {
 		b.wantRows(10, 10, 0, "optic,direction=rx rx_power_dbm=-27")
 		b.stop()
 		b = newBench(t, data, assignment(0, names(0, 1)))
-		b.wantRows(30, 0, 30, "optic,direction=down rx_power_dbm=-27")
+		b.wantRows(30, 30, 0, "optic,direction=down rx_power_dbm=-27")
 	})
 }
 
@@ -353,20 +353,60 @@ func TestAShortOutageUnderAStateLabelAlerts(t *testing.T) {
 	})
 }
 
-// Nothing says that the new name is the link that was down, or that it is not.
-func TestAnInterfaceThatIsRenamedDuringAFaultIsBlindUntilItIsAccepted(t *testing.T) {
+func TestAnInterfaceMayBeRenamedDuringAFault(t *testing.T) {
 	for _, beside := range [][]string{nil, {link(2, "eth0", 1)}} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t, "", assignment(0, names(0, 1)))
 			b.wantRows(5, 0, 0, append(beside, link(5, "ppp0", 1))...)
 			b.wantRows(5, 5, 0, append(beside, link(5, "ppp0", 2))...)
-			b.wantRows(5, 0, 5, append(beside, link(6, "ppp1", 2))...)
-			b.wantRows(5, 0, 5, append(beside, link(6, "ppp1", 1))...)
-			b.acceptNow(0)
-			b.wantRows(5, 0, 0, append(beside, link(6, "ppp1", 1))...)
 			b.wantRows(5, 5, 0, append(beside, link(6, "ppp1", 2))...)
+			b.wantRows(5, 5, 0, append(beside, link(7, "ppp2", 2))...)
+			b.wantRows(5, 0, 0, append(beside, link(7, "ppp2", 1))...)
 		})
 	}
+}
+
+func TestALinesOnlyInterfaceMayComeBackUnderANewName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, total := newBench(t, "", assignment(0, names(0, 1))), 0
+		rows := func(name string, status int) func(int) []string {
+			return func(int) []string {
+				total += (2 - status) * (100_000 + b.random.IntN(1000))
+				return []string{fmt.Sprintf("if,ifName=%s ifOperStatus=%d,ifHCInOctets=%d", name, status, total)}
+			}
+		}
+		b.send(40, rows("ppp0", 1))
+		b.send(10, rows("ppp0", 2))
+		b.send(5, rows("ppp1", 1))
+		if alerting, blind := b.send(10, rows("ppp1", 1)); alerting+blind > 0 {
+			t.Errorf("%d of 10 windows alerted and %d were blind", alerting, blind)
+		}
+	})
+}
+
+// The link that was down is missing from some polls, in which an unused port first shows.
+func TestAnUnusedPortGivesBackTheFaultOfALinkThatReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, unused := newBench(t, "", assignment(0, names(0, 1))), link(9, "eth9", 2)
+		b.wantRows(5, 0, 0, link(5, "ppp0", 1))
+		b.wantRows(5, 5, 0, link(5, "ppp0", 2))
+		b.wantRows(5, 5, 0, unused)
+		b.wantRows(5, 5, 0, unused, link(5, "ppp0", 2))
+		b.wantRows(5, 0, 0, unused, link(5, "ppp0", 1))
+	})
+}
+
+// A link that is up may be another one, and the first still be down.
+func TestOneOfSeveralInterfacesThatComesBackUnderANewNameIsBlindUntilItIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, port := newBench(t, "", assignment(0, names(0, 1))), link(2, "eth0", 1)
+		b.wantRows(5, 0, 0, port, link(5, "ppp0", 1))
+		b.wantRows(5, 5, 0, port, link(5, "ppp0", 2))
+		b.wantRows(5, 0, 5, port, link(6, "ppp1", 1))
+		b.acceptNow(0)
+		b.wantRows(5, 0, 0, port, link(6, "ppp1", 1))
+		b.wantRows(5, 5, 0, port, link(6, "ppp1", 2))
+	})
 }
 
 // acceptNow makes a line's present state its baseline.

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestEachOfALinesSeriesIsTested(t *testing.T) {
@@ -43,7 +44,30 @@ func TestEachOfALinesSeriesIsTested(t *testing.T) {
 	}
 }
 
-// Values never say which is which, so both are learnt afresh.
+func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		data := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, data, assignment(0, names(0, 3)))
+			b.play(400, poller{"ifIndex=1", 18, 0}, poller{"ifIndex=2", 28, 0})
+			if restart {
+				b.stop()
+				b = newBench(t, data, assignment(0, names(0, 3)))
+			}
+			first, second, fallen := poller{"ifIndex=11", 18, 0}, poller{"ifIndex=12", 28, 0}, poller{"ifIndex=22", 3, 0}
+			if alerting, _ := b.play(30, second, first); alerting > 0 {
+				t.Errorf("restarted %v: %d windows alerted", restart, alerting)
+			}
+			b.want(0, 0, second, first)
+			first.tags, second.tags = "ifIndex=21", fallen.tags
+			b.play(40, fallen, first)
+			b.want(10, 0, fallen, first)
+			b.play(20, second, first)
+			b.want(0, 0, second, first)
+		})
+	}
+}
+
 func TestInterfacesWithOnlyNumbersAreBlindUntilEachNewNumberWorks(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		data := t.TempDir()
@@ -156,35 +180,44 @@ func TestEachLinkAlertsUnlessItHasNeverBeenUp(t *testing.T) {
 }
 
 func TestALineThatFlapsUnderChangingTagsAlertsWhenItDies(t *testing.T) {
-	for _, label := range []string{"result", "verdict"} {
-		for _, batch := range []int{1, 10} {
-			for _, loss := range []float64{0.5, 0.8} {
-				synctest.Test(t, func(t *testing.T) {
-					b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(3, 4))
-					poll := func(windows int, loss float64) string {
-						from, rows := len(b.sent()), ""
-						for second := range windows * 10 {
-							tag, value := "success", 1
-							if random.Float64() < loss || loss == 0.5 && second%2 == 0 && second > 200 {
-								tag, value = "timeout", 0
-							}
-							if rows += fmt.Sprintf("probe,line=L0,%s=%s success=%d %d\n", label, tag, value, time.Now().UnixMilli()); (second+1)%batch == 0 {
-								b.write("%s", rows)
-								rows = ""
-							}
-							time.Sleep(time.Second)
+	flapAndDie(t, "result", func(t *testing.T, dead string) { wantLetters(t, dead, `.{0,10}A+`) })
+}
+
+// Under a label that no profile names, the failures are a series that has never worked. 0.4.0 alerted.
+func TestKnownIssueALineThatFlapsUnderAnUnknownTagIsOnlyBlindWhenItDies(t *testing.T) {
+	flapAndDie(t, "verdict", func(t *testing.T, dead string) {
+		wantLetters(t, dead, `.{0,2}[?A]+`)
+		knownbug.Shows(t, strings.Contains(dead[10:], "?"), "the dead line reads %s", dead)
+	})
+}
+
+func flapAndDie(t *testing.T, label string, judge func(t *testing.T, dead string)) {
+	for _, batch := range []int{1, 10} {
+		for _, loss := range []float64{0.5, 0.8} {
+			synctest.Test(t, func(t *testing.T) {
+				b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(3, 4))
+				poll := func(windows int, loss float64) string {
+					from, rows := len(b.sent()), ""
+					for second := range windows * 10 {
+						tag, value := "success", 1
+						if random.Float64() < loss || loss == 0.5 && second%2 == 0 && second > 200 {
+							tag, value = "timeout", 0
 						}
-						return story(b.sent()[from:], 0)
+						if rows += fmt.Sprintf("probe,line=L0,%s=%s success=%d %d\n", label, tag, value, time.Now().UnixMilli()); (second+1)%batch == 0 {
+							b.write("%s", rows)
+							rows = ""
+						}
+						time.Sleep(time.Second)
 					}
-					poll(30, 0)
-					if flapping := poll(100, loss); label == "result" {
-						wantLetters(t, flapping, `.{0,6}A+`)
-					}
-					// Under a label that no profile names, the failures are a series that has never worked.
-					wantLetters(t, poll(30, 1), map[string]string{"result": `.{0,10}A+`, "verdict": `.{0,2}\?+`}[label])
-					wantLetters(t, poll(30, 0), `.{0,10}\.+`)
-				})
-			}
+					return story(b.sent()[from:], 0)
+				}
+				poll(30, 0)
+				if flapping := poll(100, loss); label == "result" {
+					wantLetters(t, flapping, `.{0,6}A+`)
+				}
+				judge(t, poll(30, 1))
+				wantLetters(t, poll(30, 0), `.{0,10}\.+`)
+			})
 		}
 	}
 }

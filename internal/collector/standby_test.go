@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A prober sends a line's link, and one more metric, under its own name.
@@ -243,6 +241,17 @@ func TestAServerThatAnsweredAsAStandbyCanFail(t *testing.T) {
 	})
 }
 
+func TestADeadLinesJobMayBeRenamedWithALongOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.wantRows(5, 0, 0, job("old", 1))
+		b.wantRows(5, 5, 0, job("old", 0))
+		b.wantRows(5, 5, 0, job("old", 0), job("new", 0))
+		b.wantRows(5, 5, 0, job("new", 0))
+		b.wantRows(5, 0, 0, job("new", 1))
+	})
+}
+
 func TestADeadLinesJobMayBeRenamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
@@ -307,7 +316,7 @@ func TestLimitASecondProbeThatWasNeverSeenToWorkIsTakenForUnused(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing.T) {
+func TestPollersMaySpellAnInterfaceDifferently(t *testing.T) {
 	polled := func(host, name string, status int) []string {
 		return []string{fmt.Sprintf("if,host=%s,ifName=%s0/1 ifOperStatus=%d", host, name, status), fmt.Sprintf("if,host=%s,ifName=%s0/2 ifOperStatus=1", host, name)}
 	}
@@ -316,9 +325,10 @@ func TestKnownIssuePollersThatSpellAnInterfaceDifferentlyLeaveItBlind(t *testing
 		b.wantRows(5, 0, 0, append(polled("a", "Gi", 1), polled("b", "GigabitEthernet", 1)...)...)
 		b.wantRows(5, 5, 0, append(polled("a", "Gi", 2), polled("b", "GigabitEthernet", 2)...)...)
 		b.wantRows(5, 5, 0, polled("b", "GigabitEthernet", 2)...)
-		b.send(3, always(polled("b", "GigabitEthernet", 1)...))
-		_, blind := b.send(10, always(polled("b", "GigabitEthernet", 1)...))
-		knownbug.Shows(t, blind == 10, "%d of 10 windows were blind after the repair", blind)
+		b.wantRows(10, 0, 0, polled("b", "GigabitEthernet", 1)...)
+		b.wantRows(5, 0, 0, append(polled("a", "Gi", 1), polled("b", "GigabitEthernet", 1)...)...)
+		b.wantRows(5, 0, 0, polled("a", "Gi", 1)...)
+		b.wantRows(5, 5, 0, polled("a", "Gi", 2)...)
 	})
 }
 
@@ -418,11 +428,40 @@ func TestAStandbyWhoseCounterIsAsIdleAsTheFirstTakesOver(t *testing.T) {
 	})
 }
 
-func TestKnownIssueATargetThatOnlyTheLabelHostNamesIsTakenForAStandby(t *testing.T) {
+func TestEitherOfTwoTargetsThatOnlyTheLabelHostNamesCanFail(t *testing.T) {
+	for _, c := range [][3]string{{"probe,job=x,host=%s success=%s", "1", "0"}, {"if,host=%s ifOperStatus=%s", "1", "2"}, {"dsl,host=%s snr_margin_db=%s", "20.5", "8.5"}} {
+		for _, dead := range []string{"data", "voice"} {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				rows := func(dead string) (rows []string) {
+					for _, host := range []string{"data", "voice"} {
+						rows = append(rows, fmt.Sprintf(c[0], host, map[bool]string{false: c[1], true: c[2]}[host == dead]))
+					}
+					return rows
+				}
+				b := newBench(t, data, assignment(0, names(0, 1)))
+				b.send(30, always(rows("")...))
+				b.wantRows(10, 10, 0, rows(dead)...)
+				b.stop()
+				b = newBench(t, data, assignment(0, names(0, 1)))
+				b.wantRows(5, 5, 0, rows(dead)...)
+				b.wantRows(10, 0, 0, rows("")...)
+				b.wantRows(5, 5, 0, rows("voice")...)
+			})
+		}
+	}
+}
+
+func TestPartialLossOfATargetThatOnlyTheLabelHostNamesAlerts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
-		b.wantRows(5, 0, 0, "probe,host=data success=1", "probe,host=voice success=1")
-		alerting, blind := b.send(10, always("probe,host=data success=1", "probe,host=voice success=0"))
-		knownbug.Shows(t, alerting+blind == 0, "%d of 10 windows alerted and %d were blind with one target dead", alerting, blind)
+		b.send(10, always("probe,host=data success=1", "probe,host=voice success=1"))
+		lossy := func(second int) []string {
+			return []string{"probe,host=data success=1", fmt.Sprint("probe,host=voice success=", min(second%5, 1))}
+		}
+		b.send(20, lossy)
+		if alerting, _ := b.send(10, lossy); alerting < 10 {
+			t.Errorf("%d of 10 windows alerted", alerting)
+		}
 	})
 }

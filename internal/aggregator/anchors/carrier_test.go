@@ -36,10 +36,8 @@ type carrier struct {
 	window   int64 // the last that was read
 
 	faulty, off []string
-	// unseen lines have faults that began before their collectors had measured them. One that is in a delay may be blind.
-	unseen []string
-	faults sync.Map // a line's name to its telemetry.Fault
-	liars  sync.Map // the names of collectors that see nothing wrong
+	faults      sync.Map // a line's name to its telemetry.Fault
+	liars       sync.Map // the names of collectors that see nothing wrong
 	// slow gives every line a second metric, polled once in so many windows, and broken names the lines on which it has failed.
 	// The polls are spread over those windows, unless together is set.
 	slow     atomic.Int64
@@ -210,19 +208,12 @@ func without(lines, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) })
 }
 
-func (c *carrier) hasDelay(line string) bool {
-	id := must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-")))
-	return slices.ContainsFunc(c.source.Metrics(uint32(id)), func(metric int) bool { return telemetry.Stories[metric].Name == "rtt_ms" })
-}
-
 // expect checks that in each of the next windows some lines alert, and that just some others are blind.
 // Healthy lines may alert by chance, but not those that are named as well.
 func (c *carrier) expect(windows int, alerting, blind, well []string) {
 	c.t.Helper()
 	for range windows {
 		alerts, gotBlind := c.next()
-		excused := slices.DeleteFunc(without(c.unseen, blind), func(line string) bool { return !c.hasDelay(line) || !slices.Contains(gotBlind, line) })
-		alerting, gotBlind := without(alerting, excused), without(gotBlind, excused)
 		if len(without(alerting, alerts))+len(without(blind, gotBlind))+len(without(gotBlind, blind)) > 0 || len(without(well, alerts)) < len(well) {
 			c.t.Fatalf("window %d: %v do not alert, %v are not blind, %v are blind, and %v alert", c.window,
 				without(alerting, alerts), without(blind, gotBlind), without(gotBlind, blind), without(alerts, alerting))
@@ -271,7 +262,6 @@ func (c *carrier) finish() {
 	broken, back := c.off[:len(c.off)/2], c.off[len(c.off)/2:]
 	c.set(telemetry.Healthy, slices.Concat(repaired, back)...)
 	c.set(telemetry.Collapse, broken...)
-	c.unseen = append(c.unseen, broken...)
 	c.skip(4)
 	c.expect(40, slices.Concat(accepted, broken), nil, slices.Concat(repaired, back))
 

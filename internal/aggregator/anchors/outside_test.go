@@ -41,9 +41,12 @@ const (
 	// A fault must show once it has been polled for foundWithin windows. A line is due a verdict once it has been well for wellWithin.
 	foundWithin, wellWithin = 10, 70
 	// Over a run, lines that are due a verdict may be blind for blindBudget of their windows.
-	// Faults that do not depend on who measures them may be so for quietBudget.
+	// Faulty lines may be so for quietBudget.
 	blindBudget, quietBudget = 0.1, 0.25
 )
+
+// randomLoss is only for runs with $QUORVET_SEED, since about one in nine then fails: see TestKnownIssueALuckyRunOfAnswersPassesALossyLine.
+var randomLoss = seedOr(0) != 0
 
 type fieldLine struct {
 	fault   string
@@ -79,12 +82,15 @@ func (f *field) rows(collector string, random *rand.Rand, tick int) string {
 			return 0
 		}
 		tags, noise := fmt.Sprintf("line=line-%d,host=%s", id, collector), 0.2*random.NormFloat64()
-		// Loss at random would now and then pause for so long that any test must take it for repaired.
-		if has(dead) == 1 || has(lossy) == 1 && (2*tick+id)%5 < 2 {
+		lost := (2*tick+id)%5 < 2
+		if randomLoss {
+			lost = random.Float64() < 0.4
+		}
+		if has(dead) == 1 || has(lossy) == 1 && lost {
 			fmt.Fprintf(&rows, "probe,%s success=0\n", tags)
 		} else {
 			distance := 20 + float64(crc32.ChecksumIEEE([]byte(collector))%20)
-			fmt.Fprintf(&rows, "probe,%s success=1,rtt_ms=%.2f\n", tags, distance+noise+300*has(slow))
+			fmt.Fprintf(&rows, "probe,%s success=1,rtt_ms=%.2f\n", tags, distance+noise+150*has(slow))
 		}
 		if tick%5 == 0 && !f.noSNMP {
 			fmt.Fprintf(&rows, "if,%s,ifName=dsl0,ifIndex=%d ifOperStatus=%v\n", tags, f.ifIndex, 1+has(linkDown))
@@ -141,7 +147,7 @@ func (f *field) judge(id int, changing bool) {
 	case line.fault == "" && line.age > wellWithin && strings.HasSuffix(story, "AAAAAAAAAA"):
 		f.t.Fatalf("line-%d is healthy, and keeps alerting: %s", id, story)
 	case f.noSNMP || line.orphan:
-	case found && line.fault != slow:
+	case found:
 		if f.faulty++; reads == '?' {
 			f.quiet++
 		}

@@ -299,12 +299,7 @@ func TestNoEventMakesALastingFaultReadHealthy(t *testing.T) {
 			}
 		}
 		if r.play(8); !r.evacuated {
-			r.read(40)
-			for id := range faultyLines {
-				if id%5 != 1 { // A fault in a delay is blind once its collectors are new to it.
-					r.wantLetter(id, "A")
-				}
-			}
+			r.settle(30, 0, faultyLines, "A")
 		}
 	})
 }

@@ -114,7 +114,7 @@ func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
 				c.wantStories(80, want)
 				snr.Clear()
 				for line := range want {
-					want[line] = `.{4}\.+`
+					want[line] = `.{3}\.+`
 				}
 				c.wantStories(40, want)
 			})
@@ -122,7 +122,7 @@ func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
 	}
 }
 
-func TestADelayThatRisesWhileALineIsRelearntIsBlind(t *testing.T) {
+func TestADelayThatRisesWhileALineIsRelearntAlerts(t *testing.T) {
 	var risen atomic.Bool
 	onPolled(t, three, func(line string, _ int64) map[string]float64 {
 		return map[string]float64{"rtt_ms": map[bool]float64{false: 10.5, true: 200.5}[line == "line-3" && risen.Load()]}
@@ -131,7 +131,7 @@ func TestADelayThatRisesWhileALineIsRelearntIsBlind(t *testing.T) {
 		risen.Store(true)
 		c.restart(c.CollectorNames()...)
 		c.skip(1)
-		c.wantStories(60, map[string]string{"line-3": `\?+`, "line-4": `\.+`})
+		c.wantStories(60, map[string]string{"line-3": `\?{0,24}A+`, "line-4": `\.+`})
 	})
 }
 
@@ -179,12 +179,9 @@ func TestAFaultWhoseBaselinesAreLostIsJudgedByItsAnchor(t *testing.T) {
 // The old collectors are some way apart.
 func TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances(t *testing.T) {
 	for name, story := range map[string]struct {
-		apart, heirs          float64
-		metric, during, after string
-	}{
-		"far apart": {10, 50.5, "rtt_ms", `A+`, `.{36}\.+`}, "past the allowance": {2, 290.5, "rtt_ms", `A+`, `A?\?+`},
-		"beside another fault": {2, 40.5, "snr_margin_db", `A+`, `.{8}\.+`},
-	} {
+		apart, heirs float64
+		metric       string
+	}{"far apart": {10, 290.5, "rtt_ms"}, "near": {2, 70.5, "rtt_ms"}, "beside another fault": {2, 40.5, "snr_margin_db"}} {
 		t.Run(name, func(t *testing.T) {
 			var faulty atomic.Bool
 			from := func(distance float64) levels {
@@ -208,11 +205,10 @@ func TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances(t *testing.T) {
 				c.skip(50)
 				faulty.Store(true)
 				c.skip(10)
-				c.model = c.polled(from(story.heirs))
-				c.begin(change)
-				c.wantStories(300, map[string]string{"line-3": story.during, "line-4": `\.+`})
+				c.faulty, c.model = []string{"line-3"}, c.polled(from(story.heirs))
+				c.change(change, 300)
 				faulty.Store(false)
-				c.wantStories(60, map[string]string{"line-3": story.after, "line-4": `\.+`})
+				c.wantStories(40, map[string]string{"line-3": `.{8}\.+`, "line-4": `\.+`})
 			})
 		})
 	}
@@ -248,7 +244,7 @@ func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart
 		slower.Delete("line-1")
 		wipe()
 		c.skip(1)
-		c.wantStories(70, map[string]string{"line-1": `\?+\.+`, "line-2": `\?+`, "line-5": `\?*\.+`})
+		c.wantStories(70, map[string]string{"line-1": `\?+\.+`, "line-2": `\?{0,24}A+`, "line-5": `\?*\.+`})
 	})
 }
 
@@ -265,12 +261,13 @@ func TestCollectorsThatDifferOnADelaySeeItsRepairAfterLostDisks(t *testing.T) {
 		}
 		slower.Delete("line-1")
 		slower.Delete("line-2")
-		slower.Store("line-4", 200.0) // It begins unseen.
+		slower.Store("line-4", 200.0) // These two begin unseen.
+		slower.Store("line-6", 20.0)
 		wipe()
 		c.skip(1)
-		const recovers, blind = `\?+\.+`, `\?+`
-		c.wantStories(70, map[string]string{"line-1": recovers, "line-2": recovers, "line-3": blind, "line-4": blind, "line-5": `\?*\.+`})
+		const recovers, alerts = `\?+\.+`, `\?{0,24}A+`
+		c.wantStories(70, map[string]string{"line-1": recovers, "line-2": recovers, "line-3": alerts, "line-4": alerts, "line-6": alerts, "line-5": `\?*\.+`})
 		slower.Clear()
-		c.wantStories(50, map[string]string{"line-3": `.{36}\.+`, "line-4": `.{36}\.+`})
+		c.wantStories(20, map[string]string{"line-3": `.{8}\.+`, "line-4": `.{8}\.+`, "line-6": `.{8}\.+`})
 	})
 }

@@ -16,7 +16,6 @@ import (
 func (c *carrier) wipe() {
 	c.t.Helper()
 	c.stopAll()
-	c.unseen = append(c.unseen, c.faulty...)
 	for name := range c.stops {
 		c.start(name)
 	}

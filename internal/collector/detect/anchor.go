@@ -30,6 +30,16 @@ const (
 	Void
 )
 
+// ReadAs has a counter read over the spans that an anchor was learnt from. It would take many polls to show its beat here.
+func (s Series) ReadAs(a *anchor.Anchor) {
+	r, least := &s.s.Reader, min(a.Sizes[anchor.Span]*1e9, float32(slowestBeat))
+	if least > 0 && r.Counter && r.Span.Least == 0 && !s.Own() {
+		s.Forget()
+		r.Span.keepBeat(float64(a.Level)/1e9, 1.1*least, 0.9*least) // It is stored to within a tenth.
+		r.Span.Midway = true
+	}
+}
+
 // Fit compares the series with an anchor. It changes nothing.
 func (s Series) Fit(a *anchor.Anchor) Fit {
 	m, own, b := s.m, s.s, &s.s.Baseline
@@ -57,7 +67,7 @@ func (s Series) Fit(a *anchor.Anchor) Fit {
 	outside := s.outside(a)
 	last, learnt := outside(b.Last), b.Age >= seeds && outside(b.Level)
 	// Errors come in bursts, so one window of them says little.
-	bursty := m.errors() || own.lastReference(m).events
+	bursty := m.errors() && !own.Reader.Span.Beat.Kept || own.lastReference(m).events
 	switch {
 	case bursty && learnt && b.Age < 2*WarmUp && !last:
 		return Undecided
@@ -91,7 +101,7 @@ func (s Series) outside(a *anchor.Anchor) func(level float64) bool {
 		if side == low && (s.s.Reader.Counter || m.config.Bad == Low) && l.Usual > l.Below {
 			drift = min(drift, mostFall*(l.Usual-l.Below))
 		}
-		switch allowed[side] = reach + max(tolerance, drift) + allowance; {
+		switch allowed[side] = reach + max(tolerance, drift) + float64(s.Allowance(a)); {
 		case !a.Has(anchor.Blamed) && s.Erratic(a):
 			allowed[side] = math.Inf(1)
 		case !a.Has(anchor.Blamed):
@@ -126,18 +136,33 @@ func (s Series) Distance(a *anchor.Anchor) float32 {
 }
 
 // Alerts reports whether the series may alert by an anchor. It may not if this collector's place could explain a departure.
-// That is so for a delay. For a probe that fails, or a metric that nobody has declared, the cluster must have found the fault in it.
-func (s Series) Alerts(a *anchor.Anchor) bool {
+// That is so for a delay: see InheritFault. For a probe that fails, or a metric that nobody has declared, the cluster must have
+// found the fault in it. For a probe it is enough that the collector's other lines answer, which located says.
+func (s Series) Alerts(a *anchor.Anchor, located bool) bool {
 	config := &s.m.config
 	traffic := volumeName.MatchString(s.m.name) && !proberName.MatchString(s.m.name)
 	local := config.Local() || !config.Declared() && config.Measures == "" && config.Bad != Low && !traffic // A prober may keep the counter.
-	return !a.Has(anchor.Distrusted) && !s.Placed() && (!local || a.Has(anchor.Blamed))
+	return !a.Has(anchor.Distrusted) && !s.Placed() && (!local || a.Has(anchor.Blamed) || located)
 }
+
+// Probes reports whether the series says if a line answers.
+func (s Series) Probes() bool { return s.m.liveness == proves }
 
 var proberName = regexp.MustCompile(`(?i)ping|probe|icmp`)
 
 // Placed reports whether the series' level is known to depend on where it is measured from, as a delay's is.
 func (s Series) Placed() bool { return s.m.config.Allowance(1) > 0 }
+
+// Allowance returns how much further than its others one line may be from a collector.
+func (s Series) Allowance(a *anchor.Anchor) float32 {
+	return finite(s.m.config.Allowance(float64(a.Level)) * oneIf(!a.Has(anchor.Near)))
+}
+
+// Offset returns how far the last level of a Placed series is over an anchor's, and whether it has both.
+func (s Series) Offset(a *anchor.Anchor) (_ float32, measured bool) {
+	measured = s.Placed() && a.Kind != anchor.NoLevel && s.s.Baseline.Age > 0
+	return finite((s.s.Baseline.Last - float64(a.Level)) * oneIf(measured)), measured
+}
 
 // Inherit has the series tested against an anchor, and not against what it has learnt here.
 // If it fits, but at a level that noise does not explain, it starts from there, and takes only how much that varies.
@@ -168,16 +193,17 @@ func (s Series) BeyondDistance(a *anchor.Anchor) float32 {
 }
 
 // InheritFault is for a series whose level depends on who measures it, and is known to have a fault of some size. Whatever this
-// collector's place, its last level is then a faulty one. So it alerts until it is back by a third of that.
+// collector's place, its last level is then a faulty one. So it alerts until it is back by a third of that, and by more than its tolerance.
 // It does nothing if the fault is too small for that, or the level does not show it.
 func (s Series) InheritFault(a *anchor.Anchor, size float32) (taken bool) {
 	l, fault := s.baselineOf(a), float64(size)
 	l.Now, l.Below, l.Above, l.Alerting = s.s.Baseline.Last, 0, 0, true
-	if rise := l.Now - l.Usual; !s.Placed() || s.m.config.Bad != High || s.s.Baseline.Age == 0 || rise < fault/2 || fault/3 <= s.m.tolerance(l.Now) {
+	back := max(fault/3, 1.5*s.m.tolerance(l.Now))
+	if rise := l.Now - l.Usual; !s.Placed() || s.m.config.Bad != High || s.s.Baseline.Age == 0 || rise < fault/2 || back > fault {
 		return false
 	}
 	s.d.beforeChange()
-	l.Usual = l.Now - fault/3
+	l.Usual = l.Now - back
 	return s.s.take(s.m, l)
 }
 

@@ -62,6 +62,7 @@ type baseline struct {
 	Rejoined    uint8  // windows in Seeds since the series came back near Level
 	Steps       uint8  // windows that had a step, up to trustedSteps
 	Age         uint16 // windows learnt from, up to patience
+	Waited      uint8  // windows with samples, up to WarmUp. A cached counter learns only from those that end a span.
 	Away        uint16 // windows in a row in which the level was far from Level, on one side
 }
 

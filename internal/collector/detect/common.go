@@ -68,7 +68,8 @@ type common struct {
 	restless bool
 	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
 	erratic bool
-	use     use // that is usual
+	use     use     // that is usual
+	silence float32 // see uses.usual
 }
 
 // advance ends a window.
@@ -89,7 +90,7 @@ func (m *metric) advance() {
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
 		c.kinds.add(&s.Reader)
-		if uses.add(b.Sessions); b.keptAlive() { // Its swings are no noise of the steady lines.
+		if uses.add(s); b.keptAlive() { // Its swings are no noise of the steady lines.
 			continue
 		}
 		for check := range all {
@@ -128,7 +129,7 @@ func (m *metric) advance() {
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
-	c.use = uses.usual()
+	c.use, c.silence = uses.usual()
 	c.habits[limit] = all[limit].habits(commonShare)
 	for _, side := range m.sides {
 		share := float32(commonShare)

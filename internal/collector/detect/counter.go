@@ -1,9 +1,8 @@
 package detect
 
-import "math"
-
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -22,6 +21,8 @@ const (
 	resetCost = 8
 	// wrapsFrom is the total from which a fall is taken for the wrap of 32 bits.
 	wrapsFrom = 1 << 31
+	// A series keeps wrapping if it does so in more than one of wrapCost polls.
+	wrapCost = 32
 )
 
 // A reader turns a series' samples into the values to test: a gauge's own, or a counter's rates.
@@ -32,6 +33,7 @@ type reader struct {
 	TroubledFrom int64   // the time from which that list is whole
 	LastValue    float64
 	FirstValue   float64 // the least of its warm-up
+	RoseFrom     float64 // a counter's total before its last rise. A fall to that would be only the end of a spike in a gauge.
 	Interval     float32 // usual time between samples, in nanoseconds
 	Spacing      float32 // the same, in the last window alone
 	Batch        float32 // nanoseconds that its recent late writes have spanned
@@ -42,9 +44,12 @@ type reader struct {
 	Resets       uint8 // rises by resetCost with each fall of a counter, and drops by one with each poll
 	Streak       uint8 // rises since it last fell or restarted, up to mostMoves
 	Counter      bool
-	Rested       bool // the last two samples were above zero, and did not fall
-	Fell         bool // it has not risen since it last restarted
-	Looping      bool // a settled counter has restarted, and has not risen for long since
+	Rested       bool  // the last two samples were above zero, and did not fall
+	Fell         bool  // it has not risen since it last restarted
+	Looping      bool  // a settled counter has restarted, and has not risen for long since
+	Wraps        uint8 // rises by wrapCost with each step across half of 32 bits, and drops by one with each other step
+	// Blurred says that it wraps in so many polls that it may do so twice in one. Its samples then show only whether it moves.
+	Blurred bool
 
 	Span span
 	// SwitchedAt is the time from which the samples are another poller's. No rate may be taken across it.
@@ -94,6 +99,13 @@ func (m *metric) warnOfKind(warnings []string) []string {
 func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bool) {
 	if m.config.Settled() {
 		return m.config.Kind == Counter
+	}
+	if m.config.Kind == Counter || m.counterName {
+		r.noteWraps(samples)
+	}
+	if r.Blurred = r.Blurred && r.Wraps > 0 || !r.Counter && r.Wraps >= 3*wrapCost; r.Blurred {
+		r.Rises, r.Falls = sureRises, 0
+		return true
 	}
 	byName := m.gaugesByName() && !r.Counter
 	if byName && !warming {
@@ -147,6 +159,22 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 	return r.Counter || r.climbs()
 }
 
+// noteWraps goes by the size of the steps. However fast a counter of 32 bits runs, either its rises or its falls cross half of them.
+func (r *reader) noteWraps(samples []sample) {
+	last := r.LastValue
+	for _, one := range samples {
+		switch step := math.Abs(one.value - last); {
+		case one.value > math.MaxUint32:
+			r.Wraps = 0
+		case step > 0.9*wrapsFrom && min(one.value, last) > 0:
+			r.Wraps = min(r.Wraps, 6*wrapCost) + wrapCost
+		case step > 0:
+			r.Wraps = max(r.Wraps, 1) - 1
+		}
+		last = one.value
+	}
+}
+
 // wanders reports whether the series has fallen too often for a counter.
 func (r *reader) wanders() bool { return r.Falls >= 2 && int(r.Rises) < 4*int(r.Falls) }
 
@@ -168,6 +196,7 @@ type yield struct {
 	covered time.Duration
 	open    bool
 	cached  float64 // see reading
+	sure    bool
 }
 
 // read appends a window's values.
@@ -186,6 +215,12 @@ func (r *reader) read(m *metric, values []float64, samples []sample, at moment, 
 	for _, one := range samples {
 		now, change := at.timeOf(one), one.value-last
 		elapsed, known := float64(now-lastTime), false
+		if change > 0 {
+			r.RoseFrom = last
+		}
+		if r.Blurred && change != 0 {
+			change = elapsed // Any steady rate will do.
+		}
 		if r.Resets = max(r.Resets, 1) - 1; change < 0 {
 			r.Resets = min(r.Resets+resetCost, 4*resetCost)
 		}
@@ -211,12 +246,13 @@ func (r *reader) read(m *metric, values []float64, samples []sample, at moment, 
 				got := r.Span.end()
 				y.values, y.covered = append(y.values, got.perSecond), y.covered+got.length
 			}
-		case !m.spanned():
-			y.values = append(y.values, change*1e9/elapsed)
 		default:
 			got, ended := r.Span.take(change, elapsed, p.polled(cmp.Or(r.Interval, float32(elapsed))))
+			if !m.spanned() && !r.Span.Beat.Kept {
+				got, ended = reading{perSecond: change * 1e9 / elapsed}, true
+			}
 			if y.open = !ended; got.cached > 0 {
-				y = yield{values: y.values[:0], cached: got.cached}
+				y = yield{values: y.values[:0], cached: got.cached, sure: got.sure}
 			}
 			if ended && (got.perSecond > 0 || m.quantity != delay) { // A sum of delays stands still when nothing answers, which is no short delay.
 				y.values, y.covered = append(y.values, got.perSecond), y.covered+got.length

@@ -100,6 +100,9 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	default:
 		b.Rejoined, s.unplaced = 0, s.unplaced && warm && (t.showsNoLevel() || t.outsideNow())
 	}
+	if m.errors() && b.Lasting.breaks(values, fewEvents*t.step) {
+		s.Counts[high].withdraw()
+	}
 	for _, side := range m.sides {
 		found := t.test(side)
 		if !warm {
@@ -109,12 +112,15 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 			told, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
 		}
 	}
+	broken := false
 	if m.errors() && told <= alertAt {
 		b.Lasting.yield()
 	} else if m.errors() {
 		b.Lasting.take(m, sorted, elapsed, at.dead)
 		if lasts := b.Lasting.chance(); warm && lasts < told && !m.config.Tolerance.Stated {
-			p, told, s.Value, s.Expected = min(p, lasts), lasts, float64(b.Lasting.Last), b.Lasting.usual()
+			if p, broken = min(p, lasts), b.Lasting.Broken > 0 && lasts <= alertAt; !broken {
+				told, s.Value, s.Expected = lasts, float64(b.Lasting.Last), b.Lasting.usual()
+			}
 		}
 	}
 	s.Inherited = s.Inherited && p <= suspectAt
@@ -122,7 +128,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if told, doubtful = t.follow(p, told, elapsed); read && (told < p || b.Last == 0 && t.level > 0 && told <= alertAt && s.Reader.Counter && !m.errors()) {
 		s.Value, s.Expected = b.Last, t.anchor
 	}
-	doubtful = doubtful || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
+	doubtful = doubtful || broken || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
 	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !t.outage && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {

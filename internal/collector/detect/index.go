@@ -43,7 +43,9 @@ type binding struct {
 	Began   int64 // the time of its first sample, or of the series that it has replaced
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
-	Source    stream.Source
+	// Heir is the selector of the series that was taken to go on from it: see rename.go.
+	Heir   string
+	Source stream.Source
 
 	sibling bool // its line has other series of its metric
 	excused bool // its line can do without it: see reviewSiblings

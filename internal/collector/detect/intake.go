@@ -15,6 +15,7 @@ type Stream struct {
 	// OfLabels is how many bytes at the end of Metric come from labels.
 	OfLabels int
 	Labels   stream.Labels
+	Targeted bool // see stream.Identify
 
 	// These hold for one generation of the detector's lines and series, and a refusal for one window.
 	generation int32
@@ -35,6 +36,8 @@ type Stream struct {
 	// These are its value and the source's when it last contended, if it has.
 	own, source float64
 	compared    bool
+	agreed      bool  // they have been alike, and up: see parts
+	apart       uint8 // recent polls in which they were not
 }
 
 // A Sample of a stream is a number, or else a word.
@@ -175,16 +178,18 @@ func (d *Detector) identify(st *Stream) (wanted bool) {
 			st.state, labels = newStateLabel(m, value), labels.Without(name)
 		}
 	}
-	st.id, st.identified, st.revised = stream.Identify(labels, d.config, m.config), true, m.revised
+	st.id, st.identified, st.revised = stream.Identify(labels, st.Targeted, d.config, m.config), true, m.revised
 	return true
 }
 
 // match finds the series whose source has a stream's labels.
 func (d *Detector) match(st *Stream, group []ref) bool {
-	for _, r := range group {
-		if _, _, o := d.at(r); o.Source.Rest == st.id.Rest {
-			st.ref = r
-			return true
+	for _, id := range []stream.Identity{st.id.AsTarget(), st.id} {
+		for _, r := range group {
+			if _, _, o := d.at(r); o.Source.Rest == id.Rest {
+				st.id, st.ref = id, r
+				return true
+			}
 		}
 	}
 	return false
@@ -227,6 +232,9 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 		o.Unlike = min(o.Unlike+1, mostUnlike)
 	case !counter:
 		o.Unlike = max(o.Unlike, 1) - 1
+	}
+	if replica && move == stream.Outrun && st.id.Host != "" && o.Source.Host != "" && st.id.Host != o.Source.Host && st.parts(m, s, own, source) {
+		return d.splitHosts(st)
 	}
 	st.own, st.source, st.compared = own, source, true
 	trusted := !replica || o.Unlike < unlikeFrom || s.Retired
@@ -288,6 +296,43 @@ func (d *Detector) split(st *Stream) Outcome {
 		d.rename(line, id, st.id.Part)
 	}
 	return d.release(st)
+}
+
+// parts takes a poll of two hosts, and reports whether they have shown that they measure different things.
+func (st *Stream) parts(m *metric, s *series, own, source float64) bool {
+	unlike := func(own, source float64) bool {
+		if m.role != noRole {
+			return math.Abs(m.failure(own)-m.failure(source)) > lightLoss
+		}
+		return s.unlike(m, own, source)
+	}
+	// One poller may see a change a poll before the other. Their totals would then be in order.
+	switch {
+	case !st.compared:
+	case unlike(own, source) || s.Reader.Counter && (own < st.source || source < st.own):
+		st.apart += mostUnlike
+	default:
+		st.apart, st.agreed = max(st.apart, 1)-1, st.agreed || m.role == noRole || m.failure(own) < 1
+	}
+	return st.apart > unlikeFrom*mostUnlike
+}
+
+// splitHosts gives each of two hosts a series. What was learnt while they were alike holds for both, but for a fault.
+func (d *Detector) splitHosts(st *Stream) Outcome {
+	d.beforeChange()
+	m, s, o := d.at(st.ref)
+	both, old := *s, st.ref
+	st.id, st.apart, o.Source.Identity, o.Unlike = st.id.AsTarget(), 0, o.Source.AsTarget(), 0
+	result := d.split(st)
+	if _, own, _ := d.at(st.ref); st.agreed && st.ref != old {
+		if both.Baseline.Age >= WarmUp {
+			l := both.baseline(m)
+			l.Alerting, l.Now = false, l.Usual
+			own.take(m, l)
+		}
+		own.Reach, own.Own = both.Reach, both.Own
+	}
+	return result
 }
 
 // release feeds a series what its new source has held back.

@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // healthyOf runs windows, and counts those in which line 0 reads as healthy.
@@ -162,41 +160,5 @@ func TestLimitSomeLargeFaultsNeedASecondWindow(t *testing.T) {
 		if p <= clearAt {
 			t.Errorf("%s gives p = %g in its first window", name, p)
 		}
-	}
-}
-
-func TestKnownIssueABurstSoonAfterTheRepairOfSlightErrorsCanAlert(t *testing.T) {
-	alerts := alertsAfterARepairAmidBursts(t, 4) + alertsAfterARepairAmidBursts(t, 5)
-	knownbug.Shows(t, alerts > 0, "%d of 60,000 verdicts of repaired lines alert", alerts)
-}
-
-// Its polls hold one refresh or two, and none is stale, so nothing shows that it is cached.
-func TestKnownIssueAFallIsMissedIfACacheIsALittleQuickerThanItsPolls(t *testing.T) {
-	b, c, s := newCaches(t, Config{}, 7, 10)
-	c.fallen = true
-	healthy := b.healthyOf(70, s)
-	knownbug.Shows(t, healthy > 20, "%d of 70 windows are healthy after the traffic fell to a tenth", healthy)
-
-	b, c, s = newCaches(t, Config{Metrics: map[string]MetricConfig{"ifHCInOctets": {Span: time.Minute}}}, 7, 10)
-	c.fallen = true
-	b.within(30, s)
-}
-
-// An idle household's keepalives give the same samples.
-func TestKnownIssueACachedCounterOfFewThingsStopsUnseen(t *testing.T) {
-	healthyAfterAStop := func(span time.Duration) int {
-		b, stopped := newBench(t, 20, Config{Metrics: map[string]MetricConfig{"ifHCInUcastPkts": {Span: span}}}), false
-		b.metric = "ifHCInUcastPkts"
-		s := polled(running(func(line, second int) float64 {
-			return b.poisson(300) * oneIf(second%30 == 0 && (!stopped || line != 0))
-		}))
-		b.quiet(400, s)
-		stopped = true
-		return b.healthyOf(100, s)
-	}
-	healthy := healthyAfterAStop(0)
-	knownbug.Shows(t, healthy > 50, "%d of 100 windows are healthy after it stopped", healthy)
-	if healthy := healthyAfterAStop(time.Minute); healthy > 50 {
-		t.Errorf("with a span, %d of 100 windows are healthy after it stopped", healthy)
 	}
 }

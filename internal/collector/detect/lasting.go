@@ -17,6 +17,9 @@ const (
 	cleanSpans = 3
 	// The p-value is multiplied by lastingCost, so that it takes little of the risk.
 	lastingCost = 10
+	// Errors are unbroken once unbrokenPolls in a row have each had over a part in breakBy of their mean.
+	// After a break they are so again with resumedPolls, or are taken to come in bursts after brokenSpans.
+	unbrokenPolls, breakBy, resumedPolls, brokenSpans = 20, 8, 6, 10
 )
 
 // A lasting test finds a rise of errors that is too slight for single polls to show, but outlasts any spell.
@@ -30,6 +33,11 @@ type lasting struct {
 	Clean            uint8 // spans in a row, up to cleanSpans
 	// WhileDead is the recent mean of the spans in which its line has been dead, and 0 while that works.
 	WhileDead float32
+	// Level is the recent mean of the Polls since the last that had far fewer errors.
+	Level float32
+	Polls uint8
+	// Broken is for how many more spans a bad one may be a harmless burst after a repair, so that the evidence is in doubt.
+	Broken uint8
 }
 
 // A spanTally adds up spans, their means, and how many were past the tolerance.
@@ -39,6 +47,25 @@ func (l *lasting) usual() float64 { return float64(l.Healthy.Means / max(l.Healt
 
 // quiet reports whether a dead line has far fewer errors than it had while it worked.
 func (l *lasting) quiet() bool { return float64(l.WhileDead) <= l.usual()/2 }
+
+// breaks takes a window's values, and reports whether errors that came in every poll have stopped. Few is too small a mean to show that.
+func (l *lasting) breaks(values []float64, few float64) (broke bool) {
+	for _, v := range values {
+		v := float32(min(max(v, 0), math.MaxUint32))
+		if breakBy*v <= l.Level {
+			if l.Polls == unbrokenPolls && l.Level >= float32(few) {
+				broke, l.Broken = true, brokenSpans
+			}
+			l.Polls, l.Level = 0, l.Level*float32(oneIf(l.Broken > 0))
+			continue
+		}
+		if l.Polls = min(l.Polls+1, unbrokenPolls); v > breakBy*l.Level {
+			l.Polls = 1
+		}
+		l.Level, l.Broken = l.Level+(v-l.Level)/float32(l.Polls), l.Broken*uint8(oneIf(l.Polls < resumedPolls))
+	}
+	return broke
+}
 
 // take adds a window's values, which cover so much time.
 func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead bool) {
@@ -50,6 +77,7 @@ func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead 
 		return
 	}
 	l.Last, l.Sum, l.Values, l.Seconds = l.Sum/l.Values, 0, 0, 0
+	l.Broken = max(l.Broken, 1) - 1
 	l.WhileDead = (l.WhileDead + (l.Last-l.WhileDead)/4) * float32(oneIf(dead))
 	if !dead || !l.quiet() {
 		l.weigh(m)

@@ -54,7 +54,7 @@ func alertsAfterARepairAmidBursts(t *testing.T, size float64) (alerts int) {
 }
 
 func TestARepairedLineWithBurstsOfErrorsStopsAlerting(t *testing.T) {
-	for _, size := range []float64{10, 30} {
+	for _, size := range []float64{4, 5, 10, 30} {
 		if alerts := alertsAfterARepairAmidBursts(t, size); alerts > 0 {
 			t.Errorf("after a fault of %g errors a second, %d verdicts alert", size, alerts)
 		}

@@ -126,6 +126,9 @@ func (m *metric) burst() time.Duration { return cmp.Or(m.config.Burst, defaultBu
 
 // law returns the null of a check, for a series with a share of bad samples and so many nanoseconds between them.
 func (m *metric) law(check int, share float64, interval float32) law {
+	if check == limit && m.pooled() { // The share is of spans, and a slow poll holds several.
+		share = max(share, min(share*float64(interval)/float64(m.config.Span), defaultAllowed))
+	}
 	lasts := 0.0
 	burst := float64(m.burst())
 	if check != limit && m.role != noRole {

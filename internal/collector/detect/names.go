@@ -73,7 +73,7 @@ func (s *series) contradicted(m *metric) string {
 		return "it was taken for a percentage, but has never been over 1: state its scale"
 	case m.role == success && (r.LastValue < 0 || r.LastValue > 1):
 		return "it was taken for a probe's success, but is not between 0 and 1: say what it measures"
-	case r.Counter && r.Fell && !m.counterName && !m.config.Events && !m.config.Settled():
+	case r.Counter && r.Fell && r.RoseFrom-r.LastValue > m.tolerance(r.RoseFrom) && !m.counterName && !m.config.Events && !m.config.Settled():
 		return "it was taken for a counter, but has fallen and not risen since: state its kind"
 	}
 	return ""

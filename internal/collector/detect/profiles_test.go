@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -121,11 +120,31 @@ func TestARetrainEveryFiveMinutesAlertsAtQuickPolls(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARetrainEveryFiveMinutesIsFoundLate(t *testing.T) {
+// Four may be a modem that is switched off and on.
+func TestARetrainEveryFiveMinutesAlertsByTheFifth(t *testing.T) {
 	t.Parallel()
-	b, s := retraining(t)
-	healthy := b.healthyOf(720, s)
-	knownbug.Shows(t, healthy > 120, "it read healthy for %d minutes", healthy/6)
+	for _, poll := range []int{1, 10, 30, 60, 300} {
+		for _, start := range []int{3600, 3625, 3650} {
+			b := newBench(t, 20, Config{})
+			b.metric, b.alert = "adslAtucPerfInits", alertAt
+			s := with(every(poll, func(_, second int) float64 { return 5 + oneIf(second > 2000) + float64(max(second-start, 0)/300) }), every(poll, constant(5)))
+			b.quiet(360, s)
+			found := b.alertsOf(5*30+5+max(poll/10, 6)+1, s)
+			b.alertsOf(30, s)
+			if healthy := b.healthyOf(360, s); found == 0 || healthy > 0 {
+				t.Errorf("at polls of %d s from %d, %d windows alert by then, and %d later ones are healthy", poll, start, found, healthy)
+			}
+		}
+	}
+}
+
+func TestThreeRetrainsADayAreNoFault(t *testing.T) {
+	t.Parallel()
+	for _, poll := range []int{10, 300} {
+		b := newBench(t, 100, Config{})
+		b.metric = "adslAtucPerfInits"
+		b.quiet(4000, every(poll, running(func(int, int) float64 { return b.poisson(3 * float64(poll) / 86400) })))
+	}
 }
 
 func TestADeclarationFindsWhatAGuessMisses(t *testing.T) {

@@ -81,7 +81,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 			f.Under = !f.Under
 		}
 		if !s.Departed {
-			f.Unsteady, f.Seconds = f.Probation > 0, 0
+			f.Unsteady, f.Seconds = f.P > 0, 0 // A probation that Suspect began has had no alert to relapse from.
 			s.Alerts = min(s.Alerts+1, restlessAlerts+1)
 		} else {
 			f.Seconds += float32(min(elapsed, 2*max(t.window, time.Duration(s.Reader.Interval))).Seconds())

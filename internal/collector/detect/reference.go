@@ -56,7 +56,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 		tolerance = errorsTolerance * size
 	}
 	if s.Reader.Counter {
-		unit = 1e9 / max(float64(s.Reader.Interval), float64(m.config.Span)*oneIf(m.spanned() || m.pooled()))
+		unit = 1e9 / max(float64(s.Reader.Interval), float64(s.Reader.Span.needed(float32(m.config.Span)*float32(oneIf(m.spanned() || m.pooled())))))
 		if total := s.Reader.LastValue; m.config.Tolerance.Stated && total != math.Trunc(total) { // It counts no things, so 1 may be a great deal.
 			unit = 0
 		}

@@ -16,9 +16,6 @@ const (
 // mostSkipped is for how many windows a verdict stands while its samples give no value.
 const mostSkipped = 2
 
-// wrongBy is how far from a cached counter's rate a baseline must be to have been learnt from its stale polls.
-const wrongBy = 1.2
-
 // quickerBy is how many times more often a counter must be polled for its baseline to be learnt again.
 const quickerBy = 4
 
@@ -69,6 +66,7 @@ type series struct {
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Own       bool    // its baseline is known not to have been learnt during a fault: see package memory
+	OnLoan    bool    // it has taken over from a series that stopped, and has not been healthy since
 	Retired   bool    // it had stopped when its line was accepted, or another has replaced it
 
 	// Paced says that its samples are of the collector's own probes: see paced.go. Answered is the time of the last that was.
@@ -102,18 +100,21 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	lapsed := r.LastTime != 0 && s.Until < at.start
 	unwatched := s.unwatched || lapsed
 	s.acceptOverdue(m, at)
+	blurred := r.Blurred
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
+	} else if blurred != r.Blurred {
+		s.forgetBaseline()
 	}
 	quickened := s.quickened(m, samples, at)
 	if quickened && s.Skipped >= mostSkipped { // It was not just one early poll.
 		s.forgetBaseline()
 		r.Span = span{}
 	}
-	before, read := r.LastValue, r.read(m, buffers.values[:0], samples, at, pace{stated: float32(m.config.Span), faulty: s.Fault.Probation > 0, usual: s.Baseline.Level / 1e9})
+	before, read := r.LastValue, r.read(m, buffers.values[:0], samples, at, s.pace(m))
 	values := read.values
-	if buffers.values = values; read.cached > 0 && !s.Inherited && !s.faulty() && !within(wrongBy, read.cached, s.Baseline.Level) {
-		s.forgetBaseline()
+	if buffers.values = values; r.Counter {
+		s.followCache(read)
 	}
 	if r.LastTime == 0 {
 		before = samples[0].value
@@ -184,7 +185,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	if alerting || doubtful {
 		s.HeldSince, s.AlertedAt = cmp.Or(s.HeldSince, at.start), r.LastTime
 	} else if p > suspectAt || tests == 0 && s.habitual(m) {
-		s.HeldSince = 0
+		s.HeldSince, s.OnLoan = 0, s.OnLoan && s.away(m)
 	}
 	if c := &s.Counts[limit]; p <= alertAt && !alerting { // It is withheld, but may be a fault, so it teaches no bursts.
 		c.History.Fresh, c.History.Spoilt = tally{Samples: c.History.Fresh.Samples}, c.Run > 0

@@ -16,6 +16,8 @@ const (
 	sessionShare, sessionLines = 0.03, 3
 	// A line with keepalives is at zero for under rareZeros of its values.
 	rareZeros = 0.02
+	// It has stopped once it has been silent for silenceTimes as long as it has lately been.
+	silenceTimes = 4
 )
 
 // A use is what a series of traffic has shown of its line's users. Each excuses more than the one before.
@@ -37,13 +39,27 @@ type sessions struct {
 func (b *baseline) keptAlive() bool { return b.Sessions.Use == inSessions && b.Zeros < rareZeros }
 
 // uses counts a metric's series by what they have shown.
-type uses [oftenIdle + 1]float64
+type uses struct {
+	lines    [oftenIdle + 1]float64
+	silences float32 // of those that are inSessions
+}
 
-func (u *uses) add(s sessions) { u[min(max(s.Use, s.Begun), oftenIdle)]++ }
+func (u *uses) add(s *series) {
+	shown := min(max(s.Baseline.Sessions.Use, s.Baseline.Sessions.Begun), oftenIdle)
+	u.lines[shown]++
+	u.silences += s.Reader.Span.Silence * float32(oneIf(shown == inSessions))
+}
 
-func (u *uses) usual() use {
-	enough := max(sessionShare*(u[steadyUse]+u[inSessions]+u[oftenIdle]), sessionLines)
-	return use(oneIf(u[inSessions]+u[oftenIdle] >= enough) + oneIf(u[oftenIdle] >= enough))
+// usual returns the use that is so, and the mean of the households' longest silences.
+func (u *uses) usual() (_ use, silence float32) {
+	n := &u.lines
+	enough := max(sessionShare*(n[steadyUse]+n[inSessions]+n[oftenIdle]), sessionLines)
+	return use(oneIf(n[inSessions]+n[oftenIdle] >= enough) + oneIf(n[oftenIdle] >= enough)), u.silences / float32(max(n[inSessions], 1))
+}
+
+// silentFor returns for how long a household may send nothing. One that has only streamed so far goes by the others.
+func (s *series) silentFor(m *metric) float32 {
+	return silenceTimes * max(s.Reader.Span.Silence, m.silence) * float32(oneIf(s.use(m) == inSessions))
 }
 
 // use returns what a series is taken for. A young one may have begun in a session, so it goes by the other lines. They end no fault.
@@ -61,10 +77,7 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions
 	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
-	if s.Fault.Under && was > steadyUse && least > 0 {
-		// Its only fault is a stop. A probation would hold it to the level of a session that is long over.
-		s.dropFault()
-	} else if s.Departed && s.Fault.Under {
+	if s.Departed && s.Fault.Under {
 		return
 	}
 	surging := least > sessionTimes*b.Level

@@ -100,7 +100,7 @@ func TestARepairEndsTheAlertOfAHouseholdThatIsOftenSilent(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAHouseholdThatIsOftenSilentCanAlertBriefly(t *testing.T) {
+func TestAHouseholdThatIsOftenSilentDoesNotAlert(t *testing.T) {
 	t.Parallel()
 	h, b := households{idle: 150, zeros: 0.3, steady: 30}, newBench(t, 30, Config{})
 	s, alerts := h.polled(b, 10), 0.0
@@ -110,7 +110,9 @@ func TestKnownIssueAHouseholdThatIsOftenSilentCanAlertBriefly(t *testing.T) {
 			alerts += oneIf(p <= alertAt)
 		}
 	}
-	knownbug.Shows(t, alerts > 0, "%v of 150,000 healthy verdicts alerted", alerts)
+	if alerts > 0 {
+		t.Errorf("%v of 150,000 healthy verdicts alerted", alerts)
+	}
 }
 
 func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
@@ -131,4 +133,17 @@ func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
 	delay = 0.003
 	b.alertsOf(30, s)
 	b.sighted(200, s)
+}
+
+// A trunk that keeps collapsing gives the same samples.
+func TestKnownIssueAHouseholdThatStreamsThroughItsFirstHourIsTakenForATrunk(t *testing.T) {
+	t.Parallel()
+	h, b, alerts := households{idle: 150, steady: 29}, newBench(t, 30, Config{}), 0.0
+	s := h.polled(b, 10)
+	b.alertsOf(400, s)
+	h.steady = 30
+	for range 2000 {
+		alerts += oneIf(b.next(s)[29] <= alertAt)
+	}
+	knownbug.Shows(t, alerts > 0, "%v of 2,000 windows alert", alerts)
 }

@@ -1,11 +1,12 @@
 package detect
 
 import (
+	"math"
 	"time"
 )
 
 const (
-	// A pause that ends in a rise of under leastLeap is no cache's: it may be an idle line's keepalive.
+	// A pause that ends in a rise of under leastLeap is no cache's, unless it keeps a beat: it may be an idle line's keepalive.
 	leastLeap = 1000
 	// A count of under fewEvents may be far from its mean by chance.
 	fewEvents = 20
@@ -18,6 +19,8 @@ const (
 	pauseRises, longestRises, firstRises = 16, 128, 3
 	// The time of a refresh is known only to within a poll. That makes a rate at most alike times wrong, and spanPolls make it good enough.
 	alike, spanPolls = 3, 3
+	// cacheNoise is the noise that this leaves in a span, as a share of its rate.
+	cacheNoise = 0.15
 )
 
 // A span is the stretch of time over which a counter's rate is taken. Spans do not overlap.
@@ -35,6 +38,13 @@ type span struct {
 	// Pause is for how long the total usually stands still before it rises, and Longest the most that it has lately.
 	Pause, Longest float32
 	Rises, Learnt  uint8 // up to firstRises, and pauses up to pauseRises
+	Beat           beat
+	// Least is the span that a beat has shown the counter to need. It takes the place of a stated one while the beat is kept.
+	Least float32
+	// Midway says that the open span began between two refreshes, so its first rise is of a longer time.
+	Midway bool
+	// Silence is its longest short pause of about a day. A household's is still expected after a session, in which Longest fades.
+	Silence float32
 }
 
 // A reading is a span that has ended.
@@ -44,13 +54,24 @@ type reading struct {
 	// cached is the counter's rate a second if it has only now shown that it is cached, so that its earlier rates were wrong.
 	// It may be set while the span goes on.
 	cached float64
+	// sure says that a beat has shown it, so that rate is the mean of many polls.
+	sure bool
 }
 
 // A pace is what is expected of a counter.
 type pace struct {
 	poll, stated float32 // the usual time between polls, and the span that the config states, or 0
 	faulty       bool    // it has lately had a fault, which a pause may belong to
-	usual        float64 // its baseline's rate, or 0
+	errors       bool    // it counts errors, which pause by themselves
+	silence      float32 // see silentFor
+	usual, noise float64 // its baseline's rate, or 0
+}
+
+func (s *series) pace(m *metric) pace {
+	return pace{
+		stated: float32(m.config.Span), faulty: s.Fault.Probation > 0, errors: !m.spanned(), silence: s.silentFor(m),
+		usual: s.Baseline.Level / 1e9, noise: s.Baseline.Noise / 1e9,
+	}
 }
 
 func (p pace) polled(every float32) pace {
@@ -60,13 +81,26 @@ func (p pace) polled(every float32) pace {
 
 // take adds a poll's rise, and the time since the poll before. It returns the span that this ends, if any.
 func (s *span) take(rise, elapsed float64, p pace) (_ reading, ended bool) {
+	if s.Beat.take(float32(min(rise, math.MaxUint64)), float32(elapsed), p) && p.stated == 0 {
+		// A cache whose pauses are waited out already, or that adds little noise, has a good baseline.
+		if usual := s.Beat.usual(p.errors); p.errors || s.Still > s.Untold || s.Still == 0 && p.noise > cacheNoise*usual {
+			least := float32(min(2*fewEvents/usual, float64(slowestBeat)) * oneIf(!p.errors))
+			s.keepBeat(s.Beat.Run.rate(), s.Still, max(s.Still+p.poll, least))
+			return reading{cached: max(usual*1e9, math.SmallestNonzeroFloat32), sure: true}, false
+		}
+	}
+	p.stated = s.needed(p.stated)
 	if s.Length += elapsed; rise > 0 {
 		return s.rose(rise, elapsed, p)
 	}
 	first := s.Still == s.Untold
 	s.Still, s.Untold = s.Still+float32(elapsed), s.Untold+float32(elapsed)
 	few := s.Untold < p.stated-p.poll/2 && s.Rate*float64(s.Untold) < fewEvents // So few were due that it may be chance.
-	if few || s.Untold <= s.patience(p)+p.poll*float32(oneIf(first && s.cached(p))) {
+	wait := s.patience(p) + p.poll*float32(oneIf(first && s.cached(p)))
+	if s.longOverdue(p) {
+		wait = s.Pause + p.poll/2
+	}
+	if few || s.Untold <= wait {
 		return reading{}, false
 	}
 	s.Rise, s.Untold = 0, 0
@@ -85,12 +119,16 @@ func (s *span) rose(rise, elapsed float64, p pace) (r reading, ended bool) {
 	case overdue:
 		s.Length = elapsed
 	}
-	if !stale && (rise < leastLeap || s.Still == 0 && s.Rises > 0) {
+	if !stale && (rise < leastLeap && !s.Beat.Kept || s.Still == 0 && s.Rises > 0) {
 		s.learn(0)
 	}
+	s.Silence *= float32(max(1-elapsed/float64(sessionMemory), 0))
+	if !p.faulty && s.Still <= float32(longestCache) {
+		s.Silence = max(s.Silence, s.Still)
+	}
 	s.Rise, s.Before, s.Still, s.Untold, s.Rises = s.Rise+rise, overPause, 0, 0, min(s.Rises+1, firstRises)
-	if overdue && !stale && s.cached(p) { // Nothing says for how long it has been counting again.
-		s.Rise, s.Length = 0, 0
+	if overdue && !stale && s.cached(p) || s.Midway { // Nothing says for how long it has been counting.
+		s.Rise, s.Length, s.Midway = 0, 0, false
 		return reading{}, false
 	}
 	// A refresh that only just missed one poll was nearly a poll older than it seems.
@@ -98,7 +136,7 @@ func (s *span) rose(rise, elapsed float64, p pace) (r reading, ended bool) {
 		s.Length = shorter
 	}
 	rate, least := s.Rise/s.Length, p.stated
-	if s.cached(p) && s.regular(p) && !within(1+defaultTolerance, rate, s.Rate) {
+	if (s.Beat.Kept || s.cached(p) && s.regular(p)) && !within(1+defaultTolerance, rate, s.Rate) {
 		least = max(least, spanPolls*p.poll)
 	}
 	gross := s.Rate > 0 && !within(alike, rate, s.Rate) && max(s.Rise, s.Rate*s.Length) >= fewEvents
@@ -113,9 +151,9 @@ func (s *span) rose(rise, elapsed float64, p pace) (r reading, ended bool) {
 // If it is long overdue, it must also fit better so than over a usual pause, or there was an outage.
 func (s *span) heldBack(rise, overPause, overUsual, earlier float64, p pace) bool {
 	switch {
-	case rise < leastLeap && s.Still >= p.stated, !within(alike, overPause, earlier):
+	case rise < leastLeap && !s.Beat.Kept && s.Still >= p.stated, !within(alike, overPause, earlier):
 		return false
-	case s.Still <= s.patience(p), s.Still <= 2*s.patience(p)+p.poll/2 && !p.faulty:
+	case s.Still <= s.patience(p), !s.longOverdue(p) && !p.faulty:
 		return true
 	}
 	return nearer(overPause, overUsual, earlier)
@@ -146,7 +184,15 @@ func (s *span) patience(p pace) float32 {
 	if s.idles(p) {
 		return float32(longestIdle)
 	}
-	return s.Longest + 4*max(s.Longest-s.Pause-p.poll, 0) + p.poll/2
+	return max(s.Longest+4*max(s.Longest-s.Pause-p.poll, 0), p.silence) + p.poll/2
+}
+
+// longOverdue reports whether a pause is surely no cache's. Each rise that it misses is then a rate of zero.
+func (s *span) longOverdue(p pace) bool { return s.Still > 2*s.patience(p)+p.poll/2 }
+
+// needed returns the least length of a span, given the one that the config states.
+func (s *span) needed(stated float32) float32 {
+	return max(stated, s.Least*float32(oneIf(s.Beat.Kept)))
 }
 
 // idles reports whether the counter often stands still, at random.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -261,28 +260,4 @@ func TestACounterThatRestartsBetweenAnyTwoPollsIsTested(t *testing.T) {
 	b.sighted(90, s)
 	errors = 1800
 	b.within(90*4, s)
-}
-
-// Errors pause by themselves, so their stale polls are not waited out.
-func TestKnownIssueErrorsThatAreCachedForMinutesRiseUnseen(t *testing.T) {
-	b, rate := newBench(t, 20, Config{}), 0.5
-	b.metric = "ifInErrors"
-	s := polled(running(func(line, second int) float64 {
-		return b.poisson(300*(0.5+(rate-0.5)*oneIf(line == 0))) * oneIf(second%300 == 0)
-	}))
-	b.quiet(720, s)
-	rate = 25
-	healthy := b.healthyOf(360, s)
-	knownbug.Shows(t, healthy > 300, "%d of 360 windows are healthy at 50 times the errors", healthy)
-}
-
-func TestKnownIssueACounterThatWrapsInMostPollsStopsUnseen(t *testing.T) {
-	b, stopped := newBench(t, 20, Config{}), false
-	b.metric = "ifInOctets"
-	total := running(func(line, _ int) float64 { return math.Round(3e7*b.noisy(0, 0)) * oneIf(!stopped || line != 0) })
-	s := polled(func(line, second int) float64 { return math.Mod(total(line, second), 1<<32) })
-	b.alertsOf(400, s)
-	stopped = true
-	healthy := b.healthyOf(100, s)
-	knownbug.Shows(t, healthy > 50, "%d of 100 windows are healthy after it stopped", healthy)
 }

@@ -104,6 +104,9 @@ const longestOverlap = time.Hour
 func (m *metric) review(slot int, siblings []ref, end int64) {
 	s, o := &m.series[slot], &m.bindings[slot]
 	current, sent, twin := s.current(o, end), false, false
+	if current && o.Heir != "" {
+		m.takeBack(slot, siblings)
+	}
 	if o.LostFault != 0 && s.Retired { // It has been accepted. A series that began since may be the same one, and have learnt its fault.
 		for _, r := range siblings {
 			if m.bindings[r.slot].Began > o.LostFault {
@@ -119,7 +122,11 @@ func (m *metric) review(slot int, siblings []ref, end int64) {
 		if int(r.slot) == slot || current && its.Source.Part != o.Source.Part || !other.current(its, end) {
 			continue
 		}
-		sent = true
+		if sent = true; !current && !s.Retired && m.continues(slot, int(r.slot), siblings, end) {
+			s.forget()
+			s.Retired, o.LostFault = true, 0
+			its.Began = min(its.Began, o.Began) // It replaces only one.
+		}
 		if !other.works(m) {
 			continue
 		}

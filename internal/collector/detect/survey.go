@@ -137,6 +137,7 @@ func (s Series) Anchor() (a anchor.Anchor, _ bool) {
 		for which, size := range [anchor.SizeCount]float64{
 			anchor.Noise: l.Noise, anchor.Wander: l.Wander, anchor.Below: l.Below, anchor.Above: l.Above, anchor.Strays: l.Strays,
 			anchor.Rate: l.Rate, anchor.Step: l.Step * oneIf(l.Step > l.Noise/2), anchor.Former: former, anchor.Fault: fault, anchor.Tolerance: tolerance, anchor.Allowance: m.config.Allowance(l.Usual),
+			anchor.Span: float64(own.Reader.Span.needed(0)) / 1e9,
 		} {
 			a.Sizes[which] = finite(size)
 		}
@@ -161,13 +162,13 @@ func (r *reader) kind() anchor.Kind {
 
 var volumeName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|traffic|bps|throughput`)
 
-// fitful reports whether a series is traffic that often stands still. Its level then says little, even of the same line.
+// fitful reports whether a series is traffic that often stands still, or keeps wrapping. Its level then says little, even of the same line.
 // Under an unknown name it could be a count of errors, whose level must be passed on.
 func (s *series) fitful(m *metric) bool {
 	b := &s.Baseline
 	idle := s.Reader.Counter && s.Reader.Span.idles(pace{poll: s.Reader.Interval})
 	use := (m.quantity == usage || volumeName.MatchString(m.name)) && (b.Varied || s.Reader.Counter)
-	return m.config.Bad != High && (idle || use && (b.Zeros > oftenZero || b.Between))
+	return m.config.Bad != High && (idle || s.Reader.Blurred || use && (b.Zeros > oftenZero || b.Between))
 }
 
 // reach returns how far under and over a level a series has been while it was healthy.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
@@ -15,6 +16,8 @@ type Series struct {
 	Line, Metric string
 	// OfLabels is how many bytes at the end of Metric come from labels that are no name.
 	OfLabels int32
+	// Targeted says that Line is from a label that names what a poller measures.
+	Targeted bool
 	// Labels are those that name neither.
 	Labels stream.Labels
 	// Route is for the sink, to remember where it puts the samples.
@@ -91,7 +94,7 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 	metric, metricParts := ls.join(c.naming.Metric, '_')
 	if lineParts == len(c.naming.Line) && metricParts > 0 {
 		s.Line, s.Metric, s.Labels = c.keep(line), c.keep(metric), ls.others(c.naming)
-		s.OfLabels = ls.afterName(c.naming.Metric)
+		s.OfLabels, s.Targeted = ls.afterName(c.naming.Metric), slices.ContainsFunc(c.naming.Line, profile.NamesTarget)
 		c.bytes, c.sorted = c.bytes+len(s.Labels), c.sorted+len(ls)
 		return nil
 	}

@@ -15,6 +15,8 @@ const (
 	countedPolls = 60
 	// One that is within its anchor, and never calm for so long, is let off after mostTries times as long.
 	mostTries = 8
+	// A delay that has been outside its anchor for lastingWindows is no spike. A rise of less than the allowance may be a download's for spellWindows.
+	lastingWindows, spellWindows = 3, 16
 	// An anchor whose series is not waited for is dropped after forgetAfter without samples.
 	forgetAfter = 24 * time.Hour
 )
@@ -23,6 +25,10 @@ const (
 type check struct {
 	// told is the anchor as the cluster gave it. It is Pending if the cluster has no level, and the series is then Unknown.
 	told anchor.Anchor
+	// place is this collector's, or nil if that is not known.
+	place *place
+	// near says that it is among those of the collectors who measured the anchor.
+	near bool
 	// unlisted says that the cluster has no anchors for the line, so the collector has made this one up.
 	unlisted bool
 	// series is the name under which its samples have come, if any have.
@@ -80,13 +86,18 @@ func (c *check) anchor(l *line) *anchor.Anchor {
 	if a.Has(anchor.Blamed) {
 		a.Sizes[anchor.Fault] = cmp.Or(a.Sizes[anchor.Fault], c.fault)
 	}
+	// A place is known after a poll of the other lines, if at all.
+	a.Mark(anchor.Near, !l.moved && (c.near || c.place == nil && c.watched.polls < 2))
+	c.place.move(&a)
 	return &a
 }
 
 // onTrial reports whether a series must be calm for a while before its line is called healthy. The blame may be from before a second fault.
 // The anchor would show that in a level. But one that needs counting, or that began while the collector was down, shows only in time.
+// So does one that needs counting, and was found outside its anchor.
 func (c *check) onTrial(l *line, s detect.Series) bool {
-	return c.anchor(l).Has(anchor.Blamed) || l.open && !c.fitted && !c.told.Has(anchor.Stopped) && (s.Counted() || s.Own())
+	return c.anchor(l).Has(anchor.Blamed) || c.anchored && c.outside > 0 && s.Counted() ||
+		l.open && !c.fitted && !c.told.Has(anchor.Stopped) && (s.Counted() || s.Own())
 }
 
 // awaited reports whether the line cannot be called healthy without a check's series.
@@ -136,6 +147,7 @@ func (c *check) proven(l *line, s detect.Series) bool {
 // follow takes a window into the check of a series that has had samples.
 func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *News, faulty, vouched bool) {
 	a := c.anchor(l)
+	s.ReadAs(a)
 	fit, blamed, onTrial := s.Fit(a), a.Has(anchor.Blamed), c.onTrial(l, s)
 	own, polled := s.Own(), !s.Last.Before(m.started)
 	within := own || fit == detect.Within
@@ -150,10 +162,10 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		c.warmIn = window - 1
 	}
 	c.anchored = c.anchored && (fit != detect.Misled || c.witnessed) && (s.Warm() || a.Kind == anchor.NoLevel || !s.Leveled())
-	c.witnessed = c.anchored && (c.witnessed || l.clear && s.Alerting())
+	c.witnessed = (c.anchored || !s.Leveled()) && (c.witnessed || l.clear && s.Alerting())
 	unknown := a.Has(anchor.Pending) && s.Leveled() && !l.founder
 	c.fitted = c.fitted || within && !onTrial && !own
-	if fit == detect.Outside && !own && s.Fit(&c.told) == detect.Outside {
+	if fit == detect.Outside && !own && (c.near && !l.moved || s.Fit(&c.told) == detect.Outside) {
 		c.outside, c.fault = c.outside+1, max(c.fault, s.Distance(a))
 		l.explained = l.explained || faulty && !s.Placed()
 		if s.Disown(); c.anchored {
@@ -173,7 +185,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		if c.done = !s.Alerting() && (within || c.witnessed) && c.proven(l, s); c.done && !blamed {
 			s.Remember(a)
 		}
-	case s.Alerts(a) && c.needsAnchor(l, s, a, fit, vouched):
+	case s.Alerts(a, c.place != nil) && c.needsAnchor(l, s, a, fit, vouched):
 		s.Inherit(a, fit == detect.Within && !blamed)
 		c.anchored, c.calm, c.watched = true, spell{}, spell{}
 	case fit == detect.Outside && !vouched && c.knownFault(l, s) > 0:
@@ -196,13 +208,18 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 }
 
 // knownFault returns the size of a fault that a series has wherever it is measured from, or 0.
-// Either its earlier collectors are finding it, or it has lasted and is too large for any distance.
+// Either its earlier collectors are finding it, or it has lasted and is too large for this collector's place, or for any.
 func (c *check) knownFault(l *line, s detect.Series) float32 {
 	switch {
 	case c.told.Has(anchor.Distrusted):
 	case l.watched && !c.shifted && c.told.Has(anchor.Blamed):
 		return c.anchor(l).Sizes[anchor.Fault]
-	case c.outside >= levelPolls && !s.Alerting():
+	case s.Alerting():
+	case c.place != nil && c.outside >= spellWindows:
+		return c.place.fault(s, &c.told, s.Allowance(c.anchor(l)))
+	case c.place != nil && (c.outside >= lastingWindows || c.told.Has(anchor.Blamed)):
+		return c.place.fault(s, &c.told, s.Allowance(&c.told))
+	case c.outside >= lastingWindows:
 		return s.BeyondDistance(&c.told)
 	}
 	return 0

@@ -25,6 +25,8 @@ type line struct {
 	checks     []*check
 
 	sampled bool
+	// moved says that it may have come by a change. Any other line was this collector's before it lost its disk.
+	moved bool
 	// founder says that it had samples here before anybody had judged it.
 	founder bool
 	// contested says that it was faulty when the collector met it, or that those who had it before could not call it healthy.
@@ -164,6 +166,7 @@ func (m *Memory) doubt(window int64, position int, l *line, news *News) (worst D
 // advance moves a line's series on, and reports whether all are Own.
 func (m *Memory) advance(window int64, position int, l *line, news *News) (over bool) {
 	l.since, l.reported = cmp.Or(l.since, window), news.Reported.Has(uint32(position))
+	l.moved = l.moved || !l.reported
 	faulty, blind := news.Faulty.Has(uint32(position)), news.Blind.Has(uint32(position))
 	covered := news.Told && news.Window >= l.since-1
 	if l.restarted && (l.clear || covered && news.Well(position)) {
@@ -188,6 +191,9 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 		c := p.checks[i]
 		if c != nil && !c.done {
 			c.series, l.restarted = s.Name, l.restarted && s.Own()
+			m.places.note(m.detector.Lines()[position], s, &c.told, vouched)
+			c.place = m.places.known[c.told.Metric]
+			c.near = c.place.near(s, &c.told)
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
 		if !s.Own() && (c == nil && !p.mayBeMissing(s) || c != nil && c.done) {

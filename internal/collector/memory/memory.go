@@ -12,14 +12,14 @@
 //
 // A series becomes Anchored if it is blamed or outside its anchor, or if its line is reported before its warm-up is over.
 // But one whose level depends on who measures it never does, and its line is blind while it is outside,
-// unless no distance explains that, or the collector has measured its fault beside those who had the line before.
+// unless the collector's place does not explain that, or it has measured the fault beside those who had the line before.
 // In every state, an alert that cannot be a repair is reported.
 // And if the others see a line well without this collector, what it has learnt of that line becomes its own.
 //
 // After a restart a series is still Own, but the collector may have missed a fault's onset. So it asks about
 // the lines that are not well, and calls none healthy until each series that the cluster blames has been calm.
 //
-// line.go and check.go have the rules, offer.go what the collector gives the cluster, and accept.go what an acceptance does.
+// line.go and check.go have the rules, place.go where the collector is, offer.go what the collector gives the cluster, and accept.go what an acceptance does.
 package memory
 
 import (
@@ -56,6 +56,7 @@ type Memory struct {
 	absent  map[string]*absence
 	offered map[string][]byte // see offer.go
 	names   anchor.Names      // of those
+	places  places
 
 	started  time.Time // this run
 	accepted int64     // the serial of the last acceptance acted on
@@ -64,7 +65,7 @@ type Memory struct {
 
 // New returns a Memory that knows no line.
 func New(detector *detect.Detector, window time.Duration) *Memory {
-	return &Memory{detector: detector, window: window, lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}}
+	return &Memory{detector: detector, window: window, places: newPlaces(), lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}}
 }
 
 // Move comes before the Detector's SetLines. It returns whether each of the lines was there before.
@@ -78,6 +79,7 @@ func (m *Memory) Move(index map[string]int, now time.Time) (kept []bool) {
 			delete(m.lines, name)
 			delete(m.pending, name)
 			delete(m.offered, name)
+			m.places.forget(name)
 		}
 	}
 	for name, position := range index {
@@ -209,6 +211,7 @@ func (m *Memory) Advance(window int64, index map[string]int, news *News) {
 		}
 		return over
 	})
+	m.places.update(len(index))
 }
 
 // Unsaved reports whether a series has become Own, or been accepted, since the last call. A crash should not undo that.

@@ -24,6 +24,7 @@ type Saved struct {
 	Contested []string               `json:"contested,omitempty"`
 	Pending   map[string]*acceptance `json:"pending,omitempty"`
 	Absent    map[string]*absence    `json:"absences,omitempty"`
+	Places    map[string]*place      `json:"places,omitempty"`
 	oldDoubts
 }
 
@@ -50,7 +51,7 @@ func (o oldDoubts) contested() []string {
 
 // Save returns what goes with a file of baselines. It shares memory with m.
 func (m *Memory) Save(baselines uint32) Saved {
-	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent}
+	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent, Places: m.places.known}
 	for name, l := range m.lines {
 		if !l.restarted {
 			s.Unchecked = append(s.Unchecked, name)
@@ -91,6 +92,7 @@ func (m *Memory) Restore(s *Saved) {
 		s = &Saved{Accepted: unknownSerial}
 	}
 	m.accepted = s.Accepted
+	maps.Copy(m.places.known, s.Places)
 	for name, a := range s.Absent {
 		if a != nil {
 			m.absent[name] = a
@@ -100,7 +102,7 @@ func (m *Memory) Restore(s *Saved) {
 		l, all := newLine(), m.detector.Survey(position)
 		_, unchecked := slices.BinarySearch(s.Unchecked, name)
 		_, l.contested = slices.BinarySearch(s.Contested, name)
-		l.restarted = known && !unchecked && len(all) > 0
+		l.restarted, l.moved = known && !unchecked && len(all) > 0, true
 		for _, one := range all { // A new config may have cost one its baseline.
 			one.SetOwn(known && one.Begun() && (one.Own() || !unchecked))
 			l.restarted = l.restarted && one.Own()

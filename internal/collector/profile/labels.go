@@ -23,6 +23,12 @@ func (c Config) NamesPoller(label string) bool {
 	return slices.ContainsFunc(c.Replicas, matches) || slices.ContainsFunc(shipped().replicas, matches)
 }
 
+// targetLabels say what a poller measures.
+var targetLabels = []string{"server", "url", "target", "agent_host", "source", "hostname"}
+
+// NamesTarget reports whether a label does. Beside one, host is the poller, as in Telegraf. Otherwise it may be the target, as in Zabbix.
+func NamesTarget(label string) bool { return slices.Contains(targetLabels, label) }
+
 // GivesResult reports whether a label is one in which Telegraf's probes say how a poll went. It changes with the value.
 func (m Meaning) GivesResult(label string) bool {
 	probes := m.Measures.Probes() || m.Measures == PollError || m.Measures == Delay && !m.LikelyCounter

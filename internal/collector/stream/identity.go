@@ -2,6 +2,8 @@ package stream
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,16 +18,18 @@ type Identity struct {
 	Rest Labels
 	// Poller fingerprints those that say who measures. Streams that differ only in it are replicas.
 	Poller uint32
+	// Host is one of those, if it may name a target instead. It is taken to once two hosts give other values.
+	Host Labels
 }
 
-// Identify sorts the labels of a stream of some metric.
-func Identify(ls Labels, config profile.Config, m profile.Meaning) (id Identity) {
+// Identify sorts the labels of a stream of some metric. Targeted says that its line is named by the label of its target.
+func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning) (id Identity) {
 	if ls == "" {
 		return id
 	}
 	spelt := map[string]string{} // by the folded name
 	for name := range ls.All() {
-		spelt[profile.Fold(name)] = name
+		spelt[profile.Fold(name)], targeted = name, targeted || profile.NamesTarget(name)
 	}
 	var identifying, part, rest, poller []string
 	for _, entry := range config.Identifying(m) {
@@ -39,14 +43,49 @@ func Identify(ls Labels, config profile.Config, m profile.Meaning) (id Identity)
 			part = append(part, pair)
 		case config.NamesPoller(name):
 			poller = append(poller, pair)
+			if name == "host" && !targeted && !slices.Contains(config.Replicas, name) {
+				id.Host = Labels(pair)
+			}
 		case !m.GivesResult(name):
 			rest = append(rest, pair)
 		}
 	}
-	if id = (Identity{Part: Join(part), Rest: Join(rest)}); poller != nil {
+	if id.Part, id.Rest = Join(part), Join(rest); poller != nil {
 		id.Poller = uint32(xxhash.Sum64String(string(Join(poller))))
 	}
 	return id
+}
+
+// AsTarget returns the identity that a stream has if its host is what is measured.
+func (id Identity) AsTarget() Identity {
+	pairs := strings.FieldsFunc(string(id.Rest+","+id.Host), func(r rune) bool { return r == ',' })
+	id.Rest, id.Host = Join(pairs), ""
+	return id
+}
+
+// Respells reports whether two pollers' streams are the same but for names that one of them shortens, as Gi0/1 does GigabitEthernet0/1.
+func (id Identity) Respells(other Identity) bool {
+	if id.Poller == other.Poller || id.Part == other.Part || id.Rest != other.Rest || strings.Count(string(id.Part), "=") != strings.Count(string(other.Part), "=") {
+		return false
+	}
+	cut := func(value string) (word, number string) {
+		value = strings.ToLower(value)
+		number = strings.TrimLeftFunc(value, unicode.IsLetter)
+		return strings.TrimSuffix(value, number), number
+	}
+	for name, value := range id.Part.All() {
+		word, number := cut(value)
+		its, itsNumber := cut(other.Part.Get(name))
+		if number != itsNumber || !strings.HasPrefix(max(word, its), min(word, its)) || (word == "") != (its == "") {
+			return false
+		}
+	}
+	return true
+}
+
+// Renumbers reports whether two streams differ only in the number of an interface that has no name.
+func (id Identity) Renumbers(other Identity) bool {
+	return id.Part != other.Part && id.Part.Without("ifIndex") == other.Part.Without("ifIndex") && id.Rest == other.Rest
 }
 
 // Selector returns what follows the metric's name in a series' key, such as "{ifName=dsl0}", or nothing.

@@ -75,6 +75,8 @@ const (
 	Distrusted
 	// Unchecked is only in a member's offer. It learnt this level with no anchor to check it against.
 	Unchecked
+	// Near is never written. A collector sets it if it is where the level was measured from, and so gets no allowance for distance.
+	Near
 )
 
 // Has reports whether the anchor has any of some marks.
@@ -109,6 +111,8 @@ const (
 	// They are only in a member's offer.
 	Tolerance
 	Allowance
+	// Span is the seconds over which the rate of a cached counter must be taken, if its beat has shown that.
+	Span
 	SizeCount
 )
 
@@ -123,7 +127,7 @@ func (a *Anchor) Moved(fresh *Anchor) bool {
 	near, shift := (is[Tolerance]+is[Below]+is[Above])/4, fresh.Level-a.Level
 	return apart(shift-is[Below], -was[Below], near) || apart(shift+is[Above], was[Above], near) ||
 		apart(was[Noise], is[Noise], max(is[Tolerance]/8, min(was[Noise], is[Noise]))) ||
-		was[Former] == 0 && is[Former] > 0 || apart(was[Rate], is[Rate], min(was[Rate], is[Rate])/2) ||
+		was[Former] == 0 && is[Former] > 0 || was[Span] == 0 && is[Span] > 0 || apart(was[Rate], is[Rate], min(was[Rate], is[Rate])/2) ||
 		apart(was[Fault], is[Fault], max(is[Tolerance]/4, min(was[Fault], is[Fault])))
 }
 

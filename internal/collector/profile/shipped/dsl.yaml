@@ -28,8 +28,8 @@ metrics:
   vdslChanFixedOctets: *corrections
   "adsl{Atuc,Atur}Perf{Lofs,Loss,Lols,Lprs,ESs,StatSesL,StatUasL}": &failures {measures: failures, kind: counter}
   "vdslPerfData{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs}": *failures
-  # One retrain is a small number. The limit is a rate, of one in eight minutes, which a healthy line passes in few minutes.
-  "{adslAtucPerfInits, vdslPerfDataInits}": &retrains {<<: *failures, bad: high, limit: 0.002, span: 1m}
+  # One retrain is a small number. The limit is a rate, of one in eight minutes, which a healthy line may pass in three minutes a day.
+  "{adslAtucPerfInits, vdslPerfDataInits}": &retrains {<<: *failures, bad: high, limit: 0.002, span: 1m, allowed: 0.2%}
 
   # Counts for the present quarter of an hour.
   "{x,a}dsl2PMChCurr15MCodingViolations": &errors15 {<<: *errors, restarts: 15m}

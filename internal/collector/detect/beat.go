@@ -1,0 +1,110 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A poll leaps if its rate is over leapTimes that of the poll before.
+	leapTimes = 1.4
+	// A counter keeps a beat from beatEvidence on. A leap that is off the beat costs offBeat.
+	// Errors lose theirs when no evidence is left, since it may have been an appliance's.
+	beatEvidence, offBeat = 14, 3
+	// No cache is refreshed less often than slowestBeat.
+	slowestBeat = 20 * time.Minute
+)
+
+// A beat finds a cached counter by the times of its leaps, whatever it counts and however little.
+//
+// A device refreshes its totals on a timer. So each poll holds k refreshes or k+1, where k is 0 if the cache is slower than the polls.
+// The polls that hold one more are leaps, and the times between them differ by a poll at most.
+// Chance gives that once in about as many tries as there are polls between them. This runs Page's CUSUM on those odds.
+type beat struct {
+	Kept     bool
+	Evidence float32
+	Rate     float32 // of the last poll
+	Leap     float32 // the rise of the last leap
+	Period   float32 // from the leap before to that one
+	Paused   bool    // that one ended a pause
+	// Open has the polls from the last leap on, Run the periods that Evidence is of, and Earlier about an hour before those.
+	Open, Run, Earlier stretch
+}
+
+// A stretch is a counter's rise over so many nanoseconds.
+type stretch struct{ Rise, Length float32 }
+
+func (s stretch) rate() float64 { return float64(s.Rise / max(s.Length, 1)) }
+
+// add takes a later stretch, and lets the past fade over anchorMemory.
+func (s *stretch) add(later stretch) {
+	kept := max(1-later.Length/float32(anchorMemory), 0)
+	s.Rise, s.Length = s.Rise*kept+later.Rise, s.Length*kept+later.Length
+}
+
+// take adds a poll, and reports whether that has shown a beat.
+// None is found or lost in a fault, whose rate would be taken for the usual one.
+func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
+	pauses := b.Paused && b.Open.Length < pauseRises*p.poll // Then only the end of a pause is a leap, and noise makes none.
+	if rise/elapsed > leapTimes*b.Rate && (b.Rate == 0 || !pauses) {
+		switch period := b.Open.Length; {
+		case p.faulty:
+			b.Evidence *= float32(oneIf(b.Kept))
+		case max(period-b.Period, b.Period-period) > 1.5*p.poll || period > float32(slowestBeat):
+			b.Evidence = max(b.Evidence-offBeat, 0)
+		case within(leapTimes, float64(rise), float64(b.Leap)): // An unlike leap counts neither way, since a fault changes their size.
+			b.Evidence = min(b.Evidence+float32(math.Log(float64(max(period/p.poll, 1)))), 2*beatEvidence)
+		}
+		if b.Evidence == 0 {
+			b.Earlier.add(b.Run)
+			b.Run, b.Kept = stretch{}, b.Kept && !p.errors
+		}
+		b.Run.add(b.Open)
+		found = !b.Kept && b.Evidence >= beatEvidence && within(leapTimes, b.Open.rate(), b.Run.rate())
+		b.Kept, b.Leap, b.Period, b.Paused, b.Open = b.Kept || found, rise, b.Open.Length, b.Rate == 0, stretch{}
+	}
+	b.Rate, b.Open = rise/elapsed, stretch{b.Open.Rise + rise, b.Open.Length + elapsed}
+	return found
+}
+
+// usual returns the counter's healthy rate. Errors may have begun to leap only with a fault, so their earlier rate counts if it is lower.
+func (b *beat) usual(errors bool) float64 {
+	if errors && b.Earlier.Length > 2*b.Period {
+		return min(b.Run.rate(), b.Earlier.rate())
+	}
+	return b.Run.rate()
+}
+
+// keepBeat starts a span afresh, for a counter that has some rate and pause, and needs spans of some length.
+func (s *span) keepBeat(rate float64, pause, least float32) {
+	*s = span{Rate: rate, Before: rate, Pause: pause, Longest: pause, Least: least, Rises: firstRises, Learnt: 1, Beat: s.Beat}
+	s.Beat.Kept, s.Beat.Evidence = true, max(s.Beat.Evidence, beatEvidence)
+}
+
+// wrongBy is how far from a cached counter's rate a baseline must be to have been learnt from its stale polls.
+const wrongBy = 1.2
+
+// followCache mends a counter's baseline by what a window has shown of its cache.
+func (s *series) followCache(read yield) {
+	b, waited := &s.Baseline, min(s.Baseline.Waited+1, WarmUp)
+	switch {
+	case read.sure:
+		s.assumeRate(read.cached)
+	case read.cached > 0 && !s.Inherited && !s.faulty() && !within(wrongBy, read.cached, b.Level):
+		s.forgetBaseline()
+	case waited == WarmUp && b.Age >= seeds && b.Age < WarmUp-2 && s.Reader.Span.cached(pace{poll: s.Reader.Interval}):
+		// Its warm-up has had few spans, so their noise may be larger than it seems.
+		b.Age, b.Noise, b.Wander = WarmUp, max(b.Noise, cacheNoise*b.Level), max(b.Wander, cacheNoise*b.Level/4)
+	}
+	b.Waited = waited
+}
+
+// assumeRate replaces a baseline that was learnt from a cache's uneven polls. Their mean is known, so it needs no second warm-up.
+func (s *series) assumeRate(perSecond float64) {
+	b := &s.Baseline
+	*b = baseline{Last: perSecond, Least: perSecond, Most: perSecond, Noise: cacheNoise * perSecond, Wander: cacheNoise * perSecond / 4, Age: WarmUp, Pace: b.Pace, Sessions: b.Sessions}
+	b.move(perSecond)
+	b.Lasting.Healthy = spanTally{Spans: spanMemory, Means: spanMemory * float32(perSecond)}
+	s.Counts[high], s.Counts[low] = count{}, count{}
+	s.endExcursions()
+}

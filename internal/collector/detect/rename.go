@@ -1,0 +1,66 @@
+package detect
+
+import (
+	"math"
+	"slices"
+)
+
+// A series is known by its labels, but those can change under it. Values say which series goes on from one that has stopped
+// only where the labels cannot: during a fault, and for an interface that has only a number.
+
+// continues reports whether a series that has stopped goes on as a sibling that is current. It gives that one what it needs.
+func (m *metric) continues(slot, as int, siblings []ref, end int64) bool {
+	s, o, heir, its := &m.series[slot], &m.bindings[slot], &m.series[as], &m.bindings[as]
+	if its.Source.Respells(o.Source.Identity) && heir.works(m) && (s.HeldSince == 0 || heir.AlertedAt >= s.HeldSince) {
+		return true // Another poller has had it all along.
+	}
+	if m.role == noRole && (heir.Baseline.Age == 0 || heir.Reader.Counter != s.Reader.Counter) {
+		return false
+	}
+	another := func(is func(other *series, current bool) bool) bool {
+		return slices.ContainsFunc(siblings, func(r ref) bool {
+			other := &m.series[r.slot]
+			return other != s && other != heir && is(other, other.current(&m.bindings[r.slot], end))
+		})
+	}
+	was, now, follows := &s.Baseline, heir.Baseline.Last, its.Began > s.Reader.LastTime
+	var goesOn bool
+	switch {
+	case s.HeldSince != 0: // The heir must show the same fault. A line's only series may also come back well.
+		same := math.Abs(now-was.Last) < math.Abs(now-was.Level) && !s.unlike(m, now, was.Last)
+		if m.role != noRole {
+			same = heir.Reach == unreached
+		}
+		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
+		goesOn = same && its.Began > s.HeldSince || sole && follows && !s.unlike(m, now, was.Level)
+	case follows && its.Source.Renumbers(o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
+		// The heir must be well within its tolerance, or the two be all that is left once the others have paired off.
+		left := heir.Baseline.Age > 1 && heir.Baseline.Age < WarmUp &&
+			!another(func(other *series, current bool) bool { return current != other.works(m) && !other.Retired })
+		goesOn = left || !s.unlike(m, 2*now-was.Level, was.Level)
+	}
+	if goesOn {
+		s.passTo(heir)
+		o.Heir, heir.OnLoan = heir.Selector, true
+	}
+	return goesOn
+}
+
+// takeBack is for a series that is sent again, and so had not been renamed. An heir that has not been well since gives all back.
+func (m *metric) takeBack(slot int, siblings []ref) {
+	s, o := &m.series[slot], &m.bindings[slot]
+	for _, r := range siblings {
+		if heir := &m.series[r.slot]; heir != s && heir.Selector == o.Heir && heir.OnLoan {
+			heir.passTo(s)
+		}
+	}
+	o.Heir, s.Retired = "", false
+}
+
+// passTo gives another series all that this one has learnt and found.
+func (s *series) passTo(heir *series) {
+	own := *heir
+	*heir = *s
+	heir.Selector, heir.Reader, heir.Until, heir.late = own.Selector, own.Reader, own.Until, own.late
+	s.forget()
+}

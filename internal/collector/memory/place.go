@@ -1,0 +1,117 @@
+package memory
+
+import (
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/anchor"
+)
+
+// A delay or a probe depends on who measures it. So a line that is worse than
+// its anchor may only be far from this collector, or out of its reach. The collector's other lines tell which it is.
+
+const (
+	// A place is known once fewestPlaced lines are well on a metric, and they are most of those that have been compared.
+	fewestPlaced = 4
+	// One line in oddLines at either end is left out of a place.
+	oddLines = 10
+)
+
+// A place says how far over their anchors a collector measures its healthy lines, on one metric.
+type place struct {
+	Least float32 `json:"least"`
+	Usual float32 `json:"usual"`
+	Most  float32 `json:"most"`
+}
+
+// places holds them by metric. Only known is saved.
+type places struct {
+	known map[string]*place
+	// offsets has each line's, or NaN if it is not well.
+	offsets map[string]map[string]float32
+	stale   map[string]bool
+}
+
+func newPlaces() places {
+	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]bool{}}
+}
+
+// note takes a series that is being checked. Vouched says that others see its line well, so any level is a healthy one.
+func (ps places) note(name string, s detect.Series, told *anchor.Anchor, vouched bool) {
+	if !s.Placed() && !s.Probes() || s.Own() || !s.Current() || told.Has(anchor.Blamed|anchor.Pending|anchor.Distrusted) {
+		return
+	}
+	offset, measured := s.Offset(told)
+	moved := *told
+	ps.known[told.Metric].move(&moved)
+	switch fit := s.Fit(told); {
+	case fit == detect.Undecided || fit == detect.Void:
+		return
+	case fit == detect.Within || vouched && measured:
+	case s.Fit(&moved) == detect.Within: // It must not take the place any further.
+		return
+	default:
+		offset = float32(math.NaN())
+	}
+	if ps.offsets[told.Metric] == nil {
+		ps.offsets[told.Metric] = map[string]float32{}
+	}
+	ps.offsets[told.Metric][name], ps.stale[told.Metric] = offset, true
+}
+
+func (ps places) forget(name string) {
+	for _, offsets := range ps.offsets {
+		delete(offsets, name)
+	}
+}
+
+// update follows the notes of a window. After a restart only the doubtful lines are compared, so too few leave a place as it is.
+func (ps places) update(lines int) {
+	for metric := range ps.stale {
+		var well []float32
+		for _, offset := range ps.offsets[metric] {
+			if !math.IsNaN(float64(offset)) {
+				well = append(well, offset)
+			}
+		}
+		slices.Sort(well)
+		switch n, all := len(well), len(ps.offsets[metric]); {
+		case n >= fewestPlaced && 2*n > all:
+			ps.known[metric] = &place{well[n/oddLines], well[n/2], well[n-1-n/oddLines]}
+		case 2*all > lines:
+			delete(ps.known, metric)
+		}
+	}
+	clear(ps.stale)
+}
+
+// move makes an anchor the one that this collector would have learnt. A line that is not known to be faulty may also be where it was.
+func (p *place) move(a *anchor.Anchor) {
+	switch fault := a.Sizes[anchor.Fault]; {
+	case p == nil:
+	case !a.Has(anchor.Blamed):
+		a.Sizes[anchor.Above] = max(a.Sizes[anchor.Above], p.Most)
+	case p.Least <= a.Sizes[anchor.Above] && -p.Most <= a.Sizes[anchor.Below]: // Only noise parts it from those who measured the anchor.
+	case 4*max(p.Usual-fault, fault-p.Usual) > fault: // Or else the other lines may share the fault.
+		a.Level, a.Sizes[anchor.Below], a.Sizes[anchor.Above] = a.Level+p.Usual, p.Usual-p.Least, p.Most-p.Usual
+	}
+}
+
+// near reports whether a place is within an anchor's range, give or take a tenth of the allowance.
+func (p *place) near(s detect.Series, a *anchor.Anchor) bool {
+	return p != nil && s.Placed() && max(p.Most-a.Sizes[anchor.Above], -p.Least-a.Sizes[anchor.Below]) <= s.Allowance(a)/10
+}
+
+// fault returns how much of a series' offset this place does not explain, if that is surely a fault, or else 0.
+// One line may be further than the rest by the allowance, and by as much as they differ. Less will do if it is known to have a fault.
+func (p *place) fault(s detect.Series, told *anchor.Anchor, allowance float32) float32 {
+	offset, _ := s.Offset(told)
+	enough := allowance + p.Most - p.Least
+	if size := told.Sizes[anchor.Fault]; size > 0 {
+		enough = min(enough, size/2)
+	} else {
+		offset -= max(-p.Most, 0)
+	}
+	return (offset - p.Most) * float32(oneIf(offset-p.Most > enough))
+}
