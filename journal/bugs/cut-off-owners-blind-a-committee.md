@@ -15,7 +15,7 @@ On real processes over loopback, two such sets came after 1.57 s. They had taken
 **On the way.** Sending the collectors away sooner would refuse reports in an outage too short to renew the cutoff, and would drop every link.
 
 **JSON reporters.** Their report is answered at once, before its owner can know. Its repeat now gets 503 while the owner is out of touch, which changes nothing, since the report is held.
-A program that repeats within 2 s then does what a link does (`TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff`). One that does not is still a known issue.
+A program that repeats within 2 s then does what a link does (`TestAJSONReportThatIsRepeatedLeavesOwnersThatAreCutOff`). One that does not was [cured later](../window-waits.md#a-json-committee-whose-owners-are-all-cut-off).
 
 Two ways to cure that were weighed, and not built:
 

@@ -15,7 +15,7 @@ That was wrong: the wait can depend on the owners' silence, which liars cannot b
 if an aggregator failed in the last 10 s. `TestASetWaitsForACommitteeThatLosesAllItsOwnersAtTheClose` and `TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor` show both sides.
 On real processes, with three of seven paused, the set had the committee blind after 0.39 s. It now has it whole after 1.57 s.
 
-**What is left.** Owners that are cut off from their peers keep their collectors for 3 s (`TestKnownIssueACommitteeWhoseOwnersAreAllCutOffAtTheCloseIsBlindInThatSet`).
+**What is left.** Owners that are cut off from their peers keep their collectors for 3 s.
 A wait of 5 s cured that. But it held every other committee's alerts for 4.5 s in seed 440031, where the audit allows 3 s for promise 7, so we took it back. [They now hold back their acknowledgements](cut-off-owners-blind-a-committee.md), which leaves only JSON reporters.
 One slow report leaves undecided a line that liars have flooded. To wait for it would let a liar hold every window.
 A large fleet [takes turns](k36-no-other-aggregator-by-the-cutoff.md) to dial other aggregators, so there that may not be enough. That was not measured.

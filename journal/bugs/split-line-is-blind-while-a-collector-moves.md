@@ -6,6 +6,8 @@
 
 **Cause.** By reading, and not traced: one collector still reported to the second owner. The leader fetches split reports for a set only if a third of the committee, or most of its lines, depend on them.
 
-**Fix.** None, and none was tried. To fetch for any undecided line would let a liar, by its choice of owner, make any set with such a line wait for a round trip. `TestKnownIssueALineThatHangsOnOneReportAtAnotherOwnerIsBlind` shows the same picture.
+**Fix.** [The leader fetches the reports that it already knows of](../window-waits.md#a-line-that-hangs-on-one-report-at-another-owner).
 
-**Cost.** None. A clear fault in that place becomes a late alert.
+**Test.** `TestALineThatHangsOnOneReportAtAnotherOwnerIsJudged`.
+
+**Cost.** A liar, by its choice of owner, can make a set with such a line wait for a round trip.

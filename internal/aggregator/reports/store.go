@@ -18,7 +18,7 @@ import (
 const (
 	// lead is how far ahead of the cluster's time a reported window may start.
 	lead = 2 * time.Second
-	// keptBytes bounds the reports of windows that are over, which are kept as evidence.
+	// keptBytes bounds the reports of windows that are final, which are kept as evidence.
 	keptBytes = wire.Copies * 24 << 20
 	// keptAtLeast is how long after it is over a window is kept regardless.
 	keptAtLeast = 5 * time.Second
@@ -296,6 +296,9 @@ func (s *Store) Sweep() (ended []Key) {
 		if crowds || gone(head, now, key.Window) {
 			delete(s.windows, key)
 		}
+		if !w.final.IsZero() {
+			kept += w.bytes
+		}
 		if !over(head, now, key.Window) {
 			continue
 		}
@@ -304,7 +307,6 @@ func (s *Store) Sweep() (ended []Key) {
 				ended = append(ended, key)
 			}
 		}
-		kept += w.bytes
 		if kept > room && (w.missed || len(head.Missed) > 0) || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
 			delete(s.windows, key)
 		}
