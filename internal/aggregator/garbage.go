@@ -25,8 +25,9 @@ var (
 	resting = headroom{16 << 20, 5}
 	// working is for a close, and for a storm or a backlog, which make garbage all the time.
 	working = headroom{32 << 20, 80}
-	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take outside the runtime.
-	allowed = headroom{270 << 20, 120}
+	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take
+	// outside the runtime, and what a storm allocates while a collection is under way.
+	allowed = headroom{255 << 20, 120}
 )
 
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
