@@ -7,7 +7,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 
 | subject | entries |
 | --- | --- |
-| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md) |
+| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [their return in a storm](storm-return.md), [the waits](window-waits.md) |
 | The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
 | Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [regions and whole nodes](placement-regions.md), [sites](sites.md), [edits](inventory-edits.md), [active faults](active-faults.md), [anchors](anchors.md), [a test of them](anchors-from-outside.md) |
 | The collector | [probing](probing.md), [one budget of probes](probing-budget.md), [its test from outside](probing-tested.md), [volleys](probing-volleys.md), [feeds](feeds.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |

@@ -36,11 +36,12 @@ In the 20 s after the return, the garbage collector had 44% of the leader's proc
 | With first links at first owners, and a limit 20 MiB lower | 70 s | 510 | 11 s, the fleet 11 s late | 32 s | 713 MiB | It was deposed. |
 | With fewer copies of late alerts. The fleet also used the aggregators' cores. Two runs. | 70 s | 95 | 2.1 and 9.8 s | 36 and 38 s | 621 and 702 MiB | It was deposed in both. |
 | The same, on separate cores | 200 s | 120 | 0.9 s | 41 s | 625 MiB | Not noted |
+| Final windows always count against the budget, and the limit is 15 MiB lower again. On six cores, beside a smaller fleet. | 74 s | 65 | 0.9 s | 23 s | 599 MiB | 21 core-s, 3.8 GB |
 
 None of these runs lost a clear fault. A window that closes while collectors are still linking waits for them, so it can take 10 s.
 
-After the last run, all five were stopped and started twice, still in the storm. No window was deferred, and the worst sets took 1.9 and 10.8 s. Memory reached 618 and 654 MiB,
-and 675 on the one that then served the lines of every storm window in turn. After that, final windows came to count against the evidence's budget at all times.
+After the run of 200 s, all five were stopped and started twice, still in the storm. No window was deferred, and the worst sets took 1.9 and 10.8 s. Memory reached 618 and 654 MiB,
+and 675 on the one that then served the lines of every storm window in turn. With the last build, two such restarts deferred none either. The worst sets took 6.2 and 1.2 s, and memory reached 621 and 602 MiB, or 627 with those reads.
 
 One more run had no cores of its own, and each aggregator got about 0.4 of one. A minute after the return, sets took 5 to 8 s, and no list of the backlog had ended. It was stopped there.
 
@@ -67,5 +68,5 @@ The rise came from anchors, which made about a third of a storm's garbage. Betwe
 
 ## What is left
 
-Memory has little margin. It passes 629 MiB when the aggregators or the fleet are starved, and did so in one of two restarts. Thousands of handshakes wait in each aggregator's queue, with a goroutine each.
+Memory has little margin. It passes 629 MiB when the aggregators or the fleet are starved. The last build was not tried so, nor with an outage of 200 s. Starved leaders were also deposed. Thousands of handshakes wait in each aggregator's queue, with a goroutine each.
 The leader holds a storm's alerts as 8 bytes a line in up to four places at once. The store allocated 0.8 GB to compact twelve windows of backlog.
