@@ -150,6 +150,7 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	}
 	p.schedule, p.committed, p.lateSeq = head.Schedule, tracking.Through, tracking.LateSeq
 	p.tracker = incident.NewTracker(p.Policy, head.Schedule)
+	p.tracker.RecallMeasured(tracking.Measured)
 
 	var recent []incident.Incident // The last leader may not have kept their evidence.
 	for _, saved := range tracking.Saved {
@@ -167,11 +168,6 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	for _, window := range slices.Backward(windows) {
 		if err := cmp.Or(p.withoutDamaged(ctx, p.recall(window)), p.yield(ctx)); err != nil {
 			return err
-		}
-	}
-	for window := range p.tracker.Glimpses(head.Oldest) {
-		if old, err := p.Store.Record(window); err == nil { // One that cannot be read is not worth a page's delay.
-			p.tracker.Glimpse(old)
 		}
 	}
 	p.tracker.Restore(tracking.Next, tracking.Saved, tracking.Usual, head.Current.Inventory)
@@ -272,6 +268,7 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	window := max(p.committed, p.tracker.Last())
 	command := state.NewTrack(p.committed, window, changes)
 	command.AfterLate, command.Late, command.Usual = p.lateSeq, lateSeq, new(p.tracker.Usual())
+	command.AddMeasured(p.tracker.NewlyMeasured())
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}

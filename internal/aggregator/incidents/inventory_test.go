@@ -87,3 +87,25 @@ func TestANewLeaderKnowsThatLinesWhichWentBlindLongAgoHadVerdicts(t *testing.T) 
 		}
 	})
 }
+
+func TestANewLeaderKnowsOfVerdictsHoweverBriefAndOfNoOthers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, unused := incidentstest.New(t), incidentstest.Lines(4800, 48, 1)
+		play := func(windows int, blind []uint32) {
+			for range windows {
+				c.Decide(nil, slices.Concat(blind, unused), nil)
+			}
+		}
+		for line := range 12 { // Each works for one window, under a leader of its own.
+			stop := c.Lead()
+			play(40, incidentstest.Lines(0, 12, 1))
+			play(1, slices.Delete(incidentstest.Lines(0, 12, 1), line, line+1))
+			play(40, incidentstest.Lines(0, 12, 1))
+			stop()
+		}
+		if all := must.Get(c.Current(time.Time{})); len(all) != 1 || !all[0].Paging() || all[0].Lines != 12 {
+			t.Errorf("a quarter of a port has gone blind, and another port is not in service: %+v", all)
+		}
+	})
+}

@@ -5,7 +5,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// history is the recent past of all lines. It is a function of the last records alone, so a new leader
+// history is the recent past of all lines. But for measured, it is a function of the last records alone, so a new leader
 // rebuilds it by reading them. Most of its methods are a [lineset.Mask], and judge 64 lines at once.
 type history struct {
 	alerts   planes
@@ -18,7 +18,10 @@ type history struct {
 	issued    [Memory]int    // the line ids that existed, newest first
 	unseen    lineset.Bitmap // the lines that were blind or undecided in a recent window
 	never     lineset.Bitmap // the lines that were blind in all of Memory
-	measured  lineset.Bitmap // the lines that have had a verdict, however long ago
+
+	// The lines that have had a verdict, however long ago, and those of them that are yet to be saved.
+	measured      lineset.Bitmap
+	newlyMeasured lineset.Set
 
 	// The alerts that are being placed, and their lines.
 	latest    []wire.Alert
@@ -60,9 +63,10 @@ func (h *history) add(w Window, ids int, decisive float64) {
 
 // measure notes that all the lines below an id have had a verdict, but for the dark ones.
 func (h *history) measure(dark lineset.Bitmap, ids int) {
-	for first := 0; first < ids; first += 64 {
-		*slot((*[]uint64)(&h.measured), uint32(first/64)) |= ^uint64(0) >> max(0, first+64-ids) &^ dark.Word(first/64)
-	}
+	lines := lineset.Select(ids, func(at int) uint64 { return ^uint64(0) >> max(0, 64*at+64-ids) &^ dark[at] &^ h.measured.Word(at) })
+	h.measured = append(h.measured, make(lineset.Bitmap, max(0, len(dark)-len(h.measured)))...)
+	h.measured.Include(lines)
+	h.newlyMeasured = h.newlyMeasured.Union(lines)
 }
 
 // addLate marks alerts of so many windows ago.

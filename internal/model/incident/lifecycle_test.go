@@ -133,7 +133,7 @@ func TestARebuiltTrackerDecidesTheSame(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s, policy := newScene(t, 6*node), incident.DefaultPolicy()
 		policy.PageLines = []int{10, 10, 10, 10, 1, 100}[seed%6]
-		s.tracker = incident.NewTracker(policy, schedule)
+		s.tracker, s.measured = incident.NewTracker(policy, schedule), nil
 		var records []incident.Window
 		late := map[int64][]wire.Alert{}
 		var troubles []trouble
@@ -189,13 +189,9 @@ func (s *scene) rebuild(policy incident.Policy, records []incident.Window, late 
 		}
 	}
 	tracker := incident.NewTracker(policy, schedule)
+	tracker.RecallMeasured(s.measured)
 	for _, record := range records[from:] {
 		must.Do(tracker.Recall(record, late[record.Window], s.epoch))
-	}
-	for window := range tracker.Glimpses(s.window - int64(len(records))) {
-		if at := slices.IndexFunc(records, func(w incident.Window) bool { return w.Window == window }); at >= 0 {
-			tracker.Glimpse(records[at].Record)
-		}
 	}
 	var current []incident.Saved
 	for _, i := range s.saved {

@@ -40,8 +40,6 @@ const (
 	usualSpan    = 360 // over which the usual rate of scattered trouble is taken
 	shortestHold = 12  // from Recovering to Resolved, if it never relapsed
 	longestHold  = 720 // the same, however slowly it flaps
-
-	furthestGlimpse = 1 << 16 // how far back a new leader looks for lines that once had verdicts
 )
 
 const (

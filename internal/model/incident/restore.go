@@ -2,7 +2,6 @@ package incident
 
 import (
 	"cmp"
-	"iter"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -27,32 +26,13 @@ func (t *Tracker) Recall(w Window, late []wire.Alert, epoch *placement.Epoch) er
 	return err
 }
 
-// Glimpses yields the old windows, from one on, that Glimpse should be given after Recall. Each is twice
-// as old as the one before, so a line is known if it had verdicts for as long as it has been without, up to a week.
-func (t *Tracker) Glimpses(oldest int64) iter.Seq[int64] {
-	return func(yield func(int64) bool) {
-		for age := int64(Memory); age < furthestGlimpse && t.window-age >= oldest && yield(max(oldest, t.window-2*age)); {
-			age *= 2
-		}
-	}
-}
+// RecallMeasured takes all the lines that NewlyMeasured has returned, to any Tracker. It comes before Recall.
+func (t *Tracker) RecallMeasured(lines lineset.Set) { t.history.measured = lines.Bitmap() }
 
-// Glimpse notes which lines had a verdict in a window that is older than those recalled.
-func (t *Tracker) Glimpse(old *wire.Record) {
-	if old.AllBlind || t.epoch == nil {
-		return
-	}
-	ids := t.topology.Len()
-	if old.Epoch != t.epoch.Number {
-		wasActive, known := t.topology.ActiveIn(old.Epoch)
-		if !known {
-			return
-		}
-		for ids > 0 && !wasActive(uint32(ids-1)) { // The lines that have come since have the highest ids.
-			ids--
-		}
-	}
-	t.history.measure(lineset.SetOf(old.Blind...).Bitmap(), ids)
+// NewlyMeasured returns the lines that have had their first verdict since the last call. They are saved with the changes.
+func (t *Tracker) NewlyMeasured() (lines lineset.Set) {
+	lines, t.history.newlyMeasured = t.history.newlyMeasured, nil
+	return lines
 }
 
 // Restore takes over the incidents that are live or can still reopen, in order of id, in the present

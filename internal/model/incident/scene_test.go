@@ -91,6 +91,7 @@ type scene struct {
 	labels   *facts.Table
 	events   map[incident.ID][]incident.EventType
 	commits  int
+	measured lineset.Set
 }
 
 // newScene starts after ten quiet windows.
@@ -158,6 +159,7 @@ func (s *scene) clearAlerts(lines []uint32) (alerts []wire.Alert) {
 }
 
 func (s *scene) commit(changes []incident.Change) []incident.Change {
+	s.measured = s.measured.Union(s.tracker.NewlyMeasured())
 	s.commits += min(1, len(changes))
 	for _, change := range changes {
 		id := change.Incident.ID

@@ -39,9 +39,8 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //  4. The others are scattered. They page only if they far exceed the usual rate (scatter.go).
 //  5. Old lines and young ones together page for a place that has far more down than its neighbours (slow.go).
 //
-// Its decisions depend only on the changes made so far, on Usual, and on the last Memory published windows with their late
-// alerts. So one that is given those, by Recall and Restore, goes on as the one that made the changes would have.
-// Only which lines have ever had a verdict lies further back, and Glimpse gives it that from a few old windows.
+// Its decisions depend only on the changes made so far, on Usual, on which lines have ever had a verdict, and on the last Memory published
+// windows with their late alerts. So one that is given those (restore.go) goes on as the one that made the changes would have.
 type Tracker struct {
 	policy   Policy
 	schedule wire.Schedule

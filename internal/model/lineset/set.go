@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sort"
 )
 
 // Set is a bitmap without its empty words. It is small both for a few ids and for a storm's
@@ -88,6 +89,21 @@ func (s Set) All() iter.Seq[uint32] {
 					return
 				}
 			}
+		}
+	}
+}
+
+// Ranges cuts the ids at each multiple of size, which is a multiple of 64. It yields each range that has
+// some, with its start. Appending the pieces to each other gives the set again.
+func (s Set) Ranges(size uint32) iter.Seq2[uint32, Set] {
+	return func(yield func(uint32, Set) bool) {
+		for rest := s; len(rest) > 0; {
+			start := rest.First() / size * size
+			end := sort.Search(len(rest), func(i int) bool { return 64*rest[i].at-start >= size })
+			if !yield(start, rest[:end:end]) {
+				return
+			}
+			rest = rest[end:]
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -93,11 +94,12 @@ func (s *Store) Current(since time.Time) ([]incident.Incident, error) {
 
 // Tracking is where a new leader takes up the incidents.
 type Tracking struct {
-	Through int64  // the last window whose changes are committed, or 0
-	LateSeq uint64 // the same, for late alerts
-	Next    incident.ID
-	Usual   *incident.Usual  // nil if no leader of this release has tracked
-	Saved   []incident.Saved // those that are live or can reopen
+	Through  int64  // the last window whose changes are committed, or 0
+	LateSeq  uint64 // the same, for late alerts
+	Next     incident.ID
+	Usual    *incident.Usual  // nil if no leader of this release has tracked
+	Saved    []incident.Saved // those that are live or can reopen
+	Measured lineset.Set      // the lines that have ever had a verdict
 }
 
 // Tracking returns the committed state of an incident.Tracker.
@@ -106,6 +108,9 @@ func (s *Store) Tracking() (Tracking, error) {
 	return view(s, func(r raftlog.Reader) (t Tracking, err error) {
 		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyIncidentCount, &t.Next),
 			load(r, keyUsual, &t.Usual)); err != nil {
+			return t, err
+		}
+		if t.Measured, err = readMeasured(r); err != nil {
 			return t, err
 		}
 		t.Next++

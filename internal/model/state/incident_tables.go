@@ -37,6 +37,7 @@ const (
 	tableLive      table = "incident/l/" // by id; an index
 	tableEnded     table = "incident/e/" // by the millisecond of its end and id; an index
 	tableSilences  table = "incident/s/" // by id
+	tableMeasured  table = "incident/j/" // by the first of measuredRow line ids: those that have ever had a verdict
 )
 
 func (t table) key(numbers ...uint64) []byte {

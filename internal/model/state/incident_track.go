@@ -23,6 +23,8 @@ type Track struct {
 	Late      uint64          `json:"late,omitempty"`
 	Changes   []trackedChange `json:"changes,omitempty"`
 	Usual     *incident.Usual `json:"usual,omitempty"`
+	// Measured says that lines ends with those that have had their first verdict.
+	Measured bool `json:"measured,omitempty"`
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // of each change: the lines that joined, as one set for each onset, and then those that left
@@ -72,7 +74,7 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	if t.After != tracked || t.Window < tracked || t.Window == tracked && t.Late == trackedLate || t.Window > c.head.Last {
 		return refuse("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After)
 	}
-	changes, err := t.decode(c.head.Current.Inventory.Len())
+	changes, measured, err := t.decode(c.head.Current.Inventory.Len())
 	if err != nil {
 		return refuse("the incidents of window %d: %v", t.Window, err)
 	}
@@ -100,10 +102,10 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	if t.Usual != nil {
 		err = errors.Join(err, c.save(keyUsual, t.Usual))
 	}
-	return nil, errors.Join(err, c.save(keyTracked, t.Window))
+	return nil, errors.Join(err, c.addMeasured(measured), c.save(keyTracked, t.Window))
 }
 
-func (t *Track) decode(limit int) (changes []incident.Change, err error) {
+func (t *Track) decode(limit int) (changes []incident.Change, measured lineset.Set, err error) {
 	rest := t.lines
 	for _, c := range t.Changes {
 		change, onsets := incident.Change{Incident: c.Incident, Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}, c.Onsets
@@ -113,16 +115,19 @@ func (t *Track) decode(limit int) (changes []incident.Change, err error) {
 		for _, onset := range onsets {
 			cohort := incident.Cohort{Onset: onset}
 			if cohort.Lines, rest, err = lineset.DecodeSet(rest, limit); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			change.Joined = append(change.Joined, cohort)
 		}
 		if change.Left, rest, err = lineset.DecodeSet(rest, limit); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		changes = append(changes, change)
 	}
-	return changes, nil
+	if t.Measured {
+		measured, _, err = lineset.DecodeSet(rest, limit)
+	}
+	return changes, measured, err
 }
 
 func (t *Track) track(c *change, change incident.Change, stored *trackedChange) error {
