@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,7 @@ type Notifier struct {
 	probes     troubles // by URL
 	unreadable atomic.Bool
 	leading    atomic.Pointer[dispatch]
+	doubted    sync.Map // the least doubt so far, by restored
 }
 
 // Failing reports whether this aggregator leads, and gets the incidents to no Alertmanager.
@@ -218,10 +220,10 @@ func (n *Notifier) read(ctx context.Context, outbox state.Outbox) (standings []s
 			changed, err = n.mute(ctx, all, silences, now)
 		}
 	}
-	unconfirmed := n.unconfirmed(all)
+	doubts := n.doubts(all)
 	for _, i := range all {
 		taken, failure := n.taken(&i)
-		standings, err = append(standings, standing{Incident: i, taken: taken, unconfirmed: unconfirmed[i.ID], held: !has(released, i.ID)}), cmp.Or(err, failure)
+		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubts[i.ID], held: !has(released, i.ID)}), cmp.Or(err, failure)
 	}
 	for id := range outbox.Notices {
 		if has(all, id) {

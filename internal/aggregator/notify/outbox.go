@@ -15,9 +15,9 @@ const maxWitnesses = 16
 // standing is what decides an incident's notices.
 type standing struct {
 	incident.Incident
-	taken       bool // it is acknowledged, and has had no news since
-	unconfirmed bool // a restore has brought it back
-	held        bool // its first page waits for its reason
+	taken bool  // it is acknowledged, and has had no news since
+	doubt doubt // if a restore has brought it back
+	held  bool  // its first page waits for its reason
 }
 
 // wants reports whether the incident should have a notice of a severity firing. An outage has only a page.
@@ -48,7 +48,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 			}
 		}
 		// A notice begins only if it can be sent. Otherwise every incident that came and went in Alertmanager's absence would page at its return.
-		if s.wants(severity) && !s.unconfirmed && len(p.reports) > 0 && !slices.ContainsFunc(own, func(n state.Notice) bool { return n.Until.IsZero() }) {
+		if s.wants(severity) && !s.doubt.covers(severity) && len(p.reports) > 0 && !slices.ContainsFunc(own, func(n state.Notice) bool { return n.Until.IsZero() }) {
 			own = append(own, p.begin(s, severity, own))
 		}
 		for at, n := range own {
@@ -71,7 +71,7 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 		n.State, n.Until, n.Witnesses = state.NoticeEnded, p.until(s, n), nil
 	case over:
 		n.State, n.Until = state.NoticeEnding, p.until(s, n)
-	case s.unconfirmed:
+	case s.doubt.covers(n.Severity):
 		n.State = state.NoticeUnconfirmed
 	default:
 		n.State = state.NoticeFiring

@@ -1,0 +1,59 @@
+package notify_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// restoringACut runs a test just after the restore of a port's incident, which Alertmanager does not have.
+func restoringACut(t *testing.T, test func(*testing.T, *incidentstest.Cluster, *manager)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		stop := c.Lead()
+		c.Play(3, port...)
+		stop()
+		time.Sleep(time.Hour)
+		c.Must(t, &state.Restore{}, &state.Resume{Through: incidentstest.Schedule.At(time.Now()), NowMS: time.Now().UnixMilli()})
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		c.Go(n.Lead)
+		test(t, c, managers["a"])
+	})
+}
+
+func TestARestoredIncidentStaysConfirmedAsItsLinesMend(t *testing.T) {
+	t.Parallel()
+	restoringACut(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(2, port...)
+		c.Must(t, silence(15*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(2, port[0])
+		m.expect(t, []string{secondPage}, critical, secondPage)
+		m.expectTickets(t, []string{warning + " 2"}, warning, warning+" 2")
+	})
+}
+
+func TestARestoredIncidentIsConfirmedByThoseOfItsLinesThatAreSeen(t *testing.T) {
+	t.Parallel()
+	restoringACut(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Decide(nil, port, nil)
+		m.expect(t, nil)
+		c.Decide(port[:11], port[11:], nil)
+		m.expect(t, []string{critical}, critical)
+	})
+}
+
+func TestARestoredIncidentWithOneFaultLeftGetsATicketAndNoPage(t *testing.T) {
+	t.Parallel()
+	restoringACut(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Play(1)
+		m.expectTickets(t, nil)
+		c.Play(1, port[0])
+		m.expect(t, nil)
+		m.expectTickets(t, []string{warning}, warning)
+	})
+}
