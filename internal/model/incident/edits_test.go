@@ -127,3 +127,25 @@ func TestASilenceCoversTheLinesThatComeIntoItsPlaceAndNotThoseThatLeave(t *testi
 	s.play(1, seen{clear: append(span(0, 32), 640, 641)})
 	s.expect("fault open critical port north/olt-0/p1 15", "fault open critical port north/olt-0/p0 19")
 }
+
+func TestAnIncidentThatAnEditHasWidenedSwallowsNoOtherOutage(t *testing.T) {
+	t.Parallel()
+	for kind, down := range ways {
+		for _, to := range []uint32{node, smallRegion} {
+			s, cut, other := newSmallCarrier(t), span(0, port), span(3*node, node)
+			s.play(3, down(cut))
+			s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+				if line < port/2 {
+					*at = s.epoch.Inventory.Place(to)
+				}
+				return true
+			})
+			if s.play(3, down(cut)); s.pages() != 1 {
+				t.Errorf("%s: after the edit, %d pages: %q", kind, s.pages(), s.titles())
+			}
+			if s.play(2, down(slices.Concat(cut, other))); s.pages() != 2 {
+				t.Errorf("%s: after a node has died too, %d pages: %q", kind, s.pages(), s.titles())
+			}
+		}
+	}
+}

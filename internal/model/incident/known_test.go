@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -59,4 +60,33 @@ func TestKnownIssueWithSlowPollsALineIsNotJudgedByItsLastHours(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, wrong != nil, "these are gathered though they are new, or listed though they are not: %q", wrong)
+}
+
+// Reports do not say why a line has no verdict, so it is just like a region that nobody polls, which must page.
+func TestKnownIssueANewRegionThatWarmsUpSlowlyPages(t *testing.T) {
+	t.Parallel()
+	s := newTown(t)
+	whole := s.epoch.Inventory
+	s.edit(whole, func(_ uint32, at *placement.Place) bool { return at.Region == "north" })
+	s.play(40, seen{})
+	s.edit(whole, func(uint32, *placement.Place) bool { return true })
+	s.play(20*6, seen{blind: span(whole.Len(), s.epoch.Inventory.Len()-whole.Len())}) // Twenty polls, a minute apart.
+	knownbug.Shows(t, s.pages() > 0, "%q", s.titles())
+}
+
+// The tracker keeps no habits, so every night is like the first, and that is just like a port that dies line by line.
+func TestKnownIssueAPlaceWhoseModemsAreOffEveryNightPagesEveryNight(t *testing.T) {
+	t.Parallel()
+	for kind, down := range ways {
+		s, offices, before := newTown(t), span(0, 12), 0
+		for range 3 {
+			before = s.pages()
+			for n := range offices {
+				s.play(60, down(offices[:n+1]))
+			}
+			s.play(10*360, down(offices))
+			s.play(12*360, seen{})
+		}
+		knownbug.Shows(t, s.pages() > before, "%s: %d pages in three nights", kind, s.pages())
+	}
 }

@@ -20,6 +20,9 @@ func (t *Tracker) rescope() {
 		}
 		first := lines.First()
 		if to := t.topology.widen(t.topology.from(c.site.tier, first), first, lines); t.topology.scope(to, first) != c.Scope {
+			if to.tier > c.site.tier { // Nobody was paged for the wider place, so it must not take what else fails there.
+				c.Settles = min(c.Settles, t.window-1)
+			}
 			t.relocate(c, to, first)
 		}
 	}

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"math"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -13,9 +14,20 @@ func (t *Tracker) placeSlow() {
 	if t.window%recent != 0 { // It is no news of one window, and visits every modem that is off.
 		return
 	}
-	t.houseStricken(t.unpaged(t.history.failing), notable)
+	t.houseStricken(t.unpaged(t.history.failing), func(d *district, lines int) bool { return notable(lines, d.size) && d.standsOut(lines) })
+
 	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free)}}
-	t.houseStricken(append(t.unpaged(func(at int) uint64 { return t.history.failing(at) | t.history.dark(at) }), gone), dominant)
+	down := append(t.unpaged(func(at int) uint64 { return t.history.failing(at) | t.history.dark(at) }), gone)
+	unused := sync.OnceValue(t.unused)
+	t.houseStricken(down, func(d *district, lines int) bool {
+		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, d.size-unused().in(d.site))
+	})
+}
+
+// unused counts the lines that have never had a verdict. Most are not in service.
+func (t *Tracker) unused() *census {
+	lines := lineset.Select(t.topology.Len(), func(at int) uint64 { return t.free(at) &^ t.history.measured.Word(at) })
+	return t.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}})
 }
 
 // unpaged returns those lines of a mask that are in an incident, unless that has paged for a place.
@@ -29,10 +41,10 @@ func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	return parts
 }
 
-// houseStricken gives some lines to the incidents of the places in which they stand out, and are a large enough share.
-func (t *Tracker) houseStricken(parts []part, enough func(lines, size int) bool) {
+// houseStricken gives some lines to the incidents of the places that have enough of them.
+func (t *Tracker) houseStricken(parts []part, enough func(d *district, lines int) bool) {
 	suffice := func(d *district, lines int) bool {
-		return lines >= t.policy.PageLines && enough(lines, d.size) && d.standsOut(lines)
+		return lines >= t.policy.PageLines && enough(d, lines)
 	}
 	down := t.topology.takeCensus(parts)
 	stricken := down.stricken(suffice)
@@ -131,6 +143,14 @@ func (c *census) of(s site, line uint32) *district {
 		}
 	}
 	return *at
+}
+
+// in returns how many of the lines a site has.
+func (c *census) in(s site) int {
+	if d := *slot(&c.byID[s.tier], s.id); d != nil {
+		return d.lines
+	}
+	return 0
 }
 
 // stricken finds the narrowest districts whose lines suffice.

@@ -122,3 +122,17 @@ func TestAPortThatDiesLineByLinePagesThoughSomeAlertAndOthersHaveNoData(t *testi
 		}
 	}
 }
+
+func TestAPortPagesOnceTheFewLinesThatItHasInServiceAreDown(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 10*node)
+	s.epoch = newScene(t, 10*node+port).epoch
+	unused := span(10*node+11, port-11)
+	s.play(40, seen{blind: unused})
+	if took := s.oneByOne(incident.Blind, unused, span(10*node, 11)); took != 10 {
+		t.Errorf("it paged after %d lines: %q", took, s.titles())
+	}
+	if s.play(20, seen{blind: unused}); len(s.saved) != 1 || s.saved[0].State.Live() {
+		t.Errorf("after the repair, %q", s.titles())
+	}
+}
