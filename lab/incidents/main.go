@@ -30,6 +30,7 @@ type commands struct {
 	Day      dayCommand      `cmd:"" help:"Count true and false incidents over a day, for each policy."`
 	Carrier  carrierCommand  `cmd:"" help:"Count pages and tickets over a day of probes, through the collector's test, with modems off and lossy lines."`
 	Race     raceCommand     `cmd:"" help:"Count missed, unending and repeated pages in hours of outages that lie within each other, for each design."`
+	Night    nightCommand    `cmd:"" help:"Count the pages of a night in which more modems are off in some places than in others."`
 	Suspects suspectsCommand `cmd:"" help:"Count the liars and the honest collectors that are named."`
 	Seldom   seldomCommand   `cmd:"" help:"Count those named when each collector polls all its lines seldom, at its own time."`
 	Live     liveCommand     `cmd:"" help:"Time incidents, and count suspects, on a real local cluster."`
