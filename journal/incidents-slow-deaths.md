@@ -15,7 +15,7 @@ A place needs four times its neighbours' share, so the modems that are off are u
 Silenced lines count among the neighbours. Otherwise a silenced node's few modems would stand out, and page when the work ended.
 
 The tracker did not know whether a blind line had ever had a verdict, and a port that is not yet in service must not page. It now keeps a bit for each line.
-That is not in the log, where it would change with every new line. A new leader reads it from up to 11 old windows, each twice as old as the last.
+At first a new leader read it from up to 11 old windows, each twice as old as the last. That missed pages, so it is [now in the log](pages-tested.md).
 
 ## Lines that move
 
