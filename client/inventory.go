@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -16,7 +17,7 @@ import (
 
 // InventoryEdit adds, changes and retires lines: all of them, or none. It is safe to repeat.
 type InventoryEdit struct {
-	Put []LinePut `json:"put,omitempty"`
+	Put LinePuts `json:"put,omitempty"`
 	// Retire names lines. One that has retired already is passed over.
 	Retire []string `json:"retire,omitempty"`
 	DryRun bool     `json:"dry_run,omitempty"`
@@ -24,6 +25,25 @@ type InventoryEdit struct {
 	KnownOnly bool `json:"known_only,omitempty"`
 	// AcceptRisks goes ahead with an edit whose result lists risks.
 	AcceptRisks bool `json:"accept_risks,omitempty"`
+}
+
+// LinePuts are the rows of an edit.
+type LinePuts []LinePut
+
+// UnmarshalJSON stops at the first wrong row, and gives its number.
+func (rows *LinePuts) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if first, err := decoder.Token(); err != nil || first != nil && first != json.Delim('[') {
+		return errors.New("put must be a list")
+	}
+	for *rows = nil; decoder.More(); {
+		var row LinePut
+		if err := decoder.Decode(&row); err != nil {
+			return fmt.Errorf("put %d: %w", len(*rows)+1, err)
+		}
+		*rows = append(*rows, row)
+	}
+	return nil
 }
 
 // LinePut says what a line is to be. A field that is nil, or a label that is not named, is left alone.
@@ -44,14 +64,14 @@ type LinePut struct {
 func (p *LinePut) UnmarshalJSON(text []byte) error {
 	var members map[string]json.RawMessage
 	if err := json.Unmarshal(text, &members); err != nil {
-		return errors.New("each put must be an object")
+		return errors.New("it must be an object")
 	}
 	*p = LinePut{}
 	if err := p.take("line", members["line"]); err != nil && members["line"] != nil {
-		return fmt.Errorf("a put's line %w", err)
+		return fmt.Errorf("its line %w", err)
 	}
 	if p.Line == "" { // Refused at once, since millions of empty puts fit in a request.
-		return errors.New("a put names no line")
+		return errors.New("it names no line")
 	}
 	for name, value := range members {
 		if err := p.take(name, value); err != nil {

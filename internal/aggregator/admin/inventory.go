@@ -43,6 +43,9 @@ func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark 
 		return result, state.Refusal(strings.Join(result.Risks, "; "))
 	}
 	describePatch(ctx, result)
+	for _, line := range lines.LinesAdded { // Adding a line sets even what its put leaves out.
+		p.keys = p.keys.Add(lines.after.Name(line), state.AllAspects)
+	}
 	ctx, lines.why.By = state.WithEdited(ctx, p.keys), mark.By
 	if lines.Empty() && len(lines.facts) == 0 { // Asking for things as they are overtakes an older request too.
 		_, err = o.cluster.Submit(ctx, &state.Touch{Topic: new(state.Amend).Kind()})

@@ -47,7 +47,7 @@ func TestAnEditWithAWrongRowIsRefusedWhole(t *testing.T) {
 		`{"line":"line-2","labels":{"line":"other"}}`: "line is given twice",
 		`{"line":"line-2","note":"\u0000"}`:           `put 2 (line \"line-2\"): note`,
 		`{"line":"line-1"}`:                           "listed twice, first in put 1",
-		`{"address":"192.0.2.9"}`:                     "a put names no line",
+		`{"address":"192.0.2.9"}`:                     "put 2: it names no line",
 		`{"line":" "}`:                                `put 2 (line \" \"): the name is empty`,
 	} {
 		if got := ana.put(400, `{"line":"line-1","address":"192.0.2.1"},`+row); !strings.Contains(got, want) {
@@ -71,6 +71,8 @@ func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
 		}
 		late.put(412, `{"line":"line-3"},{"line":"line-1","address":"192.0.2.99"}`)
 		late.put(412, `{"line":"line-2","address":"192.0.2.99"}`)
+		ana.put(200, fmt.Sprintf(`{"line":"new-%d","node":"n"}`, round))
+		late.put(412, fmt.Sprintf(`{"line":"new-%d",%s`, round, address))
 		late.put(412, `{"line":"line-4","address":"192.0.2.99"}`)
 		late.put(200, `{"line":"line-1","cable":"c1"},{"line":"line-3",`+address)
 		late.expect(412, http.MethodPatch, "/v1/inventory", `{"retire":["line-1"]}`)
@@ -137,4 +139,15 @@ func TestANewLineInheritsNoAddressFromOneThatAnOldReleaseOnlyStaged(t *testing.T
 	ana := newCaller(t, c, 0, identity.Editor)
 	ana.put(200, `{"line":"new"}`)
 	same(t, "the new line", ana.get(200, "/v1/inventory?line=new"), `{"items":[{"line":"new"}]}`+"\n")
+}
+
+func TestTakingAwayManyAddressesIsARisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader("line,address\nA,192.0.2.1\nB,192.0.2.2\nC,\n"), nil))})
+	ana := newCaller(t, c, 0, identity.Editor)
+	const rows = `{"line":"A","address":""},{"line":"C","address":"192.0.2.2"}`
+	if got := ana.put(409, rows); !strings.Contains(got, "the addresses of 2 lines") {
+		t.Error(got)
+	}
+	ana.expect(200, http.MethodPatch, "/v1/inventory", `{"accept_risks":true,"put":[`+rows+`]}`)
 }

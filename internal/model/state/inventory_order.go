@@ -26,7 +26,7 @@ const tallyPeriod = 10 * time.Minute
 // Aspects are the parts of a line that can be edited apart.
 type Aspects byte
 
-// The aspects. Retiring a line concerns them all.
+// The aspects. Adding or retiring a line concerns them all.
 const (
 	PlaceAspect Aspects = 1 << iota
 	AddressAspect

@@ -51,3 +51,14 @@ func TestNewAddressesHideNoDeadOrFlappingLine(t *testing.T) {
 		}
 	}
 }
+
+// Its collectors see just what they would of a line that died, and came back at a new address.
+func TestLimitALineWhoseNewAddressComesLateAlertsUntilThen(t *testing.T) {
+	t.Parallel()
+	const from = 3 * time.Minute
+	leases := Leases{Every: time.Hour, From: from, Lag: 35 * time.Second}
+	s, run := score(Config{Lines: access.New(10, access.Mix{}, 124), Seats: 21, Seed: 124, StateLimits: true, Leases: leases}, from, from+50*time.Second)
+	if !s.FalseLines[0] || run.Next()[0] != Healthy {
+		t.Errorf("the lines %v alerted, or the first is not healthy again", s.FalseLines)
+	}
+}
