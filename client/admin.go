@@ -99,8 +99,8 @@ type ChangePlan struct {
 	Committees int `json:"committees"`
 	PerLine    int `json:"per_line"`
 	Spares     int `json:"spares"`
-	// Untrusted counts the spares that get no seat only because they are not trusted.
-	Untrusted          int      `json:"untrusted_spares"`
+	// Doubtful counts the spares that get no seat only because they are not trusted.
+	Doubtful           int      `json:"doubtful_spares"`
 	CaptureProbability float64  `json:"capture_probability"`
 	Risks              []string `json:"risks,omitempty"`
 }
@@ -166,7 +166,7 @@ type Member struct {
 	Name   string `json:"name"`
 	Host   string `json:"host,omitempty"`
 	Region string `json:"region,omitempty"`
-	// State is "seated", "untrusted", "leaving", "quarantined" or "revoked".
+	// State is "seated", "doubtful", "leaving", "quarantined" or "revoked".
 	State string `json:"state"`
 }
 

@@ -45,8 +45,8 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 		committees += " of " + number(p.PerLine)
 	}
 	fmt.Fprintf(w, "%-20s %s, %s, %s chance of capture\n", "result", committees, count(p.Spares, "spare"), chance(p.CaptureProbability))
-	if p.Untrusted > 0 {
-		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "untrusted spares", p.Untrusted)
+	if p.Doubtful > 0 {
+		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "untrusted spares", p.Doubtful)
 	}
 	for _, risk := range p.Risks {
 		fmt.Fprintf(w, "%-20s %s\n", "risk", risk)
@@ -101,7 +101,7 @@ var Committees = Table[client.Committee]{
 		members := make([]string, len(c.Members))
 		for i, m := range c.Members {
 			if members[i] = m.Name; m.State != "seated" {
-				members[i] += " (" + m.State + ")"
+				members[i] += " (" + strings.Replace(m.State, "doubtful", "untrusted", 1) + ")" // The API keeps its first word for that.
 			}
 		}
 		return []string{number(c.Index), number(c.Lines), strings.Join(members, ", "), c.Region}

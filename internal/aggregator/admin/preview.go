@@ -38,11 +38,11 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 	}
 	for id, c := range end.Collectors {
 		if _, _, seated := end.Seat(uint32(id)); c.Doubtful && !seated {
-			plan.Untrusted++
+			plan.Doubtful++
 		}
 	}
-	if plan.Risks = risks(before, end); plan.Untrusted > 0 && closed(end) > closed(before) {
-		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d untrusted collectors stay spare: say whom they replace, or trust them", plan.Untrusted))
+	if plan.Risks = risks(before, end); plan.Doubtful > 0 && closed(end) > closed(before) {
+		plan.Risks = append(plan.Risks, fmt.Sprintf("it closes committees while %d untrusted collectors stay spare: say whom they replace, or trust them", plan.Doubtful))
 	}
 	return plan, nil
 }

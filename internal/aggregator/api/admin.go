@@ -126,7 +126,7 @@ func seated(head *state.Head, id uint32) client.Member {
 	case collector.Leaving:
 		member.State = "leaving"
 	case collector.Doubtful:
-		member.State = "untrusted"
+		member.State = "doubtful"
 	}
 	return member
 }

@@ -1400,7 +1400,7 @@ components:
         per_line: {type: integer, format: int64}
         spares: {type: integer, format: int64}
         unknown_regions: {type: array, items: {type: string}, description: "Regions that some collector stands in or reaches, but that have no lines."}
-        untrusted_spares: {type: integer, format: int64}
+        doubtful_spares: {type: integer, format: int64}
         capture_probability: {type: number}
         risks: {type: array, items: {type: string}}
     ChangeProgress:
@@ -1457,7 +1457,7 @@ components:
                     name: {type: string}
                     host: {type: string}
                     region: {type: string}
-                    state: {type: string, enum: [seated, untrusted, leaving, quarantined, revoked]}
+                    state: {type: string, enum: [seated, doubtful, leaving, quarantined, revoked]}
         next: {type: string}
     Revocation:
       type: object
