@@ -1,6 +1,11 @@
 // Package console is the on-call engineer's web page. It is static files that
 // use the public API with the engineer's own token, so it holds no secret and
 // has no privilege of its own.
+//
+// The files in static are embedded as they are. To check their types, and to test them in Chromium:
+//
+//	tsc -p internal/aggregator/console
+//	go test -tags integration ./internal/aggregator/console -args -screenshots /tmp
 package console
 
 import (

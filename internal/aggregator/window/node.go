@@ -1,30 +1,3 @@
-// Package window is the path from a window's close to its committed set, and on to its final late list.
-//
-// A calm window takes five hops:
-//
-//  1. Each collector sends its report to the first owner of its committee, and a copy to the second.
-//  2. Whoever holds most of a committee's reports merges them, and delivers the
-//     view to the leader unasked: at once if none is missing, and otherwise when
-//     the rush of reports is over ([Arrivals]).
-//  3. With a view of every committee, the leader ranks them and proposes the set.
-//  4. A majority acknowledges it.
-//  5. Readers have it. Its label follows in a second commit.
-//
-// Nothing waits for a line in doubt. The set names it undecided, its committee's
-// holders go on delivering views until the cutoff, and one that shows a clear fault
-// makes a late alert.
-//
-// Until the set is committed, all aggregators exchange quick heartbeats. If an owner
-// falls silent, the next asks its collectors for their reports, with or without a leader.
-// For whatever else is lacking, the leader sends a request: holders then ask the
-// collectors, and send on any reports that are split between them.
-//
-// A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the
-// live ones follow. Such a window is missed, and so is one whose cutoff an outage cut short. Missed windows take turns:
-// the holders pull one's reports from the collectors, deliver their views, and drop the reports again.
-//
-// Step functions make every decision: [holder] and [puller] on each aggregator, and [tally]
-// on the leader. [tallyPhase] names the states of a window. [Node] gives them the time, the network and the log.
 package window
 
 import (

@@ -1,0 +1,112 @@
+// Package window is the path from a window's close to its committed set, and on to its final late list.
+//
+// Each committee has three owners: the aggregators to which its collectors stay connected. A view is a merge of one
+// committee's reports. A calm window takes five hops:
+//
+//  1. Each collector sends its report to the first owner of its committee, and a copy to the second.
+//  2. Whoever holds most of a committee's reports merges them, and delivers the view to the leader unasked. The second
+//     owner merges its copies only when the first is silent, the leader asks, or part of the committee reports to it.
+//  3. With a view of every committee, the leader ranks them and proposes the set.
+//  4. A majority acknowledges it.
+//  5. Readers have it. Its label follows in a second commit.
+//
+// Nothing waits for a line in doubt. The set names it undecided, its committee's holders go on delivering views until
+// the cutoff, and one that shows a clear fault makes a late alert. A view replaces another only if it has all of that
+// one's seats, since a smaller view can show a fault that a larger one does not.
+//
+// Step functions make every decision: [holder] and [puller] on each aggregator, and [tally] on the leader. [tallyPhase]
+// names the states of a window. [Node] gives them the time, the network and the log.
+//
+// # When an owner stops waiting
+//
+// An owner goes by how many reports have come ([Arrivals]), and never by what they say. So a liar cannot make it wait.
+// It sends its views:
+//
+//   - At once, with all of a committee's reports, or 99% of all its reports.
+//   - When reports stop coming, and at least 80 ms after the close, with 80% or more.
+//   - The same but at least 0.35 s, with 40% or more.
+//   - The same but at least 2 s, with fewer.
+//
+// The shares below 99% are of the reports that an earlier window had by its cutoff. So dead collectors are soon not
+// waited for, while slow ones are.
+//
+// Before that, an owner tells the leader which seats it has. If a view leaves lines undecided, and another aggregator
+// has named seats that it lacks, the leader fetches those reports and merges them itself. The set waits for that once,
+// and for about 100,000 lines at most. In a storm, the leader fetches the reports of only so many lines at a time.
+//
+// # When an owner fails
+//
+// Until the set is committed, all aggregators exchange quick heartbeats.
+//
+//   - If an owner's connection closes, its collectors send to the next owner.
+//   - If its heartbeats stop for about 0.13 s, the next owner asks the collectors for their reports. This needs no
+//     leader.
+//   - If they have stopped for 2.5 s, now or in the last 10 s, the next owner asks before each close, since some
+//     collectors may still send to the first.
+//   - A collector that has no acknowledgement for 1.5 s sends to the other owners. If all three are silent, it also
+//     dials other aggregators.
+//   - For a committee whose owners are all silent, a late list waits under 3 s longer, or 4 s if they have just failed.
+//     A set waits under 3 s, if they failed in the last 10 s. For that, a third owner that restarted in the last minute
+//     counts as failed.
+//   - If an owner is silent while another's view leaves lines undecided, the set waits for the leader's request, since
+//     the other copies may be with a third.
+//   - If an aggregator has not answered about late alerts 2 s after the cutoff, the others ask for the reports that it
+//     had, and the list is marked incomplete. A new leader waits 0.4 s for it.
+//
+// # When reports are missing
+//
+// If the leader lacks a view, or part of a committee's reports, it has every aggregator ask those collectors. Holders
+// send on any reports that are split between them. Lines whose reports do not come within 2 s are undecided.
+//
+//   - The leader also asks if a view of mostly JSON reports lacks most of the other collectors. JSON reports go to all
+//     three owners, so another probably has the rest.
+//   - If most voters do not answer, the leader waits, since it is the one that is cut off.
+//   - If four fifths of the usual reports are missing, the set waits, until the cutoff at most. What has come could be
+//     mostly liars'.
+//   - In the 10 s after most voters were down, the set waits if a fifth of all reports are missing, since collectors
+//     come back in waves.
+//
+// # When an aggregator may be cut off
+//
+//   - It sends its collectors to the others once no leader has heard it for 3 s. It does the same if for 3 s it lacks
+//     the leader's newest epoch, or over 10 s of its sets, since its disk may hang.
+//   - It acknowledges no report if heartbeats to or from the leader stop while a set is due, and either most voters are
+//     lost too or another still has that leader. Its collectors then treat it as silent.
+//   - If a majority could do without three aggregators, it answers a JSON report only once it has reached the leader,
+//     and otherwise with 503.
+//
+// # After an outage
+//
+// An outage ends when most voters come back. A jump ahead in the cluster's time counts the same, and so does an epoch
+// that is announced after its window's close.
+//
+// A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the live
+// ones follow. Such a window is missed, and so is one whose cutoff an outage cut short.
+//
+// Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
+// turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:
+//
+//  1. The leader names the committees that it needs.
+//  2. Their owners pull the reports from the collectors. Each link is asked for one window at a time.
+//  3. The owners merge the reports, send the views, and drop what they have no room to keep.
+//  4. The leader commits the clear faults. It keeps the weak candidates for the window's one late ranking.
+//
+// Later turns ask only for the seats that were missing, and for the rest if one of those has come. The leader itself
+// merges reports that are split between owners. A list ends when nothing is needed. Without doubts, it ends once the
+// fleet's turnout has not grown for 10 s, and no committee that lacks reports has brought one for 20 s. With doubts, it
+// waits as long as docs/guarantees.md says.
+//
+// Collectors of 0.4.0 and JSON reporters send their whole backlog unasked, oldest first. An aggregator keeps what fits
+// its budget, and has the rest sent again later. Such a collector is behind on the windows that it has not reached. A
+// list that needs it does not end.
+//
+// # The states of a window
+//
+//	gathering -> gathered, or resting at its deadline
+//	gathered  -> open, or resting at its deadline
+//	open      -> finished when no line is in doubt, or at the cutoff; missing if an outage came first
+//	finished  -> missing if it lacks a report that the backlog may be holding up
+//	missing   -> resting
+//	resting   -> pulling
+//	pulling   -> resting or ended
+package window
