@@ -1,6 +1,6 @@
-# Runs on one machine, up to 0.4.0
+# Past runs
 
-These stood in the manual while they were the latest. [The published figures](figures.md) has the runs on separate machines.
+These stood in the manual while they were the latest. [The published figures](figures.md) names the builds of the runs on separate machines.
 
 ## One machine, beside earlier builds
 
@@ -68,3 +68,153 @@ The manual has the command. The builds ran in turn, three times each, after the 
 | 8255f95 | 130, 126, 409 | 272, 266, 818 | 4.6, 4.4, 6.5 | 342, 353, 331 |
 
 In the last run the virtual machine waited 266 core-seconds for its host, and in the others about one.
+
+## Runs of 0.3.0
+
+The sections from here to "More lines" are of 0.3.0, or of builds shortly before it, when reports had no second copy.
+[Performance](../docs/performance.md) defines latency and full size. Every published window was checked against the planted truth. None was deferred, except where it says so.
+**The standard network** is separate machines with 30 ms of round trip and 0.1% loss on every path, and 1 Gbit/s for each aggregator.
+
+## The floor
+
+| on the standard network | calm | a storm on every line |
+| --- | --- | --- |
+| Five hops, or six for a reader on a follower | 75 to 90 ms | 90 to 120 ms |
+| Taking 2,400 reports | 25 ms of two cores | 150 ms for 18 MB |
+| Merging and ranking | 2 ms | 40 ms |
+| Sending the set to four followers and eight readers | | 200 ms for 24 MB |
+| In all | about 0.11 s | about 0.5 s |
+
+The test machines are virtual, and their network is a tunnel that runs on their own cores. Nine tenths of a calm window's reports take 70 to 80 ms to arrive there, which raises its floor to about 0.15 s.
+One set of machines differs from the next: calm medians ran from 0.16 to 0.21 s.
+
+## Full size on the standard network
+
+Each row is one run of 100 windows on machines of its own. The collectors ran on six machines of 4 cores, and the readers on four. [The simulator's README](../internal/sim/README.md) explains the commands.
+
+    quorvet fleet cluster --part I/6 --source p-values FLAGS
+    quorvet score cluster --source p-values --readers 10 --windows 100 --json FLAGS
+
+| case | flags | p50 | p99 | target p99 | undecided lines a window | weak faults kept | late alerts, p50 and p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All prompt | `--attack flood --lagging 0 --hung 0 --bad-uplinks 0` | 0.19 s | 0.39 s | 0.25 s | 0.03 | 100% | one, 0.47 s |
+| The worst attack on the rule | `--attack linger --late-committees 0.002` | 0.44 s | 0.52 s | 0.35 s | 2,558 | 98.7% | 0.09, 0.16 s |
+| 1% late, 1% hung | `--stragglers 0.01 --hung 0.01` | 0.42 s | 0.51 s | 0.7 s | 1.6 | 98.2% | 0.12, 0.18 s |
+| 10% lost in every third window | `--attack linger --lose 0.1 --lose-silently --lose-every 3` | 0.26 s | 0.36 s | 1 s | 247 | 96.9% | 0.10, 0.19 s |
+| 30% lost | the same, with `--lose 0.3` | 0.34 s | 0.84 s | 1 s | 80,834 | 98.2% | 0.10, 0.26 s |
+| The leader killed | | 0.40 s | 0.51 s | 0.5 s | 36 | 98.8% | 0.13, 0.69 s |
+| The leader frozen | | 0.38 s | 0.46 s | 0.7 s | 1.1 | 99.4% | 0.09, 10 s |
+| The leader cut off | | 0.39 s | 0.46 s | 0.7 s | 3,644 | 98.4% | 0.62, 0.85 s |
+| One aggregator slow in CPU, disk, then network | | 0.21 s | 0.58 s | 0.7 s | 36 | 99.5% | 0.09, 0.71 s |
+
+- The leader failed 33 times in each of its rows, within 70 ms of a close, half of the time with a follower. Those rows' p50 and p99 are of the windows with a failure.
+  The window after a cut took up to 0.57 s, while collectors moved back.
+- The slow aggregator shared its cores with ten busy loops (p99 0.33 s), had 20 disk operations a second (0.24 s), or had 100 ms of delay and 100 Mbit/s (0.59 s). It was the leader, or for some of the busy loops a follower.
+- No clear fault was lost, and at least 99.8% of those with prompt reports were in their window's own set. The mean false discovery proportion (FDP) was at most 0.23%. There was no election without a failure.
+- Blind lines were the undecided ones. "Weak faults kept" is of those that waiting to the cutoff would find. A late alert's time runs from the report that made it clear to the reader.
+- The labelled record's p99 was 0.03 to 0.14 s after the set's. In the rows with failures, 12 to 22 late lists said that they were incomplete.
+
+### Liars who fill the link
+
+These are runs of 8 windows, from before the last changes to the path. The liars shared their machines with honest collectors, and sent more than an aggregator's link carries in the time. None caused an election or lost a clear fault.
+
+| `--attack` | p50 | p99 |
+| --- | --- | --- |
+| `connect` | 0.36 s | 0.46 s |
+| `repeat` | 0.43 s | 0.46 s |
+| `json` | 0.44 s | 0.55 s |
+| `bigjson` | 0.62 s | 0.66 s |
+| `json-burst` | 0.35 s | 0.69 s |
+
+### Storms, and ten times the lines
+
+These are runs of 90 windows. A storm's p-values run from 1e-4 to 1e-15 (`--storm-varied`), and its rows give the storms' windows alone.
+
+| case | p50 | p99 | target p99 | most memory |
+| --- | --- | --- | --- | --- |
+| Every line, 23 storms | 0.77 s | 1.24 s | 1 s | 629 MiB |
+| Every line, with the leader killed or frozen, 30 storms; to the slowest reader | 1.41 s | 1.76 s | 1.5 s | |
+| A scattered half, 23 storms | 0.64 s | 0.89 s | | 606 MiB |
+| The same, for one more reader of the JSON record | | 1.56 s | | |
+| 20,000,000 lines under `linger`, between failures | 0.35 s | 1.01 s | 0.4 s | 1,548 MiB |
+| The same, in the 30 windows in which the leader failed | 0.51 s | 0.77 s | 0.9 s | |
+
+Every alert was kept through the failures.
+
+## With the real test
+
+12,000 collector processes each tested their own samples, which came in real time (`--source metrics --live --per-process 1 --attack linger`). The leader was killed or frozen in every seventh window.
+Times are to the slowest reader of each window.
+
+| | 50 machines of 4 cores | 720 machines of 1 core |
+| --- | --- | --- |
+| Windows published | 200 of 200 | 54 of 66 |
+| Collectors lost | A tenth, in every 25th window | A tenth of the machines, for good |
+| Calm windows: median, and p99 or the worst | 0.33 s, 0.48 s | 0.41 s, 0.52 s |
+| With a leader failure: median and worst | 0.46 s, 0.67 s | 0.52 s, 0.68 s |
+| A storm on every line | 1.24 to 1.89 s | 1.23 s, and 2.52 s with the leader killed |
+| Mean FDP of the published windows | 2.0% | 1.8% |
+| Clear faults missed in them | 44 in calm windows, and 0.14% of each storm | None. 84% of all planted faults were found in calm windows. |
+| Most memory | 571 MiB | 621 MiB |
+
+On the 720 machines, one aggregator stayed down after a power cut, and then two more were killed. The majority was back after 110 s.
+That deferred twelve windows, and the next two took 4.9 and 1.9 s; the calm row leaves those out. [In five of the twelve](../journal/figures.md#the-outage-that-we-did-not-plan), up to half of the lines were undecided, and left to late alerts.
+All five replicas agreed afterwards. The collector's test has changed since both runs.
+
+## More lines
+
+These are single runs of 4 windows on one machine of 32 cores, with 12,000 collectors.
+
+| `--lines` | p99 | core-seconds a window | most memory | from the start until every collector is linked |
+| --- | --- | --- | --- | --- |
+| 2,000,000 | 0.10 s | 1.9 | 221 MiB | 2.2 s |
+| 20,000,000 | 0.16 s | 5.5 | 1.4 GiB | 15 s |
+| 50,000,000 | 0.25 s | 6.6 | 3.7 GiB | 43 s, and one window deferred |
+| 100,000,000 | 1.04 s, then 0.31 to 0.37 s | 22 | 11 GiB | 73 s, and six windows deferred |
+
+The start and the memory give way before the latency does. 120,000 collectors need 20 aggregators at 20,000 open files each. That size has not been timed.
+
+## A year of history
+
+This was measured on 0.2.0, and not since. `CGO_ENABLED=0 go run ./lab/history` writes 3,153,600 windows of 100 alerts on average.
+
+| | |
+| --- | --- |
+| A replica restarts and serves | 2.7 s |
+| Any window is read, with a warm page cache | 3.7 ms at worst |
+| Bytes stored for each alert | 3.73 |
+| An emptied replica catches up, 1.2 GB | 6.7 s |
+| `verify`, five replicas | 1.8 s |
+
+## The log
+
+These are from `go test ./internal/raftlog -run '^$' -bench 'Window|Year'`, on 4 cores of a busy virtual machine:
+
+| | median |
+| --- | --- |
+| Commit 1 KiB on five voters, with a round trip of 30 ms | 34 ms |
+| The same, with one disk that takes 150 ms to sync | 35 ms |
+| Commit 4 MiB | 99 ms |
+| With a year of history (927 MiB): restart one replica; back up; fill an empty replica | 0.08 s; 12 s; 6.0 s |
+
+## Delivering a set
+
+[lab/delivery/network](../lab/delivery/network/doc.go) times a set from its commit until 40 readers have decoded it, on 8 cores of a busy virtual machine.
+The network has a round trip of 30 ms, 0.1% loss and 1 Gbit/s.
+
+| set | median | 99th percentile |
+| --- | --- | --- |
+| 6,000 alerts | 20 ms | 29 ms |
+| 2,000,000 alerts | 0.22 s | 0.30 to 0.43 s |
+| The same, with packets of 1,500 bytes | 0.39 to 0.68 s | 0.53 to 1.2 s |
+| 2,000,000 alerts, as JSON | 1.8 s | 3.0 s |
+
+## Large files
+
+From `scripts/measure-files`, on two cores of a shared virtual machine. These are of 0.3.0. Since then `decide` has become about a third slower.
+
+| command | input | time | memory |
+| --- | --- | --- | --- |
+| `init` | 2,000,000 lines | 6 s | 220 MiB |
+| `decide` | 42 million rows | 19 s | 605 MiB |
+| `detect`, `backtest` | 20 million samples | 19 to 33 s | 84 MiB |

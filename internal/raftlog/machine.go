@@ -1,5 +1,3 @@
-// Package raftlog is the replicated log, and the storage of the state machine
-// that it drives.
 package raftlog
 
 import "iter"

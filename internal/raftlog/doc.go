@@ -1,0 +1,23 @@
+// Package raftlog is the replicated log, and the storage of the state machine that it drives. A commit takes one round
+// trip and one disk sync. docs/log.md says what an operator sees of it.
+//
+// # Elections
+//
+//   - The voters elect another leader at once if its connection closes, or if it is silent for 350 ms, or for 200 ms
+//     around a close. An overloaded replica waits longer.
+//   - A leader hands over when it is stopped, or when its disk falls 300 ms behind.
+//   - If commits stall for 1 s while some voter has no leader, the others elect a new one, if they are a majority.
+//   - A replica's start brings one quick election, timed to miss the close.
+//
+// A leader that loses its place waits up to 2 s to learn whether a change was committed, and only then calls it
+// uncertain.
+//
+// # Starts and repairs
+//
+// A starting replica makes sure that no earlier leader can still commit, which needs no clock. It takes the latest list
+// of voters that any other tells it, or that of members.json. Unless most voters have stayed up, it gives unknown
+// members 1 s to call. lab/recovery checks every state of a small model of this.
+//
+// A repair copies everything from one peer. If every voter is damaged or empty, a replica copies its own store instead,
+// and takes from its peers what it cannot read. So does a backup.
+package raftlog
