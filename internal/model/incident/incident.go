@@ -1,5 +1,3 @@
-// Package incident turns each window's alerts and blind lines into the few
-// incidents that people can act on. It does no I/O and reads no clock.
 package incident
 
 import (

@@ -20,7 +20,7 @@ type Policy struct {
 	Recur int
 }
 
-// DefaultPolicy returns the policy that docs/incidents.md measures.
+// DefaultPolicy returns the policy that docs/incidents.md describes.
 func DefaultPolicy() Policy {
 	return Policy{PageLines: 10, FalsePerDay: 4.32, Persist: 4, Recur: 3}
 }

@@ -1,0 +1,34 @@
+// Package incident turns each window's alerts and blind lines into the few incidents that people can act on. It does no
+// I/O and reads no clock.
+//
+// docs/incidents.md has the rules. These are their finer thresholds, for windows of 10 s and pages at ten lines.
+//
+// # Lines that fail slowly (slow.go)
+//
+// Lines that fail over 5 minutes apart look like modems that are switched off. Their place pages once ten are down,
+// half of them for over 5 minutes, and both of these hold:
+//
+//   - They are four times as many as the rest of the region and of the network would suggest, and too many for chance.
+//     Or they are 90% of the place.
+//   - They are a quarter of the place. In a port or node, 5% will do if they all alert.
+//
+// A line that never had a verdict does not count as down. A port or node also pages if ten are down, and they are 90%
+// of its lines that ever had one.
+//
+// # Scattered lines (scatter.go)
+//
+// They page if, within 5 minutes, there are 50 more than four times the last hour's usual number. For blind lines it is
+// 20 more, or 0.05% of the place. Scattered faults must also be a sixth of those that already stand, or a hundredth
+// within one window. The blind nodes of a dead committee have one cause, and are one incident.
+//
+// # Paging again (lifecycle.go)
+//
+//   - In its first 5 minutes, an acknowledged region must gain 0.5% of its lines to page again.
+//   - A port that grows to its node within a minute does not page again, unless it was acknowledged.
+//   - Scattered faults that become an outage page again if they were scattered for over a minute.
+//
+// # Lines that are left or moved (remnant.go, rewire.go)
+//
+// A port or node that is under 5% of a regional outage gets its own page if it is left. A larger one keeps the outage
+// open. A few lines that are moved out of an incident's place leave it. If ten of them are down, their new place pages.
+package incident
