@@ -1,6 +1,10 @@
 // Package ingest is what collectors talk to: assignments out and reports in,
 // as frames or as JSON. A collector is whoever its certificate names, and every
 // limit here is per collector.
+//
+// A collector that has used its processor time waits for a shared 40% of the cores, behind those that have used less
+// since the close. Anchors and reasons on a link wait for a further 20%: the lightest user's first, one at a time for
+// each, with up to 8 waiting. One that has waited 10 s is dropped.
 package ingest
 
 import (

@@ -1,6 +1,15 @@
 // Package listener is an aggregator's one listening socket. It completes TLS
 // handshakes at a pace that leaves the processor to the windows, and limits
 // what any one collector or unauthenticated caller can hold open or make it compute.
+//
+// Callers with no credential yet get:
+//
+//   - 8,192 connections in all. When those are taken, one that has been idle for 0.25 s makes way.
+//   - 10 s for a handshake, with 16 KiB for its hello and 4 KiB for the rest, certificates included.
+//   - 16 failed handshakes an address, then one every 2 s. Beyond that, all share 100 a second.
+//   - 128 HTTPS requests an address, then 4 a second. Beyond that, all share 200 a second.
+//
+// Near its limit of open files, an aggregator closes collectors' spare links to make room for first links.
 package listener
 
 import (
