@@ -107,4 +107,4 @@ The length of that doubt depends on noise. A first alert is now no relapse, and 
 
 ## Size
 
-The collector was to shrink, and this adds about 500 lines to it. Its tests leave no function of these parts unused.
+The collector was to shrink, and this adds 585 lines to it. Its tests leave no function of these parts unused.
