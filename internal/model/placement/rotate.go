@@ -76,9 +76,25 @@ func (s *step) redraw(drawn []seat) {
 	}
 	slices.SortStableFunc(drawn, func(a, b seat) int { return cmp.Compare(origin(a), origin(b)) })
 	for _, hat := range slices.Collect(runs(drawn, func(a, b seat) bool { return origin(a) == origin(b) })) {
+		before := make([]uint32, len(hat))
+		for i, a := range hat {
+			before[i] = *s.holder(a)
+		}
 		for i, a := range hat {
 			if b := hat[i+s.random.IntN(len(hat)-i)]; suits(a, *s.holder(b)) && suits(b, *s.holder(a)) {
 				s.swap(a, b)
+			}
+		}
+		// A region may have only two or three seats in the draw. Chance alone would then leave most of their holders in place.
+		for i, a := range hat {
+			if origin(a) == "" || *s.holder(a) != before[i] {
+				continue
+			}
+			for _, j := range s.random.Perm(len(hat)) {
+				if b := hat[j]; b.committee != a.committee && suits(a, *s.holder(b)) && suits(b, *s.holder(a)) {
+					s.swap(a, b)
+					break
+				}
 			}
 		}
 	}
