@@ -20,6 +20,7 @@
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
 //
+// A line's p-value is the smallest of all its tests', multiplied by the number of tests.
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
 // forecast.go takes most of the work away from the moment of a close.
 package detect
