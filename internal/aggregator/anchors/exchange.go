@@ -5,6 +5,9 @@
 //  3. It takes what a majority agree on (agree.go), and commits the anchors that have moved.
 //  4. A collector that is new to a line asks any aggregator, and is answered from the log.
 //
+// An anchor is written again only when its level has moved by a quarter of its tolerance. A level that no collector
+// could check becomes an anchor only if every member of the committee answers, and none knows of a fault.
+//
 // Only the commit needs to last. An aggregator that takes a committee over asks about all its lines.
 package anchors
 

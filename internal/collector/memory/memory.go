@@ -16,6 +16,18 @@
 // In every state, an alert that cannot be a repair is reported.
 // And if the others see a line well without this collector, what it has learnt of that line becomes its own.
 //
+// A collector's place is how much further from its lines it is than their anchors say. It is known once most of its
+// other lines are well, and at least four. One line may be further still, by an allowance. A collector that has only
+// lost its disk gets none, and a delay that had the fault gets at most a quarter of that fault. A delay beyond the
+// allowance alerts if:
+//
+//   - The place is known, and the rise is also more than the other lines differ by.
+//   - The old collectors are still finding the fault, as in a planned change.
+//   - It rose by over 300 ms and twice the allowance, and the metric's unit is known.
+//
+// A probe that has never answered the new collector alerts if most of its other lines answer, or if the cluster had
+// found the fault in it. A metric that nobody has declared alerts only in the second case.
+//
 // After a restart a series is still Own, but the collector may have missed a fault's onset. So it asks about
 // the lines that are not well, and calls none healthy until each series that the cluster blames has been calm.
 //
