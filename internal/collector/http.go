@@ -100,7 +100,7 @@ func requireToken(token string, next http.Handler) http.Handler {
 			given = r.URL.Query().Get("p")
 		}
 		if subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
-			http.Error(w, "this collector needs its feed token", http.StatusUnauthorized)
+			feed.Unauthorized(w, r, "this collector needs its feed token")
 			return
 		}
 		next.ServeHTTP(w, r)

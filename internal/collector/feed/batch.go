@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -20,6 +21,7 @@ type batch struct {
 	spent   int      // of writeBudget
 	held    int      // bytes of names that samples refer to
 	symbols [][]byte // room for those of a remote write 2.0
+	totals  totals   // of OTLP's delta sums
 }
 
 type tally struct {
@@ -47,11 +49,17 @@ func (b *batch) deliver() {
 
 // drop counts n samples. It asks for a description of the first only.
 func (b *batch) drop(p Problem, n int, describe func() string) {
-	if b.dropped[p].n == 0 {
-		b.dropped[p].first = describe()
-	}
-	b.dropped[p].n += n
+	b.dropped[p].add(n, describe)
 }
+
+func (t *tally) add(n int, describe func() string) {
+	if t.n == 0 {
+		t.first = describe()
+	}
+	t.n += n
+}
+
+var errPartial = errors.New("partial write")
 
 // finish delivers what is left and readies b for another write. It returns an
 // error if part of this one was malformed, or was wanted and could not be used.
@@ -65,10 +73,10 @@ func (b *batch) finish() (Receipt, error) {
 		}
 	}
 	if t := dropped[Malformed]; t.n > 0 {
-		return receipt, fmt.Errorf("partial write: %d malformed and the rest taken; the first: %s", t.n, t.first)
+		return receipt, fmt.Errorf("%w: %d malformed and the rest taken; the first: %s", errPartial, t.n, t.first)
 	}
 	if receipt.Lost > 0 {
-		return receipt, fmt.Errorf("partial write: %d dropped and the rest taken; the first: %s", receipt.Lost, receipt.Why)
+		return receipt, fmt.Errorf("%w: %d dropped and the rest taken; the first: %s", errPartial, receipt.Lost, receipt.Why)
 	}
 	return receipt, nil
 }

@@ -1,5 +1,5 @@
-// Package feed turns what pollers push, in Influx line protocol or Prometheus
-// remote write, into samples of a line's metric.
+// Package feed turns what pollers push, in Influx line protocol, Prometheus
+// remote write or OTLP, into samples of a line's metric.
 package feed
 
 import (

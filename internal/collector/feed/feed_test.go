@@ -322,7 +322,11 @@ func BenchmarkParse(b *testing.B) {
 			remote = append(remote, promSeries(31.25, 1700000000000, "__name__", fmt.Sprint("dsl_", m), "job", "dsl", "line", fmt.Sprint("line-", i))...)
 		}
 	}
+	otlp := otlpGauges(lines, metrics)
+	text := asJSON(otlp)
 	for name, parse := range map[string]func(*batch){
+		"otlp":         func(to *batch) { _, _ = parseOTLP(otlp, to) },
+		"otlp-json":    func(to *batch) { _, _ = parseOTLPJSON(text, to) },
 		"influx":       func(to *batch) { parseInflux(influx, time.Nanosecond, to) },
 		"remote-write": func(to *batch) { parseRemoteWrite(remote, to) },
 	} {

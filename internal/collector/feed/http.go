@@ -39,7 +39,7 @@ type receiver struct {
 	batch   batch
 }
 
-// Register adds the endpoints of Influx 1, Influx 2 and Prometheus remote write to mux.
+// Register adds the endpoints of Influx 1, Influx 2, Prometheus remote write and OTLP to mux.
 func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	rc := &receiver{sink: sink, turns: turns{senders: map[netip.Addr]*sender{}}}
 	rc.workspaces.New = func() any { return new(workspace) }
@@ -48,6 +48,7 @@ func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	mux.HandleFunc("POST /write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v2/write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v1/write", answer(rc.remoteWrite))
+	mux.HandleFunc("POST "+otlpPath, rc.otlp)
 	// Clients look for their database, or create it, before they write.
 	nothing := fixedJSON(`{"results":[{"statement_id":0}]}`)
 	mux.HandleFunc("GET /query", nothing)
@@ -124,6 +125,17 @@ func (rc *receiver) refuseWhole(err error) error {
 	return err
 }
 
+// refuse sends the status that an error calls for, and returns it.
+func refuse(w http.ResponseWriter, err error) int {
+	refused := &refusal{status: http.StatusBadRequest}
+	errors.As(err, &refused)
+	if refused.status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(refused.status)
+	return refused.status
+}
+
 // answer replies 204, or with an error that clients of either Influx version can show.
 func answer(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -132,13 +144,8 @@ func answer(handle func(http.ResponseWriter, *http.Request) error) http.HandlerF
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		refused := &refusal{status: http.StatusBadRequest}
-		errors.As(err, &refused)
-		if refused.status == http.StatusServiceUnavailable {
-			w.Header().Set("Retry-After", "1")
-		}
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(refused.status)
-		_ = json.NewEncoder(w).Encode(map[string]string{"code": errorCodes[refused.status], "message": err.Error(), "error": err.Error()})
+		w.Header().Set("Content-Type", jsonType)
+		status := refuse(w, err)
+		_ = json.NewEncoder(w).Encode(map[string]string{"code": errorCodes[status], "message": err.Error(), "error": err.Error()})
 	}
 }

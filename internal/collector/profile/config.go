@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"path"
 	"regexp"
 	"slices"
@@ -119,15 +120,29 @@ func (c Config) entry(name string) (_ Metric, key string) {
 	if m, ok := c.Metrics[name]; ok {
 		return m, name
 	}
+	best := 0
 	for pattern := range c.Metrics {
-		if ok, _ := path.Match(pattern, name); ok && (len(pattern) > len(key) || len(pattern) == len(key) && pattern < key) {
-			key = pattern
+		if fit := fitOf(pattern, name); fit > best || fit == best && pattern < key {
+			key, best = pattern, fit
 		}
 	}
 	if key == "" {
 		return c.Others, ""
 	}
 	return c.Metrics[key], key
+}
+
+// fitOf says how closely a key fits a name, or returns 0. Its dots may stand for underscores, into which those of OTLP's names are turned.
+func fitOf(key, name string) int {
+	for _, pattern := range []string{key, strings.ReplaceAll(key, ".", "_")} {
+		if pattern == name {
+			return math.MaxInt
+		}
+		if ok, _ := path.Match(pattern, name); ok {
+			return len(key)
+		}
+	}
+	return 0
 }
 
 // entryOf returns what the config says of a declared metric under its profile's name for it, which stands for all its spellings.

@@ -68,3 +68,12 @@ func TestExamplesParse(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeysDotsAlsoFitUnderscores(t *testing.T) {
+	c := Config{Metrics: map[string]Metric{"dsl.snr": {}, "*dsl.s*r*": {}}}
+	for name, want := range map[string]string{"dsl_snr": "dsl.snr", "dsl.snr": "dsl.snr", "dsl_snr_up": "*dsl.s*r*", "dslxsnr": ""} {
+		if got := c.Of(name, 0).Key; got != want {
+			t.Errorf("%s has the entry %q, want %q", name, got, want)
+		}
+	}
+}

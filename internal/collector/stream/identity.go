@@ -43,7 +43,7 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 			part = append(part, pair)
 		case config.NamesPoller(name):
 			poller = append(poller, pair)
-			if name == "host" && !targeted && !slices.Contains(config.Replicas, name) {
+			if (name == "host" || name == "host.name" && id.Host == "") && !targeted && !slices.Contains(config.Replicas, name) {
 				id.Host = Labels(pair)
 			}
 		case !m.GivesResult(name):

@@ -1,0 +1,45 @@
+# OTLP over HTTP
+
+A carrier's devices are often polled once, into an OpenTelemetry pipeline, which had no way into a collector.
+
+## Reading it
+
+| option | outcome |
+| --- | --- |
+| Decode with the generated messages | Used only for JSON. An empty point takes two bytes on the wire and over a hundred in memory. |
+| Walk protobuf in place, as for remote write | Chosen. A series is known by a hash of its raw attributes. |
+
+The messages come from `go.opentelemetry.io/proto/slim/otlp`, the edition without gRPC. The program grew from 48.55 to 49.02 MB, with newer `golang.org/x` modules.
+
+`BenchmarkParse`, the median of three runs on a busy machine, in nanoseconds a sample: Influx 37, remote write 51, OTLP 52 (39 to 61), and OTLP as JSON 4,600.
+Those are gauges of known series under one resource. Before the short cut for a point's usual fields, OTLP took 101.
+
+A real collector of 39 MB read eight million empty points in 0.3 s, and peaked at 55 MB. After 520,000 empty metrics in JSON, just within the limit, it had peaked at 129 MB. It refused five million in 10 ms.
+
+## Delta sums
+
+| option | outcome |
+| --- | --- |
+| Pass each delta on as a gauge | Where the config declares a counter, a steady 200 errors a poll would be a rate of 0. |
+| Teach the test a third kind | A series would change kind with its sender's setting, and lose its baseline. |
+| Add them up in the feed | Chosen. The totals are not saved, so a collector's restart looks like a counter's. |
+
+A point that is no newer than the last is dropped, so a retry counts once. A gap of up to eight points is filled at the lower of the rates around it.
+The deltas of a sum that falls give no level, so they are rejected from its first fall.
+
+An SDK omits a delta counter to which nothing was added. It sends the very same when the program no longer polls that interface.
+The first calls for a zero and the second for no verdict, so the line is blind. `TestLimitADeltaSumThatIsLeftOutIsNotTakenForZero` holds that.
+
+## Names
+
+We guessed that dotted names would need nothing. Profiles did match them, but 9 of 20 names tried were guessed otherwise: `link.up` was no state.
+The guesses are frozen, so the feed turns a name's dots into underscores, and a dot in a config's key fits either. Attributes keep their dots.
+
+With `service.instance.id` and its kin undeclared, a plain restart kept its baselines. But when the old and new programs overlapped, they became two series, and healthy lines were blind for 17 windows.
+So the `labels` profile now says that they name a poller. The price is that two targets on one line must differ in some other label.
+`host.name` follows the rule for `host`, since it may be what is measured. When the two programs overlapped on different hosts, their totals differed, and a line with errors was blind for one window.
+
+## What was run
+
+The Go SDK's exporter, in simulated time and with every request sent twice, gave the same verdicts as Influx in every window, by either temporality.
+`deploy/opentelemetry/feed.yaml` was run once with other ports, in a build of the OpenTelemetry Collector 0.165.0, and all 200 points were taken. Its commented lines for TLS were not run.
