@@ -1,55 +1,99 @@
-# The log should hold edits
+# The log holds edits
 
-This is a design. Only the last section is built.
+**Problem.** Every change carried the whole inventory through the log: 4.3 MB at 2,000,000 lines, and 47 MB at ten times that. One revision made every collector fetch again.
+Only one epoch could be staged, so a new line waited behind a rotation, and then for a warm-up of its own.
 
-**Problem.** Every change carries the whole inventory through the log: 4.3 MB at 2,000,000 lines, and 47 MB at ten times that. One revision makes every collector fetch again.
-Only one epoch can be staged, so a new address or line waits behind a rotation. A carrier changes 25 to 250 addresses a second.
+## What was built
 
-## Three kinds of change, at three speeds
-
-| kind | changes | takes effect | command |
+| kind | changes | takes effect | who fetches |
 | --- | --- | --- | --- |
-| Facts | A line's address, ping limit and labels | At once. No window depends on them. | `Amend` |
-| Lines | Added, retired, or given another place | At a stated window, three ahead. A new line is blind until it is learnt. | `EditLines` |
-| Moves | Seats, and lines that change committee | After a warm-up, as now | `Stage` and `Activate`, with a difference |
+| Facts | A line's address, ping limit and labels | At once | Nobody. They are pushed. |
+| Edit | Lines are added, retired or given another place | With the next window that starts | The members of the committees that change |
+| Move | Seats, and lines that change committee | After a warm-up | Everybody, as before |
 
-**Facts leave the epoch.** `addresses`, `pingLimits` and `leases` are already columns beside the names, read through `Addresses`, `PingLimits` and `TakenBy`, and always from the latest inventory.
-They become one mutable table in the state, in pages of 4,096 lines that are copied on write. A lease becomes the command's own number, and an index from address to lines replaces the scan in `competitors`.
-A command names the committees whose lines it touched or displaced. Each committee has a revision of facts, and its members get only the rows since theirs.
-A collector voids a line's losses when its address changes.
+One command, `ChangeEpoch`, carries any of the three, so a request is atomic. The proposer houses the new lines and works out the rule. Replicas only decode.
 
-**An epoch becomes a base and a difference.** Names only grow, so `keepsIDs` goes. `Committees` becomes a list of pointers, and an edit copies only those that it changes.
-A committee's revision is the number of the epoch that last changed its lines or seats. A report names that revision in its field `epoch`, so a collector whose committee is untouched never fetches.
-The count of lines and the calibrator stay global. They are fixed for each window, and the cut that collectors are told must be loose enough to outlast many edits.
+- **An inventory shares its pages with the one before.** Its indexes are layers that never change, so a planner can fork it freely.
+- **An epoch is stored as its difference from another.** The leader stores a checkpoint when the differences reach half a byte a line. A restart merges the differences, and orders each committee's list once.
+- **Each line remembers the epochs that added and retired it.** So an old window's lines, and a line's history, need no old epoch.
+- **An edit is made to the staged move too**, which gets the next number and keeps its warm-up. The move does not wait for lines that are newer than itself.
+- **A plan that an edit overtakes is brought up to date, not made again.** Planning a move takes seconds at the large size, and edits may never pause for that long.
+- **An edit moves nothing.** If it leaves a line astray, a load out of bounds or a region of another size, it marks the epoch unfinished, and the leader stages a move. A new region's lines wait, blind, on another committee.
 
-**Lines do not wait for moves.** `EditLines` applies to the current epoch and to any staged one alike. The leader houses a new line with `district.house`, which needs only the committee of its port or node, and the loads.
-It writes the result in the command, so replicas do no planning. If the port is staged to move, the line goes to both committees. Ids are then issued once, and `lastSeen` goes.
-A line that is rewired changes its place at once, and its committee by an ordinary move, as `evict` already arranges for pinned lines.
+## How a collector hears of an edit
 
-**Storage.** Format 4 stays the whole form: the first epoch, and a checkpoint whenever the differences since the last one outweigh a tenth of it. A difference gets the next format number.
-An old window is read from the checkpoint before it and the differences up to it. A first inventory, or a large `apply`, goes in pieces of 1 MiB that one last command makes visible, so that it is atomic.
-An edit states what each line should be, and not how it changes, so it is safe to repeat.
-
-**Quotas** are worked out only for an operator's change of collectors, or when a region's load has drifted past the slack. A new region's first line needs a committee, and so is a move.
-
-| risk | answer |
-| --- | --- |
-| A window's lines differ between owners | A report of another revision counts as missing. Three windows' notice makes that rare. |
-| Edits every second make an epoch every second | The leader gathers them, and commits at most one `EditLines` a window. |
-| `Position`, `Seat` and the mergers are rebuilt for each epoch | They must follow the pointers. This is most of the work. |
-
-## Sites
-
-An aggregator gets a site. `Owners` keeps its hash, and then takes the best of each site first, so the first two owners differ in site wherever two sites exist. It needs nothing of the epoch.
-
-## A trickle of new lines
-
-With a line added every 20 windows, none ever took effect, since each change began the warm-up again.
+Collectors of 0.4.0 and programs that report in JSON know two duties: the present one and `next`. A rotation holds `next` for 45 windows a step.
 
 | option | verdict |
 | --- | --- |
-| Never begin again | A batch of 10,000 lines that joins in the last window would start blind, and page. Programs that report in JSON would get moved lines cold. |
-| Queue each change behind the staged one | `apply` would block for 40 windows, and could no longer correct a mistake. |
-| Go on with the staged warm-up, unless seats or moves change, or the new lines more than double | Shipped. With a line every 2, 20 or 39 windows, each takes effect within 50. |
+| Announce the edit as `next`, three windows ahead | It would push the rotation out of `next`, and its warm-up would be lost. Two fetches an edit. |
+| A third duty | Old collectors would not see it, and their reports would count as missing. |
+| Queue edits, one every three windows | An answer would wait for up to three windows, and a line for six. |
+| Change the present duty, and read a report on the old list by its line ids | Built. One fetch. |
 
-A staged line also keeps its committee when a later file is applied. Before, it was dealt again, and its warm-up was lost.
+The first design said that a report of another revision counts as missing. Then each edit blinds a committee whose members are slow to hear, and an outage just after an edit loses its whole backlog.
+Now such a report is missing only for the lines that it lacks. That is safe: no seat differs, a missing verdict supports no alert, and the log still fixes each window's lines, m and rule.
+A revision with other seats is refused as before. Views are still merged only under their window's epoch.
+
+The price is that collectors cannot hear of an edit during an outage that begins just after it. Its new lines are then blind in the missed windows.
+
+## Measured
+
+20,000,000 lines and 120,000 collectors, on one replica whose storage is in memory. Seven cores of a busy virtual machine, seven edits a row, with random names, ports and addresses:
+
+    go test ./internal/aggregator/admin -run '^$' -bench 'Edit' -benchtime 7x -v -lines 20000000
+
+| edit | the request | log | each replica, median and most |
+| --- | --- | --- | --- |
+| 10 added, 10 retired | 0.14 s | 0.8 KB | 3 and 10 ms |
+| 500 added, 500 retired | 0.22 s | 17 KB | 25 and 31 ms |
+| The same during a rotation | 0.40 s | 27 KB | 29 and 57 ms |
+| 10,000 added | 0.58 s | 224 KB | 98 and 136 ms |
+| The same during a rotation | 1.05 s | 349 KB | 153 and 222 ms |
+| The first step of a rotation | | 365 KB | 62 ms |
+
+The log's bytes leave out the guard against late attempts, which adds a key for each line.
+The first edit at an aggregator after its start takes 4 s, since it builds the index of names. Most of a small edit's time is one pass over the lines, to find its port's committee.
+
+A replica applies one command at a time, so 10,000 lines would delay a set by over 50 ms. So an edit waits from 0.3 s before a close until that window is decided.
+
+Two runs had three real aggregators and a fleet of 12,000 collectors on the same seven cores, with 20,000,000 lines. Each collector thus had 35,000 lines, ten times what the large size gives it.
+
+| batches of 10,000 lines | the windows' latency |
+| --- | --- |
+| Six, each on 10 nodes | 229 to 340 ms, against 270 to 392 ms in the five windows before. A shift of 50 ms would not show in that noise. |
+| Eight, each spread over all nodes | From about 0.2 s to over 15 s, with deferred windows, blind lines and elections. |
+
+The second is a miss. Such a batch revises every committee, so every collector fetches its whole list. The fleet's start did the same to that cluster, so the likely cause is that the fetches starved the aggregators.
+It was not profiled, nor tried with the fleet on cores of its own. Sending only a list's difference would remove that work.
+
+A restart loads the epochs in 2.4 s when fresh, 6.2 s when a checkpoint is due after 4,579 small edits, and 5.9 s just after it. With checkpoints four times as rare it was 6.7 s after 18,225 edits.
+So the time hardly grows with the edits, but it does double, and why is not known. At 4,000,000 lines the three are 1.1, 1.4 and 1.2 s. Listing the oldest window's lines takes 0.13 to 0.21 s throughout.
+
+`apply` of a 1.6 GB file of 20,000,000 lines with IPv6 addresses, of which 1,000 lines differed, took 112 s and 4.4 GB on the aggregator.
+One that gave all those lines their first addresses ran past the request's 4 minutes. A large command now gets a later first window, so that it need not be sent twice. That run was not repeated.
+
+## Wrong guesses
+
+- "Rebuilding `Position`, `Seat` and the mergers is most of the work." They follow the pages in a few lines. The work was in what had assumed that assignments seldom change.
+  A collector sent no warm-up report in a window in which it had fetched, so a rotation never ended under steady edits. Collectors of 0.4.0 still do that.
+  And a poll for anchors came with the news of the list that it was about, so it was answered before the fetch, with nothing.
+- "The leader gathers edits, one command a window." Not needed. An epoch costs little, and one that gets no window is dropped from memory.
+- A checkpoint of the newest epoch alone is useless during a rotation, since every later epoch derives from the staged one. It holds both.
+- `apply --wait` first returned with the edit's window. Scripts that then broke a new line found it blind. It again allows for the warm-up.
+
+## Tests that changed
+
+| test | now |
+| --- | --- |
+| `TestALargeBatchHasItsOwnWarmUpAndStagedLinesKeepTheirCollectors` | No batch is staged. `TestLinesAddedDuringAMoveKeepItsWarmUpAndTheirCollectors`, and `TestEditsInEveryWindowOfARotationCostOtherLinesNothing` for pages. |
+| `TestAPlanListsEveryLineThatItOrAnEarlierChangeAlters` | No lines are pending. `TestAPlanListsEveryLineThatItAlters`. |
+| `TestANewInventoryLeavesThePastAlone` | New lines may be blind until `--wait` returns. Undoing its mistake retires 97 lines of 700, so it accepts that risk. |
+| `TestAStormsBacklogAcrossAnEpochLosesNoFault` | A move changes the size of the lists. `TestAStormsBacklogAfterAnEditLosesNoFault` has an edit that retires lines. |
+| `TestTheEpochInUseIsHeldInMemory` | It restores without each epoch and checkpoint in turn. |
+
+## Left
+
+- Every collector still fetches three times for each step of a move, and an edited committee fetches its whole list.
+- `apply` uploads the whole file, and the aggregator finds the difference.
+- A batch that doubles a region, and whose metrics take over 6 minutes to learn, opens a blind incident. A region that nobody can reach looks the same.

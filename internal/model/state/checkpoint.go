@@ -21,9 +21,9 @@ type checkpoint struct {
 
 const tableCheckpoints table = "checkpoint/"
 
-// CheckpointDue reports whether the differences since the last checkpoint weigh about a fifth of a new one.
+// CheckpointDue reports whether the differences since the last checkpoint would add about a third to a restart.
 func (h *Head) CheckpointDue() bool {
-	return h.Current != nil && h.Differences > max(32<<10, h.Current.Inventory.Len()/2) && h.Newest().Number > h.Checkpointed
+	return h.Current != nil && h.Differences > max(32<<10, h.Current.Inventory.Len()/8) && h.Newest().Number > h.Checkpointed
 }
 
 // Checkpoint stores a checkpoint. It changes no epoch.
