@@ -3,7 +3,6 @@ package detect
 import (
 	"math"
 	"testing"
-	"time"
 )
 
 // healthyOf runs windows, and counts those in which line 0 reads as healthy.
@@ -116,14 +115,6 @@ func TestLimitAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 	b.sighted(20, polled(constant(1)))
 	if alerts <= 2 || alerts > 50 {
 		t.Errorf("%d windows alert after the repair", alerts)
-	}
-}
-
-// Short outages of a few lines give the very same samples. Those must alert, and must not teach the collector to wait longer for the next.
-func TestLimitASmallNewCollectorTakesALongBurstOfLossForAnOutage(t *testing.T) {
-	stated := Config{Others: MetricConfig{Burst: 4 * time.Second}}
-	if unstated, stated := alertsOnCommonBursts(t, 50, Config{}), alertsOnCommonBursts(t, 50, stated); unstated == 0 || unstated > 100 || stated > 0 {
-		t.Errorf("%d of 100,000 verdicts alert on bursts that all the lines have, and %d if their length is stated", unstated, stated)
 	}
 }
 

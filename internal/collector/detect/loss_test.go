@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // newProbes is a bench of lines that are pinged once a second.
@@ -68,15 +70,10 @@ func TestEachOutageOfAFlappingLineAlertsAndEnds(t *testing.T) {
 	b := newProbes(t, 5)
 	b.quiet(1, constant(1))
 	// From the third outage of a series, the line is blind between them.
-	for _, ups := range [][]int{{1, 2, 3, 10, 100}, {1, 1}} {
-		for i, up := range ups {
-			if b.alerting(1, with(constant(0), constant(1))); i < 2 {
-				b.sighted(up, constant(1))
-			} else {
-				b.quiet(up, constant(1))
-			}
-		}
-		b.sighted(30, constant(1))
+	for _, up := range []struct{ blind, healthy int }{{0, 1}, {0, 2}, {3, 0}, {10, 0}, {31, 69}, {0, 1}, {0, 31}} {
+		b.alerting(1, with(constant(0), constant(1)))
+		b.blind(up.blind, constant(1))
+		b.sighted(up.healthy, constant(1))
 	}
 	across := 10*b.window + 5
 	s := func(_, second int) float64 { return oneIf(second < across || second >= across+10) }
@@ -363,6 +360,15 @@ func TestSteadyLossAlertsAtAnyPaceOfPolls(t *testing.T) {
 			}
 		}
 	}
+}
+
+// It has too few lines to learn from within the time for which a dead line may wait.
+func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
+	alerts := alertsOnCommonBursts(t, 50, Config{})
+	if stated := alertsOnCommonBursts(t, 50, Config{Others: MetricConfig{Burst: 4 * time.Second}}); alerts > 100 || stated > 0 {
+		t.Errorf("%d of 100,000 verdicts alert, and %d if the bursts' length is stated", alerts, stated)
+	}
+	knownbug.Shows(t, alerts > 0, "%d of 100,000 verdicts alert on bursts that all the lines have", alerts)
 }
 
 // alertsOnCommonBursts counts the alerts of 20 new collectors, whose lines all lose probes in bursts of 4 s.

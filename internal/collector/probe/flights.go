@@ -107,7 +107,7 @@ func (p *Prober) judge(ctx context.Context) {
 			p.judgePing(f, void || f.line.index < 0)
 		case f.line.index < 0:
 		case f.volley != nil:
-			f.volley.waiting, f.volley.void = f.volley.waiting-1, f.volley.void || void
+			f.volley.judge(f.answered, void)
 			p.finishVolley(f.line)
 		case void:
 			f.line.overdue = 0

@@ -13,7 +13,8 @@ const (
 	trainEvery = 24 * time.Hour
 	// A result is doubted if a line that seems limited was losing doubtfulShare of its other probes too.
 	doubtfulShare = 0.25
-	// A line's first train waits for no slot, since most modems answer all of it. It gives up once mostOverdue pings are, before others lose many.
+	// A line's first train waits for no slot, since most modems answer all of it. It gives up before others lose many:
+	// once its overdue pings outnumber its answers by mostOverdue, as they soon do on a strict modem, and seldom on a lossy line.
 	mostOverdue = 4
 	// mostTrains run at a time. Other lines wait for their next slot.
 	mostTrains = 128
@@ -201,7 +202,7 @@ func (p *Prober) runTrain(l *line) {
 	}
 	t := m.train
 	overdue := t.sent - t.answers - int(l.patience()*trainRate/time.Second)
-	if late || t.check && t.heard || t.rushed && overdue >= mostOverdue || !p.launch(flight{line: l, train: t}) {
+	if late || t.check && t.heard || t.rushed && overdue >= mostOverdue+t.answers || !p.launch(flight{line: l, train: t}) {
 		t.void, t.answered = true, t.answered[:t.sent]
 	} else {
 		t.sent++
@@ -234,6 +235,7 @@ func (p *Prober) finishTrain(l *line, t *train) {
 	case t.check && t.heard: // Checks of a modem that answers should cost no more than its turns.
 		m.checkAt = p.now + min(time.Duration(t.sent)*l.turn, checkAgain)
 	case t.void:
+	case t.rushed && !t.spare && t.sent-t.answers >= mostOverdue: // The others' first trains may have taken its answers.
 	case t.check:
 		m.Deaf = true
 	default:

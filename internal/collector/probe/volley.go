@@ -18,20 +18,38 @@ const (
 	mostInRound = 12
 	// The next is due volleyEvery after one that passed, since the fault may end and leave only the committee's own loss.
 	volleyEvery = time.Minute
-	// A burst of loss can take a whole volley. So one that passed outweighs passWorth that fail, and a belief goes only after mostFailures more.
-	passWorth    = 2
-	mostFailures = 2
+	// A burst of loss can take a whole volley, and on a line that flaps fast it takes about every third.
+	// So one that passed outweighs passWorth that fail, and a belief goes only after mostFailures more.
+	passWorth    = 4
+	mostFailures = 4
+	// What a modem has saved goes in a large volley's first round, and it may just then earn one more. So a rate shows only in fewestHeard rounds.
+	fewestHeard = 3
 )
 
 // A volley is one that is under way.
 type volley struct {
 	inRound, needed          int
 	rounds, waiting, answers int
+	judged                   int    // of its pings
+	heard, lastHeard         int    // how many of the judged rounds had an answer, and the latest of them
 	ends                     *train // or nil
 	void                     bool   // the collector's own trouble may have cost it pings
 }
 
 func (v *volley) passed() bool { return v.answers >= v.needed }
+
+// judge takes the next of its pings whose time is up.
+func (v *volley) judge(answered, void bool) {
+	if round := v.judged / v.inRound; answered && (v.heard == 0 || round > v.lastHeard) {
+		v.heard, v.lastHeard = v.heard+1, round
+	}
+	v.judged, v.waiting, v.void = v.judged+1, v.waiting-1, v.void || void
+}
+
+// cutShort reports whether answers came fast enough to pass, and then stopped. An outage does that, and a limit does not.
+func (v *volley) cutShort() bool {
+	return v.inRound == mostInRound && v.heard >= fewestHeard && (v.heard-1)*(volleyRounds-1) >= (v.needed-1)*v.lastHeard
+}
 
 // spare is what a member knows of the answers that a modem has left, since the line's present trouble began.
 type spare struct {
@@ -131,6 +149,8 @@ func (p *Prober) finishVolley(l *line) {
 		v.ends.spare = v.passed()
 		p.finishTrain(l, v.ends)
 	case v.void || v.passed():
+	case v.cutShort(): // It proves nothing either way.
+		s.nextAt = l.turnAt
 	case s.worth-1 > -mostFailures: // It may have met the others' volleys, which it cannot in its own turn.
 		s.worth, s.nextAt = s.worth-1, l.turnAt
 		l.modem.fell = l.modem.fell || s.worth < 0

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
@@ -70,12 +69,13 @@ func TestPartialLossThatALargeCommitteeCausesRaisesNoAlert(t *testing.T) {
 // In the ten seconds that a dead line takes, such a modem has too few answers for most members to get one.
 func TestKnownIssueAVeryStrictModemThatIsBelievedUnlimitedCanLookDead(t *testing.T) {
 	t.Parallel()
-	modem := access.Modem{Rate: 1, Burst: 5}
-	if later := overstated(21, modem, 4*time.Minute); later > 0 {
-		t.Errorf("%d alerts come over three minutes after the burst", later)
+	for _, modem := range []access.Modem{{Rate: 1, Burst: 5}, {Rate: 5, Burst: 20}} {
+		if later := overstated(21, modem, 4*time.Minute); later > 0 {
+			t.Errorf("%+v: %d alerts come over three minutes after the burst", modem, later)
+		}
+		alerts := overstated(21, modem, 0)
+		knownbug.Shows(t, alerts > 0, "%+v: %d alerts on healthy lines", modem, alerts)
 	}
-	alerts := overstated(21, modem, 0)
-	knownbug.Shows(t, alerts > 0, "%d alerts on healthy lines", alerts)
 }
 
 func TestMembersAtAFixedRateTakeNoTrainForAFaultAndStillFindLoss(t *testing.T) {
@@ -96,21 +96,36 @@ func TestMembersAtAFixedRateTakeNoTrainForAFaultAndStillFindLoss(t *testing.T) {
 	}
 }
 
-// A flood that is large enough gives every collector the very results of a dead line, which must alert.
-func TestLimitAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
+func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
 	t.Parallel()
-	const onset = 5 * time.Minute
-	run := func(flood, loss float64) (results []probe.Result, alerts int) {
-		lines := linesWith(access.Modem{Rate: 1.037, Burst: 5})[:1] // At exactly 1, each answer would be earned just as the simulation's members send.
-		lines[0].Fault = access.Fault{From: onset, Until: time.Hour, Loss: loss}
-		config := Config{Lines: lines, Seats: 5, Seed: 120, Liars: Liars{Ping: flood, From: onset}}
-		config.OnProbe = func(_ int, r probe.Result) { results = append(results, r) }
-		s, _ := score(config, 0, onset+2*time.Minute)
-		return results, s.Alerts
+	s, _ := score(Config{Lines: linesWith(access.Modem{Rate: 1, Burst: 5}), Seats: 5, Seed: 120, Liars: Liars{Ping: 100, From: 5 * time.Minute}}, 0, 20*time.Minute)
+	knownbug.Shows(t, s.False > 0, "%d alerts on healthy lines", s.False)
+}
+
+// Many volleys run into the next outage, and such a modem cannot give all their answers before it.
+func TestALineThatFlapsFastAlertsThoughItsModemHasFewAnswersToSpare(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{20, 30} {
+		lines := linesWith(access.Modem{Rate: rate, Burst: 5})[:10]
+		Plant(lines, 123, 1, trained, Window, time.Hour, Flapping)
+		for i := range lines {
+			lines[i].Fault.Flap = 750 * time.Millisecond
+		}
+		s, _ := score(Config{Lines: lines, Seats: 21, Seed: 123}, trained+10*time.Minute, trained+30*time.Minute)
+		if 100*s.Alerts < 99*s.Windows*len(lines) {
+			t.Errorf("%g answers a second: %d of %d verdicts alert", rate, s.Alerts, s.Windows*len(lines))
+		}
 	}
-	flooded, alerts := run(50_000, 0)
-	if dead, _ := run(0, 1); !slices.Equal(flooded, dead) || alerts == 0 {
-		t.Errorf("a flood gives %d results and %d alerts, and a dead line %d results", len(flooded), alerts, len(dead))
+}
+
+func TestALineThatIsLossyWhenItIsAddedAlertsInMinutes(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{7, 21} {
+		lines := linesWith(access.Modem{})
+		Plant(lines, 124, 1, 0, 0, time.Hour, Lossy)
+		if s, _ := score(Config{Lines: lines, Seats: seats, Seed: 124}, 150*time.Second, 5*time.Minute); s.Alerts < s.Windows*len(lines) {
+			t.Errorf("%d seats: %d of %d verdicts alert", seats, s.Alerts, s.Windows*len(lines))
+		}
 	}
 }
 
