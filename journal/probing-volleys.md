@@ -107,4 +107,5 @@ With real collectors, `live --lines 300 --seed 815 --warm 2m --length 4m --lasts
 ## Tests that changed
 
 `TestEachOutageOfAFlappingLineAlertsAndEnds` required a healthy verdict after every outage, which was the wrong answer. It still requires that each alerts and ends, and a healthy verdict after the first two and after the series.
-`TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem` became `TestLossInLongBurstsIsNotHealthyBetweenThem`, which counts from the third outage, and `TestLimitALineIsHealthyAfterItsFirstTwoOutages`.
+`TestKnownIssueLossInLongBurstsReadsHealthyBetweenThem` became `TestLossInLongBurstsIsNotHealthyBetweenThem`, which counts from the third outage, and a test of the first two.
+[A second reading](probing-volleys-tested.md#tests-that-were-put-back) made known issues of the three pairs again, but for a line's first outage.
