@@ -16,10 +16,12 @@ The figures below are from `lab/probing/committee`, with 21 members.
 
 ## A line that is lossy when it is added
 
-Its first train gave up at the fourth loss, so it counted as limited until most members had had their slots. Now the train gives up when its losses outnumber its answers by four.
-One that loses pings counts only if its volley passes, since others' trains may have met it.
+Its first train gave up at the fourth loss, so it counted as limited until most members had had their slots. Now a small volley follows. If that passes, the line gets one more train, which may lose half its pings.
+Such a train counts only if its own volley passes, since others' trains may have met it.
 
-All of 20 such lines alert from their third minute, where it was their tenth. The cost is to a new modem that answers 10 to 20 a second: it is blind for 3 to 9 windows of its first 12 minutes, where it was under 1. None alerted.
+All of 20 such lines alert from their third minute, where it was their tenth. A new limited modem gets up to 52 more pings from each member, and is blind for up to three more windows. None alerted.
+
+Letting every first train lose half was simpler. But it drained a modem that answers 15 a second, and members at a fixed rate raised 19 false alerts.
 
 ## A line that flaps fast
 

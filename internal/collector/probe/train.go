@@ -13,9 +13,9 @@ const (
 	trainEvery = 24 * time.Hour
 	// A result is doubted if a line that seems limited was losing doubtfulShare of its other probes too.
 	doubtfulShare = 0.25
-	// A line's first train waits for no slot, since most modems answer all of it. It gives up before others lose many:
-	// once its overdue pings outnumber its answers by mostOverdue, as they soon do on a strict modem, and seldom on a lossy line.
-	mostOverdue = 4
+	// A line's first train waits for no slot, since most modems answer all of it. It gives up once mostOverdue pings are, before others lose many.
+	// A volley of smallRound pings a round then asks why. If that passes, the line is lossy, and gets one more such train, which may lose half.
+	mostOverdue, smallRound = 4, 2
 	// mostTrains run at a time. Other lines wait for their next slot.
 	mostTrains = 128
 	// A check follows so many losses in a row, and waits at most checkAgain after one that was answered.
@@ -83,6 +83,7 @@ type modem struct {
 	doubted bool          // the line's own loss may have spoilt the result
 	tries   int           // trains in a row that were sent on a doubt
 	rushed  bool          // it has had its train that waits for no slot
+	lossy   bool          // that train gave up, though the modem had answers to spare
 	spoilt  bool          // by a burst of loss, so the modem may answer more
 	fell    bool          // this member has turned out to have been too fast
 	trainAt time.Duration // when a train is to begin or send its next ping, or never
@@ -202,7 +203,11 @@ func (p *Prober) runTrain(l *line) {
 	}
 	t := m.train
 	overdue := t.sent - t.answers - int(l.patience()*trainRate/time.Second)
-	if late || t.check && t.heard || t.rushed && overdue >= mostOverdue+t.answers || !p.launch(flight{line: l, train: t}) {
+	if m.lossy {
+		overdue -= t.answers
+	}
+	givesUp := t.rushed && overdue >= mostOverdue
+	if late || t.check && t.heard || givesUp || !p.launch(flight{line: l, train: t}) {
 		t.void, t.answered = true, t.answered[:t.sent]
 	} else {
 		t.sent++
@@ -210,6 +215,9 @@ func (p *Prober) runTrain(l *line) {
 	if m.trainAt = t.start + time.Duration(t.sent)*time.Second/trainRate; t.sent == len(t.answered) {
 		if m.trainAt = never; !t.check && !t.void {
 			l.spare.begin(p.now, trainRate, mostInRound)
+			l.spare.volley.ends = t
+		} else if givesUp && !m.lossy {
+			l.spare.begin(p.now, trainRate, smallRound)
 			l.spare.volley.ends = t
 		}
 		p.finishTrain(l, t)
@@ -234,6 +242,8 @@ func (p *Prober) finishTrain(l *line, t *train) {
 	switch {
 	case t.check && t.heard: // Checks of a modem that answers should cost no more than its turns.
 		m.checkAt = p.now + min(time.Duration(t.sent)*l.turn, checkAgain)
+	case t.void && t.spare && t.rushed && !m.lossy:
+		m.rushed, m.lossy = false, true
 	case t.void:
 	case t.rushed && !t.spare && t.sent-t.answers >= mostOverdue: // The others' first trains may have taken its answers.
 	case t.check:
