@@ -51,6 +51,10 @@ Neither cure was run. Probing fast from the first slow answer would add about 0.
 One that answers 5 a second is found dead in 34 s. Yet if it is down for 90 s in every 200, it stops alerting. With 3 members it alerts, and is healthy in between, which the manual denied.
 Letting its outages start the doubt that other lines get cut the healthy verdicts from 879 to 110 of 1,200 at 40 s in every 120. It left 693 at 90 s in every 200, so it was dropped. Both are known issues.
 
+## The manual's figures
+
+Only the honest column of [its table](../docs/probing.md#on-a-noisy-network) was measured again. Its times are the same. One line's alert outlasted its repair by over two minutes, which counts as 3 false alerts, where there were none.
+
 ## Tests that were put back
 
 | test | now |
