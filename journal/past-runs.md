@@ -218,3 +218,22 @@ From `scripts/measure-files`, on two cores of a shared virtual machine. These ar
 | `init` | 2,000,000 lines | 6 s | 220 MiB |
 | `decide` | 42 million rows | 19 s | 605 MiB |
 | `detect`, `backtest` | 20 million samples | 19 to 33 s | 84 MiB |
+
+## A collector's cost
+
+One collector with 3,500 lines, each polled once a second, by `go run ./lab/probing cost SOURCE --floor`. These are single runs on a busy 32-core virtual machine. The floors and the last row are from before 0.3.0, and the rest from before 0.4.0.
+The floor is a program that only sends the same pings, or only receives the same bytes.
+
+| source | CPU, of one core | its floor | memory |
+| --- | --- | --- | --- |
+| `icmp` | 7.6% | 5.6% | 48 MiB |
+| `tcp` | 31% | | 50 MiB |
+| `influx`, 5 metrics a line | 1.6% | 0.05% | 68 MiB |
+| `remote-write`, 5 metrics a line, in the shipped batches of 10,000 | 2.0% | 0.16% | 70 MiB |
+| The same with `--batch 2000`, or `500` | 2.0%, or 2.8% | | 69 MiB |
+| `prometheus --every 10s`: Prometheus and blackbox themselves, at a tenth of the rate | 97% | | 594 MiB |
+
+The targets are in a network namespace, so the figures for probing include the kernel's work in answering for them.
+
+A collector uses at most two cores, unless `GOMAXPROCS` is set. It does most of its testing shortly before a close, so that the report leaves at once.
+`scripts/measure-close` measures that.
