@@ -11,6 +11,22 @@
 // collector's own network worked meanwhile (network.go). An answer from any line shows that. If there is
 // none, the Reachable check decides between an outage of every line and no data.
 // If the cluster goes on seeing those lines well, the outage is of the collector's path to them.
+//
+// A train measures a modem's limit. Members take turns for trains too, and each runs at most 128 at a time. A line gets
+// one from each:
+//
+//   - Just after its first answer. This one waits for no turn, and stops if pings go unanswered. It is sent once more
+//     if the modem had answers to spare.
+//   - If that one stopped or met a limit, within 11 minutes in a committee of 21, or 35 s in one of 3. The line counts
+//     as limited meanwhile.
+//   - About once a day. The result is kept in data/ping_limits.json, so a restart needs none.
+//   - When loss spoilt its last train. Such trains come ever more seldom.
+//   - When it is limited and falls silent. This one waits for no turn, and ends at the first answer. It shows whether
+//     somebody else is using up the modem's answers.
+//
+// A volley checks a limit, with about 15 pings within half a second, or up to 312 if few are answered. A faulty line
+// answers its usual share of them, and a modem that has run out of answers cannot. Each train ends in one. A line with
+// a stated limit under 12.5 gets none.
 package probe
 
 import (
