@@ -1,5 +1,5 @@
 // Audit tests Quorvet's promises from outside, and is no part of the product.
-// docs/audit.md describes it.
+// audit/README.md describes it.
 package main
 
 import (

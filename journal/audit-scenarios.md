@@ -1,7 +1,7 @@
 # What the audit did not try
 
 The first audit failed aggregators and read windows. Set against the documents again, it left out most of what operators do, and all
-that they are told is saved. [docs/audit.md](../docs/audit.md#in-real-time) has the scenarios that close those gaps.
+that they are told is saved. [audit/README.md](../audit/README.md#in-real-time) has the scenarios that close those gaps.
 
 ## Choices
 

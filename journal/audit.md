@@ -1,7 +1,7 @@
 # An audit that can fail
 
 The promises are about what clients see while things break, and each package had tested only its own part. So the audit
-uses real processes and public interfaces, and a checker written from the documents. [docs/audit.md](../docs/audit.md) has the rules.
+uses real processes and public interfaces, and a checker written from the documents. [audit/README.md](../audit/README.md) has the rules.
 
 ## Choices
 

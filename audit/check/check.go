@@ -14,7 +14,7 @@ import (
 // Rule is one thing that a record must satisfy. Its number is the promise's.
 type Rule string
 
-// The rules. docs/audit.md explains each.
+// The rules. audit/README.md explains each.
 const (
 	SameBytes    Rule = "1 same-bytes"
 	Chain        Rule = "1 chain"

@@ -7,7 +7,7 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// An Excuse says how a report that was sent in time can have gone missing. docs/audit.md explains each.
+// An Excuse says how a report that was sent in time can have gone missing. audit/README.md explains each.
 type Excuse string
 
 // The excuses. A Result counts their uses, so that one which is never needed can be deleted.

@@ -5,7 +5,7 @@
 **How it showed.** `audit all` ran out of files, and `explained` misfired after a restore. [Both were mended earlier](../audit-excuses.md).
 Its rules still excused spans of time: any blind line within 10 s of any failure, and any incomplete list within 15 s of one.
 
-**Fix.** Each report is recorded with its owners, and [each excuse](../../docs/audit.md#excuses) says which reports went missing. Runs print how often each is used.
+**Fix.** Each report is recorded with its owners, and [each excuse](../../audit/README.md#excuses) says which reports went missing. Runs print how often each is used.
 
 | rule | was | is |
 | --- | --- | --- |
