@@ -32,3 +32,18 @@ All are from a busy 32-core virtual machine, at 2,000,000 lines.
 | Tracking incidents: an ordinary window; every line alerting | 3 ms; 0.25 s |
 | `lab/incidents --seed 7107 day --rho 0.9 --poll 1,3,6,30 --stagger` | 183 incidents, 88 on always-broken lines, none false, 53 pages |
 | `lab/incidents --seed 7103 day --rho 1 --noise port` | 110 incidents, 1 false, 58 pages, 2 of them false |
+
+## The second cut
+
+With regions, sites and edits, the manual had grown to 35,600 words by `wc -w`. The aim was 24,000. It came to 25,700, so the aim was missed.
+
+Of the 10,500 words that left it, about 9,600 were moved, and only 900 were cut:
+
+| went to | words | what |
+| --- | --- | --- |
+| READMEs beside the audit, the simulator and the labs | 5,400 | The audit's rules, the attacks and the score, and the labs' results |
+| Package comments | 2,200 | The window's waits, elections, the thresholds of incidents, and the schedule of trains |
+| [Past runs](past-runs.md) | 2,100 | Figures of earlier releases |
+
+We expected rewording to save more. But what is left is mostly reference: settings, formats, steps, promises and limits.
+Moving that out too would meet the figure, and send an operator to the source. The manual will next get shorter when the product has fewer rules.
