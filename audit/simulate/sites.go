@@ -56,6 +56,7 @@ func (r *run) loseSite() {
 
 // stopWhatIsSafe kills aggregators, one at a time, for as long as the status calls any safe to stop.
 func (r *run) stopWhatIsSafe() {
+	time.Sleep(5 * time.Second) // Just after an outage, voters that serve may still be catching up.
 	var undos []func()
 	for running := r.order(); len(running) > 0; time.Sleep(r.between(0, 15*time.Second)) {
 		status, _ := r.Aggregators[draw(r, running...)].Status()
