@@ -88,7 +88,7 @@ func (c *checker) checkInForce(w *window, e *epoch, reports []record.Report) {
 
 // placesAt returns the place of each line that began there, or has been there for long enough to have moved to its committee.
 func (c *checker) placesAt(at record.Time) map[string]record.Place {
-	places := map[string]record.Place{}
+	places, connected := map[string]record.Place{}, c.timeline.healthy(at.Add(-taskLimit), at)
 	for line, row := range c.founded {
 		places[line] = row.Place
 	}
@@ -98,7 +98,7 @@ func (c *checker) placesAt(at record.Time) map[string]record.Place {
 		for _, e := range edits {
 			switch row := e.row(line); {
 			case row.Line == "" || e.Began > at:
-			case !known || e.confirmed < at.Add(-taskLimit):
+			case !known || connected && e.confirmed < at.Add(-taskLimit):
 				place, known, settled = row.Place, true, true
 			case row.Place != place:
 				settled = false
