@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -74,28 +75,40 @@ func TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance(t *testing.T) {
 		"well, and the furthest":    {60, 90, 115, 115, well},
 		"well, and alone not moved": {10, 10, 40, 40, well},
 	} {
-		t.Run(name, func(t *testing.T) {
-			data := t.TempDir()
-			synctest.Test(t, func(t *testing.T) {
-				var b *bench
-				want := func(windows int, own levels, pattern string) {
-					t.Helper()
-					wantStory(t, b.feedModel(windows, delays(answeringIn(c.first), own, answeringIn(c.rest))), 3, pattern)
-				}
-				probe, delay := worked("probe_success"), gauge("rtt_ms", 40.5, 0.02)
-				for range 2 {
-					if b != nil {
-						b.stop()
+		for _, restart := range []int{0, 2, 20, 42, 47} {
+			t.Run(fmt.Sprint(name, "/", restart), func(t *testing.T) {
+				data := t.TempDir()
+				synctest.Test(t, func(t *testing.T) {
+					start := func() *bench {
+						probe, delay := worked("probe_success"), gauge("rtt_ms", 40.5, 0.02)
+						b := newBenchKeeping(t, data, probe, delay)
+						b.tell(troubleOf(l3, nil))
+						b.answering(marked(probe, anchor.Blamed), delay)
+						return b
 					}
-					b = newBenchKeeping(t, data, probe, delay)
-					b.tell(troubleOf(l3, nil))
-					b.answering(marked(probe, anchor.Blamed), delay)
-					want(20, levels{"probe_success": 0}, `[?A]+A`)
-				}
-				want(50, answeringIn(c.back), c.want)
-				want(40, answeringIn(c.repaired), `.{5}\?*\.+`)
+					b, window := start(), 0
+					want := func(windows int, own levels, pattern string) {
+						t.Helper()
+						var got strings.Builder
+						for range windows {
+							if window++; window == restart {
+								b.stop()
+								b = start()
+							}
+							got.WriteString(story(b.feedModel(1, delays(answeringIn(c.first), own, answeringIn(c.rest))), 3))
+						}
+						wantLetters(t, got.String(), pattern)
+					}
+					want(40, levels{"probe_success": 0}, `[?A]+A`)
+					if c.want == well && restart > 40 { // Its probe must then answer 60 times.
+						want(50, answeringIn(c.back), `[.?]+`)
+					} else {
+						want(50, answeringIn(c.back), c.want)
+					}
+					want(40, answeringIn(c.repaired), `.{5}\?*\.+`)
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -250,7 +250,7 @@ func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
 		want string
 	}{
 		"the fault is in it":     {blamed(worked("ifOperStatus"), 0), `\?+`},
-		"nobody says that it is": {marked(worked("ifOperStatus"), anchor.Stopped), `\?{0,100}\.+`},
+		"nobody says that it is": {marked(worked("ifOperStatus"), anchor.Stopped), `\?{55,100}\.+`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -414,4 +415,14 @@ func (b *bench) acceptNow(line int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.detector.Accept(line)
+}
+
+// Number 2 goes on, but is now the weaker interface.
+func TestKnownIssueAnInterfaceThatTakesAnothersNumberAlerts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(60, always("optic,ifIndex=1 rx_power_dbm=-24.5", "optic,ifIndex=2 rx_power_dbm=-12.5"))
+		alerts, _ := b.send(60, always("optic,ifIndex=2 rx_power_dbm=-24.5", "optic,ifIndex=3 rx_power_dbm=-12.5"))
+		knownbug.Shows(t, alerts > 0, "%d of 60 windows alert", alerts)
+	})
 }

@@ -13,6 +13,8 @@ const (
 	beatEvidence, offBeat = 14, 3
 	// No cache is refreshed less often than slowestBeat.
 	slowestBeat = 20 * time.Minute
+	// A missed poll may delay a leap. That changes two periods, and so spoiltLeaps comparisons of one with the next.
+	spoiltLeaps = 3
 )
 
 // A beat finds a cached counter by the times of its leaps, whatever it counts and however little.
@@ -27,6 +29,7 @@ type beat struct {
 	Leap     float32 // the rise of the last leap
 	Period   float32 // from the leap before to that one
 	Paused   bool    // that one ended a pause
+	Unsure   uint8   // leaps that a missed poll may still put off the beat
 	// Open has the polls from the last leap on, Run the periods that Evidence is of, and Earlier about an hour before those.
 	Open, Run, Earlier stretch
 }
@@ -45,17 +48,20 @@ func (s *stretch) add(later stretch) {
 // take adds a poll, and reports whether that has shown a beat.
 // None is found or lost in a fault, whose rate would be taken for the usual one.
 func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
+	if b.Kept && elapsed > 1.5*p.poll {
+		b.Unsure = spoiltLeaps
+	}
 	pauses := b.Paused && b.Open.Length < pauseRises*p.poll // Then only the end of a pause is a leap, and noise makes none.
 	if rise/elapsed > leapTimes*b.Rate && (b.Rate == 0 || !pauses) {
 		switch period := b.Open.Length; {
 		case p.faulty:
 			b.Evidence *= float32(oneIf(b.Kept))
 		case max(period-b.Period, b.Period-period) > 1.5*p.poll || period > float32(slowestBeat):
-			b.Evidence = max(b.Evidence-offBeat, 0)
+			b.Evidence = max(b.Evidence-offBeat*float32(oneIf(b.Unsure == 0)), 0)
 		case within(leapTimes, float64(rise), float64(b.Leap)): // An unlike leap counts neither way, since a fault changes their size.
 			b.Evidence = min(b.Evidence+float32(math.Log(float64(max(period/p.poll, 1)))), 2*beatEvidence)
 		}
-		if b.Evidence == 0 {
+		if b.Unsure = max(b.Unsure, 1) - 1; b.Evidence == 0 {
 			b.Earlier.add(b.Run)
 			b.Run, b.Kept = stretch{}, b.Kept && !p.errors
 		}
@@ -85,13 +91,15 @@ func (s *span) keepBeat(rate float64, pause, least float32) {
 const wrongBy = 1.2
 
 // followCache mends a counter's baseline by what a window has shown of its cache.
-func (s *series) followCache(read yield) {
+func (s *series) followCache(m *metric, read yield) {
 	b, waited := &s.Baseline, min(s.Baseline.Waited+1, WarmUp)
 	switch {
 	case read.sure:
 		s.assumeRate(read.cached)
 	case read.cached > 0 && !s.Inherited && !s.faulty() && !within(wrongBy, read.cached, b.Level):
 		s.forgetBaseline()
+	case m.spanned() && b.Age >= seeds && b.Age < WarmUp && b.Level < 1 && !s.Inherited && s.Reader.Span.Pause > 0 && s.Reader.Span.Rate*1e9 > leastLeap:
+		s.forgetBaseline() // Most of its seeds were stale polls.
 	case waited == WarmUp && b.Age >= seeds && b.Age < WarmUp-2 && s.Reader.Span.cached(pace{poll: s.Reader.Interval}):
 		// Its warm-up has had few spans, so their noise may be larger than it seems.
 		b.Age, b.Noise, b.Wander = WarmUp, max(b.Noise, cacheNoise*b.Level), max(b.Wander, cacheNoise*b.Level/4)

@@ -3,7 +3,10 @@ package detect
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // refreshed polls counters that count so many things a second at random, and show their totals only once in so many seconds.
@@ -98,4 +101,90 @@ func TestAHouseholdWithRegularKeepalivesDoesNotAlert(t *testing.T) {
 		b.alertsOf(100, s)
 		b.quiet(4000, s)
 	}
+}
+
+// unevenly polls cached counters every 10 s, and misses 7% of the polls. The first five lines count *times as much.
+func unevenly(b *bench, cache int, rate float64, times *float64) signal {
+	totals := make([]float64, len(b.Lines()))
+	return func(line, second int) float64 {
+		if (second+7*line)%cache == 0 {
+			mean := rate * float64(cache) * (1 + (*times-1)*oneIf(line < 5))
+			totals[line] += math.Round(mean + (0.03*mean+math.Sqrt(mean))*b.random.NormFloat64())
+		}
+		if second%10 > 0 || b.random.Float64() < 0.07 {
+			return noSample
+		}
+		return 1e6 + totals[line]
+	}
+}
+
+func TestAFallOfACachedCounterAlertsThoughPollsAreMissed(t *testing.T) {
+	t.Parallel()
+	b, times := newBench(t, 20, Config{}), 1.0
+	b.metric = "ifHCInOctets"
+	s := unevenly(b, 45, 1e6, &times)
+	b.quiet(500, s)
+	times = 0.1
+	b.alertsOf(60, s)
+	for range 100 {
+		for line, p := range b.next(s)[:5] {
+			if p > alertAt {
+				t.Fatalf("line %d has p = %g", line, p)
+			}
+		}
+	}
+}
+
+// mostFalseWindows returns those of the worst of 100 healthy lines whose errors are cached.
+func mostFalseWindows(t *testing.T, cache int) float64 {
+	b, alerts := newBench(t, 100, Config{}), make([]float64, 100)
+	b.metric = "ifInErrors"
+	s := unevenly(b, cache, 0.5, new(1.0))
+	for range 1500 {
+		for line, p := range b.next(s) {
+			alerts[line] += oneIf(p <= alertAt)
+		}
+	}
+	return slices.Max(alerts)
+}
+
+// Without its beat, a line alerts at each refresh.
+func TestMissedPollsCostCachedErrorsNoBeat(t *testing.T) {
+	t.Parallel()
+	for cache, allowed := range map[int]float64{35: 0, 43: 0, 47: 0, 55: 6} {
+		if most := mostFalseWindows(t, cache); most > allowed {
+			t.Errorf("with a cache of %d s, a line alerts in %v windows", cache, most)
+		}
+	}
+}
+
+func TestKnownIssueCachedErrorsCanAlertBrieflyIfPollsAreMissed(t *testing.T) {
+	t.Parallel()
+	most := mostFalseWindows(t, 55)
+	knownbug.Shows(t, most > 0, "a line alerts in %v of 1,500 windows", most)
+}
+
+func TestAPollThatIsMissedEarlyGivesACacheNoBaselineOfZero(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 500, Config{})
+	b.metric = "ifHCInOctets"
+	b.quiet(100, unevenly(b, 25, 1e6, new(1.0)))
+}
+
+// The missed polls make its rates noisy.
+func TestKnownIssueMissedPollsCanHideAFallOfACachedCounter(t *testing.T) {
+	t.Parallel()
+	healthy := 0.0
+	for _, cache := range []int{13, 15, 22, 25, 27, 35} {
+		b, times := newBench(t, 20, Config{}), 1.0
+		b.metric = "ifHCInOctets"
+		s := unevenly(b, cache, 1e6, &times)
+		b.alertsOf(300, s)
+		times = 0.1
+		b.alertsOf(100, s)
+		for _, p := range b.next(s)[:5] {
+			healthy += oneIf(p > alertAt)
+		}
+	}
+	knownbug.Shows(t, healthy > 0, "%v of 30 falls to a tenth read healthy", healthy)
 }

@@ -14,6 +14,8 @@ const (
 	walkingAt = 0.7
 	// Under whiteUnder for an hour, a line and its neighbours have shown that they are on none.
 	whiteUnder = 0.45
+	// A cached counter's uneven spans look like a walk, which would excuse any fall. So it excuses none of over cachedFall of the level.
+	cachedFall = 0.75
 	// A whole number of which nothing is known may be a count of calls, which grows from nothing every
 	// morning. Its tolerance is at least fewCounts, and countMargin standard deviations of a Poisson count.
 	fewCounts   = 10
@@ -110,7 +112,11 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	y.harm = y.tolerance
 	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.
 		if white := b.Age == patience && m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise; !white {
-			noisy = max(noisy, 2*wanderMargin*y.wander)
+			walk := 2 * wanderMargin * y.wander
+			if s.Reader.Span.Beat.Kept && walk > cachedFall*size {
+				y.harm[high], walk = max(y.harm[high], walk), cachedFall*size
+			}
+			noisy = max(noisy, walk)
 		}
 		y.roam = noisy * oneIf(m.slow > walkingAt)
 		if b.Age < patience { // It has not seen much of a day yet.

@@ -114,7 +114,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	before, read := r.LastValue, r.read(m, buffers.values[:0], samples, at, s.pace(m))
 	values := read.values
 	if buffers.values = values; r.Counter {
-		s.followCache(read)
+		s.followCache(m, read)
 	}
 	if r.LastTime == 0 {
 		before = samples[0].value

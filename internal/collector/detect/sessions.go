@@ -18,6 +18,8 @@ const (
 	rareZeros = 0.02
 	// It has stopped once it has been silent for silenceTimes as long as it has lately been.
 	silenceTimes = 4
+	// A line's first session may last for longestSession. Its keepalives are under keepaliveShare of that traffic.
+	longestSession, keepaliveShare = 4 * time.Hour, 0.002
 )
 
 // A use is what a series of traffic has shown of its line's users. Each excuses more than the one before.
@@ -33,6 +35,17 @@ const (
 type sessions struct {
 	Use, Begun use
 	Steady     float32 // seconds since one began or ended
+	Watched    float32 // seconds in all, up to longestSession
+	Paused     bool    // it fell to keepalives within that time, and has yet to come back
+}
+
+// resumes reports whether traffic is back at its level, after what may have been the end of a long first session.
+// That fall alerts, since a trunk may collapse in the same way.
+func (own *sessions) resumes(level, least, most float64, elapsed time.Duration) bool {
+	longest, back := float32(longestSession.Seconds()), own.Paused && least > level/sessionTimes
+	own.Watched = min(own.Watched+float32(elapsed.Seconds()), longest)
+	own.Paused = own.Use == steadyUse && !back && (own.Paused || own.Watched < longest && least > 0 && most < keepaliveShare*level)
+	return back
 }
 
 // keptAlive reports whether traffic comes in sessions, and is hardly ever zero between them.
@@ -77,7 +90,9 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions
 	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
-	if s.Departed && s.Fault.Under {
+	if own.resumes(b.Level, least, most, elapsed) && m.use > steadyUse {
+		own.Use, own.Steady = max(own.Use, inSessions), 0
+	} else if s.Departed && s.Fault.Under {
 		return
 	}
 	surging := least > sessionTimes*b.Level
@@ -87,7 +102,7 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	case most < b.Level/sessionTimes && (most > 0 || s.use(m) == oftenIdle):
 		own.Use, own.Steady = s.use(m), 0
 	case own.Steady > float32(sessionMemory.Seconds()):
-		*own = sessions{}
+		*own = sessions{Watched: own.Watched}
 	}
 	if !surging || m.use > steadyUse {
 		own.Use = max(own.Use, own.Begun)

@@ -135,7 +135,37 @@ func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
 	b.sighted(200, s)
 }
 
-// A trunk that keeps collapsing gives the same samples.
+// A trunk goes on alerting if it falls less far, or later, or has no households beside it.
+func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		households, first int
+		lost              float64
+		alerts            int
+	}{
+		"a household":    {29, 700, 0.9997, 0},
+		"a smaller fall": {29, 700, 0.99, 50},
+		"a later fall":   {29, 1500, 0.9997, 50},
+		"only trunks":    {0, 700, 0.9997, 50},
+	} {
+		h, b, alerts := households{idle: 150, steady: c.households}, newBench(t, 30, Config{}), 0
+		s := h.polled(b, 10)
+		for _, session := range []int{c.first, 200, 200} {
+			h.share[29] = 0
+			b.alertsOf(session, s)
+			h.share[29] = c.lost
+			b.alertsOf(50, s)
+		}
+		for range 50 {
+			alerts += int(oneIf(b.next(s)[29] <= alertAt))
+		}
+		if alerts != c.alerts {
+			t.Errorf("%s: %d of 50 windows alert, want %d", name, alerts, c.alerts)
+		}
+	}
+}
+
+// A trunk that collapses gives the same samples.
 func TestKnownIssueAHouseholdThatStreamsThroughItsFirstHourIsTakenForATrunk(t *testing.T) {
 	t.Parallel()
 	h, b, alerts := households{idle: 150, steady: 29}, newBench(t, 30, Config{}), 0.0
