@@ -87,7 +87,7 @@ That build also had a change to the doubt after a relapse, which broke a test an
 
 ## Tests
 
-These are again as strict as in 0.4.0:
+A second reader lists [those that are still looser](metrics-tested.md#tests-that-are-looser-than-in-040). But for those, these are again as strict as in 0.4.0:
 
 - In `aggregator/anchors`: `TestNoEventMakesALastingFaultReadHealthy`, every test that wipes the carrier, and those of delays in `relearn_test.go`.
 - `TestAnHeirWaitsForEachMetricThatMayShowTheFault` and `TestADeadLinesDelayOfZeroIsNotLearnt`. Their clusters now hold the other lines' anchors too, as a real one does.
