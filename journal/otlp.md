@@ -43,3 +43,25 @@ So the `labels` profile now says that they name a poller. The price is that two 
 
 The Go SDK's exporter, in simulated time and with every request sent twice, gave the same verdicts as Influx in every window, by either temporality.
 `deploy/opentelemetry/feed.yaml` was run once with other ports, in a build of the OpenTelemetry Collector 0.165.0, and all 200 points were taken. Its commented lines for TLS were not run.
+
+## Tested from outside
+
+One real aggregator and three collectors took gzipped JSON for 19 lines, twice in each window of 1 s. One request in 17 was lost, one in 13 overtaken, and one in 5 repeated.
+Faults in a gauge, a cumulative sum and two delta sums alerted from the next window, and ended one window after their repair. No other line alerted.
+A clean restart of all collectors during the faults changed no verdict. Killing them made the two lines with delta faults blind for a window.
+Numbers and enums in either form, hex trace ids, nulls and unknown fields were taken. A wrong token, bad gzip, 200 MiB in gzip and deep nesting were each refused within 0.3 s.
+Python's client, which sends all before it reads, got a reset connection for 17 MiB, and so saw no status.
+
+In simulated time, the same counts went to a collector as cumulative sums and as deltas. These differed, and are known issues:
+
+| event | cumulative | delta |
+| --- | --- | --- |
+| Three requests with 6,000 errors are overtaken | An alert | None, and the sender gets 200 |
+| Every other request is lost for 20 windows, with no start times | No alert | All lines alert for 17 windows. With start times, none does. |
+| One request is dated an hour ahead | Blind for 1 window | Blind for 7 |
+| The collector restarts, and the sum's name suggests nothing | Never blind | Blind for 1, or 3 after two restarts in a row |
+
+Adding an overtaken delta to the next total would keep its errors, but could make a rise in traffic out of a backlog. That was not tried.
+
+A run of `FuzzOTLPJSON` once failed just as its 20 s ended, and only its last three lines were kept. A run of 560,000 inputs found nothing.
+The likely cause is [a race in Go's fuzzer](https://go.dev/issue/75804), which can report its own deadline as a failure. A count, as in `-fuzztime 500000x`, sets no deadline.

@@ -1,0 +1,201 @@
+package collector
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// A sumSender writes one monotonic sum for each of 8 lines, as OTLP in JSON, once a window.
+type sumSender struct {
+	*bench
+	data, name string
+	count      func(line int) int // since the last poll
+	cumulative bool
+	noStart    bool
+	totals     [8]int
+	noise      *rand.Rand // outlasts the collector's restarts
+}
+
+// newSumSender counts a steady million a poll.
+func newSumSender(t *testing.T, data, name string) *sumSender {
+	s := &sumSender{bench: newBenchWith(t, data, assignment(0, names(0, 8)), nil), data: data, name: name, noise: rand.New(rand.NewPCG(3, 4))}
+	s.count = func(int) int { return 1_000_000 + s.noise.IntN(20_000) }
+	return s
+}
+
+func (s *sumSender) restartCollector() {
+	s.stop()
+	s.bench = newBenchWith(s.t, s.data, assignment(0, s.polled), nil)
+}
+
+// onlyOnL2 counts so many a poll on that line, and none on the others.
+func onlyOnL2(n int) func(int) int {
+	return func(line int) int { return map[int]int{2: n}[line] }
+}
+
+// next waits a window, and returns the request for it.
+func (s *sumSender) next() string {
+	start, temporality := time.Now().UnixNano(), 1
+	time.Sleep(window)
+	if s.noStart || s.cumulative {
+		start = 0
+	}
+	var points []string
+	for i, line := range s.polled {
+		value := s.count(i)
+		if s.totals[i] += value; s.cumulative {
+			value, temporality = s.totals[i], 2
+		}
+		points = append(points, fmt.Sprintf(`{"startTimeUnixNano":"%d","timeUnixNano":"%d","asInt":"%d","attributes":[{"key":"line","value":{"stringValue":%q}}]}`,
+			start, time.Now().UnixNano(), value, line))
+	}
+	return fmt.Sprintf(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":%q,"sum":{"aggregationTemporality":%d,"isMonotonic":true,"dataPoints":[%s]}}]}]}]}`,
+		s.name, temporality, strings.Join(points, ","))
+}
+
+func (s *sumSender) deliver(bodies ...string) {
+	for _, body := range bodies {
+		if got := request(s.handler, http.MethodPost, "/v1/metrics", body, "Content-Type", "application/json"); got.Code != http.StatusOK {
+			s.t.Fatalf("got %d %s", got.Code, got.Body)
+		}
+	}
+}
+
+func (s *sumSender) run(windows int) {
+	for range windows {
+		s.deliver(s.next())
+	}
+}
+
+func TestVerdictsOnDeltasOutlastACollectorsRestart(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"rx.bytes", "if.in.errors"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSumSender(t, t.TempDir(), name)
+			steady := s.count
+			fault := func(line int) int { return steady(line) - onlyOnL2(500_000)(line) }
+			if name == "if.in.errors" {
+				s.count, fault = onlyOnL2(0), onlyOnL2(2000)
+			}
+			s.run(100)
+			s.count = fault
+			s.run(10)
+			s.restartCollector()
+			for range 20 {
+				s.run(1)
+				s.wantLast([]uint32{2}, nil)
+			}
+		})
+	}
+}
+
+// loseEveryOther has a healthy plant lose ten requests, and counts the alerts.
+func loseEveryOther(t *testing.T, noStart bool) (alerting int) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSumSender(t, "", "rx.bytes")
+		s.noStart = noStart
+		s.run(100)
+		for range 10 {
+			s.next()
+			s.run(1)
+		}
+		s.run(20)
+		s.wantLast(nil, nil)
+		alerting, _ = s.troubled(0)
+	})
+	return alerting
+}
+
+func TestLostDeltasAreNoDropInTraffic(t *testing.T) {
+	t.Parallel()
+	if alerting := loseEveryOther(t, false); alerting > 0 {
+		t.Errorf("healthy lines alerted %d times", alerting)
+	}
+}
+
+func TestKnownIssueLostDeltasWithoutStartTimesLookLikeADropInTraffic(t *testing.T) {
+	t.Parallel()
+	alerting := loseEveryOther(t, true)
+	knownbug.Shows(t, alerting > 0, "healthy lines alerted %d times", alerting)
+}
+
+// byTemporality plays one story with cumulative sums, and then with deltas.
+func byTemporality(t *testing.T, name string, story func(*sumSender) int) (cumulative, delta int) {
+	for _, outcome := range []*int{&cumulative, &delta} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSumSender(t, t.TempDir(), name)
+			s.cumulative = outcome == &cumulative
+			*outcome = story(s)
+		})
+	}
+	return cumulative, delta
+}
+
+func TestKnownIssueErrorsInOvertakenDeltasAreLost(t *testing.T) {
+	t.Parallel()
+	cumulative, delta := byTemporality(t, "if.in.errors", func(s *sumSender) int {
+		s.count = onlyOnL2(0)
+		s.run(100)
+		s.count = onlyOnL2(2000)
+		held := []string{s.next(), s.next(), s.next()}
+		s.count = onlyOnL2(0)
+		s.run(1)
+		s.deliver(held...)
+		s.run(20)
+		alerting, _ := s.troubled(0)
+		return alerting
+	})
+	if cumulative == 0 {
+		t.Fatal("the burst did not alert as a cumulative sum")
+	}
+	knownbug.Shows(t, delta == 0, "6,000 errors alerted in %d windows", delta)
+}
+
+func TestKnownIssueDeltasAreBrieflyBlindAfterARestartOrAWrongDate(t *testing.T) {
+	t.Parallel()
+	for name, upset := range map[string]func(*sumSender){
+		"a restart": (*sumSender).restartCollector,
+		"a wrong date": func(s *sumSender) {
+			body := s.next()
+			s.deliver(strings.ReplaceAll(body, fmt.Sprint(time.Now().UnixNano()), fmt.Sprint(time.Now().Add(time.Hour).UnixNano())))
+		},
+	} {
+		cumulative, delta := byTemporality(t, "widgets", func(s *sumSender) int {
+			s.run(110)
+			s.wantLast(nil, nil)
+			upset(s)
+			before := len(s.sent())
+			s.run(20)
+			s.wantLast(nil, nil)
+			_, blind := s.troubled(before)
+			return blind
+		})
+		knownbug.Shows(t, delta > cumulative, "after %s, blind %d times by deltas and %d by cumulative sums", name, delta, cumulative)
+	}
+}
+
+func TestKnownIssueAFaultIsBlindForAWindowWhenAnSDKChangesHosts(t *testing.T) {
+	t.Parallel()
+	for name, temporality := range temporalities {
+		synctest.Test(t, func(t *testing.T) {
+			p := newSDKPlant(t)
+			first, second := newSDKPoller(p.bench, temporality, 1, "a"), newSDKPoller(p.bench, temporality, 2, "b")
+			p.run(40, first)
+			p.faulty = true
+			p.run(20, first)
+			got := slices.Compact(slices.Concat(p.run(3, first, second), p.run(10, second)))
+			if got[0] != "[1 2 3] []" || got[len(got)-1] != got[0] {
+				t.Fatalf("%s: got %q", name, got)
+			}
+			knownbug.Shows(t, slices.Contains(got, "[1 3] [2]"), "%s: the alerting and blind lines were %q", name, got)
+		})
+	}
+}
