@@ -165,10 +165,13 @@ func awaitChanges(ctx context.Context, cluster *client.Client, check func(client
 	}
 }
 
-// gist words some progress without its epochs' numbers, which every edit changes.
+// gist words some progress without its epochs' numbers and the end of new lines' warm-up, which every edit can change.
 func gist(p client.ChangeProgress) string {
 	var text strings.Builder
 	p.Epoch, p.Staged, p.FirstWindow = 0, min(p.Staged, 1), min(p.FirstWindow, 1)
+	if !p.LearntAt.IsZero() {
+		p.LearntAt = time.Unix(0, 0)
+	}
 	display.ChangeProgress(&text, p)
 	return text.String()
 }

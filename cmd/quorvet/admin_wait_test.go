@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
@@ -184,5 +185,18 @@ func TestAWaitTellsItsEpochsFromThoseOfARestoredCluster(t *testing.T) {
 		if done, err := trail.follow(t.Context(), progress); done || !strings.Contains(fmt.Sprint(err), restored.want) {
 			t.Errorf("%s: got %v, %v", name, done, err)
 		}
+	}
+}
+
+func TestAWaitDoesNotPrintItsProgressAgainForEachEdit(t *testing.T) {
+	after := func(edits uint64) client.ChangeProgress {
+		return client.ChangeProgress{What: "lines", Epoch: edits, Staged: edits + 1, FirstWindow: int64(100 + edits), LearntAt: time.Unix(int64(60*edits), 0)}
+	}
+	first, later := after(1), after(2)
+	if gist(first) != gist(later) {
+		t.Errorf("an edit turns\n%sinto\n%s", gist(first), gist(later))
+	}
+	if later.LearntAt = (time.Time{}); gist(first) == gist(later) {
+		t.Error("the end of the warm-up is no news")
 	}
 }

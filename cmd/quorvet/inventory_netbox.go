@@ -69,7 +69,7 @@ func (c netboxCommand) pass(ctx context.Context, cluster *client.Client, sync ne
 		edit.Put = append(edit.Put, linePut(row))
 	}
 	result, err := c.Edit.send(ctx, cluster, edit)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusBadRequest && !c.Edit.DryRun {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == http.StatusBadRequest || refusal.Code == http.StatusConflict) && !c.Edit.DryRun {
 		// One wrong place must not hold up the other lines' addresses.
 		for i := range edit.Put {
 			edit.Put[i].Region, edit.Put[i].Node, edit.Put[i].Port = nil, nil, nil

@@ -49,3 +49,18 @@ func TestASyncFromNetBoxRetiresNothingWhenItsListIsEmpty(t *testing.T) {
 	c.expect(sync+" --column node=olt", "", "error: ")
 	c.expect("inventory export --line line-1", "", ",192.0.2.9,")
 }
+
+func TestASyncThatWouldEmptyManyPlacesStillGivesAddresses(t *testing.T) {
+	c := newTerminal(t)
+	netbox := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		var devices []byte
+		for id := 1; id < 250; id++ {
+			devices = fmt.Appendf(devices, `,{"id":%d,"name":"line-%[1]d","olt":null,"primary_ip":{"address":"192.0.2.%[1]d/24"}}`, id)
+		}
+		fmt.Fprintf(w, `{"next":null,"results":[%s]}`, devices[1:])
+	}))
+	defer netbox.Close()
+	t.Setenv("NETBOX_TOKEN", "secret")
+	c.expect("inventory netbox "+netbox.URL+"/api/dcim/devices/ --column node=olt", "", "error: it takes away the region, node or port")
+	c.expect("inventory export --line line-1", "", ",192.0.2.1,")
+}

@@ -104,7 +104,7 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 	result = client.InventoryResult{
 		Added: names(lines.LinesAdded, lines.after.Name), Changed: listed(changed), Retired: names(lines.LinesRetired, before.Name),
 		Unknown: listed(unknown), Unchanged: len(p.put) - len(unknown) - len(changed) - len(lines.LinesAdded), NewLabels: head.Facts.NewLabels(edits),
-		Risks: retirementRisk(len(lines.LinesRetired), before),
+		Risks: append(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines)...),
 	}
 	if err = head.Facts.Admits(edits); err == nil && 100*len(edits) > before.Count() { // Trying them reads the whole table.
 		var risks []string

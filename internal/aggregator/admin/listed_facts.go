@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -42,14 +44,33 @@ func tryFacts(head *state.Head, edits []facts.Edit) (_ *facts.Table, risks []str
 		return head.Facts, nil, err
 	}
 	amended, err := head.Facts.Amend(facts.NewIndex(head.Facts), head.NextRevision(), edits)
-	lost := 0
+	lost, lines := 0, latest(head).Inventory
+	given := make([]facts.Address, 0, len(amended.Retargeted))
 	for _, line := range amended.Retargeted {
-		if head.Facts.Target(line).Address != (facts.Address{}) && amended.Table.Target(line).Address == (facts.Address{}) {
+		switch now := amended.Table.Target(line).Address; now {
+		case head.Facts.Target(line).Address:
+		case facts.Address{}:
 			lost++
+		default:
+			given = append(given, now)
 		}
 	}
-	if lost > 1 && float64(lost) > massRetirement*float64(latest(head).Inventory.Count()) {
+	if many(lost, lines) {
 		risks = append(risks, fmt.Sprintf("it takes away the addresses of %d lines, which collectors then cannot probe", lost))
 	}
+	if shared := repeated(given); many(shared, lines) {
+		risks = append(risks, fmt.Sprintf("it gives %d lines an address that another of them has, so one line's answers would count for the others", shared))
+	}
 	return amended.Table, risks, err
+}
+
+// repeated sorts some addresses, and counts those that are not the only one of their kind.
+func repeated(all []facts.Address) (count int) {
+	slices.SortFunc(all, func(a, b facts.Address) int { return bytes.Compare(a[:], b[:]) })
+	for i, a := range all {
+		if i > 0 && all[i-1] == a || i+1 < len(all) && all[i+1] == a {
+			count++
+		}
+	}
+	return count
 }

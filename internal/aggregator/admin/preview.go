@@ -92,11 +92,30 @@ func risks(before, end *placement.Epoch) (risks []string) {
 	return risks
 }
 
+// many reports whether harm to so many lines is likelier a spoilt file than meant.
+func many(lines int, of *placement.Inventory) bool {
+	return lines > 1 && float64(lines) > massRetirement*float64(of.Count())
+}
+
 func retirementRisk(retired int, before *placement.Inventory) []string {
-	if retired > 1 && float64(retired) > massRetirement*float64(before.Count()) {
+	if many(retired, before) {
 		return []string{fmt.Sprintf("it retires %d of %d lines", retired, before.Count())}
 	}
 	return nil
+}
+
+func placeRisk(e lineEdit) (risks []string) {
+	unplaced := 0
+	for _, line := range e.LinesRewired {
+		was, now := e.before.Place(line), e.after.Place(line)
+		if was.Region != "" && now.Region == "" || was.Node != "" && now.Node == "" || was.Port != "" && now.Port == "" {
+			unplaced++
+		}
+	}
+	if many(unplaced, e.before) {
+		risks = append(risks, fmt.Sprintf("it takes away the region, node or port of %d lines, whose faults are then not grouped by it", unplaced))
+	}
+	return risks
 }
 
 // regionRisks lists what a cluster that has regions would lose of them.

@@ -78,3 +78,25 @@ func TestKnownIssueTwoSwellsOfAQueueAreTakenForOne(t *testing.T) {
 	framed := alerts(Liars{Frame: true})
 	knownbug.Shows(t, framed > 0, "%d alerts on healthy lines", framed)
 }
+
+// Volleys that run into the next outage look like the modem's limit, so the line's losses are excused at first.
+func TestKnownIssueALimitedModemThatFlapsFastAlertsMinutesLate(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{20, 30} {
+		lines := linesWith(access.Modem{Rate: rate, Burst: 5})[:10]
+		Plant(lines, 123, 1, trained, Window, time.Hour, Flapping)
+		for i := range lines {
+			lines[i].Fault.Flap = 750 * time.Millisecond
+		}
+		_, run := score(Config{Lines: lines, Seats: 21, Seed: 123}, 0, trained)
+		alerted := map[int]bool{}
+		for run.Now < trained+2*time.Minute {
+			for line, verdict := range run.Next() {
+				if verdict == Alert {
+					alerted[line] = true
+				}
+			}
+		}
+		knownbug.Shows(t, len(alerted) < len(lines), "%g answers a second: %d of %d lines have alerted after two minutes", rate, len(alerted), len(lines))
+	}
+}
