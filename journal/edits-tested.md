@@ -25,11 +25,13 @@ Swapped and displaced addresses, roles, and wrong rows did what the manual says.
 - One misspelt node held up all of a NetBox sync. A byte order mark in a JSON name spoilt the export. Five million empty puts took 14 s to refuse.
 - A put of a name in another Unicode form added a twin. A line in an unserved region was refused without its name.
 - A retired line's anchors expired after 30 days, and its fault did not, so it came back with a fault that nothing could end. The anchors now stay. Ending the fault too would have had a line that is still broken learnt as normal.
+- A put that gave every line one address, or emptied every place, counted as no risk. A sync from NetBox that is refused for its places still gives addresses.
+- `--wait` printed its progress again for each file that added lines.
 
 ## What is left
 
 - **Addresses that change during an outage alert falsely.** This is a known issue. Calling every silence in an outage blind would lose the real faults in it. Edits need to say when a lease began, and late lists to wait for them.
-- A line that is accepted, retired within its warm-up and added again is blind until it is accepted again. I first blamed the line's new id. In fact it comes back with an active fault and no anchors, which is a [limit](../docs/moves.md#limits).
+- A line that is accepted, retired within its warm-up and added again is blind until it is accepted again. I first blamed the line's new id. In fact it comes back with an active fault and no anchors, which is a known issue.
 - With collectors of 0.4.0, a faulty line that returns to another committee is blind until its repair, or their upgrade.
-- A put that gives every line one address, or empties every place, counts as no risk. A port saved as `1.0` is another port than `1`.
-- A put of a whole export, addresses included, keeps being overtaken while leases change. With 200,000 lines it was still trying after two minutes.
+- A file for `apply` that empties every place counts as no risk. It is a known issue: refusing it would stop scripts whose files have only names. A port saved as `1.0` is another port than `1`.
+- A put of a whole export, addresses included, keeps being overtaken while leases change. With 200,000 lines it was still trying after two minutes. It is a known issue. Letting it through would bring back old addresses.

@@ -95,6 +95,12 @@ func TestLinesAddedDuringAMoveKeepItsWarmUpAndTheirCollectors(t *testing.T) {
 		if moved := placement.Compare(head.Newest().Epoch, head.Next.Epoch); len(moved.LinesMoved)+len(moved.LinesAdded) > 0 {
 			t.Errorf("the move differs by %+v", moved)
 		}
+		if redrawn := placement.Compare(staged.Epoch, head.Next.Epoch); len(redrawn.LinesMoved)+redrawn.Seats > 0 {
+			t.Errorf("the staged lines got other collectors: %+v", redrawn)
+		}
+		if learnt := head.Next.Change.Learnt; learnt < head.Last+DefaultWarmUp {
+			t.Errorf("the batch counts as learnt after %d windows", learnt-head.Last)
+		}
 	})
 }
 
