@@ -21,3 +21,19 @@ On two cores with an empty build cache, `go test ./...` took 770 s.
 Running each benchmark once found two that had rotted: the incidents' cost, and the history of a year.
 
 **A wrong guess.** A search for callers of `simcluster.Run` missed `audit/simulate`, which passes it as a value and had called `t.Parallel` itself.
+
+## Tests that fail now and then
+
+A commit that had passed once failed its next run, so one pass shows little. Each plain test was then rerun by itself on a busy machine, the cheapest most often.
+That came to about 180,000 runs. Of 1,902 tests, some 1,600 ran at least 20 times. The slowest simulated clusters ran only a few times.
+
+| test | failed | cause |
+| --- | --- | --- |
+| Four that damage a table just after a flush | 1 in 8, and 1 in 35 | The test: a compaction replaced the table first. With a pause of 20 ms there, 9 of 15 runs failed, and none once compactions were held. |
+| An empty disk rejoins after its seeds have left | 1 in 37 | [The product](bugs/removal-known-only-to-the-leader.md) |
+| A fault begins while a line is relearnt | 1 in 12 | The product: a first alert counted as a relapse. |
+| A third owner has just restarted | 1 in 20 | The product: a request was dropped during a detour. |
+
+Three of the four causes were in the product, so loosening those tests would have hidden bugs.
+
+The drills have windows of 200 ms in real time, and fail if they are starved. `nice` does not protect them from another terminal's work, since Linux first shares the cores among terminals.
