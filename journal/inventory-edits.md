@@ -64,8 +64,7 @@ Two runs had three real aggregators and a fleet of 12,000 collectors on the same
 | Six, each on 10 nodes | 229 to 340 ms, against 270 to 392 ms in the five windows before. A shift of 50 ms would not show in that noise. |
 | Eight, each spread over all nodes | From about 0.2 s to over 15 s, with deferred windows, blind lines and elections. |
 
-The second is a miss. Such a batch revises every committee, so every collector fetches its whole list. The fleet's start did the same to that cluster, so the likely cause is that the fetches starved the aggregators.
-It was not profiled, nor tried with the fleet on cores of its own. Sending only a list's difference would remove that work.
+The second was a miss. Such a batch revises every committee, and every collector then fetched its whole list. See [below](#a-member-fetches-only-the-difference).
 
 A restart loads the epochs in 2.4 s when fresh, 6.2 s when a checkpoint is due after 4,579 small edits, and 5.9 s just after it. With checkpoints four times as rare it was 6.7 s after 18,225 edits.
 So the time hardly grows with the edits, but it does double, and why is not known. At 4,000,000 lines the three are 1.1, 1.4 and 1.2 s. Listing the oldest window's lines takes 0.13 to 0.21 s throughout.
@@ -73,8 +72,32 @@ So the time hardly grows with the edits, but it does double, and why is not know
 `apply` of a 1.6 GB file of 20,000,000 lines with IPv6 addresses, of which 1,000 lines differed, took 112 s and 4.4 GB on the aggregator.
 One that gave all those lines their first addresses ran past the request's 4 minutes. A large command now gets a later first window, so that it need not be sent twice. That run was not repeated.
 
+## A member fetches only the difference
+
+A fetch names the revision and the duties that the collector holds. The answer has the retired positions, the added lines, the changed facts, and digests of the lists that must result.
+It comes from the edits that a committee remembers already, so nothing new is stored. A collector whose result has other digests, as after a restore, fetches the whole list.
+A committee's members share one answer. At most four are made for a revision, so members that lie about what they hold can at worst make the others fetch whole lists.
+Collectors of 0.4.0 and programs that report in JSON name nothing, and get whole lists.
+
+An edit of 30 lines among 30,000 cost a member 25,076 bytes, and now costs it 365. Each row below is one run under `perf record`, on a very busy machine. Its figures are core-seconds, and the totals include the fleet's start.
+
+    quorvet demo --lines 2000000 --collectors 1200 --regions 25 --window 5s --source p-values --windows 6 --address-changes 25 --new-lines 1000
+
+| | the fleet reads lists | aggregators build them | all processes | aggregators, a window |
+| --- | --- | --- | --- | --- |
+| Before | 18.1 | 1.46 | 41 | 2.1 |
+| Members in one process wait for the first to decode | 1.4 | 1.42 | 21 | 1.8 |
+| That, and differences | 0.55 | 1.00 | 22 | 1.9 |
+
+So most of the cost was the simulation's. A committee's members share one copy of a list, but they got their answers at once, and each decoded it before any had finished.
+The last two rows' totals are too close for single runs to tell apart. The median latency was 93 to 95 ms in all three, and the worst 102, 99 and 210 ms.
+
+At ten times that size, with `--aggregator-cores 3 --pin --windows 10` on a quiet machine, the edit had taken windows from 0.12 s to between 1.0 and 2.4 s for half a minute.
+The aggregators had gone from 11 to 34 core-seconds a window. The small run shows no such delay, and the large one has not been repeated.
+
 ## Wrong guesses
 
+- "The fetches starve the aggregators." In the profile, building lists was 4% of all work, and the simulated fleet's decoding 44%.
 - "Rebuilding `Position`, `Seat` and the mergers is most of the work." They follow the pages in a few lines. The work was in what had assumed that assignments seldom change.
   A collector sent no warm-up report in a window in which it had fetched, so a rotation never ended under steady edits. Collectors of 0.4.0 still do that.
   And a poll for anchors came with the news of the list that it was about, so it was answered before the fetch, with nothing.
@@ -94,6 +117,7 @@ One that gave all those lines their first addresses ran past the request's 4 min
 
 ## Left
 
-- Every collector still fetches three times for each step of a move, and an edited committee fetches its whole list.
+- Every collector still fetches three times for each step of a move, and gets its coming list whole the first time.
+- An aggregator lists a committee's names and addresses in full to take their digests. So a difference saves it only the encoding and the sending.
 - `apply` uploads the whole file, and the aggregator finds the difference.
 - A batch that doubles a region, and whose metrics take over 6 minutes to learn, opens a blind incident. A region that nobody can reach looks the same.

@@ -51,15 +51,17 @@ const framesKept = 20 * time.Second
 // assignments keeps each committee's latest frame while a fleet fetches, since its members all get the same.
 type assignments struct {
 	mu     sync.Mutex
-	frames map[[2]int]sharedFrame // by committee, in this epoch and the next
+	frames map[[2]int]*sharedFrames // by committee, in this epoch and the next
 	expiry *time.Timer
 	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
 	building sync.Mutex
 }
 
-type sharedFrame struct {
-	revision uint64
-	build    func() ([]byte, error)
+// sharedFrames are one revision's frames. Each is built by the first member that needs it.
+type sharedFrames struct {
+	revision    uint64
+	whole       func() ([]byte, error)
+	differences map[wire.Held]func() ([]byte, error)
 }
 
 func (a *assignments) forget() {
@@ -68,27 +70,38 @@ func (a *assignments) forget() {
 	a.frames = nil
 }
 
+// frame returns the caller's whole assignment.
 func (a *assignments) frame(c caller) ([]byte, error) {
-	key := [2]int{c.committee(c.head.Current), c.committee(c.head.Next)}
 	a.mu.Lock()
+	shared := a.shared(c)
+	if shared.whole == nil {
+		shared.whole = a.once(wire.KindAssignment, func() ([]byte, error) { return wire.EncodeAssignment(c.assignment()) })
+	}
+	a.mu.Unlock()
+	return shared.whole()
+}
+
+// shared returns the frames of the caller's committee and revision. It needs a.mu.
+func (a *assignments) shared(c caller) *sharedFrames {
 	if a.frames == nil {
-		a.frames = map[[2]int]sharedFrame{}
+		a.frames = map[[2]int]*sharedFrames{}
 	}
 	if a.expiry == nil {
 		a.expiry = time.AfterFunc(framesKept, a.forget)
 	}
 	a.expiry.Reset(framesKept)
-	frame := a.frames[key]
-	if revision := c.head.RevisionsOf(c.id).Latest(); frame.build == nil || frame.revision != revision {
-		frame.revision = revision
-		frame.build = sync.OnceValues(func() ([]byte, error) {
-			a.building.Lock()
-			defer a.building.Unlock()
-			body, err := wire.EncodeAssignment(c.assignment())
-			return wire.Frame(wire.KindAssignment, body), err
-		})
-		a.frames[key] = frame
+	key, revision := [2]int{c.committee(c.head.Current), c.committee(c.head.Next)}, c.head.RevisionsOf(c.id).Latest()
+	if shared := a.frames[key]; shared == nil || shared.revision != revision {
+		a.frames[key] = &sharedFrames{revision: revision, differences: map[wire.Held]func() ([]byte, error){}}
 	}
-	a.mu.Unlock()
-	return frame.build()
+	return a.frames[key]
+}
+
+func (a *assignments) once(kind wire.Kind, encode func() ([]byte, error)) func() ([]byte, error) {
+	return sync.OnceValues(func() ([]byte, error) {
+		a.building.Lock()
+		defer a.building.Unlock()
+		body, err := encode()
+		return wire.Frame(kind, body), err
+	})
 }

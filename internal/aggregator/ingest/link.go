@@ -186,7 +186,7 @@ func (l *link) serveFrame() error {
 	case wire.KindFetch:
 		l.seen(c)
 		var frame []byte
-		if frame, err = l.assignments.frame(c); err == nil {
+		if frame, err = l.assignments.answer(c, body); err == nil {
 			l.send(c.seatFrames())
 			l.send(frame)
 		}

@@ -26,14 +26,15 @@ type cluster struct {
 	certificate atomic.Pointer[tls.Certificate] // the collector's
 	order       []string
 
-	mu       sync.Mutex
-	nodes    map[string]*node
-	revision uint64
-	next     *wire.Duty
-	decided  int64
-	senders  int
-	fetches  int
-	seen     []uint64 // the revisions passed to OnAssignment
+	mu         sync.Mutex
+	nodes      map[string]*node
+	revision   uint64
+	next       *wire.Duty
+	decided    int64
+	senders    int
+	fetches    int
+	difference []byte   // if set, it answers a fetch that has a body
+	seen       []uint64 // the revisions passed to OnAssignment
 }
 
 type node struct {
@@ -190,6 +191,9 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		}
 	case wire.KindFetch:
 		c.fetches++
+		if c.difference != nil && len(body) > 0 {
+			return wire.Frame(wire.KindDifference, c.difference)
+		}
 		body, _ := wire.EncodeAssignment(&wire.Assignment{Senders: c.senders, Duty: wire.Duty{Epoch: 1, Aggregators: c.order}, WindowMS: 10_000, Revision: c.revision, Next: c.next})
 		return wire.Frame(wire.KindAssignment, body)
 	case wire.KindTip:

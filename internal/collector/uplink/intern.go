@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"runtime"
+	"slices"
+	"strconv"
 	"sync"
 	"weak"
 
@@ -17,14 +19,32 @@ var assignments = internTable{entries: map[[sha256.Size]byte]weak.Pointer[wire.A
 type internTable struct {
 	mu      sync.Mutex
 	entries map[[sha256.Size]byte]weak.Pointer[wire.Assignment]
+	// building, by a key's first byte, has one member do the work, though all get their answers at once.
+	building [256]sync.Mutex
 }
 
 func (t *internTable) decode(body []byte) (*wire.Assignment, error) {
-	key := sha256.Sum256(body)
+	return t.intern(sha256.Sum256(body), func() (*wire.Assignment, error) { return wire.DecodeAssignment(body) })
+}
+
+// apply returns what the body of a KindDifference makes of an assignment. Its digests fix the result, whoever applies it.
+func (t *internTable) apply(body []byte, held *wire.Assignment, checkFacts bool) (*wire.Assignment, error) {
+	return t.intern(sha256.Sum256(strconv.AppendBool(slices.Clip(body), checkFacts)), func() (*wire.Assignment, error) {
+		difference, err := wire.DecodeDifference(body)
+		if err != nil {
+			return nil, err
+		}
+		return difference.Apply(held, checkFacts)
+	})
+}
+
+func (t *internTable) intern(key [sha256.Size]byte, build func() (*wire.Assignment, error)) (*wire.Assignment, error) {
+	t.building[key[0]].Lock()
+	defer t.building[key[0]].Unlock()
 	if a := t.share(key, nil); a != nil {
 		return a, nil
 	}
-	a, err := wire.DecodeAssignment(body)
+	a, err := build()
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 			u.onAssignment(l, assignment)
 		}
 		return err
+	case wire.KindDifference:
+		return u.onDifference(l, body)
 	case wire.KindFacts:
 		return u.onFacts(l, body)
 	case wire.KindAnchors:
@@ -133,9 +136,41 @@ func (u *Uplink) fetchIfStale(l *link) {
 		u.behind = time.Now()
 	}
 	if u.fetching == nil && u.outdatedBy(l.revision) {
-		u.fetching = l
-		l.send(fetchFrame)
+		u.fetch(l, held)
 	}
+}
+
+// fetch asks for the difference from an assignment, or for the whole if that is nil.
+func (u *Uplink) fetch(l *link, from *wire.Assignment) {
+	if u.fetching, u.fetchingFrom = l, from; from == nil {
+		l.send(fetchFrame)
+	} else {
+		l.send(from.Held().Frame())
+	}
+}
+
+// onDifference fetches the whole assignment if anything is wrong with the difference.
+func (u *Uplink) onDifference(l *link, body []byte) error {
+	u.mu.Lock()
+	asked, from := u.fetching == l, u.fetchingFrom
+	u.mu.Unlock()
+	if !asked {
+		return nil
+	} else if from == nil {
+		return errors.New("a difference came in place of the whole assignment")
+	}
+	a, err := assignments.apply(body, from, !u.config.NoFacts)
+	if err == nil {
+		u.onAssignment(l, a)
+		return nil
+	}
+	u.config.Logger.Info("fetching the whole assignment", "reason", err)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.fetching == l {
+		u.fetch(l, nil)
+	}
+	return nil
 }
 
 func (u *Uplink) outdatedBy(revision uint64) bool {
@@ -149,7 +184,7 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 	if u.fetching != l {
 		return
 	}
-	u.fetching = nil
+	u.fetching, u.fetchingFrom = nil, nil
 	l.send(pingFrame) // The read deadline stands until a Status lifts it.
 	if u.outdatedBy(a.Revision) {
 		u.behind = time.Time{}

@@ -61,22 +61,23 @@ type Uplink struct {
 	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed
 
-	mu        sync.Mutex // guards what follows, and every route and link; never held during I/O
-	routes    []*route   // in order of preference
-	duty      *wire.Duty // that gave the order
-	pending   []*pending // the reports on windows that are not final, oldest first
-	decided   int64
-	polling   int // windows between polls
-	faults    wire.ActiveFaults
-	faultsOf  int64     // the window that they cover, at least
-	stranded  time.Time // since when there has been no link
-	first     *route    // the one that is being dialled for a first link
-	round     time.Time // when a collector with no link tries again
-	failed    time.Time // when a route last did
-	staggered time.Time // no spare link is dialled before this
-	linkedAt  time.Time // when the last first link opened
-	fetching  *link     // the one link that has been asked for the assignment
-	behind    time.Time // since when every Status has named an older revision than ours
+	mu           sync.Mutex // guards what follows, and every route and link; never held during I/O
+	routes       []*route   // in order of preference
+	duty         *wire.Duty // that gave the order
+	pending      []*pending // the reports on windows that are not final, oldest first
+	decided      int64
+	polling      int // windows between polls
+	faults       wire.ActiveFaults
+	faultsOf     int64            // the window that they cover, at least
+	stranded     time.Time        // since when there has been no link
+	first        *route           // the one that is being dialled for a first link
+	round        time.Time        // when a collector with no link tries again
+	failed       time.Time        // when a route last did
+	staggered    time.Time        // no spare link is dialled before this
+	linkedAt     time.Time        // when the last first link opened
+	fetching     *link            // the one link that has been asked for the assignment
+	fetchingFrom *wire.Assignment // the one from which it was asked for a difference, if any
+	behind       time.Time        // since when every Status has named an older revision than ours
 }
 
 type pending struct {

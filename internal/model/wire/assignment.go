@@ -104,8 +104,10 @@ var (
 )
 
 // EncodeAssignment returns the body of a KindAssignment frame: compressed JSON.
-func EncodeAssignment(a *Assignment) ([]byte, error) {
-	text, err := json.Marshal(a)
+func EncodeAssignment(a *Assignment) ([]byte, error) { return compressJSON(a) }
+
+func compressJSON(value any) ([]byte, error) {
+	text, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
@@ -114,12 +116,14 @@ func EncodeAssignment(a *Assignment) ([]byte, error) {
 
 // DecodeAssignment reads the body of a KindAssignment frame. All members of a
 // committee get the same bytes.
-func DecodeAssignment(body []byte) (*Assignment, error) {
+func DecodeAssignment(body []byte) (*Assignment, error) { return decompressJSON[Assignment](body) }
+
+func decompressJSON[T Assignment | Difference](body []byte) (*T, error) {
 	text, err := decompressor.DecodeAll(body, nil)
 	if err != nil {
 		return nil, fmt.Errorf("assignment: %w", err)
 	}
-	var a Assignment
+	var a T
 	if err := json.Unmarshal(text, &a); err != nil {
 		return nil, fmt.Errorf("assignment: %w", err)
 	}

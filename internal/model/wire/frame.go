@@ -15,7 +15,8 @@ import (
 // The aggregator opens with a Status, or closes the connection if it cannot
 // serve yet. From then on:
 //
-//   - KindFetch is answered at once with KindAssignment.
+//   - KindFetch is answered at once with KindAssignment. One that has a Held as its body may get KindDifference
+//     instead. A collector that cannot apply that fetches again, with no body.
 //   - A KindReport that is not taken is answered at once with KindRefusal. One
 //     for a window that is already decided, or already reported, is dropped quietly.
 //   - KindReport and KindPing are answered with a Status after about StatusDelay, one

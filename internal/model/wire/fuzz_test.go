@@ -40,3 +40,28 @@ func FuzzDecodeWhy(f *testing.F) {
 		return len(w.Reasons) <= MaxReasons
 	})
 }
+
+func FuzzDecodeHeld(f *testing.F) {
+	f.Add(Held{Revision: 7, Duties: [2]HeldDuty{{1, 2}}}.Frame()[HeaderSize:])
+	fuzzFrames(f, DecodeHeld, func(Held) bool { return true })
+}
+
+func FuzzDifference(f *testing.F) {
+	f.Add([]byte(`{"changes":[{"was":1,"retired":[0],"added":[{"line":"c"}],"amended":{"0":{"address":"y"},"-1":{},"9":{}}}]}`))
+	f.Add([]byte(`{"rest":{"next":{}},"changes":[null,{"was":1,"retired":[5,-1],"keeps_nodes":true}]}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		d, err := DecodeDifference(compressor.EncodeAll(text, nil))
+		if err != nil {
+			return
+		}
+		held := &Assignment{Duty: Duty{Epoch: 1, Lines: []string{"a", "b"}, Addresses: []string{"x", ""}}}
+		want := Duty{Lines: []string{"b", "c"}, Addresses: []string{"y", ""}}
+		if change := d.Changes[0]; change != nil {
+			change.Names, change.Facts = want.NamesDigest(), want.FactsDigest()
+		}
+		got, err := d.Apply(held, true)
+		if err == nil && d.Changes[0] != nil && (!slices.Equal(got.Lines, want.Lines) || !slices.Equal(got.Addresses, want.Addresses)) {
+			t.Fatalf("%+v passed for %+v", got, want)
+		}
+	})
+}
