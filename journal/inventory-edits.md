@@ -93,7 +93,17 @@ So most of the cost was the simulation's. A committee's members share one copy o
 The last two rows' totals are too close for single runs to tell apart. The median latency was 93 to 95 ms in all three, and the worst 102, 99 and 210 ms.
 
 At ten times that size, with `--aggregator-cores 3 --pin --windows 10` on a quiet machine, the edit had taken windows from 0.12 s to between 1.0 and 2.4 s for half a minute.
-The aggregators had gone from 11 to 34 core-seconds a window. The small run shows no such delay, and the large one has not been repeated.
+The aggregators had gone from 11 to 34 core-seconds a window. The small run shows no such delay.
+
+So the large one was repeated on an idle machine of 32 cores, with 7 windows, three times before and after in turn. The first row ran earlier, with 10 windows.
+
+| | each run's worst window, ms | aggregators' core-seconds a window |
+| --- | --- | --- |
+| No edits, on the build before them | 166, 144, 144 | 11.2, 10.4, 10.8 |
+| Edits, with whole lists | 1,722, 3,076, 1,411 | 38.5, 41.2, 31.6 |
+| Edits, with both changes | 138, 179, 164 | 10.4, 11.4, 10.7 |
+
+That run does not separate the two changes, and the profile says that the simulator's gave most. It has 12,000 collectors, and not the 120,000 of a real fleet of that size.
 
 ## Wrong guesses
 
