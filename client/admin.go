@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -219,6 +220,24 @@ func (c *Client) Progress(ctx context.Context) (ChangeProgress, error) {
 // StagedChange returns the change that was staged as an epoch. It fails with ErrNotFound if there is none, or if it has expired.
 func (c *Client) StagedChange(ctx context.Context, epoch uint64) (StagedChange, error) {
 	return decode[StagedChange](c.read(ctx, fmt.Sprint("/v1/changes/", epoch), adminPatience))
+}
+
+// Finished reports whether the changes that were under way at one progress are done at a later one.
+// Unlike [ChangeProgress.Done], it does not wait for the moves that later edits keep calling for.
+func (c *Client) Finished(ctx context.Context, then, now ChangeProgress) (bool, error) {
+	asked := max(then.Epoch, then.Staged)
+	if now.Done || now.Epoch < asked {
+		return now.Done, nil
+	}
+	// A move that was staged as the last step completes all that was asked before it, whatever edits it has taken since.
+	move, err := c.StagedChange(ctx, now.Epoch)
+	if err == nil && move.Move >= asked {
+		move, err = c.StagedChange(ctx, move.Move)
+	}
+	if errors.Is(err, ErrNotFound) { // It has expired, or a restore has taken it. A later move will tell.
+		return false, nil
+	}
+	return err == nil && move.Move == 0 && !move.Unfinished && now.LastWindow >= move.LearntWindow, err
 }
 
 // Committees yields the committees that have lines.

@@ -32,7 +32,7 @@
 | 2107003, 2107007 | `not-held` | After an edit and an outage, a JSON reporter's backlog was refused for naming the old list. Seed 2107008 had one needlessly blind line, which we put down to the same cause without proof. | Fixed: `TestAJSONBacklogFromBeforeAnEditIsTaken`. All three seeds then passed. |
 | 2109012 | `paged` | After a restore and a silence, an incident with one clear fault left had no ticket for over a minute. It had been confirmed since the restore, and that was forgotten. | Fixed: `TestARestoredIncidentStaysConfirmedAsItsLinesMend` |
 | 2112011 | `confirmed` | With regions and committees of five, a rotation left 58% of members in place, and some committees whole. Each draw had only two or three seats of a region. | Fixed: 21% stay. `TestARotationRedrawsSmallCommitteesInRegions` |
-| 2120018, 2120025, 2120030, 2120035 | `finishes` | Lines that keep getting other places call for one move after another. So the cluster never says `done`, long after the seats have changed. | Open: `TestKnownIssueNoChangeIsDoneWhileLinesKeepGettingOtherPlaces` |
+| 2120018, 2120025, 2120030, 2120035 | `finishes` | Lines that keep getting other places call for one move after another. So the cluster never says `done`, long after the seats have changed. | Fixed: a wait ends with the first move that was staged as a last step. `done` still means that nothing is under way. `TestAChangeIsDoneWhileLinesKeepGettingOtherPlaces` |
 
 Two things were left. A new line can follow a stray line of its port to another committee of the region, until the next move. With every disk's sync at 0.45 s, an edit once got a 503 that blamed a lost majority, and its repeat was taken.
 
@@ -59,7 +59,7 @@ All are of `audit simulate`, on four cores of a crowded machine.
 | 653184d | `--seed 2100001 --hours 20` | 21.9 | 1,293 | 2100001, 2100007 |
 | f8e0e3c | `--seed 2110001 --hours 10` | 10.8 | 590 | Two broke `whole-ports`, which then allowed only 4 minutes. |
 | af6b680 | `--seed 2112001 --hours 5 --each 15m --with edits --acts site,region,site,safe-stops,replace` | 5.9 | 477 | 2112011. No window was deferred. |
-| 7b45ffd | `--seed 2120001 --hours 20 --with regions,sites,edits` | 21.9 | 1,162 | Six of 40: four by the open bug, and 2120011 and 2120027 by the audit's own errors. |
+| 7b45ffd | `--seed 2120001 --hours 20 --with regions,sites,edits` | 21.9 | 1,162 | Six of 40: four by the bug in `finishes`, and 2120011 and 2120027 by the audit's own errors. |
 
 About 45 more hours ran while the rules were being written. All seven broken builds that are hunted in simulated time were caught.
 

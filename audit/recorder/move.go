@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -128,11 +129,17 @@ func (m mover) stage(ctx context.Context, request client.ChangeRequest) error {
 	return err
 }
 
-// finish waits until the cluster says that nothing remains to be done. From then on every committee must show the outcome.
+// finish waits until the cluster says that what was asked so far is done. From then on every committee must show the outcome.
 func (m mover) finish(ctx context.Context, kind record.Kind, began record.Time, outcome func(members []string) bool) error {
+	var first *client.ChangeProgress
 	if err := m.seeThrough(ctx, m.cluster, string(kind), func() bool {
 		progress, err := m.cluster.Progress(ctx)
-		return err == nil && progress.Done
+		if err != nil {
+			return false
+		}
+		first = cmp.Or(first, &progress)
+		done, err := m.cluster.Finished(ctx, *first, progress)
+		return err == nil && done
 	}); err != nil {
 		return err
 	}

@@ -170,7 +170,7 @@ func (c changesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err == nil && c.Wait {
-		err = awaitChanges(ctx, cluster, func(p client.ChangeProgress) (bool, error) { return p.Done, nil })
+		err = awaitChangesUnderWay(ctx, cluster)
 	}
 	if err != nil {
 		return err

@@ -16,13 +16,15 @@ import (
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
+const laterChange = "This change has taken effect. A later one is under way."
+
 // awaitOwnChange waits for the change that was staged as an epoch, and fails if something else ended it.
 func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.ChangeRequest, plan client.ChangePlan) error {
 	trail := changeTrail{cluster: cluster, own: plan.Epoch, cancellable: !request.Cancel && !request.Force}
 	err := awaitChanges(ctx, cluster, func(p client.ChangeProgress) (bool, error) {
 		done, err := trail.follow(ctx, p)
 		if done = done && p.LastWindow >= trail.seen[0].LearntWindow; done && !p.Done {
-			fmt.Fprintln(os.Stderr, "This change has taken effect. A later one is under way.")
+			fmt.Fprintln(os.Stderr, laterChange)
 		}
 		return done, err
 	})
@@ -33,6 +35,19 @@ func awaitOwnChange(ctx context.Context, cluster *client.Client, request client.
 		return err
 	}
 	return checkLinesStand(ctx, cluster, request.Lines, plan)
+}
+
+// awaitChangesUnderWay waits for whatever has been asked so far.
+func awaitChangesUnderWay(ctx context.Context, cluster *client.Client) error {
+	var first *client.ChangeProgress
+	return awaitChanges(ctx, cluster, func(p client.ChangeProgress) (bool, error) {
+		first = cmp.Or(first, &p)
+		done, err := cluster.Finished(ctx, *first, p)
+		if done && !p.Done {
+			fmt.Fprintln(os.Stderr, laterChange)
+		}
+		return done, err
+	})
 }
 
 // checkLinesStand fails if a line that a change altered is not as its file says. Any other is a later change's affair.
@@ -110,9 +125,12 @@ func (t *changeTrail) doneBy(epoch uint64) bool {
 	if len(t.seen) > 0 && t.seen[0].Move != 0 { // Every later epoch has its lines.
 		return epoch >= t.own
 	}
-	return slices.ContainsFunc(t.seen, func(c client.StagedChange) bool {
-		return c.Epoch == epoch && cmp.Or(c.Move, c.Epoch) >= t.own && !c.Unfinished
-	})
+	if epoch < t.own || epoch-t.own >= uint64(len(t.seen)) {
+		return false
+	}
+	// What counts is the move as it was staged. The steps that edits have added since are a later change's.
+	move := cmp.Or(t.seen[epoch-t.own].Move, epoch)
+	return move >= t.own && !t.seen[move-t.own].Unfinished
 }
 
 // rewind forgets the epochs that a restore has undone. Other changes may have their numbers by now.

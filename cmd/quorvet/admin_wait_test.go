@@ -96,6 +96,19 @@ func TestAWaitIsNotEndedByAnEditThatOvertakesItsMove(t *testing.T) {
 	}
 }
 
+// Epoch 3 is the change's last step. An edit that calls for a further move comes during its warm-up.
+func TestAWaitEndsThoughAnEditCallsForAnotherMove(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	stage(c, client.StagedChange{Epoch: 2, After: 1, Unfinished: true}, client.StagedChange{Epoch: 3, After: 2},
+		client.StagedChange{Epoch: 4, After: 1, Move: 2, Unfinished: true}, client.StagedChange{Epoch: 5, After: 2, Move: 3, Unfinished: true})
+	trail := changeTrail{cluster: c.Client(identity.Operator), own: 2, cancellable: true}
+	for _, progress := range []client.ChangeProgress{{Epoch: 2, Staged: 3}, {Epoch: 4, Staged: 5}, {Epoch: 5}} {
+		if done, err := trail.follow(t.Context(), progress); done != (progress.Epoch == 5) || err != nil {
+			t.Errorf("in epoch %d, got %v, %v", progress.Epoch, done, err)
+		}
+	}
+}
+
 func TestAWaitFailsIfALaterChangeDroppedItsNewCollector(t *testing.T) {
 	for refusal, dropped := range map[string]bool{`collector "new" is not enrolled, or is already leaving`: true, "too few collectors would be left": false} {
 		c := apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(api http.Handler) http.Handler {
