@@ -24,7 +24,8 @@ A real collector of 39 MB read eight million empty points in 0.3 s, and peaked a
 | Teach the test a third kind | A series would change kind with its sender's setting, and lose its baseline. |
 | Add them up in the feed | Chosen. The totals are not saved, so a collector's restart looks like a counter's. |
 
-A point that is no newer than the last is dropped, so a retry counts once. A gap of up to eight points is filled at the lower of the rates around it.
+A series remembers the times of its newest eight points, so a retry counts once. A gap of up to eight points is filled at the lower of the rates around it.
+Without start times, a long spacing is a gap or a slower sender, whichever changes the rate less. That guess can be wrong if the rate changes by about a third or more in the same poll.
 The deltas of a sum that falls give no level, so they are rejected from its first fall.
 
 An SDK omits a delta counter to which nothing was added. It sends the very same when the program no longer polls that interface.
@@ -52,7 +53,7 @@ A clean restart of all collectors during the faults changed no verdict. Killing 
 Numbers and enums in either form, hex trace ids, nulls and unknown fields were taken. A wrong token, bad gzip, 200 MiB in gzip and deep nesting were each refused within 0.3 s.
 Python's client, which sends all before it reads, got a reset connection for 17 MiB, and so saw no status.
 
-In simulated time, the same counts went to a collector as cumulative sums and as deltas. These differed, and are known issues:
+In simulated time, the same counts went to a collector as cumulative sums and as deltas. These differed. The first two are fixed, and the others are known issues:
 
 | event | cumulative | delta |
 | --- | --- | --- |
@@ -61,7 +62,13 @@ In simulated time, the same counts went to a collector as cumulative sums and as
 | One request is dated an hour ahead | Blind for 1 window | Blind for 7 |
 | The collector restarts, and the sum's name suggests nothing | Never blind | Blind for 1, or 3 after two restarts in a row |
 
-Adding an overtaken delta to the next total would keep its errors, but could make a rise in traffic out of a backlog. That was not tried.
+| option for an overtaken delta | outcome |
+| --- | --- |
+| Add what it has beyond the fill to the next total | The 6,000 errors still gave no alert, since the test forgives one odd poll. |
+| Spread that over two polls | They alerted for one window, as a cumulative sum does. But three late polls of usual traffic hid an outage for 3 windows. |
+| The same, only if it is within a tenth of the fill or over twice the usual rate | Chosen. The outage alerts as with a cumulative sum. Other points are rejected in the partial success. |
+
+A retry from before the newest eight points cannot be told from a late point, so it is reported as rejected too.
 
 A run of `FuzzOTLPJSON` once failed just as its 20 s ended, and only its last three lines were kept. A run of 560,000 inputs found nothing.
 The likely cause is [a race in Go's fuzzer](https://go.dev/issue/75804), which can report its own deadline as a failure. A count, as in `-fuzztime 500000x`, sets no deadline.

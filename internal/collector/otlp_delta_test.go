@@ -121,10 +121,11 @@ func TestLostDeltasAreNoDropInTraffic(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLostDeltasWithoutStartTimesLookLikeADropInTraffic(t *testing.T) {
+func TestLostDeltasWithoutStartTimesAreNoDropInTraffic(t *testing.T) {
 	t.Parallel()
-	alerting := loseEveryOther(t, true)
-	knownbug.Shows(t, alerting > 0, "healthy lines alerted %d times", alerting)
+	if alerting := loseEveryOther(t, true); alerting > 0 {
+		t.Errorf("healthy lines alerted %d times", alerting)
+	}
 }
 
 // byTemporality plays one story with cumulative sums, and then with deltas.
@@ -139,24 +140,74 @@ func byTemporality(t *testing.T, name string, story func(*sumSender) int) (cumul
 	return cumulative, delta
 }
 
-func TestKnownIssueErrorsInOvertakenDeltasAreLost(t *testing.T) {
+func TestErrorsInOvertakenDeltasAlert(t *testing.T) {
 	t.Parallel()
-	cumulative, delta := byTemporality(t, "if.in.errors", func(s *sumSender) int {
-		s.count = onlyOnL2(0)
-		s.run(100)
-		s.count = onlyOnL2(2000)
-		held := []string{s.next(), s.next(), s.next()}
-		s.count = onlyOnL2(0)
-		s.run(1)
-		s.deliver(held...)
-		s.run(20)
-		alerting, _ := s.troubled(0)
-		return alerting
-	})
-	if cumulative == 0 {
-		t.Fatal("the burst did not alert as a cumulative sum")
+	for _, noStart := range []bool{false, true} {
+		cumulative, delta := byTemporality(t, "if.in.errors", func(s *sumSender) int {
+			s.noStart, s.count = noStart, onlyOnL2(0)
+			s.run(100)
+			s.count = onlyOnL2(2000)
+			held := []string{s.next(), s.next(), s.next()}
+			s.count = onlyOnL2(0)
+			s.run(1)
+			s.deliver(held...)
+			s.run(20)
+			s.wantLast(nil, nil)
+			alerting, _ := s.troubled(0)
+			return alerting
+		})
+		if cumulative == 0 || delta != cumulative {
+			t.Errorf("noStart %t: 6,000 errors alerted in %d windows as deltas, and in %d as a cumulative sum", noStart, delta, cumulative)
+		}
 	}
-	knownbug.Shows(t, delta == 0, "6,000 errors alerted in %d windows", delta)
+}
+
+func TestABacklogOfDeltasIsNoChangeInTraffic(t *testing.T) {
+	t.Parallel()
+	for _, noStart := range []bool{false, true} {
+		for _, noise := range []int{20_000, 400_000} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSumSender(t, "", "rx.bytes")
+				s.noStart, s.count = noStart, func(int) int { return 1_000_000 + s.noise.IntN(noise) }
+				s.run(100)
+				for _, backlog := range []int{1, 3, 7, 12} {
+					before := len(s.sent())
+					var held []string
+					for range backlog {
+						held = append(held, s.next())
+					}
+					s.run(1)
+					s.deliver(slices.Concat(held, held)...)
+					s.run(20)
+					if alerting, _ := s.troubled(before); alerting > 0 {
+						t.Errorf("noStart %t, noise %d: a backlog of %d alerted %d times", noStart, noise, backlog, alerting)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestABacklogOfDeltasHidesNoOutage(t *testing.T) {
+	t.Parallel()
+	for _, noStart := range []bool{false, true} {
+		for _, overtakers := range []int{1, 3} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSumSender(t, "", "rx.bytes")
+				s.noStart = noStart
+				s.run(100)
+				steady, held := s.count, []string{s.next(), s.next(), s.next()}
+				s.count = func(line int) int { return steady(line) - onlyOnL2(900_000)(line) }
+				s.run(overtakers)
+				s.deliver(held...)
+				for polls := overtakers + 1; polls < 15; polls++ {
+					if s.run(1); polls > 2 { // A cumulative sum alerts from then too.
+						s.wantLast([]uint32{2}, nil)
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestKnownIssueDeltasAreBrieflyBlindAfterARestartOrAWrongDate(t *testing.T) {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -9,10 +10,16 @@ import (
 // so that the test sees the same running total as from a cumulative sum, whatever a profile or the config declares.
 
 const (
-	// maxTotals bounds their memory, to some 50 MiB. Past it all start again from zero, as counters may.
+	// maxTotals bounds their memory, to some 130 MiB. Past it all start again from zero, as counters may.
 	maxTotals = 1 << 19
 	// longestGap is the most missing points that are made up for. The test takes no rate across more.
 	longestGap = 8
+	// remembered is how many of its newest points a total can tell from their retries.
+	remembered = 8
+	// usualPoints is about how many points a usual rate follows.
+	usualPoints = 16
+	// noGap stands for a fill where no point is missing, or too many are.
+	noGap = -1
 	// rewindAfter is how long a total waits for points newer than its newest, before it follows a clock that was set back.
 	rewindAfter = time.Minute
 	// largestTotal is that up to which a float64 counts ones.
@@ -21,11 +28,16 @@ const (
 
 // A total is the sum of a series' deltas.
 type total struct {
-	sum   float64
-	end   int64     // of the newest point
-	rate  float64   // of that point, by the nanosecond
-	moved time.Time // when it arrived
-	level bool      // the series is not monotonic, and has fallen
+	sum    float64
+	ends   [remembered]int64   // of the newest points that were counted, newest first
+	fills  [remembered]float64 // the rate at which the gap before each was made up for, or noGap
+	length int64               // of the newest point, or 0 if unknown
+	rate   float64             // of that point, by the nanosecond
+	usual  float64             // a running mean of the rates
+	moved  time.Time           // when it arrived
+	late   float64             // the part of sum that overtaken points have added since
+	peak   float64             // the largest of them
+	level  bool                // the series is not monotonic, and has fallen
 }
 
 // totals are kept by a series' names and labels, so they outlast the catalogue and do not depend on the attributes' order.
@@ -51,33 +63,99 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 		p.reject(Malformed, m, "deltas do not give the level of a sum that falls: send it as cumulative")
 	case pt.end == 0:
 		p.reject(Malformed, m, "a delta needs its time")
-	case t.add(pt, p.arrived):
+	case slices.Contains(t.ends[:], pt.end):
+		p.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q has a delta that was counted before", m.name) })
+	case pt.end > t.ends[0]:
+		p.add(s, time.Unix(0, pt.end), t.add(pt, p.arrived), "")
+	case t.addOvertaken(pt): // The test sees it with the next two points.
+	case t.ends[0]-pt.end > int64(rewindAfter) && p.arrived.Sub(t.moved) > rewindAfter:
+		*t = total{sum: t.sum, moved: p.arrived}
+		t.remember(0, pt.end, noGap)
 		p.add(s, time.Unix(0, pt.end), t.sum, "")
 	default:
-		p.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q has a delta that is no newer than the last", m.name) })
+		p.reject(Ignored, m, "a delta came after newer ones, and cannot be counted now: send them in order, or as a cumulative sum")
 	}
 }
 
-// add reports whether a point is new. One that is sent again must not count twice.
-func (t *total) add(pt otlpPoint, now time.Time) bool {
-	if pt.end <= t.end {
-		setBack := t.end-pt.end > int64(rewindAfter) && now.Sub(t.moved) > rewindAfter
-		if setBack {
-			t.end, t.rate, t.moved = pt.end, 0, now
-		}
-		return setBack
-	}
-	var rate float64
-	if length := pt.end - pt.start; pt.start > 0 && length > 0 && pt.value > 0 {
+// remember puts a point in its place, and forgets the oldest.
+func (t *total) remember(i int, end int64, fill float64) {
+	copy(t.ends[i+1:], t.ends[i:])
+	copy(t.fills[i+1:], t.fills[i:])
+	t.ends[i], t.fills[i] = end, fill
+}
+
+// add counts a point that is newer than all others, and returns the total to test.
+func (t *total) add(pt otlpPoint, now time.Time) float64 {
+	since := pt.end - t.ends[0]
+	length, gap := t.measure(pt, since)
+	rate, fill := 0.0, float64(noGap)
+	if length > 0 && pt.value > 0 {
 		rate = pt.value / float64(length)
-		// A lost write must not look like a drop in traffic. The lower of the rates around it does not multiply a burst of errors.
-		if gap := pt.start - t.end; gap > 0 && gap/longestGap <= length {
-			t.sum += min(rate, t.rate) * float64(gap)
+	}
+	// A lost write must not look like a drop in traffic. The lower of the rates around it does not multiply a burst of errors.
+	if gap {
+		fill = min(rate, t.rate)
+		t.sum += fill * float64(since-length)
+	}
+	if t.sum += pt.value; pt.value < 0 || !(t.sum <= largestTotal) { // An SDK sends a negative delta when the device's counter restarts.
+		t.sum, t.late, rate, fill = 0, 0, 0, noGap
+	}
+	if t.usual += (rate - t.usual) / usualPoints; t.length == 0 {
+		t.usual = rate
+	}
+	// The test forgives one odd poll. So overtaken points raise this one only to a count that the series really had, and the rest waits for the next.
+	// Errors that lasted then show in two polls, and a backlog of usual traffic in one at most.
+	waiting := max(t.late-max(t.peak-pt.value, 0), 0)
+	t.length, t.rate, t.moved, t.late, t.peak = length, rate, now, 0, 0
+	t.remember(0, pt.end, fill)
+	return t.sum - waiting
+}
+
+// measure returns for how long a new point counted, and whether a few points may be missing before it.
+func (t *total) measure(pt otlpPoint, since int64) (length int64, gap bool) {
+	switch length = pt.length(); {
+	case t.ends[0] == 0:
+		return length, false
+	case length > 0:
+		return length, since > length && (since-length)/longestGap <= length
+	case since-t.length < t.length/2:
+		return since, false
+	}
+	// With no start time, either points are missing or the sender has slowed down. Take whichever changes the rate by the smaller ratio.
+	length = since
+	if t.rate > 0 && pt.value > 0 && pt.value/float64(t.length)*pt.value/float64(since) < t.rate*t.rate {
+		length = t.length
+	}
+	return length, (since-t.length)/longestGap <= t.length
+}
+
+// addOvertaken counts what a point has beyond what was made up for it. It reports whether it could.
+func (t *total) addOvertaken(pt otlpPoint) bool {
+	i := slices.IndexFunc(t.ends[:], func(end int64) bool { return end < pt.end })
+	if i < 1 || t.fills[i-1] == noGap || pt.value < 0 {
+		return false
+	}
+	fill, length, untilNext := t.fills[i-1], pt.length(), t.ends[i-1]-pt.end
+	if length == 0 {
+		length = min(t.length, pt.end-t.ends[i])
+		if i == 1 && untilNext < t.length { // The newest point was shorter than it seemed.
+			t.length, t.rate = untilNext, t.rate*float64(t.length)/float64(untilNext)
 		}
 	}
-	if t.sum += pt.value; pt.value < 0 || t.sum > largestTotal { // An SDK sends a negative delta when the device's counter restarts.
-		t.sum, rate = 0, 0
+	extra := max(pt.value-fill*float64(length), 0) // A total that fell would look like a restart.
+	// A usual count that is well above the fill came before a fall. Added now, it would hide that fall.
+	if extra > pt.value/10 && pt.value <= 2*t.usual*float64(length) {
+		return false
 	}
-	t.end, t.rate, t.moved = pt.end, rate, now
+	t.sum, t.late, t.peak = t.sum+extra, t.late+extra, max(t.peak, pt.value)
+	t.remember(i, pt.end, fill)
 	return true
+}
+
+// length is 0 if the point has no usable start time.
+func (pt *otlpPoint) length() int64 {
+	if pt.start == 0 {
+		return 0
+	}
+	return max(pt.end-pt.start, 0)
 }

@@ -117,6 +117,11 @@ func TestOTLPStatuses(t *testing.T) {
 	}
 }
 
+func deltaText(start, end, value int64) []byte {
+	return otlpText(fmt.Sprintf(`{"name":"d","sum":{"aggregationTemporality":1,"isMonotonic":true,
+		"dataPoints":[{"startTimeUnixNano":%d,"timeUnixNano":%d,"asInt":%d}]}}`, start, end, value))
+}
+
 func TestDeltasBecomeATotal(t *testing.T) {
 	type point struct{ end, value int64 } // Each is of 40 s, and arrives 40 s after the one before.
 	for name, c := range map[string]struct {
@@ -133,8 +138,7 @@ func TestDeltasBecomeATotal(t *testing.T) {
 			var sink recorder
 			b := newBatch(&sink)
 			for _, p := range c.points {
-				must.Get(parseOTLPJSON(otlpText(fmt.Sprintf(`{"name":"d","sum":{"aggregationTemporality":1,"isMonotonic":true,
-					"dataPoints":[{"startTimeUnixNano":%d,"timeUnixNano":%d,"asInt":%d}]}}`, (p.end-1)*40e9, p.end*40e9, p.value)), b))
+				must.Get(parseOTLPJSON(deltaText((p.end-1)*40e9, p.end*40e9, p.value), b))
 				must.Get(b.finish())
 				b.catalogue = catalogue{naming: b.naming} // Totals must outlast it.
 				time.Sleep(40 * time.Second)
@@ -147,6 +151,42 @@ func TestDeltasBecomeATotal(t *testing.T) {
 				t.Errorf("%s: got %s, want %s", name, got, c.totals)
 			}
 		})
+	}
+}
+
+func TestEachDeltaCountsOnceOrIsRejected(t *testing.T) {
+	type point struct{ start, end, value int64 } // in seconds
+	var long []point
+	for i := range int64(remembered) {
+		long = append(long, point{4 + i, 5 + i, 10})
+	}
+	for name, c := range map[string]struct {
+		points   []point // after two of 10, which end at 2 and 3
+		total    string
+		rejected int
+	}{
+		"a burst, overtaken and repeated": {[]point{{5, 6, 10}, {4, 5, 500}, {3, 4, 300}, {4, 5, 500}, {6, 7, 10}, {3, 4, 300}, {7, 8, 10}}, "850", 0},
+		"every other is overtaken":        {[]point{{4, 5, 0}, {3, 4, 70}, {6, 7, 0}, {5, 6, 70}, {7, 8, 0}}, "160", 0},
+		"usual traffic before a fall":     {[]point{{4, 5, 0}, {3, 4, 10}, {5, 6, 0}}, "20", 1},
+		"less than was made up":           {[]point{{4, 5, 10}, {3, 4, 0}, {5, 6, 0}}, "40", 0},
+		"every other is lost":             {[]point{{4, 5, 10}, {6, 7, 10}}, "60", 0},
+		"the sender slows down":           {[]point{{3, 5, 20}, {5, 7, 20}, {7, 9, 10}}, "70", 0},
+		"the sender speeds up again":      {[]point{{3, 6, 30}, {6, 7, 10}, {8, 9, 10}}, "80", 0},
+		"older than the first":            {[]point{{0, 1, 500}, {3, 4, 10}}, "30", 1},
+		"in too long a gap":               {[]point{{20, 21, 10}, {3, 4, 500}, {21, 22, 10}}, "40", 1},
+		"older than is remembered":        {append(long, point{3, 4, 500}, point{2, 3, 10}, point{12, 13, 10}), "120", 2},
+	} {
+		for _, startUnit := range []int64{1e9, 0} {
+			var sink recorder
+			b, rejected := newBatch(&sink), 0
+			for _, p := range append([]point{{1, 2, 10}, {2, 3, 10}}, c.points...) {
+				rejected += must.Get(parseOTLPJSON(deltaText(p.start*startUnit, p.end*1e9, p.value), b)).n
+				must.Get(b.finish())
+			}
+			if got := strings.Fields(sink.samples[len(sink.samples)-1])[2]; got != c.total || rejected != c.rejected {
+				t.Errorf("%s, start times %t: got %s with %d rejected, want %s with %d", name, startUnit > 0, got, rejected, c.total, c.rejected)
+			}
+		}
 	}
 }
 
