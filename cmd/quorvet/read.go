@@ -16,6 +16,7 @@ type readerCommands struct {
 	Activity  activityCommand  `cmd:"" help:"List what people have done, newest first."`
 	Silences  silencesCommand  `cmd:"" help:"List silences."`
 	History   historyCommand   `cmd:"" help:"Show when a line was alerting or blind; by default, over a day."`
+	Report    reportCommand    `cmd:"" help:"Sum the healthy, faulty, unmeasured and silenced time of places or lines; by default, over a day."`
 	Evidence  evidenceCommand  `cmd:"" help:"Show what each of a line's collectors said."`
 	Status    statusCommand    `cmd:"" help:"Show the cluster's health."`
 	Verify    verifyCommand    `cmd:"" help:"Walk the chain of windows on every replica, and report any difference."`

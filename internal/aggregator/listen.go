@@ -98,7 +98,7 @@ func (s *Server) readersHandler() http.Handler {
 			fmt.Fprintln(w, "ready")
 		}
 	})
-	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, InContact: s.contact.within, Started: time.Now(), Logger: s.Logger}))
+	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, InContact: s.contact.within, Yield: s.yield, Started: time.Now(), Logger: s.Logger}))
 	return mux
 }
 

@@ -157,6 +157,7 @@ func open(config Config) (*Server, error) {
 	s.wireKeeping()
 	s.wireRevocations()
 	s.wireReasons()
+	s.wireSpells()
 	s.wireIncidents()
 	s.wireAdmin()
 	s.wireAnchors()

@@ -57,6 +57,7 @@ func run(ctx context.Context, p past) error {
 	return errors.Join(
 		timed("four empty replicas fetch the history", c.StartAll, ready),
 		timed("the outage is deferred", func() error { return catchUp(ctx, c) }),
+		timed("a report, while spells are being made", reportOn(c, first, "region")),
 		timed("one replica restarts", func() error { return c.Restart(3) }, ready),
 		timed("an emptied replica catches up", func() error {
 			c.Aggregator(4).Kill()
@@ -68,11 +69,19 @@ func run(ctx context.Context, p past) error {
 			verify.Stdout, verify.Stderr = os.Stdout, os.Stderr
 			return verify.Run()
 		}),
+		timed("a report by region", reportOn(c, first, "region")),
+		timed("a report by line", reportOn(c, first, "line")),
 		func() error {
 			_, err := fmt.Printf("most memory held by an aggregator: %d MiB\n", c.Usage().PeakMemory>>20)
 			return err
 		}(),
 	)
+}
+
+// reportOn returns the step that reports on the first 30 days.
+func reportOn(c *cluster.Cluster, first int64, by string) func() error {
+	from := c.Schedule.Start(first)
+	return c.Command("report", c.Dir, "--from", from.Format(time.RFC3339), "--to", from.AddDate(0, 0, 30).Format(time.RFC3339), "--by", by, "--csv").Run
 }
 
 func timed(what string, steps ...func() error) error {

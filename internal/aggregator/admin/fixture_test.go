@@ -105,6 +105,7 @@ func (f fixture) check(t *testing.T, data string, commands [][]byte) (agreed []s
 
 	must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.TrackFaults{}))))))
 	f.checkFaults(t, store)
+	checkReport(t, store)
 	for !must.Get(store.Migrated()) {
 		must.Get(state.Outcome(must.Get(log.Propose(ctx, must.Get(state.Encode(&state.MigrateBaselines{}))))))
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	// InContact reports whether this replica has lacked nothing committed at some
 	// moment within a limit. If nil, it is taken to.
 	InContact func(limit time.Duration) bool
+	// Yield waits while a window needs the processor. It may be nil.
+	Yield func(context.Context) error
 	// Started is when the aggregator did.
 	Started time.Time
 	Logger  *slog.Logger
@@ -80,7 +82,9 @@ type server struct {
 	// history lets one walk through old windows run at a time, so that such
 	// walks leave the other cores to the window being decided.
 	history chan struct{}
-	probes  singleflight.Group
+	// reporting does the same for reports, which take too long to share that turn.
+	reporting chan struct{}
+	probes    singleflight.Group
 }
 
 // New returns the handler of the API and the console. Long polls end when
@@ -89,7 +93,10 @@ func New(config Config) http.Handler {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &server{Config: config, history: make(chan struct{}, 1)}
+	if config.Yield == nil {
+		config.Yield = context.Context.Err
+	}
+	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, r := range s.routes() {
@@ -110,9 +117,13 @@ func New(config Config) http.Handler {
 
 // readingHistory runs a long read when its turn comes.
 func readingHistory[T any](ctx context.Context, s *server, read func() (T, error)) (T, error) {
+	return inTurn(ctx, s.history, read)
+}
+
+func inTurn[T any](ctx context.Context, turn chan struct{}, read func() (T, error)) (T, error) {
 	select {
-	case s.history <- struct{}{}:
-		defer func() { <-s.history }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 		return read()
 	case <-ctx.Done():
 		var none T

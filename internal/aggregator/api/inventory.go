@@ -1,10 +1,10 @@
 package api
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -32,11 +32,11 @@ func (s *server) editInventory(c *call) (any, error) {
 func (s *server) inventory(c *call) (any, error) {
 	head := s.Store.Head()
 	found := selectLines(c, head.Newest().Inventory, head.Facts)
-	format, limit := choice(c, "format", c.query.Get("format"), "json", "csv"), c.limit()
+	asCSV, limit := c.wantsCSV(), c.limit()
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	if format == "csv" || format == "" && strings.Contains(c.Header.Get("Accept"), "text/csv") {
+	if asCSV {
 		return found, nil
 	}
 	if found.to-found.from <= maxPage {
@@ -131,23 +131,10 @@ func publicLabels(known facts.Line) map[string]string {
 }
 
 func (s selection) send(w http.ResponseWriter) {
-	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	allow(w, partTimeout)
-	_ = http.NewResponseController(w).Flush() // A search may be slow to find its first line.
-	out := bufio.NewWriterSize(patientWriter{w}, 64<<10)
-	err := placement.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
-		for line := s.from; line < s.to && (!s.has(line) || yield(line)); line++ {
-		}
+	sendCSV(w, func(out io.Writer) error {
+		return placement.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
+			for line := s.from; line < s.to && (!s.has(line) || yield(line)); line++ {
+			}
+		})
 	})
-	if cmp.Or(err, out.Flush()) != nil {
-		panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
-	}
-}
-
-// A patientWriter gives each part of a long answer its own deadline.
-type patientWriter struct{ http.ResponseWriter }
-
-func (w patientWriter) Write(p []byte) (int, error) {
-	allow(w.ResponseWriter, partTimeout)
-	return w.ResponseWriter.Write(p)
 }

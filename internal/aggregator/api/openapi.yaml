@@ -230,6 +230,30 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Glance'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/report:
+    get:
+      operationId: timeReport
+      tags: [reader]
+      summary: The healthy, faulty, unmeasured and silenced time of places or lines, with the most faulty time first.
+      description: "By default the period ends with the latest window, and lasts a day. JSON has only the first `limit` rows. With `format=csv` or `Accept: text/csv`, all come in one stream."
+      parameters:
+        - {$ref: '#/components/parameters/from'}
+        - {$ref: '#/components/parameters/to'}
+        - {name: by, in: query, schema: {type: string, enum: [region, node, port, line]}, description: "What has a row. By default, the level below the place that is named."}
+        - {name: region, in: query, schema: {type: string}, description: "Only the time that lines spent there. Here and below, - stands for a level that they lack."}
+        - {name: node, in: query, schema: {type: string}}
+        - {name: port, in: query, schema: {type: string}}
+        - {name: line, in: query, schema: {type: string}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/ReportTop'}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/incidents:
     get:
       operationId: incidents
@@ -984,6 +1008,26 @@ components:
         whole: {$ref: '#/components/schemas/Area'}
         window: {type: integer, format: int64, description: "The latest when the first page was read."}
         end: {type: string, format: date-time, description: "That window's end."}
+    ReportRow:
+      type: object
+      description: "Seconds to the millisecond, summed over the place's lines. A moment is silenced, or else faulty, or else unmeasured, or else healthy."
+      required: [place, healthy_seconds, faulty_seconds, unmeasured_seconds, silenced_seconds]
+      properties:
+        place: {$ref: '#/components/schemas/Place'}
+        healthy_seconds: {type: number}
+        faulty_seconds: {type: number, description: "With an alert or a late alert."}
+        unmeasured_seconds: {type: number, description: "Blind, not in the inventory, or with no window on record."}
+        silenced_seconds: {type: number}
+    ReportTop:
+      type: object
+      required: [from, to, by, items, rows, whole]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        by: {type: string, enum: [region, node, port, line]}
+        items: {type: array, items: {$ref: '#/components/schemas/ReportRow'}}
+        rows: {type: integer, format: int64, description: "How many rows there are in all. whole is their sum."}
+        whole: {$ref: '#/components/schemas/ReportRow'}
     IncidentPlace:
       type: object
       required: [level, place, lines, ever_lines, total_lines]

@@ -63,6 +63,7 @@ func (s *server) routes() []route {
 		{get, "/v1/chain", readers, recovered, s.chain},
 
 		{get, "/v1/network", readers, fresh, s.network},
+		{get, "/v1/report", readers, fresh, s.report},
 		{get, "/v1/incidents", readers, fresh, s.incidents},
 		{get, "/v1/incidents/{id}", readers, fresh, s.onIncident(showIncident)},
 		{get, "/v1/incidents/{id}/lines", readers, fresh, s.onIncident(s.incidentLines)},

@@ -28,6 +28,8 @@ interface IncidentLine { line: string; affected: boolean; place: Place }
 interface IncidentPlace { place: Place; lines: number; ever_lines: number; total_lines: number; window?: number; onset?: string }
 interface Area { place: Place; total_lines: number; faulty_lines: number; blind_lines: number; silenced_lines: number }
 interface Glance extends Page<Area> { whole: Area; window: number; end: string }
+interface ReportRow { place: Place; healthy_seconds: number; faulty_seconds: number; unmeasured_seconds: number; silenced_seconds: number }
+interface ReportTop { from: string; to: string; by: keyof Place; items: ReportRow[]; rows: number; whole: ReportRow }
 interface IncidentEvent { seq: number; type: string; at: string; incident?: number; by?: string; text: string }
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
 interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }

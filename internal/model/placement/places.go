@@ -18,3 +18,6 @@ func (v *Inventory) PlaceIndex(id uint32) uint32 { return v.placeOf.At(id) }
 
 // PlaceCount returns how many Places there are.
 func (v *Inventory) PlaceCount() int { return v.places.Len() }
+
+// PlaceAt returns one of the Places, by its position.
+func (v *Inventory) PlaceAt(index uint32) Place { return v.places.At(index) }

@@ -58,6 +58,7 @@ var commands = byKind(
 	outboxCommands,
 	actCommands,
 	factCommands,
+	historyCommands,
 	retiredCommands,
 )
 

@@ -24,6 +24,7 @@ func DescribeGap(g raftlog.Gap) string {
 		streamKept:       "the unlabelled sets of windows",
 		streamLateNews:   "the notices of late alerts",
 		streamLateMissed: "the late alerts of missed windows, by the order of their ends,",
+		streamSpells:     "the spells, which only speed up reports, of windows",
 		streamEvents:     "events",
 	}[g.Stream]
 	if !known {

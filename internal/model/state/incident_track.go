@@ -90,6 +90,11 @@ func (t *Track) apply(c *change) ([]byte, error) {
 			}
 		}
 	}
+	if !t.Expire.IsZero() && !t.withoutOnsets { // The retired kinds keep no silence.
+		if err := c.shelveSilences(t.Expire); err != nil {
+			return nil, err
+		}
+	}
 	if !t.Expire.IsZero() {
 		trimEvents := func(tx raftlog.Tx) error { return expireEvents(tx, t.Expire) }
 		if err := errors.Join(c.expireIncidents(t.Expire), c.tx.Tidy(trimEvents), c.expireSilences(t.Expire)); err != nil {

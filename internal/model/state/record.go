@@ -133,6 +133,7 @@ func trimRecords(tx raftlog.Tx, below int64) error {
 		return err
 	}
 	tx.Trim(streamKept, uint64(below))
+	tx.Trim(streamSpells, uint64(below))
 	tx.Trim(streamRecords, uint64(below-1)) // The oldest record may be linked to that one.
 	tx.Trim(streamBlind, uint64(base.window))
 	var oldest storedRecord

@@ -27,6 +27,7 @@ const (
 	streamLateNews    raftlog.Stream = 7  // by Chain.LateSeq
 	streamLateMissed  raftlog.Stream = 8  // by Chain.MissedSeq
 	streamCheckpoints raftlog.Stream = 12 // by epoch
+	streamSpells      raftlog.Stream = 13 // by a chapter's last window
 )
 
 var (

@@ -60,7 +60,7 @@ func EachWhole(r io.Reader, columns []Column, visit func(rows *Reader, fields []
 		return err
 	}
 	for _, at := range split.header.further() {
-		split.columns = append(slices.Clip(split.columns), Column{Name: unguard(split.header.names[at]), Optional: true})
+		split.columns = append(slices.Clip(split.columns), Column{Name: Unguard(split.header.names[at]), Optional: true})
 		split.header.index, split.fields = append(split.header.index, at), append(split.fields, "")
 	}
 	return split.each(visit)

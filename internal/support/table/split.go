@@ -71,7 +71,7 @@ func (s *splitter) pick(record []string) error {
 	for i, at := range s.header.index {
 		switch {
 		case at >= 0 && at < len(record):
-			s.fields[i] = unguard(record[at])
+			s.fields[i] = Unguard(record[at])
 			if isASCII(record[at]) {
 				continue
 			}

@@ -38,7 +38,7 @@ func (w *Writer) Flush() error {
 	return w.csv.Error()
 }
 
-// needsGuard looks past apostrophes, so that unguard can undo it exactly.
+// needsGuard looks past apostrophes, so that Unguard can undo it exactly.
 func needsGuard(field string) bool {
 	field = strings.TrimLeft(field, "'")
 	if field == "" || strings.IndexByte(formulaStarts, field[0]) < 0 {
@@ -49,7 +49,8 @@ func needsGuard(field string) bool {
 	return err != nil || field[0] == '+' && field != "+Inf"
 }
 
-func unguard(field string) string {
+// Unguard removes the apostrophe that Writer puts before a formula.
+func Unguard(field string) string {
 	if field != "" && field[0] == '\'' && needsGuard(field) {
 		return field[1:]
 	}

@@ -10,6 +10,7 @@ import { incidentsView, incidentView } from "./incidents.js";
 import { onKey } from "./keys.js";
 import { lineView } from "./line.js";
 import { networkView } from "./network.js";
+import { reportView } from "./report.js";
 import { silencesView } from "./silences.js";
 import { suspectsView } from "./suspects.js";
 import { address, card, form, labelled, quiet } from "./widgets.js";
@@ -18,12 +19,12 @@ import { windowsView, windowView } from "./windows.js";
 const refreshMS = 2000;
 /** Why the last session ended, kept across the reload that ends it. */
 const farewellKey = "quorvet-signed-out";
-const sections = { incidents: "Incidents", windows: "Windows", line: "Lines", silences: "Silences", suspects: "Suspects", cluster: "Cluster", network: "Network" };
+const sections = { incidents: "Incidents", windows: "Windows", line: "Lines", silences: "Silences", suspects: "Suspects", cluster: "Cluster", network: "Network", report: "Report" };
 
 /** @type {Map<string, (context: Context) => View>} */
 const views = new Map(Object.entries({
   incidents: incidentsView, incident: incidentView, windows: windowsView, window: windowView,
-  line: lineView, silences: silencesView, suspects: suspectsView, cluster: clusterView, network: networkView,
+  line: lineView, silences: silencesView, suspects: suspectsView, cluster: clusterView, network: networkView, report: reportView,
 }));
 
 /**

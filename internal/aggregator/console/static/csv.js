@@ -22,12 +22,21 @@ const rowsPerTurn = 20000;
  */
 export async function saveCSV(name, items, columns) {
   const cells = Object.values(columns);
-  const parts = ["\ufeff" + Object.keys(columns).join(",") + "\r\n"];
+  const parts = [Object.keys(columns).join(",") + "\r\n"];
   for (let i = 0; i < items.length; i += rowsPerTurn) {
     parts.push(items.slice(i, i + rowsPerTurn).map((item) => cells.map((cell) => field(cell(item))).join(",") + "\r\n").join(""));
     await new Promise((resume) => setTimeout(resume));
   }
-  const href = URL.createObjectURL(new Blob(parts, { type: "text/csv" }));
+  saveParts(name, parts);
+}
+
+/**
+ * Saves text that is CSV already.
+ * @param {string} name
+ * @param {BlobPart[]} parts
+ */
+export function saveParts(name, parts) {
+  const href = URL.createObjectURL(new Blob(["\ufeff", ...parts], { type: "text/csv" }));
   h("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60000);
 }

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/table"
+)
+
+// ReportQuery asks how lines spent a period. By default that ends with the latest window, and lasts a day.
+type ReportQuery struct {
+	Period
+	// By is "region", "node", "port" or "line". By default it is the level below Within.
+	By string
+	// Within keeps only the time that lines spent in a place. "-" stands for a level that they lack.
+	Within Place
+}
+
+var reportLevels = []string{"region", "node", "port", "line"}
+
+// Level returns By, or its default.
+func (q ReportQuery) Level() string {
+	switch {
+	case q.By != "":
+		return q.By
+	case q.Within.Port != "" || q.Within.Line != "":
+		return "line"
+	case q.Within.Node != "":
+		return "port"
+	case q.Within.Region != "":
+		return "node"
+	}
+	return "region"
+}
+
+// Columns names those of the report as a table: the levels down to its own, and the four times.
+func (q ReportQuery) Columns() []string {
+	return slices.Concat(reportLevels[:q.depth()], []string{"healthy_seconds", "faulty_seconds", "unmeasured_seconds", "silenced_seconds"})
+}
+
+func (q ReportQuery) depth() int { return slices.Index(reportLevels, q.Level()) + 1 }
+
+// Cells returns a row's values for the Columns.
+func (q ReportQuery) Cells(r ReportRow) []string {
+	cells := append(make([]string, 0, 8), r.Place.Region, r.Place.Node, r.Place.Port, r.Place.Line)[:q.depth()]
+	for _, seconds := range r.times() {
+		cells = append(cells, strconv.FormatFloat(*seconds, 'f', -1, 64))
+	}
+	return cells
+}
+
+func (q ReportQuery) parse(cells []string) (r ReportRow, err error) {
+	var names [4]string
+	depth := q.depth()
+	for i, cell := range cells[:depth] {
+		names[i] = table.Unguard(cell)
+	}
+	r.Place = Place{Region: names[0], Node: names[1], Port: names[2], Line: names[3]}
+	for i, seconds := range r.times() {
+		if *seconds, err = strconv.ParseFloat(cells[depth+i], 64); err != nil {
+			break
+		}
+	}
+	return r, err
+}
+
+// ReportRow is the time of a place, summed over its lines. Each line's four times add up to the period.
+// A moment is silenced, or else faulty, or else unmeasured, or else healthy.
+type ReportRow struct {
+	Place             Place   `json:"place"`
+	HealthySeconds    float64 `json:"healthy_seconds"`
+	FaultySeconds     float64 `json:"faulty_seconds"`
+	UnmeasuredSeconds float64 `json:"unmeasured_seconds"`
+	SilencedSeconds   float64 `json:"silenced_seconds"`
+}
+
+func (r *ReportRow) times() [4]*float64 {
+	return [...]*float64{&r.HealthySeconds, &r.FaultySeconds, &r.UnmeasuredSeconds, &r.SilencedSeconds}
+}
+
+// ReportTop is the first rows of a report, which is what the API gives as JSON.
+type ReportTop struct {
+	From  time.Time   `json:"from"`
+	To    time.Time   `json:"to"`
+	By    string      `json:"by"`
+	Items []ReportRow `json:"items"`
+	// Rows counts all the report's rows, and Whole is their sum.
+	Rows  int       `json:"rows"`
+	Whole ReportRow `json:"whole"`
+}
+
+// reportPatience allows for windows whose spells are not stored yet, as just after an upgrade.
+const reportPatience = 10 * time.Minute
+
+// Report yields every row of a report, with the most faulty time first. All are as of one moment.
+func (c *Client) Report(ctx context.Context, q ReportQuery) iter.Seq2[ReportRow, error] {
+	query := q.query()
+	for name, value := range map[string]string{"by": q.Level(), "region": q.Within.Region, "node": q.Within.Node, "port": q.Within.Port, "line": q.Within.Line} {
+		query.Set(name, value)
+	}
+	return func(yield func(ReportRow, error) bool) {
+		answer, err := c.race(ctx, request{method: http.MethodGet, path: "/v1/report?" + query.Encode(), accept: "text/csv", wait: reportPatience})
+		if err != nil {
+			yield(ReportRow{}, err)
+			return
+		}
+		defer answer.Close()
+		answer.patience = c.timeout
+		if err := q.read(answer, yield); err != nil && !errors.Is(err, io.EOF) {
+			yield(ReportRow{}, fmt.Errorf("the report is incomplete: %w", err))
+		}
+	}
+}
+
+func (q ReportQuery) read(body io.Reader, yield func(ReportRow, error) bool) error {
+	rows := csv.NewReader(body)
+	rows.FieldsPerRecord, rows.ReuseRecord = len(q.Columns()), true
+	if _, err := rows.Read(); err != nil { // The header.
+		return err
+	}
+	for {
+		cells, err := rows.Read()
+		if err != nil {
+			return err
+		}
+		if row, err := q.parse(cells); err != nil || !yield(row, nil) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+	"net/http"
+	"strings"
+)
+
+func (c *call) wantsCSV() bool {
+	format := choice(c, "format", c.query.Get("format"), "json", "csv")
+	return format == "csv" || format == "" && strings.Contains(c.Header.Get("Accept"), "text/csv")
+}
+
+// sendCSV streams a file of any length.
+func sendCSV(w http.ResponseWriter, write func(io.Writer) error) {
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	allow(w, partTimeout)
+	_ = http.NewResponseController(w).Flush() // A search may be slow to find its first line.
+	out := bufio.NewWriterSize(patientWriter{w}, 64<<10)
+	if cmp.Or(write(out), out.Flush()) != nil {
+		panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
+	}
+}
+
+// A patientWriter gives each part of a long answer its own deadline.
+type patientWriter struct{ http.ResponseWriter }
+
+func (w patientWriter) Write(p []byte) (int, error) {
+	allow(w.ResponseWriter, partTimeout)
+	return w.ResponseWriter.Write(p)
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/spells"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/table"
+)
+
+// report gives the first rows as JSON, or all as CSV. It has no pages, since each would have to count the period again.
+func (s *server) report(c *call) (any, error) {
+	q, asCSV, limit := s.reportQuery(c), c.wantsCSV(), c.limit()
+	if c.invalid != nil {
+		return nil, c.invalid
+	}
+	counted, err := inTurn(c.Context(), s.reporting, func() (*spells.Report, error) {
+		return spells.Ledger{Store: s.Store, Yield: s.Yield}.Count(c.Context(),
+			spells.Query{From: q.From, To: q.To, By: spells.Level(q.Level()), Within: incident.Place(q.Within)})
+	})
+	switch {
+	case errors.Is(err, spells.ErrTooLong):
+		return nil, refuse(http.StatusBadRequest, "%v", err)
+	case err != nil:
+		return nil, err
+	case asCSV:
+		return reportFile{q, counted}, nil
+	}
+	top := client.ReportTop{
+		From: q.From, To: q.To, By: q.Level(), Rows: counted.Len(),
+		Whole: publicRow(incident.Place(q.Within), counted.Whole), Items: make([]client.ReportRow, min(limit, counted.Len())),
+	}
+	for i := range top.Items {
+		top.Items[i] = publicRow(counted.Row(i))
+	}
+	return top, nil
+}
+
+func (s *server) reportQuery(c *call) client.ReportQuery {
+	head := s.Store.Head()
+	q := client.ReportQuery{
+		By:     string(choice(c, "by", c.query.Get("by"), spells.ByRegion, spells.ByNode, spells.ByPort, spells.ByLine)),
+		Within: client.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port"), Line: c.query.Get("line")},
+	}
+	if q.From, q.To = c.period(); q.To.IsZero() {
+		q.To = head.Schedule.End(head.Last)
+	}
+	if q.From.IsZero() {
+		q.From = q.To.Add(-24 * time.Hour)
+	}
+	q.From, q.To = q.From.UTC().Truncate(time.Millisecond), q.To.UTC().Truncate(time.Millisecond)
+	switch {
+	case !q.From.Before(q.To):
+		c.reject("the period must start before its end, which is %s", q.To.Format(time.RFC3339Nano))
+	case q.From.Year() < 0 || q.To.Year() > 9999:
+		c.reject("the period must lie within the years 0 to 9999, in UTC")
+	case q.Within.Line != "" && q.Level() != "line":
+		c.reject("a report of one line must be by line")
+	}
+	return q
+}
+
+func publicRow(place incident.Place, t spells.Times) client.ReportRow {
+	seconds := func(ms int64) float64 { return float64(ms) / 1000 }
+	return client.ReportRow{
+		Place: client.Place(place), HealthySeconds: seconds(t.Healthy), FaultySeconds: seconds(t.Faulty),
+		UnmeasuredSeconds: seconds(t.Unmeasured), SilencedSeconds: seconds(t.Silenced),
+	}
+}
+
+type reportFile struct {
+	query client.ReportQuery
+	*spells.Report
+}
+
+func (f reportFile) send(w http.ResponseWriter) {
+	sendCSV(w, func(out io.Writer) error {
+		rows := table.NewWriter(out)
+		err := rows.Write(f.query.Columns()...)
+		for i := 0; i < f.Len() && err == nil; i++ {
+			err = rows.Write(f.query.Cells(publicRow(f.Row(i)))...)
+		}
+		return rows.Flush()
+	})
+}

@@ -1,0 +1,12 @@
+package aggregator
+
+import (
+	"context"
+
+	"github.com/quorvet/quorvet/internal/aggregator/spells"
+)
+
+func (s *Server) wireSpells() {
+	ledger := spells.Ledger{Store: s.store, Yield: s.yield}
+	s.duties = append(s.duties, duty{"keeping spells", func(ctx context.Context) error { return ledger.Keep(ctx, s.commit) }})
+}

@@ -1,0 +1,190 @@
+package spells
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// Level is what a report has a row for.
+type Level string
+
+// The levels.
+const (
+	ByRegion Level = "region"
+	ByNode   Level = "node"
+	ByPort   Level = "port"
+	ByLine   Level = "line"
+)
+
+// Query asks for the time from From up to To, to the millisecond.
+type Query struct {
+	From, To time.Time
+	By       Level
+	// Within keeps only the time that lines spent in a place. It may name a line only with ByLine.
+	Within incident.Place
+}
+
+func (q Query) period() span { return span{q.From.UnixMilli(), q.To.UnixMilli()} }
+
+// ErrTooLong refuses a period whose sums would overflow. For 20 million lines that is 14 years.
+var ErrTooLong = errors.New("the period is too long for so many lines")
+
+// Count makes a report of the lines that were in the inventory at some time of a period.
+// If no window of the period is kept, those are the lines of the next one that is.
+func (l Ledger) Count(ctx context.Context, q Query) (*Report, error) {
+	for {
+		head := l.Store.Head()
+		t, err := l.tally(ctx, head, q)
+		switch {
+		case l.Store.Head().Trimmed != head.Trimmed: // Some chapter or epoch may have gone from under it.
+		case err != nil:
+			return nil, err
+		default:
+			return t.report(q), nil
+		}
+	}
+}
+
+func (l Ledger) tally(ctx context.Context, head *state.Head, q Query) (*tally, error) {
+	if q.period().length() > math.MaxInt64/int64(head.Current.Inventory.Len()+1) {
+		return nil, ErrTooLong
+	}
+	next, epoch, err := startAt(l.Store, head, head.Schedule.At(q.From))
+	if err != nil {
+		return nil, err
+	}
+	silences, err := l.silences(head, q.From)
+	if err != nil {
+		return nil, err
+	}
+	t := newTally(q, head.Schedule, epoch.Inventory, head.Current.Inventory, silences)
+	t.dark.add(span{t.period.from, t.start(next)})
+	source := chapters{l, &writer{store: l.Store, chapter: chapter{from: next, to: next}, epoch: epoch}}
+	for end := min(head.Last, head.Schedule.At(q.To.Add(-time.Millisecond))) + 1; next < end; {
+		c, err := source.covering(ctx, next, end)
+		if err == nil {
+			err = t.add(c, next)
+		}
+		if next = c.to; err != nil {
+			return nil, err
+		}
+	}
+	t.dark.add(span{t.start(head.Last + 1), t.period.to})
+	t.finish()
+	return t, nil
+}
+
+// silences leaves out their time in windows that have expired, since some silences of those are gone.
+func (l Ledger) silences(head *state.Head, from time.Time) ([]incident.Silence, error) {
+	silences, err := l.Store.SilencesSince(from)
+	for i, s := range silences {
+		if oldest := head.Schedule.Start(head.Oldest); s.From.Before(oldest) {
+			silences[i].From = oldest
+		}
+	}
+	return silences, err
+}
+
+// chapters gives a report those that are stored, and writes the others.
+type chapters struct {
+	Ledger
+	writer *writer
+}
+
+// covering returns a chapter that has a window. It reads no window from end on.
+func (s *chapters) covering(ctx context.Context, window, end int64) (c chapter, err error) {
+	stored, err := s.Store.Chapter(window)
+	if stored != nil {
+		c, err = decodeChapter(stored)
+	}
+	if err != nil || stored != nil && c.from <= window {
+		c.to = min(c.to, end)
+		return c, cmp.Or(err, s.Yield(ctx))
+	}
+	if s.writer.to != window {
+		s.writer, err = newWriter(s.Store, window)
+	}
+	for err == nil && s.writer.to < end && !s.writer.full() {
+		err = s.step(ctx, s.writer)
+	}
+	return s.writer.finish(), err
+}
+
+// Report has its rows with the most faulty time first, then the most unmeasured, and otherwise as the inventory has them.
+type Report struct {
+	// Whole is the sum of the rows.
+	Whole Times
+	rows  []row
+	name  func(id uint32) incident.Place
+}
+
+// A row's id is that of its line, or of the first port in its place.
+type row struct {
+	Times
+	id uint32
+}
+
+// Len returns the number of rows.
+func (r *Report) Len() int { return len(r.rows) }
+
+// Row returns one of them. A line's place is the last that it had in the period.
+func (r *Report) Row(i int) (incident.Place, Times) { return r.name(r.rows[i].id), r.rows[i].Times }
+
+func (t *tally) report(q Query) *Report {
+	var r *Report
+	if q.By == ByLine {
+		r = t.lineRows(q.Within.Line)
+	} else {
+		r = t.placeRows(q.By)
+	}
+	for _, row := range r.rows {
+		r.Whole.add(row.Times)
+	}
+	slices.SortFunc(r.rows, func(a, b row) int {
+		return cmp.Or(cmp.Compare(b.Faulty, a.Faulty), cmp.Compare(b.Unmeasured, a.Unmeasured), cmp.Compare(a.id, b.id))
+	})
+	return r
+}
+
+func (t *tally) lineRows(only string) *Report {
+	r := &Report{name: func(id uint32) incident.Place { return t.name(t.lines[id].place, t.names.Name(id)) }}
+	for id, times := range t.byLine {
+		if times != (Times{}) && (only == "" || only == t.names.Name(uint32(id))) {
+			r.rows = append(r.rows, row{times, uint32(id)})
+		}
+	}
+	t.byLine = nil // The report may be held for as long as a slow reader takes.
+	return r
+}
+
+func (t *tally) placeRows(by Level) *Report {
+	r := &Report{name: func(id uint32) incident.Place {
+		place := t.name(id, "")
+		if by != ByPort {
+			place.Port = ""
+		}
+		if by == ByRegion {
+			place.Node = ""
+		}
+		return place
+	}}
+	rowOf := map[incident.Place]int{}
+	for id, at := range t.places {
+		if !at.wanted || at.Times == (Times{}) {
+			continue
+		}
+		place := r.name(uint32(id))
+		if _, found := rowOf[place]; !found {
+			rowOf[place], r.rows = len(r.rows), append(r.rows, row{id: uint32(id)})
+		}
+		r.rows[rowOf[place]].add(at.Times)
+	}
+	return r
+}

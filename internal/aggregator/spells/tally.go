@@ -1,0 +1,274 @@
+package spells
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Times divides some lines' time, in milliseconds.
+type Times struct{ Healthy, Faulty, Unmeasured, Silenced int64 }
+
+func (t *Times) add(more Times) {
+	*t = Times{t.Healthy + more.Healthy, t.Faulty + more.Faulty, t.Unmeasured + more.Unmeasured, t.Silenced + more.Silenced}
+}
+
+// A tally adds up a period's chapters, in order.
+//
+// A line's period is cut into stays: at one place, and in the inventory or not. Each stay is counted as if
+// the line had had no spell. Each spell then corrects that. So a healthy line costs one step, however long the period.
+type tally struct {
+	period   span
+	schedule wire.Schedule
+	names    *placement.Inventory // has every line and place of the period
+	silences silenceIndex
+	// dark is when no line was seen to be healthy, so far.
+	dark   timeline
+	places []site
+	lines  []line
+	// byLine is nil unless the report is by line.
+	byLine []Times
+	// left has the stays that have ended.
+	left map[uint32][]stay
+	// queues have the spells that are read and not yet counted.
+	queues [][]spell
+	// A name that is retired and added again gets a new id, and is still one line.
+	// retired has the ids that may yet get such an heir, and heirs the pairs, in order of time.
+	retired map[string]uint32
+	heirs   [][2]uint32
+}
+
+type site struct {
+	Times
+	silenced timeline
+	wanted   bool
+}
+
+type line struct {
+	place uint32
+	// A line is counted once it has been in the inventory during the period, and until it has an heir.
+	counted, watched bool
+	// named says that some silence names it, and moved that it has stays in tally.left.
+	named, moved bool
+}
+
+type stay struct {
+	span
+	place uint32
+}
+
+// newTally starts with the lines of the period's first window.
+func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence) *tally {
+	t := &tally{
+		period: q.period(), schedule: schedule, names: names, lines: make([]line, names.Len()),
+		queues: make([][]spell, names.Len()/neighbours+1), left: map[uint32][]stay{}, retired: map[string]uint32{},
+	}
+	var named map[string]bool
+	t.silences, named = indexSilences(silences, t.period)
+	for at := range uint32(names.PlaceCount()) {
+		silenced := t.silences.of(t.name(at, ""))
+		if at > 0 && slices.Equal(silenced, t.places[at-1].silenced) { // A node's ports can mostly share one.
+			silenced = t.places[at-1].silenced
+		}
+		t.places = append(t.places, site{silenced: silenced, wanted: q.Within.Holds(t.name(at, q.Within.Line))})
+	}
+	for id := range uint32(names.Len()) {
+		if first.Active(id) {
+			t.lines[id] = line{place: first.PlaceIndex(id), counted: true, watched: true}
+		}
+		t.lines[id].named = len(named) > 0 && named[names.Name(id)]
+	}
+	if q.By == ByLine {
+		t.byLine = make([]Times, names.Len())
+	}
+	return t
+}
+
+func (t *tally) name(place uint32, line string) incident.Place {
+	at := t.names.PlaceAt(place)
+	return incident.Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: line}
+}
+
+func (t *tally) start(window int64) int64 { return window * t.schedule.Window.Milliseconds() }
+
+// during returns the part of the period that the windows [from, to) cover.
+func (t *tally) during(from, to int64) span { return span{t.start(from), t.start(to)}.within(t.period) }
+
+// add counts a chapter from one of its windows on.
+func (t *tally) add(c chapter, from int64) error {
+	wanted := func(first, n int64) (int64, int64) { return max(c.from+first, from), min(c.from+first+n, c.to) }
+	events, spells := decoder{rest: c.events}, decoder{rest: c.spells}
+	for len(events.rest) > 0 {
+		t.event(t.during(wanted(events.number(), 1)), &events)
+	}
+	for len(spells.rest) > 0 {
+		was := condition(spells.number())
+		first, end := wanted(spells.number(), spells.number())
+		for _, id := range spells.lines() {
+			if first < end {
+				t.queue(spell{first, id, uint16(end - first), was})
+			}
+		}
+	}
+	return cmp.Or(events.err, spells.err)
+}
+
+// event reads one, and acts on it unless its window is empty.
+func (t *tally) event(window span, d *decoder) {
+	var id, place uint32
+	kind := d.number()
+	if kind != allBlind {
+		id = uint32(d.number())
+	}
+	if kind == placed {
+		place = uint32(d.number())
+	}
+	switch {
+	case window.length() == 0:
+	case kind == allBlind:
+		t.dark.add(window)
+	case kind == placed:
+		t.put(id, place, window.from)
+	case t.lines[id].counted:
+		t.leave(id, window.from)
+		t.lines[id].watched, t.retired[t.names.Name(id)] = false, id
+	}
+}
+
+// put has a line watched at a place from some time on. The time before a new line counts at its first place.
+func (t *tally) put(id, place uint32, at int64) {
+	l := &t.lines[id]
+	if !l.counted {
+		l.counted, l.place = true, place
+		if former, found := t.retired[t.names.Name(id)]; found {
+			t.leave(former, at)
+			t.lines[former].counted, t.heirs = false, append(t.heirs, [2]uint32{former, id})
+			t.left[id], l.moved = []stay{{span: span{at, at}}}, true // The time before is counted.
+		}
+	}
+	t.leave(id, at)
+	l.place, l.watched = place, true
+}
+
+// leave ends a line's stay, and starts another.
+func (t *tally) leave(id uint32, at int64) {
+	t.left[id] = append(t.left[id], t.countStay(id, at))
+	t.lines[id].moved = true
+}
+
+func (t *tally) presentStay(id uint32, until int64) stay {
+	since := t.period.from
+	if t.lines[id].moved {
+		left := t.left[id]
+		since = left[len(left)-1].to
+	}
+	return stay{span{since, until}, t.lines[id].place}
+}
+
+func (t *tally) countStay(id uint32, until int64) stay {
+	s := t.presentStay(id, until)
+	times := t.calm(id, s)
+	if !t.lines[id].watched {
+		times.add(blind.correction(times))
+	}
+	t.account(id, s.place).add(times)
+	return s
+}
+
+// calm divides a stay of a line that is watched and has no spell.
+func (t *tally) calm(id uint32, s stay) Times {
+	if t.lines[id].named {
+		return t.divide(s.span, t.silences.of(t.name(s.place, t.names.Name(id))))
+	}
+	return t.divide(s.span, t.places[s.place].silenced)
+}
+
+func (t *tally) divide(s span, silenced timeline) (times Times) {
+	if s.length() == 0 {
+		return times
+	}
+	times.Healthy = t.dark.outside(s)
+	for _, part := range silenced.meeting(s) {
+		part = part.within(s)
+		times.Silenced += part.length()
+		times.Healthy -= t.dark.outside(part)
+	}
+	times.Unmeasured = s.length() - times.Silenced - times.Healthy
+	return times
+}
+
+// correction returns what to add to time that was counted as calm, if the line had the condition.
+func (c condition) correction(calm Times) Times {
+	if c == faulty {
+		return Times{Healthy: -calm.Healthy, Unmeasured: -calm.Unmeasured, Faulty: calm.Healthy + calm.Unmeasured}
+	}
+	return Times{Healthy: -calm.Healthy, Unmeasured: calm.Healthy}
+}
+
+type spell struct {
+	first   int64
+	line    uint32
+	windows uint16
+	was     condition
+}
+
+// neighbours is how many consecutive lines have their spells queued together. Counted as they come, spells
+// are all over the inventory, and a report spends most of its time waiting for memory.
+const neighbours = 4096
+
+func (t *tally) queue(s spell) {
+	queue := &t.queues[s.line/neighbours]
+	if *queue = append(*queue, s); len(*queue) == neighbours {
+		t.countSpells(*queue)
+		*queue = (*queue)[:0]
+	}
+}
+
+func (t *tally) countSpells(spells []spell) {
+	for _, s := range spells {
+		during := t.during(s.first, s.first+int64(s.windows))
+		if l := t.lines[s.line]; !l.moved {
+			t.countSpell(s, stay{during, l.place})
+			continue
+		}
+		for _, at := range append(t.left[s.line], t.presentStay(s.line, during.to)) {
+			t.countSpell(s, stay{at.within(during), at.place})
+		}
+	}
+}
+
+func (t *tally) countSpell(s spell, part stay) {
+	t.account(s.line, part.place).add(s.was.correction(t.calm(s.line, part)))
+}
+
+// account returns where a line's time at a place is summed.
+func (t *tally) account(id, place uint32) *Times {
+	at := &t.places[place]
+	if t.byLine != nil && at.wanted {
+		return &t.byLine[id]
+	}
+	return &at.Times
+}
+
+// finish counts the last spells, and ends every stay.
+func (t *tally) finish() {
+	for _, queue := range t.queues {
+		t.countSpells(queue)
+	}
+	t.queues = nil
+	for id, l := range t.lines {
+		if l.counted {
+			t.countStay(uint32(id), t.period.to)
+		}
+	}
+	if t.byLine == nil {
+		return
+	}
+	for _, pair := range t.heirs {
+		t.byLine[pair[1]].add(t.byLine[pair[0]])
+		t.byLine[pair[0]] = Times{}
+	}
+}

@@ -1,0 +1,165 @@
+package spells
+
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// fullBytes ends a chapter early, so that it is a small entry of the log.
+	fullBytes = 256 << 10
+	// fullLines does so once its windows have listed that many, so that a report in a storm has few windows to read.
+	fullLines = 32 << 20
+)
+
+// A writer turns consecutive windows into chapters.
+type writer struct {
+	store *state.Store
+	// chapter is the one in the making. Its to is the next window to read.
+	chapter
+	listed int
+	open   [conditions][]openSpell // ascending by line
+	// epoch is that of the last window that could be read.
+	epoch *placement.Epoch
+
+	// These only save allocations.
+	spare []openSpell
+	ended [state.ChapterWindows][]uint32
+}
+
+// An openSpell has lasted from some window of the chapter up to the last one read.
+type openSpell struct{ line, since uint32 }
+
+func newWriter(store *state.Store, from int64) (*writer, error) {
+	_, epoch, err := firstReadable(store, 0, from, true)
+	if epoch == nil && err == nil {
+		_, epoch, err = startAt(store, store.Head(), from)
+	}
+	return &writer{store: store, chapter: chapter{from: from, to: from}, epoch: epoch}, err
+}
+
+// startAt returns the first window from some one on that can be read, with its epoch. Failing that, it is the next to be decided.
+func startAt(store *state.Store, head *state.Head, from int64) (int64, *placement.Epoch, error) {
+	window, epoch, err := firstReadable(store, from, head.Last+1, false)
+	if epoch == nil {
+		return head.Last + 1, head.Current.Epoch, err
+	}
+	return window, epoch, err
+}
+
+// firstReadable returns the first or last window in [from, to) whose record and epoch are kept. Its epoch is nil if there is none.
+func firstReadable(store *state.Store, from, to int64, reverse bool) (int64, *placement.Epoch, error) {
+	for gone := map[uint64]bool{}; ; {
+		var found wire.Summary
+		err := store.Summaries(from, to, reverse, func(s wire.Summary) bool {
+			found = s
+			return gone[s.Epoch]
+		})
+		if err != nil || gone[found.Epoch] {
+			return 0, nil, err
+		}
+		if epoch, err := keptEpoch(store, found.Epoch); epoch != nil || err != nil {
+			return found.Window, epoch, err
+		}
+		gone[found.Epoch] = true
+	}
+}
+
+// keptEpoch returns nil for one that is gone.
+func keptEpoch(store *state.Store, number uint64) (epoch *placement.Epoch, err error) {
+	if number != 0 {
+		if epoch, err = store.Epoch(number); state.Gone(err) {
+			epoch, err = nil, nil
+		}
+	}
+	return epoch, err
+}
+
+// read adds the next window, which must be decided.
+func (w *writer) read() error {
+	trouble, err := w.store.Trouble(w.to)
+	if err != nil {
+		return err
+	}
+	if trouble.Epoch != w.epoch.Number {
+		switch epoch, err := keptEpoch(w.store, trouble.Epoch); {
+		case err != nil:
+			return err
+		case epoch == nil: // Nobody can say which lines were watched.
+			trouble = state.Trouble{AllBlind: true}
+		default:
+			w.enter(epoch)
+		}
+	}
+	w.add(trouble)
+	return nil
+}
+
+func (w *writer) event(numbers ...int64) {
+	w.events = appendNumbers(appendNumbers(w.events, w.to-w.from), numbers...)
+}
+
+func (w *writer) enter(epoch *placement.Epoch) {
+	change := placement.CompareLines(w.epoch.Inventory, epoch.Inventory)
+	for _, line := range change.LinesRetired {
+		w.event(retired, int64(line))
+	}
+	for _, line := range slices.Concat(change.LinesAdded, change.LinesRewired) {
+		w.event(placed, int64(line), int64(epoch.Inventory.PlaceIndex(line)))
+	}
+	w.epoch = epoch
+}
+
+func (w *writer) add(trouble state.Trouble) {
+	if trouble.AllBlind {
+		w.event(allBlind)
+	}
+	w.turn(faulty, trouble.Faulty)
+	w.turn(blind, trouble.Blind)
+	w.to++
+	w.listed += len(trouble.Faulty) + len(trouble.Blind)
+}
+
+// turn makes some lines those that have a condition in the next window, and writes the spells that end with that.
+func (w *writer) turn(c condition, lines []uint32) {
+	now, before, after := uint32(w.to-w.from), w.open[c], w.spare[:0]
+	end := func(s openSpell) { w.ended[s.since] = append(w.ended[s.since], s.line) }
+	for _, line := range lines {
+		for ; len(before) > 0 && before[0].line < line; before = before[1:] {
+			end(before[0])
+		}
+		spell := openSpell{line, now}
+		if len(before) > 0 && before[0].line == line {
+			spell, before = before[0], before[1:]
+		}
+		after = append(after, spell)
+	}
+	for _, spell := range before {
+		end(spell)
+	}
+	w.open[c], w.spare = after, w.open[c]
+	for since, ended := range w.ended[:now] {
+		if len(ended) > 0 {
+			w.spells = lineset.AppendPacked(appendNumbers(w.spells, int64(c), int64(since), int64(now)-int64(since)), ended)
+			w.ended[since] = ended[:0]
+		}
+	}
+}
+
+func (w *writer) full() bool {
+	return w.to-w.from == state.ChapterWindows || len(w.events)+len(w.spells) >= fullBytes || w.listed >= fullLines
+}
+
+// finish returns the chapter, and starts the next.
+func (w *writer) finish() chapter {
+	for c := range conditions {
+		w.turn(c, nil)
+	}
+	done := w.chapter
+	*w = writer{store: w.store, chapter: chapter{from: w.to, to: w.to}, epoch: w.epoch}
+	return done
+}

@@ -1,0 +1,73 @@
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// A chapter has the spells of a run of windows. Package spells writes and reads it. It only repeats what
+// the windows say, so a reader that finds none goes to those.
+
+// ChapterWindows is the most windows that a chapter covers.
+const ChapterWindows = 360
+
+// keyChaptered is the Through of the last KeepSpells.
+var keyChaptered = []byte("spells/through")
+
+var historyCommands = []func() Command{
+	func() Command { return new(KeepSpells) },
+}
+
+// KeepSpells stores a chapter of final windows.
+type KeepSpells struct {
+	Through int64 `json:"through"`
+	// Chapter is empty for windows that are passed over.
+	Chapter []byte `json:"-"`
+}
+
+// Kind implements Command.
+func (*KeepSpells) Kind() Kind { return 1930 }
+
+func (k *KeepSpells) bulk() *[]byte { return &k.Chapter }
+
+func (k *KeepSpells) apply(c *change) ([]byte, error) {
+	var before int64
+	if err := load(c.tx, keyChaptered, &before); err != nil {
+		return nil, err
+	}
+	if k.Through <= before || k.Through > c.head.Settled() {
+		return refuse("the spells up to window %d are kept already, or not final", k.Through)
+	}
+	if len(k.Chapter) > 0 {
+		c.tx.Append(streamSpells, uint64(k.Through), k.Chapter)
+	}
+	return nil, c.save(keyChaptered, k.Through)
+}
+
+// Settled returns the last window up to which every record and late list is final, or lost.
+func (h *Head) Settled() int64 { return min(h.Final, h.Last) }
+
+// Chaptered returns the last window that a chapter covers or has passed over, or 0.
+func (s *Store) Chaptered() (int64, error) {
+	return view(s, func(r raftlog.Reader) (through int64, err error) {
+		err = load(r, keyChaptered, &through)
+		return through, err
+	})
+}
+
+// Chapter returns the only chapter that may cover a window, or nil.
+func (s *Store) Chapter(window int64) ([]byte, error) {
+	chapter, err := view(s, func(r raftlog.Reader) (found []byte, err error) {
+		err = r.Items(streamSpells, uint64(window), uint64(window+ChapterWindows), false, func(_ uint64, value []byte) bool {
+			found = slices.Clone(value)
+			return false
+		})
+		return found, err
+	})
+	if errors.Is(err, ErrLost) {
+		return nil, nil
+	}
+	return chapter, err
+}
