@@ -59,3 +59,5 @@ This compares the expected stories of tests that kept their names, in `collector
 | `TestALineThatFlapsUnderChangingTagsAlertsWhenItDies` | | An unknown tag is a known issue |
 | `TestAnHeirThatSeesNoFaultAsksAgain` | Alerts | Blind |
 | `TestAnInterfaceOfAnotherNameNeverTakesOver`, `TestOneOfAHostsDevicesNeverTakesOverFromAnother`, `TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved` | Healthy | Blind |
+
+Some have been [tightened again since](moves-known-issues.md#tests).

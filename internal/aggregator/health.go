@@ -59,14 +59,19 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	if head.Current != nil && head.Current.Number == ask.Epoch {
 		h.Heard = s.reports.Heard(head.Current)
 	}
-	if h.Log.Leader != 0 && s.ready() {
-		h.Uptime = s.uptime.Extend(0)
-	}
+	h.Uptime = s.quorumUptime()
 	h.Stalled = h.Log.Serving && h.Log.Leader != 0 && s.contact.stalled()
 	if h.Wall = s.clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
 	}
 	return h, nil
+}
+
+func (s *Server) quorumUptime() time.Duration {
+	if s.raftLog.Status().Leader == 0 || !s.ready() {
+		return 0
+	}
+	return s.uptime.Extend(0)
 }
 
 // keepTime feeds the clock and the uptime, and notes each member's level. Only voters' clocks

@@ -141,7 +141,7 @@ func open(config Config) (*Server, error) {
 	s.ingest = ingest.New(ingest.Config{Reports: s.reports, Head: s.store.Head, Now: s.clock.Now, Ready: s.ready, Answered: s.metrics.report, Polling: polling, WarmupReports: &s.admin.warmupReports})
 
 	s.windows = s.newWindows()
-	s.ingest.Isolated, s.ingest.Strands = s.windows.Isolated, s.strands
+	s.ingest.Isolated, s.ingest.Strands, s.ingest.Uptime = s.windows.Isolated, s.strands, s.quorumUptime
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	submitCall.Serve(s.mesh, s.submitted)

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // loseLine takes L3 from a collector, as a restore does, and restarts it. The cluster has no anchors.
@@ -49,34 +48,4 @@ func TestALineThatWasAcceptedWhileItWasAwayIsLearntAfresh(t *testing.T) {
 		b.assign(back)
 		wantStory(t, b.feedLevels(60, margin(20.5), margin(5.5)), 3, `\?+\.+`)
 	})
-}
-
-// An acceptance drops the line's anchors. A report that was on its way begins the fault again, and a retired line keeps its fault.
-func TestKnownIssueALineThatIsRetiredJustAfterItsAcceptanceComesBackBlind(t *testing.T) {
-	staysBlind := func(retired bool) (blind bool) {
-		data := t.TempDir()
-		synctest.Test(t, func(t *testing.T) {
-			b := newBenchOn(t, data, nil)
-			b.feedLevels(60, margin(20.5), margin(20.5))
-			wantStory(t, b.feedLevels(10, margin(20.5), margin(5.5)), 3, `.{0,4}A+`)
-			b.tell(troubleOf(l3, nil))
-			b.cluster.judged = true
-			b.assign(acceptingL3())
-			b.feedLevels(3, margin(20.5), margin(5.5))
-			if retired {
-				b.tell(troubleOf(nil, nil))
-				b.assign(assignment(0, slices.Delete(names(0, 20), 3, 4)))
-				b.feedLevels(3, margin(20.5), nil)
-				b.assign(acceptingL3())
-			}
-			b.tell(troubleOf(l3, l3))
-			reports := b.feedLevels(200, margin(20.5), margin(5.5))
-			blind = slices.Contains(reports[len(reports)-1].NoData, 3)
-		})
-		return blind
-	}
-	if staysBlind(false) {
-		t.Fatal("it stays blind even if it is not retired")
-	}
-	knownbug.Shows(t, staysBlind(true), "it is blind 200 windows after its return")
 }

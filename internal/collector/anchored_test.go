@@ -154,7 +154,7 @@ func TestABlamedMetricThatWasAlreadyWellHoldsNoRepairBack(t *testing.T) {
 		b.tell(troubleOf(l3, l3))
 		b.answering(marked(gauge("snr_margin_db", 20.5, 0.02), anchor.Distrusted), marked(gauge("rtt_ms", 10.5, 0.02), anchor.Distrusted))
 		wantStory(t, b.feedLevels(60, healthy, levels{"snr_margin_db": 8.5, "rtt_ms": 10.5}), 3, `\?+`)
-		wantStory(t, b.feedLevels(60, healthy, healthy), 3, `\?{0,40}\.+`)
+		wantStory(t, b.feedLevels(60, healthy, healthy), 3, `\?{0,25}\.+`)
 	})
 }
 

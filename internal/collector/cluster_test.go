@@ -16,6 +16,8 @@ type cluster struct {
 	anchors map[uint32][]anchor.Anchor
 	judged  bool
 	mended  bool // its faults have been seen to end
+	// familiar says that the bench's own committee measured the anchors.
+	familiar bool
 }
 
 var l3 = []uint32{3}
@@ -47,6 +49,9 @@ func (b *bench) answer(question wire.Anchors) {
 				line.Past = anchor.Faulty
 			case !b.cluster.judged && len(line.Anchors) == 0:
 				line.Past = anchor.New
+			}
+			if b.cluster.familiar {
+				line.Past |= anchor.Familiar
 			}
 			pack.Add(line, math.MaxInt)
 		}

@@ -1,6 +1,13 @@
 package collector
 
-import "github.com/quorvet/quorvet/internal/model/wire"
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// heldUpFor is for how long after an outage a new address may be one that the outage held up. A large fleet takes that long to fetch them.
+const heldUpFor = 20 * time.Second
 
 // adoptFacts takes an assignment that differs from the present one only in its lines' facts, and reports whether it was such.
 // These come all day, and need none of the work of a new list of lines.
@@ -33,10 +40,17 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 	if c.lineTable.assignment == nil {
 		return
 	}
-	before := c.lineTable.addresses()
+	before, now, void := c.lineTable.addresses(), c.now(), map[string]time.Time{}
+	since := now
+	if outage := c.uplink.Outage(); now.Sub(outage.To) < heldUpFor && outage.From.Before(now) {
+		since = outage.From
+	}
 	for line, address := range next.addresses() {
 		if was, kept := c.lineTable.index[next.lines[line]]; kept && address != "" && address != before[was] {
-			c.detector.Readdress(line, c.now())
+			if began, voided := c.detector.ReaddressLate(line, since, now); voided && since.Before(now) {
+				void[next.lines[line]] = began
+			}
 		}
 	}
+	c.retract(void)
 }

@@ -84,8 +84,8 @@ func TestAnHeirThatSeesNoFaultAsksAgain(t *testing.T) {
 		b.tell(troubleOf(l3, nil))
 		b.feedLevels(3, slower, slower)
 		b.answering(blamed(gauge("rtt_ms", 10.5, 0.02), 30))
-		wantStory(t, b.feedLevels(80, slower, slower), 3, `\?+`)
-		wantStory(t, b.feedLevels(60, slower, levels{"rtt_ms": 10.5}), 3, `\?{0,36}\.+`)
+		wantStory(t, b.feedLevels(80, slower, slower), 3, `.{12}A+`)
+		wantStory(t, b.feedLevels(60, slower, levels{"rtt_ms": 10.5}), 3, `.{8}\.+`)
 	})
 }
 
@@ -167,7 +167,7 @@ func TestACountersFaultIsHandedOverWithoutItsUnits(t *testing.T) {
 			b.answering(stored, worked("probe_success"))
 			model := traffic("ifHCInUcastPkts", &share)
 			b.feedModel(5, func(string, int64) levels { return nil })
-			wantStory(t, b.feedModel(100, model), 3, `\?{0,32}A+`)
+			wantStory(t, b.feedModel(100, model), 3, `\?{0,31}A+`)
 			share = 1
 			wantStory(t, b.feedModel(60, model), 3, `.{10}\.+`)
 		})
@@ -210,7 +210,7 @@ func TestTheEndOfErrorsThatVariedIsARepair(t *testing.T) {
 		b.answering(evacuated(counter("ifInErrors", 0, 0), gauge("snr_margin_db", 20.5, 0.02))...)
 		wantStory(t, b.feedModel(400, model), 3, `[?A]+`)
 		mean = 0
-		wantStory(t, b.feedModel(100, model), 3, `.{65}\.+`)
+		wantStory(t, b.feedModel(100, model), 3, `.{61}\.+`)
 	})
 }
 

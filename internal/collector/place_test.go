@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // delays gives L0 and L3 their own, and the rest a third.
@@ -36,6 +35,8 @@ func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
 		"a small fault, further":   {85, 140, 140, []float64{185, 140}, []string{alerts, recovers}},
 		"nearer":                   {85, 5, 5, []float64{50, 5}, []string{alerts, recovers}},
 		"hidden by the nearness":   {70, 5, 5, []float64{35, 5}, []string{alerts, recovers}},
+		"at mixed distances":       {85, 20, 190, []float64{145, 100}, []string{alerts, recovers}},
+		"on every line":            {85, 85, 85, []float64{85, 40}, []string{alerts, recovers}},
 		"milder than it was":       {440, 50, 100, []float64{400, 100}, []string{alerts, recovers}},
 		"worse, and half repaired": {230, 90, 90, []float64{900, 280, 90}, []string{alerts, `\??A+`, recovers}},
 		"repaired unseen":          {230, 90, 90, []float64{90}, []string{`.{10}\?*\.+`}},
@@ -100,11 +101,7 @@ func TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance(t *testing.T) {
 						wantLetters(t, got.String(), pattern)
 					}
 					want(40, levels{"probe_success": 0}, `[?A]+A`)
-					if c.want == well && restart > 40 { // Its probe must then answer 60 times.
-						want(50, answeringIn(c.back), `[.?]+`)
-					} else {
-						want(50, answeringIn(c.back), c.want)
-					}
+					want(50, answeringIn(c.back), c.want)
 					want(40, answeringIn(c.repaired), `.{5}\?*\.+`)
 				})
 			})
@@ -134,35 +131,61 @@ func TestACollectorThatHasOnlyLostItsDiskGetsNoAllowanceForDistance(t *testing.T
 	wantLetters(t, storyOfAnUnseenRise(t, "rtt_ms", 30.5, 45.5), `\?{0,25}\.+`)
 }
 
-// 0.4.0 knew which collectors had measured a level, and alerted after they had lost their disks.
-func TestKnownIssueAnUndeclaredMetricThatChangesUnseenIsOnlyBlind(t *testing.T) {
-	got := storyOfAnUnseenRise(t, "temperature", 20.5, 900.5)
-	knownbug.Shows(t, !strings.HasSuffix(got, "A"), "it reads %s", got)
-}
-
-// The fault was 45 ms. The other lines are 45 ms further from this collector, or from 20 nearer to 150 further. 0.4.0 alerted.
-func TestKnownIssueASmallFaultInADelayIsBlindIfOtherLinesHaveMovedAsMuch(t *testing.T) {
-	for _, ms := range [][3]float64{{85, 85, 85}, {20, 145, 190}} {
+// Other collectors may measure it differently, as they do a delay.
+func TestAnUndeclaredMetricThatChangesUnseenAlertsForThoseWhoMeasuredIt(t *testing.T) {
+	for level, want := range map[float64]string{900.5: `\?{0,6}A+`, 2.5: `\?{0,10}A+`, 20.5: `\?{0,25}\.+`} {
 		synctest.Test(t, func(t *testing.T) {
-			stored := gauge("rtt_ms", 40.5, 0.02)
-			b := newBenchKeeping(t, "", stored)
-			b.tell(troubleOf(l3, l3))
-			b.answering(blamed(stored, 45))
-			got := story(b.feedModel(60, delays(rtt(ms[0]), rtt(ms[1]), rtt(ms[2]))), 3)
-			wantLetters(t, got, `[?A]+`)
-			knownbug.Shows(t, strings.Contains(got[6:], "?"), "it reads %s", got)
+			b := newBenchKeeping(t, "", gauge("temperature", 20.5, 0.1))
+			b.cluster.familiar = true
+			b.tell(troubleOf(nil, l3))
+			wantStory(t, b.feedLevels(80, levels{"temperature": 20.5}, levels{"temperature": level}), 3, want)
 		})
 	}
 }
 
-// 0.4.0 took 25 windows.
-func TestKnownIssueARepairAfterAnEvacuationIsSeenLate(t *testing.T) {
+// The fault was 45 ms, and was repaired as the line moved to a collector that is 45 ms further from all.
+// Those are the samples of the case "on every line" above, which must alert.
+func TestLimitADelayThatIsRepairedInAMoveOfItsFaultsSizeAlertsUntilItIsAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, healthy := newBenchKeeping(t, "", evacuated(gauge("snr_margin_db", 30.5, 0.02))...), levels{"snr_margin_db": 30.5}
+		stored := gauge("rtt_ms", 40.5, 0.02)
+		b := newBenchKeeping(t, "", stored)
 		b.tell(troubleOf(l3, l3))
-		b.feedLevels(60, healthy, levels{"snr_margin_db": 10.5})
-		blind := strings.Count(story(b.feedLevels(60, healthy, healthy), 3), "?")
-		knownbug.Shows(t, blind > 25, "it is blind for %d windows", blind)
+		b.answering(blamed(stored, 45))
+		wantStory(t, b.feedLevels(60, rtt(85), rtt(85)), 3, `\?{0,6}A+`)
+		b.assign(acceptingL3())
+		wantStory(t, b.feedLevels(40, rtt(85), rtt(85)), 3, `A?\?{0,25}\.+`)
+	})
+}
+
+func TestARepairAfterAnEvacuationIsSeenWithinAWarmUp(t *testing.T) {
+	for _, restart := range []int{0, 30, 58, 61, 65} {
+		data := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			var b *bench
+			var got strings.Builder
+			for window := range 120 {
+				if window == restart && b != nil {
+					b.stop()
+				}
+				if window == restart || b == nil {
+					b = newBenchKeeping(t, data, evacuated(gauge("snr_margin_db", 30.5, 0.02))...)
+					b.tell(troubleOf(l3, l3))
+				}
+				got.WriteString(story(b.feedLevels(1, margin(30.5), margin(map[bool]float64{true: 10.5, false: 30.5}[window < 60])), 3))
+			}
+			wantLetters(t, got.String(), `\?{60,85}\.+`)
+		})
+	}
+}
+
+func TestAFaultThatComesAndGoesIsNotHealthyAfterAnEvacuation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", evacuated(gauge("snr_margin_db", 30.5, 0.02))...)
+		b.tell(troubleOf(l3, l3))
+		for range 4 {
+			wantStory(t, b.feedLevels(10, margin(30.5), margin(10.5)), 3, `[?A]+`)
+			wantStory(t, b.feedLevels(28, margin(30.5), margin(30.5)), 3, `[?A]+`)
+		}
 	})
 }
 

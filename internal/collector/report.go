@@ -35,7 +35,7 @@ func (c *Collector) send(report wire.Report) {
 	if c.config.OnReport != nil {
 		c.config.OnReport(report)
 	}
-	c.uplink.Send(report)
+	c.uplink.SendSilences(report, c.silenced(report.Window))
 }
 
 // test closes a window and returns its report, unless the collector had no lines in it.

@@ -50,6 +50,25 @@ func (b *ballot) agree(stored []anchor.Anchor) (agreed []anchor.Anchor, waiting 
 	return agreed, waiting
 }
 
+// measured reports whether a majority have measured each of some anchors' levels themselves, and not only passed it on.
+func (b *ballot) measured(anchors []anchor.Anchor) (some bool) {
+	for _, a := range anchors {
+		if a.Kind == anchor.NoLevel {
+			continue
+		}
+		members := 0
+		for _, offer := range b.offers {
+			if i, found := slices.BinarySearchFunc(offer, a.Key, anchor.Anchor.Compare); found && !offer[i].Has(anchor.Pending) {
+				members++
+			}
+		}
+		if some = members >= b.majority; !some {
+			return false
+		}
+	}
+	return some
+}
+
 // series returns the anchor that follows old.
 func (b *ballot) series(old anchor.Anchor, offers []*anchor.Anchor) anchor.Anchor {
 	// A level that nobody could check may be a fault's. It is better than none only if no member at all knows of one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
@@ -54,4 +55,24 @@ func TestEditsInEveryWindowOfARotationCostOtherLinesNothing(t *testing.T) {
 			c.t.Errorf("with no baselines, %v do not alert", without(c.faulty, alerts))
 		}
 	})
+}
+
+// An acceptance drops the line's anchors, and the report that is on its way still has the fault.
+func TestALineThatIsRetiredJustAfterItsAcceptanceComesBackHealthy(t *testing.T) {
+	t.Parallel()
+	for _, after := range []int{0, 5} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			onCarrier(t, three, oneMetric, 2, 0, func(c *carrier) {
+				accepted, other := c.faulty[0], c.faulty[1]
+				c.skip(10)
+				time.Sleep(c.Schedule.Window / 2)
+				must.Do(c.operator.Accept(c.t.Context(), client.Acceptance{Lines: []string{accepted}}))
+				c.stories(after)
+				c.put(client.InventoryEdit{Retire: c.faulty})
+				c.skip(10)
+				c.put(client.InventoryEdit{Put: []client.LinePut{{Line: accepted}, {Line: other}}})
+				c.wantStories(40, map[string]string{accepted: `[.?]{25}\.+`, other: `\.{0,2}\?{0,3}A+`})
+			})
+		})
+	}
 }

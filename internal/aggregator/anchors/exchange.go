@@ -5,8 +5,8 @@
 //  3. It takes what a majority agree on (agree.go), and commits the anchors that have moved.
 //  4. A collector that is new to a line asks any aggregator, and is answered from the log.
 //
-// An anchor is written again only when its level has moved by a quarter of its tolerance. A level that no collector
-// could check becomes an anchor only if every member of the committee answers, and none knows of a fault.
+// An anchor is written again only when its level has moved by a quarter of its tolerance, or other members have measured it.
+// A level that no collector could check becomes an anchor only if every member of the committee answers, and none knows of a fault.
 //
 // Only the commit needs to last. An aggregator that takes a committee over asks about all its lines.
 package anchors
@@ -125,9 +125,9 @@ func (x *Exchange) Take(head *state.Head, collector uint32, message wire.Anchors
 
 // answer tells a collector what the log holds of some of its own lines.
 func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Anchors) *wire.Anchors {
-	own, known := listOf(head.Current, collector, question.Epoch)
+	own, measurers, known := listOf(head.Current, collector, question.Epoch)
 	if !known {
-		own, known = listOf(head.Next, collector, question.Epoch)
+		own, measurers, known = listOf(head.Next, collector, question.Epoch)
 	}
 	if !known {
 		return nil
@@ -140,7 +140,9 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Anch
 	}
 	var pack anchor.Pack
 	for i, line := range found {
-		line.Number = asked[i]
+		if line.Number = asked[i]; line.Measurers == measurers {
+			line.Past |= anchor.Familiar
+		}
 		pack.Add(line, math.MaxInt)
 	}
 	reply := question.Reply()
@@ -149,13 +151,14 @@ func (x *Exchange) answer(head *state.Head, collector uint32, question wire.Anch
 }
 
 // listOf returns the lines that a collector has in an epoch, which may be nil, at some revision of its committee.
-func listOf(active *state.ActiveEpoch, collector uint32, revision uint64) (lines []uint32, known bool) {
+func listOf(active *state.ActiveEpoch, collector uint32, revision uint64) (lines []uint32, measurers uint16, known bool) {
 	if active != nil {
 		if c, _, seated := active.Seat(collector); seated {
-			return active.LinesAt(c, revision)
+			lines, known = active.LinesAt(c, revision)
+			return lines, active.Measurers(c), known
 		}
 	}
-	return nil, false
+	return nil, 0, false
 }
 
 func linesAt(lines, positions []uint32) []uint32 {

@@ -119,7 +119,7 @@ func TestALineStaysOwedWhileSilentMembersCouldMakeAMajority(t *testing.T) {
 			t.Fatalf("two members settled it: %+v", r.told(0))
 		}
 		r.offer = answering(known, known, known)
-		if r.play(20); r.told(0).Past != anchor.Faulty || !r.told(0).Anchors[0].Has(anchor.Blamed) || r.told(1).Anchors[0].Has(anchor.Blamed) {
+		if r.play(20); r.told(0).Past != anchor.Faulty|anchor.Familiar || !r.told(0).Anchors[0].Has(anchor.Blamed) || r.told(1).Anchors[0].Has(anchor.Blamed) {
 			t.Errorf("a majority gave %+v, and for a line that is well %+v", r.told(0), r.told(1))
 		}
 	})
@@ -131,7 +131,7 @@ func TestAFaultThatLastsIsExplainedWithinFourWindows(t *testing.T) {
 		r.offer = answering(slices.Repeat([][]anchor.Anchor{says(30, 0.3, anchor.Blamed)}, 5)...)
 		r.play(20)
 		r.alerts = []wire.Alert{{Line: r.replica.Head().Current.Committees[0].Lines[0], E: 255}}
-		if r.play(4); r.told(0).Past != anchor.Faulty {
+		if r.play(4); r.told(0).Past != anchor.Faulty|anchor.Familiar {
 			t.Errorf("the log gives %+v", r.told(0))
 		}
 	})

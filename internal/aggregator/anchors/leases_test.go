@@ -1,52 +1,174 @@
 package anchors_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// The operator sends the new address at once, and again until it is taken. So the delay is all the cluster's.
-// A fix must still find the line that really dies meanwhile.
-func TestKnownIssueALineThatGetsANewAddressDuringAnOutageAlerts(t *testing.T) {
-	const moved, dead, outage = "line-3", "line-4", 6
-	onCarrier(t, simcluster.Config{Lines: 30, Collectors: 3, PerLine: 3}, oneMetric, 1, 0, func(c *carrier) {
-		put := func(address string) error {
-			_, err := c.operator.EditInventory(c.t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: moved, Address: &address}}})
-			return err
+// outages begin one, and return what ends it.
+var outages = map[string]func(c *carrier) (end func()){
+	"two are cut off": func(c *carrier) func() {
+		first, second := c.Isolate(0), c.Isolate(1)
+		return func() { first(); second() }
+	},
+	"two crash": func(c *carrier) func() { return c.crashFirst(2) },
+	"all crash": func(c *carrier) func() { return c.crashFirst(3) },
+}
+
+func (c *carrier) crashFirst(aggregators int) (restart func()) {
+	for _, a := range c.Aggregators[:aggregators] {
+		a.Kill()
+	}
+	return func() {
+		for _, a := range c.Aggregators[:aggregators] {
+			a.Start()
 		}
-		must.Do(put("192.0.2.1"))
-		c.probed.Store(true)
-		c.skip(2 * detect.WarmUp)
+	}
+}
 
-		heals := []func(){c.Isolate(0), c.Isolate(1)}
-		time.AfterFunc(outage*c.Schedule.Window, func() { heals[0](); heals[1]() })
-		c.loss.Store(moved, 1.0)
-		c.loss.Store(dead, 1.0)
-		c.Await("the new address", func() bool { return put("192.0.2.2") == nil })
-		c.loss.Store(moved, 0.0)
-		time.Sleep(5 * time.Minute) // The backlog is in by then.
-
-		alerts := map[string]int{}
-		for window := c.window + 1; window <= c.window+outage; window++ {
-			for _, list := range []string{"set", "late"} {
-				var answer struct{ Alerts []struct{ Line string } }
-				must.Do(json.Unmarshal(must.Get(c.operator.Raw(c.t.Context(), fmt.Sprintf("/v1/windows/%d/%s", window, list))), &answer))
-				for _, alert := range answer.Alerts {
-					alerts[alert.Line]++
-				}
+// alertsIn counts each line's alerts, late ones too, in some windows after the last that was read.
+func (c *carrier) alertsIn(windows int64) map[string]int64 {
+	alerts := map[string]int64{}
+	for window := c.window + 1; window <= c.window+windows; window++ {
+		for _, list := range []string{"set", "late"} {
+			var answer struct{ Alerts []struct{ Line string } }
+			must.Do(json.Unmarshal(must.Get(c.operator.Raw(c.t.Context(), fmt.Sprintf("/v1/windows/%d/%s", window, list))), &answer))
+			for _, alert := range answer.Alerts {
+				alerts[alert.Line]++
 			}
 		}
-		if alerts[dead] == 0 {
-			c.t.Fatalf("the dead line was missed: %v", alerts)
+	}
+	return alerts
+}
+
+// A leasing is an access network in which each line answers only at its present address.
+type leasing struct {
+	addresses sync.Map // by line
+	weak      sync.Map // the lines whose signal has collapsed
+}
+
+// poll probes a collector's targets, and reads their signals, every second.
+func (l *leasing) poll(ctx context.Context, _ string, collector http.Handler) {
+	for tick := 0; clock.Sleep(ctx, time.Second) == nil; tick++ {
+		var groups []struct {
+			Targets []string
+			Labels  struct{ Line string }
 		}
-		knownbug.Shows(c.t, alerts[moved] > 0, "the healthy line alerts in %d of the outage's %d windows", alerts[moved], outage)
+		listed := httptest.NewRecorder()
+		collector.ServeHTTP(listed, httptest.NewRequest(http.MethodGet, "/targets", nil))
+		_ = json.Unmarshal(listed.Body.Bytes(), &groups) // It has none before its first assignment.
+		var rows bytes.Buffer
+		for _, g := range groups {
+			success, margin := 0, 20.5
+			if address, _ := l.addresses.Load(g.Labels.Line); address == g.Targets[0] {
+				success = 1
+			}
+			if _, weak := l.weak.Load(g.Labels.Line); weak {
+				margin = 5.5
+			}
+			fmt.Fprintf(&rows, "probe,line=%s success=%d\nsnr,line=%[1]s margin_db=%[3]f\n", g.Labels.Line, success, margin+float64(tick%7)/100)
+		}
+		collector.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/write", &rows))
+	}
+}
+
+// lease gives some lines addresses in a network, and returns the edit that says so.
+func (l *leasing) lease(network int, lines ...string) (edit client.InventoryEdit) {
+	for i, line := range lines {
+		address := fmt.Sprintf("10.0.%d.%d", network, i+1)
+		l.addresses.Store(line, address)
+		edit.Put = append(edit.Put, client.LinePut{Line: line, Address: &address})
+	}
+	return edit
+}
+
+func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
+	t.Parallel()
+	for name, begin := range outages {
+		// The operator has 5 s from the outage's end. With no lag, it sends the addresses at once, and again until they are taken.
+		for length, lag := range map[time.Duration]time.Duration{16: 4, 60: 0} {
+			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) { leaseInAnOutage(t, begin, length*time.Second, lag*time.Second) })
+		}
+	}
+}
+
+func leaseInAnOutage(t *testing.T, begin func(*carrier) func(), length, lag time.Duration) {
+	const moved, dies, wasDead, weak = "line-3", "line-4", "line-5", "line-6"
+	onLeases(t, func(c *carrier, network *leasing) {
+		network.addresses.Delete(wasDead)
+		c.skip(4)
+
+		edit := network.lease(2, moved, wasDead, weak)
+		network.addresses.Delete(wasDead)
+		network.addresses.Delete(dies)
+		network.weak.Store(weak, true)
+		if time.AfterFunc(length, begin(c)); lag > 0 {
+			time.Sleep(length + lag)
+		}
+		c.put(edit)
+		time.Sleep(2 * time.Minute) // The backlog is in by then.
+
+		windows := int64(length/c.Schedule.Window) + 6
+		alerts := c.alertsIn(windows)
+		if alerts[moved] > 0 || alerts[wasDead] < windows || min(alerts[dies], alerts[weak]) < windows-1 {
+			c.t.Errorf("in %d windows, the alerts are %v", windows, alerts)
+		}
+		c.window += windows - 3
+		c.expect(3, []string{dies, wasDead, weak}, nil, []string{moved})
+	})
+}
+
+// Its probes and its edit are just those of a line that was well at its new address throughout.
+func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testing.T) {
+	onLeases(t, func(c *carrier, network *leasing) {
+		time.AfterFunc(time.Minute, c.crashFirst(2))
+		network.addresses.Delete("line-3")
+		time.Sleep(50 * time.Second)
+		c.put(network.lease(2, "line-3"))
+		time.Sleep(2 * time.Minute)
+		if alerts := c.alertsIn(10); len(alerts) > 0 {
+			c.t.Errorf("the alerts are %v", alerts)
+		}
+		c.wantStories(10, map[string]string{"line-3": `\?{6,7}\.+`})
+	})
+}
+
+func onLeases(t *testing.T, test func(*carrier, *leasing)) {
+	const lines = 12
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Lines: lines, Collectors: 3, PerLine: 3, Log: io.Discard}, func(t *testing.T, cluster *simcluster.Cluster) {
+		network := new(leasing)
+		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), stops: map[string]func(){}, poller: network.poll, window: cluster.Schedule.At(time.Now())}
+		defer c.stopAll()
+		var all []string
+		for id := range lines {
+			all = append(all, fmt.Sprint("line-", id))
+		}
+		c.put(network.lease(1, all...))
+		for _, name := range c.CollectorNames() {
+			c.start(name)
+		}
+		c.skip(2 * detect.WarmUp)
+		test(c, network)
+	})
+}
+
+func (c *carrier) put(edit client.InventoryEdit) {
+	c.Await("the edit", func() bool {
+		_, err := c.operator.EditInventory(c.t.Context(), edit)
+		return err == nil
 	})
 }

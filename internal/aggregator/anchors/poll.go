@@ -24,6 +24,8 @@ const (
 	passWindows = 6
 	// Every reviewWindows all its lines are due, in case liars have kept a change from being heard.
 	reviewWindows = 1080
+	// They are due reseatedWindows after its members last changed, so that the log knows who measures them now.
+	reseatedWindows = 60
 	// The members are asked with their next Status, and have answerWindows to answer.
 	answerWindows = 2
 )
@@ -47,6 +49,8 @@ type turn struct {
 	pollAt, passAt, reviewAt int64
 	// urgent says that the last poll was about faults. The next is then part of a pass, so that neither keeps the other out.
 	urgent bool
+	// measurers is of its members at the last poll.
+	measurers uint16
 }
 
 // openPolls starts at a random committee, since a large fleet may have more lines due than can be asked about.
@@ -173,6 +177,11 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 	if review {
 		t.reviewAt = head.Last + reviewWindows
 	}
+	measurers := p.head.Current.Measurers(c)
+	if t.measurers != 0 && t.measurers != measurers {
+		t.reviewAt = head.Last + reseatedWindows
+	}
+	t.measurers = measurers
 	for _, position := range p.question.Asked {
 		x.due[lines[position]] = false
 	}
@@ -196,8 +205,13 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 		b := ballot{offers: offers[answered[i]], majority: majority, faulty: head.Faults.Has(ids[i])}
 		b.unanimous = len(b.offers) == len(p.answers)-bits.OnesCount64(excluded)
 		agreed, waiting := b.agree(stored[i].Anchors)
-		if x.due[ids[i]] = x.due[ids[i]] || waiting; !slices.Equal(agreed, stored[i].Anchors) || head.Faults.Unexplained(ids[i]) {
-			changed.Add(anchor.Line{Number: ids[i], Anchors: withoutOfferedSizes(agreed)}, math.MaxInt)
+		line := anchor.Line{Number: ids[i]}
+		if b.measured(agreed) && (stored[i].Measurers != measurers || !slices.Equal(agreed, stored[i].Anchors)) {
+			line.Past = anchor.Familiar
+		}
+		if x.due[ids[i]] = x.due[ids[i]] || waiting; line.Past != 0 || !slices.Equal(agreed, stored[i].Anchors) || head.Faults.Unexplained(ids[i]) {
+			line.Anchors = withoutOfferedSizes(agreed)
+			changed.Add(line, math.MaxInt)
 		}
 	}
 	command := &state.KeepAnchors{Revision: head.Revision, Asked: p.head.Last, Lines: changed.Bytes()}

@@ -271,3 +271,34 @@ func TestCollectorsThatDifferOnADelaySeeItsRepairAfterLostDisks(t *testing.T) {
 		c.wantStories(20, map[string]string{"line-3": `.{8}\.+`, "line-4": `.{8}\.+`, "line-6": `.{8}\.+`})
 	})
 }
+
+// An undeclared metric may depend on who measures it, so only the collectors that measured its anchor can tell a fault.
+func TestAnUndeclaredMetricThatChangesUnseenAlertsUnlessItsCollectorsAreNew(t *testing.T) {
+	var hot sync.Map
+	onPolled(t, three, func(line string, _ int64) map[string]float64 {
+		level, _ := hot.LoadOrStore(line, 20.5)
+		return map[string]float64{"temperature": level.(float64)}
+	}, func(c *carrier) {
+		loseDisks := func(line string, collectors []string) {
+			c.stopAll()
+			hot.Store(line, 900.5)
+			c.restart(collectors...)
+			c.wantStories(20, map[string]string{line: `\?{0,14}A+`, "line-9": `[?.]+`}) // While its noise only rises, it may be a counter.
+			hot.Delete(line)
+			c.wantStories(40, map[string]string{line: `A{0,3}\?*\.+`})
+		}
+		old := c.CollectorNames()
+		loseDisks("line-1", old)
+
+		c.stopAll()
+		hot.Store("line-2", 900.5)
+		began := c.window
+		c.begin(client.ChangeRequest{Force: true, WarmUpMS: 10_000, Enrol: []client.Enrolment{{Name: "a", Replaces: old[0]}, {Name: "b", Replaces: old[1]}, {Name: "c", Replaces: old[2]}}})
+		for !must.Get(c.operator.Progress(c.t.Context())).Done && !c.t.Failed() && c.window < began+400 {
+			c.wantStories(10, map[string]string{"line-2": `\?+`})
+		}
+		c.wantStories(80, map[string]string{"line-2": `\?+`, "line-3": `\?*\.+`})
+		loseDisks("line-3", []string{"a", "b", "c"})
+		c.wantStories(3, map[string]string{"line-2": `\?+`})
+	})
+}

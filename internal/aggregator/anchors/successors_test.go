@@ -94,7 +94,7 @@ func TestAfterAnEvacuationOnlyTheAlertingMetricCanEndAFault(t *testing.T) {
 		c.skip(70)
 		shorter.Store(true)
 		snr.Delete("line-2")
-		c.wantStories(60, map[string]string{"line-1": `\?+`, "line-2": `\?{0,36}\.+`})
+		c.wantStories(60, map[string]string{"line-1": `\?+`, "line-2": `\?{0,30}\.+`})
 	})
 }
 

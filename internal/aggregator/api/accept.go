@@ -2,9 +2,11 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func (s *server) accept(c *call) (any, error) {
@@ -12,8 +14,11 @@ func (s *server) accept(c *call) (any, error) {
 	if c.decode(&change, "lines"); c.invalid != nil {
 		return nil, c.invalid
 	}
-	inventory := s.Store.Head().Current.Inventory
+	head := s.Store.Head()
+	inventory := head.Current.Inventory
 	command := &state.Accept{Mark: s.mark(c, change.Reason)}
+	// A collector hears of it in the Status that follows its next report.
+	command.HeardBy = head.Schedule.LastClosed(time.UnixMilli(command.AtMS).Add(2*wire.StatusDelay)) + 2
 	for _, name := range change.Lines {
 		id, ok := inventory.Lookup(name)
 		if !ok || !inventory.Active(id) {

@@ -42,6 +42,8 @@ type Config struct {
 	Ready func() bool
 	// Isolated, if set, reports whether it cannot pass reports on just now. It then acknowledges none, so collectors look further.
 	Isolated func() bool
+	// Uptime, if set, returns for how long the cluster has had a majority, or 0 while it has no leader.
+	Uptime func() time.Duration
 	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.
 	Strands func(context.Context) bool
 	// Answered is told the HTTP status of each report, whichever way it came.

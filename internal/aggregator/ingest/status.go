@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,17 @@ func sendStatuses(links []*link) {
 	}
 }
 
+// resumed returns the frame that tells of a recent outage, if there was one.
+func (in *Server) resumed() []byte {
+	if in.Uptime == nil {
+		return nil
+	}
+	if uptime := in.Uptime(); uptime < time.Minute {
+		return wire.Frame(wire.KindResumed, binary.AppendVarint(nil, in.Now().Add(-uptime).UnixMilli()))
+	}
+	return nil
+}
+
 func (l *link) sendStatus() {
 	l.owed.Store(false)
 	l.facts.mu.Lock()
@@ -75,7 +87,7 @@ func (l *link) sendStatus() {
 	if status.Faults != nil && head.Passed > head.Final {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
-	l.send(slices.Concat(l.untoldFacts(head, new(factFrames)), frames)) // Or the Status would make it fetch.
+	l.send(slices.Concat(l.resumed(), l.untoldFacts(head, new(factFrames)), frames)) // Or the Status would make it fetch.
 	told := l.facts.revision
 	l.facts.revision = status.Revision
 	l.facts.mu.Unlock()

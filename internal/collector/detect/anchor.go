@@ -137,7 +137,7 @@ func (s Series) Distance(a *anchor.Anchor) float32 {
 
 // Alerts reports whether the series may alert by an anchor. It may not if this collector's place could explain a departure.
 // That is so for a delay: see InheritFault. For a probe that fails, or a metric that nobody has declared, the cluster must have
-// found the fault in it. For a probe it is enough that the collector's other lines answer, which located says.
+// found the fault in it. Or else its place must have been ruled out, which located says.
 func (s Series) Alerts(a *anchor.Anchor, located bool) bool {
 	config := &s.m.config
 	traffic := volumeName.MatchString(s.m.name) && !proberName.MatchString(s.m.name)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
 // An old address falls silent some seconds before the collector hears of the new one. So a silence that is no older than
@@ -14,7 +16,11 @@ const (
 )
 
 // Readdress says that a line has just been given a new address. A fault that has been found stands until the line answers.
-func (d *Detector) Readdress(line int, now time.Time) {
+func (d *Detector) Readdress(line int, now time.Time) { d.ReaddressLate(line, now, now) }
+
+// ReaddressLate is Readdress for news that the cluster may have held up since some time. A fault that is nothing
+// but a silence since then is void too. It returns when the silence that it has made void began, if there is one.
+func (d *Detector) ReaddressLate(line int, since, now time.Time) (began time.Time, void bool) {
 	d.beforeChange()
 	for m, s := range d.seriesOf(line) {
 		c := &s.Counts[limit]
@@ -22,22 +28,43 @@ func (d *Detector) Readdress(line int, now time.Time) {
 			continue
 		}
 		settled := now.Sub(time.Unix(0, s.addressedAt)) >= reconnecting
-		if s.addressedAt = now.UnixNano(); !settled || s.P > 0 && s.P <= alertAt || c.Lull.Doubt {
+		found := s.P > 0 && s.P <= alertAt || c.Lull.Doubt
+		foundMeanwhile := since.Before(now) && s.silentSince != 0 && s.HeldSince+d.buffer.length > max(s.silentSince, since.UnixNano())
+		if s.addressedAt = now.UnixNano(); !settled || found && !foundMeanwhile {
 			continue
 		}
-		s.voidUntil = now.Add(time.Second / 10).UnixNano() // A probe's result is stamped a little ahead.
+		s.voidFrom, s.voidUntil = since.Add(-staleFor).UnixNano(), now.Add(time.Second/10).UnixNano() // A probe's result is stamped a little ahead.
 		if !s.staleSilence() {
 			continue
 		}
 		if *c = (count{History: c.History}); s.P < 1 {
 			s.P = 0
 		}
+		if began, void = time.Unix(0, s.silentSince), true; found {
+			s.HeldSince, s.AlertedAt = 0, 0
+		}
 	}
+	return began, void
 }
 
 // staleSilence reports whether the line is silent, and its last change of address explains that.
-func (s *series) staleSilence() bool {
-	return s.silentSince != 0 && time.Duration(s.voidUntil-s.silentSince) <= staleFor
+func (s *series) staleSilence() bool { return s.silentSince != 0 && s.silentSince >= s.voidFrom }
+
+// Unanswered reports whether a line's verdict in the window that was just sealed rests on lost probes alone.
+// It also returns when the line fell silent, if that was in an earlier window.
+func (d *Detector) Unanswered(line int) (since time.Time, alone bool) {
+	for i, cause := range d.Why(line) {
+		if probed := anchor.KeyOf(cause.Metric).Metric == probeSuccess; !probed && (i == 0 || cause.Alerting) {
+			return time.Time{}, false
+		}
+		alone = true
+	}
+	for m, s := range d.seriesOf(line) {
+		if m.name == probeSuccess && s.silentSince != 0 {
+			since = time.Unix(0, s.silentSince)
+		}
+	}
+	return since, alone
 }
 
 // unvoided follows the line's silences, and returns the samples but for those that were lost at an old address.

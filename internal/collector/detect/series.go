@@ -73,8 +73,8 @@ type series struct {
 	Paced    bool
 	Answered int64
 
-	// See readdress.go. These are when its line last got an address, when that last voided anything, and when its present silence began, or 0.
-	addressedAt, voidUntil, silentSince int64
+	// See readdress.go. These are when its line last got an address, the time that this last made void, and when its present silence began, or 0.
+	addressedAt, voidFrom, voidUntil, silentSince int64
 
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.

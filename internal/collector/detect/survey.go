@@ -95,6 +95,11 @@ func (s Series) Counted() bool { return s.m.limited() && s.m.allowed() > linkAll
 // Alerting reports whether it has alerted, and has not been found well since.
 func (s Series) Alerting() bool { return s.s.HeldSince != 0 }
 
+// AlertedLately reports whether its last alert may be why its line has an active fault.
+func (s Series) AlertedLately() bool {
+	return s.s.AlertedAt != 0 && s.s.Reader.LastTime-s.s.AlertedAt < blameWindows*s.d.buffer.length
+}
+
 // Calm reports whether its recent samples show no sign of a fault.
 func (s Series) Calm() bool {
 	troubled := slices.ContainsFunc(s.s.Counts[:], func(c count) bool {
@@ -114,10 +119,9 @@ func (s Series) Steady() bool {
 
 // Anchor returns what this collector has learnt of the series. It returns false for a series that the line is taken to have lost for good.
 func (s Series) Anchor() (a anchor.Anchor, _ bool) {
-	m, own, window := s.m, s.s, time.Duration(s.d.buffer.length)
+	m, own := s.m, s.s
 	a.Key = s.Key
-	lately := own.AlertedAt != 0 && time.Duration(own.Reader.LastTime-own.AlertedAt) < blameWindows*window
-	a.Mark(anchor.Blamed, s.Alerting() || own.faulty() || own.suspect() || lately)
+	a.Mark(anchor.Blamed, s.Alerting() || own.faulty() || own.suspect() || s.AlertedLately())
 	a.Mark(anchor.Worked, m.role != noRole && own.Reach >= justReached)
 	a.Mark(anchor.Pending, s.Learning())
 	a.Mark(anchor.Stopped, s.Stopped)

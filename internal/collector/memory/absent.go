@@ -18,6 +18,8 @@ const absenceLife = 7 * 24 * time.Hour
 // An absence is kept until its line is back and all Own.
 type absence struct {
 	Since time.Time `json:"since"`
+	// Accepted is the serial of the last acceptance that the anchors reflect. One from just before the line left may never have come.
+	Accepted int64 `json:"accepted,omitempty"`
 	// Anchors is a pack of one line.
 	Anchors []byte `json:"anchors"`
 	Faulty  bool   `json:"faulty,omitempty"`
@@ -36,7 +38,7 @@ func (m *Memory) noteAbsences(index map[string]int, now time.Time) {
 		if anchors = slices.DeleteFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Pending | anchor.Unchecked) }); len(anchors) > 0 {
 			var pack anchor.Pack
 			pack.Add(anchor.Line{Anchors: anchors}, math.MaxInt)
-			left[name] = &absence{Since: now, Anchors: pack.Bytes(), Faulty: slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) })}
+			left[name] = &absence{Since: now, Accepted: m.accepted, Anchors: pack.Bytes(), Faulty: slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) })}
 		}
 	}
 	// Healthy lines are many, so those that left earlier give way.

@@ -39,7 +39,7 @@ func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, re
 				quiet[name] = true
 			}
 			for _, name := range accepted.Lines {
-				if left := m.absent[name]; left != nil && accepted.Serial >= left.Since.UnixMilli() {
+				if left := m.absent[name]; left != nil && accepted.Serial > left.Accepted {
 					delete(m.absent, name)
 				}
 				if position, ok := index[name]; ok && had[position] && done != unknownSerial && accepted.Serial > done {

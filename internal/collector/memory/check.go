@@ -17,6 +17,8 @@ const (
 	mostTries = 8
 	// A delay that has been outside its anchor for lastingWindows is no spike. A rise of less than the allowance may be a download's for spellWindows.
 	lastingWindows, spellWindows = 3, 16
+	// A collector that was following a fault, and is back within briefWindows, can have missed no other.
+	briefWindows = 3
 	// An anchor whose series is not waited for is dropped after forgetAfter without samples.
 	forgetAfter = 24 * time.Hour
 )
@@ -52,6 +54,26 @@ type check struct {
 	watched  spell         // with samples
 	missing  time.Duration // without any
 }
+
+// A sighting is what the collector has seen of a fault in one series. It outlasts a restart, as a check does not.
+type sighting struct {
+	// Met is how far over its anchor a delay that had the fault was at first, or 0 if it was well.
+	Met *float32 `json:"met,omitempty"`
+	// It has gone outside its anchor Spells times, for Windows in all. Out says that it is there now.
+	Spells  int  `json:"spells,omitempty"`
+	Windows int  `json:"windows,omitempty"`
+	Out     bool `json:"out,omitempty"`
+	// followedTo is the time of its last sample before a restart, if it had lately alerted.
+	followedTo time.Time
+}
+
+func (s sighting) after(outside bool) sighting {
+	s.Spells, s.Windows, s.Out = s.Spells+oneIf(outside && !s.Out), s.Windows+oneIf(outside), outside
+	return s
+}
+
+// steady reports whether the fault is not one that comes and goes, so that a shorter calm shows its repair.
+func (s sighting) steady() bool { return s.Spells == 1 && s.Windows >= calmWindows }
 
 // A spell is measured in both windows and polls, since a series' pace may change.
 type spell struct{ windows, polls float64 }
@@ -135,6 +157,8 @@ func (c *check) proven(l *line, s detect.Series) bool {
 	case s.Own():
 	case s.Leveled() && !s.Counted() && c.told.Kind == anchor.NoLevel && !c.told.Has(anchor.Pending): // It is too fitful to show a fault.
 		return true
+	case s.Leveled() && l.seen[s.Name].steady():
+		need = spell{detect.WarmUp, levelPolls}
 	case s.Leveled() || !l.listed: // With no anchors, the fault may be in a series that has yet to come.
 		need = spell{calmWindows, levelPolls}
 	}
@@ -162,7 +186,9 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		c.warmIn = window - 1
 	}
 	c.anchored = c.anchored && (fit != detect.Misled || c.witnessed) && (s.Warm() || a.Kind == anchor.NoLevel || !s.Leveled())
-	c.witnessed = (c.anchored || !s.Leveled()) && (c.witnessed || l.clear && s.Alerting())
+	seen := l.seen[s.Name]
+	resumed := m.started.Sub(seen.followedTo) < briefWindows*m.window
+	c.witnessed = (c.anchored || !s.Leveled()) && (c.witnessed || resumed || l.clear && s.Alerting())
 	unknown := a.Has(anchor.Pending) && s.Leveled() && !l.founder
 	c.fitted = c.fitted || within && !onTrial && !own
 	if fit == detect.Outside && !own && (c.near && !l.moved || s.Fit(&c.told) == detect.Outside) {
@@ -171,6 +197,9 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		if s.Disown(); c.anchored {
 			s.Suspect()
 		}
+	}
+	if seen = seen.after(fit == detect.Outside && !own); seen.Spells > 0 {
+		l.seen[s.Name] = seen
 	}
 	vouched = vouched && !a.Has(anchor.Stopped) // The others pass the line without this series.
 	c.outvoted = (c.outvoted + 1) * oneIf(!within && vouched)
@@ -185,7 +214,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		if c.done = !s.Alerting() && (within || c.witnessed) && c.proven(l, s); c.done && !blamed {
 			s.Remember(a)
 		}
-	case s.Alerts(a, c.place != nil) && c.needsAnchor(l, s, a, fit, vouched):
+	case s.Alerts(a, c.place != nil || l.past&anchor.Familiar != 0 && !s.Probes()) && c.needsAnchor(l, s, a, fit, vouched):
 		s.Inherit(a, fit == detect.Within && !blamed)
 		c.anchored, c.calm, c.watched = true, spell{}, spell{}
 	case fit == detect.Outside && !vouched && c.knownFault(l, s) > 0:

@@ -34,6 +34,8 @@ type line struct {
 	contested bool
 	// watched says that its earlier collectors are still judging its fault, and explained that this one has found it.
 	watched, explained bool
+	// seen is by series, for those in which this collector may have seen a fault.
+	seen map[string]sighting
 
 	// These are of the last window.
 	reported bool  // it is in the duty that is reported, and not only coming
@@ -44,7 +46,7 @@ type line struct {
 }
 
 func newLine() *line {
-	return &line{doubt: Doubt{Reason: Asking}}
+	return &line{doubt: Doubt{Reason: Asking}, seen: map[string]sighting{}}
 }
 
 func (l *line) due(window int64, well, faulty bool) bool {
@@ -192,8 +194,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 		if c != nil && !c.done {
 			c.series, l.restarted = s.Name, l.restarted && s.Own()
 			m.places.note(m.detector.Lines()[position], s, &c.told, vouched)
-			c.place = m.places.known[c.told.Metric]
-			c.near = c.place.near(s, &c.told)
+			c.locate(l, s, m.places.known[c.told.Metric])
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
 		if !s.Own() && (c == nil && !p.mayBeMissing(s) || c != nil && c.done) {

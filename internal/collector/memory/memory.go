@@ -23,10 +23,11 @@
 //
 //   - The place is known, and the rise is also more than the other lines differ by.
 //   - The old collectors are still finding the fault, as in a planned change.
+//   - It had the fault, and is still over its anchor by as much: see locate.
 //   - It rose by over 300 ms and twice the allowance, and the metric's unit is known.
 //
 // A probe that has never answered the new collector alerts if most of its other lines answer, or if the cluster had
-// found the fault in it. A metric that nobody has declared alerts only in the second case.
+// found the fault in it. A metric that nobody has declared alerts in the second case, or if this committee measured its anchor.
 //
 // After a restart a series is still Own, but the collector may have missed a fault's onset. So it asks about
 // the lines that are not well, and calls none healthy until each series that the cluster blames has been calm.

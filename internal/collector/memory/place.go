@@ -16,6 +16,8 @@ const (
 	fewestPlaced = 4
 	// One line in oddLines at either end is left out of a place.
 	oddLines = 10
+	// mostOf a fault's size counts as all of it.
+	mostOf = 0.75
 )
 
 // A place says how far over their anchors a collector measures its healthy lines, on one metric.
@@ -23,6 +25,8 @@ type place struct {
 	Least float32 `json:"least"`
 	Usual float32 `json:"usual"`
 	Most  float32 `json:"most"`
+	// single says that it is of one line: see locate.
+	single bool
 }
 
 // places holds them by metric. Only known is saved.
@@ -78,12 +82,35 @@ func (ps places) update(lines int) {
 		slices.Sort(well)
 		switch n, all := len(well), len(ps.offsets[metric]); {
 		case n >= fewestPlaced && 2*n > all:
-			ps.known[metric] = &place{well[n/oddLines], well[n/2], well[n-1-n/oddLines]}
+			ps.known[metric] = &place{Least: well[n/oddLines], Usual: well[n/2], Most: well[n-1-n/oddLines]}
 		case 2*all > lines:
 			delete(ps.known, metric)
 		}
 	}
 	clear(ps.stale)
+}
+
+// locate gives a check its place. That is the collector's, unless this leaves it open whether a fault that the cluster has found is still there.
+// A repair just as a line moves is rare, so the fault is then taken to have been in the first level that was measured here.
+// That says where this one line is. It holds while the line is at that level, or under it by about the size of the fault.
+func (c *check) locate(l *line, s detect.Series, common *place) {
+	c.place, c.near = common, common.near(s, &c.told)
+	offset, measured := s.Offset(&c.told)
+	size := c.told.Sizes[anchor.Fault]
+	if common == nil || !measured || size == 0 || s.Own() || c.told.Has(anchor.Distrusted) {
+		return
+	}
+	outside := s.Fit(c.anchor(l)) == detect.Outside
+	seen := l.seen[s.Name]
+	if seen.Met == nil {
+		seen.Met = new(offset * float32(oneIf(outside)))
+		l.seen[s.Name] = seen
+	}
+	met := *seen.Met
+	open := outside && common.fault(s, &c.told, s.Allowance(&c.told)) == 0
+	if fallen := (met - offset) / size; open && met-c.told.Sizes[anchor.Above] >= mostOf*size && (fallen < 1-mostOf || fallen > mostOf) {
+		c.place, c.near = &place{met - size, met - size, met - size, true}, false
+	}
 }
 
 // move makes an anchor the one that this collector would have learnt. A line that is not known to be faulty may also be where it was.
@@ -93,7 +120,7 @@ func (p *place) move(a *anchor.Anchor) {
 	case !a.Has(anchor.Blamed):
 		a.Sizes[anchor.Above] = max(a.Sizes[anchor.Above], p.Most)
 	case p.Least <= a.Sizes[anchor.Above] && -p.Most <= a.Sizes[anchor.Below]: // Only noise parts it from those who measured the anchor.
-	case 4*max(p.Usual-fault, fault-p.Usual) > fault: // Or else the other lines may share the fault.
+	case p.single || 4*max(p.Usual-fault, fault-p.Usual) > fault: // Or else the other lines may share the fault.
 		a.Level, a.Sizes[anchor.Below], a.Sizes[anchor.Above] = a.Level+p.Usual, p.Usual-p.Least, p.Most-p.Usual
 	}
 }

@@ -25,6 +25,8 @@ type Saved struct {
 	Pending   map[string]*acceptance `json:"pending,omitempty"`
 	Absent    map[string]*absence    `json:"absences,omitempty"`
 	Places    map[string]*place      `json:"places,omitempty"`
+	// Seen is by line, and then by series.
+	Seen map[string]map[string]sighting `json:"seen,omitempty"`
 	oldDoubts
 }
 
@@ -51,10 +53,13 @@ func (o oldDoubts) contested() []string {
 
 // Save returns what goes with a file of baselines. It shares memory with m.
 func (m *Memory) Save(baselines uint32) Saved {
-	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent, Places: m.places.known}
+	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent, Places: m.places.known, Seen: map[string]map[string]sighting{}}
 	for name, l := range m.lines {
 		if !l.restarted {
 			s.Unchecked = append(s.Unchecked, name)
+		}
+		if len(l.seen) > 0 {
+			s.Seen[name] = l.seen
 		}
 		if l.contested {
 			s.Contested = append(s.Contested, name)
@@ -102,10 +107,15 @@ func (m *Memory) Restore(s *Saved) {
 		l, all := newLine(), m.detector.Survey(position)
 		_, unchecked := slices.BinarySearch(s.Unchecked, name)
 		_, l.contested = slices.BinarySearch(s.Contested, name)
+		maps.Copy(l.seen, s.Seen[name])
 		l.restarted, l.moved = known && !unchecked && len(all) > 0, true
 		for _, one := range all { // A new config may have cost one its baseline.
 			one.SetOwn(known && one.Begun() && (one.Own() || !unchecked))
 			l.restarted = l.restarted && one.Own()
+			if seen := l.seen[one.Name]; known && one.AlertedLately() {
+				seen.followedTo = one.Last
+				l.seen[one.Name] = seen
+			}
 		}
 		if m.lines[name] = l; s.Pending[name] != nil {
 			m.pending[name] = s.Pending[name]

@@ -40,7 +40,7 @@ func (u *Uplink) second() *link    { return u.holder(1) }
 // deliver sends a new report.
 func (u *Uplink) deliver(p *pending) {
 	first := u.preferred()
-	if first == nil {
+	if first == nil || p.held {
 		return
 	}
 	for l := range u.links {
@@ -67,7 +67,7 @@ func (u *Uplink) deliver(p *pending) {
 
 // sendOn reports whether it sent the report, which it does once on each link.
 func (p *pending) sendOn(l *link) bool {
-	if slices.Contains(p.sent, l) {
+	if p.held || slices.Contains(p.sent, l) {
 		return false
 	}
 	p.sent = append(slices.DeleteFunc(p.sent, func(old *link) bool { return old.route.link != old }), l)
@@ -78,7 +78,7 @@ func (p *pending) sendOn(l *link) bool {
 // copyOn sends a copy on a link, if there is one and it has not carried the report. A copy
 // gets no answer, so it is the pings that show whether the link works.
 func (p *pending) copyOn(l *link) {
-	if l != nil && l != p.copied && !slices.Contains(p.sent, l) {
+	if l != nil && !p.held && l != p.copied && !slices.Contains(p.sent, l) {
 		p.copied = l
 		l.enqueue(wire.Frame(wire.KindCopy, p.frame[wire.HeaderSize:]))
 	}
@@ -111,10 +111,14 @@ func (u *Uplink) onRequest(l *link, window int64) {
 	}
 }
 
-// onPull always answers, since the aggregator asks for the next window only then.
+// onPull always answers in the end, since the aggregator asks for the next window only then.
 func (u *Uplink) onPull(l *link, window int64) {
 	var body []byte
-	if p := u.find(window); p != nil {
+	l.pulled = 0
+	if p := u.find(window); p != nil && p.held {
+		l.pulled = window
+		return
+	} else if p != nil {
 		body = p.frame[wire.HeaderSize:]
 	}
 	l.enqueue(wire.Frame(wire.KindPulled, body))

@@ -57,6 +57,9 @@ type link struct {
 	revision  uint64  // the aggregator's
 	refused   []int64 // the windows to send again at the next Status
 	offsets   offsets
+
+	resumed time.Time // when its aggregator last said that an outage had ended
+	pulled  int64     // the window of a pull that waits for a held report, or 0
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.

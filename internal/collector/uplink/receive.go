@@ -52,6 +52,9 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		u.onRequest(l, window)
 	case wire.KindCovered:
 		l.covered, _ = binary.Varint(body)
+	case wire.KindResumed:
+		ms, _ := binary.Varint(body)
+		l.resumed = time.UnixMilli(ms)
 	case wire.KindPull:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()
@@ -75,6 +78,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	if ctx.Err() != nil { // Hung up on meanwhile.
 		return false
 	}
+	u.noteOutage(l, time.UnixMilli(status.NowMS))
 	opened := l.route.link == nil
 	if opened {
 		if !u.hasLink() {

@@ -78,6 +78,10 @@ type Uplink struct {
 	fetching     *link            // the one link that has been asked for the assignment
 	fetchingFrom *wire.Assignment // the one from which it was asked for a difference, if any
 	behind       time.Time        // since when every Status has named an older revision than ours
+
+	heard     time.Time // the cluster's time in the last Status
+	outage    Outage
+	holdUntil time.Time
 }
 
 type pending struct {
@@ -87,6 +91,9 @@ type pending struct {
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link
+	// silenced is when the newest silence that it blames began, and held says that no link may carry it yet: see outage.go.
+	silenced time.Time
+	held     bool
 }
 
 // New returns an Uplink that connects once it runs.
@@ -185,8 +192,11 @@ func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 // Send delivers a report, and keeps it for other aggregators until its window is
 // final or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
 // It replaces a report on the same window under another epoch.
-func (u *Uplink) Send(report wire.Report) {
-	if send, wait := u.Prepare(report); wait > 0 {
+func (u *Uplink) Send(report wire.Report) { u.SendSilences(report, time.Time{}) }
+
+// SendSilences is Send for a report that blames lines for not answering at their addresses. newest is when the last of them fell silent.
+func (u *Uplink) SendSilences(report wire.Report, newest time.Time) {
+	if send, wait := u.prepare(report, newest); wait > 0 {
 		time.AfterFunc(wait, send)
 	} else {
 		send()
@@ -195,7 +205,11 @@ func (u *Uplink) Send(report wire.Report) {
 
 // Prepare encodes a report now, and returns the rest of Send. A large report should wait for this collector's turn.
 func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
-	p := &pending{window: report.Window, epoch: report.Epoch, frame: wire.Frame(wire.KindReport, report.Encode())}
+	return u.prepare(report, time.Time{})
+}
+
+func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), wait time.Duration) {
+	p := &pending{window: report.Window, epoch: report.Epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, report.Encode())}
 	if a := u.Assignment(); a != nil {
 		wait = a.Turn(report.Window, wire.Copies*len(p.frame))
 	}
@@ -209,6 +223,7 @@ func (u *Uplink) submit(report *pending) {
 		return
 	}
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window == report.window && p.epoch != report.epoch })
+	report.held = u.holds(report)
 	at := len(u.pending)
 	for at > 0 && u.pending[at-1].window > report.window {
 		at--

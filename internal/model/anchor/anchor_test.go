@@ -17,9 +17,9 @@ func TestAnchorsComeBackAsTheyWereWritten(t *testing.T) {
 		many = append(many, level(fmt.Sprintf("m%d{port=%d}", i, i%3), float32(i)))
 	}
 	want := []Line{
-		{3, New, Sort([]Anchor{level("snr{way=up}", 12.5), level("snr{way=down}", -1e30), {Key: KeyOf("up"), Marks: Worked | Unchecked}})},
-		{4, Faulty, []Anchor{}},
-		{1 << 31, 0, Sort(many)}, // Its names overflow the table.
+		{3, New, Sort([]Anchor{level("snr{way=up}", 12.5), level("snr{way=down}", -1e30), {Key: KeyOf("up"), Marks: Worked | Unchecked}}), 0},
+		{4, Faulty, []Anchor{}, 0},
+		{1 << 31, 0, Sort(many), 0}, // Its names overflow the table.
 	}
 	var pack Pack
 	for _, line := range want {
@@ -59,7 +59,7 @@ func TestALevelHasMovedOnlyAfterAQuarterOfItsToleranceAndRange(t *testing.T) {
 
 func FuzzUnpack(f *testing.F) {
 	var seed Pack
-	seed.Add(Line{7, Faulty, Sort([]Anchor{level("snr{way=up}", 12.5), {Key: KeyOf("up"), Marks: Worked}})}, math.MaxInt)
+	seed.Add(Line{7, Faulty, Sort([]Anchor{level("snr{way=up}", 12.5), {Key: KeyOf("up"), Marks: Worked}}), 0}, math.MaxInt)
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		lines, err := Unpack(data)

@@ -12,6 +12,8 @@ type Line struct {
 	// Past is only in an aggregator's answer.
 	Past    Past
 	Anchors []Anchor
+	// Measurers is a checksum of the committee that measured their levels, or 0. A Pack does not hold it.
+	Measurers uint16
 }
 
 // Past is a set of facts about a line.
@@ -24,6 +26,8 @@ const (
 	Faulty
 	// Unexplained says that the fault may be in any series, since none is Blamed.
 	Unexplained
+	// Familiar says that the asker's own committee measured the anchors, so its place explains no departure from them.
+	Familiar
 )
 
 // A Pack writes lines, in ascending order, with a table of names of their own. Its zero value is empty.
@@ -56,7 +60,7 @@ func Unpack(data []byte) (lines []Line, _ error) {
 	}
 	r := reader{data: data}
 	for names := r.names(); len(r.data) > 0; {
-		line := Line{uint32(r.number(math.MaxUint32)), Past(r.bytes(1)[0]), r.anchors(names)}
+		line := Line{Number: uint32(r.number(math.MaxUint32)), Past: Past(r.bytes(1)[0]), Anchors: r.anchors(names)}
 		if len(lines) > 0 && line.Number <= lines[len(lines)-1].Number {
 			r.fail()
 		}

@@ -18,6 +18,8 @@ const (
 // Accept tells the collectors of some lines that their present behaviour is normal.
 type Accept struct {
 	Lines []uint32 `json:"lines"`
+	// HeardBy is the first window that their collectors report after they have heard of it. Earlier releases left it 0.
+	HeardBy int64 `json:"heard_by,omitempty"`
 	Mark
 }
 
@@ -101,6 +103,30 @@ func (a *Accept) after(earlier []Acceptance, faulty func(line uint32) bool) (kep
 	return append(kept, next)
 }
 
+// acceptedOver returns, in order, the lines whose alerts in a window are of a fault that has been accepted.
+// Such an alert was already on its way. If it began the fault again, the line would have a fault and no anchors, which no new collector can end.
+func (h *Head) acceptedOver(window int64) (lines []uint32) {
+	for i := range h.Accepted {
+		if a := &h.Accepted[i]; window < a.HeardBy {
+			lines = append(lines, a.Lines...)
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+// withoutAccepted returns the lines that alert in a window, but for those.
+func (h *Head) withoutAccepted(window int64, alerting []uint32) []uint32 {
+	accepted := h.acceptedOver(window)
+	if len(accepted) == 0 {
+		return alerting
+	}
+	return slices.DeleteFunc(slices.Clone(alerting), func(line uint32) bool {
+		_, found := slices.BinarySearch(accepted, line)
+		return found
+	})
+}
+
 // Acceptances returns those that name any of some lines, oldest first, and cut
 // down to those lines. The ids must be ascending, as a committee's are.
 func (h *Head) Acceptances(lines []uint32) (found []wire.Acceptance) {
@@ -109,10 +135,14 @@ func (h *Head) Acceptances(lines []uint32) (found []wire.Acceptance) {
 	}
 	wanted := lineset.NewBitmap(int(lines[len(lines)-1]) + 1)
 	wanted.Add(lines...)
+	inventory := h.Newest().Inventory
 	named := func(ids []uint32) (names []string) {
 		for _, id := range ids {
+			if !inventory.Active(id) { // It may be back under a new id, with collectors that it left before they had heard.
+				id, _ = inventory.Lookup(inventory.Name(id))
+			}
 			if wanted.Has(id) {
-				names = append(names, h.Current.Inventory.Name(id))
+				names = append(names, inventory.Name(id))
 			}
 		}
 		return names

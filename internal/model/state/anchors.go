@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -38,19 +39,29 @@ func openAnchors(r raftlog.Reader) (anchorTable, error) {
 	return anchorTable{r, names}, err
 }
 
-func (t anchorTable) get(line uint32) ([]anchor.Anchor, error) {
+// Measurers returns a checksum of a committee's members, which is never 0.
+func (a *ActiveEpoch) Measurers(committee int) uint16 {
+	members, _ := binary.Append(nil, binary.BigEndian, a.Committees[committee].Members) // It fails only on other types.
+	return max(1, uint16(crc32.ChecksumIEEE(members)))
+}
+
+// get reads a line's anchors, which begin with their number. A zero byte and their Measurers come first, if those are known.
+func (t anchorTable) get(line uint32) (_ []anchor.Anchor, measurers uint16, _ error) {
 	data, err := t.Get(numberedKey(prefixAnchors, line))
 	if err != nil || data == nil {
-		return nil, err
+		return nil, 0, err
+	}
+	if len(data) > 3 && data[0] == 0 {
+		measurers, data = binary.BigEndian.Uint16(data[1:]), data[3:]
 	}
 	anchors, err := t.names.Read(data)
 	if err != nil {
-		return nil, fmt.Errorf("line %d: %w", line, err)
+		return nil, 0, fmt.Errorf("line %d: %w", line, err)
 	}
-	return anchors, nil
+	return anchors, measurers, nil
 }
 
-func (t anchorTable) put(tx raftlog.Tx, line uint32, anchors []anchor.Anchor) {
+func (t anchorTable) put(tx raftlog.Tx, line uint32, anchors []anchor.Anchor, measurers uint16) {
 	if len(anchors) == 0 {
 		tx.Delete(numberedKey(prefixAnchors, line))
 		return
@@ -58,7 +69,11 @@ func (t anchorTable) put(tx raftlog.Tx, line uint32, anchors []anchor.Anchor) {
 	if t.names.Add(anchors) {
 		tx.Set(keyAnchorNames, t.names.Encode())
 	}
-	tx.Set(numberedKey(prefixAnchors, line), t.names.Append(nil, anchors))
+	var data []byte
+	if measurers != 0 {
+		data = binary.BigEndian.AppendUint16([]byte{0}, measurers)
+	}
+	tx.Set(numberedKey(prefixAnchors, line), t.names.Append(data, anchors))
 }
 
 // KeepAnchors stores what committees have agreed on.
@@ -67,7 +82,7 @@ type KeepAnchors struct {
 	// A later revision may hold an acceptance or an evacuation, which their answers predate.
 	Revision uint64 `json:"revision"`
 	Asked    int64  `json:"asked"`
-	// Lines is an anchor.Pack, by id.
+	// Lines is an anchor.Pack, by id. Those that are Familiar have been measured by their present committees.
 	Lines []byte `json:"-"`
 }
 
@@ -94,7 +109,13 @@ func (k *KeepAnchors) apply(c *change) ([]byte, error) {
 		if !h.Current.Inventory.Active(line.Number) {
 			continue
 		}
-		table.put(c.tx, line.Number, line.Anchors)
+		var measurers uint16
+		if committee, _, placed := h.Current.Position(line.Number); placed && line.Past&anchor.Familiar != 0 {
+			measurers = h.Current.Measurers(committee)
+		} else if _, measurers, err = table.get(line.Number); err != nil {
+			return nil, err
+		}
+		table.put(c.tx, line.Number, line.Anchors, measurers)
 		// Answers from before a fault began do not say where it is.
 		if h.Faults.Has(line.Number) && int64(h.Faults.Owed(line.Number)) > h.Last-k.Asked {
 			kept = append(kept, line.Number)
@@ -116,7 +137,7 @@ func (s *Store) Anchors(head *Head, lines []uint32) ([]anchor.Line, error) {
 		found := make([]anchor.Line, len(lines))
 		for i := 0; i < len(lines) && err == nil; i++ {
 			found[i].Number = lines[i]
-			found[i].Anchors, err = table.get(lines[i])
+			found[i].Anchors, found[i].Measurers, err = table.get(lines[i])
 			found[i].Past = head.Faults.settleBlame(lines[i], found[i].Anchors)
 		}
 		return found, err
@@ -150,11 +171,11 @@ func (c *change) distrust(lines []uint32) error {
 	table, err := openAnchors(c.tx)
 	for i := 0; i < len(lines) && err == nil; i++ {
 		var anchors []anchor.Anchor
-		if anchors, err = table.get(lines[i]); len(anchors) > 0 {
+		if anchors, _, err = table.get(lines[i]); len(anchors) > 0 {
 			for j := range anchors {
 				anchors[j].Mark(anchor.Distrusted, true)
 			}
-			table.put(c.tx, lines[i], anchors)
+			table.put(c.tx, lines[i], anchors, 0)
 		}
 	}
 	return err

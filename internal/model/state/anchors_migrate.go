@@ -193,7 +193,7 @@ func (c *change) lineOfOld(key []byte) (line uint32, named bool) {
 // migrate gives anchors to a line that has none. What was stored for its fault is later than its reserve, and so comes first.
 func (c *change) migrate(table anchorTable, line uint32) error {
 	var expected, reserve oldBaselines
-	stored, err := table.get(line)
+	stored, _, err := table.get(line)
 	if c.head.Faults.Kept(line) {
 		err = errors.Join(err, load(c.tx, numberedKey(prefixExpected, line), &expected))
 	}
@@ -201,7 +201,7 @@ func (c *change) migrate(table anchorTable, line uint32) error {
 		err = errors.Join(err, load(c.tx, c.reserveKey(line), &reserve))
 	}
 	if anchors := merged(append(expected.anchors(), reserve.anchors()...)); err == nil && len(stored) == 0 && len(anchors) > 0 {
-		table.put(c.tx, line, anchors)
+		table.put(c.tx, line, anchors, 0)
 	}
 	return err
 }

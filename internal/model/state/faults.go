@@ -294,6 +294,7 @@ func (c *change) observe(record *wire.Record) error {
 		c.noteJudged(next)
 	}
 	c.setFaults(next, onlyCounted)
+	c.markFaults(h.acceptedOver(record.Window), (*word).accept)
 	c.markFaults(h.evacuating(), (*word).drop)
 	return c.expireAnchors(record.Window)
 }

@@ -70,7 +70,7 @@ func (l *Late) apply(c *change) ([]byte, error) {
 	}
 	if len(added) > 0 {
 		h.LateSeq++
-		c.markFaults(lines, (*word).alert)
+		c.markFaults(h.withoutAccepted(l.Window, lines), (*word).alert)
 		c.tx.Append(streamLateNews, h.LateSeq, append(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), news...))
 	}
 	if l.Final {

@@ -95,6 +95,8 @@ const (
 	// KindCovered comes before a Status whose Faults cover more than its Decided, as they do while a missed
 	// window holds that back. It has the last window that they cover, but for missed ones.
 	KindCovered Kind = 21
+	// KindResumed comes before a Status in the minute after an outage. It has when that ended, in Unix milliseconds, as a varint.
+	KindResumed Kind = 30
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.
