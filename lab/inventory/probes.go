@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -27,6 +28,7 @@ type probes struct {
 	Seats   int           `default:"21"`
 	Rate    int           `default:"25" help:"Addresses a second."`
 	Lag     time.Duration `default:"5s" help:"From a change until its edit is sent."`
+	Outage  time.Duration `help:"Kill two of the three aggregators for so long, once the changes have begun."`
 	Windows int           `default:"15"`
 }
 
@@ -80,9 +82,17 @@ func (p probes) Run() error {
 	defer changing.Wait()
 	defer cancel()
 	changing.Go(func() { p.change(ctx, must.Get(client.New(must.Get(c.Access(identity.Operator)))), modems) })
-	windows, fdp := 0, 0.0
-	for window, err := range c.Reader().Follow(ctx, c.Schedule.At(time.Now())) {
+	windows, fdp, first := 0, 0.0, c.Schedule.At(time.Now())
+	if p.Outage > 0 {
+		time.Sleep(c.Schedule.Window)
+		c.Aggregator(0).Kill()
+		c.Aggregator(1).Kill()
+		time.Sleep(p.Outage)
+		must.Do(errors.Join(c.Start(0), c.Start(1)))
+	}
+	for window, err := range c.Reader().Follow(ctx, first) {
 		must.Do(err)
+		window.Alerts = append(window.Alerts, must.Get(c.Reader().Late(ctx, window.Number, time.Minute)).Alerts...)
 		wrong := 0
 		for _, alert := range window.Alerts {
 			if strings.HasPrefix(alert.Line, "well-") {
@@ -100,6 +110,8 @@ func (p probes) Run() error {
 
 func (p probes) change(ctx context.Context, editor *client.Client, modems []modem) {
 	const perSecond = 5
+	due := make(chan []client.LinePut, 3600*perSecond)
+	go send(ctx, editor, due)
 	for number := len(modems); clock.Sleep(ctx, time.Second/perSecond) == nil; {
 		var edit client.InventoryEdit
 		for range p.Rate / perSecond {
@@ -107,10 +119,23 @@ func (p probes) change(ctx context.Context, editor *client.Client, modems []mode
 			edit.Put = append(edit.Put, client.LinePut{Line: m.name, Address: new(m.move(number))})
 			number++
 		}
-		time.AfterFunc(p.Lag, func() {
-			if _, err := editor.EditInventory(ctx, edit); err != nil && ctx.Err() == nil {
-				fmt.Println("an edit failed:", err)
-			}
-		})
+		time.AfterFunc(p.Lag, func() { due <- edit.Put })
+	}
+}
+
+// send puts what has gathered, and keeps it until the cluster has taken it.
+func send(ctx context.Context, editor *client.Client, due <-chan []client.LinePut) {
+	for edit := (client.InventoryEdit{}); clock.Sleep(ctx, 20*time.Millisecond) == nil; {
+		for len(due) > 0 {
+			edit.Put = append(edit.Put, <-due...)
+		}
+		if len(edit.Put) == 0 {
+			continue
+		}
+		if _, err := editor.EditInventory(ctx, edit); err == nil {
+			edit.Put = nil
+		} else if ctx.Err() == nil {
+			fmt.Println("an edit failed:", err)
+		}
 	}
 }
