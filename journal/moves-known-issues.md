@@ -17,7 +17,10 @@ An aggregator says when the outage ended, in a new frame. A collector cannot wor
 
 The test ran 36 outages three times each, in simulated time: two voters cut off, two crashed, or all three, for 6 to 60 s. The edit was either retried throughout, or sent 4 s after the end.
 The line that moved never alerted. One that was dead before alerted in every window. One that died, and one that moved with a collapsed signal, missed at most one. Six of those outages stay in the suite.
-It was not run at full size, or with the collector's own prober. A collector that links again after the 7 s holds nothing, so its correction races with the pull of its backlog.
+
+Real processes ran once each, with their own TCP probes: `lab/inventory probes --lines 1000 --seats 7 --rate 5 --lag 2s --outage 45s --windows 10`.
+There were 365 false alerts before, and none now. Both builds had all ten dead lines in every window. Five sets were all blind and not three, so the hold can move the alerts of two windows to their late lists.
+It was not run at full size. A collector that links again after the 7 s holds nothing, so its correction races with the pull of its backlog.
 
 **The limit.** A line is well at a new address from the outage's start. Or it dies then, and returns at a new address before the end. The probes and the edit are the same.
 Both are blind: the second fault is over by then, and at 25 changes a second the first would page for 1,500 lines after a minute. `TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind`.
