@@ -71,6 +71,8 @@ type Evidence struct {
 	Line   string `json:"line"`
 	Window int64  `json:"window"`
 	Reason
+	// ReasonWindow is set if the Reason is that of an earlier window of the same spell.
+	ReasonWindow int64 `json:"reason_window,omitempty"`
 	// AddressTakenBy names the line that has been given this one's address, which leaves it blind. It tells of now, so
 	// it is left out if a window is asked for by number.
 	AddressTakenBy string `json:"address_taken_by,omitempty"`
@@ -100,7 +102,8 @@ type Testimony struct {
 
 // Evidence returns what a line's collectors said in a window, or in the latest
 // with FromLatest. It is kept for recent windows, and for the window in which an
-// incident opened with the line among its 8 strongest; for others it returns ErrGone.
+// incident opened with the line among its 8 strongest. Of other alerts only the Reason may be
+// kept, with no Testimonies. If nothing is kept, it returns ErrGone.
 func (c *Client) Evidence(ctx context.Context, line string, window int64) (Evidence, error) {
 	query := url.Values{"line": {line}}
 	if window != FromLatest {

@@ -25,3 +25,17 @@ The numbers therefore stand only if the whole committee's worth names the metric
 For the same reason, the first majority does not end the wait: the rest get 30 ms.
 
 **One metric each is not enough.** A fault often shows in several, and honest collectors rank them differently. Each names up to three.
+
+## Keeping them
+
+"Why was my line down last night?" had no answer after an hour.
+
+| option | |
+| --- | --- |
+| Collectors keep reasons on disk | A line that moves, or a collector that is replaced, loses them. |
+| Commit one for every alert | At about 35 bytes each, history grows ninefold. |
+| Commit one for each spell of alerts, within a budget | Chosen. It is at most one small entry a window, and collectors of 0.4.0 can answer. |
+| Ask for a whole committee's lines in one frame | It would also cover storms, but needs a new frame, and 70 MB of log for 2,000,000 lines. Not built. |
+
+The figures are arithmetic. The budget is a choice, and leaves most lines of a large storm without a reason of their own.
+I first asked at once. A page's own question then sometimes queued behind these, so they now wait a second.

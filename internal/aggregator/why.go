@@ -17,6 +17,15 @@ func (s *Server) wireReasons() {
 	s.ingest.Reasons, s.readerWhys = s.reasons, rate.NewLimiter(readerWhys, readerWhys)
 }
 
+// whyBegan asks the line's present committee. A member that has joined since the window has no reason to give.
+func (s *Server) whyBegan(ctx context.Context, window int64, line uint32) wire.Reason {
+	head := s.store.Head()
+	near, _ := s.holders(head, head.Latest, line)
+	q := s.question(head.Last+1, line, nil)
+	q.Window = window
+	return s.reasons.Ask(ctx, near, q)
+}
+
 // Why implements api.Cluster. Readers' questions are paced, and wait for a window that is being gathered.
 func (s *Server) Why(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason {
 	if q := s.question(window, line, said); len(q.Collectors) < q.Majority || s.readerWhys.Wait(ctx) != nil || s.yield(ctx) != nil {

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -49,7 +50,10 @@ func Evidence(w io.Writer, format Format, all iter.Seq2[client.Evidence, error])
 			rows = append(rows, testimony{evidence.Line, evidence.Window, said, evidence.Reason})
 		}
 		if evidence.Why != "" {
-			fmt.Fprintf(&reasons, "%s: %s\n", Plain(evidence.Line), Plain(evidence.Why))
+			fmt.Fprintf(&reasons, "%s: %s%s\n", Plain(evidence.Line), Plain(evidence.Why), onlyIf(evidence.ReasonWindow != 0, ", in window "+number(evidence.ReasonWindow)))
+			if len(evidence.Testimonies) == 0 && format != Text {
+				rows = append(rows, testimony{Line: evidence.Line, Window: cmp.Or(evidence.ReasonWindow, evidence.Window), Reason: evidence.Reason})
+			}
 		}
 		if evidence.AddressTakenBy != "" {
 			fmt.Fprintf(&reasons, "%s: blind, since its address was given to %s\n", Plain(evidence.Line), Plain(evidence.AddressTakenBy))

@@ -69,6 +69,7 @@ func run(ctx context.Context, p past) error {
 			verify.Stdout, verify.Stderr = os.Stdout, os.Stderr
 			return verify.Run()
 		}),
+		clock.Sleep(ctx, time.Duration(min(p.windows, 30*8640))*time.Millisecond), // The leader has then made the spells.
 		timed("a report by region", reportOn(c, first, "region")),
 		timed("a report by line", reportOn(c, first, "line")),
 		func() error {

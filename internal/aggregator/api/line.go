@@ -157,10 +157,18 @@ func (s *server) evidence(c *call) (any, error) {
 			}
 		}
 	}
-	if e.Line = line; err == nil && len(e.Testimonies) == 0 {
+	var kept state.KeptReason
+	if err == nil && !e.Reason.Valid() {
+		kept, err = s.Store.ReasonOf(ids, window)
+		e.Reason = kept.Reason
+	}
+	if e.Line = line; err == nil && len(e.Testimonies) == 0 && !kept.Valid() {
 		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
 	}
 	public := s.publicEvidence(window, e, s.maySeeSeats(c))
+	if kept.Window != window {
+		public.ReasonWindow = kept.Window
+	}
 	if head := s.Store.Head(); c.URL.Query().Get("window") == "" {
 		latest := head.Newest().Inventory
 		if owner, displaced := head.Facts.TakenBy(line); displaced {

@@ -519,7 +519,7 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Evidence'}}}
-        '410': {description: "The reports are no longer held.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "The reports are no longer held, and no reason is kept.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/suspects:
     get:
@@ -1165,7 +1165,8 @@ components:
         expected: {type: number, description: "The baseline or limit that the value passed."}
         why: {type: string, description: "The same for people."}
         address_taken_by: {type: string, description: "The line that has been given this one's address, which leaves it blind. Absent if a window is asked for by number."}
-        testimonies: {type: array, items: {$ref: '#/components/schemas/Testimony'}}
+        reason_window: {type: integer, format: int64, description: "Present if the reason is that of an earlier window of the same spell."}
+        testimonies: {type: array, items: {$ref: '#/components/schemas/Testimony'}, description: "Empty if only the reason is kept."}
     EvidencePage:
       type: object
       required: [items]

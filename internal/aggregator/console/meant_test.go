@@ -196,6 +196,8 @@ func TestTheBannerLinksFirstToAnAggregatorThatAnswers(t *testing.T) {
 	c.Replicas[0].Kill()
 	c.Replicas[1].Kill()
 	b.until(fmt.Sprintf(`document.querySelector("#stale a")?.textContent === %q`, c.Replicas[2].Address))
+	b.visit("line?search=line-7")
+	b.until(`document.querySelector("#stale a")?.hash === "#/line?search=line-7"`)
 }
 
 func TestAFilterThatIsNotValidLeavesThePageUsable(t *testing.T) {

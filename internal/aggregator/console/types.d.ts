@@ -35,7 +35,7 @@ interface Silence { id: number; state: string; place: Place; from: string; until
 interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
 interface Testimony { collector?: string; verdict: string; p?: number }
-interface Evidence extends Reason { line: string; window: number; testimonies: Testimony[] }
+interface Evidence extends Reason { line: string; window: number; reason_window?: number; testimonies: Testimony[] }
 interface Quarantined extends Stamp { collector: string; reason?: string }
 
 interface Suspect {

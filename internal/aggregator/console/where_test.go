@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -65,6 +66,26 @@ func TestALineShowsItsOwnReasonAndNotItsIncidentsStrongest(t *testing.T) {
 	b.sees("Why it alerted at", "Strongest line: ", "not watched")
 	b.until(`[...document.querySelectorAll(".card")].find(c => c.innerText.startsWith("Why it alerted")).querySelector(".strip")`)
 	b.picture("own-reason")
+}
+
+func TestLastNightsAlertStillHasItsReason(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	onset := c.Decide([]uint32{7}, nil)
+	c.Commit(state.NewKeepReasons(onset, []state.KeptReason{{Window: onset, Line: 7, Reason: apitest.Reason}}))
+	c.Decide([]uint32{7}, nil)
+	for range 400 {
+		c.Decide(nil, nil)
+	}
+	b := newBrowser(t)
+	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	b.visit("line?search=line-7&span=24h")
+	b.sees("Why it alerted at", apitest.Reason.String(), "reports are no longer held")
+	b.picture("kept-reason")
+	b.phone()
+	b.visit(fmt.Sprint("line?search=line-7&window=", onset+1))
+	b.sees(fmt.Sprint("That was in window ", onset), apitest.Reason.String())
+	b.until(fitsTheScreen)
+	b.picture("kept-reason-phone")
 }
 
 func TestATypedNoteGoesWithAnAcknowledgementAndOutlastsAReload(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package reason finds out why a line alerted: the metric, its value and what was expected.
 //
 // Reports carry no reasons, so a window costs nothing more. Collectors keep theirs, and are
-// asked only when an incident opens or somebody reads a line's evidence:
+// asked only when a line begins to alert (keep.go), an incident opens or somebody reads a line's evidence:
 //
 //  1. The aggregator that wants to know asks the committee's owners.
 //  2. Each asks the members that are linked to it. For a JSON reporter, which cannot

@@ -25,6 +25,7 @@ func DescribeGap(g raftlog.Gap) string {
 		streamLateNews:   "the notices of late alerts",
 		streamLateMissed: "the late alerts of missed windows, by the order of their ends,",
 		streamSpells:     "the spells, which only speed up reports, of windows",
+		streamReasons:    "the reasons that were kept in windows",
 		streamEvents:     "events",
 	}[g.Stream]
 	if !known {

@@ -134,6 +134,7 @@ func trimRecords(tx raftlog.Tx, below int64) error {
 	}
 	tx.Trim(streamKept, uint64(below))
 	tx.Trim(streamSpells, uint64(below))
+	tx.Trim(streamReasons, uint64(below))
 	tx.Trim(streamRecords, uint64(below-1)) // The oldest record may be linked to that one.
 	tx.Trim(streamBlind, uint64(base.window))
 	var oldest storedRecord

@@ -18,6 +18,7 @@ var keyChaptered = []byte("spells/through")
 
 var historyCommands = []func() Command{
 	func() Command { return new(KeepSpells) },
+	func() Command { return new(KeepReasons) },
 }
 
 // KeepSpells stores a chapter of final windows.
@@ -33,17 +34,22 @@ func (*KeepSpells) Kind() Kind { return 1930 }
 func (k *KeepSpells) bulk() *[]byte { return &k.Chapter }
 
 func (k *KeepSpells) apply(c *change) ([]byte, error) {
-	var before int64
-	if err := load(c.tx, keyChaptered, &before); err != nil {
+	return c.appendSettled(streamSpells, keyChaptered, k.Through, k.Chapter)
+}
+
+// appendSettled adds any item to a stream that is by final windows. A key has the last of those.
+func (c *change) appendSettled(stream raftlog.Stream, key []byte, window int64, item []byte) ([]byte, error) {
+	var last int64
+	if err := load(c.tx, key, &last); err != nil {
 		return nil, err
 	}
-	if k.Through <= before || k.Through > c.head.Settled() {
-		return refuse("the spells up to window %d are kept already, or not final", k.Through)
+	if window <= last || window > c.head.Settled() {
+		return refuse("window %d has been dealt with, or is not final", window)
 	}
-	if len(k.Chapter) > 0 {
-		c.tx.Append(streamSpells, uint64(k.Through), k.Chapter)
+	if len(item) > 0 {
+		c.tx.Append(stream, uint64(window), item)
 	}
-	return nil, c.save(keyChaptered, k.Through)
+	return nil, c.save(key, window)
 }
 
 // Settled returns the last window up to which every record and late list is final, or lost.

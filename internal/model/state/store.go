@@ -28,6 +28,7 @@ const (
 	streamLateMissed  raftlog.Stream = 8  // by Chain.MissedSeq
 	streamCheckpoints raftlog.Stream = 12 // by epoch
 	streamSpells      raftlog.Stream = 13 // by a chapter's last window
+	streamReasons     raftlog.Stream = 14 // by the window after which they were asked for
 )
 
 var (

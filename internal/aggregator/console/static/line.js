@@ -27,9 +27,10 @@ export function evidenceStrip(evidence) {
     .map(([verdict, word]) => ({ word, n: testimonies.filter((t) => t.verdict === verdict).length }))
     .filter(({ n }) => n > 0);
   const unexplained = !evidence.why && testimonies.filter((t) => t.verdict === "outlier").length > testimonies.length / 2;
-  return [reason(evidence), unexplained && h("div", { class: "reason" }, quiet("No reason is known: its collectors disagree, or no longer have one.")), h("div", { class: "strip" },
-    h("span", { "aria-hidden": "true" }, testimonies.map((t) => h("i", { class: t.verdict, title: t.collector }))),
-    quiet(tally.map(({ word, n }) => `${n} ${word}`).join(", ")))];
+  return [reason(evidence), evidence.reason_window !== undefined && h("div", { class: "reason" }, quiet(`That was in window ${evidence.reason_window}.`)),
+    unexplained && h("div", { class: "reason" }, quiet("No reason is known: its collectors disagree, or no longer have one.")), h("div", { class: "strip" },
+    testimonies.length > 0 && h("span", { "aria-hidden": "true" }, testimonies.map((t) => h("i", { class: t.verdict, title: t.collector }))),
+    quiet(tally.map(({ word, n }) => `${n} ${word}`).join(", ") || "Its collectors' reports are no longer held."))];
 }
 
 /**
@@ -45,7 +46,7 @@ async function evidenceCard(line, window) {
     if (!refused(error, 404, 410, 503)) throw error;
     return card("Evidence", h("p", { class: "empty" }, sentence(error)));
   }
-  return card(window ? `Evidence in window ${window}` : "Evidence in the latest window", evidenceStrip(evidence), table(evidence.testimonies, {
+  return card(window ? `Evidence in window ${window}` : "Evidence in the latest window", evidenceStrip(evidence), evidence.testimonies.length > 0 && table(evidence.testimonies, {
     "Collector:main": (t) => t.collector ?? quiet("shown to operators"),
     "Said": (t) => tag(verdicts[t.verdict], t.verdict === "outlier" ? "bad" : "plain"),
     "p:number": (t) => t.p !== undefined && magnitude(t.p),
