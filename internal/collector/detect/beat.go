@@ -13,8 +13,6 @@ const (
 	beatEvidence, offBeat = 14, 3
 	// No cache is refreshed less often than slowestBeat.
 	slowestBeat = 20 * time.Minute
-	// A missed poll may delay a leap. That changes two periods, and so spoiltLeaps comparisons of one with the next.
-	spoiltLeaps = 3
 )
 
 // A beat finds a cached counter by the times of its leaps, whatever it counts and however little.
@@ -29,7 +27,7 @@ type beat struct {
 	Leap     float32 // the rise of the last leap
 	Period   float32 // from the leap before to that one
 	Paused   bool    // that one ended a pause
-	Unsure   uint8   // leaps that a missed poll may still put off the beat
+	Vague    bool    // a rise in Open came after a missed poll, which may have delayed a leap or hidden one
 	// Open has the polls from the last leap on, Run the periods that Evidence is of, and Earlier about an hour before those.
 	Open, Run, Earlier stretch
 }
@@ -41,33 +39,43 @@ func (s stretch) rate() float64 { return float64(s.Rise / max(s.Length, 1)) }
 
 // add takes a later stretch, and lets the past fade over anchorMemory.
 func (s *stretch) add(later stretch) {
-	kept := max(1-later.Length/float32(anchorMemory), 0)
+	s.addFading(later, max(1-later.Length/float32(anchorMemory), 0))
+}
+
+func (s *stretch) addFading(later stretch, kept float32) {
 	s.Rise, s.Length = s.Rise*kept+later.Rise, s.Length*kept+later.Length
 }
 
 // take adds a poll, and reports whether that has shown a beat.
 // None is found or lost in a fault, whose rate would be taken for the usual one.
 func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
-	if b.Kept && elapsed > 1.5*p.poll {
-		b.Unsure = spoiltLeaps
-	}
+	vague := rise > 0 && p.missed(elapsed)
+	b.Vague = b.Vague || vague
 	pauses := b.Paused && b.Open.Length < pauseRises*p.poll // Then only the end of a pause is a leap, and noise makes none.
 	if rise/elapsed > leapTimes*b.Rate && (b.Rate == 0 || !pauses) {
 		switch period := b.Open.Length; {
 		case p.faulty:
 			b.Evidence *= float32(oneIf(b.Kept))
+		case b.Vague: // Its period is unknown, so it counts neither way.
 		case max(period-b.Period, b.Period-period) > 1.5*p.poll || period > float32(slowestBeat):
-			b.Evidence = max(b.Evidence-offBeat*float32(oneIf(b.Unsure == 0)), 0)
+			// A poll that is a little late can take a refresh from the next. That moves a leap, but keeps its size.
+			moved := b.Rate > 0 && !b.Paused && rise >= leastLeap && within(1+defaultTolerance, float64(rise), float64(b.Leap))
+			b.Evidence = max(b.Evidence-offBeat*float32(oneIf(!moved)), 0)
 		case within(leapTimes, float64(rise), float64(b.Leap)): // An unlike leap counts neither way, since a fault changes their size.
-			b.Evidence = min(b.Evidence+float32(math.Log(float64(max(period/p.poll, 1)))), 2*beatEvidence)
+			b.Evidence = min(b.Evidence+float32(math.Log(float64(max(period/min(p.poll, elapsed), 1)))), 2*beatEvidence)
 		}
-		if b.Unsure = max(b.Unsure, 1) - 1; b.Evidence == 0 {
+		if b.Evidence == 0 {
 			b.Earlier.add(b.Run)
 			b.Run, b.Kept = stretch{}, b.Kept && !p.errors
 		}
-		b.Run.add(b.Open)
-		found = !b.Kept && b.Evidence >= beatEvidence && within(leapTimes, b.Open.rate(), b.Run.rate())
-		b.Kept, b.Leap, b.Period, b.Paused, b.Open = b.Kept || found, rise, b.Open.Length, b.Rate == 0, stretch{}
+		if !p.faulty {
+			b.Run.add(b.Open)
+		}
+		found = !b.Kept && !b.Vague && b.Evidence >= beatEvidence && within(leapTimes, b.Open.rate(), b.Run.rate())
+		if !b.Vague {
+			b.Leap, b.Period = rise, b.Open.Length
+		}
+		b.Kept, b.Paused, b.Vague, b.Open = b.Kept || found, b.Rate == 0 && b.Open.Length > 0, vague, stretch{}
 	}
 	b.Rate, b.Open = rise/elapsed, stretch{b.Open.Rise + rise, b.Open.Length + elapsed}
 	return found
@@ -95,7 +103,10 @@ func (s *series) followCache(m *metric, read yield) {
 	b, waited := &s.Baseline, min(s.Baseline.Waited+1, WarmUp)
 	switch {
 	case read.sure:
-		s.assumeRate(read.cached)
+		most := b.Most
+		if s.assumeRate(read.cached); !s.Reader.Span.Beat.Paused && most > alike*read.cached { // Its uneven polls hid a fall, whose end is no fault.
+			b.Former = former{Level: most, Seconds: longestFormer}
+		}
 	case read.cached > 0 && !s.Inherited && !s.faulty() && !within(wrongBy, read.cached, b.Level):
 		s.forgetBaseline()
 	case m.spanned() && b.Age >= seeds && b.Age < WarmUp && b.Level < 1 && !s.Inherited && s.Reader.Span.Pause > 0 && s.Reader.Span.Rate*1e9 > leastLeap:

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // refreshed polls counters that count so many things a second at random, and show their totals only once in so many seconds.
@@ -151,17 +149,11 @@ func mostFalseWindows(t *testing.T, cache int) float64 {
 // Without its beat, a line alerts at each refresh.
 func TestMissedPollsCostCachedErrorsNoBeat(t *testing.T) {
 	t.Parallel()
-	for cache, allowed := range map[int]float64{35: 0, 43: 0, 47: 0, 55: 6} {
-		if most := mostFalseWindows(t, cache); most > allowed {
+	for _, cache := range []int{25, 35, 43, 47, 55} {
+		if most := mostFalseWindows(t, cache); most > 0 {
 			t.Errorf("with a cache of %d s, a line alerts in %v windows", cache, most)
 		}
 	}
-}
-
-func TestKnownIssueCachedErrorsCanAlertBrieflyIfPollsAreMissed(t *testing.T) {
-	t.Parallel()
-	most := mostFalseWindows(t, 55)
-	knownbug.Shows(t, most > 0, "a line alerts in %v of 1,500 windows", most)
 }
 
 func TestAPollThatIsMissedEarlyGivesACacheNoBaselineOfZero(t *testing.T) {
@@ -171,20 +163,67 @@ func TestAPollThatIsMissedEarlyGivesACacheNoBaselineOfZero(t *testing.T) {
 	b.quiet(100, unevenly(b, 25, 1e6, new(1.0)))
 }
 
-// The missed polls make its rates noisy.
-func TestKnownIssueMissedPollsCanHideAFallOfACachedCounter(t *testing.T) {
+func TestMissedPollsHideNoFaultOfACachedCounter(t *testing.T) {
 	t.Parallel()
-	healthy := 0.0
-	for _, cache := range []int{13, 15, 22, 25, 27, 35} {
-		b, times := newBench(t, 20, Config{}), 1.0
-		b.metric = "ifHCInOctets"
-		s := unevenly(b, cache, 1e6, &times)
-		b.alertsOf(300, s)
-		times = 0.1
-		b.alertsOf(100, s)
-		for _, p := range b.next(s)[:5] {
-			healthy += oneIf(p > alertAt)
+	for metric, c := range map[string]struct{ rate, fault float64 }{"ifHCInOctets": {1e6, 0.1}, "ifInErrors": {0.5, 50}} {
+		for _, cache := range []int{7, 13, 15, 20, 22, 25, 27, 35} {
+			b, times := newBench(t, 20, Config{}), 1.0
+			b.metric = metric
+			s := unevenly(b, cache, c.rate, &times)
+			b.quiet(300, s)
+			times = c.fault
+			b.alertsOf(40, s)
+			for range 100 {
+				if p := b.next(s)[:5]; slices.ContainsFunc(p, func(p float64) bool { return p > alertAt }) {
+					t.Fatalf("%s, cached for %d s, has %v in window %d", metric, cache, p, b.window)
+				}
+			}
 		}
 	}
-	knownbug.Shows(t, healthy > 0, "%v of 30 falls to a tenth read healthy", healthy)
+}
+
+// jittered polls counters that are cached for 20 s about every 30 s. Line 0 counts *times as much.
+func jittered(b *bench, times *float64) signal {
+	totals, due := make([]float64, len(b.Lines())), make([]int, len(b.Lines()))
+	return func(line, second int) float64 {
+		if (second+7*line)%20 == 0 {
+			totals[line] += math.Round(2e5 * b.noisy(0, 0) * (1 + (*times-1)*oneIf(line == 0)))
+		}
+		if second < due[line] {
+			return noSample
+		}
+		due[line] = (second+45)/30*30 + b.random.IntN(7) - 3
+		return totals[line]
+	}
+}
+
+// fallAndReturn has such traffic fall to a tenth after so many windows, and counts the fault's healthy ones. Its repair must not alert.
+func fallAndReturn(t *testing.T, after int) (healthy int) {
+	b, times := newBench(t, 20, Config{}), 1.0
+	b.metric = "ifHCInOctets"
+	s := jittered(b, &times)
+	b.quiet(after, s)
+	times = 0.1
+	b.alertsOf(40, s)
+	healthy = b.healthyOf(600, s)
+	times = 1
+	b.alertsOf(20, s)
+	b.quiet(200, s)
+	b.sighted(100, s)
+	return healthy
+}
+
+func TestJitterInItsPollsHidesNoCache(t *testing.T) {
+	t.Parallel()
+	if healthy := fallAndReturn(t, 300); healthy > 0 {
+		t.Errorf("%d of 600 windows are healthy", healthy)
+	}
+}
+
+// Until the cache is known, the fall is under three times the noise. Traffic that is so noisy gives the same samples.
+func TestLimitAFallIsMissedBeforeAQuickCacheIsKnown(t *testing.T) {
+	t.Parallel()
+	if fallAndReturn(t, 70) == 0 {
+		t.Error("no window is healthy")
+	}
 }

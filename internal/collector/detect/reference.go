@@ -14,7 +14,7 @@ const (
 	walkingAt = 0.7
 	// Under whiteUnder for an hour, a line and its neighbours have shown that they are on none.
 	whiteUnder = 0.45
-	// A cached counter's uneven spans look like a walk, which would excuse any fall. So it excuses none of over cachedFall of the level.
+	// A cached counter's uneven spans may look like a walk, which would excuse any fall. So it excuses none of over cachedFall of the level.
 	cachedFall = 0.75
 	// A whole number of which nothing is known may be a count of calls, which grows from nothing every
 	// morning. Its tolerance is at least fewCounts, and countMargin standard deviations of a Poisson count.
@@ -76,6 +76,10 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	y.mostlyZero = !m.signed && (b.Zeros > 0.3 && (size < 3*max(y.step, b.Noise) || b.Idle) || b.Between)
 	youth := 1 + 8/float64(b.Age)
 	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
+	timed := s.Reader.Counter && s.Reader.Span.timed(pace{poll: s.Reader.Interval, errors: !m.spanned()})
+	if timed { // Most of its noise is taken for the lag of its refreshes, but not always.
+		y.noise, y.wander = max(y.noise, cacheNoise*size, math.Sqrt(size*unit)*oneIf(m.errors())), max(y.wander, cacheNoise*size/4)
+	}
 
 	if m.stated() {
 		y.stated = tolerance
@@ -111,9 +115,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	y.allowFormer(m, b, values[len(values)-1])
 	y.harm = y.tolerance
 	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.
-		if white := b.Age == patience && m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise; !white {
+		if white := !timed && b.Age == patience && m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise; !white {
 			walk := 2 * wanderMargin * y.wander
-			if s.Reader.Span.Beat.Kept && walk > cachedFall*size {
+			if timed && walk > cachedFall*size {
 				y.harm[high], walk = max(y.harm[high], walk), cachedFall*size
 			}
 			noisy = max(noisy, walk)

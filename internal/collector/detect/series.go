@@ -129,7 +129,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		trains = buffers.findTrains(m, r, previous, samples, at)
 	}
 	s.unplaced = s.unplaced || s.silence(elapsed, at)
-	if len(values) == 0 && read.open && !lapsed && !quickened || (s.P > 0 || s.Inherited) && s.Baseline.Age >= WarmUp && !s.faulty() && s.awaitsRate(m) {
+	if len(values) == 0 && read.open && !quickened || (s.P > 0 || s.Inherited) && s.Baseline.Age >= WarmUp && !s.faulty() && s.awaitsRate(m) {
 		return // Its verdict stands until the span ends.
 	}
 	elapsed = max(elapsed, read.covered)

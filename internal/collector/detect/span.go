@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -20,7 +21,7 @@ const (
 	// The time of a refresh is known only to within a poll. That makes a rate at most alike times wrong, and spanPolls make it good enough.
 	alike, spanPolls = 3, 3
 	// cacheNoise is the noise that this leaves in a span, as a share of its rate.
-	cacheNoise = 0.15
+	cacheNoise = 0.1
 )
 
 // A span is the stretch of time over which a counter's rate is taken. Spans do not overlap.
@@ -33,6 +34,7 @@ type span struct {
 	Rise, Length float64 // of the open span
 	Rate         float64 // of the last span that had a rise, or 0 if polls have been missed since
 	Before       float64 // the rate of the last rise alone, over the pause before it too
+	Mean         stretch // about its last pauseRises
 	Still        float32 // since the total last rose
 	Untold       float32 // the part of Still that no rate of zero has covered
 	// Pause is for how long the total usually stands still before it rises, and Longest the most that it has lately.
@@ -79,15 +81,19 @@ func (p pace) polled(every float32) pace {
 	return p
 }
 
+// missed reports whether a poll came so long after the one before that another was due between them.
+func (p pace) missed(elapsed float32) bool { return 3*elapsed > 4*p.poll }
+
 // take adds a poll's rise, and the time since the poll before. It returns the span that this ends, if any.
 func (s *span) take(rise, elapsed float64, p pace) (_ reading, ended bool) {
 	if s.Beat.take(float32(min(rise, math.MaxUint64)), float32(elapsed), p) && p.stated == 0 {
-		// A cache whose pauses are waited out already, or that adds little noise, has a good baseline.
-		if usual := s.Beat.usual(p.errors); p.errors || s.Still > s.Untold || s.Still == 0 && p.noise > cacheNoise*usual {
-			least := float32(min(2*fewEvents/usual, float64(slowestBeat)) * oneIf(!p.errors))
-			s.keepBeat(s.Beat.Run.rate(), s.Still, max(s.Still+p.poll, least))
-			return reading{cached: max(usual*1e9, math.SmallestNonzeroFloat32), sure: true}, false
+		usual := s.Beat.usual(p.errors)
+		least := float32(min(2*fewEvents/usual, float64(slowestBeat)) * oneIf(!p.errors))
+		s.keepBeat(s.Beat.Run.rate(), s.Still, max(s.Still, p.poll, least))
+		if !p.errors && within(1+defaultTolerance, usual, p.usual) && p.noise <= cacheNoise*usual { // Its baseline is good already.
+			return reading{}, false
 		}
+		return reading{cached: max(usual*1e9, math.SmallestNonzeroFloat32), sure: true}, false
 	}
 	p.stated = s.needed(p.stated)
 	if s.Length += elapsed; rise > 0 {
@@ -126,26 +132,44 @@ func (s *span) rose(rise, elapsed float64, p pace) (r reading, ended bool) {
 	if !p.faulty && s.Still <= float32(longestCache) {
 		s.Silence = max(s.Silence, s.Still)
 	}
+	s.Mean.addFading(stretch{float32(min(rise, math.MaxUint64)), s.Still + float32(elapsed)}, (1-1.0/pauseRises)*float32(oneIf(rise < leastLeap || within(alike, overPause, s.Mean.rate()))))
 	s.Rise, s.Before, s.Still, s.Untold, s.Rises = s.Rise+rise, overPause, 0, 0, min(s.Rises+1, firstRises)
 	if overdue && !stale && s.cached(p) || s.Midway { // Nothing says for how long it has been counting.
 		s.Rise, s.Length, s.Midway = 0, 0, false
 		return reading{}, false
 	}
-	// A refresh that only just missed one poll was nearly a poll older than it seems.
-	if shorter := s.Length - float64(p.poll); stale && unusual && !young && shorter > 0 && (s.Rate == 0 || nearer(s.Rise/shorter, s.Rise/s.Length, s.Rate)) {
-		s.Length = shorter
+	lag := 0.0
+	if s.timed(p) {
+		s.Length, lag = s.untilRefresh(elapsed, p)
+	} else if shorter := s.Length - float64(p.poll); stale && unusual && !young && shorter > 0 && (s.Rate == 0 || nearer(s.Rise/shorter, s.Rise/s.Length, s.Rate)) {
+		s.Length = shorter // A refresh that only just missed one poll was nearly a poll older than it seems.
 	}
 	rate, least := s.Rise/s.Length, p.stated
-	if (s.Beat.Kept || s.cached(p) && s.regular(p)) && !within(1+defaultTolerance, rate, s.Rate) {
-		least = max(least, spanPolls*p.poll)
+	if s.timed(p) && !within(1+defaultTolerance, rate, s.Rate) {
+		least = max(least, spanPolls*s.grain(p))
 	}
 	gross := s.Rate > 0 && !within(alike, rate, s.Rate) && max(s.Rise, s.Rate*s.Length) >= fewEvents
 	if ended = s.Length >= float64(least-p.poll/2) || gross; ended {
 		r, s.Rate = s.end(), rate
 	}
+	s.Length += lag
 	r.cached = overPause * 1e9 * oneIf(stale && overdue && young)
 	return r, ended
 }
+
+// untilRefresh splits the open span at the cache's last refresh. That was at some time since the poll before, and no longer ago than the cache lasts.
+// The time that gives the usual rate is taken. It hides no lasting change, since the lag that one span loses goes to the next.
+func (s *span) untilRefresh(elapsed float64, p pace) (length, lag float64) {
+	usual, shortest := s.Mean.rate(), float64(s.Pause+0.75*s.grain(p))
+	lag = min(max(s.Length-max(s.Rise/usual, shortest), 0), elapsed, float64(s.Longest+s.grain(p)))
+	return max(s.Length-lag, shortest), lag
+}
+
+// grain is how well the time of a refresh is known. That is to within a poll, and gets no worse if polls slow down once a beat is kept.
+func (s *span) grain(p pace) float32 { return min(p.poll, cmp.Or(s.needed(0), p.poll)) }
+
+// timed reports whether the counter seems to be refreshed on a timer.
+func (s *span) timed(p pace) bool { return s.Beat.Kept || !p.errors && s.cached(p) && s.regular(p) }
 
 // heldBack reports whether a rise is one that a cache has held back, going by an earlier rate. It is like that rate, over the whole pause.
 // If it is long overdue, it must also fit better so than over a usual pause, or there was an outage.
