@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -9,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A sumSender writes one monotonic sum for each of 8 lines, as OTLP in JSON, once a window.
@@ -210,43 +209,72 @@ func TestABacklogOfDeltasHidesNoOutage(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeltasAreBrieflyBlindAfterARestartOrAWrongDate(t *testing.T) {
+func TestARestartOrAWrongDateBlindsDeltasNoMoreThanTotals(t *testing.T) {
 	t.Parallel()
+	misdate := func(by time.Duration, requests int) func(*sumSender) {
+		return func(s *sumSender) {
+			for range requests {
+				body := s.next()
+				s.deliver(strings.ReplaceAll(body, fmt.Sprint(time.Now().UnixNano()), fmt.Sprint(time.Now().Add(by).UnixNano())))
+			}
+		}
+	}
 	for name, upset := range map[string]func(*sumSender){
 		"a restart": (*sumSender).restartCollector,
-		"a wrong date": func(s *sumSender) {
-			body := s.next()
-			s.deliver(strings.ReplaceAll(body, fmt.Sprint(time.Now().UnixNano()), fmt.Sprint(time.Now().Add(time.Hour).UnixNano())))
+		"two restarts": func(s *sumSender) {
+			s.restartCollector()
+			s.run(1)
+			s.restartCollector()
 		},
+		"a date an hour ahead":    misdate(time.Hour, 1),
+		"three of them":           misdate(time.Hour, 3),
+		"a date 45 seconds ahead": misdate(45*time.Second, 1),
 	} {
-		cumulative, delta := byTemporality(t, "widgets", func(s *sumSender) int {
-			s.run(110)
-			s.wantLast(nil, nil)
-			upset(s)
-			before := len(s.sent())
-			s.run(20)
-			s.wantLast(nil, nil)
-			_, blind := s.troubled(before)
-			return blind
-		})
-		knownbug.Shows(t, delta > cumulative, "after %s, blind %d times by deltas and %d by cumulative sums", name, delta, cumulative)
+		for _, noStart := range []bool{false, true} {
+			cumulative, delta := byTemporality(t, "widgets", func(s *sumSender) int {
+				s.noStart = noStart
+				s.run(110)
+				s.wantLast(nil, nil)
+				upset(s)
+				before := len(s.sent())
+				s.run(20)
+				s.wantLast(nil, nil)
+				alerting, blind := s.troubled(before)
+				if alerting > 0 {
+					t.Errorf("after %s, %d windows alerted", name, alerting)
+				}
+				return blind
+			})
+			if delta > cumulative {
+				t.Errorf("after %s, noStart %t: blind %d times by deltas and %d by cumulative sums", name, noStart, delta, cumulative)
+			}
+		}
 	}
 }
 
-func TestKnownIssueAFaultIsBlindForAWindowWhenAnSDKChangesHosts(t *testing.T) {
+// Each program counts from zero, so their totals differ.
+func TestAnSDKMayChangeHostsWhileItsLinesAreWell(t *testing.T) {
 	t.Parallel()
-	for name, temporality := range temporalities {
-		synctest.Test(t, func(t *testing.T) {
-			p := newSDKPlant(t)
-			first, second := newSDKPoller(p.bench, temporality, 1, "a"), newSDKPoller(p.bench, temporality, 2, "b")
-			p.run(40, first)
-			p.faulty = true
-			p.run(20, first)
-			got := slices.Compact(slices.Concat(p.run(3, first, second), p.run(10, second)))
-			if got[0] != "[1 2 3] []" || got[len(got)-1] != got[0] {
-				t.Fatalf("%s: got %q", name, got)
+	synctest.Test(t, func(t *testing.T) {
+		b, totals := newBench(t, "", assignment(0, names(0, 1))), map[string]int{}
+		from := func(rates map[string]int) func(int) []string {
+			return func(int) (rows []string) {
+				noise := 1000 + b.random.IntN(50)
+				for _, host := range slices.Sorted(maps.Keys(rates)) {
+					totals[host] += rates[host] * noise
+					rows = append(rows, fmt.Sprintf("if,host.name=%s rx_bytes=%d", host, totals[host]))
+				}
+				return rows
 			}
-			knownbug.Shows(t, slices.Contains(got, "[1 3] [2]"), "%s: the alerting and blind lines were %q", name, got)
-		})
-	}
+		}
+		b.send(40, from(map[string]int{"a": 100}))
+		for _, rates := range []map[string]int{{"a": 100, "b": 100}, {"b": 100}, {"b": 100, "c": 100}} {
+			if alerting, blind := b.send(5, from(rates)); alerting+blind > 0 {
+				t.Errorf("with %v, %d windows alerted and %d were blind", rates, alerting, blind)
+			}
+		}
+		if alerting, _ := b.send(10, from(map[string]int{"b": 100, "c": 0})); alerting < 8 { // It was a second target after all.
+			t.Errorf("%d of 10 windows alerted", alerting)
+		}
+	})
 }

@@ -149,7 +149,7 @@ func TestOTLPGivesTheVerdictsOfInfluxInEveryWindow(t *testing.T) {
 func TestFaultsOutlastAnSDKsRestartAndUpgrade(t *testing.T) {
 	t.Parallel()
 	for name, temporality := range temporalities {
-		for overlap, host := range map[int]string{0: "b", 3: "a"} {
+		for overlap, host := range map[int]string{0: "b", 3: "a", 4: "b", 25: "b"} {
 			synctest.Test(t, func(t *testing.T) {
 				p := newSDKPlant(t)
 				first, second := newSDKPoller(p.bench, temporality, 1, "a"), newSDKPoller(p.bench, temporality, 2, host)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -417,12 +416,72 @@ func (b *bench) acceptNow(line int) {
 	b.detector.Accept(line)
 }
 
-// Number 2 goes on, but is now the weaker interface.
-func TestKnownIssueAnInterfaceThatTakesAnothersNumberAlerts(t *testing.T) {
+// numbered returns rows of a level, or of a counter with that rate, for each interface by its number. It leaves out those at 0.
+func numbered(b *bench, counter bool, levels ...float64) func(int) []string {
+	totals := make([]float64, len(levels))
+	return func(int) (rows []string) {
+		for i, level := range levels {
+			noisy := level + 0.1*b.random.NormFloat64()
+			if totals[i] -= 1e4 * noisy; level != 0 {
+				rows = append(rows, fmt.Sprintf("if,ifIndex=%d %s=%.1f", i, pick(counter, "ifHCInOctets", "rx_power_dbm"), pick(counter, totals[i], noisy)))
+			}
+		}
+		return rows
+	}
+}
+
+func wantRenumbering(t *testing.T, counter bool, before, after []float64, want string) {
+	for _, seconds := range []int{0, 4, 9} {
+		for _, every := range []int{1, 10} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, "", assignment(0, names(0, 1)))
+				old, now := numbered(b, counter, before...), numbered(b, counter, after...)
+				b.send(70, func(second int) []string {
+					return pick(second%every == 0, pick(second < 400+seconds, old, now)(second), nil)
+				})
+				wantLetters(t, story(b.sent()[40:], 0), want)
+			})
+		}
+	}
+}
+
+func TestAnInterfaceMayTakeAnothersNumber(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		counter bool
+		after   []float64
+		want    string
+	}{
+		"all move up":                    {false, []float64{0, -24.5, -12.5, -6}, `\.+`},
+		"two swap":                       {false, []float64{-12.5, -24.5, -6}, `\.+`},
+		"a new one comes first":          {false, []float64{-18, -24.5, -12.5, -6}, `\.+`},
+		"counters move up":               {true, []float64{0, -24.5, -12.5, -6}, `\.?\?{0,2}\.+`},
+		"one falls to another's level":   {false, []float64{-24.5, -24.5, -6}, `.{0,10}A+`},
+		"and that one vanishes":          {false, []float64{0, -24.5, -6}, `.{0,10}A+`},
+		"or a new one has its old level": {false, []float64{-24.5, -24.5, -6, -12.5}, `.{0,10}A+`},
+		"all move up, and one fails":     {false, []float64{0, -24.5, -12.5, -30}, `.{0,10}A+`},
+	} {
+		t.Run(name, func(t *testing.T) { wantRenumbering(t, c.counter, []float64{-24.5, -12.5, -6}, c.after, c.want) })
+	}
+}
+
+func TestAFaultFollowsItsInterfaceToAnothersNumber(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 1)))
-		b.send(60, always("optic,ifIndex=1 rx_power_dbm=-24.5", "optic,ifIndex=2 rx_power_dbm=-12.5"))
-		alerts, _ := b.send(60, always("optic,ifIndex=2 rx_power_dbm=-24.5", "optic,ifIndex=3 rx_power_dbm=-12.5"))
-		knownbug.Shows(t, alerts > 0, "%d of 60 windows alert", alerts)
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		b.send(40, numbered(b, false, -20, -12))
+		b.send(20, numbered(b, false, -20, -30))
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 1)))
+		b.send(20, numbered(b, false, 0, -20, -30))
+		b.send(20, numbered(b, false, 0, -20, -12))
+		wantLetters(t, story(b.sent(), 0), `A{20,21}\.+`)
 	})
+}
+
+// A link whose traffic goes to its backup gives the same samples.
+func TestLimitCountersThatSwapTheirNumbersAlert(t *testing.T) {
+	t.Parallel()
+	wantRenumbering(t, true, []float64{-24.5, -6}, []float64{-6, -24.5}, `.{0,10}A+`)
 }

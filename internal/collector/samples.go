@@ -68,7 +68,7 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 			return unassigned
 		}
 		if !known {
-			r = &route{stream: detect.Stream{Metric: s.Metric, OfLabels: int(s.OfLabels), Labels: s.Labels, Targeted: s.Targeted}}
+			r = &route{stream: detect.Stream{Metric: s.Metric, OfLabels: int(s.OfLabels), Labels: s.Labels, Targeted: s.Targeted, Sum: s.Sum}}
 		}
 		r.generation, r.line, s.Route = c.generation, int32(line), r
 	}

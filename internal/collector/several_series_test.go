@@ -11,7 +11,6 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestEachOfALinesSeriesIsTested(t *testing.T) {
@@ -180,20 +179,32 @@ func TestEachLinkAlertsUnlessItHasNeverBeenUp(t *testing.T) {
 }
 
 func TestALineThatFlapsUnderChangingTagsAlertsWhenItDies(t *testing.T) {
-	flapAndDie(t, "result", func(t *testing.T, dead string) { wantLetters(t, dead, `.{0,10}A+`) })
+	flapAndDie(t, "result")
 }
 
-// Under a label that no profile names, the failures are a series that has never worked. 0.4.0 alerted.
-func TestKnownIssueALineThatFlapsUnderAnUnknownTagIsOnlyBlindWhenItDies(t *testing.T) {
-	flapAndDie(t, "verdict", func(t *testing.T, dead string) {
-		wantLetters(t, dead, `.{0,2}[?A]+`)
-		knownbug.Shows(t, strings.Contains(dead[10:], "?"), "the dead line reads %s", dead)
-	})
+// No profile names this label, but its failures come only in place of successes.
+func TestALineThatFlapsUnderAnUnknownTagAlertsWhenItDies(t *testing.T) {
+	flapAndDie(t, "verdict")
 }
 
-func flapAndDie(t *testing.T, label string, judge func(t *testing.T, dead string)) {
+// The second target first comes in a poll that the first one misses, as a result would.
+func TestATargetThatRunsBesideAnotherDoesNotTakeTurnsWithIt(t *testing.T) {
+	up, unused := "probe,x=a success=1", "probe,x=b success=0"
+	for _, both := range [][]string{{up, unused}, {unused, up}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			b.send(30, always(up))
+			alerting, blind := b.send(30, func(second int) []string { return [][]string{{unused}, {up}, both}[min(second, 2)] })
+			if alerting+blind > 0 {
+				t.Errorf("%d windows alerted and %d were blind", alerting, blind)
+			}
+		})
+	}
+}
+
+func flapAndDie(t *testing.T, label string) {
 	for _, batch := range []int{1, 10} {
-		for _, loss := range []float64{0.5, 0.8} {
+		for _, loss := range []float64{0.4, 0.5, 0.8} {
 			synctest.Test(t, func(t *testing.T) {
 				b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(3, 4))
 				poll := func(windows int, loss float64) string {
@@ -201,7 +212,7 @@ func flapAndDie(t *testing.T, label string, judge func(t *testing.T, dead string
 					for second := range windows * 10 {
 						tag, value := "success", 1
 						if random.Float64() < loss || loss == 0.5 && second%2 == 0 && second > 200 {
-							tag, value = "timeout", 0
+							tag, value = pick(loss == 0.4 && second%3 == 0, "refused", "timeout"), 0
 						}
 						if rows += fmt.Sprintf("probe,line=L0,%s=%s success=%d %d\n", label, tag, value, time.Now().UnixMilli()); (second+1)%batch == 0 {
 							b.write("%s", rows)
@@ -212,10 +223,8 @@ func flapAndDie(t *testing.T, label string, judge func(t *testing.T, dead string
 					return story(b.sent()[from:], 0)
 				}
 				poll(30, 0)
-				if flapping := poll(100, loss); label == "result" {
-					wantLetters(t, flapping, `.{0,6}A+`)
-				}
-				judge(t, poll(30, 1))
+				wantLetters(t, poll(100, loss), `.{0,6}A+`)
+				wantLetters(t, poll(30, 1), `.{0,10}A+`)
 				wantLetters(t, poll(30, 0), `.{0,10}\.+`)
 			})
 		}

@@ -170,7 +170,7 @@ func (d *Detector) first(line int, metric MetricID) ref {
 // window's p-value for each line, NaN where there is no verdict. The slice is
 // valid until the next Close. A window that is already closed has no verdicts.
 func (d *Detector) Close(window int64) []float64 {
-	d.Learn()
+	d.followNumbers((window + 1) * d.buffer.length)
 	d.conclude(window, d.buffer.close(window)...)
 	return d.verdicts.p
 }

@@ -100,6 +100,7 @@ func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample, wante
 
 // Seal is Close for a caller in a hurry: it leaves the learning to Learn.
 func (d *Detector) Seal(window int64) []float64 {
+	d.followNumbers((window + 1) * d.buffer.length)
 	if d.Forecast(window); d.buffer.oldest(window) == nil {
 		return d.Close(window)
 	}

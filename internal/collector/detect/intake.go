@@ -16,6 +16,8 @@ type Stream struct {
 	OfLabels int
 	Labels   stream.Labels
 	Targeted bool // see stream.Identify
+	// Sum is set if its values are a total that the feed has added up.
+	Sum *stream.Sum
 
 	// These hold for one generation of the detector's lines and series, and a refusal for one window.
 	generation int32
@@ -36,8 +38,11 @@ type Stream struct {
 	// These are its value and the source's when it last contended, if it has.
 	own, source float64
 	compared    bool
-	agreed      bool  // they have been alike, and up: see parts
-	apart       uint8 // recent polls in which they were not
+	hosts       hostTest
+
+	// base is added to a total that the feed has summed, once it is based.
+	base  float64
+	based bool
 }
 
 // A Sample of a stream is a number, or else a word.
@@ -92,6 +97,9 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 		return st.refusal
 	}
 	m, _, o := d.at(st.ref)
+	if st.Sum != nil {
+		one.Value += d.baseOf(st, one)
+	}
 	var counts bool
 	if one.Value, counts = m.reading(one.Value); counts && st.state != nil {
 		one.Value, counts = st.state.read(m, o, one)
@@ -110,6 +118,19 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	return d.feed(st.ref, one)
 }
 
+// baseOf returns what makes a summed total go on from its series' last. The feed's own starts from zero when the collector does.
+func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
+	if _, s, o := d.at(st.ref); !st.based && o.Source.Identity == st.id && o.Source.Newest.Time != 0 {
+		last := o.Source.Newest
+		if st.base = last.Value + math.Round(st.Sum.Rate*float64(first.Time-last.Time)) - first.Value; !st.Sum.Rated {
+			d.beforeChange()
+			s.Reader.SwitchedAt = last.Time + 1
+		}
+	}
+	st.based = true
+	return st.base
+}
+
 // feed puts a sample of a series' source in its window.
 func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	m := d.metrics[r.metric]
@@ -119,7 +140,7 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	}
 	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), time.Unix(0, at), s.Value)
 	if (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
-		if o.Source.Newest = s; o.Began == 0 {
+		if o.Source.Note(s); o.Began == 0 {
 			o.Began = at
 		}
 	}
@@ -221,6 +242,10 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	m, s, o := d.at(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
+	if m.role != noRole && !replica && o.Source.TakesTurns(&st.rival, one) {
+		st.rival.Hold(one, arrived)
+		return d.feedHeld(st)
+	}
 	move := o.Source.Offer(st.id, &st.rival, one, arrived, interval)
 	own, source := one.Value, o.Source.Newest.Value
 	switch counter := s.Reader.Counter; {
@@ -235,6 +260,9 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	if replica && move == stream.Outrun && st.id.Host != "" && o.Source.Host != "" && st.id.Host != o.Source.Host && st.parts(m, s, own, source) {
 		return d.splitHosts(st)
+	}
+	if !st.compared && s.Reader.Counter && s.works(m) {
+		st.hosts = hostTest{joined: true, own: own, source: source}
 	}
 	st.own, st.source, st.compared = own, source, true
 	trusted := !replica || o.Unlike < unlikeFrom || s.Retired
@@ -256,9 +284,11 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 
 // unlike reports whether two pollers' readings are so far apart that the series' baseline cannot serve both.
 func (s *series) unlike(m *metric, a, b float64) bool {
-	if m.role != noRole || s.Reader.Counter || m.errors() || s.Baseline.Age < seeds || a == b {
-		return false
-	}
+	return m.role == noRole && !s.Reader.Counter && !m.errors() && s.Baseline.Age >= seeds && a != b && s.apart(m, a, b)
+}
+
+// apart reports whether two levels differ by more than the series' noise and tolerance.
+func (s *series) apart(m *metric, a, b float64) bool {
 	y := s.lastReference(m)
 	return math.Abs(a-b) > max(y.bound, min(y.tolerance[high], y.tolerance[low]))+y.least
 }
@@ -298,49 +328,18 @@ func (d *Detector) split(st *Stream) Outcome {
 	return d.release(st)
 }
 
-// parts takes a poll of two hosts, and reports whether they have shown that they measure different things.
-func (st *Stream) parts(m *metric, s *series, own, source float64) bool {
-	unlike := func(own, source float64) bool {
-		if m.role != noRole {
-			return math.Abs(m.failure(own)-m.failure(source)) > lightLoss
-		}
-		return s.unlike(m, own, source)
-	}
-	// One poller may see a change a poll before the other. Their totals would then be in order.
-	switch {
-	case !st.compared:
-	case unlike(own, source) || s.Reader.Counter && (own < st.source || source < st.own):
-		st.apart += mostUnlike
-	default:
-		st.apart, st.agreed = max(st.apart, 1)-1, st.agreed || m.role == noRole || m.failure(own) < 1
-	}
-	return st.apart > unlikeFrom*mostUnlike
-}
-
-// splitHosts gives each of two hosts a series. What was learnt while they were alike holds for both, but for a fault.
-func (d *Detector) splitHosts(st *Stream) Outcome {
-	d.beforeChange()
-	m, s, o := d.at(st.ref)
-	both, old := *s, st.ref
-	st.id, st.apart, o.Source.Identity, o.Unlike = st.id.AsTarget(), 0, o.Source.AsTarget(), 0
-	result := d.split(st)
-	if _, own, _ := d.at(st.ref); st.agreed && st.ref != old {
-		if both.Baseline.Age >= WarmUp {
-			l := both.baseline(m)
-			l.Alerting, l.Now = false, l.Usual
-			own.take(m, l)
-		}
-		own.Reach, own.Own = both.Reach, both.Own
-	}
+// release feeds a series what its new source has held back.
+func (d *Detector) release(st *Stream) Outcome {
+	result := d.feedHeld(st)
+	st.rival = stream.Rival{}
 	return result
 }
 
-// release feeds a series what its new source has held back.
-func (d *Detector) release(st *Stream) (result Outcome) {
+func (d *Detector) feedHeld(st *Stream) (result Outcome) {
 	for _, one := range st.rival.Held {
 		result = d.feed(st.ref, one)
 	}
-	st.rival = stream.Rival{}
+	st.rival.Held = st.rival.Held[:0]
 	return result
 }
 

@@ -78,7 +78,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
 	timed := s.Reader.Counter && s.Reader.Span.timed(pace{poll: s.Reader.Interval, errors: !m.spanned()})
 	if timed { // Most of its noise is taken for the lag of its refreshes, but not always.
-		y.noise, y.wander = max(y.noise, cacheNoise*size, math.Sqrt(size*unit)*oneIf(m.errors())), max(y.wander, cacheNoise*size/4)
+		y.noise, y.wander = max(y.noise, cacheNoise*size, math.Sqrt(size*unit)*oneIf(s.Reader.Span.Beat.Kept)), max(y.wander, cacheNoise*size/4)
 	}
 
 	if m.stated() {

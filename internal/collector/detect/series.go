@@ -76,6 +76,9 @@ type series struct {
 	// See readdress.go. These are when its line last got an address, the time that this last made void, and when its present silence began, or 0.
 	addressedAt, voidFrom, voidUntil, silentSince int64
 
+	// numberedAt is the time before which its samples may be another interface's: see renumber.go.
+	numberedAt int64
+
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool

@@ -20,8 +20,8 @@ const (
 	pauseRises, longestRises, firstRises = 16, 128, 3
 	// The time of a refresh is known only to within a poll. That makes a rate at most alike times wrong, and spanPolls make it good enough.
 	alike, spanPolls = 3, 3
-	// cacheNoise is the noise that this leaves in a span, as a share of its rate.
-	cacheNoise = 0.1
+	// cacheNoise is the least noise that this leaves in a span, as a share of its rate.
+	cacheNoise = 0.08
 )
 
 // A span is the stretch of time over which a counter's rate is taken. Spans do not overlap.

@@ -39,6 +39,9 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	if r.TroubledFrom == 0 || r.LastTime == 0 { // Baselines from before version 4 do not say what they have tested.
 		r.TroubledFrom, r.Troubled = r.LastTime+1, nil
 	}
+	for len(samples) > 0 && at.timeOf(samples[0]) < s.numberedAt>>at.shift<<at.shift {
+		samples = samples[1:]
+	}
 	old := 0
 	for old < len(samples) && r.LastTime != 0 && at.timeOf(samples[old]) <= r.LastTime {
 		old++

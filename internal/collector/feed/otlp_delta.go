@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A delta sum gives what was counted since its last point. The points are added up here,
@@ -22,6 +24,8 @@ const (
 	noGap = -1
 	// rewindAfter is how long a total waits for points newer than its newest, before it follows a clock that was set back.
 	rewindAfter = time.Minute
+	// A date is wrong if it is wrongFrom ahead of its sender's clock, and the next is not.
+	wrongFrom = 5 * time.Second
 	// largestTotal is that up to which a float64 counts ones.
 	largestTotal = 1 << 53
 )
@@ -35,8 +39,10 @@ type total struct {
 	rate   float64             // of that point, by the nanosecond
 	usual  float64             // a running mean of the rates
 	moved  time.Time           // when it arrived
+	lead   int64               // the least by which a point has been ahead of this clock, or 0
 	late   float64             // the part of sum that overtaken points have added since
 	peak   float64             // the largest of them
+	undone bool                // points after the newest have been counted, but had wrong dates
 	level  bool                // the series is not monotonic, and has fallen
 }
 
@@ -58,6 +64,9 @@ func (ts *totals) of(s *Series) *total {
 
 func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 	t := p.totals.of(s)
+	if pt.end != 0 {
+		t.undoWrongDate(pt, p.arrived)
+	}
 	switch t.level = !m.monotonic && (t.level || pt.value < 0); {
 	case t.level:
 		p.reject(Malformed, m, "deltas do not give the level of a sum that falls: send it as cumulative")
@@ -66,7 +75,11 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 	case slices.Contains(t.ends[:], pt.end):
 		p.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q has a delta that was counted before", m.name) })
 	case pt.end > t.ends[0]:
-		p.add(s, time.Unix(0, pt.end), t.add(pt, p.arrived), "")
+		sum := t.add(pt, p.arrived)
+		if s.Sum == nil {
+			s.Sum = &stream.Sum{Rate: t.rate, Rated: t.length > 0}
+		}
+		p.add(s, time.Unix(0, pt.end), sum, "")
 	case t.addOvertaken(pt): // The test sees it with the next two points.
 	case t.ends[0]-pt.end > int64(rewindAfter) && p.arrived.Sub(t.moved) > rewindAfter:
 		*t = total{sum: t.sum, moved: p.arrived}
@@ -74,6 +87,20 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 		p.add(s, time.Unix(0, pt.end), t.sum, "")
 	default:
 		p.reject(Ignored, m, "a delta came after newer ones, and cannot be counted now: send them in order, or as a cumulative sum")
+	}
+}
+
+// ahead returns how far a time is in the future, by the sender's clock.
+func (t *total) ahead(end int64, now time.Time) time.Duration {
+	return time.Duration(end - now.UnixNano() - t.lead)
+}
+
+// undoWrongDate forgets the times of the newest points if they are still in the future, and a point of the present has come.
+func (t *total) undoWrongDate(pt otlpPoint, now time.Time) {
+	for t.ahead(t.ends[0], now) > wrongFrom && t.ahead(t.ends[0], now)/2 > t.ahead(pt.end, now).Abs() {
+		copy(t.ends[:], t.ends[1:])
+		copy(t.fills[:], t.fills[1:])
+		t.ends[remembered-1], t.undone = 0, true
 	}
 }
 
@@ -88,6 +115,10 @@ func (t *total) remember(i int, end int64, fill float64) {
 func (t *total) add(pt otlpPoint, now time.Time) float64 {
 	since := pt.end - t.ends[0]
 	length, gap := t.measure(pt, since)
+	if lead := max(pt.end-now.UnixNano(), 0); t.ends[0] == 0 || lead < t.lead {
+		t.lead = lead
+	}
+	gap, t.undone = gap && !t.undone && t.ahead(pt.end, now) <= wrongFrom, false
 	rate, fill := 0.0, float64(noGap)
 	if length > 0 && pt.value > 0 {
 		rate = pt.value / float64(length)

@@ -20,6 +20,8 @@ type Series struct {
 	Targeted bool
 	// Labels are those that name neither.
 	Labels stream.Labels
+	// Sum is set for the total of a delta sum.
+	Sum *stream.Sum
 	// Route is for the sink, to remember where it puts the samples.
 	Route any
 

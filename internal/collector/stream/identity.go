@@ -83,6 +83,9 @@ func (id Identity) Respells(other Identity) bool {
 	return true
 }
 
+// Numbered reports whether the stream's interface has only a number.
+func (id Identity) Numbered() bool { return strings.Contains(string(id.Part), "ifIndex=") }
+
 // Renumbers reports whether two streams differ only in the number of an interface that has no name.
 func (id Identity) Renumbers(other Identity) bool {
 	return id.Part != other.Part && id.Part.Without("ifIndex") == other.Part.Without("ifIndex") && id.Rest == other.Rest

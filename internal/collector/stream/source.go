@@ -8,12 +8,58 @@ type Sample struct {
 	Value float64
 }
 
+// A Sum describes the first sample of a total that was added up from deltas. Rate is by the nanosecond, and known only if Rated.
+type Sum struct {
+	Rate  float64
+	Rated bool
+}
+
 // A Source is the stream that feeds a series. One does at a time. Exported fields are saved.
 type Source struct {
 	Identity
 	Newest Sample
 	// Former is the stream that it took over from under other labels. If that comes back, the series is its own.
 	Former *Identity
+
+	step    int64 // the time between its polls
+	resumed int64 // the time of the last sample before which it had left a poll out
+	doubled int64 // the time of the last poll that had two samples
+	slope   float64
+}
+
+// Slope returns by how much a second the newest sample rose from the one before.
+func (src *Source) Slope() float64 { return src.slope }
+
+// Note takes the source's newest sample.
+func (src *Source) Note(s Sample) {
+	last := src.Newest
+	if src.Newest = s; last.Time == 0 {
+		return
+	}
+	gap := s.Time - last.Time
+	if gap <= src.step/2 {
+		src.doubled = s.Time
+	}
+	if gap == 0 {
+		return
+	}
+	if src.slope = (s.Value - last.Value) * 1e9 / float64(gap); src.step > 0 && gap > src.step+src.step/2 {
+		src.resumed, gap = s.Time, src.step+src.step/8
+	}
+	src.step = gap
+}
+
+// TakesTurns reports whether a rival comes only in polls that the source leaves out. Its label then gives each poll's result.
+// A stream that measures something else comes whether the source does or not.
+func (src *Source) TakesTurns(r *Rival, s Sample) bool {
+	half := src.step / 2
+	if len(r.Held) > 0 && r.against == src.Rest && r.Held[0].Time-r.since > half && src.resumed-r.Held[len(r.Held)-1].Time > half {
+		r.turn = src.step
+	}
+	if s.Time-src.Newest.Time < r.turn/2 || s.Time-src.doubled < 2*r.turn { // Both have come in one poll.
+		r.turn = 0
+	}
+	return r.turn > 0
 }
 
 // A Rival is what another stream with the same declared labels has sent since the source was last heard.
@@ -23,6 +69,7 @@ type Rival struct {
 
 	against Labels        // the source's undeclared ones
 	since   int64         // the time of the source's newest sample meanwhile
+	turn    int64         // the time between polls, while it takes turns with the source
 	writes  int           // in which it came
 	heard   time.Duration // the last of them
 }

@@ -1,0 +1,146 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A device may number its interfaces anew, so that one takes another's number. If they have no names, only their levels show that:
+// a series leaves its own level for a sibling's, while another sibling, old or new, comes to the level that it left.
+// No single fault does that, so each baseline follows its level.
+
+// An alert may turn out to be a renumbering's until it has lasted both so many polls and so long.
+const renumberedPolls, renumberedWithin = 4, time.Minute
+
+// followNumbers comes before the test of a window with some end.
+func (d *Detector) followNumbers(end int64) {
+	d.Learn()
+	for id, m := range d.metrics {
+		for slot := 0; m.several && m.role == noRole && !m.errors() && slot < len(m.series); slot++ {
+			if s, o := &m.series[slot], &m.bindings[slot]; o.sibling && o.Source.Numbered() && s.displaced(m, o, end) {
+				if siblings, _ := d.siblings(int(o.Line), MetricID(id)); m.renumber(slot, siblings, end) {
+					d.forecast.void(int(o.Line))
+				}
+			}
+		}
+	}
+}
+
+// lately returns where a series has been of late. Lasting says that it is a fault's level.
+func (s *series) lately() (was float64, lasting bool) {
+	was = s.Baseline.Level
+	if lasting = s.HeldSince != 0 && s.AlertedAt-s.HeldSince > max(renumberedPolls*int64(s.Reader.Interval), int64(renumberedWithin)); lasting {
+		was = s.Baseline.Last
+	}
+	return was, lasting
+}
+
+// newest returns the level of a series' newest sample, which is yet to be tested. One poll of a cached counter gives none.
+func (s *series) newest(o *binding, counter bool) float64 {
+	switch {
+	case !counter:
+		return o.Source.Newest.Value
+	case s.Reader.Span.timed(pace{poll: s.Reader.Interval}):
+		return s.Baseline.Last
+	}
+	return o.Source.Slope()
+}
+
+// displaced reports whether a series has just left its level.
+func (s *series) displaced(m *metric, o *binding, end int64) bool {
+	was, _ := s.lately()
+	now := s.newest(o, s.Reader.Counter)
+	return math.Abs(now-was) > m.tolerance(was) && s.works(m) && s.sent(o, end) && s.apart(m, now, was)
+}
+
+// sent reports whether a series' samples are coming, before the window with some end has been tested.
+func (s *series) sent(o *binding, end int64) bool {
+	return end <= s.Until || float32(end-o.Source.Newest.Time) <= 1.5*s.Reader.Interval || s.Reader.Interval == 0
+}
+
+// renumber moves the baselines among a displaced series and its siblings, if a renumbering explains all that are displaced.
+func (m *metric) renumber(first int, siblings []ref, end int64) (done bool) {
+	givers, takers := m.unsettled(first, siblings, end)
+	heirs, passed, began := m.pair(givers, takers, end), map[int32]series{}, map[int32]int64{}
+	for slot, heir := range heirs {
+		s, o := &m.series[slot], &m.bindings[slot]
+		passed[heir], began[heir] = s.beforeRenumbering(), o.Began
+		s.forget()
+		s.Retired, s.numberedAt, o.Began = !s.sent(o, end), o.Source.Newest.Time, o.Source.Newest.Time
+	}
+	for slot, from := range passed {
+		s, o := &m.series[slot], &m.bindings[slot]
+		from.passTo(s)
+		s.Reader.adopt(m, from.Reader.reading())
+		// A counter's rate was of two samples, so both are this interface's.
+		s.numberedAt = o.Source.Newest.Time - int64(1.5*from.Reader.Interval)*int64(oneIf(from.Reader.Counter))
+		s.Reader.Span, s.Reader.SwitchedAt, o.standsUntil, o.Began = from.Reader.Span, s.numberedAt, end, began[slot]
+	}
+	return len(heirs) > 0
+}
+
+// unsettled returns the series whose interfaces may have a new number, and those whose numbers may have a new interface.
+func (m *metric) unsettled(first int, siblings []ref, end int64) (givers, takers []int32) {
+	for _, r := range siblings {
+		switch s, o := &m.series[r.slot], &m.bindings[r.slot]; {
+		case int(r.slot) != first && !o.Source.Renumbers(m.bindings[first].Source.Identity):
+		case s.displaced(m, o, end):
+			givers, takers = append(givers, r.slot), append(takers, r.slot)
+		case s.sent(o, end) && s.Baseline.Age < seeds:
+			takers = append(takers, r.slot)
+		case !s.sent(o, end) && s.works(m) && !s.Retired:
+			givers = append(givers, r.slot)
+		}
+	}
+	return givers, takers
+}
+
+// pair returns the taker of each giver's baseline, or nothing if a fault explains their levels too.
+func (m *metric) pair(givers, takers []int32, end int64) map[int32]int32 {
+	isNew := func(slot int32) bool { return !m.series[slot].works(m) }
+	// Traffic that moves to a backup link, because the first has failed, looks like a swap of numbers. A signal does not move so.
+	if m.quantity != decibels && !slices.ContainsFunc(takers, isNew) {
+		return nil
+	}
+	heirs, taken := map[int32]int32{}, false
+	var left []int32
+	for _, slot := range givers {
+		if i := m.nearestTo(slot, takers); i >= 0 {
+			heirs[slot], taken = takers[i], taken || !isNew(takers[i])
+			takers = slices.Delete(takers, i, i+1)
+		} else if m.series[slot].sent(&m.bindings[slot], end) {
+			left = append(left, slot)
+		}
+	}
+	if len(left) == 1 && len(takers) == 1 && isNew(takers[0]) { // It has changed its level too, which its baseline will judge.
+		heirs[left[0]], left = takers[0], nil
+	}
+	if !taken || left != nil {
+		return nil
+	}
+	return heirs
+}
+
+// nearestTo returns which of some series is nearest to the level that another had, or -1 if none is near.
+func (m *metric) nearestTo(slot int32, others []int32) int {
+	s, nearest, least := &m.series[slot], -1, math.Inf(1)
+	was, _ := s.lately()
+	for i, other := range others {
+		now := m.series[other].newest(&m.bindings[other], s.Reader.Counter)
+		if distance := math.Abs(now - was); distance < least && !s.apart(m, now, was) {
+			nearest, least = i, distance
+		}
+	}
+	return nearest
+}
+
+// beforeRenumbering returns a series without any alert that another interface's samples have raised.
+func (s *series) beforeRenumbering() series {
+	before := *s
+	if was, lasting := s.lately(); !lasting {
+		before.dropFault()
+		before.Baseline.Last, before.HeldSince, before.P = was, 0, 1
+	}
+	return before
+}
