@@ -82,8 +82,9 @@ func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
 }
 
 // usual returns the counter's healthy rate. Errors may have begun to leap only with a fault, so their earlier rate counts if it is lower.
+// It must be of so long a time that chance cannot have made it so.
 func (b *beat) usual(errors bool) float64 {
-	if errors && b.Earlier.Length > 2*b.Period {
+	if errors && b.Earlier.Length > 2*b.Period && b.Run.rate()*float64(b.Earlier.Length) >= 2*fewEvents {
 		return min(b.Run.rate(), b.Earlier.rate())
 	}
 	return b.Run.rate()
@@ -104,7 +105,7 @@ func (s *series) followCache(m *metric, read yield) {
 	switch {
 	case read.sure:
 		most := b.Most
-		if s.assumeRate(read.cached); !s.Reader.Span.Beat.Paused && most > alike*read.cached { // Its uneven polls hid a fall, whose end is no fault.
+		if s.assumeRate(read.cached); !s.Reader.Span.Beat.Paused && most > leapTimes*read.cached { // Its uneven polls hid a fall, whose end is no fault.
 			b.Former = former{Level: most, Seconds: longestFormer}
 		}
 	case read.cached > 0 && !s.Inherited && !s.faulty() && !within(wrongBy, read.cached, b.Level):

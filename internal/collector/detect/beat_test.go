@@ -227,3 +227,11 @@ func TestLimitAFallIsMissedBeforeAQuickCacheIsKnown(t *testing.T) {
 		t.Error("no window is healthy")
 	}
 }
+
+// A few of so many lines have no error in their first seconds, by chance.
+func TestAQuietStartIsNotTakenForTheUsualRateOfCachedErrors(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 1000, Config{})
+	b.metric = "ifInErrors"
+	b.quiet(150, refreshed(b, 5, 1, 0.5, new(0.5)))
+}
