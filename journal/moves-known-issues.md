@@ -20,7 +20,7 @@ The line that moved never alerted. One that was dead before alerted in every win
 
 Real processes ran once each, with their own TCP probes: `lab/inventory probes --lines 1000 --seats 7 --rate 5 --lag 2s --outage 45s --windows 10`.
 There were 365 false alerts before, and none now. Both builds had all ten dead lines in every window. Five sets were all blind and not three, so the hold can move the alerts of two windows to their late lists.
-It was not run at full size. A collector that links again after the 7 s holds nothing, so its correction races with the pull of its backlog.
+It was not run at full size. There a collector may link again after the 7 s, so it also holds its backlog until it has fetched its assignment, for 20 s at most.
 
 **The limit.** A line is well at a new address from the outage's start. Or it dies then, and returns at a new address before the end. The probes and the edit are the same.
 Both are blind: the second fault is over by then, and at 25 changes a second the first would page for 1,500 lines after a minute. `TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind`.

@@ -3,11 +3,9 @@ package collector
 import (
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
-
-// heldUpFor is for how long after an outage a new address may be one that the outage held up. A large fleet takes that long to fetch them.
-const heldUpFor = 20 * time.Second
 
 // adoptFacts takes an assignment that differs from the present one only in its lines' facts, and reports whether it was such.
 // These come all day, and need none of the work of a new list of lines.
@@ -42,7 +40,7 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 	}
 	before, now, void := c.lineTable.addresses(), c.now(), map[string]time.Time{}
 	since := now
-	if outage := c.uplink.Outage(); now.Sub(outage.To) < heldUpFor && outage.From.Before(now) {
+	if outage := c.uplink.Outage(); now.Sub(outage.To) < uplink.LongestFetch && outage.From.Before(now) {
 		since = outage.From
 	}
 	for line, address := range next.addresses() {

@@ -31,6 +31,8 @@ type cluster struct {
 	revision   uint64
 	next       *wire.Duty
 	decided    int64
+	resumed    []byte // the frame that comes before each Status
+	slowFetch  time.Duration
 	senders    int
 	fetches    int
 	difference []byte   // if set, it answers a fetch that has a body
@@ -158,12 +160,13 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		c.waitWhileFrozen(n)
 		var s wire.Status
 		var transit time.Duration
+		var resumed []byte
 		c.locked(func() {
 			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
-			n.statuses, transit = n.statuses+1, n.transit
+			n.statuses, transit, resumed = n.statuses+1, n.transit, c.resumed
 		})
 		time.Sleep(transit)
-		_, _ = conn.Write(wire.Frame(wire.KindStatus, s.Encode()))
+		_, _ = conn.Write(slices.Concat(resumed, wire.Frame(wire.KindStatus, s.Encode())))
 	}
 	for status(); ; {
 		kind, body, err := wire.ReadFrame(conn, 1<<20)
@@ -172,7 +175,10 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		}
 		c.waitWhileFrozen(n)
 		answer := c.answer(n, kind, body)
-		if answer != nil {
+		var slow time.Duration
+		if c.locked(func() { slow = c.slowFetch }); kind == wire.KindFetch && slow > 0 {
+			time.AfterFunc(slow, func() { _, _ = conn.Write(answer) })
+		} else if answer != nil {
 			_, _ = conn.Write(answer)
 		}
 		if kind != wire.KindFetch && kind != wire.KindCopy && kind != wire.KindPulled && kind != wire.KindWhy {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -15,10 +16,22 @@ const (
 	addressDelay = 7 * time.Second
 	// lingering is for how long an aggregator may go on answering after an outage has begun.
 	lingering = 3 * time.Second
+	// LongestFetch is for how long reports wait for the assignment, which a large fleet fetches all at once.
+	LongestFetch = 20 * time.Second
+	// holdStep is how often a hold is looked at. The collector has that long to act on a new assignment.
+	holdStep = time.Second / 4
 )
 
-// An Outage is a time in which the cluster could take no edits. From is when the collector last heard from it before.
+// An Outage is a time in which the cluster could take no edits. It runs from the collector's last Status before it to the first after it.
 type Outage struct{ From, To time.Time }
+
+// A hold follows an Outage. It lasts for addressDelay, and until the collector has what was put before it linked again.
+type hold struct {
+	resumed  time.Time // by the cluster's time
+	relinked time.Time // by this machine's
+	revision uint64    // of the assignment, when it did
+	fetched  bool
+}
 
 // Outage returns the last one, or the zero Outage.
 func (u *Uplink) Outage() Outage {
@@ -37,47 +50,60 @@ func (u *Uplink) Correct(report wire.Report) {
 	}
 }
 
-// noteOutage takes the time of a Status, before that counts its link as working. An aggregator
-// that was only cut off itself may speak of an outage too, but then the collector has other links. It needs u.mu.
-func (u *Uplink) noteOutage(l *link, now time.Time) {
-	heard := u.heard
-	if u.heard = now; heard.IsZero() || !l.resumed.After(heard) || u.hasLink() {
+// noteOutage takes a Status, before that counts its link as working. An aggregator that was
+// only cut off itself may speak of an outage too, but then the collector has other links. It needs u.mu.
+func (u *Uplink) noteOutage(l *link, status wire.Status) {
+	heard, now, a := u.heard, time.UnixMilli(status.NowMS), u.Assignment()
+	if u.heard = now; a == nil || !l.resumed.After(heard) || u.hasLink() {
 		return
 	}
-	if heard.Sub(u.outage.To) > addressDelay { // Or else it goes on from the last.
+	if u.hold == nil { // Or else it goes on from the last.
 		u.outage.From = heard
 	}
-	u.outage.To, u.holdUntil = l.resumed, time.Now().Add(addressDelay-max(now.Sub(l.resumed), 0))
+	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: a.Revision >= status.Revision}
+	u.outage.To, u.hold = now, h
 	for _, p := range u.pending {
 		p.held = p.held || u.holds(p)
 	}
-	time.AfterFunc(time.Until(u.holdUntil), u.release)
+	time.AfterFunc(holdStep, func() { u.release(h) })
 }
 
 // holds needs u.mu.
 func (u *Uplink) holds(p *pending) bool {
-	return time.Now().Before(u.holdUntil) && p.silenced.After(u.outage.From.Add(-addressDelay-lingering))
+	h := u.hold
+	if h == nil || !p.silenced.After(u.outage.From.Add(-addressDelay-lingering)) {
+		return false
+	}
+	// The list of a window that closed in the outage waits for slow collectors. That of a later one ends at its cutoff.
+	now, closed := u.outage.To.Add(time.Since(h.relinked)), u.Assignment().Schedule().Close(p.window)
+	return now.Sub(h.resumed) < addressDelay || !h.fetched && (closed.Before(h.resumed) || now.Sub(closed) < addressDelay)
 }
 
-// release sends the live reports that were held, and answers the pulls that waited for the others.
-func (u *Uplink) release() {
+// release sends the live reports that need be held no longer, and answers the pulls that waited for others.
+func (u *Uplink) release(h *hold) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if time.Now().Before(u.holdUntil) {
+	if u.hold != h {
 		return
 	}
-	for p := range u.live {
-		if p.held {
-			p.held = false
+	live := slices.Collect(u.live)
+	for _, p := range slices.Backward(u.pending) {
+		if !p.held || u.holds(p) {
+			continue
+		}
+		if p.held = false; slices.Contains(live, p) {
 			u.deliver(p)
 		}
-	}
-	for _, p := range u.pending {
-		p.held = false
 	}
 	for l := range u.links {
 		if l.pulled != 0 {
 			u.onPull(l, l.pulled)
 		}
 	}
+	if h.fetched && time.Since(h.relinked) > addressDelay && !slices.ContainsFunc(u.pending, func(p *pending) bool { return p.held }) {
+		u.hold = nil
+		return
+	}
+	h.fetched = h.fetched || u.Assignment().Revision >= h.revision || time.Since(h.relinked) > LongestFetch
+	time.AfterFunc(holdStep, func() { u.release(h) })
 }

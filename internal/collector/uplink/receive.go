@@ -78,7 +78,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	if ctx.Err() != nil { // Hung up on meanwhile.
 		return false
 	}
-	u.noteOutage(l, time.UnixMilli(status.NowMS))
+	u.noteOutage(l, status)
 	opened := l.route.link == nil
 	if opened {
 		if !u.hasLink() {

@@ -79,9 +79,9 @@ type Uplink struct {
 	fetchingFrom *wire.Assignment // the one from which it was asked for a difference, if any
 	behind       time.Time        // since when every Status has named an older revision than ours
 
-	heard     time.Time // the cluster's time in the last Status
-	outage    Outage
-	holdUntil time.Time
+	heard  time.Time // the cluster's time in the last Status
+	outage Outage
+	hold   *hold // or nil
 }
 
 type pending struct {
