@@ -150,6 +150,7 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 	}
 	p.schedule, p.committed, p.lateSeq = head.Schedule, tracking.Through, tracking.LateSeq
 	p.tracker = incident.NewTracker(p.Policy, head.Schedule)
+	p.tracker.RecallSightings(tracking.Sightings)
 	p.tracker.RecallMeasured(tracking.Measured)
 
 	var recent []incident.Incident // The last leader may not have kept their evidence.
@@ -268,6 +269,7 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	window := max(p.committed, p.tracker.Last())
 	command := state.NewTrack(p.committed, window, changes)
 	command.AfterLate, command.Late, command.Usual = p.lateSeq, lateSeq, new(p.tracker.Usual())
+	command.AddSightings(p.tracker.NewSightings())
 	command.AddMeasured(p.tracker.NewlyMeasured())
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))

@@ -133,6 +133,9 @@ func (h *history) gone(at int) uint64 { return h.measured.Word(at) & h.dark(at) 
 // failing gives the lines that alerted in the newest window.
 func (h *history) failing(at int) uint64 { return h.alerts.word(at, 0) }
 
+// down gives the lines that are failing or dark.
+func (h *history) down(at int) uint64 { return h.failing(at) | h.dark(at) }
+
 // quiet gives the lines that have a verdict, and no alert within Memory.
 func (h *history) quiet(at int) uint64 {
 	return ^(h.dark(at) | h.undecided[0].Word(at) | h.alerts.any(at, Memory))

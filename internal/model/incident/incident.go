@@ -62,6 +62,8 @@ type Incident struct {
 	Shared Shared `json:"shared,omitzero"`
 	// Scattered says that its lines share no cause that the topology shows. It takes no part of its place for granted.
 	Scattered bool `json:"scattered,omitempty"`
+	// Gradual says that most of its lines had been down for over 5 minutes when it paged, as modems that are switched off would be.
+	Gradual bool `json:"gradual,omitempty"`
 	// Past says that it only records faults which were found afterwards, in windows that the cluster had missed.
 	Past bool `json:"past,omitempty"`
 

@@ -74,23 +74,6 @@ func TestKnownIssueANewRegionThatWarmsUpSlowlyPages(t *testing.T) {
 	knownbug.Shows(t, s.pages() > 0, "%q", s.titles())
 }
 
-// The tracker keeps no habits, so every night is like the first, and that is just like a port that dies line by line.
-func TestKnownIssueAPlaceWhoseModemsAreOffEveryNightPagesEveryNight(t *testing.T) {
-	t.Parallel()
-	for kind, down := range ways {
-		s, offices, before := newTown(t), span(0, 12), 0
-		for range 3 {
-			before = s.pages()
-			for n := range offices {
-				s.play(60, down(offices[:n+1]))
-			}
-			s.play(10*360, down(offices))
-			s.play(12*360, seen{})
-		}
-		knownbug.Shows(t, s.pages() > before, "%s: %d pages in three nights", kind, s.pages())
-	}
-}
-
 // Lines that leave an incident through an edit take nothing of its page with them.
 func TestKnownIssueADeadNodeThatIsEditedPiecemealPagesAgain(t *testing.T) {
 	t.Parallel()

@@ -38,7 +38,7 @@ func (t *Tracker) reopen(c *tracked) {
 	}
 	if c.pages = c.State == Resolved; c.pages {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
-		c.Height = 0
+		c.Height, c.Gradual = 0, false
 	}
 	c.waited = c.hold()
 	c.back, c.Relapsed, c.LongestGap = true, t.source, max(c.LongestGap, t.window-c.Since)
@@ -131,6 +131,7 @@ func (t *Tracker) page(c *tracked, news int) {
 	escalates := c.Severity != Critical && (c.Kind == Outage || t.pagesBySize(c))
 	if escalates {
 		c.Severity, c.Escalated = Critical, t.now
+		c.Gradual = c.Gradual || t.window-c.Since >= young && t.mostlyOld(&cluster{parts: c.parts(math.MinInt64, all), lines: c.Lines})
 		c.note(EventEscalated)
 	}
 	switch {

@@ -189,6 +189,7 @@ func (s *scene) rebuild(policy incident.Policy, records []incident.Window, late 
 		}
 	}
 	tracker := incident.NewTracker(policy, schedule)
+	tracker.RecallSightings(s.sighted)
 	tracker.RecallMeasured(s.measured)
 	for _, record := range records[from:] {
 		must.Do(tracker.Recall(record, late[record.Window], s.epoch))

@@ -112,7 +112,7 @@ func (s side) takeBack(troubled lineset.Set, sure lineset.Mask) lineset.Set {
 }
 
 // house gives a cluster to the incident of its place, and merges the incidents that it takes whole into that one.
-func (s side) house(c *cluster) {
+func (s side) house(c *cluster) *tracked {
 	pieces := s.pieces(c)
 	host := s.host(c, pieces)
 	switch {
@@ -143,6 +143,7 @@ func (s side) house(c *cluster) {
 		piece.State, piece.MergedInto, piece.Ended = Merged, host.ID, s.now
 		piece.note(EventMerged)
 	}
+	return host
 }
 
 // pieces returns the incidents that are wholly part of a cluster, oldest first.

@@ -92,6 +92,7 @@ type scene struct {
 	events   map[incident.ID][]incident.EventType
 	commits  int
 	measured lineset.Set
+	sighted  []incident.Sighting
 }
 
 // newScene starts after ten quiet windows.
@@ -160,6 +161,7 @@ func (s *scene) clearAlerts(lines []uint32) (alerts []wire.Alert) {
 
 func (s *scene) commit(changes []incident.Change) []incident.Change {
 	s.measured = s.measured.Union(s.tracker.NewlyMeasured())
+	s.sighted = append(s.sighted, s.tracker.NewSightings()...)
 	s.commits += min(1, len(changes))
 	for _, change := range changes {
 		id := change.Incident.ID

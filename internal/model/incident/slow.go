@@ -10,18 +10,32 @@ import (
 // placeSlow pages for the places whose lines have failed too far apart to be one fault, as when water gets into a cable.
 // It looks at all the lines that are down, and for which no place's page stands, however old their trouble is.
 // Those that alert are also judged by themselves, since many networks always have far more lines without data.
+// Lines that are usually down at this hour (nights.go) count only where no other is left.
 func (t *Tracker) placeSlow() {
 	if t.window%recent != 0 { // It is no news of one window, and visits every modem that is off.
 		return
 	}
-	t.houseStricken(t.unpaged(t.history.failing), func(d *district, lines int) bool { return notable(lines, d.size) && d.standsOut(lines) })
+	awake := func(at int) uint64 { return ^t.sleepers.Word(at) }
+	failing := t.unpaged(func(at int) uint64 { return t.history.failing(at) & awake(at) })
+	t.houseStricken(failing, t.mostlyOld, func(d *district, lines int) bool { return notable(lines, d.size) && d.standsOut(lines) })
 
-	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free)}}
-	down := append(t.unpaged(func(at int) uint64 { return t.history.failing(at) | t.history.dark(at) }), gone)
 	unused := sync.OnceValue(t.unused)
-	t.houseStricken(down, func(d *district, lines int) bool {
-		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, d.size-unused().in(d.site))
+	inService := func(d *district) int { return d.size - unused().in(d.site) }
+	t.houseStricken(t.down(awake), t.mostlyOld, func(d *district, lines int) bool {
+		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, inService(d))
 	})
+
+	asleep := lineset.Select(t.topology.Len(), t.sleepers.Word).In(t.history.down)
+	if len(asleep) > 0 {
+		t.houseStricken(t.down(all), t.cutOff, func(d *district, lines int) bool { return d.tier <= tierNode && lines >= inService(d) })
+	}
+	t.noteNight(asleep)
+}
+
+// down returns those lines of a mask that alert or have lost their verdicts, and for which no place's page stands.
+func (t *Tracker) down(mask lineset.Mask) []part {
+	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free).In(mask)}}
+	return append(t.unpaged(func(at int) uint64 { return t.history.down(at) & mask(at) }), gone)
 }
 
 // unused counts the lines that have never had a verdict. Most are not in service.
@@ -41,8 +55,8 @@ func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	return parts
 }
 
-// houseStricken gives some lines to the incidents of the places that have enough of them.
-func (t *Tracker) houseStricken(parts []part, enough func(d *district, lines int) bool) {
+// houseStricken gives some lines to the incidents of the places that have enough of them, if those pass a test.
+func (t *Tracker) houseStricken(parts []part, passes func(*cluster) bool, enough func(d *district, lines int) bool) {
 	suffice := func(d *district, lines int) bool {
 		return lines >= t.policy.PageLines && enough(d, lines)
 	}
@@ -65,16 +79,17 @@ func (t *Tracker) houseStricken(parts []part, enough func(d *district, lines int
 			}
 		}
 		for _, d := range stricken {
-			if c := clusters[d]; c != nil && suffice(d, c.lines) && t.mostlyOld(c) {
-				s.houseOwn(c)
-				side{t, Blind, s.silenced}.houseOwn(c)
+			if c := clusters[d]; c != nil && suffice(d, c.lines) && passes(c) {
+				gradual := t.mostlyOld(c)
+				s.houseOwn(c, gradual)
+				side{t, Blind, s.silenced}.houseOwn(c, gradual)
 			}
 		}
 	})
 }
 
 // houseOwn houses the lines of a cluster that have the side's kind of trouble. Those in no incident are blind.
-func (s side) houseOwn(c *cluster) {
+func (s side) houseOwn(c *cluster, gradual bool) {
 	own := cluster{site: c.site}
 	for _, p := range c.parts {
 		if p.from == nil && s.kind == Blind || p.from != nil && p.from.Kind == s.kind {
@@ -82,13 +97,15 @@ func (s side) houseOwn(c *cluster) {
 		}
 	}
 	if own.lines > 0 {
-		s.house(&own)
+		host := s.house(&own)
+		host.Gradual = host.Gradual || gradual && 2*own.lines >= host.Lines
 	}
 }
 
 // mostlyOld reports whether half of a cluster is no longer young. Young lines are grouped by what else fails with them.
-func (t *Tracker) mostlyOld(c *cluster) bool {
-	old := 0
+func (t *Tracker) mostlyOld(c *cluster) bool { return 2*t.old(c) >= c.lines }
+
+func (t *Tracker) old(c *cluster) (old int) {
 	for _, p := range c.parts {
 		if p.Onset <= t.window-young {
 			old += p.Lines.Len()
@@ -96,7 +113,7 @@ func (t *Tracker) mostlyOld(c *cluster) bool {
 			old += p.Lines.CountIn(t.history.never.Word)
 		}
 	}
-	return 2*old >= c.lines
+	return old
 }
 
 // district is a site with the lines that are down in it.

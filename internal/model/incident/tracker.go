@@ -39,7 +39,7 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //  4. The others are scattered. They page only if they far exceed the usual rate (scatter.go).
 //  5. Old lines and young ones together page for a place that has far more down than its neighbours (slow.go).
 //
-// Its decisions depend only on the changes made so far, on Usual, on which lines have ever had a verdict, and on the last Memory published
+// Its decisions depend only on the changes made so far, on Usual, on its sightings, on which lines have ever had a verdict, and on the last Memory published
 // windows with their late alerts. So one that is given those (restore.go) goes on as the one that made the changes would have.
 type Tracker struct {
 	policy   Policy
@@ -47,6 +47,7 @@ type Tracker struct {
 
 	history history
 	usual   Usual
+	diary   diary
 	backlog backlog
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
@@ -61,6 +62,7 @@ type Tracker struct {
 	silences  []Silence
 	silenced  lineset.Bitmap // nil if there are no silences
 	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
+	sleepers  sleepers
 	decisive  float64
 	window    int64
 	now       time.Time // the window's end
@@ -69,7 +71,7 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that knows of no window and no incident.
 func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
-	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}}
+	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, diary: diary{lines: map[entry]lineset.Set{}}}
 }
 
 // Last returns the last window that the Tracker has taken or recalled, or 0.
@@ -121,6 +123,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.labels = nil, w.Labels
+	t.findSleepers()
 	t.history.add(w, t.topology.Len(), t.decisive)
 	return nil
 }

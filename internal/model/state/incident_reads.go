@@ -94,12 +94,13 @@ func (s *Store) Current(since time.Time) ([]incident.Incident, error) {
 
 // Tracking is where a new leader takes up the incidents.
 type Tracking struct {
-	Through  int64  // the last window whose changes are committed, or 0
-	LateSeq  uint64 // the same, for late alerts
-	Next     incident.ID
-	Usual    *incident.Usual  // nil if no leader of this release has tracked
-	Saved    []incident.Saved // those that are live or can reopen
-	Measured lineset.Set      // the lines that have ever had a verdict
+	Through   int64  // the last window whose changes are committed, or 0
+	LateSeq   uint64 // the same, for late alerts
+	Next      incident.ID
+	Usual     *incident.Usual  // nil if no leader of this release has tracked
+	Saved     []incident.Saved // those that are live or can reopen
+	Measured  lineset.Set      // the lines that have ever had a verdict
+	Sightings []incident.Sighting
 }
 
 // Tracking returns the committed state of an incident.Tracker.
@@ -111,6 +112,9 @@ func (s *Store) Tracking() (Tracking, error) {
 			return t, err
 		}
 		if t.Measured, err = readMeasured(r); err != nil {
+			return t, err
+		}
+		if t.Sightings, err = readSightings(r); err != nil {
 			return t, err
 		}
 		t.Next++

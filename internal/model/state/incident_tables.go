@@ -38,6 +38,7 @@ const (
 	tableEnded     table = "incident/e/" // by the millisecond of its end and id; an index
 	tableSilences  table = "incident/s/" // by id
 	tableMeasured  table = "incident/j/" // by the first of measuredRow line ids: those that have ever had a verdict
+	tableSightings table = "incident/y/" // by topic and slot
 )
 
 func (t table) key(numbers ...uint64) []byte {

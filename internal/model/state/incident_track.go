@@ -23,6 +23,8 @@ type Track struct {
 	Late      uint64          `json:"late,omitempty"`
 	Changes   []trackedChange `json:"changes,omitempty"`
 	Usual     *incident.Usual `json:"usual,omitempty"`
+	// The lines of Sightings follow those of the changes.
+	Sightings []incident.Sighting `json:"sightings,omitempty"`
 	// Measured says that lines ends with those that have had their first verdict.
 	Measured bool `json:"measured,omitempty"`
 	// Expire drops the incidents, events and silences that ended before it.
@@ -74,7 +76,7 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	if t.After != tracked || t.Window < tracked || t.Window == tracked && t.Late == trackedLate || t.Window > c.head.Last {
 		return refuse("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After)
 	}
-	changes, measured, err := t.decode(c.head.Current.Inventory.Len())
+	changes, sightings, measured, err := t.decode(c.head.Current.Inventory.Len())
 	if err != nil {
 		return refuse("the incidents of window %d: %v", t.Window, err)
 	}
@@ -107,10 +109,10 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	if t.Usual != nil {
 		err = errors.Join(err, c.save(keyUsual, t.Usual))
 	}
-	return nil, errors.Join(err, c.addMeasured(measured), c.save(keyTracked, t.Window))
+	return nil, errors.Join(err, c.addSightings(sightings), c.addMeasured(measured), c.save(keyTracked, t.Window))
 }
 
-func (t *Track) decode(limit int) (changes []incident.Change, measured lineset.Set, err error) {
+func (t *Track) decode(limit int) (changes []incident.Change, sightings []incident.Sighting, measured lineset.Set, err error) {
 	rest := t.lines
 	for _, c := range t.Changes {
 		change, onsets := incident.Change{Incident: c.Incident, Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}, c.Onsets
@@ -120,19 +122,25 @@ func (t *Track) decode(limit int) (changes []incident.Change, measured lineset.S
 		for _, onset := range onsets {
 			cohort := incident.Cohort{Onset: onset}
 			if cohort.Lines, rest, err = lineset.DecodeSet(rest, limit); err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			}
 			change.Joined = append(change.Joined, cohort)
 		}
 		if change.Left, rest, err = lineset.DecodeSet(rest, limit); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		changes = append(changes, change)
+	}
+	for _, s := range t.Sightings {
+		if s.Lines, rest, err = lineset.DecodeSet(rest, limit); err != nil {
+			return nil, nil, nil, err
+		}
+		sightings = append(sightings, s)
 	}
 	if t.Measured {
 		measured, _, err = lineset.DecodeSet(rest, limit)
 	}
-	return changes, measured, err
+	return changes, sightings, measured, err
 }
 
 func (t *Track) track(c *change, change incident.Change, stored *trackedChange) error {
