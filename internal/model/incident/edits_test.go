@@ -149,3 +149,80 @@ func TestAnIncidentThatAnEditHasWidenedSwallowsNoOtherOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadNodeThatIsRenamedPiecemealPagesOnce(t *testing.T) {
+	t.Parallel()
+	for kind, down := range ways {
+		for _, step := range []int{1, 2, 16, 50} {
+			s, dead, order := newTown(t), span(0, 128), shuffled(span(0, 128), 3)
+			s.play(40, down(dead))
+			for some := range slices.Chunk(order, step) {
+				s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+					if slices.Contains(some, line) {
+						at.Node = "renamed"
+					}
+					return true
+				})
+				s.play(1, down(dead))
+			}
+			s.expect(string(kind) + " open critical node north/renamed 128")
+			if s.play(2, down(span(0, 144))); s.saved[0].pages != 1 || s.pages() != 2 {
+				t.Errorf("%s, %d at a time: it and the next node's port gave %d pages", kind, step, s.pages())
+			}
+		}
+	}
+}
+
+// idsOf returns the ids that some lines of an earlier inventory have now.
+func (s *scene) idsOf(earlier *placement.Inventory, lines []uint32) (ids []uint32) {
+	for _, line := range lines {
+		if id, found := s.epoch.Inventory.Lookup(earlier.Name(line)); found && s.epoch.Inventory.Active(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func TestADeadNodeThatIsRetiredAndAddedAgainPagesOnce(t *testing.T) {
+	t.Parallel()
+	for _, step := range []int{2, 16, 128} {
+		for _, name := range []string{"olt-0", "renamed"} {
+			s, dead := newTown(t), span(0, 128)
+			town := s.epoch.Inventory
+			s.play(40, seen{clear: dead})
+			for some := range slices.Chunk(dead, step) {
+				for _, back := range []bool{false, true} {
+					s.edit(town, func(line uint32, at *placement.Place) bool {
+						if line <= some[len(some)-1] {
+							at.Node = name
+						}
+						return back || !slices.Contains(some, line)
+					})
+					s.play(2, seen{clear: s.idsOf(town, dead), blind: s.idsOf(town, some)})
+				}
+				if changes := s.step(s.record(seen{clear: s.idsOf(town, dead)})); changes[0].Unseen != 0 {
+					t.Fatal("its own lines would end an acknowledgement")
+				}
+			}
+			if s.expect("fault open critical node north/" + name + " 128"); s.pages() != 1 {
+				t.Errorf("%d at a time: %d pages", step, s.pages())
+			}
+		}
+	}
+}
+
+func TestANodeThatIsAddedAgainPagesIfItsPageHasEndedOrItHasBeenWell(t *testing.T) {
+	t.Parallel()
+	for away, well := range map[int]int{20: 0, 1: 3} {
+		s := newTown(t)
+		town := s.epoch.Inventory
+		s.play(40, seen{clear: span(0, 128)})
+		s.edit(town, func(line uint32, _ *placement.Place) bool { return line >= 128 })
+		s.play(away, seen{})
+		s.edit(town, func(uint32, *placement.Place) bool { return true })
+		s.play(well, seen{})
+		if s.play(1, seen{clear: span(town.Len(), 128)}); s.pages() != 2 {
+			t.Errorf("away for %d windows and well for %d: %d pages", away, well, s.pages())
+		}
+	}
+}

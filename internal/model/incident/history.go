@@ -136,6 +136,22 @@ func (h *history) failing(at int) uint64 { return h.alerts.word(at, 0) }
 // down gives the lines that are failing or dark.
 func (h *history) down(at int) uint64 { return h.failing(at) | h.dark(at) }
 
+// recentlyIssued gives the ids that are newer than Memory.
+func (h *history) recentlyIssued(at int) uint64 {
+	return ^uint64(0) << max(0, h.issued[Memory-1]-64*at)
+}
+
+// bornDown reports whether such a line has never been seen well.
+func (h *history) bornDown(line uint32) bool {
+	down := h.alerts.past(line) | h.blind.past(line)
+	for age, ids := range h.issued {
+		if int(line) < ids && down>>age&1 == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // quiet gives the lines that have a verdict, and no alert within Memory.
 func (h *history) quiet(at int) uint64 {
 	return ^(h.dark(at) | h.undecided[0].Word(at) | h.alerts.any(at, Memory))

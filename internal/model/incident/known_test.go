@@ -73,28 +73,3 @@ func TestKnownIssueANewRegionThatWarmsUpSlowlyPages(t *testing.T) {
 	s.play(20*6, seen{blind: span(whole.Len(), s.epoch.Inventory.Len()-whole.Len())}) // Twenty polls, a minute apart.
 	knownbug.Shows(t, s.pages() > 0, "%q", s.titles())
 }
-
-// Lines that leave an incident through an edit take nothing of its page with them.
-func TestKnownIssueADeadNodeThatIsEditedPiecemealPagesAgain(t *testing.T) {
-	t.Parallel()
-	s, dead := newTown(t), seen{clear: span(0, 128)}
-	town := s.epoch.Inventory
-	s.play(40, dead)
-	for step := range uint32(64) {
-		s.edit(town, func(line uint32, at *placement.Place) bool {
-			if line/2 <= step {
-				at.Node = "renamed"
-			}
-			return true
-		})
-		s.play(1, dead)
-	}
-	knownbug.Shows(t, s.pages() > 1, "renaming it two lines at a time gave %d pages and %d incidents", s.pages(), len(s.saved))
-
-	s = newTown(t)
-	s.play(40, dead)
-	s.edit(town, func(line uint32, _ *placement.Place) bool { return line >= 128 })
-	s.edit(town, func(uint32, *placement.Place) bool { return true })
-	s.play(1, seen{clear: span(town.Len(), 128)})
-	knownbug.Shows(t, s.pages() > 1, "retiring it and adding it again gave %d pages", s.pages())
-}

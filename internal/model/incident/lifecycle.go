@@ -79,7 +79,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if c.State != Merged {
 		t.recordPeak(c)
 		t.countReturns(c, gained.Without(news))
-		t.page(c, news.Len())
+		t.page(c, news.Without(c.heirs).Len())
 		t.advanceRecovery(c)
 	}
 	if c.isNew {
@@ -91,13 +91,16 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if !regrouped && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles {
 		return Change{}, false
 	}
-	if c.Updated, c.Size = t.now, t.topology.size(c.site); c.Lines > 0 && (regrouped || c.Worst == nil) {
+	if c.Updated, c.Size = t.now, max(c.Lines, t.topology.size(c.site)); c.Lines > 0 && (regrouped || c.Worst == nil) {
 		lines := LinesOf(c.cohorts)
 		if c.Worst = t.topology.worst(c.site, lines); c.Lines == c.Height && !c.gathers() {
 			c.Shared = t.shared(c, lines)
 		}
 	}
 	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
+	if len(c.heirs) > 0 && news.Without(c.heirs).Len() < change.Unseen { // The log would count them as new lines.
+		change.Unseen = 0
+	}
 	return change, true
 }
 

@@ -29,6 +29,7 @@ type pending struct {
 	moved   bool                  // its scope has changed
 	whole   bool                  // its place was found to have one cause
 	before  map[int64]lineset.Set // the cohorts that changed, as they were
+	heirs   lineset.Set           // the lines that it has taken back under new ids
 	events  []EventType
 }
 

@@ -50,7 +50,8 @@ func (s side) place() {
 		return
 	}
 	g := s.grouping(troubled)
-	troubled = s.takeBack(troubled, g.sure)
+	s.takeHeirs(troubled.In(s.history.recentlyIssued).In(g.sure))
+	troubled = s.takeBack(troubled.In(s.free), g.sure)
 
 	parts := []part{{nil, Cohort{s.window, troubled}}}
 	var seeds []*tracked

@@ -3,27 +3,78 @@ package incident
 import (
 	"math"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// rescope follows a change of the inventory. A few lines that were moved out of an incident's place leave it.
-// If many were, or the place was renamed, it takes the narrowest place that now holds them all.
+// rescope follows a change of the inventory.
 func (t *Tracker) rescope() {
 	for _, c := range slices.Clone(t.cases) {
-		if c.Lines == 0 || c.site == network {
+		t.follow(c)
+	}
+}
+
+// follow gives an incident the place that now has most of its lines. A place that is renamed in pieces has two names
+// for a while, and both are about as stricken. Lines in far healthier places have been moved: a few of those leave
+// the incident. If they are many, it takes the narrowest place that holds them all.
+func (t *Tracker) follow(c *tracked) {
+	if c.Lines == 0 || c.site == network {
+		return
+	}
+	lines := LinesOf(c.cohorts)
+	at := func(line uint32) site { return t.topology.from(c.site.tier, line) }
+	if first := at(lines.First()); len(lines.Where(func(line uint32) bool { return at(line) != first })) == 0 {
+		t.settle(c, first, lines.First())
+		return
+	}
+	var places tally
+	for line := range lines.All() {
+		places.of(at(line), line).now++
+	}
+	home := slices.MaxFunc(places.all, func(a, b *counted) int { return a.now - b.now })
+	if own := places.of(c.site, 0); own.now == home.now {
+		home = own
+	}
+	away := lines.Where(func(line uint32) bool {
+		p := places.of(at(line), line)
+		return 2*p.now*t.topology.size(home.site) < home.now*t.topology.size(p.site)
+	})
+	if n := away.Len(); dominant(n, c.Lines) && (n >= t.policy.PageLines || 2*n >= c.Lines) {
+		t.settle(c, t.topology.widen(home.site, home.line, lines), home.line)
+		return
+	}
+	t.settle(c, home.site, home.line)
+	t.sides(c.Kind, func(s side) { s.expel(c, c.parts(math.MinInt64, away.In(s.covers).Word)) })
+}
+
+// settle is relocate, if an edit has changed the scope.
+func (t *Tracker) settle(c *tracked, to site, line uint32) {
+	if to.tier > c.site.tier { // Nobody was paged for the wider place, so it must not take what else fails there.
+		c.Settles = min(c.Settles, t.window-1)
+	}
+	if t.topology.scope(to, line) != c.Scope {
+		t.relocate(c, to, line)
+	}
+}
+
+// takeHeirs gives live incidents those of some faulty lines that they had under other ids, before the lines were retired and added again.
+func (s side) takeHeirs(faulty lineset.Set) {
+	faulty = faulty.Where(s.history.bornDown)
+	for _, c := range slices.Clone(s.cases) {
+		if len(faulty) == 0 || !s.admits(c) || !c.State.Live() || c.Scattered {
 			continue
 		}
-		lines := LinesOf(c.cohorts)
-		away := lines.Where(func(line uint32) bool { return t.topology.from(c.site.tier, line) != c.site })
-		if n := away.Len(); n > 0 && (!dominant(n, c.Lines) || n < t.policy.PageLines && 2*n < c.Lines) {
-			t.sides(c.Kind, func(s side) { s.expel(c, c.parts(math.MinInt64, away.In(s.covers).Word)) })
-			lines = lines.Without(away)
-		}
-		first := lines.First()
-		if to := t.topology.widen(t.topology.from(c.site.tier, first), first, lines); t.topology.scope(to, first) != c.Scope {
-			if to.tier > c.site.tier { // Nobody was paged for the wider place, so it must not take what else fails there.
-				c.Settles = min(c.Settles, t.window-1)
+		var ids []uint32
+		for retired := range c.ever.In(func(at int) uint64 { return ^s.active.Word(at) }).All() {
+			if id, found := s.topology.Lookup(s.topology.Name(retired)); found && faulty.Has(id) {
+				ids = append(ids, id)
 			}
-			t.relocate(c, to, first)
+		}
+		if slices.Sort(ids); len(ids) > 0 {
+			heirs := lineset.SetOf(slices.Compact(ids)...)
+			c.heirs, faulty = c.heirs.Union(heirs), faulty.Without(heirs)
+			s.move(c, part{nil, Cohort{c.Window, heirs}})
+			s.follow(c)
 		}
 	}
 }
