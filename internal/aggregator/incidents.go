@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -14,11 +15,20 @@ func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
-		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, Holds: incidents.NewHolds(), Yield: s.yield, Policy: policy, Logger: s.Logger,
+		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
 	s.wireAlertmanagers(runner.Holds)
+}
+
+// whyBlind returns why a majority of a line's collectors have no verdict on it now, if they say.
+func (s *Server) whyBlind(ctx context.Context, line uint32) wire.Reason {
+	head := s.store.Head()
+	near, _ := s.holders(head, head.Latest, line)
+	q := s.question(head.Latest, line, nil)
+	q.Window = wire.Now
+	return s.reasons.Ask(ctx, near, q)
 }
 
 // yield waits while a window is being gathered, for at most its lull.

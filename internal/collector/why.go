@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -17,6 +18,8 @@ const reasonBytes = 512
 type reasons struct {
 	mu     sync.Mutex
 	recent wire.RecentReasons
+	// warming has the polling intervals of the lines that are warming up.
+	warming map[string]time.Duration
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
 	slowed map[string]bool
 }
@@ -27,6 +30,9 @@ const slowedProbe = probe.SuccessMetric + "{modem=limited}"
 func (r *reasons) find(window int64, line string) []wire.Reason {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if interval := r.warming[line]; window == wire.Now && interval > 0 {
+		return []wire.Reason{{Metric: wire.WarmingUp, Value: interval.Seconds()}}
+	}
 	found, _ := r.recent.Find(window, line)
 	return found
 }
@@ -54,4 +60,17 @@ func (c *Collector) keepReasons() {
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
+}
+
+// noteWarming lets the cluster tell a new region that is polled from one that is not. The collector's lock is held.
+func (c *Collector) noteWarming() {
+	warming := map[string]time.Duration{}
+	for line, name := range c.lineTable.lines {
+		if interval := c.detector.WarmingUp(line); interval > 0 {
+			warming[name] = interval
+		}
+	}
+	c.reasons.mu.Lock()
+	defer c.reasons.mu.Unlock()
+	c.reasons.warming = warming
 }

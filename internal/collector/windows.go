@@ -129,6 +129,7 @@ func (c *Collector) learn(window int64) {
 	c.memory.Advance(window, c.lineTable.index, news)
 	c.askForAnchors(window, news)
 	c.reportWarmup(news)
+	c.noteWarming()
 	c.mu.Unlock()
 	if c.config.OnIdle != nil {
 		c.config.OnIdle()

@@ -17,11 +17,12 @@ import (
 
 // nightCommand plays days with no fault, from 21:00, so every page is false. Then some ports die in one more night.
 type nightCommand struct {
-	Off    []float64 `default:"0.02,0.1" help:"Share of the median port's modems that are off at night."`
-	Spread []float64 `default:"1,1.5,2,3" help:"Factor by which those odds differ between ports, at one standard deviation. Half of the variance is between nodes."`
-	Blind  bool      `help:"A modem that is off has no data, and does not alert."`
-	Nights int64     `default:"1" help:"Nights with no fault."`
-	Keeps  float64   `default:"1" help:"Share of the nights in which such a modem is off."`
+	Off     []float64 `default:"0.02,0.1" help:"Share of the median port's modems that are off at night."`
+	Spread  []float64 `default:"1,1.5,2,3" help:"Factor by which those odds differ between ports, at one standard deviation. Half of the variance is between nodes."`
+	Blind   bool      `help:"A modem that is off has no data, and does not alert."`
+	Nights  int64     `default:"1" help:"Nights with no fault."`
+	Verbose bool      `help:"List the pages."`
+	Keeps   float64   `default:"1" help:"Share of the nights in which such a modem is off."`
 }
 
 func (c *nightCommand) Run(f *fleet) error {
@@ -130,6 +131,9 @@ func (n *nights) play(night int64, spells []spell, paged func(window int64, page
 		}
 		for _, change := range must.Get(n.Step(incident.Window{Record: record}, n.epoch)) {
 			if n.pager.pages(change) {
+				if n.Verbose {
+					fmt.Println("night", night, "window", window, change.Events, change.Incident.Title(), "gradual:", change.Incident.Gradual)
+				}
 				paged(window, change)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -38,6 +39,8 @@ type Runner struct {
 	Evidence func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 	// Why returns what a majority of them give as the reason, or none. said is their Evidence, or nil for a window just decided.
 	Why func(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
+	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
+	WhyBlind func(ctx context.Context, line uint32) wire.Reason
 	// Holds is told which pages should wait for their reasons.
 	Holds *Holds
 	// Yield, if set, returns once no window needs the processor, or with ctx's error.
@@ -53,7 +56,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := pass{Runner: r, fetches: &fetches}
+	p := pass{Runner: r, fetches: &fetches, waits: map[string]wait{}}
 	return p.follow(ctx)
 }
 
@@ -87,6 +90,7 @@ type pass struct {
 	late      []state.LateNews // the news since, as far as it was read
 	work      time.Duration    // on the windows since
 	abandoned int              // the last windows taken that were missed
+	waits     map[string]wait  // by region
 	damaged   bool             // it has waited in vain for a sound voter to take over
 }
 
@@ -234,11 +238,12 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
+	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
 	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked
 	p.count(w)
-	if err != nil || len(changes) == 0 && !p.checkpointDue(window) {
+	if err = cmp.Or(err, ctx.Err()); err != nil || len(changes) == 0 && !p.checkpointDue(window) {
 		return err
 	}
 	if err := p.commit(ctx, p.lateSeq, changes); err != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -223,6 +224,36 @@ func TestANodeThatIsAddedAgainPagesIfItsPageHasEndedOrItHasBeenWell(t *testing.T
 		s.play(well, seen{})
 		if s.play(1, seen{clear: span(town.Len(), 128)}); s.pages() != 2 {
 			t.Errorf("away for %d windows and well for %d: %d pages", away, well, s.pages())
+		}
+	}
+}
+
+func TestANewRegionPagesOnlyIfHalfOfItIsNotEvenWarmingUp(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		polled func(line uint32) bool
+		pages  int
+	}{
+		"all":           {func(uint32) bool { return true }, 0},
+		"four in five":  {func(line uint32) bool { return line%5 > 0 }, 0},
+		"every other":   {func(line uint32) bool { return line%2 > 0 }, 1},
+		"the last half": {func(line uint32) bool { return line >= 800 }, 1},
+		"none":          {func(uint32) bool { return false }, 1},
+	} {
+		s := newTown(t)
+		whole := s.epoch.Inventory
+		s.edit(whole, func(_ uint32, at *placement.Place) bool { return at.Region == "north" })
+		s.play(40, seen{})
+		s.edit(whole, func(uint32, *placement.Place) bool { return true })
+		s.warming = func(lines lineset.Set) lineset.Set { return lines.Where(test.polled) }
+		for _, windows := range []int{40, 80} {
+			if s.play(windows, seen{blind: span(640, 320)}); s.pages() != test.pages {
+				t.Errorf("%s polled: %q", name, s.titles())
+			}
+		}
+		s.warming = nil
+		if s.play(8, seen{blind: span(640, 320)}); s.pages() != 1 {
+			t.Errorf("%s polled, and then none: %q", name, s.titles())
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -60,16 +59,4 @@ func TestKnownIssueWithSlowPollsALineIsNotJudgedByItsLastHours(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, wrong != nil, "these are gathered though they are new, or listed though they are not: %q", wrong)
-}
-
-// Reports do not say why a line has no verdict, so it is just like a region that nobody polls, which must page.
-func TestKnownIssueANewRegionThatWarmsUpSlowlyPages(t *testing.T) {
-	t.Parallel()
-	s := newTown(t)
-	whole := s.epoch.Inventory
-	s.edit(whole, func(_ uint32, at *placement.Place) bool { return at.Region == "north" })
-	s.play(40, seen{})
-	s.edit(whole, func(uint32, *placement.Place) bool { return true })
-	s.play(20*6, seen{blind: span(whole.Len(), s.epoch.Inventory.Len()-whole.Len())}) // Twenty polls, a minute apart.
-	knownbug.Shows(t, s.pages() > 0, "%q", s.titles())
 }

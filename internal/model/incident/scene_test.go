@@ -91,6 +91,7 @@ type scene struct {
 	labels   *facts.Table
 	events   map[incident.ID][]incident.EventType
 	commits  int
+	warming  func(lineset.Set) lineset.Set
 	measured lineset.Set
 	sighted  []incident.Sighting
 }
@@ -130,7 +131,7 @@ func (s *scene) record(w seen) incident.Window {
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {

@@ -22,6 +22,8 @@ type Window struct {
 	Silences []Silence
 	// Labels are the lines' labels as they are now, if they have any.
 	Labels *facts.Table
+	// Warming, if set, returns those of a few blind lines whose collectors have samples, and are still learning from them.
+	Warming func(lineset.Set) lineset.Set
 }
 
 // Missed reports whether a window says only that the cluster was out. Its faults come later, as late alerts.
@@ -95,7 +97,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.handOverRemnants()
 		t.place(Blind)
 		t.placeSlow()
-		t.placeUnmeasured()
+		t.placeUnmeasured(w.Warming)
 		t.usual.fade()
 	} else {
 		t.raiseOutage()

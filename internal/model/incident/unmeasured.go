@@ -2,6 +2,7 @@ package incident
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -9,7 +10,7 @@ import (
 
 // placeUnmeasured opens an incident where half of a region, or of the network, has no verdicts and has
 // not just lost them. Collectors may never have reached it. A port or node may simply not be in service yet.
-func (t *Tracker) placeUnmeasured() {
+func (t *Tracker) placeUnmeasured(warming func(lineset.Set) lineset.Set) {
 	if t.window%lately != 0 { // It is no news of one window.
 		return
 	}
@@ -24,8 +25,13 @@ func (t *Tracker) placeUnmeasured() {
 		}
 		maps.DeleteFunc(regions, func(region site, dark *lineset.Set) bool { return 2*dark.Len() < s.topology.size(region) })
 		var places []Cohort
-		for _, dark := range regions {
-			places = append(places, Cohort{Lines: *dark})
+		warmingUp := t.warmingUp(regions, warming)
+		for region, dark := range regions {
+			if warmingUp[region] {
+				lines = lines.Without(*dark)
+			} else {
+				places = append(places, Cohort{Lines: *dark})
+			}
 		}
 		slices.SortFunc(places, func(a, b Cohort) int { return int(a.Lines.First()) - int(b.Lines.First()) })
 		if 2*lines.Len() >= s.topology.Count() && len(lines) > 0 {
@@ -38,5 +44,43 @@ func (t *Tracker) placeUnmeasured() {
 			at := s.topology.widen(s.topology.from(tierRegion, first), first, dark.Lines)
 			s.house(&cluster{site: at, lines: dark.Lines.Len(), parts: []part{{nil, Cohort{s.window - Memory + 1, dark.Lines}}}})
 		}
+	})
+}
+
+// warmingUp returns the regions that are dark only because new lines are being learnt. It asks about a sample of each.
+// That can err, so the lines that are left unexplained must be well under half of the region.
+func (t *Tracker) warmingUp(regions map[site]*lineset.Set, warming func(lineset.Set) lineset.Set) map[site]bool {
+	if warming == nil || len(regions) == 0 {
+		return nil
+	}
+	const fewest, most, inAll = 2, 32, 256
+	isNew := func(at int) uint64 { return ^t.history.measured.Word(at) }
+	samples, asked := map[site]lineset.Set{}, lineset.Set(nil)
+	for region, dark := range regions {
+		samples[region] = sampleOf(dark.In(isNew), min(max(inAll/len(regions), fewest), most))
+		asked = asked.Union(samples[region])
+	}
+	learnt, found := warming(asked), map[site]bool{}
+	for region, dark := range regions {
+		explained := dark.CountIn(isNew) * samples[region].CountIn(learnt.Word) / max(1, samples[region].Len())
+		found[region] = 5*(dark.Len()-explained) < 2*t.topology.size(region)
+	}
+	return found
+}
+
+// sampleOf picks up to n lines. Steps of the golden ratio spread them evenly, and keep time with no port or committee.
+func sampleOf(lines lineset.Set, n int) lineset.Set {
+	var picks []int
+	for i, all := 0, float64(lines.Len()); i < n; i++ {
+		picks = append(picks, int(all*math.Mod(float64(i)*math.Phi, 1)))
+	}
+	slices.Sort(picks)
+	picks, at := slices.Compact(picks), -1
+	return lines.Where(func(uint32) bool {
+		if at++; len(picks) == 0 || picks[0] != at {
+			return false
+		}
+		picks = picks[1:]
+		return true
 	})
 }

@@ -20,6 +20,13 @@ const (
 	maxWhySize = 4 << 10
 )
 
+// A question about the window Now asks why a line has no verdict.
+// The only reason is WarmingUp, whose value is the seconds between the line's polls.
+const (
+	Now       = 0
+	WarmingUp = "warming up"
+)
+
 // A Why is an aggregator's question why a line was an outlier in a recent window, or a collector's answer.
 type Why struct {
 	// ID tells questions apart. An answer has only this, and any Reasons, strongest first.
