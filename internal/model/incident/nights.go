@@ -8,7 +8,7 @@ import (
 )
 
 // A business park's first night looks just like a port that dies line by line, so it pages. But its lines are down at the
-// same hours day after day. The diary has, by hour, the lines that were down in such pages, or as they usually are.
+// same hours day after day. The diary has, by hour, the lines that were down in such places.
 // A line's spell is a run of hours that have it. Sudden outages are left out, so they teach nothing.
 
 // These are hours of the clock, whatever the window.
@@ -18,6 +18,9 @@ const (
 	// A line may go off so much earlier than it did before, and come on so much later.
 	earlier, later = 3, 1
 )
+
+// mostPorts bounds the ports that are watched before they have paged, and so the diary's size.
+const mostPorts = 4096
 
 // A rhythm is how often spells repeat, and the longest that can.
 type rhythm struct{ period, longest int64 }
@@ -62,21 +65,46 @@ func (d *diary) usual(now int64, r rhythm) (twice lineset.Set) {
 	return twice.Without(overdue)
 }
 
-// noteNight writes this hour's lines in the diary.
-func (t *Tracker) noteNight(asleep lineset.Set) {
-	down := []Cohort{{Lines: asleep}}
-	for _, c := range t.cases {
-		if c.Gradual && c.site.tier <= tierNode {
-			for _, p := range c.parts(math.MinInt64, t.history.down) {
-				down = append(down, p.Cohort)
-			}
-		}
-	}
-	t.diary.note(entry{topicNights, t.sleepers.hour}, nightsKept+1, LinesOf(down))
+func (t *Tracker) asleep() lineset.Set {
+	return lineset.Select(64*len(t.sleepers.Bitmap), t.sleepers.Word).In(t.active.Word).In(t.history.down)
 }
 
-// cutOff reports whether a place that has no line left is more than asleep:
-// it has lost one that is usually up, or several together.
-func (t *Tracker) cutOff(c *cluster) bool {
-	return c.lines-t.old(c) >= 3 || slices.ContainsFunc(c.parts, func(p part) bool { return p.Lines.CountIn(t.sleepers.Word) < p.Lines.Len() })
+// noteNight writes down the lines that are asleep, and those that are down in a place that has paged gradually or could.
+func (t *Tracker) noteNight() {
+	if t.window%young != 0 {
+		return
+	}
+	down, watched := t.down(all), map[site]bool{}
+	noted := []Cohort{{Lines: t.asleep()}}
+	for _, c := range t.cases {
+		if c.Gradual && c.Lines > 0 && c.site.tier <= tierNode {
+			watched[c.site], down = true, append(down, c.parts(math.MinInt64, t.history.down)...)
+		}
+	}
+	ports := slices.DeleteFunc(t.topology.takeCensus(down).tiers[tierPort], func(d *district) bool { return d.lines < t.policy.PageLines })
+	slices.SortStableFunc(ports, func(a, b *district) int { return b.lines*a.size - a.lines*b.size })
+	for _, d := range ports[:min(len(ports), mostPorts)] {
+		watched[d.site] = true
+	}
+	for _, p := range down {
+		if len(watched) > 0 {
+			noted = append(noted, Cohort{Lines: p.Lines.Where(func(line uint32) bool {
+				return watched[t.topology.holding(line)] || watched[t.topology.from(tierNode, line)]
+			})})
+		}
+	}
+	t.diary.note(entry{topicNights, t.sleepers.hour}, nightsKept+1, LinesOf(noted))
+}
+
+// moreThanAsleep reports whether a place, which has so many lines in service, has lost enough that are usually up.
+// If it has no line left, one of those will do, and so will three of any kind that failed together.
+func (t *Tracker) moreThanAsleep(c *cluster, inService int) bool {
+	awake := c.lines
+	for _, p := range c.parts {
+		awake -= p.Lines.CountIn(t.sleepers.Word)
+	}
+	if c.lines >= inService && awake < c.lines {
+		return awake > 0 || c.lines-t.old(c) >= 3
+	}
+	return awake >= t.policy.PageLines && notable(awake, inService) && t.mostlyOld(c)
 }

@@ -1,8 +1,12 @@
 package incident_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 const hour = 360
@@ -134,5 +138,25 @@ func TestLongOrSuddenOutagesAndOldNightsAreNoHabit(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// BenchmarkANewHour times the window that reads three weeks of nights, in which half of the modems of 10,000 ports were off.
+func BenchmarkANewHour(b *testing.B) {
+	const lines, days = 10_000 * port, 22
+	s, random := newScene(b, lines), rand.New(rand.NewPCG(1, 1))
+	nights := make([]incident.Sighting, 24*days)
+	for line := uint32(0); line < lines; line += 2 {
+		for night := range days {
+			for at, until := 24*night+random.IntN(3), 24*night+9+random.IntN(3); at < until; at++ {
+				nights[at].Slot = int64(at)
+				nights[at].Lines.Push(line)
+			}
+		}
+	}
+	for b.Loop() {
+		s.tracker, s.window, s.measured = incident.NewTracker(incident.DefaultPolicy(), schedule), 24*days*hour, lineset.Set(nil)
+		s.tracker.RecallSightings(nights)
+		s.play(1, seen{})
 	}
 }

@@ -10,7 +10,7 @@ import (
 // placeSlow pages for the places whose lines have failed too far apart to be one fault, as when water gets into a cable.
 // It looks at all the lines that are down, and for which no place's page stands, however old their trouble is.
 // Those that alert are also judged by themselves, since many networks always have far more lines without data.
-// Lines that are usually down at this hour (nights.go) count only where no other is left.
+// Lines that are usually down at this hour (nights.go) are not enough by themselves.
 func (t *Tracker) placeSlow() {
 	if t.window%recent != 0 { // It is no news of one window, and visits every modem that is off.
 		return
@@ -20,16 +20,14 @@ func (t *Tracker) placeSlow() {
 	t.houseStricken(failing, t.mostlyOld, func(d *district, lines int) bool { return notable(lines, d.size) && d.standsOut(lines) })
 
 	unused := sync.OnceValue(t.unused)
-	inService := func(d *district) int { return d.size - unused().in(d.site) }
-	t.houseStricken(t.down(awake), t.mostlyOld, func(d *district, lines int) bool {
-		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, inService(d))
-	})
-
-	asleep := lineset.Select(t.topology.Len(), t.sleepers.Word).In(t.history.down)
-	if len(asleep) > 0 {
-		t.houseStricken(t.down(all), t.cutOff, func(d *district, lines int) bool { return d.tier <= tierNode && lines >= inService(d) })
+	inService := func(s site) int { return t.topology.size(s) - unused().in(s) }
+	tooMany := func(d *district, lines int) bool {
+		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, inService(d.site))
 	}
-	t.noteNight(asleep)
+	t.houseStricken(t.down(awake), t.mostlyOld, tooMany)
+	if len(t.asleep()) > 0 {
+		t.houseStricken(t.down(all), func(c *cluster) bool { return t.moreThanAsleep(c, inService(c.site)) }, tooMany)
+	}
 }
 
 // down returns those lines of a mask that alert or have lost their verdicts, and for which no place's page stands.

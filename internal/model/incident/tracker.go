@@ -97,6 +97,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.handOverRemnants()
 		t.place(Blind)
 		t.placeSlow()
+		t.noteNight()
 		t.placeUnmeasured(w.Warming)
 		t.usual.fade()
 	} else {
