@@ -1,6 +1,7 @@
 package notify_test
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -274,20 +274,6 @@ func TestAPageGetsPastALimitThatTicketsHaveFilled(t *testing.T) {
 	})
 }
 
-// Nothing tells a clean restart from a crash that has lost the end.
-func TestKnownIssueARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Play(1, port...)
-		c.Must(t, acknowledgement(1))
-		c.Play(3, port...)
-		m.restart()
-		c.Play(6, port...)
-		m.with(func() { knownbug.Shows(t, len(m.pages) > 1, "it has paged %q", m.pages) })
-		m.expect(t, nil, critical, critical)
-		m.expectOpen(t, warning)
-	})
-}
-
 func TestAnAlertmanagerThatWasCutOffAsAPageBeganIsNoWitness(t *testing.T) {
 	withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
 		a, b := c.managers["a"], c.managers["b"]
@@ -320,4 +306,28 @@ func TestAWitnessThatHasEndedAPageCannotEndItsRepeat(t *testing.T) {
 		c.Play(12, port...)
 		a.expectOpen(t, warning)
 	})
+}
+
+// Alertmanager gives the same answers in both. After the crash, only firing again can end the page.
+func TestLimitARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
+	t.Parallel()
+	for name, crashes := range map[string]bool{"a clean restart": false, "a crash before a slow pager has the end": true} {
+		t.Run(name, func(t *testing.T) {
+			delivering(t, func(t *testing.T, c *site, m *manager) {
+				c.Play(1, port...)
+				var open map[string]string
+				m.with(func() { open = maps.Clone(m.open) })
+				c.Must(t, acknowledgement(1))
+				if c.Play(3, port...); crashes {
+					m.with(func() { m.open = open })
+					m.crash()
+				} else {
+					m.restart()
+				}
+				c.Play(6, port...)
+				m.expect(t, nil, critical, critical)
+				m.expectOpen(t, warning)
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -11,6 +12,7 @@ type Topic uint8
 
 const (
 	topicNights Topic = iota // by hour (nights.go)
+	topicStrays              // by young windows (strays.go)
 	// Topics is how many there are.
 	Topics
 )
@@ -42,7 +44,12 @@ func (d *diary) note(at entry, keep int64, lines lineset.Set) {
 	}
 	oldest := max(0, at.slot-keep)
 	maps.DeleteFunc(d.lines, func(e entry, _ lineset.Set) bool { return e.topic == at.topic && e.slot < oldest })
-	d.lines[at], d.unsaved = d.lines[at].Union(lines), append(d.unsaved, Sighting{at.topic, at.slot, oldest, lines})
+	d.lines[at] = d.lines[at].Union(lines)
+	if i := slices.IndexFunc(d.unsaved, func(s Sighting) bool { return entry{s.Topic, s.Slot} == at }); i >= 0 {
+		d.unsaved[i].Lines = d.unsaved[i].Lines.Union(lines)
+	} else {
+		d.unsaved = append(d.unsaved, Sighting{at.topic, at.slot, oldest, lines})
+	}
 }
 
 // NewSightings returns those made since the last call. They are saved with the changes.

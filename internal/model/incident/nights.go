@@ -96,15 +96,16 @@ func (t *Tracker) noteNight() {
 	t.diary.note(entry{topicNights, t.sleepers.hour}, nightsKept+1, LinesOf(noted))
 }
 
-// moreThanAsleep reports whether a place, which has so many lines in service, has lost enough that are usually up.
-// If it has no line left, one of those will do, and so will three of any kind that failed together.
+// moreThanAsleep reports whether a place, which has so many lines in service, has lost several that are usually up.
+// If it has no line left, one of those will do, and so will several of any kind that failed together.
 func (t *Tracker) moreThanAsleep(c *cluster, inService int) bool {
+	const several = 3
 	awake := c.lines
 	for _, p := range c.parts {
 		awake -= p.Lines.CountIn(t.sleepers.Word)
 	}
 	if c.lines >= inService && awake < c.lines {
-		return awake > 0 || c.lines-t.old(c) >= 3
+		return awake > 0 || c.lines-t.old(c) >= several
 	}
-	return awake >= t.policy.PageLines && notable(awake, inService) && t.mostlyOld(c)
+	return awake >= several && notable(awake, inService) && t.mostlyOld(c)
 }

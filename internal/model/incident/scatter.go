@@ -161,6 +161,8 @@ func (s side) list(parts []part, ending *tracked) {
 		clear += p.Lines.CountIn(s.history.clear.Word)
 	}
 	summaries := slices.DeleteFunc(slices.Clone(s.cases), func(c *tracked) bool { return !s.summarises(c) })
+	// In a summary's first hour, the lines that are always a little broken have not yet shown it.
+	settled := slices.ContainsFunc(summaries, func(c *tracked) bool { return s.window-c.Window >= Reopen })
 	for _, p := range parts {
 		if p.from != nil && p.from != ending {
 			continue
@@ -170,10 +172,15 @@ func (s side) list(parts []part, ending *tracked) {
 			host := s.find(own, s.admits)
 			sudden := s.history.clear.Has(line) && s.history.alerts.past(line).runs() == 1
 			known := slices.ContainsFunc(summaries, func(c *tracked) bool { return c.ever.Has(line) })
-			if host == nil && (clear >= burst || known && singles >= crowd || !sudden && (known || singles >= crowd)) {
+			switch crowded := singles >= crowd; {
+			case host != nil:
+			case clear >= burst, known && (crowded || !sudden):
 				return true
-			}
-			if host == nil {
+			case crowded && sudden && s.strayed(line, 0) >= 2:
+				return true
+			case crowded && !sudden && (!settled || singles >= 2*crowd || s.strayed(line, onsetTakes+1) > 0):
+				return true
+			default:
 				host, singles = s.open(Fault, s.topology.scope(own, line)), singles+1
 			}
 			s.move(host, p.with(lineset.SetOf(line)))
@@ -196,7 +203,14 @@ func (s side) singles() (n int) {
 	return n
 }
 
+// gather gives lines to the pool. Those of a surge that still has nearly all its lines return to that, as its page is far from its end.
 func (s side) gather(p part) {
+	for _, c := range s.cases {
+		if p.from == nil && s.summarises(c) && c.Paging() && c.Lines > 0 && nearlyAll(c.Lines, c.Height) {
+			s.move(c, p.with(p.Lines.In(c.ever.Word)))
+			p.Lines = p.Lines.In(s.free)
+		}
+	}
 	pool := s.pool()
 	if pool == nil && !p.empty() {
 		pool = s.open(Fault, Scope{Level: LevelNetwork})

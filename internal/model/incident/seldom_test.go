@@ -104,3 +104,25 @@ func TestAWeakFaultOnSlowPollsHidesNothingWorse(t *testing.T) {
 		}
 	}
 }
+
+func TestWithSlowPollsALineIsJudgedByItsLastHours(t *testing.T) {
+	t.Parallel()
+	const threeHours = "....................................."
+	var wrong []string
+	for pattern, news := range map[string]bool{
+		"xx": true, "x.xx": true, "X": true, "x.....X": true,
+		"x.....xx": false, "x...x...X": false,
+		"x" + threeHours + "xx": true, "x...x" + threeHours + "X": true,
+	} {
+		s, broken := summarised(t)
+		s.play(incident.Reopen, broken)
+		broken.clear = append(broken.clear, every(node, node+7, 10)...)
+		s.play(1, broken)
+		if s.polling(pattern, span(7, 1), broken); (s.holder(7).Scope.Level == incident.LevelLine) != news {
+			wrong = append(wrong, pattern)
+		}
+	}
+	if wrong != nil {
+		t.Errorf("these are gathered though they are new, or listed though they are not: %q", wrong)
+	}
+}

@@ -98,6 +98,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.place(Blind)
 		t.placeSlow()
 		t.noteNight()
+		t.noteStrays()
 		t.placeUnmeasured(w.Warming)
 		t.usual.fade()
 	} else {

@@ -84,7 +84,12 @@ func TestALineThatASummaryHadGetsNoIncidentOfItsOwn(t *testing.T) {
 	broken.weak = second[1:]
 	s.play(40, broken)
 	s.alerting("xxxx", second[:1], broken)
-	s.expect("fault open critical network 500", "fault open critical region region-0 99", "fault open warning network 1")
+	s.expect("fault open critical network 500", "fault open critical region region-0 100")
+
+	broken.weak = second[20:] // Lines that come and go must not keep a page open once it has begun to end.
+	s.play(40, broken)
+	s.alerting("xxxx", second[:1], broken)
+	s.expect("fault open critical network 500", "fault open critical region region-0 80", "fault open warning network 1")
 }
 
 func TestAModemThatWasOffShowsItsOldFaultWithoutAPage(t *testing.T) {
