@@ -141,7 +141,7 @@ func TestAnIncidentThatAnEditHasWidenedSwallowsNoOtherOutage(t *testing.T) {
 				}
 				return true
 			})
-			if s.play(3, down(cut)); s.pages() != 1 {
+			if s.play(3, down(cut)); s.pages() != 1 || s.saved[0].Scope.Node != "" || s.saved[0].Lines != port {
 				t.Errorf("%s: after the edit, %d pages: %q", kind, s.pages(), s.titles())
 			}
 			if s.play(2, down(slices.Concat(cut, other))); s.pages() != 2 {

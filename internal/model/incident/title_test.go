@@ -32,7 +32,7 @@ func TestFaultyAndBlindLinesAreCountedApart(t *testing.T) {
 }
 
 func TestAnIncidentFollowsItsLinesToAnotherPlace(t *testing.T) {
-	for moved, want := range map[uint32]string{node: "port region-0/harbour/port-0", 20: "region region-0"} {
+	for moved, want := range map[uint32]string{node: "port region-0/harbour/port-0", 20: "port region-0/node-0/port-0", 30: "port region-0/harbour/port-0"} {
 		s := newScene(t, 10*node)
 		s.play(3, seen{clear: span(0, port)})
 		before := s.epoch.Inventory
