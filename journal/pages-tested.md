@@ -41,7 +41,7 @@ The rule is too eager for such a network. The start of the evening also paged on
 
 A higher bar would page later for a real slow death. Remembering each line's nights would hide a fault that comes daily. Neither was built, so it is a known issue.
 
-So is the slow warm-up. A longer wait would delay the page for a region that nobody polls. To tell them apart, collectors must say why a line has no verdict.
+So is the slow warm-up. A longer wait would delay the page for a region that nobody polls. To tell them apart, collectors must say why a line has no verdict. Both were [fixed later](pages-too-many.md).
 
 ## The race's 17 missed outages
 

@@ -15,6 +15,8 @@
 // A line that never had a verdict does not count as down. A port or node also pages if ten are down, and they are 90%
 // of its lines that ever had one.
 //
+// A line is asleep if it was down about this hour on two earlier days, or weekends, and came back (nights.go).
+//
 // # Scattered lines (scatter.go)
 //
 // They page if, within 5 minutes, there are 50 more than four times the last hour's usual number. For blind lines it is
@@ -30,5 +32,5 @@
 // # Lines that are left or moved (remnant.go, rewire.go)
 //
 // A port or node that is under 5% of a regional outage gets its own page if it is left. A larger one keeps the outage
-// open. A few lines that are moved out of an incident's place leave it. If ten of them are down, their new place pages.
+// open. A few lines that are moved to a far healthier place leave it. If ten of them are down, their new place pages.
 package incident
