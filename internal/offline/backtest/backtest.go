@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/offline/replay"
@@ -37,6 +38,12 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 	}
 	result := newResult(len(recording.Lines))
 	tracker := incident.NewTracker(options.Policy, wire.Schedule{Window: options.Window})
+	warming := func(lines lineset.Set) lineset.Set {
+		return lines.Where(func(line uint32) bool {
+			at, recorded := slices.BinarySearch(c.ids, line)
+			return recorded && recording.WarmingUp(c.columns[at])
+		})
+	}
 	for window, err := range recording.Windows() {
 		if err != nil {
 			return nil, err
@@ -45,7 +52,7 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 		if err != nil {
 			return nil, err
 		}
-		changes, err := tracker.Step(incident.Window{Record: record}, c.epoch)
+		changes, err := tracker.Step(incident.Window{Record: record, Warming: warming}, c.epoch)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}

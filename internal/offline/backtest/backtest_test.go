@@ -81,3 +81,18 @@ func TestUnusableHistoryIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWarmUpOfSlowPollsIsNoIncident(t *testing.T) {
+	csv := "time,line,metric,value\n"
+	for sample := range 30 * 12 {
+		csv += fmt.Sprintf("%d,line-%d,rx_power_dbm,-19.4\n", 1_772_000_000+sample/12*60, sample%12)
+	}
+	result, err := run(t, csv, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := result.Print(&text, display.Text); err != nil || !strings.Contains(text.String(), "incidents: 0") {
+		t.Errorf("%v\n%s", err, &text)
+	}
+}

@@ -67,5 +67,8 @@ func (r *Recording) observe(number int64) error {
 	return err
 }
 
+// WarmingUp reports whether a line is being learnt, as of the last window.
+func (r *Recording) WarmingUp(line int) bool { return r.detector.WarmingUp(line) > 0 }
+
 // Remaining returns how many windows with samples Windows has yet to test.
 func (r *Recording) Remaining() int { return len(r.spool.windows) }
