@@ -178,6 +178,9 @@ func TestEveryBatchOfBaselinesIsLoaded(t *testing.T) {
 	if err := loaded.Load(saved(t, b.Detector)); err != nil {
 		t.Fatal(err)
 	}
+	for slot := range b.metrics[0].series {
+		b.metrics[0].series[slot].trace = trace{} // It is no part of a baseline.
+	}
 	if !reflect.DeepEqual(loaded.metrics[0].series, b.metrics[0].series) {
 		t.Error("the loaded baselines differ from those saved")
 	}

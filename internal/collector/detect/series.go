@@ -79,6 +79,8 @@ type series struct {
 	// numberedAt is the time before which its samples may be another interface's: see renumber.go.
 	numberedAt int64
 
+	trace trace
+
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
@@ -143,6 +145,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		return
 	}
 	s.Before, s.P, s.Told, s.Skipped = s.P, 0, false, 0
+	s.trace.add(values, s.Before >= 1, r.Counter)
 
 	if !m.limited() && s.dark(m, values) {
 		return

@@ -1,0 +1,94 @@
+package detect
+
+import (
+	"math"
+	"slices"
+)
+
+// A trace is what a series keeps for its line's graph. No test reads it, and it is not saved.
+type trace struct {
+	mean    float32 // of the windows since the last Point, or of those before it if there are none
+	windows uint16
+	known   bool
+}
+
+// add takes a window's values. After a calm window the last value stands for them all, so a healthy series costs nothing per sample.
+func (t *trace) add(values []float64, calm, counter bool) {
+	if calm {
+		values = values[len(values)-1:]
+	}
+	sum, n := 0.0, 0.0
+	for _, v := range values {
+		if counter || !noReading(v) {
+			sum, n = sum+v, n+1
+		}
+	}
+	if t.windows == 0 {
+		*t = trace{}
+	}
+	if n > 0 && t.windows < math.MaxUint16 {
+		t.windows, t.known = t.windows+1, true
+		t.mean += (float32(sum/n) - t.mean) / float32(t.windows)
+	}
+}
+
+// A Point is one point of a series' graph.
+type Point struct {
+	// Metric and Selector, joined, are the series' name.
+	Metric, Selector string
+	// Value is the mean since the last Point, and for a counter that of its rate. It stands between slow polls,
+	// and is NaN once they stop.
+	Value float64
+	// Low and High bound the healthy values. A side that is not tested is infinite, and one that is being learnt is NaN.
+	Low, High float64
+	// Usual is the baseline, or NaN.
+	Usual float64
+}
+
+// TakePoints appends a Point for each series of a line, as of the last closed window, and starts on their next means.
+func (d *Detector) TakePoints(to []Point, line int) []Point {
+	d.Learn()
+	end := (d.buffer.closed + 1) * d.buffer.length
+	for _, id := range d.index[line].refs {
+		m, s, o := d.at(id)
+		r := Point{Metric: m.name, Selector: s.Selector, Value: math.NaN()}
+		if s.trace.known && (s.trace.windows > 0 || s.current(o, end)) {
+			r.Value = float64(s.trace.mean)
+		}
+		s.trace.windows = 0
+		r.Low, r.Usual, r.High = s.healthy(m)
+		to = append(to, r)
+	}
+	return to
+}
+
+// healthy returns the series' usual value, between those past which a lasting value is a fault.
+func (s *series) healthy(m *metric) (least, usual, most float64) {
+	switch m.role {
+	case linkState:
+		return slices.Min(m.config.Healthy), m.working(), slices.Max(m.config.Healthy)
+	case success:
+		return 1 - m.allowed(), 1, math.Inf(1)
+	case lossRatio, lossPercent:
+		return math.Inf(-1), 0, m.allowed() / m.failure(1)
+	case noRole:
+	}
+	usual = math.NaN()
+	edges := [2]float64{high: math.Inf(1), low: math.Inf(-1)}
+	var y reference
+	if s.Baseline.Age >= WarmUp && !s.neverLive(m) {
+		y.measure(m, s, []float64{s.Baseline.Last})
+		usual = y.anchor
+	}
+	for _, side := range m.sides {
+		if side == high || !y.mostlyZero {
+			edges[side] = usual + signs[side]*max(y.bound, y.harm[side]+y.least)
+		}
+	}
+	if limit := m.config.Limit; limit != nil {
+		if side := m.sides[0]; !(signs[side]*(*limit-edges[side]) > 0) {
+			edges[side] = *limit
+		}
+	}
+	return edges[low], usual, edges[high]
+}
