@@ -126,6 +126,8 @@ func (c *checker) checkLateChain() {
 		case other != nil && !c.undone(c.Close(other.Number), other.final, w.final):
 			c.fail(Chain, number, "its late list follows the same one as that of window %d", other.Number)
 		case before == nil && c.missed[number] && w.final > c.Close(c.Last+1): // That one may be after the record's last.
+		case before == nil && slices.Contains(c.EarlierLists, late.Previous):
+			headless++
 		case before == nil && (headless > 0 || newest != nil && !c.missed[number] && !slices.Contains(newest, late.Previous)):
 			c.fail(Chain, number, "the previous digest of its late list is not that of any list")
 		case before == nil:

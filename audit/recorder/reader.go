@@ -227,6 +227,29 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 	group.Wait()
 }
 
+// earlierLists returns the digests of the late lists that may have been open when the record began.
+func (r *readers) earlierLists(ctx context.Context) (digests []string) {
+	const mostOpen = 120 // More than the horizon.
+	replica := 0
+	for window := r.first - 1; window >= r.first-mostOpen && replica < len(r.access.Addresses); {
+		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
+		code, body := r.get(asking, replica, pathOf(record.Read{Ask: record.AskLate, Window: window}))
+		cancel()
+		var late struct{ Digest string }
+		switch {
+		case code == http.StatusGone:
+			return digests
+		case code == http.StatusOK && json.Unmarshal(body, &late) == nil:
+			digests, window = append(digests, late.Digest), window-1
+		case code == http.StatusNotFound:
+			window--
+		default:
+			replica++
+		}
+	}
+	return digests
+}
+
 func (r *readers) readParts(ctx context.Context, replica int, window int64) bool {
 	for _, ask := range parts {
 		if code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, ""); code != http.StatusOK && code != http.StatusGone {
