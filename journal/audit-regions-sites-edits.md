@@ -64,3 +64,13 @@ All are of `audit simulate`, on four cores of a crowded machine.
 About 45 more hours ran while the rules were being written. All seven broken builds that are hunted in simulated time were caught.
 
 The last run had 7,901 windows, 75 lost regions, and 21,284 confirmed edits. A further 1,910 edits got no answer. None of its 404,889 clear faults was lost, and none of the 3,785 weak ones that were owed. Of those, 389 were in windows with no set. The mean FDP was 0.25%.
+
+## A late list that follows nothing
+
+`TestEveryActKeepsThePromises` broke `chain` once in about eleven runs: a list in the record's first dozen windows followed a digest that the checker had never read. That record was not kept.
+
+The checker allowed one list to follow a digest from before the record. But a missed list ends out of order, so one from before the record can end in its middle, and then a second list rightly follows an unread digest.
+That guess was first dropped, since in one kept run the record began with the cluster's first window. That holds only when the start is quick. On starved cores most of 20 records began later, and in one, the list of the window before the record ended 55 windows on.
+The failure itself did not come back in those runs, so this is its likely cause and not a proven one.
+
+The recorder now reads the digests of the earlier lists at its end, and a further list may follow only one of those. The test keeps its record when it fails.
