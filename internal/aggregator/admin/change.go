@@ -131,6 +131,7 @@ func propose(head *state.Head, request client.ChangeRequest, constraints placeme
 	}
 	plan, err = preview(head, next, constraints)
 	previewLines(&plan, wanted.lines.Difference, amended, next.Inventory, request.ListLines)
+	plan.Risks = append(plan.Risks, placeRisk(wanted.lines)...)
 	if what == "cancel" || what == "force" && latest(head).Change.Unfinished {
 		plan.Risks = nil // One keeps what is in force, and the other what was accepted.
 	}

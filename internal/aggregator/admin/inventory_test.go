@@ -42,9 +42,6 @@ func TestASpoiltColumnIsARisk(t *testing.T) {
 		"a node is renamed":     {280, func(_ int, row *client.LinePut) { row.Node = new("other") }, ""},
 	} {
 		for _, whole := range []bool{false, true} {
-			if whole && strings.HasPrefix(c.risk, "port") {
-				continue // The known issue below.
-			}
 			d := newDesk(t, 14, 7)
 			rows, file := d.addressed(), []byte("line,region,node,port,address\n")
 			for i := range c.rows {
@@ -70,14 +67,16 @@ func TestASpoiltColumnIsARisk(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAFileThatEmptiesEveryPlaceIsNoRisk(t *testing.T) {
+func TestAFileWithoutTheColumnsOfPlacesKeepsThem(t *testing.T) {
 	t.Parallel()
 	d, file := newDesk(t, 14, 7), []byte("line\n")
 	for id := range 280 {
 		file = fmt.Appendf(file, "line-%d\n", id)
 	}
 	plan := must.Get(d.Change(t.Context(), client.ChangeRequest{Lines: file, DryRun: true}, state.Mark{}))
-	knownbug.Shows(t, plan.LinesRewired.Count == 280 && len(plan.Risks) == 0, "%d lines lose their places, and the risks are %q", plan.LinesRewired.Count, plan.Risks)
+	if plan.LinesRewired.Count > 0 || len(plan.Risks) > 0 {
+		t.Errorf("%d lines lose their places, and the risks are %q", plan.LinesRewired.Count, plan.Risks)
+	}
 }
 
 // A large put is slow enough for a lease to change during each try, and it sets every line's address.

@@ -39,7 +39,7 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder, listed := NewBuilder(previous), facts.NewDraft()
 	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous.livePlaces(nil))
 	err := EachRow(r, func(row int, line Row) error {
-		id, err := builder.Add(line.Line, line.Placed(Place{}))
+		id, err := builder.Add(line.Line, line.placedIn(builder.previous))
 		switch {
 		case errors.Is(err, ErrDuplicate):
 			return fmt.Errorf("%w, first in row %d", err, rowOf[id])
@@ -64,6 +64,16 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	}
 	inventory.Listed = listed.Table()
 	return inventory, nil
+}
+
+// placedIn returns a row's place. Where its file has no column for a part, the line keeps the part that it has.
+func (r Row) placedIn(previous *Inventory) Place {
+	if r.Region == nil || r.Node == nil || r.Port == nil {
+		if id, known := previous.Lookup(r.Line); known && previous.Active(id) {
+			return r.Placed(previous.Place(id))
+		}
+	}
+	return r.Placed(Place{})
 }
 
 // optional returns a cell that may be left empty, or "" for what exports write in place of that.
