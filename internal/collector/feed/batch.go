@@ -14,6 +14,8 @@ type batch struct {
 	catalogue
 	sink  Sink
 	local bool
+	// undated is the time of samples that give none. If it is zero, the sink dates them.
+	undated time.Time
 
 	samples []Sample
 	dropped [Ignored + 1]tally
@@ -33,6 +35,9 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 	if s.refusal != nil {
 		b.drop(s.refusal.problem, 1, func() string { return s.refusal.why })
 		return
+	}
+	if t.IsZero() {
+		t = b.undated
 	}
 	b.samples, b.held = append(b.samples, Sample{s, t, value, word}), b.held+len(s.Line)+len(s.Metric)
 	if len(b.samples) == batchSize || b.held > MaxBody {

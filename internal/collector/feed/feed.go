@@ -1,5 +1,5 @@
-// Package feed turns what pollers push, in Influx line protocol, Prometheus
-// remote write or OTLP, into samples of a line's metric.
+// Package feed turns what pollers push or stream, in Influx line protocol, Prometheus
+// remote write, OTLP or gnmic's events, into samples of a line's metric.
 package feed
 
 import (

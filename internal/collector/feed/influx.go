@@ -42,7 +42,7 @@ type field struct {
 	word    []byte // if it is not
 }
 
-// An influxParser reads one write, row by row.
+// An influxParser reads writes, row by row.
 type influxParser struct {
 	*batch
 	unit  time.Duration
@@ -53,9 +53,10 @@ type influxParser struct {
 	time   time.Time
 }
 
-func parseInflux(body []byte, unit time.Duration, b *batch) {
+func parseInflux(body []byte, unit time.Duration, b *batch) { newInfluxParser(unit, b).parse(body) }
+
+func (p *influxParser) parse(body []byte) {
 	body = bytes.TrimPrefix(body, []byte("\ufeff"))
-	p := newInfluxParser(unit, b)
 	for above := 0; len(body) > 0; above++ {
 		size := bytes.IndexByte(body, '\n') + 1
 		if size == 0 {
@@ -97,7 +98,7 @@ func (p *influxParser) addKnown() bool {
 		if err != nil {
 			return false
 		}
-		p.digits, p.time = p.row.time, t
+		p.digits, p.time = append(p.digits[:0], p.row.time...), t
 	}
 	for i := range p.row.fields {
 		f := &p.row.fields[i]
