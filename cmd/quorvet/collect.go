@@ -37,15 +37,17 @@ type collectorCommand struct {
 	TLSKey      string        `name:"tls-key" placeholder:"FILE" and:"pair" help:"Its private key."`
 	NoTLS       bool          `name:"no-tls" xor:"tls" help:"Take feeds unencrypted beyond loopback too, as behind a proxy that ends TLS."`
 	Data        string        `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
+	Kafka       kafkaFlags    `embed:""`
 }
 
 func (collectorCommand) Help() string {
-	return `With --probe, the collector measures its lines by itself. It also takes Influx line protocol at /write and /api/v2/write, and Prometheus remote write at /api/v1/write. It lists the lines to poll at /lines, at /targets for Prometheus, and in data/lines.txt. Its address is in data/address.
+	return `With --probe, the collector measures its lines by itself. It also takes Influx line protocol at /write and /api/v2/write, and Prometheus remote write at /api/v1/write. With --kafka, it reads its lines' samples from a topic. It lists the lines to poll at /lines, at /targets for Prometheus, and in data/lines.txt. Its address is in data/address.
 
 Examples:
 
 	quorvet collector fleet/collectors/collector-0 --probe icmp
 	quorvet collector fleet/collectors/collector-0 --line-label node,port --config dsl.yaml
+	quorvet collector fleet/collectors/collector-0 --kafka kafka-1:9092,kafka-2:9092 --kafka-topic telemetry
 	curl -d 'dsl,line=line-7 snr=31.5' "http://$(cat fleet/collectors/collector-0/data/address)/write"`
 }
 
@@ -63,6 +65,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	saveMemory()
+	c.Kafka.makeRoom()
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	seldom := rate.Sometimes{Interval: 5 * time.Second}
 	running, err := collector.New(collector.Config{
@@ -70,6 +73,10 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Window: self.Schedule.Window, Test: test, Data: data,
 		OnIdle: func() { seldom.Do(debug.FreeOSMemory) },
 	})
+	if err != nil {
+		return err
+	}
+	consume, err := c.Kafka.consumer(running, feeds.Naming)
 	if err != nil {
 		return err
 	}
@@ -85,6 +92,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		}
 		group.Go(func() error { probing(ctx); return nil })
 	}
+	group.Go(func() error { return consume(ctx) })
 	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
 	group.Go(func() error { return running.Run(ctx) })
 	group.Go(func() error {

@@ -136,6 +136,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} cannot use some of its samples. Its log says why.'
+      - alert: QuorvetCollectorBehind
+        expr: quorvet_collector_kafka_lag_seconds > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has blind lines, whose samples from Kafka are up to {{ $value | humanizeDuration }} behind.'
       - alert: QuorvetCollectorCannotSave
         expr: quorvet_collector_save_failing == 1
         for: 10m

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -55,6 +56,7 @@ type Collector struct {
 	faults   func() (wire.ActiveFaults, int64) // the uplink's
 	ask      func(wire.Anchors)                // likewise
 	now      func() time.Time                  // likewise
+	kafka    atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
 	stopped  atomic.Bool                       // the last save has begun
 
 	mu           sync.Mutex // guards what follows
@@ -67,6 +69,7 @@ type Collector struct {
 	generation   int32 // grows whenever the lines change
 	stats        stats
 	unfedWarning rate.Sometimes
+	lagWarning   rate.Sometimes
 	saveFailures uint64
 	saveFailing  bool // the last save failed
 }
@@ -83,6 +86,7 @@ func New(config Config) (*Collector, error) {
 		started:  time.Now(),
 
 		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
+		lagWarning:   rate.Sometimes{Interval: explainEvery},
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)

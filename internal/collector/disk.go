@@ -17,6 +17,7 @@ const (
 	baselinesFile = "baselines"
 	damagedFile   = "baselines.damaged"
 	doubtsFile    = "doubts.json"
+	kafkaFile     = "kafka.json"
 	linesFile     = "lines.txt"
 	memoFile      = "memo.json"
 	addressFile   = "address"

@@ -70,6 +70,7 @@ func (c *Collector) explain(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(&text, "%s is blind: its address was given to another line\n", line)
 	}
 	c.mu.Unlock()
+	c.behind().explain(&text)
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	_, _ = text.WriteTo(w)
 }

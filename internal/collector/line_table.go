@@ -15,7 +15,8 @@ import (
 type lineTable struct {
 	assignment *wire.Assignment // nil until the first arrives
 	lines      []string
-	index      map[string]int // of lines
+	index      map[string]int  // of lines
+	nodes      map[string]bool // that they are on
 	// displaced lines have lost their addresses to others, so nothing can show that they are well.
 	displaced map[string]bool
 }
@@ -36,7 +37,12 @@ func newLineTable(a *wire.Assignment) lineTable {
 	for i, name := range r.lines {
 		r.index[name] = i
 	}
-	r.displaced = displacedIn(a)
+	r.displaced, r.nodes = displacedIn(a), map[string]bool{}
+	for _, duty := range a.Duties() {
+		for _, node := range duty.Nodes {
+			r.nodes[node] = true
+		}
+	}
 	if a.Next == nil {
 		return r
 	}

@@ -40,10 +40,12 @@ func (c *Collector) send(report wire.Report) {
 
 // test closes a window and returns its report, unless the collector had no lines in it.
 func (c *Collector) test(window int64) (_ wire.Report, due bool) {
+	behind := c.behind()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
 	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), c.newsFor(window))
+	values = c.withholdBehind(values, behind)
 	c.keep(window, values)
 	duty := c.lineTable.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {

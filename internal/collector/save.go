@@ -107,6 +107,7 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 // The doubts are in place before the baselines, and hold those of the old baselines too.
 // So a crash between the files leaves a pair that belongs together.
 func (c *Collector) save() error {
+	writePlace := c.kafkaPlace()
 	var known, doubts, file []byte
 	snapshot := func(w io.Writer) error {
 		c.mu.Lock()
@@ -135,5 +136,5 @@ func (c *Collector) save() error {
 		return err
 	}
 	c.onDisk = doubts
-	return c.disk.write(memoFile, known)
+	return errors.Join(c.disk.write(memoFile, known), writePlace())
 }

@@ -3,6 +3,7 @@ package collector
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -49,13 +50,8 @@ func (r lineTable) targets(lineLabels []string) []targetGroup {
 
 // nodeTargets gives each node once, for a poller that walks whole devices. It includes those of coming lines, which must warm up.
 func (r lineTable) nodeTargets() []targetGroup {
-	var nodes []string
-	for _, duty := range r.assignment.Duties() {
-		nodes = append(nodes, duty.Nodes...)
-	}
-	slices.Sort(nodes)
 	groups := []targetGroup{}
-	for _, node := range slices.Compact(nodes) {
+	for _, node := range slices.Sorted(maps.Keys(r.nodes)) {
 		groups = append(groups, targetGroup{Targets: []string{node}, Labels: map[string]string{"node": node}})
 	}
 	return groups

@@ -32,11 +32,12 @@ type Receipt struct {
 // A Problem is why part of a write yielded no sample.
 type Problem int
 
-// The problems that a parser can see.
+// The problems that a source can see.
 const (
 	Malformed Problem = iota // not the protocol's syntax
 	Unnamed                  // no label names the line, or none the metric
 	Ignored                  // no reading of a line: a stale marker, a poller's bookkeeping
+	Stale                    // too old to speak of the present, in a stream that is behind
 )
 
 // A Sink receives what the parsers find. It must be safe for concurrent use.

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"runtime/debug"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/collector"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+)
+
+type kafkaFlags struct {
+	Brokers      []string `name:"kafka" placeholder:"HOST:PORT" help:"Read samples from these Kafka brokers."`
+	Topic        string   `name:"kafka-topic" placeholder:"NAME" help:"The topic. Each record's key should be its node's name."`
+	Format       string   `name:"kafka-format" placeholder:"FORMAT" help:"How the records are written: influx, otlp, otlp-json or gnmic. Default: influx."`
+	TLS          bool     `name:"kafka-tls" help:"Connect to the brokers by TLS."`
+	CA           string   `name:"kafka-ca" placeholder:"FILE" help:"The authorities to trust for that. Default: this machine's."`
+	Cert         string   `name:"kafka-cert" placeholder:"FILE" and:"kafka-pair" help:"A certificate to show to the brokers."`
+	Key          string   `name:"kafka-key" placeholder:"FILE" and:"kafka-pair" help:"Its private key."`
+	User         string   `name:"kafka-user" placeholder:"NAME" and:"kafka-sasl" help:"Sign in by SASL, as this user."`
+	PasswordFile string   `name:"kafka-password-file" placeholder:"FILE" and:"kafka-sasl" help:"A file with that user's password."`
+	SASL         string   `name:"kafka-sasl" placeholder:"MECHANISM" help:"scram-sha-512, scram-sha-256 or plain. Default: scram-sha-512."`
+}
+
+// consumer returns a function that does nothing if no flag is given.
+func (f kafkaFlags) consumer(c *collector.Collector, naming feed.Naming) (run func(context.Context) error, err error) {
+	if reflect.ValueOf(f).IsZero() {
+		return func(context.Context) error { return nil }, nil
+	}
+	config, err := f.config(naming)
+	if err != nil {
+		return nil, err
+	}
+	return c.Consumer(config)
+}
+
+// makeRoom lets garbage pile up for longer. Each of a broker's answers is garbage at once, and collecting after each would double the cost.
+func (f kafkaFlags) makeRoom() {
+	if len(f.Brokers) > 0 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(40)
+	}
+}
+
+func (f kafkaFlags) config(naming feed.Naming) (config kafka.Config, err error) {
+	config = kafka.Config{
+		Brokers: f.Brokers, Topic: f.Topic, Format: cmp.Or(feed.Format(strings.ToLower(f.Format)), feed.Influx), Naming: naming,
+		User: f.User, Mechanism: f.SASL, Password: func() (string, error) { return folder.ReadToken(f.PasswordFile) },
+	}
+	switch {
+	case len(f.Brokers) == 0 || f.Topic == "":
+		err = errors.New("reading from Kafka needs both --kafka and --kafka-topic")
+	case f.SASL != "" && f.User == "":
+		err = errors.New("--kafka-sasl needs --kafka-user and --kafka-password-file")
+	case f.TLS:
+		config.TLS, err = f.tlsConfig()
+	case f.CA != "" || f.Cert != "":
+		err = errors.New("--kafka-ca and --kafka-cert need --kafka-tls")
+	}
+	return config, err
+}
+
+func (f kafkaFlags) tlsConfig() (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if f.CA != "" {
+		text, err := folder.ReadText(f.CA)
+		if err != nil {
+			return nil, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("%s holds no certificate in PEM", f.CA)
+		}
+	}
+	if f.Cert == "" {
+		return config, nil
+	}
+	// The files are read for each connection, so a renewal needs no restart.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+		if err != nil {
+			return nil, fmt.Errorf("--kafka-cert and --kafka-key: %w", err)
+		}
+		return &pair, nil
+	}
+	_, err := config.GetClientCertificate(nil)
+	return config, err
+}

@@ -1,0 +1,128 @@
+package collector
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/collector/memory"
+)
+
+// Consumer returns a function that feeds the collector from Kafka until its context ends. Call it before Run and Serve.
+func (c *Collector) Consumer(config kafka.Config) (run func(context.Context) error, err error) {
+	var saved kafka.Saved
+	if err := c.disk.readJSON(kafkaFile, kafka.Version, &saved); err != nil {
+		return nil, err
+	}
+	consumer, err := kafka.New(config, saved, kafkaHost{c}, c.logger)
+	if err != nil {
+		return nil, err
+	}
+	c.kafka.Store(consumer)
+	return consumer.Run, nil
+}
+
+// kafkaHost is a [kafka.Host]. The consumer calls it with its own lock held, so the collector never calls the consumer with its own.
+type kafkaHost struct{ *Collector }
+
+func (c kafkaHost) Now() time.Time { return c.now() }
+
+func (c kafkaHost) OnChange(metric string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.detector.OnChange(metric)
+}
+
+func (c kafkaHost) Duty() kafka.Duty {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	duty := kafka.Duty{Lines: c.lineTable.index, Nodes: c.lineTable.nodes, Window: c.config.Window, OnChange: c.detector.OnChangeMetrics()}
+	if a := c.lineTable.assignment; a != nil {
+		duty.Lag = a.Schedule().Lag
+	}
+	return duty
+}
+
+// lags says by how much the stream of each line is behind, for those whose is.
+type lags map[string]time.Duration
+
+func (c *Collector) behind() lags {
+	if consumer := c.kafka.Load(); consumer != nil {
+		return consumer.Behind()
+	}
+	return nil
+}
+
+func (l lags) longest() (most time.Duration) {
+	for _, by := range l {
+		most = max(most, by)
+	}
+	return most
+}
+
+func (l lags) explain(w io.Writer) {
+	for _, line := range slices.Sorted(maps.Keys(l)) {
+		fmt.Fprintf(w, "%s is blind: its samples from Kafka are %v behind\n", line, l[line].Round(time.Second))
+	}
+}
+
+// withholdBehind lets a line whose stream is behind alert, as by a probe, but not read healthy. The caller holds the lock.
+func (c *Collector) withholdBehind(values []float64, behind lags) []float64 {
+	if len(behind) == 0 {
+		return values
+	}
+	c.lagWarning.Do(func() {
+		c.logger.Warn("lines are blind while their samples from Kafka are behind", "lines", len(behind), "lag", behind.longest().Round(time.Second))
+	})
+	values = slices.Clone(values)
+	for name := range behind {
+		if line, tested := c.lineTable.index[name]; tested && !memory.ClearFault(values[line]) {
+			values[line] = math.NaN()
+		}
+	}
+	return values
+}
+
+// kafkaPlace notes how far the consumer has read, and returns a function that writes that down.
+// It is noted before the baselines are saved and written after, so that a crash repeats samples and loses none.
+func (c *Collector) kafkaPlace() (write func() error) {
+	consumer := c.kafka.Load()
+	if consumer == nil {
+		return func() error { return nil }
+	}
+	saved, err := consumer.Save()
+	return func() error {
+		if err != nil {
+			return err
+		}
+		return c.disk.write(kafkaFile, saved)
+	}
+}
+
+func (c *Collector) addKafkaMetrics(add promauto.Factory) {
+	consumer := c.kafka.Load()
+	if consumer == nil {
+		return
+	}
+	gauge := func(name, help string, read func() float64) {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Subsystem: "kafka", Name: name, Help: help}, read)
+	}
+	counter := func(name, help string, read func() int64) {
+		add.NewCounterFunc(prometheus.CounterOpts{Subsystem: "kafka", Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("lag_seconds", "The most by which a line's samples are behind, or 0 if none is.", func() float64 { return c.behind().longest().Seconds() })
+	gauge("behind_lines", "Lines that may not be called healthy, because their samples are behind.", func() float64 { return float64(len(c.behind())) })
+	gauge("partitions", "Partitions that the collector follows.", func() float64 { return float64(consumer.Stats().Partitions) })
+	counter("bad_records_total", "Records, or whole batches, that could not be read in full.", func() int64 { return consumer.Stats().BadRecords })
+	counter("followed_bytes_total", "Bytes received from the partitions that it follows.", func() int64 { return consumer.Stats().FollowedBytes })
+	counter("search_bytes_total", "Bytes received in search of its partitions.", func() int64 { return consumer.Stats().SearchBytes })
+	counter("own_bytes_total", "Uncompressed bytes of its own nodes' records.", func() int64 { return consumer.Stats().OwnBytes })
+}

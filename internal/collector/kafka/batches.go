@@ -1,0 +1,97 @@
+package kafka
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+)
+
+// Where a record batch has its length and version, and where the part under its checksum begins.
+const lengthAt, afterLength, versionAt, afterChecksum = 8, 12, 16, 21
+
+// Bits of a batch's attributes.
+const codecBits, brokersTimeBit, controlBit = 0x07, 0x08, 0x20
+
+// A record's key and value are valid only while it is visited.
+type record struct {
+	offset     int64
+	millis     int64
+	key, value []byte
+}
+
+func (r *record) time() time.Time { return time.UnixMilli(r.millis) }
+func (r *record) size() int64     { return int64(len(r.key) + len(r.value)) }
+
+// room is the memory into which each batch in turn is decompressed. It is a [kgo.PoolDecompressBytes].
+type room []byte
+
+func (r *room) GetDecompressBytes([]byte, kgo.CompressionCodecType) []byte { return *r }
+func (r *room) PutDecompressBytes(used []byte)                             { *r = used }
+
+// eachRecord visits the records from an offset on, and returns the offset to fetch next. Only one call may run at a time.
+// A batch that cannot be read is passed over, since it would be the same the next time.
+func (b *brokers) eachRecord(batches []byte, from int64, visit func(*record), unreadable func(offset int64, err error)) (next int64) {
+	for next = from; len(batches) > afterChecksum; {
+		size := afterLength + int64(binary.BigEndian.Uint32(batches[lengthAt:]))
+		if size > int64(len(batches)) || size <= afterChecksum { // A broker cuts off the last one where the answer is full.
+			break
+		}
+		first := int64(binary.BigEndian.Uint64(batches))
+		more, err := b.readBatch(batches[:size], func(r *record) {
+			if r.offset >= next {
+				visit(r)
+			}
+		})
+		if err != nil {
+			unreadable(first, err)
+			next++ // Its header may not say where it ends.
+		}
+		next, batches = max(next, first+more+1), batches[size:]
+	}
+	return next
+}
+
+// readBatch returns how many offsets the batch takes after its first.
+func (b *brokers) readBatch(raw []byte, visit func(*record)) (more int64, err error) {
+	var batch kmsg.RecordBatch
+	if raw[versionAt] != 2 {
+		return 0, errors.New("a batch is in a format from before Kafka 0.11")
+	}
+	if batch.ReadFrom(raw) != nil || uint32(batch.CRC) != crc32.Checksum(raw[afterChecksum:], crc32.MakeTable(crc32.Castagnoli)) {
+		return 0, errors.New("a batch fails its checksum")
+	}
+	if more = int64(batch.LastOffsetDelta); batch.Attributes&controlBit != 0 {
+		return more, nil
+	}
+	records, err := b.decompressor.Decompress(batch.Records, kgo.CompressionCodecType(batch.Attributes&codecBits))
+	if errors.Is(err, kgo.ErrMaxDecompress) || len(records) > feed.MaxBody {
+		return more, fmt.Errorf("a batch may hold %d MiB, compressed or not", feed.MaxBody>>20)
+	} else if err != nil {
+		return more, fmt.Errorf("decompressing a batch: %w", err)
+	}
+	if batch.Attributes&codecBits != 0 {
+		b.room = records
+	}
+	var one kmsg.Record
+	var r record
+	for len(records) > 0 {
+		length, prefix := binary.Varint(records)
+		if prefix <= 0 || length < 0 || length > int64(len(records)-prefix) || one.UnsafeReadFrom(records[:prefix+int(length)]) != nil {
+			return more, errors.New("a batch has a broken record")
+		}
+		r = record{batch.FirstOffset + int64(one.OffsetDelta), batch.FirstTimestamp + one.TimestampDelta64, one.Key, one.Value}
+		if batch.Attributes&brokersTimeBit != 0 {
+			r.millis = batch.MaxTimestamp
+		}
+		visit(&r)
+		records = records[prefix+int(length):]
+	}
+	return more, nil
+}

@@ -1,0 +1,161 @@
+// Package kafka feeds a collector from a topic that carries the samples of a whole plant.
+//
+// A collector needs a few of the topic's partitions, and only the producers know which. So two jobs run side by side:
+//
+//   - search.go looks into partitions for the collector's nodes and lines, first where the hashes of hashes.go would put them.
+//   - follow.go reads the partitions in which they were found. If it falls behind, it jumps to the present.
+//
+// fresh.go keeps old samples from the test, and status.go says which lines may not be called healthy meanwhile.
+//
+// brokers.go makes the requests through franz-go, and batches.go reads the answers. That library's own consumer is not used:
+// it does not say when a partition has been read to its end, and it decodes every record, though most are for other collectors.
+package kafka
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// tick is the pause of a job that has nothing to do, or has failed.
+	tick = 500 * time.Millisecond
+	// layoutEvery is how often the brokers are asked for new partitions. After a failure they are asked at once.
+	layoutEvery = 30 * time.Second
+)
+
+// A Host is the collector that a consumer feeds.
+type Host interface {
+	feed.Sink
+	Duty() Duty
+	// Now is the cluster's time.
+	Now() time.Time
+	// OnChange reports whether a metric is a state that may be sent only when it changes.
+	OnChange(metric string) bool
+}
+
+// A Duty is what a collector needs at present. It never changes once made.
+type Duty struct {
+	Lines       map[string]int // only the keys count
+	Nodes       map[string]bool
+	Window, Lag time.Duration
+	// OnChange has the metrics so far for which [Host.OnChange] holds.
+	OnChange []string
+}
+
+func (d *Duty) hasLine(name string) bool {
+	_, has := d.Lines[name]
+	return has
+}
+
+// nodeOf returns the part of a record's key that names one of the nodes, or nil. gnmic adds a port and a subscription after a colon.
+func (d *Duty) nodeOf(key []byte) []byte {
+	for ; len(key) > 0; key = key[:max(0, bytes.LastIndexByte(key, ':'))] {
+		if d.Nodes[string(key)] {
+			return key
+		}
+	}
+	return nil
+}
+
+// A Consumer reads one topic for one collector, in no consumer group. It is safe for concurrent use.
+type Consumer struct {
+	config Config
+	host   Host
+	logger *slog.Logger
+	// The search has connections of its own, so that it never holds up the samples.
+	following, searching *brokers
+
+	layout                     atomic.Pointer[layout]
+	failed                     atomic.Bool // since the layout was last asked for
+	ownBytes, badRecords       atomic.Int64
+	failureLog, badLog, keyLog rate.Sometimes
+
+	parsing sync.Mutex // guards the next two, and is taken before mu
+	reader  *feed.RecordReader
+	filter  freshFilter
+
+	mu         sync.Mutex // guards what follows, and the partitions themselves
+	topicID    [16]byte   // of the topic that the offsets are in
+	partitions map[int32]*partition
+	lines      map[string]*hearing
+	keylessAt  time.Time // when one of the lines last came in a record with no key
+}
+
+// New returns a consumer that goes on from what an earlier one saved, which may be nothing.
+func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer, error) {
+	options, err := config.options()
+	if err != nil {
+		return nil, err
+	}
+	c := &Consumer{
+		config: config, host: host, logger: logger.With("topic", config.Topic), partitions: map[int32]*partition{}, lines: map[string]*hearing{},
+		following: &brokers{options: options, topic: config.Topic}, searching: &brokers{options: options, topic: config.Topic},
+	}
+	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog} {
+		log.Interval = time.Minute
+	}
+	c.reader = feed.NewRecordReader(config.Format, config.Naming, &c.filter)
+	c.restore(saved)
+	return c, nil
+}
+
+// Run feeds the host until ctx ends. It outlasts any failure of the brokers.
+func (c *Consumer) Run(ctx context.Context) error {
+	for _, b := range []*brokers{c.following, c.searching} {
+		if err := b.open(); err != nil {
+			return err
+		}
+		defer b.client.Close()
+	}
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	jobs.Go(func() { newSearch(c).run(ctx) })
+	var asked time.Time
+	for known := map[int32]bool{noLeader: true}; ctx.Err() == nil; _ = clock.Sleep(ctx, 2*tick) {
+		if !c.failed.Swap(false) && time.Since(asked) < layoutEvery {
+			continue
+		}
+		l, err := c.searching.layout(ctx)
+		if asked = time.Now(); err != nil {
+			c.fail(ctx, err)
+			continue
+		}
+		c.adopt(l)
+		for _, leader := range l.leaders {
+			if !known[leader] {
+				known[leader] = true
+				jobs.Go(func() { c.followLeader(ctx, leader) })
+			}
+		}
+	}
+	return nil
+}
+
+// adopt forgets the partitions of a topic that has been deleted and made again.
+func (c *Consumer) adopt(l *layout) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for number := range c.partitions {
+		if l.id != c.topicID || int(number) >= len(l.leaders) {
+			delete(c.partitions, number)
+		}
+	}
+	c.topicID = l.id
+	c.layout.Store(l)
+}
+
+func (c *Consumer) fail(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		c.failed.Store(true)
+		c.failureLog.Do(func() { c.logger.Warn("cannot read from Kafka, and will keep trying", "error", err) })
+	}
+}

@@ -1,0 +1,186 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+)
+
+// A look reads one poll's worth of a partition, to see whether it carries any of the collector's lines.
+type look struct {
+	purpose purpose
+	stage   stage
+	offset  int64
+	until   time.Time // set from reading on
+	// forward says that it starts at the end, since the records' times do not show where the last poll begins.
+	forward bool
+	anyway  bool // the partition is to be followed, whatever it holds
+	askedAt time.Time
+}
+
+// A purpose is the way of searching that a look serves.
+type purpose int
+
+const (
+	forHint purpose = iota // it reads only keys, and goes on while the partition is hinted at
+	forPatrol
+	forSweep
+)
+
+type stage int
+
+const (
+	seeking stage = iota // it has no offset yet
+	empty                // no record has come: it stays open, which costs next to nothing
+	reading              // it ends a span after its first record
+)
+
+func (s *search) open(number int32) *look {
+	if s.looks[number] == nil {
+		s.looks[number] = new(look)
+	}
+	return s.looks[number]
+}
+
+// read takes the open looks one step on, and reports whether any has more to read at once.
+func (s *search) read(ctx context.Context) (more bool) {
+	byLeader := map[int32][]int32{}
+	for number, k := range s.looks {
+		leader := s.layout.leader(number)
+		idle := k.stage == empty && !s.hints[number] && time.Since(k.askedAt) < s.span/4
+		if !idle && leader != noLeader && time.Now().After(s.shunned[leader]) {
+			byLeader[leader] = append(byLeader[leader], number)
+		}
+	}
+	for leader, numbers := range byLeader {
+		began := time.Now()
+		unsought := s.seekLooks(ctx, leader, numbers)
+		unread, err := s.readLooks(ctx, leader, numbers)
+		if more, err = more || unread, cmp.Or(unsought, err); err != nil {
+			s.fail(ctx, err)
+			s.shunned[leader] = time.Now().Add(tick + 3*time.Since(began)) // One that hangs gets a quarter of the time.
+		}
+	}
+	return more
+}
+
+func (s *search) seekLooks(ctx context.Context, leader int32, numbers []int32) (err error) {
+	for forward, since := range map[bool]time.Time{false: s.host.Now().Add(-s.span), true: {}} {
+		var unplaced []int32
+		for _, number := range numbers {
+			if k := s.looks[number]; k.stage == seeking && k.forward == forward {
+				unplaced = append(unplaced, number)
+			}
+		}
+		offsets, failure := s.searching.seek(ctx, leader, unplaced, since)
+		for _, number := range unplaced {
+			if offset, known := offsets[number]; known {
+				s.looks[number].stage, s.looks[number].offset = empty, offset
+			}
+		}
+		err = cmp.Or(err, failure)
+	}
+	return err
+}
+
+func (s *search) readLooks(ctx context.Context, leader int32, numbers []int32) (more bool, err error) {
+	offsets := map[int32]int64{}
+	for _, number := range numbers {
+		if k := s.looks[number]; k.stage != seeking {
+			offsets[number] = k.offset
+		}
+	}
+	chunks, err := s.searching.fetch(ctx, s.layout, leader, offsets, 0)
+	for number, got := range chunks {
+		k := s.looks[number]
+		if got.err != nil {
+			k.stage, err = seeking, cmp.Or(err, got.err)
+			continue
+		}
+		if s.examine(number, k, got) {
+			delete(s.looks, number)
+		} else if k.offset >= got.end {
+			k.askedAt = time.Now()
+		}
+		more = more || k.offset > offsets[number] && (k.purpose == forSweep || k.offset < got.end)
+	}
+	return more, err
+}
+
+// examine reads what a look has fetched, and reports whether the look is over.
+func (s *search) examine(number int32, k *look, got chunk) (over bool) {
+	s.mu.Lock()
+	followed := s.partitions[number] != nil
+	over = followed && s.partitions[number].Unnamed
+	s.mu.Unlock()
+	// Parsing costs far more than a glance at the key, so the patrol does it only while something is missing.
+	parse := k.purpose == forSweep || k.purpose == forPatrol && len(s.missing) > 0
+	spotter := lineSpotter{duty: &s.duty}
+	reader := feed.NewRecordReader(s.config.Format, s.config.Naming, &spotter)
+	now, from := s.host.Now(), k.offset
+	var newest time.Time
+	allPast := true // the end of the look. One record proves nothing, since its device's clock may be ahead.
+	k.offset = s.searching.eachRecord(got.batches, from, func(r *record) {
+		if k.purpose == forPatrol {
+			s.credit -= r.size()
+		}
+		t := r.time()
+		if k.stage == empty {
+			k.stage, k.until = reading, now.Add(s.span-min(max(now.Sub(t), 0), s.span))
+		}
+		if allPast = allPast && t.After(k.until); t.After(newest) && !t.After(now.Add(time.Minute)) {
+			newest = t
+		}
+		switch named := s.duty.nodeOf(r.key) != nil; {
+		case over:
+		case named && !followed:
+			over = true
+			s.found(number, r.offset, r.key)
+		case !named && parse && !spotter.spotted:
+			_ = reader.Read(r.value, t) // A bad record is for its own collectors to count.
+		}
+	}, func(int64, error) {})
+	if reader.Flush(); spotter.spotted || k.anyway {
+		s.found(number, from, nil)
+		return true
+	}
+	switch {
+	case over || k.stage != reading:
+		return over
+	case k.offset > from && k.offset < got.end && now.Sub(newest) > 2*s.span+time.Minute && !k.forward:
+		k.stage, k.forward = seeking, true
+	case (allPast && k.offset > from || k.offset >= got.end) && !now.Before(k.until):
+		k.purpose = forHint
+		return !s.hints[number]
+	}
+	return false
+}
+
+// found has a partition followed from an offset on. The key is nil if it names none of the nodes.
+func (s *search) found(number int32, offset int64, key []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.host.Now()
+	if p := s.follow(number, place{offset, now}); key == nil {
+		p.Unnamed = true
+	} else {
+		p.hearKey(key, &s.duty).heardAt = now
+	}
+}
+
+// A lineSpotter is a sink that only notes whether it was given a sample of one of the lines.
+type lineSpotter struct {
+	duty    *Duty
+	spotted bool
+}
+
+func (l *lineSpotter) Ready() bool                    { return true }
+func (l *lineSpotter) Drop(feed.Problem, int, string) {}
+
+func (l *lineSpotter) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
+	for i := range samples {
+		l.spotted = l.spotted || l.duty.hasLine(samples[i].Line)
+	}
+}

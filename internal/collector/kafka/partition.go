@@ -1,0 +1,160 @@
+package kafka
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+)
+
+const (
+	// longestPoll bounds the time between a line's polls, as far as the search is concerned.
+	longestPoll = 15 * time.Minute
+	// These bound what is remembered of one partition.
+	mostKeys, mostStates = 256, 1 << 16
+)
+
+// A place is how far a partition has been read.
+type place struct {
+	Offset int64 `json:"offset"`
+	// ReadAt is when the partition was last read to its end. All that was written before then is below Offset.
+	ReadAt time.Time `json:"read_at"`
+}
+
+// A partition is one that carries some of the collector's lines. Its exported fields outlast a restart.
+type partition struct {
+	// Resume is the last place before which nothing was left to do: no backlog, and no state that waits.
+	Resume place `json:"resume"`
+	// Unnamed says that it has the lines under keys that name none of the nodes. All its records must then be parsed.
+	Unnamed bool `json:"unnamed,omitempty"`
+	// Among is how many partitions the topic had when this one was found.
+	Among int                 `json:"among"`
+	Keys  map[string]*hearing `json:"keys"` // that name nodes
+	Lines map[string]*carried `json:"lines"`
+
+	at       place
+	foundAt  time.Time
+	jumpedAt time.Time
+	busy     bool // a fetch is under way
+	// The backlog is what a jump passed over, and is still to be read for its states. There is none if from >= to.
+	backlog struct{ from, to int64 }
+	// Of each state that is sent only on change, these have the time of the newest sample, and that sample if it is old and untested.
+	newest  map[seriesName]time.Time
+	waiting map[seriesName]feed.Sample
+}
+
+func (p *partition) hasBacklog() bool { return p.backlog.from < p.backlog.to }
+
+// carried is a line in one partition. All of a line's partitions share its hearing, since any one of them may seldom carry it.
+type carried struct {
+	line   *hearing
+	lastAt time.Time
+}
+
+// carry notes that a partition has a line. The caller holds the lock.
+func (c *Consumer) carry(p *partition, line string, now time.Time) *carried {
+	p.Lines[line] = &carried{hearingOf(c.lines, line), now}
+	return p.Lines[line]
+}
+
+// A hearing is what has come of one key or line.
+type hearing struct {
+	// Interval is the time between its polls, in whole windows, or 0 if that is not known yet.
+	Interval time.Duration `json:"interval,omitempty"`
+	// Behind is not 0 if its newest sample was too old to test, or may have been jumped over. It says by how much.
+	Behind time.Duration `json:"behind,omitempty"`
+
+	heardAt time.Time
+	newest  time.Time     // of its samples
+	gap     time.Duration // before that sample's window
+}
+
+func hearingOf(hearings map[string]*hearing, name string) *hearing {
+	h := hearings[name]
+	if h == nil {
+		h = new(hearing)
+		hearings[name] = h
+	}
+	return h
+}
+
+// hearKey takes a record's key, which names a node. Keys that never repeat cannot fill the memory.
+func (p *partition) hearKey(key []byte, duty *Duty) *hearing {
+	if len(p.Keys) >= mostKeys && p.Keys[string(key)] == nil {
+		key = duty.nodeOf(key)
+	}
+	return hearingOf(p.Keys, string(key))
+}
+
+// note takes the time of a sample, and reports whether it is newer than all before. Only then is it news.
+func (h *hearing) note(t, now time.Time, window time.Duration) (newest bool) {
+	if t.After(now) {
+		t = now
+	}
+	if setBack := h.newest.Sub(now) > time.Second; !t.After(h.newest) && !setBack {
+		return false
+	}
+	if gap := time.Duration(t.UnixNano()/int64(window)-h.newest.UnixNano()/int64(window)) * window; gap > 0 && !h.newest.IsZero() {
+		h.Interval, h.gap = min(gap, cmp.Or(h.gap, h.Interval, gap), longestPoll), gap // One long gap is an outage.
+	}
+	h.newest, h.heardAt = t, now
+	return true
+}
+
+// silent reports whether two polls are missing. Nothing is missing from the part of a partition that has not been read.
+func (p *partition) silent(h *hearing, window time.Duration) bool {
+	return p.at.ReadAt.Sub(h.heardAt) > max(h.Interval, window, time.Second)*5/2
+}
+
+// hearAll gives everything that the partition carried time to come again.
+func (p *partition) hearAll(now time.Time) {
+	for key := range p.Keys {
+		hearingOf(p.Keys, key).heardAt = now
+	}
+	for _, here := range p.Lines {
+		here.line.heardAt = now
+	}
+}
+
+// follow returns a partition, which is read from some place on unless it already is. The caller holds the lock.
+func (c *Consumer) follow(number int32, from place) *partition {
+	p := c.partitions[number]
+	if p == nil {
+		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
+		p.newest, p.waiting = map[seriesName]time.Time{}, map[seriesName]feed.Sample{}
+		if l := c.layout.Load(); l != nil {
+			p.Among = len(l.leaders)
+		}
+		c.partitions[number] = p
+	}
+	return p
+}
+
+// prune forgets what is no longer the collector's, and leaves the partitions that have nothing more for it. The caller holds the lock.
+func (c *Consumer) prune(duty *Duty, now time.Time) {
+	maps.DeleteFunc(c.lines, func(line string, _ *hearing) bool { return !duty.hasLine(line) })
+	for number, p := range c.partitions {
+		maps.DeleteFunc(p.Keys, func(key string, _ *hearing) bool { return duty.nodeOf([]byte(key)) == nil })
+		maps.DeleteFunc(p.Lines, func(line string, _ *carried) bool { return !duty.hasLine(line) })
+		maps.DeleteFunc(p.newest, func(name seriesName, _ time.Time) bool { return !duty.hasLine(name.line) })
+		empty := len(p.Keys)+len(p.Lines) == 0 && p.at.ReadAt.After(p.foundAt)
+		// A partition that carries states may be silent for as long as none changes.
+		if (empty || len(duty.OnChange) == 0 && p.deserted()) && !c.keyless(now) {
+			delete(c.partitions, number)
+		}
+	}
+}
+
+// keyless reports whether the lines come in records with no key, which a producer may put in any partition.
+func (c *Consumer) keyless(now time.Time) bool { return now.Sub(c.keylessAt) < longestPoll }
+
+// deserted reports whether all of a partition's lines have long since moved to others.
+func (p *partition) deserted() bool {
+	for _, here := range p.Lines {
+		if p.at.ReadAt.Sub(here.lastAt) <= 2*longestPoll || here.line.newest.Sub(here.lastAt) <= longestPoll {
+			return false
+		}
+	}
+	return len(p.Lines) > 0
+}

@@ -1,0 +1,238 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// The patrol may read so many bytes for each of the collector's own, while something is missing and while nothing is.
+	missingShare, idleShare = 1.5, 0.25
+	// blindRate is its bytes a second while nothing at all is heard.
+	blindRate = 256 << 10
+	// A sweep costs as much as an hour of a collector's own bytes, in a plant of 1,000 nodes. So there may be few.
+	sweepEvery, sweepBurst = time.Hour, 4
+)
+
+// A search decides which partitions to look into. It has three ways, from the cheapest up:
+//
+//   - A hint is where a common hash would put one of the nodes. It is watched for as long as it is not followed.
+//   - The patrol goes round all partitions for ever, within a budget. It finds what comes late, or in a second partition.
+//   - A sweep looks into all partitions at once, when something has newly been missing for a poll.
+//
+// What can be missing is a node, if the keys name nodes, and otherwise a line.
+type search struct {
+	*Consumer
+	layout  *layout
+	duty    Duty
+	looks   map[int32]*look
+	hints   map[int32]bool
+	shunned map[int32]time.Time // until when each broker that failed is left alone
+	span    time.Duration       // of a look: a little over the time between polls
+
+	missing map[string]*absence
+	sweeps  *rate.Limiter
+	sweptAt time.Time
+	// thorough says that the sweep goes on when all is found, since a node may have several keys.
+	thorough bool
+	// surveyed says that one such sweep has begun, in this run or an earlier one. Until then, keys that were found by luck may not be all.
+	surveyed bool
+
+	patrolAt int32
+	credit   int64 // bytes that the patrol may read
+	paidFor  int64 // the own bytes when it was last paid
+	paidAt   time.Time
+}
+
+type absence struct {
+	since time.Time
+	heard bool // it was there before
+	// These are the start and the span of the last sweep for it.
+	sweptAt time.Time
+	swept   time.Duration
+}
+
+// A census is what the followed partitions carry.
+type census struct {
+	// heard has the nodes or lines that have come, and says whether they still do.
+	heard     map[string]bool
+	byLine    bool
+	intervals []time.Duration
+	suffixes  map[string]bool // what keys have after a node's name
+	hashes    map[int]bool    // those that explain a key's partition
+}
+
+func newSearch(c *Consumer) *search {
+	return &search{
+		Consumer: c, looks: map[int32]*look{}, shunned: map[int32]time.Time{}, missing: map[string]*absence{},
+		surveyed: c.Stats().Partitions > 0, paidAt: time.Now(),
+	}
+}
+
+func (s *search) run(ctx context.Context) {
+	for more := false; ctx.Err() == nil; {
+		if !more {
+			_ = clock.Sleep(ctx, tick) // The loop ends with ctx.
+		}
+		if more = false; s.host.Ready() && s.Consumer.layout.Load() != nil {
+			s.plan(s.host.Now())
+			more = s.read(ctx)
+		}
+	}
+}
+
+func (s *search) plan(now time.Time) {
+	duty, l := s.host.Duty(), s.Consumer.layout.Load()
+	if s.layout == nil || l.id != s.layout.id || len(l.leaders) != len(s.layout.leaders) {
+		clear(s.looks)
+		clear(s.missing)
+		s.sweeps = nil
+	}
+	if s.sweeps == nil || !maps.Equal(duty.Nodes, s.duty.Nodes) {
+		s.sweeps = rate.NewLimiter(rate.Every(sweepEvery), sweepBurst)
+	}
+	s.duty, s.layout = duty, l
+	found := s.takeCensus(now)
+	s.span = max(duty.Window, time.Second)
+	if slices.Sort(found.intervals); len(found.intervals) > 0 {
+		s.span = max(s.span, found.intervals[len(found.intervals)/2])
+	}
+	s.span += s.span / 5
+	s.noteMissing(&found, now)
+	s.hint(&found)
+	s.sweep(&found, now)
+	s.patrol(&found)
+}
+
+func (s *search) takeCensus(now time.Time) census {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.prune(&s.duty, now); s.keyless(now) {
+		s.keyLog.Do(func() {
+			s.logger.Warn("Kafka records have no key, so this collector reads the whole topic: give each its node's name")
+		})
+		for number := range int32(len(s.layout.leaders)) {
+			if p := s.partitions[number]; p != nil {
+				p.Unnamed = true
+			} else {
+				s.open(number).anyway = true
+			}
+		}
+	}
+	found := census{heard: map[string]bool{}, byLine: len(s.duty.Nodes) == 0, suffixes: map[string]bool{}, hashes: map[int]bool{}}
+	for _, p := range s.partitions {
+		found.byLine = found.byLine || p.Unnamed
+	}
+	for number, p := range s.partitions {
+		count := func(name string, h *hearing) {
+			found.heard[name] = found.heard[name] || !p.silent(h, s.duty.Window)
+			found.intervals = append(found.intervals, h.Interval)
+		}
+		for key, h := range p.Keys {
+			node := string(s.duty.nodeOf([]byte(key)))
+			found.suffixes[key[len(node):]] = true
+			for i, hash := range hashes {
+				found.hashes[i] = found.hashes[i] || hash([]byte(key), max(1, p.Among)) == int(number)
+			}
+			if !found.byLine {
+				count(node, h)
+			}
+		}
+		if found.byLine {
+			for line, here := range p.Lines {
+				count(line, here.line)
+			}
+		}
+	}
+	return found
+}
+
+func (s *search) noteMissing(found *census, now time.Time) {
+	wanted, missing := maps.Keys(s.duty.Nodes), map[string]*absence{}
+	if found.byLine {
+		wanted = maps.Keys(s.duty.Lines)
+	}
+	for name := range wanted {
+		if comes, came := found.heard[name]; !comes {
+			missing[name] = cmp.Or(s.missing[name], &absence{since: now, heard: came})
+		}
+	}
+	s.missing = missing
+}
+
+// hint tries every hash until something is heard, and then only those that are in use.
+func (s *search) hint(found *census) {
+	s.hints = map[int32]bool{}
+	suffixes := found.suffixes
+	if len(found.heard) == 0 {
+		suffixes = map[string]bool{"": true}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, hash := range hashes {
+		if len(found.heard) > 0 && !found.hashes[i] {
+			continue
+		}
+		for node := range s.duty.Nodes {
+			for suffix := range suffixes {
+				if number := int32(hash([]byte(node+suffix), len(s.layout.leaders))); s.partitions[number] == nil {
+					s.hints[number] = true
+					s.open(number)
+				}
+			}
+		}
+	}
+}
+
+func (s *search) sweep(found *census, now time.Time) {
+	severalKeys := found.byLine || len(found.suffixes) > 1 || !found.suffixes[""]
+	due := severalKeys && len(found.heard) > 0 && !s.surveyed
+	for _, a := range s.missing {
+		// A sweep is worth repeating if polls have turned out to be slower than it allowed for.
+		due = due || now.Sub(a.since) >= s.span && s.span > 2*a.swept
+	}
+	if due && s.sweeps.Allow() {
+		s.logger.Info("searching the whole Kafka topic", "missing", len(s.missing), "such_as", slices.Sorted(maps.Keys(s.missing))[:min(3, len(s.missing))])
+		s.sweptAt, s.thorough, s.surveyed = now, !s.surveyed, true
+		for number := range int32(len(s.layout.leaders)) {
+			s.looks[number] = &look{purpose: forSweep} // One that is open may have passed over records without parsing them.
+		}
+	}
+	sought := false
+	for _, a := range s.missing {
+		if now.Sub(s.sweptAt) < s.span && s.span > 2*a.swept { // A sweep that has just begun serves for this one too.
+			a.swept, a.sweptAt, s.thorough = s.span, s.sweptAt, s.thorough || !a.heard
+		}
+		sought = sought || a.sweptAt.Equal(s.sweptAt)
+	}
+	if !sought && (!s.thorough || !severalKeys) {
+		maps.DeleteFunc(s.looks, func(number int32, k *look) bool { return k.purpose == forSweep && !s.hints[number] })
+	}
+}
+
+// patrol opens one look at a time, once the last is paid for. Credit is not saved up.
+func (s *search) patrol(found *census) {
+	own := s.ownBytes.Load()
+	pay := missingShare * float64(own-s.paidFor)
+	if len(s.missing) == 0 {
+		pay = idleShare * float64(own-s.paidFor)
+	} else if !slices.Contains(slices.Collect(maps.Values(found.heard)), true) {
+		pay = blindRate * time.Since(s.paidAt).Seconds()
+	}
+	if s.paidFor, s.paidAt = own, time.Now(); pay > 0 {
+		s.credit = min(s.credit, 0) + int64(pay)
+	}
+	if s.credit > 0 {
+		s.patrolAt = (s.patrolAt + 1) % int32(len(s.layout.leaders))
+		if s.open(s.patrolAt).purpose == forHint {
+			s.looks[s.patrolAt] = &look{purpose: forPatrol}
+		}
+	}
+}

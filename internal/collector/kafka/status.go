@@ -1,0 +1,93 @@
+package kafka
+
+import (
+	"encoding/json"
+	"maps"
+	"time"
+)
+
+// lateBy returns how long ago a partition was read to its end, or 0 if that is recent enough for the window that closes now.
+func (p *partition) lateBy(duty *Duty, now time.Time) time.Duration {
+	if since := now.Sub(p.at.ReadAt); since > duty.Lag+max(duty.Window/2, 4*tick) {
+		return since
+	}
+	return 0
+}
+
+// lineBehind ends once the line is silent. Its last verdict has then run out, so the test knows that it has no news.
+func (p *partition) lineBehind(h *hearing, duty *Duty) time.Duration {
+	if h.Behind == 0 || p.silent(h, duty.Window) {
+		return 0
+	}
+	return h.Behind
+}
+
+// Behind returns the lines whose present may not have been read, and by how much each is behind. They may not be called healthy.
+func (c *Consumer) Behind() map[string]time.Duration {
+	duty, now, behind := c.host.Duty(), c.host.Now(), map[string]time.Duration{}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.partitions {
+		whole := p.lateBy(&duty, now)
+		if p.hasBacklog() {
+			whole = now.Sub(p.Resume.ReadAt)
+		}
+		for line, here := range p.Lines {
+			if by := max(whole, p.lineBehind(here.line, &duty)); by > 0 && duty.hasLine(line) {
+				behind[line] = max(behind[line], by)
+			}
+		}
+	}
+	return behind
+}
+
+// Stats counts what a consumer has done.
+type Stats struct {
+	Partitions int // that it follows
+	// FollowedBytes and SearchBytes are what the brokers sent. OwnBytes are the uncompressed records of the collector's nodes.
+	FollowedBytes, SearchBytes, OwnBytes int64
+	BadRecords                           int64
+}
+
+// Stats returns the counts so far.
+func (c *Consumer) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Stats{len(c.partitions), c.following.bytes.Load(), c.searching.bytes.Load(), c.ownBytes.Load(), c.badRecords.Load()}
+}
+
+// Version is the format of Saved.
+const Version = 1
+
+// Saved is where a consumer stopped.
+type Saved struct {
+	Version    int                  `json:"version"`
+	Topic      string               `json:"topic"`
+	TopicID    [16]byte             `json:"topic_id"`
+	Partitions map[int32]*partition `json:"partitions"`
+	Lines      map[string]*hearing  `json:"lines"`
+}
+
+// Save returns a Saved in JSON. The host has been given every sample that comes before its offsets.
+func (c *Consumer) Save() ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return json.Marshal(Saved{Version, c.config.Topic, c.topicID, c.partitions, c.lines})
+}
+
+func (c *Consumer) restore(saved Saved) {
+	c.topicID = saved.TopicID
+	maps.Copy(c.lines, saved.Lines)
+	for number, was := range saved.Partitions {
+		if was == nil || saved.Topic != c.config.Topic {
+			continue
+		}
+		p := c.follow(number, was.Resume)
+		p.Unnamed, p.Among = was.Unnamed, was.Among
+		maps.Copy(p.Keys, was.Keys)
+		for line := range was.Lines {
+			c.carry(p, line, c.host.Now())
+		}
+		p.hearAll(c.host.Now())
+	}
+}
