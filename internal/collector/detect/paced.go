@@ -46,6 +46,8 @@ type Pace struct {
 	// can then cause loss. So only silence is a fault, and only as far as it outlasts the share Lately lost.
 	Limited bool
 	Lately  float64
+	// Lossy says that such a modem has lost too many probes of late to be called healthy.
+	Lossy bool
 	// Unchecked says that the prober has yet to make sure that the modem answers no pings at all. Its silence is no fault until then.
 	Unchecked bool
 	// Unproven says that the committee's own pings may explain the line's partial loss, which is no fault until they cannot.
@@ -74,6 +76,15 @@ func ProbingOf(c Config) Probing {
 		Allowed: cmp.Or(float64(success.Allowed), defaultAllowed), Burst: cmp.Or(success.Burst, defaultBurst),
 		Swell: cmp.Or(duration.Burst, defaultSwell), PingLimit: c.PingLimit,
 	}
+}
+
+// Chance returns the most chance that a healthy line loses a probe, as partial loss is weighed.
+func (p Probing) Chance(pace Pace) float64 {
+	return chanceOfLoss(pace.Since, p.Allowed, slowerBursts*p.Burst)
+}
+
+func chanceOfLoss(since time.Duration, allowed float64, burst time.Duration) float64 {
+	return min(allowed+math.Exp(-float64(since)/float64(burst)), 0.999)
 }
 
 // paces holds those of one line's samples that wait to be tested, oldest first.
@@ -155,7 +166,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	chances := float64(len(badness))
 	silent := min(1.5*math.Exp(-float64(c.Outage)), 12*chances*math.Exp(-float64(outage)))
 	partial := 8 * chances * math.Exp(-float64(loss))
-	if min(silent, partial) <= partialAt && !pace.Limited { // There partial loss never alerts, so no repair need be proved.
+	if silent <= partialAt || partial <= partialAt && !pace.Limited { // There partial loss never alerts, so no repair need be proved.
 		c.Lull.alert()
 	}
 	p = 1
@@ -165,7 +176,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	if partial <= partialAt && !pace.Limited && !pace.Unproven {
 		p = min(p, partial)
 	}
-	return p, partial <= partialAt
+	return p, partial <= partialAt || pace.Lossy
 }
 
 // weighProbe takes one probe, and returns the evidence that then stands for silence and for partial loss.
@@ -183,9 +194,11 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 	if bad == 0 && c.Outage >= faultEvidence && !c.Going { // An outage that has ended is no sign of steady loss, and no reason to look for it.
 		c.Steady = 0
 	}
-	bursts := float64(p.Since) / float64(burst)
-	silence, partial := min(allowed+math.Exp(-bursts), 0.999), min(allowed+math.Exp(-bursts/slowerBursts), 0.999)
+	silence, partial := chanceOfLoss(p.Since, allowed, burst), Probing{Allowed: allowed, Burst: burst}.Chance(p)
 	w := wagerOn(law{partial, partial, partial})
+	if p.Since == 0 { // Its loss would have said nothing, so neither does its answer.
+		w = wager{null: w.null}
+	}
 	if p.Limited {
 		silence = max(silence, p.Lately)
 	}

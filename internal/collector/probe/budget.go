@@ -10,7 +10,8 @@ import (
 const (
 	// A committee sends a healthy line one probe in probeGap. That is under the one a second that the strictest modems answer,
 	// and gives each of 21 members a turn in 26 s, so that all have noticed a dead line within 30 s.
-	probeGap = 26 * time.Second / 21
+	// That is not quite whole seconds, or a member would always come at the same moment between two answers of a busy modem.
+	probeGap = 25630 * time.Millisecond / 21
 	// fastest is about the shortest time between one member's probes. Closer ones would only find the same burst of loss.
 	fastest = time.Second
 	// A committee uses at most headroom of what a modem answers.

@@ -11,6 +11,7 @@ type flight struct {
 	line        *line
 	train       *train  // if it is one of its pings
 	volley      *volley // likewise
+	round       int     // of its volley
 	sent, tipAt time.Duration
 	took        time.Duration
 	answered    bool
@@ -61,7 +62,7 @@ func (p *Prober) answered(a Answer) {
 	}
 	switch p.noteAnswer(f.line); {
 	case f.volley != nil:
-		f.line.spare.hearVolley(p.now)
+		f.line.spare.hearVolley(f.round, p.now)
 	case f.train != nil:
 		f.train.answers++
 	default:
@@ -107,7 +108,7 @@ func (p *Prober) judge(ctx context.Context) {
 			p.judgePing(f, void || f.line.index < 0)
 		case f.line.index < 0:
 		case f.volley != nil:
-			f.volley.judge(f.answered, void)
+			f.volley.judge(f.round, f.answered, void)
 			p.finishVolley(f.line)
 		case void:
 			f.line.overdue = 0

@@ -18,8 +18,6 @@ const (
 	mostCredit = 150
 	// Partial loss on a limited modem may be its committee's own doing, which only a rest can end. So a member then goes faster only in a silence.
 	rest = time.Hour
-	// latelyMemory is about how many probes make up a line's recent share of losses.
-	latelyMemory = 16
 	// A fault that is found after more than troubledShare of them were lost is no plain outage.
 	troubledShare = 0.1
 )
@@ -59,8 +57,7 @@ type line struct {
 	judged    time.Duration // when the latest judged probe left
 	lostAt    time.Duration // the same if it was lost, or else longAgo
 	unexcused int           // of the losses in a row, those that count
-	share     float64       // of its recent probes, those lost
-	lately    float64       // that share when the present silence began
+	recent    recent
 	floor     floor
 	restUntil time.Duration
 	troubled  bool // partial loss has been found, and the repair is not yet settled
@@ -98,7 +95,7 @@ func (l *line) answering() bool { return l.heard >= l.sent }
 func (l *line) urgency() (urgent, costs bool) {
 	silent := !l.answering() && (l.overdue > 0 || l.losses.Silent() > 0)
 	switch {
-	case l.step() == l.turn:
+	case l.step() == l.turn, l.spare.untried && l.spare.worth < 0:
 		return false, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
@@ -168,19 +165,23 @@ func (l *line) judge(f *flight, law detect.Probing) (_ detect.Pace, tell bool) {
 	if pace.Afresh, l.modem.fell = l.modem.fell, false; f.excused {
 		pace.Since = 0
 	}
+	if pace.Afresh || f.sent < l.modem.calmAt {
+		l.recent.excuse()
+	}
 	begins, repaired := lost && l.losses.Silent() == 0, !lost && l.losses.Found() && l.unexcused > afterLoss
 	again := begins && !f.excused && l.losses.Suspect()
 	if begins {
-		l.lately = l.share
+		l.recent.begin()
 	}
-	pace.Lately = l.lately
+	pace.Lately = l.recent.lately()
 	l.losses.Add(lost, pace, law)
-	l.remember(f)
+	l.remember(f, law.Chance(pace))
+	pace.Lossy = l.limited && l.recent.lossy
 	pace.Unproven = l.ownDoing(f, pace, law)
 
 	tell = repaired && !pace.Unproven || again && l.watching && !l.losses.Found()
 	l.watching = (l.watching || again) && l.losses.Suspect()
-	l.troubled = l.losses.Unsettled() && (l.troubled || l.lately > troubledShare)
+	l.troubled = l.losses.Unsettled() && (l.troubled || l.recent.lately() > troubledShare)
 	if l.limited && l.troubled {
 		l.restUntil = f.sent + rest
 	}
@@ -192,11 +193,12 @@ func (l *line) judge(f *flight, law detect.Probing) (_ detect.Pace, tell bool) {
 }
 
 // remember takes a probe into the line's recent losses.
-func (l *line) remember(f *flight) {
-	const kept = 1 - 1.0/latelyMemory
+func (l *line) remember(f *flight, chance float64) {
 	if f.answered {
-		l.lostAt, l.unexcused, l.share = longAgo, 0, l.share*kept
+		l.recent.answer(l.lostAt == longAgo, l.Seats)
+		l.lostAt, l.unexcused = longAgo, 0
 	} else if l.lostAt = f.sent; !f.excused {
-		l.unexcused, l.share = l.unexcused+1, 1-(1-l.share)*kept
+		l.unexcused++
+		l.recent.lose(chance, l.unexcused, l.Seats)
 	}
 }

@@ -24,9 +24,9 @@
 //   - When it is limited and falls silent. This one waits for no turn, and ends at the first answer. It shows whether
 //     somebody else is using up the modem's answers.
 //
-// A volley checks a limit, with about 15 pings within half a second, or up to 312 if few are answered. A faulty line
-// answers its usual share of them, and a modem that has run out of answers cannot. Each train ends in one. A line with
-// a stated limit under 12.5 gets none.
+// A volley checks a limit, with about 25 pings within half a second, or up to 312 if few are answered. A faulty line
+// answers its usual share of them, and a modem that has run out of answers cannot. Each train ends in one. A new address
+// gets one, and so does a stated limit. A line with a limit under 12.5 gets none.
 package probe
 
 import (

@@ -46,6 +46,7 @@ func (p *Prober) aim(targets []Target) {
 				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
 				fresh.modem.Deaf = false
 			}
+			fresh.spare.untried = l != nil || fresh.modem.drainable()
 			l = fresh
 		}
 		if target.Seats = max(target.Seats, 1); target.Seat != l.Seat || target.Seats != l.Seats {

@@ -88,6 +88,7 @@ type modem struct {
 	fell    bool          // this member has turned out to have been too fast
 	trainAt time.Duration // when a train is to begin or send its next ping, or never
 	train   *train
+	calmAt  time.Duration // when the others' trains that wait for no slot are over too
 	checkAt time.Duration // the earliest time for the next check
 }
 
@@ -199,7 +200,9 @@ func (p *Prober) runTrain(l *line) {
 		}
 		p.trains++
 		m.train = &train{start: m.trainAt, answered: make([]bool, (l.calendar().length-volleyLasts)*trainRate/time.Second), rushed: m.rushes()}
-		m.rushed = true
+		if m.rushed = true; m.train.rushed {
+			m.calmAt = p.now + 2*l.turn + longestTrain
+		}
 	}
 	t := m.train
 	overdue := t.sent - t.answers - int(l.patience()*trainRate/time.Second)
@@ -242,6 +245,8 @@ func (p *Prober) finishTrain(l *line, t *train) {
 	switch {
 	case t.check && t.heard: // Checks of a modem that answers should cost no more than its turns.
 		m.checkAt = p.now + min(time.Duration(t.sent)*l.turn, checkAgain)
+		// If the silence goes on, answers are as scarce as the check found them.
+		l.recent.checked = max(l.recent.checked, 1-1/float64(max(t.sent, 1)))
 	case t.void && t.spare && t.rushed && !m.lossy:
 		m.rushed, m.lossy = false, true
 	case t.void:
@@ -262,7 +267,7 @@ func (p *Prober) learn(l *line, t *train) {
 	rate, spoilt := t.measure()
 	if t.spare {
 		rate = trainRate
-	} else if spoilt || l.share > doubtfulShare { // If the modem answers fewer than before, volleys will show it.
+	} else if spoilt || l.recent.share > doubtfulShare { // If the modem answers fewer than before, volleys will show it.
 		rate = max(rate, before)
 	}
 	if m.tries++; now-time.Duration(m.At)*time.Second >= trainEvery/2 {
@@ -271,5 +276,5 @@ func (p *Prober) learn(l *line, t *train) {
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
 	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
 	// A burst in a train's first half lets a limited modem save up again, so a middling rate needs a second train.
-	m.doubted = m.spoilt || rate < fewPings && l.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
+	m.doubted = m.spoilt || rate < fewPings && l.recent.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
 }

@@ -14,10 +14,10 @@ import (
 const (
 	volleyRounds = 26
 	volleyLasts  = (volleyRounds - 1) * longestRound
-	// A round has enough pings to expect an answer, up to mostInRound.
+	// The first round has mostInRound pings, to take what the modem has saved. The others have enough to expect an answer, up to as many.
 	mostInRound = 12
 	// The next is due volleyEvery after one that passed, since the fault may end and leave only the committee's own loss.
-	volleyEvery = time.Minute
+	volleyEvery = 90 * time.Second
 	// A burst of loss can take a whole volley, and on a line that flaps fast it takes about every third.
 	// So one that passed outweighs passWorth that fail, and a belief goes only after mostFailures more.
 	passWorth    = 4
@@ -30,8 +30,9 @@ const (
 type volley struct {
 	inRound, needed          int
 	rounds, waiting, answers int
-	judged                   int    // of its pings
+	countsFrom               int    // the first round whose answers count
 	heard, lastHeard         int    // how many of the judged rounds had an answer, and the latest of them
+	firstEarned              int    // the second of them, by when the modem has nothing saved
 	ends                     *train // or nil
 	void                     bool   // the collector's own trouble may have cost it pings
 }
@@ -39,17 +40,27 @@ type volley struct {
 func (v *volley) passed() bool { return v.answers >= v.needed }
 
 // judge takes the next of its pings whose time is up.
-func (v *volley) judge(answered, void bool) {
-	if round := v.judged / v.inRound; answered && (v.heard == 0 || round > v.lastHeard) {
-		v.heard, v.lastHeard = v.heard+1, round
+func (v *volley) judge(round int, answered, void bool) {
+	if answered && (v.heard == 0 || round > v.lastHeard) {
+		if v.heard, v.lastHeard = v.heard+1, round; v.heard == 2 {
+			v.firstEarned = round
+		}
 	}
-	v.judged, v.waiting, v.void = v.judged+1, v.waiting-1, v.void || void
+	v.waiting, v.void = v.waiting-1, v.void || void
 }
 
 // cutShort reports whether answers came fast enough to pass, and then stopped. An outage does that, and a limit does not.
 func (v *volley) cutShort() bool {
-	return v.inRound == mostInRound && v.heard >= fewestHeard && (v.heard-1)*(volleyRounds-1) >= (v.needed-1)*v.lastHeard
+	return v.heard >= fewestHeard && (v.heard-1)*(volleyRounds-1) >= (v.needed-1)*v.lastHeard
 }
+
+// earnedFast reports whether the modem earned several answers, at a rate that would have passed.
+func (v *volley) earnedFast() bool {
+	return v.heard > fewestHeard && (v.heard-2)*(volleyRounds-1) >= (v.needed-1)*(v.lastHeard-v.firstEarned)
+}
+
+// trickled reports whether answers still came in its last third, so that no outage can explain its failure.
+func (v *volley) trickled() bool { return 3*v.lastHeard > 2*volleyRounds }
 
 // spare is what a member knows of the answers that a modem has left, since the line's present trouble began.
 type spare struct {
@@ -57,6 +68,9 @@ type spare struct {
 	sendAt time.Duration // its next round, or never
 	nextAt time.Duration // the earliest time for another
 	owed   bool          // there has been loss since the last one that passed
+	// untried says that the limit was only stated, or was measured at another address. A volley in the member's turn tries it
+	// before any trouble comes. If that fails, the member keeps to its turns until one passes.
+	untried bool
 	// worth is positive while the modem is known to have answers to spare. Each volley that fails takes one from it.
 	worth int
 	// apart counts the losses outside the calendar's slots, if this member probes at a fixed rate.
@@ -104,23 +118,33 @@ func (l *line) bookVolley(f *flight, now time.Duration) {
 			s.nextAt = max(s.nextAt, l.turnAt)
 		}
 	}
-	if s.owed = s.owed && l.volleys(); !s.owed || now < s.nextAt || s.volley != nil || l.modem.train != nil {
+	s.owed, s.untried = s.owed && l.volleys(), s.untried && l.volleys()
+	if due := s.owed || s.untried && f.turn; !due || now < s.nextAt || s.volley != nil || l.modem.train != nil {
 		return
 	}
 	// A limit that explains the loss is as much under the believed one as the answers are under the probes.
-	answered, inRound := max(1-l.lately, 1.0/mostInRound), mostInRound
+	answered, inRound := max(1-l.recent.lately(), 1.0/mostInRound), mostInRound
 	if s.worth == 0 || s.worth == passWorth { // Only one that follows a failure need be as large as can be.
 		inRound = int(1/answered + 0.75)
 	}
 	s.begin(now, min(3*answered, 1)*min(l.rate, trainRate), inRound)
+	if l.rate >= headroom*trainRate { // A committee at full speed uses nearly that rate, so a few saved answers would hide a limit just under it.
+		s.volley.countsFrom = 1
+	}
 }
 
 // runVolley sends a volley's next round. Its pings count among the collector's fast probes, but once begun it goes ahead of them.
+// One that no loss has asked for leaves room for them.
 func (p *Prober) runVolley(l *line, late bool) {
 	s, v, now := &l.spare, l.spare.volley, p.started.Add(p.now)
-	v.void = v.void || late || v.rounds == 0 && v.ends == nil && p.fast.TokensAt(now) < 0
-	for i := 0; i < v.inRound && !v.void && !v.passed(); i++ {
-		if v.void = !p.launch(flight{line: l, volley: v}); !v.void {
+	room := p.fast.TokensAt(now)
+	v.void = v.void || late || v.rounds == 0 && v.ends == nil && (room < 0 || !s.owed && room < roundProbes)
+	pings := v.inRound
+	if v.rounds == 0 && v.ends == nil {
+		pings = mostInRound
+	}
+	for i := 0; i < pings && !v.void && !v.passed(); i++ {
+		if v.void = !p.launch(flight{line: l, volley: v, round: v.rounds}); !v.void {
 			v.waiting++
 			p.fast.ReserveN(now, 1)
 		}
@@ -132,10 +156,18 @@ func (p *Prober) runVolley(l *line, late bool) {
 }
 
 // hearVolley takes an answer to one of its pings.
-func (s *spare) hearVolley(now time.Duration) {
-	if s.volley.answers++; s.volley.passed() {
-		s.worth, s.owed, s.nextAt = passWorth, false, now+volleyEvery
+func (s *spare) hearVolley(round int, now time.Duration) {
+	if round < s.volley.countsFrom {
+		return
 	}
+	if s.volley.answers++; s.volley.passed() {
+		s.pass(now)
+	}
+}
+
+// pass notes that the modem has answers to spare.
+func (s *spare) pass(now time.Duration) {
+	s.worth, s.owed, s.untried, s.nextAt = passWorth, false, false, now+volleyEvery
 }
 
 // finishVolley learns from a volley, once all its pings are judged.
@@ -149,13 +181,18 @@ func (p *Prober) finishVolley(l *line) {
 		v.ends.spare = v.passed()
 		p.finishTrain(l, v.ends)
 	case v.void || v.passed():
+	case v.earnedFast():
+		s.pass(p.now)
 	case v.cutShort(): // It proves nothing either way.
 		s.nextAt = l.turnAt
 	case s.worth-1 > -mostFailures: // It may have met the others' volleys, which it cannot in its own turn.
-		s.worth, s.nextAt = s.worth-1, l.turnAt
-		l.modem.fell = l.modem.fell || s.worth < 0
+		if s.worth, s.nextAt = s.worth-1, l.turnAt; v.countsFrom > 0 && v.inRound == mostInRound && v.trickled() {
+			s.worth = min(s.worth, -1) // The earlier pass came from the modem's savings.
+		}
+		// Loss under a limit must not alert once a later volley passes. But one failure that an outage can explain shows no limit.
+		l.modem.fell = l.modem.fell || s.worth < 0 && v.trickled() || s.worth < -1
 	default:
-		s.worth, s.owed = 0, false
+		s.worth, s.owed, s.untried = 0, false, false
 		p.disbelieve(l)
 	}
 }

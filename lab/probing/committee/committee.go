@@ -116,6 +116,7 @@ func New(config Config) *Committee {
 	for i, seat := range c.random.Perm(c.Seats) {
 		m := &member{c: c, seat: seat, skew: time.Duration((2*c.random.Float64() - 1) * float64(skew)), detector: detect.New(c.Test, Window)}
 		m.lies = i < (c.Seats-1)/2 && c.Liars != Liars{}
+		m.unheard, m.longest = make([]int, len(c.Lines)), make([]int, len(c.Lines))
 		m.detector.SetLines(c.names)
 		m.success, _ = m.detector.Metric(probe.SuccessMetric)
 		m.duration, _ = m.detector.Metric(probe.DurationMetric)

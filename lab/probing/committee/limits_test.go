@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -66,18 +65,6 @@ func TestPartialLossThatALargeCommitteeCausesRaisesNoAlert(t *testing.T) {
 	}
 }
 
-// In the ten seconds that a dead line takes, such a modem has too few answers for most members to get one.
-func TestKnownIssueAVeryStrictModemThatIsBelievedUnlimitedCanLookDead(t *testing.T) {
-	t.Parallel()
-	for _, modem := range []access.Modem{{Rate: 1, Burst: 5}, {Rate: 5, Burst: 20}} {
-		if later := overstated(21, modem, 4*time.Minute); later > 0 {
-			t.Errorf("%+v: %d alerts come over three minutes after the burst", modem, later)
-		}
-		alerts := overstated(21, modem, 0)
-		knownbug.Shows(t, alerts > 0, "%+v: %d alerts on healthy lines", modem, alerts)
-	}
-}
-
 func TestMembersAtAFixedRateTakeNoTrainForAFaultAndStillFindLoss(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -94,12 +81,6 @@ func TestMembersAtAFixedRateTakeNoTrainForAFaultAndStillFindLoss(t *testing.T) {
 			t.Errorf("%+v: %d alerts on healthy lines, and 30%% loss is found after %.0f s", c, s.False, found)
 		}
 	}
-}
-
-func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
-	t.Parallel()
-	s, _ := score(Config{Lines: linesWith(access.Modem{Rate: 1, Burst: 5}), Seats: 5, Seed: 120, Liars: Liars{Ping: 100, From: 5 * time.Minute}}, 0, 20*time.Minute)
-	knownbug.Shows(t, s.False > 0, "%d alerts on healthy lines", s.False)
 }
 
 // Many volleys run into the next outage, and such a modem cannot give all their answers before it.

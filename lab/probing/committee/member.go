@@ -28,7 +28,9 @@ type member struct {
 	aimed   bool
 	answers []comingAnswer
 	tips    []sentTip
-	sent    int // probes in this window
+	unheard []int // by line, the pings since the last that was answered
+	longest []int // the most that there have been
+	sent    int   // probes in this window
 }
 
 type comingAnswer struct {
@@ -104,10 +106,14 @@ func (m *member) Tips() (tips []probe.Tip) {
 
 func (m *member) Send(number uint64, to netip.AddrPort) error {
 	m.sent++
-	if to.Addr() != m.c.address(access.LineAt(to.Addr()), m.c.Now) {
+	line := access.LineAt(to.Addr())
+	m.unheard[line]++
+	m.longest[line] = max(m.longest[line], m.unheard[line])
+	if to.Addr() != m.c.address(line, m.c.Now) {
 		return nil
 	}
-	if delay, answered := m.c.Lines[access.LineAt(to.Addr())].Ping(m.c.Now); answered {
+	if delay, answered := m.c.Lines[line].Ping(m.c.Now); answered {
+		m.unheard[line] = 0
 		m.answers = append(m.answers, comingAnswer{probe.Answer{Number: number, From: to.Addr(), Took: delay}, m.c.Now + delay})
 	}
 	return nil

@@ -1,0 +1,166 @@
+package committee
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/lab/probing/access"
+)
+
+// firstOf runs on for some time, and returns when each line first had a verdict at least so grave, in order. It leaves out those that never did.
+func firstOf(run *Committee, grave Verdict, length time.Duration) (after []time.Duration) {
+	seen := map[int]bool{}
+	for from := run.Now; run.Now < from+length; {
+		for line, verdict := range run.Next() {
+			if verdict >= grave && !seen[line] {
+				seen[line], after = true, append(after, run.Now-from)
+			}
+		}
+	}
+	return after
+}
+
+// goDown gives each line an outage that begins within the next window.
+func goDown(run *Committee, lasts time.Duration) {
+	for i := range run.Lines {
+		from := run.Now + time.Duration(i)*time.Second/2
+		run.Lines[i].Fault = access.Fault{From: from, Until: from + lasts, Loss: 1}
+	}
+}
+
+func TestEachOfALimitedModemsRepeatedOutagesAlerts(t *testing.T) {
+	t.Parallel()
+	for _, c := range []Config{{Seats: 21}, {Seats: 21, StateLimits: true}, {Seats: 3}} {
+		c.Lines, c.Seed = linesWith(access.Modem{Rate: 5, Burst: 20}), 125
+		_, run := score(c, 0, trained)
+		for outage := range 8 {
+			goDown(run, 90*time.Second)
+			if alerted := len(firstOf(run, Alert, 200*time.Second)); alerted < len(c.Lines) {
+				t.Errorf("%d seats, stated %v: %d lines alert in outage %d", c.Seats, c.StateLimits, alerted, outage+1)
+			}
+		}
+	}
+}
+
+func TestALimitedModemIsNotHealthyBetweenItsOutages(t *testing.T) {
+	t.Parallel()
+	for _, c := range []Config{{Seats: 21}, {Seats: 3}, {Seats: 3, StateLimits: true}} {
+		for lasts, period := range map[time.Duration]time.Duration{40 * time.Second: 2 * time.Minute, 90 * time.Second: 200 * time.Second} {
+			c.Lines, c.Seed = linesWith(access.Modem{}), 125
+			for i := range c.Lines {
+				c.Lines[i].Modem = access.Modems[i%len(access.Modems)]
+			}
+			_, run := score(c, 0, trained)
+			for outage := range 10 {
+				goDown(run, lasts)
+				if healthy := tally(run, period)[Healthy]; healthy > 0 && outage >= 3 {
+					t.Errorf("%d seats, stated %v, down for %v: %d verdicts are healthy around outage %d", c.Seats, c.StateLimits, lasts, healthy, outage+1)
+				}
+			}
+			tally(run, 45*time.Minute)
+			if atLast := run.Next(); slices.Max(atLast) != Healthy {
+				t.Errorf("%d seats, stated %v, down for %v: long after the last outage the verdicts are %v", c.Seats, c.StateLimits, lasts, atLast)
+			}
+		}
+	}
+}
+
+func TestLossOnALimitedModemIsBlindAfterAboutAMinuteUntilItsRepair(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{3, 21} {
+		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
+		Plant(lines, 126, 1, trained, 0, 15*time.Minute, Lossy)
+		_, run := score(Config{Lines: lines, Seats: seats, Seed: 126}, 0, trained)
+		if blind := firstOf(run, Blind, 3*time.Minute); len(blind) < len(lines) || blind[len(lines)/2] > 90*time.Second {
+			t.Errorf("%d seats: the lines go blind after %v", seats, blind)
+		}
+		if verdicts := tally(run, 12*time.Minute); 100*verdicts[Healthy] > verdicts[Blind] || verdicts[Alert] > 0 {
+			t.Errorf("%d seats: the later verdicts that are healthy, blind and alerting are %v", seats, verdicts)
+		}
+		tally(run, 15*time.Minute)
+		if atLast := run.Next(); slices.Max(atLast) != Healthy {
+			t.Errorf("%d seats: long after the repair the verdicts are %v", seats, atLast)
+		}
+	}
+}
+
+func TestALimitedModemThatFlapsFastAlertsWithinTwoMinutes(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{20, 30} {
+		lines := linesWith(access.Modem{Rate: rate, Burst: 5})[:10]
+		Plant(lines, 123, 1, trained, Window, time.Hour, Flapping)
+		for i := range lines {
+			lines[i].Fault.Flap = 750 * time.Millisecond
+		}
+		_, run := score(Config{Lines: lines, Seats: 21, Seed: 123}, 0, trained)
+		if alerted := firstOf(run, Alert, 2*time.Minute); len(alerted) < len(lines) {
+			t.Errorf("%g answers a second: the lines alert after %v", rate, alerted)
+		}
+	}
+}
+
+func TestAVeryStrictModemWhoseLimitIsOverstatedDoesNotLookDead(t *testing.T) {
+	t.Parallel()
+	for _, modem := range []access.Modem{{Rate: 1, Burst: 5}, {Rate: 2, Burst: 5}, {Rate: 5, Burst: 20}} {
+		for _, seats := range []int{7, 21} {
+			if alerts := overstated(seats, modem, 0); alerts > 0 {
+				t.Errorf("%d seats, %+v: %d alerts on healthy lines", seats, modem, alerts)
+			}
+		}
+	}
+}
+
+// Nothing warns the members: there is no outage and no new address. In the ten seconds
+// that a dead line takes, such a modem has too few answers for most of them to get one.
+func TestKnownIssueAModemThatTurnsVeryStrictUnnoticedCanLookDead(t *testing.T) {
+	t.Parallel()
+	lines := linesWith(access.Modem{})
+	_, run := score(Config{Lines: lines, Seats: 21, Seed: 121}, 0, 5*time.Minute)
+	for i := range lines {
+		lines[i].Modem = access.Modem{Rate: 1, Burst: 5}
+	}
+	goDown(run, 4*time.Second)
+	alerts := tally(run, 3*time.Minute)[Alert]
+	if later := tally(run, 12*time.Minute)[Alert]; later > 0 || alerts > 4*len(lines) {
+		t.Errorf("%d alerts come within three minutes of the burst, and %d later", alerts, later)
+	}
+	knownbug.Shows(t, alerts > 0, "%d alerts on healthy lines", alerts)
+}
+
+// A dead line must alert once a majority have had no answer to enough pings, whatever the others say. A flood gives them the same input.
+func TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing(t *testing.T) {
+	t.Parallel()
+	const check, turns = 200, 6 // the fewest lost pings for a dead line, with a measured limit and with a stated one
+	for _, c := range []struct {
+		flood  float64
+		needed int
+		alerts bool
+	}{{25, check, false}, {100, check, true}, {1000, check, true}, {4, turns, false}, {25, turns, true}} {
+		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
+		run, alerts := New(Config{Lines: lines, Seats: 5, Seed: 120, StateLimits: c.needed == turns, Liars: Liars{Ping: c.flood, From: 5 * time.Minute}}), 0
+		// An answer counts two seconds after its probe, so a silence in the window before may still stand.
+		var before [5][20]int
+		for run.Now < 20*time.Minute {
+			for line, verdict := range run.Next() {
+				deaf := 0
+				for i, m := range run.members {
+					if max(before[i][line], m.longest[line]) >= c.needed {
+						deaf++
+					}
+					before[i][line], m.longest[line] = m.longest[line], m.unheard[line]
+				}
+				if verdict != Alert {
+					continue
+				}
+				if alerts++; 2*deaf < run.Seats {
+					t.Fatalf("%g pings a second: line %d alerts at %v, though only %d members hear nothing", c.flood, line, run.Now, deaf)
+				}
+			}
+		}
+		if (alerts > 0) != c.alerts {
+			t.Errorf("%g pings a second: %d alerts", c.flood, alerts)
+		}
+	}
+}
