@@ -26,7 +26,8 @@ func NewDraft(current, staged *Epoch) *Draft {
 	d := &Draft{current: current, next: staged.successor(), homes: staged.homes(), wasRegional: staged.Regional()}
 	d.next.Change.Routine, d.next.Quotas = false, nil
 	// Force lasts only as long as the work that it was given for.
-	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished)
+	d.next.Change.Forced = staged.Change.Forced && (staged != current || current.Change.Unfinished && !current.Change.ForceEnds)
+	d.next.Change.ForceEnds = false
 	if d.next.Change.PerLine <= current.Rule.PerLine {
 		d.next.Change.PerLine = 0
 	}

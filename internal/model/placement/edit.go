@@ -72,6 +72,7 @@ func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, like *Epoch) (err e
 	arrivals := e.newArrivals(slices.Concat(d.LinesAdded, d.LinesRewired))
 	e.rehouse(d.LinesAdded, arrivals.house(len(d.LinesAdded), like))
 
+	e.Change.ForceEnds = e.Change.ForceEnds || e.Change.Forced && !e.Change.Unfinished
 	if e.Regional() && !maps.EqualFunc(base.Inventory.ByRegion(), inventory.ByRegion(), alikeInSize) {
 		e.Quotas, e.Change.Unfinished = nil, true
 	}

@@ -164,3 +164,27 @@ func FuzzDifference(f *testing.F) {
 		}
 	})
 }
+
+func TestForceDoesNotPassToAMoveThatAnEditCallsFor(t *testing.T) {
+	current := must.Get(NewEpoch(SyntheticInventory(20_000), SyntheticCollectors(30), must.Get(fdr.DefaultParams(20_000, 5, DefaultAlpha)), Key{}))
+	draft := NewDraft(current, nil)
+	draft.Force()
+	staged := must.Get(draft.Step(Constraints{}))
+	if staged.Change.Unfinished {
+		t.Fatal("the forced step is not its change's last")
+	}
+	editor := NewEditor(current.Inventory)
+	for _, committee := range current.Committees { // A port's lines belong on one committee.
+		must.Get(editor.Add(current.Inventory.Name(committee.Lines[0]), Place{"region-0", "node-0", "new"}))
+	}
+	if _, staged = editLines(current, staged, editor.Build()); !staged.Change.Forced || !staged.Change.Unfinished {
+		t.Fatalf("after the edit, the staged change is %+v", staged.Change)
+	}
+	if next := must.Get(CarryOn(staged, nil).Step(Constraints{})); next.Change.Forced {
+		t.Error("the edit's move is forced")
+	}
+	again := NewDraft(staged, nil)
+	if again.Force(); must.Get(again.Step(Constraints{})).Change.ForceEnds {
+		t.Error("a second force ends with its first step")
+	}
+}

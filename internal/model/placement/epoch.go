@@ -76,6 +76,8 @@ type Change struct {
 	PerLine int `json:"per_line,omitempty"`
 	// Forced says that lines and seats move even while lines are pinned.
 	Forced bool `json:"forced,omitempty"`
+	// ForceEnds says that this is the forced work's last step. If more must follow, edits have called for them since.
+	ForceEnds bool `json:"force_ends,omitempty"`
 	// Routine says that it only carries on the work of the epoch before, so that
 	// nothing an operator asked for is lost if it is drawn again.
 	Routine bool `json:"routine,omitempty"`
