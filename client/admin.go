@@ -188,6 +188,8 @@ type Membership struct {
 	Address string `json:"address,omitempty"`
 	// Site is for "add" and "set-site". It may also follow the address, as HOST:PORT@SITE.
 	Site string `json:"site,omitempty"`
+	// Merger has "add" add an aggregator that has no log.
+	Merger bool `json:"merger,omitempty"`
 }
 
 // Retention is how many windows are kept. 0 keeps all.

@@ -56,14 +56,16 @@ func (s Status) Aggregator(index int) (AggregatorStatus, bool) {
 	return AggregatorStatus{}, false
 }
 
-// AggregatorStatus is one aggregator's health. Only Index, Address and Voter
+// AggregatorStatus is one aggregator's health. Only Index, Address, Voter and Merger
 // mean anything unless it is Reachable.
 type AggregatorStatus struct {
-	Index     int    `json:"index"`
-	Address   string `json:"address"`
-	Site      string `json:"site,omitempty"`
-	Voter     bool   `json:"voter"`
-	Reachable bool   `json:"reachable"`
+	Index   int    `json:"index"`
+	Address string `json:"address"`
+	Site    string `json:"site,omitempty"`
+	Voter   bool   `json:"voter"`
+	// Merger says that it has no log, and serves no readers.
+	Merger    bool `json:"merger,omitempty"`
+	Reachable bool `json:"reachable"`
 	// Serving is false until a node that has started has caught up.
 	Serving bool   `json:"serving"`
 	Phase   string `json:"phase"`

@@ -156,7 +156,7 @@ func (v *verifier) survey(ctx context.Context) error {
 		return err
 	}
 	answered := func(member AggregatorStatus) bool {
-		return slices.ContainsFunc(statuses, func(s Status) bool { return s.Self == member.Index })
+		return member.Merger || slices.ContainsFunc(statuses, func(s Status) bool { return s.Self == member.Index }) // A merger has nothing to check.
 	}
 	for i := 0; i < len(statuses); i++ { // Each status may name members that those before it did not.
 		var unasked []string
@@ -189,7 +189,7 @@ func (v *verifier) dropNonMembers(statuses []Status) {
 		}
 	}
 	v.Replicas = slices.DeleteFunc(v.Replicas, func(r ReplicaCheck) bool {
-		isIt := func(m AggregatorStatus) bool { return m.Address == r.Address || m.Index == r.index }
+		isIt := func(m AggregatorStatus) bool { return !m.Merger && (m.Address == r.Address || m.Index == r.index) }
 		if r.Error == "" || members == nil || slices.ContainsFunc(members, isIt) {
 			return false
 		}

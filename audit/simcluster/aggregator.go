@@ -25,6 +25,7 @@ type Aggregator struct {
 	Index int
 	// Host is its name in the network.
 	Host, Address string
+	Merger        bool
 	// Disk may be replaced while it does not run.
 	Disk *Disk
 
@@ -176,7 +177,7 @@ func (a *Aggregator) Restore(backup []byte) error {
 
 // Status returns its own view of the cluster, if it runs and answers.
 func (a *Aggregator) Status() (_ client.Status, answered bool) {
-	if !a.Running() {
+	if !a.Running() || a.Merger {
 		return client.Status{}, false
 	}
 	if a.asker == nil {

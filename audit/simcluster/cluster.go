@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,8 @@ type Config struct {
 	Aggregators, Collectors, Lines, PerLine int
 	// Sites, if set, puts aggregator i at "site-N", where N is i%Sites. Up to 5 vote by default, and they are the first.
 	Sites, Voters int
+	// Mergers follow the Aggregators, and are dealt to the sites in the same way.
+	Mergers int
 	// Regions, if set, are those of [placement.SyntheticRegions], and ports stay whole. Otherwise lines are scattered, so that committees are equal.
 	Regions int
 	// LinesFile and CollectorsFile, if set, are CSV files that take the place of the made-up ones. Ports then stay whole.
@@ -122,10 +125,15 @@ func (c *Cluster) found(config Config) {
 		PerLine: cmp.Or(config.PerLine, 3), Voters: config.Voters, Window: config.Window, Key: new(placement.Key),
 	}
 	binary.BigEndian.PutUint64(options.Key[:], config.Seed)
-	for range cmp.Or(config.Aggregators, 5) {
-		options.Aggregators = append(options.Aggregators, c.NewAggregator().Address)
+	replicas, addresses := cmp.Or(config.Aggregators, 5), []string{}
+	for range replicas + config.Mergers {
+		addresses = append(addresses, c.NewAggregator().Address)
 	}
-	options.Aggregators = folder.SyntheticSites(options.Aggregators, config.Sites)
+	addresses = folder.SyntheticSites(addresses, config.Sites)
+	options.Aggregators, options.Mergers = addresses[:replicas], addresses[replicas:]
+	for _, a := range c.Aggregators[replicas:] {
+		a.Merger = true
+	}
 	if err := folder.Init(c.Dir, options); err != nil {
 		c.t.Fatal(err)
 	}
@@ -135,12 +143,12 @@ func (c *Cluster) found(config Config) {
 	c.Alertmanager = c.startAlertmanager()
 }
 
-// Client returns a new client with a role's token. It asks the given aggregators, or else all.
+// Client returns a new client with a role's token. It asks the given aggregators, or else all but the mergers.
 func (c *Cluster) Client(role identity.Role, aggregators ...int) *client.Client {
 	access := must.Get(folder.LoadClient(c.Dir, role))
 	config := client.Config{CA: access.CA, Token: access.Token, Dial: c.Network.Start(OperatorHost).Dial}
 	if len(aggregators) == 0 {
-		aggregators = c.Indexes()
+		aggregators = slices.DeleteFunc(c.Indexes(), func(index int) bool { return c.Aggregators[index].Merger })
 	}
 	for _, index := range aggregators {
 		config.Addresses = append(config.Addresses, c.Aggregators[index].Address)
@@ -203,8 +211,11 @@ func (c *Cluster) Leader() (index int) {
 
 // Whole reports whether every aggregator that runs serves, and knows of a leader and an epoch.
 func (c *Cluster) Whole() bool {
+	var status client.Status // A merger gives none, so it is judged by that of a replica before it.
 	for _, a := range c.Aggregators {
-		status, _ := a.Status()
+		if a.Running() && !a.Merger {
+			status, _ = a.Status()
+		}
 		if own, _ := status.Aggregator(a.Index); a.Running() && (!own.Serving || status.Leader == client.NoLeader || status.Epoch == 0) {
 			return false
 		}

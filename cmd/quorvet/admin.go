@@ -33,7 +33,8 @@ type adminCommand struct {
 	Rotate     rotateCommand     `cmd:"" group:"Committees" help:"Draw every seat again under a new placement key."`
 	Evacuate   evacuateCommand   `cmd:"" group:"Committees" help:"Move a captured committee's lines, and retire its members."`
 
-	AddAggregator     addAggregatorCommand     `cmd:"" group:"Aggregators" help:"Add an aggregator that does not vote, and make its folder."`
+	AddAggregator     addAggregatorCommand     `cmd:"" group:"Aggregators" help:"Add an aggregator that is to become a voter, and make its folder."`
+	AddMerger         addMergerCommand         `cmd:"" group:"Aggregators" help:"Add an aggregator that only merges reports, and make its folder."`
 	Promote           promoteCommand           `cmd:"" group:"Aggregators" help:"Make an aggregator a voter once it has caught up."`
 	SetSite           setSiteCommand           `cmd:"" group:"Aggregators" help:"Say at which site an aggregator stands."`
 	RemoveAggregator  removeAggregatorCommand  `cmd:"" group:"Aggregators" help:"Remove an aggregator, and revoke its certificate."`

@@ -53,7 +53,7 @@ func withMembership(ctx context.Context, flags clusterFlags, change func(*member
 
 func membersOf(status client.Status) (members []folder.Member) {
 	for _, a := range status.Aggregators {
-		members = append(members, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter, Site: a.Site})
+		members = append(members, folder.Member{Index: a.Index, Address: a.Address, Voter: a.Voter, Merger: a.Merger, Site: a.Site})
 	}
 	return members
 }
@@ -61,7 +61,7 @@ func membersOf(status client.Status) (members []folder.Member) {
 // leaderStatus avoids the view of an aggregator that was removed, is cut off or is behind.
 func (r *membership) leaderStatus(ctx context.Context) (client.Status, error) {
 	failure := errors.New("no aggregator knows of a leader")
-	addresses := slices.Concat(r.answered, r.cluster.Addresses(), r.home.Addresses())
+	addresses := slices.Concat(r.answered, r.cluster.Addresses(), r.home.ReplicaAddresses())
 	for i, address := range addresses {
 		if slices.Index(addresses, address) < i {
 			continue
@@ -98,7 +98,7 @@ func (r *membership) leaver(index int) (folder.Member, error) {
 }
 
 // add may be repeated for an address that it has already added.
-func (r *membership) add(ctx context.Context, address, site string) (folder.Member, error) {
+func (r *membership) add(ctx context.Context, address, site string, merger bool) (folder.Member, error) {
 	members := r.home.Aggregators
 	at := slices.IndexFunc(members, func(m folder.Member) bool { return m.Address == address })
 	if at < 0 {
@@ -109,10 +109,10 @@ func (r *membership) add(ctx context.Context, address, site string) (folder.Memb
 		for _, m := range r.leftOut {
 			index = max(index, m.Index+1)
 		}
-		at, members = len(members), append(members, folder.Member{Index: index, Address: address})
+		at, members = len(members), append(members, folder.Member{Index: index, Address: address, Merger: merger})
 	}
 	ask := func() error {
-		return r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: members[at].Index, Address: address, Site: site})
+		return r.cluster.ChangeMembers(ctx, client.Membership{Action: "add", Index: members[at].Index, Address: address, Site: site, Merger: merger})
 	}
 	err := ask()
 	// Only the cluster remembers an aggregator whose folder was wiped after its removal.
@@ -156,7 +156,7 @@ func (r *membership) promote(ctx context.Context, member folder.Member) error {
 
 func (r *membership) remove(ctx context.Context, member folder.Member) error {
 	rest := slices.DeleteFunc(slices.Clone(r.home.Aggregators), func(m folder.Member) bool { return m.Index == member.Index })
-	if len(rest) == 0 {
+	if len(rest.Replicas()) == 0 {
 		return errors.New("the last aggregator cannot be removed")
 	}
 	if !slices.Contains(r.leftOut, member) {
@@ -204,7 +204,7 @@ func (r *membership) record(ctx context.Context, members []folder.Member) error 
 	for ; len(r.leftOut) > 0; r.leftOut = r.leftOut[1:] {
 		var err error
 		index := r.leftOut[0].Index
-		for _, other := range members { // The one that leaves could not say how its own removal ended.
+		for _, other := range folder.Layout(members).Replicas() { // The one that leaves could not say how its own removal ended.
 			if err = r.cluster.Pin(other.Address).ChangeMembers(ctx, client.Membership{Action: "remove", Index: index}); !errors.Is(err, client.ErrUnavailable) {
 				break
 			}
@@ -242,22 +242,38 @@ type addAggregatorCommand struct {
 }
 
 func (addAggregatorCommand) Help() string {
-	return `It takes a share of the collectors and serves reads. To make it a voter, promote it.
+	return `It copies the log, so that you can promote it to a voter. To take more collectors, use add-merger.
 
 Example:
 
 	quorvet admin add-aggregator agg5.example.net:7400 fleet`
 }
 
-func (c addAggregatorCommand) Run(ctx context.Context) error {
+func (c addAggregatorCommand) Run(ctx context.Context) error { return c.add(ctx, false) }
+
+func (c addAggregatorCommand) add(ctx context.Context, merger bool) error {
 	address, site, err := folder.SplitSite(c.Address)
 	if err != nil {
 		return err
 	}
 	return withMembership(ctx, c.Cluster, func(r *membership) error {
-		_, err := r.add(ctx, address, site)
+		_, err := r.add(ctx, address, site, merger)
 		return err
 	})
+}
+
+type addMergerCommand addAggregatorCommand
+
+func (addMergerCommand) Help() string {
+	return `It takes a share of the collectors, and stores nothing. To remove it, use remove-aggregator.
+
+Example:
+
+	quorvet admin add-merger merge7.example.net:7400@leeds fleet`
+}
+
+func (c addMergerCommand) Run(ctx context.Context) error {
+	return addAggregatorCommand(c).add(ctx, true)
 }
 
 type setSiteCommand struct {
@@ -357,7 +373,7 @@ func (c replaceAggregatorCommand) Run(ctx context.Context) error {
 		if old.Address == address {
 			return errors.New("that is its present address: start its folder there with empty data, and it catches up by itself")
 		}
-		member, err := r.add(ctx, address, site)
+		member, err := r.add(ctx, address, site, old.Merger)
 		if err == nil {
 			err = r.await(ctx, member)
 		}

@@ -45,7 +45,7 @@ func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.
 		if err != nil {
 			return nil, err
 		}
-		config.Addresses = cluster.Addresses()
+		config.Addresses = cluster.ReplicaAddresses()
 	}
 	var err error
 	if config.CA, err = folder.ReadText(cmp.Or(f.CA, filepath.Join(f.Dir, identity.CAFile))); err != nil {

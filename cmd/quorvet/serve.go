@@ -32,6 +32,10 @@ func (aggregatorCommand) Help() string {
 
 func (c aggregatorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	err := c.serve(ctx, logger)
+	for errors.Is(err, aggregator.ErrRestored) {
+		logger.Info("starting afresh", "cause", err)
+		err = c.serve(ctx, logger)
+	}
 	if errors.Is(err, raftlog.ErrForked) {
 		logger.Error("starting again with empty data, to copy the cluster's", "cause", err)
 		return c.serve(ctx, logger)

@@ -24,6 +24,7 @@ type initCommand struct {
 	Regions     int           `placeholder:"N" help:"With two counts, put the lines and collectors in so many simulated regions."`
 	Aggregators []string      `required:"" placeholder:"HOST:PORT[@SITE]" help:"Where each aggregator is dialled, and its site: the data centre, or whatever else can fail as one."`
 	Voters      *int          `placeholder:"N" help:"How many aggregators vote: the first ones, spread over the sites. By default, up to five."`
+	Mergers     []string      `placeholder:"HOST:PORT[@SITE]" help:"Further aggregators that only take and merge reports, for a fleet that is too large for the voters."`
 	Window      time.Duration `default:"10s" help:"The length of a window."`
 	Lag         time.Duration `default:"0s" help:"How long after a window's end its samples may still arrive."`
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line. By default, the smallest safe number."`
@@ -45,10 +46,10 @@ func (c initCommand) Run() error {
 		return fmt.Errorf("--voters, --window, --alpha and --compromised must be above 0")
 	}
 	options := folder.Options{
-		Aggregators: c.Aggregators, Voters: *cmp.Or(c.Voters, new(0)), Window: c.Window, Lag: c.Lag,
+		Aggregators: c.Aggregators, Mergers: c.Mergers, Voters: *cmp.Or(c.Voters, new(0)), Window: c.Window, Lag: c.Lag,
 		PerLine: c.PerLine, Alpha: float64(c.Alpha), Compromised: float64(c.Compromised),
 	}
-	layout, err := folder.NewLayout(options.Aggregators, options.Voters)
+	layout, err := folder.NewLayout(options.Aggregators, options.Voters, options.Mergers...)
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (c initCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Created %s: %d lines, %d collectors, %d aggregators, %v windows.\n",
-		c.Dir, options.Inventory.Count(), len(options.Collectors), len(c.Aggregators), c.Window)
+		c.Dir, options.Inventory.Count(), len(options.Collectors), len(layout), c.Window)
 	fmt.Println(describeLayout(layout))
 	fmt.Println(describeColumns(options))
 	fmt.Println(describeSizing(size, c.Compromised))
@@ -82,6 +83,9 @@ func (c initCommand) Run() error {
 	if layout.Voters() < 3 {
 		fmt.Fprintln(os.Stderr, "warning: with fewer than 3 aggregators that vote, losing one stops the cluster")
 	}
+	if extra := len(c.Aggregators) - layout.Voters(); extra > 0 {
+		fmt.Fprintf(os.Stderr, "warning: %d aggregators keep the whole log and have no vote: give them one with --voters, or list them under --mergers\n", extra)
+	}
 	warnOfWeakness(layout)
 	return nil
 }
@@ -91,6 +95,9 @@ func describeLayout(layout folder.Layout) string {
 	text := fmt.Sprintf("The cluster has %d aggregators, of which %d vote. It survives the loss of %d", len(layout), layout.Voters(), (layout.Voters()-1)/2)
 	if _, grave := layout.Weakness(); !grave && len(layout.Sites()) > 0 {
 		text += ", or of any one site"
+	}
+	if mergers := len(layout.Mergers()); mergers > 0 {
+		text += fmt.Sprintf(". Mergers, which need no backup and restart freely: %d", mergers)
 	}
 	return text + "."
 }

@@ -14,8 +14,9 @@ import (
 type demoCommand struct {
 	Lines       int           `default:"20000" help:"Lines to watch."`
 	Collectors  *int          `placeholder:"N" help:"Collectors in the fleet (default: 30, or 30 for each region)."`
-	Aggregators *int          `placeholder:"N" help:"Aggregator processes (default: as many as vote, or 5)."`
+	Aggregators *int          `placeholder:"N" help:"Aggregators that have the log (default: as many as vote, or 5)."`
 	Voters      int           `placeholder:"N" help:"How many of them vote (default: up to 5)."`
+	Mergers     *int          `placeholder:"N" help:"Further aggregators that only merge (default: none, or as many as the limit on open files calls for)."`
 	Sites       int           `placeholder:"N" help:"Deal the aggregators to so many sites."`
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line (default: the smallest safe number)."`
 	Window      time.Duration `default:"1s" help:"Length of a window."`
@@ -27,7 +28,7 @@ type demoCommand struct {
 
 	AddressChanges  int       `group:"Load and failures" placeholder:"N" help:"Give so many lines a new address each second."`
 	NewLines        int       `group:"Load and failures" placeholder:"N" help:"Add so many healthy lines, in one edit near the start."`
-	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two,site" help:"Kill the leader, two aggregators or the leader's site, between a window's close and its commit; then restart them. While a site is down the next leader restarts too, if enough voters are left."`
+	Kill            demo.Kill `group:"Load and failures" default:"none" enum:"none,leader,two,site,merger" help:"Kill the leader, two aggregators, the leader's site or a merger, between a window's close and its commit; then restart them. While a site is down the next leader restarts too, if enough voters are left."`
 	Hang            bool      `group:"Load and failures" help:"Freeze them instead, so that their connections stay open and silent, as after a power cut."`
 	KillEvery       int       `group:"Load and failures" default:"5" help:"Windows from one kill to the next."`
 	AggregatorCores int       `group:"Load and failures" placeholder:"N" help:"Limit each aggregator to N cores (GOMAXPROCS)."`
@@ -44,7 +45,8 @@ Examples:
   quorvet demo --regions 5 --lose-region
   quorvet demo --kill leader --windows 0
   quorvet demo --sites 3 --voters 9 --kill site --address-changes 25
-  quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values`
+  quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values
+  quorvet demo --lines 20000000 --collectors 120000 --regions 100 --sites 3 --voters 9 --window 10s --source p-values`
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
@@ -54,7 +56,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	result, err := demo.Run(ctx, demo.Config{
 		Scenario: c.Scenario, Lines: c.Lines, Collectors: *cmp.Or(c.Collectors, new(30*max(1, c.Scenario.Regions))), PerLine: c.PerLine,
-		Aggregators: *cmp.Or(c.Aggregators, new(cmp.Or(c.Voters, folder.DefaultVoters))), Voters: c.Voters, Sites: c.Sites,
+		Aggregators: *cmp.Or(c.Aggregators, new(cmp.Or(c.Voters, folder.DefaultVoters))), Voters: c.Voters, Mergers: c.Mergers, Sites: c.Sites,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live,
 		AddressChanges: c.AddressChanges, NewLines: c.NewLines,

@@ -19,7 +19,7 @@ import (
 const complainEvery = 5 * time.Second
 
 // watchCredentials logs each spell in which the tokens' key file cannot be used, and that the certificate has expired.
-func (s *Server) watchCredentials(ctx context.Context) {
+func (s *node) watchCredentials(ctx context.Context) {
 	expired := rate.Sometimes{Interval: complainEvery}
 	for told := false; clock.Tick(ctx, pulse) == nil; {
 		_, err := s.Folder.Tokens.Check()
@@ -36,7 +36,7 @@ func (s *Server) watchCredentials(ctx context.Context) {
 }
 
 // explainHandshake logs a peer's certificate that is not valid at this machine's time.
-func (s *Server) explainHandshake(m raftlog.Member, err error) {
+func (s *node) explainHandshake(m raftlog.Member, err error) {
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
 		s.outdated.Do(func() {
 			s.Logger.Error("another aggregator's certificate is out of date, or this machine's clock is wrong: see to that, and do not vouch", "peer", m.ID-1, "error", err)

@@ -91,7 +91,7 @@ func (s *Server) holders(head *state.Head, window int64, line uint32) (near, far
 			return owners[:nearest], owners[nearest:]
 		}
 	}
-	return memberIDs(s.raftLog.Status()), nil
+	return idsOf(s.everyone()), nil
 }
 
 // verdicts adds what some aggregators were told to the testimonies so far, if any. It counts those that do not answer.

@@ -34,13 +34,13 @@ var (
 const rushLinks = 200
 
 // paceGarbage keeps the garbage collector from taking half of the cores between a close and its readers.
-func (s *Server) paceGarbage(ctx context.Context) {
+func (s *node) paceGarbage(ctx context.Context, inStorm func() bool) {
 	var busy atomic.Bool
 	// The runtime takes a share of the live heap, so that is worked out again whenever the live heap is.
 	afterEachCollection(ctx, func() { s.allowGarbage(busy.Load()) })
 	schedule := s.Folder.Schedule
 	for {
-		links, storm := s.ingest.Links(), s.inStorm()
+		links, storm := s.ingest.Links(), inStorm()
 		busy.Store(storm)
 		s.allowGarbage(storm)
 		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
@@ -75,7 +75,7 @@ func afterEachCollection(ctx context.Context, do func()) {
 	}, struct{}{})
 }
 
-func (s *Server) allowGarbage(busy bool) {
+func (s *node) allowGarbage(busy bool) {
 	// Until there is an epoch the heap is about to grow, so its size says little.
 	const startingPercent = 25
 	head, room := s.store.Head(), resting
@@ -92,7 +92,10 @@ func (s *Server) allowGarbage(busy bool) {
 	}
 	runtimemetrics.Read(heap)
 	read := func(i int) int { return int(heap[i].Value.Uint64()) }
-	lines, live, overhead := head.Current.Inventory.Len(), read(0), read(1)-read(2)-read(3)-read(4)
+	lines, live, overhead := head.Current.Rule.Lines, read(0), read(1)-read(2)-read(3)-read(4)
+	if s.Folder.IsMerger() {
+		lines = min(lines, lines*wire.Copies/head.OwnerCount())
+	}
 	debug.SetGCPercent(1 + 100*room.bytes(lines)/max(1<<24, live))
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
 	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))

@@ -1,9 +1,11 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -44,10 +46,10 @@ type health struct {
 	Uptime time.Duration
 }
 
-func (s *Server) health(_ context.Context, ask checkup) (health, error) {
+func (s *node) health(_ context.Context, ask checkup) (health, error) {
 	head := s.store.Head()
 	h := health{
-		Version: s.Version, Log: s.raftLog.Status(),
+		Version: s.Version, Log: s.source.Status(),
 		LastWindow: head.Latest, Links: s.ingest.Links(), Expires: s.Folder.Credentials.Expires(),
 	}
 	var err error
@@ -67,8 +69,8 @@ func (s *Server) health(_ context.Context, ask checkup) (health, error) {
 	return h, nil
 }
 
-func (s *Server) quorumUptime() time.Duration {
-	if s.raftLog.Status().Leader == 0 || !s.ready() {
+func (s *node) quorumUptime() time.Duration {
+	if s.source.Status().Leader == 0 || !s.ready() {
 		return 0
 	}
 	return s.uptime.Extend(0)
@@ -95,7 +97,11 @@ func (s *Server) keepTime(ctx context.Context) {
 		}
 		for _, m := range status.Members {
 			if m.Voter || m.ID == s.id || status.Leader == s.id {
-				go s.askTime(ctx, m, voters)
+				go s.askTime(ctx, m.ID, func(h health, asked time.Time) {
+					if m.Voter {
+						s.clock.Observe(m.ID, h.Wall, asked, voters)
+					}
+				})
 			}
 		}
 		if clock.Tick(ctx, s.pulsePause()) != nil {
@@ -105,8 +111,8 @@ func (s *Server) keepTime(ctx context.Context) {
 }
 
 // logged implements clock.Clock's Logged.
-func (s *Server) logged() (passed time.Time, ok bool) {
-	ok = s.raftLog.Status().Serving
+func (s *node) logged() (passed time.Time, ok bool) {
+	ok = s.source.Status().Serving
 	if head := s.store.Head(); head.Current != nil {
 		passed = head.Schedule.End(head.Last)
 	}
@@ -114,28 +120,26 @@ func (s *Server) logged() (passed time.Time, ok bool) {
 }
 
 // pulsePause is short while the time is unknown.
-func (s *Server) pulsePause() time.Duration {
+func (s *node) pulsePause() time.Duration {
 	if !s.clock.Known() {
 		return pulse / 10
 	}
 	return pulse
 }
 
-func (s *Server) askTime(ctx context.Context, m raftlog.Member, voters int) {
+// askTime passes an aggregator's answer, if it gives one, to observe.
+func (s *node) askTime(ctx context.Context, id uint64, observe func(h health, asked time.Time)) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	asked := time.Now()
-	h, err := healthCall.Call(ctx, s.mesh, m.ID, checkup{})
+	h, err := healthCall.Call(ctx, s.mesh, id, checkup{})
 	if err != nil {
 		return
 	}
 	if h.Uptime > 0 {
 		s.uptime.Adopt(h.Uptime, asked.Add(pulse))
 	}
-	if m.Voter {
-		s.clock.Observe(m.ID, h.Wall, asked, voters)
-	}
-	if !h.Now.IsZero() {
+	if observe(h, asked); !h.Now.IsZero() {
 		s.clock.Borrow(h.Now, asked)
 	}
 }
@@ -155,10 +159,11 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		ask.Epoch, heard = active.Number, make([]uint64, len(active.Committees))
 	}
 	status := client.Status{Cluster: s.Folder.ID, Self: s.Folder.Index, Leader: int(own.Leader) - 1, Term: own.Term}
-	working := map[int]bool{}
-	for i, answer := range healthCall.CallAll(ctx, s.mesh, memberIDs(own), ask) {
-		m := own.Members[i]
-		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter}
+	working, members := map[int]bool{}, s.everyone()
+	slices.SortFunc(members, func(a, b raftlog.Member) int { return cmp.Compare(a.ID, b.ID) })
+	for i, answer := range healthCall.CallAll(ctx, s.mesh, idsOf(members), ask) {
+		m := members[i]
+		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter, Merger: head.IsMerger(m.ID)}
 		if answer.Err == nil {
 			working[row.Index] = answer.Reply.working()
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
@@ -178,6 +183,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	}
 	describeSites(&status, head.Sites)
 	judgeStops(status.Aggregators, working)
+	judgeMergerStops(status.Aggregators, working, head)
 	for committee, seats := range heard {
 		if len(active.Committees[committee].Lines) > 0 {
 			status.CollectorsHeard += bits.OnesCount64(seats)

@@ -36,7 +36,7 @@ func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(folder.Init(dir, folder.Options{Inventory: placement.SyntheticInventory(10), Collectors: placement.SyntheticCollectors(21), Aggregators: []string{"a.example:1"}}))
 	home := must.Get(folder.LoadAggregator(folder.AggregatorDir(dir, 0)))
-	s := &Server{Config: Config{Folder: home}, raftLog: log, store: replica.Store, clock: clock.New(nil), mesh: peer.NewMesh(1, nil)}
+	s := &Server{raftLog: log, node: node{Config: Config{Folder: home}, source: log, store: replica.Store, clock: clock.New(nil), mesh: peer.NewMesh(1, nil)}}
 	pagingCall.Serve(s.mesh, func(context.Context, checkup) (paging, error) { return paging{}, nil })
 	healthCall.Serve(s.mesh, func(context.Context, checkup) (health, error) {
 		return health{Log: raftlog.Status{Phase: raftlog.PhaseSuperseded}, Heard: []uint64{1, 1}}, nil

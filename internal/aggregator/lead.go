@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/aggregator/window"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -89,8 +88,8 @@ func (s *Server) bootstrap(ctx context.Context) error {
 				return err
 			}
 			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli()}
-			if members := s.members(); !slices.EqualFunc(members, head.Aggregators, state.Aggregator.SamePlace) {
-				step = &state.SetAggregators{Aggregators: members} // Or collectors would be sent to the backup's, which may all be gone.
+			if !slices.EqualFunc(s.members(), head.Replicas(), state.Aggregator.SamePlace) {
+				step = s.listAggregators(head) // Or collectors would be sent to the backup's, which may all be gone.
 			}
 		case head.Faults == nil && head.Cluster != "":
 			step = &state.TrackFaults{}
@@ -99,7 +98,7 @@ func (s *Server) bootstrap(ctx context.Context) error {
 		case head.Cluster == "":
 			step = &state.Bootstrap{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
 		case head.Aggregators == nil:
-			step = &state.SetAggregators{Aggregators: s.members()}
+			step = s.listAggregators(head)
 		case head.Next == nil:
 			epoch, err := os.ReadFile(s.Folder.FirstEpochPath)
 			if err != nil {
@@ -116,30 +115,6 @@ func (s *Server) bootstrap(ctx context.Context) error {
 	}
 }
 
-func (s *Server) newWindows() *window.Node {
-	return window.New(window.Config{
-		Mesh: s.mesh, Reports: s.reports, Store: s.store, Clock: s.clock, Uptime: &s.uptime, Published: s.metrics.published, Logger: s.Logger,
-		Ask: s.ingest.Request, SendAway: s.ingest.SendAway,
-		Leader: func() (id, term uint64) {
-			status := s.raftLog.Status()
-			return status.Leader, status.Term
-		},
-		Voters: func() (ids []uint64) {
-			for _, m := range s.raftLog.Status().Members {
-				if m.Voter {
-					ids = append(ids, m.ID)
-				}
-			}
-			return ids
-		},
-		Vote: func() uint64 { return s.raftLog.Status().Vote },
-		Commit: func(ctx context.Context, commands []state.Command) error {
-			_, err := s.commitAll(ctx, commands)
-			return err
-		},
-	})
-}
-
 // undecidedFor returns how long ago the oldest undecided window closed, which is
 // negative until it does. ok is false while the cluster has no epoch.
 func (s *Server) undecidedFor() (age time.Duration, ok bool) {
@@ -153,12 +128,17 @@ func (s *Server) deciding() bool {
 	return ok && -min(500*time.Millisecond, s.Folder.Schedule.Window/4) < age && age < wire.Deadline
 }
 
-// mirrorMembers keeps the state's list of aggregators equal to the log's.
+// mirrorMembers keeps the state's list of replicas equal to the log's. It also drops a removed merger that a restore has brought back.
 func (s *Server) mirrorMembers(leading context.Context) error {
 	for {
 		head := s.store.Head()
-		if members := s.members(); !slices.Equal(members, head.Aggregators) {
+		if members := s.members(); !slices.Equal(members, head.Replicas()) {
 			if _, err := s.commit(leading, &state.SetAggregators{Aggregators: members}); err != nil {
+				return err
+			}
+		}
+		if kept := slices.DeleteFunc(head.Mergers(), func(a state.Aggregator) bool { return head.IsRevoked(peerIdentity(a.ID)) }); len(kept) < len(head.Mergers()) {
+			if _, err := s.commit(leading, &state.SetMergers{Mergers: kept, Turn: head.MemberTurn}); err != nil {
 				return err
 			}
 		}

@@ -26,10 +26,16 @@ const (
 
 const dialTimeout = 3 * time.Second
 
-// listen serves the socket until ctx ends.
-func (s *Server) listen(ctx context.Context) {
+func (s *Server) serve(ctx context.Context) {
+	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, InContact: s.contact.within, Yield: s.yield, Started: time.Now(), Logger: s.Logger})
+	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
+	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
+}
+
+// listen serves the socket until ctx ends. greet, which may be nil, is for readers' connections.
+func (s *node) listen(ctx context.Context, readers http.Handler, greet func() func(context.Context) context.Context, more ...listener.Route) {
 	public, private := listener.NewListener(), listener.NewListener()
-	for ln, handler := range map[*listener.Listener]http.Handler{public: s.publicHandler(), private: s.mesh} {
+	for ln, handler := range map[*listener.Listener]http.Handler{public: s.publicHandler(readers), private: s.mesh} {
 		server := &http.Server{
 			Handler:                      handler,
 			BaseContext:                  func(net.Listener) context.Context { return ctx },
@@ -44,26 +50,24 @@ func (s *Server) listen(ctx context.Context) {
 		go func() { _ = server.Serve(ln) }() // It ends only by Close.
 		defer server.Close()
 	}
-	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering,
-		Routes: []listener.Route{
+		Routes: append([]listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
 			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.ingest.Gathering, Resume: true, Serve: s.ingest.ServeLink},
-			{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)},
 			{Protocol: revokedProtocol, Role: identity.Aggregator, Serve: s.serveSwap},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
 				private.Admit(conn, identity.Identity{})
 			})},
-		},
+		}, more...),
 	})
 }
 
 // publicHandler leaves collectors' requests to the ingest server's limits, and screens all others.
-func (s *Server) publicHandler() http.Handler {
-	collectors, others := http.NewServeMux(), listener.Screen(s.hasToken, s.metrics.connection, s.tellDistrust(s.readersHandler()))
+func (s *node) publicHandler(readers http.Handler) http.Handler {
+	collectors, others := http.NewServeMux(), listener.Screen(s.hasToken, s.metrics.connection, s.tellDistrust(s.readersHandler(readers)))
 	s.ingest.Routes(collectors)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only an exact match: a mux's own redirects and refusals are metered by nobody.
@@ -75,19 +79,19 @@ func (s *Server) publicHandler() http.Handler {
 	})
 }
 
-func (s *Server) hasToken(r *http.Request) bool {
+func (s *node) hasToken(r *http.Request) bool {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	token = strings.TrimSpace(token)
 	_, err := s.Verify(token)
 	return err == nil && identity.CheckExpiry(token, s.Now()) == nil
 }
 
-func (s *Server) readersHandler() http.Handler {
+func (s *node) readersHandler(readers http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", s.metrics.handler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		switch status := s.raftLog.Status(); {
+		switch status := s.source.Status(); {
 		case !status.Serving:
 			http.Error(w, status.Phase, http.StatusServiceUnavailable)
 		case status.Leader == 0 || !s.ready():
@@ -98,30 +102,35 @@ func (s *Server) readersHandler() http.Handler {
 			fmt.Fprintln(w, "ready")
 		}
 	})
-	mux.Handle("/", api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, InContact: s.contact.within, Yield: s.yield, Started: time.Now(), Logger: s.Logger}))
+	mux.Handle("/", readers)
 	return mux
 }
 
-func (s *Server) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
-	for _, m := range s.raftLog.Status().Members {
+func (s *node) dialPeer(ctx context.Context, id uint64) (net.Conn, error) {
+	return s.dialAs(ctx, id, s.lineage)
+}
+
+// dialAs is dialPeer, with the lineage that is to be announced.
+func (s *node) dialAs(ctx context.Context, id uint64, lineage func() uint64) (net.Conn, error) {
+	for _, m := range s.everyone() {
 		if m.ID == id {
-			return s.sockets.Dial(func() (net.Conn, error) { return s.dial(ctx, m, peerProtocol) })
+			return s.sockets.Dial(func() (net.Conn, error) { return s.dial(ctx, m, peerProtocol, lineage) })
 		}
 	}
 	return nil, fmt.Errorf("aggregator %d is not a member", id-1)
 }
 
 // dial connects to a member, for as long as that may be heard.
-func (s *Server) dial(ctx context.Context, m raftlog.Member, protocol string) (net.Conn, error) {
+func (s *node) dial(ctx context.Context, m raftlog.Member, protocol string, lineage func() uint64) (net.Conn, error) {
 	conn, err := s.dialTLS(ctx, m, protocol)
 	if err != nil {
 		return nil, err
 	}
-	return s.guardDialled(conn, m.ID, protocol)
+	return s.guardDialled(conn, m.ID, protocol, lineage)
 }
 
 // dialTLS connects to an aggregator, and checks that it is that one which answers.
-func (s *Server) dialTLS(ctx context.Context, m raftlog.Member, protocol string) (*tls.Conn, error) {
+func (s *node) dialTLS(ctx context.Context, m raftlog.Member, protocol string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, err := s.Host.connect(ctx, m.Address)

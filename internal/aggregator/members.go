@@ -19,7 +19,7 @@ import (
 // A change of members takes several entries of the log, so it is made in three steps.
 //
 //  1. state.BeginMemberChange passes the guard against late attempts, and takes a turn. Nobody can see that.
-//  2. The leader changes the log's members, unless a later turn has begun. Only this step is the change.
+//  2. The leader changes the log's members or the mergers, unless a later turn has begun. Only this step is the change.
 //  3. The leader revokes an aggregator that was to be removed and is no member. Any later leader does so too,
 //     so no removal is left without its revocation, and no index is used twice.
 
@@ -97,7 +97,7 @@ func (s *Server) checkAddress(step client.Membership) error {
 	if err := folder.CheckAddress(step.Address); err != nil {
 		return err
 	}
-	for _, m := range s.raftLog.Status().Members {
+	for _, m := range s.everyone() {
 		if (m.ID == uint64(step.Index)+1) != (m.Address == step.Address) {
 			return fmt.Errorf("aggregator %d is already at %s", m.ID-1, m.Address)
 		}
@@ -146,20 +146,32 @@ func (s *Server) changeMembers(ctx context.Context, change memberChange) error {
 		if removed {
 			return fmt.Errorf("aggregator %d was removed, and its index cannot be used again", step.Index)
 		}
+		if s.isMember(id) && step.Merger != head.IsMerger(id) {
+			return fmt.Errorf("aggregator %d cannot change between a merger and a replica: remove it, and add another", step.Index)
+		}
 		if step.Site != "" || !s.isMember(id) && head.Sites[id] != "" { // The site comes first, so that it is never an owner without one.
 			if err := s.setSite(ctx, change); err != nil {
 				return err
 			}
 		}
+		if step.Merger {
+			return s.changeMergers(ctx, head, change)
+		}
 		return s.raftLog.AddMember(ctx, raftlog.Member{ID: id, Address: step.Address})
 	case "promote", "set-site":
-		if !slices.Contains(memberIDs(s.raftLog.Status()), id) {
+		if !slices.Contains(idsOf(s.everyone()), id) {
 			return fmt.Errorf("there is no aggregator %d", step.Index)
 		}
 		if step.Action == "set-site" {
 			return s.setSite(ctx, change)
 		}
+		if head.IsMerger(id) {
+			return fmt.Errorf("aggregator %d is a merger, which has no log and cannot vote", step.Index)
+		}
 		return s.raftLog.Promote(ctx, id)
+	}
+	if head.IsMerger(id) {
+		return s.changeMergers(ctx, head, change)
 	}
 	if err := s.raftLog.RemoveMember(ctx, id); err != nil {
 		return fmt.Errorf("aggregator %d cannot be removed: %w", step.Index, err)

@@ -18,35 +18,49 @@ import (
 // metrics name no line and no collector, so /metrics needs no token.
 type metrics struct {
 	registry         *prometheus.Registry
+	auto             promauto.Factory
 	reports, refused *prometheus.CounterVec
 	windows          *prometheus.CounterVec
 	gather, publish  prometheus.Histogram
 	merged           prometheus.Gauge
 }
 
-func newMetrics(s *Server) *metrics {
+func newMetrics(s *node) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	auto := promauto.With(prometheus.WrapRegistererWithPrefix("quorvet_", m.registry))
-	counter := func(name, label, help string) *prometheus.CounterVec {
-		return auto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
-	}
+	m.auto = promauto.With(prometheus.WrapRegistererWithPrefix("quorvet_", m.registry))
+	m.reports = m.counter("reports_total", "code", "Reports received, by the HTTP status of their answer.")
+	m.refused = m.counter("connections_refused_total", "reason", "Connections turned away.")
+	m.refused.WithLabelValues("crowded")
+
+	m.gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.ingest.Links()) })
+	m.gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return s.clock.Wall().Sub(s.Now()).Seconds() })
+	m.gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {
+		return float64(s.Folder.Credentials.Expires().Unix())
+	})
+	return m
+}
+
+func (m *metrics) counter(name, label, help string) *prometheus.CounterVec {
+	return m.auto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+}
+
+func (m *metrics) gauge(name, help string, value func() float64) {
+	m.auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+}
+
+// wireMetrics adds those that a merger lacks.
+func (s *Server) wireMetrics() {
+	m, auto, gauge := s.metrics, s.metrics.auto, s.metrics.gauge
 	histogram := func(name, help string) prometheus.Histogram {
 		return auto.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: []float64{.05, .1, .25, .5, .75, 1, 2, 3, 5, 10, 15}})
 	}
-	m.reports = counter("reports_total", "code", "Reports received, by the HTTP status of their answer.")
-	m.refused = counter("connections_refused_total", "reason", "Connections turned away.")
-	m.windows = counter("windows_total", "status", "Windows that this aggregator gathered and committed as leader.")
-	m.refused.WithLabelValues("crowded")
+	m.windows = m.counter("windows_total", "status", "Windows that this aggregator gathered and committed as leader.")
 	m.windows.WithLabelValues(wire.Published.String())
 	m.windows.WithLabelValues(wire.Deferred.String())
 	m.gather = histogram("gather_seconds", "Time from a window's close until its set was ranked, on the leader.")
 	m.publish = histogram("publish_seconds", "Time from a window's close until it was readable on the leader.")
 	m.merged = auto.NewGauge(prometheus.GaugeOpts{Name: "window_reports", Help: "Reports merged in the last window that this aggregator led."})
-
-	gauge := func(name, help string, value func() float64) {
-		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
-	}
 	latest := func(name, help string, value func(wire.Summary) int) {
 		gauge(name, help, func() (v float64) {
 			window := s.store.Head().Latest
@@ -64,11 +78,6 @@ func newMetrics(s *Server) *metrics {
 	auto.NewCounterFunc(prometheus.CounterOpts{Name: "disk_rebuilds_total", Help: "Damaged stores that were set aside, at the start too."},
 		func() float64 { return float64(s.raftLog.Rebuilds()) })
 	gauge("backlog_windows", "Missed windows whose late lists are still open.", func() float64 { return float64(len(s.store.Head().Missed)) })
-	gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.ingest.Links()) })
-	gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return s.clock.Wall().Sub(s.Now()).Seconds() })
-	gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {
-		return float64(s.Folder.Credentials.Expires().Unix())
-	})
 	gauge("undecided_seconds", "How long ago the oldest undecided window closed, or 0.", func() float64 {
 		if age, ok := s.undecidedFor(); ok {
 			return max(0, age.Seconds())
@@ -91,7 +100,6 @@ func newMetrics(s *Server) *metrics {
 	latest("alert_lines", "Alerts in the latest window.", func(w wire.Summary) int { return w.AlertLines })
 	latest("blind_lines", "Blind lines in the latest window.", func(w wire.Summary) int { return w.BlindLines })
 	latest("degraded_lines", "Degraded lines in the latest window.", func(w wire.Summary) int { return w.DegradedLines })
-	return m
 }
 
 func number(b bool) float64 {

@@ -28,7 +28,7 @@ const noLineage = math.MaxUint64
 
 var errNotHeard = errors.New("the aggregator at the other end was removed, has an old certificate, or is from another restore")
 
-func (s *Server) lineage() uint64 {
+func (s *node) lineage() uint64 {
 	if head := s.store.Head(); head.Current != nil || head.Lineage != 0 {
 		return head.Lineage
 	}
@@ -40,17 +40,17 @@ func peerIdentity(id uint64) identity.Identity {
 }
 
 // isRemoved goes by the folder as well as the state, so it knows of removals that an old or restored disk does not.
-func (s *Server) isRemoved(id uint64) bool { return s.isRevoked(peerIdentity(id)) }
+func (s *node) isRemoved(id uint64) bool { return s.isRevoked(peerIdentity(id)) }
 
 // isMember also says yes while no members are known.
-func (s *Server) isMember(id uint64) bool {
-	members := s.raftLog.Status().Members
-	return len(members) == 0 || slices.ContainsFunc(members, func(m raftlog.Member) bool { return m.ID == id })
+func (s *node) isMember(id uint64) bool {
+	members := s.source.Status().Members
+	return len(members) == 0 || slices.ContainsFunc(members, func(m raftlog.Member) bool { return m.ID == id }) || s.store.Head().IsMerger(id)
 }
 
 // guardDialled returns a new connection to a peer, which ends once that peer must not be heard.
-func (s *Server) guardDialled(conn *tls.Conn, id uint64, protocol string) (net.Conn, error) {
-	lineage, check := s.lineage(), s.Folder.Credentials.Watch(conn.ConnectionState())
+func (s *node) guardDialled(conn *tls.Conn, id uint64, protocol string, own func() uint64) (net.Conn, error) {
+	lineage, check := own(), s.Folder.Credentials.Watch(conn.ConnectionState())
 	trusted := func() bool { return !s.isRemoved(id) && check() == nil }
 	if protocol == logProtocol {
 		return guarded{conn, trusted}, nil
@@ -59,11 +59,11 @@ func (s *Server) guardDialled(conn *tls.Conn, id uint64, protocol string) (net.C
 		conn.Close()
 		return nil, err
 	}
-	return announced{guarded{conn, func() bool { return trusted() && s.isMember(id) && s.lineage() == lineage }}}, nil
+	return announced{guarded{conn, func() bool { return trusted() && s.isMember(id) && own() == lineage }}}, nil
 }
 
 // fromLog passes on the log's connections, for as long as their aggregators are not removed.
-func (s *Server) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
+func (s *node) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
 	return func(conn net.Conn, who identity.Identity) {
 		index, err := strconv.ParseUint(who.Name, 10, 32)
 		if err != nil || s.isRevoked(who) {
@@ -75,7 +75,7 @@ func (s *Server) fromLog(serve func(conn net.Conn, from uint64)) func(net.Conn, 
 }
 
 // fromPeer is fromLog for any other protocol among aggregators.
-func (s *Server) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
+func (s *node) fromPeer(serve func(conn net.Conn, from uint64)) func(net.Conn, identity.Identity) {
 	return s.fromLog(func(conn net.Conn, from uint64) {
 		var claim [8]byte
 		_ = conn.SetReadDeadline(time.Now().Add(dialTimeout))

@@ -93,7 +93,7 @@ func (f *renewalFile) missingFrom(head *state.Head) *state.FinishRenewals {
 }
 
 // isEnded goes by the folder as well as the state, so it knows of renewals that an old or restored disk does not.
-func (s *Server) isEnded(who identity.Identity, issued int64) bool {
+func (s *node) isEnded(who identity.Identity, issued int64) bool {
 	if !s.store.Head().Renewals.Ended(who, issued) && !s.renewed.all().Ended(who, issued) {
 		return false
 	}
@@ -115,7 +115,7 @@ func (a *administration) FinishRenewals(ctx context.Context, request client.Rene
 		finish.Renewals[key] = max(finish.Renewals[key], issued)
 	}
 	var asking errgroup.Group
-	for _, m := range s.raftLog.Status().Members {
+	for _, m := range s.everyone() {
 		asking.Go(func() error { return s.checkRenewed(ctx, m, finish.Renewals) })
 	}
 	if err := asking.Wait(); err != nil || request.DryRun {
@@ -150,7 +150,7 @@ func (s *Server) checkRenewed(ctx context.Context, m raftlog.Member, renewals st
 }
 
 // tellDistrust lets a reader learn from any aggregator which others not to trust, although its ca.pem is old.
-func (s *Server) tellDistrust(next http.Handler) http.Handler {
+func (s *node) tellDistrust(next http.Handler) http.Handler {
 	type told struct {
 		head *state.Head
 		text string

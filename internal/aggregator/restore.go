@@ -21,6 +21,9 @@ type Restored struct {
 // Restore fills an aggregator's empty data folder from a backup. One voter is enough: the others copy it.
 // With ownMembers, the aggregators are those of the folder, not the backup's. Either way, the removed are left out.
 func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers bool) (made Restored, _ error) {
+	if home.IsMerger() {
+		return made, fmt.Errorf("aggregator %d is a merger, which stores nothing: restore on a voter", home.Index)
+	}
 	revoked, err := openRevocations(home)
 	if err != nil {
 		return made, err
@@ -55,7 +58,7 @@ func Restore(home *folder.Aggregator, data string, backup io.Reader, ownMembers 
 }
 
 func logMembers(home *folder.Aggregator) (members []raftlog.Member) {
-	for _, m := range home.Aggregators {
+	for _, m := range home.Aggregators.Replicas() {
 		members = append(members, raftlog.Member{ID: uint64(m.Index) + 1, Address: m.Address, Voter: m.Voter})
 	}
 	return members

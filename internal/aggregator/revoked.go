@@ -45,15 +45,15 @@ type entries struct {
 	Renewed state.Renewals `json:"renewed"`
 }
 
-func (s *Server) entries() entries { return entries{s.revoked.all(), s.renewed.all()} }
+func (s *node) entries() entries { return entries{s.revoked.all(), s.renewed.all()} }
 
 // addEntries returns once they are on the disk.
-func (s *Server) addEntries(e entries) error {
+func (s *node) addEntries(e entries) error {
 	return errors.Join(s.revoked.add(e.Revoked, s.store.Head()), s.renewed.add(e.Renewed))
 }
 
 // addCommitted is addEntries for those of the state.
-func (s *Server) addCommitted() error {
+func (s *node) addCommitted() error {
 	head := s.store.Head()
 	return errors.Join(s.revoked.addCommitted(head), s.renewed.add(head.Renewals))
 }
@@ -67,11 +67,11 @@ type swapAnswer struct {
 }
 
 func (s *Server) wireRevocations() {
-	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations, s.askIfRemoved, s.watchCredentials)
+	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations)
 }
 
 // Verify implements api.Verifier.
-func (s *Server) Verify(token string) (identity.Identity, error) {
+func (s *node) Verify(token string) (identity.Identity, error) {
 	who, err := s.Folder.Tokens.Verify(token)
 	if s.isRevoked(who) {
 		return identity.Identity{}, fmt.Errorf("the token of %s %q is revoked", who.Role, who.Name)
@@ -79,12 +79,12 @@ func (s *Server) Verify(token string) (identity.Identity, error) {
 	return who, err
 }
 
-func (s *Server) isRevoked(who identity.Identity) bool {
+func (s *node) isRevoked(who identity.Identity) bool {
 	head := s.store.Head()
 	return head.IsRevoked(who) || s.revoked.has(who, head)
 }
 
-func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
+func (s *node) serveSwap(conn net.Conn, who identity.Identity) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(dialTimeout))
 	var theirs entries
@@ -101,7 +101,7 @@ func (s *Server) serveSwap(conn net.Conn, who identity.Identity) {
 }
 
 // swap reports whether an aggregator's disk now has what this one holds.
-func (s *Server) swap(ctx context.Context, m raftlog.Member) bool {
+func (s *node) swap(ctx context.Context, m raftlog.Member) bool {
 	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
 	defer cancel()
 	if s.isRevoked(peerIdentity(m.ID)) {
@@ -124,7 +124,7 @@ func (s *Server) swap(ctx context.Context, m raftlog.Member) bool {
 }
 
 // swapAll returns those of the other aggregators that did not save.
-func (s *Server) swapAll(ctx context.Context, members []raftlog.Member) (failed []raftlog.Member) {
+func (s *node) swapAll(ctx context.Context, members []raftlog.Member) (failed []raftlog.Member) {
 	var swaps sync.WaitGroup
 	saved := make([]bool, len(members))
 	for i, m := range members {
@@ -169,10 +169,10 @@ func (s *Server) offerRevocations(ctx context.Context) {
 }
 
 // askIfRemoved swaps with the members while this aggregator is out of contact, since it may have missed its removal.
-func (s *Server) askIfRemoved(ctx context.Context) {
+func (s *node) askIfRemoved(ctx context.Context) {
 	for clock.Sleep(ctx, contactEvery) == nil {
 		if !s.contact.within(stalledAfter*contactEvery) && !s.contact.removed.Load() {
-			members := s.raftLog.Status().Members
+			members := s.source.Status().Members
 			if len(members) == 0 {
 				members = logMembers(s.Folder)
 			}

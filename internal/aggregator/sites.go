@@ -17,7 +17,7 @@ import (
 func (s *Server) foundingSites(head *state.Head) state.Command {
 	sites := placement.Sites{}
 	for id, site := range s.Folder.Aggregators.Sites() {
-		if s.isMember(id) && head.Address(id) != s.addressInFolder(id) {
+		if member, _ := s.Folder.Member(int(id) - 1); (member.Merger || s.isMember(id)) && head.Address(id) != member.Address {
 			sites[id] = site
 		}
 	}
@@ -26,11 +26,6 @@ func (s *Server) foundingSites(head *state.Head) state.Command {
 		return nil
 	}
 	return set
-}
-
-func (s *Server) addressInFolder(id uint64) string {
-	member, _ := s.Folder.Member(int(id) - 1)
-	return member.Address
 }
 
 // setSite runs on the leader.

@@ -14,7 +14,7 @@ const isolationShows = 300 * time.Millisecond
 //
 // A JSON report goes to the first three aggregators that take it. If a majority of the voters can
 // do without three, those could all be cut off. Each then makes sure of the leader before it answers.
-func (s *Server) strands(ctx context.Context) bool {
+func (s *node) strands(ctx context.Context) bool {
 	if len(s.store.Head().Aggregators)-(len(s.windows.Voters())/2+1) < wire.Owners {
 		return false
 	}

@@ -28,6 +28,10 @@ type wantedReports struct {
 
 func (s *Server) wireSuspects() {
 	s.scorers.Alerted = s.alertedBefore
+	s.wireHoldings()
+}
+
+func (s *node) wireScorers() {
 	opinionsCall.Serve(s.mesh, func(_ context.Context, last int64) ([]suspects.Opinion, error) {
 		return s.scorers.Opinions(last), nil
 	})
@@ -55,7 +59,7 @@ func (s *Server) alertedBefore(window int64) lineset.Bitmap {
 }
 
 // review scores a window's reports for suspects. Windows come in order, once they take no more.
-func (s *Server) review(ctx context.Context, key reports.Key) {
+func (s *node) review(ctx context.Context, key reports.Key) {
 	// Just after an outage, collectors report to whichever aggregator took them, and the backlog needs the memory.
 	head := s.store.Head()
 	if slices.ContainsFunc(head.Missed, func(m state.MissedWindow) bool {
@@ -74,7 +78,7 @@ func (s *Server) review(ctx context.Context, key reports.Key) {
 
 // fetchStrayReports completes the committees of which most reports are here. Otherwise a
 // collector that reports to another aggregator would look silent, and could lie unseen.
-func (s *Server) fetchStrayReports(ctx context.Context, key reports.Key) {
+func (s *node) fetchStrayReports(ctx context.Context, key reports.Key) {
 	head := s.store.Head()
 	active, wanted := head.EpochFor(key.Window), wantedReports{Key: key}
 	if active.Number != key.Epoch { // Its epoch has just ended, and one window names nobody.
@@ -88,9 +92,10 @@ func (s *Server) fetchStrayReports(ctx context.Context, key reports.Key) {
 	if len(wanted.Picks) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(head.Schedule.Window/5, time.Second))
+	holders := s.mayHold(ctx, wanted)
+	ctx, cancel := context.WithTimeout(ctx, s.reviewPatience())
 	defer cancel()
-	for _, answer := range reportsCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), wanted) {
+	for _, answer := range reportsCall.CallAll(ctx, s.mesh, holders, wanted) {
 		s.reports.Adopt(key, active, answer.Reply)
 	}
 }
@@ -101,7 +106,7 @@ func (s *Server) Suspects(ctx context.Context) ([]suspects.Finding, error) {
 	ctx, cancel := context.WithTimeout(ctx, pulse)
 	defer cancel()
 	var opinions []suspects.Opinion
-	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, memberIDs(s.raftLog.Status()), s.reports.Over()) {
+	for _, answer := range opinionsCall.CallAll(ctx, s.mesh, idsOf(s.everyone()), s.reports.Over()) {
 		opinions = append(opinions, answer.Reply...)
 	}
 	return suspects.Combine(opinions), nil

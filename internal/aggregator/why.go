@@ -12,10 +12,7 @@ import (
 // readerWhys is about how many lines a second readers may have collectors asked.
 const readerWhys = 50
 
-func (s *Server) wireReasons() {
-	s.reasons = reason.New(s.mesh, s.ingest.AskWhy)
-	s.ingest.Reasons, s.readerWhys = s.reasons, rate.NewLimiter(readerWhys, readerWhys)
-}
+func (s *Server) wireReasons() { s.readerWhys = rate.NewLimiter(readerWhys, readerWhys) }
 
 // whyBegan asks the line's present committee. A member that has joined since the window has no reason to give.
 func (s *Server) whyBegan(ctx context.Context, window int64, line uint32) wire.Reason {

@@ -92,6 +92,8 @@ func role(a client.AggregatorStatus, leader int) string {
 		return "leader"
 	case a.Voter:
 		return "voter"
+	case a.Merger:
+		return "merger"
 	}
 	return "non-voter"
 }

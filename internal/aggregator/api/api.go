@@ -110,7 +110,7 @@ func New(config Config) http.Handler {
 	unrouted.HandleFunc("/", noSuchPath)
 	mux.Handle("/v1/", unrouted)
 	mux.Handle("/", console.Handler(func() []string {
-		return convert(s.Store.Head().Aggregators, func(a state.Aggregator) string { return a.Address })
+		return convert(s.Store.Head().Replicas(), func(a state.Aggregator) string { return a.Address })
 	}))
 	return mux
 }

@@ -1255,6 +1255,7 @@ components:
         address: {type: string}
         site: {type: string}
         voter: {type: boolean}
+        merger: {type: boolean, description: "It has no log, and serves only collectors."}
         reachable: {type: boolean}
         serving: {type: boolean}
         phase: {type: string}
@@ -1526,6 +1527,7 @@ components:
         index: {type: integer, format: int64}
         address: {type: string, description: "Needed to add one. Otherwise it must be that of the index, if it is given."}
         site: {type: string, description: "For add and set-site. It may also follow the address, as HOST:PORT@SITE. Without one, set-site takes the site away."}
+        merger: {type: boolean, description: "For add: the aggregator is to have no log."}
     Retention:
       type: object
       required: [windows]

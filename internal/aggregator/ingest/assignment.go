@@ -14,7 +14,7 @@ func (c caller) assignment() *wire.Assignment {
 	a := &wire.Assignment{
 		Duty: *c.duty(h.Current), Revision: h.RevisionsOf(c.id).Latest(), Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(),
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
-		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / max(1, len(h.Aggregators)),
+		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / h.OwnerCount(),
 	}
 	for _, member := range h.Aggregators {
 		if member.NonVoter {
@@ -35,7 +35,7 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 		duty.Lines, duty.Nodes = make([]string, len(lines)), active.Inventory.Nodes(lines)
 		for position, line := range lines {
 			duty.Lines[position] = active.Inventory.Name(line)
-			duty.SetFacts(position, lineFacts(c.head, duty.Lines[position], line))
+			duty.SetFacts(position, c.head.LineFacts(duty.Lines[position], line))
 		}
 		duty.Accepted = c.head.Acceptances(lines)
 	}
@@ -55,6 +55,8 @@ type assignments struct {
 	expiry *time.Timer
 	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
 	building sync.Mutex
+	// voter, if set, does the building.
+	voter Voter
 }
 
 // sharedFrames are one revision's frames. Each is built by the first member that needs it.
@@ -75,7 +77,7 @@ func (a *assignments) frame(c caller) ([]byte, error) {
 	a.mu.Lock()
 	shared := a.shared(c)
 	if shared.whole == nil {
-		shared.whole = a.once(wire.KindAssignment, func() ([]byte, error) { return wire.EncodeAssignment(c.assignment()) })
+		shared.whole = a.once(c.query(nil), wire.KindAssignment, func() ([]byte, error) { return wire.EncodeAssignment(c.assignment()) })
 	}
 	a.mu.Unlock()
 	return shared.whole()
@@ -97,8 +99,11 @@ func (a *assignments) shared(c caller) *sharedFrames {
 	return a.frames[key]
 }
 
-func (a *assignments) once(kind wire.Kind, encode func() ([]byte, error)) func() ([]byte, error) {
-	return sync.OnceValues(func() ([]byte, error) {
+func (a *assignments) once(query Query, kind wire.Kind, encode func() ([]byte, error)) func() ([]byte, error) {
+	return onceItWorks(func() ([]byte, error) {
+		if a.voter != nil {
+			return a.voter.Assignment(query)
+		}
 		a.building.Lock()
 		defer a.building.Unlock()
 		body, err := encode()

@@ -21,7 +21,7 @@ func (a *assignments) answer(c caller, fetch []byte) ([]byte, error) {
 	shared := a.shared(c)
 	build := shared.differences[held]
 	if build == nil && len(shared.differences) < mostDifferences {
-		build = a.once(wire.KindDifference, func() ([]byte, error) { return wire.EncodeDifference(c.difference(held)) })
+		build = a.once(c.query(fetch), wire.KindDifference, func() ([]byte, error) { return wire.EncodeDifference(c.difference(held)) })
 		shared.differences[held] = build
 	}
 	a.mu.Unlock()
@@ -76,10 +76,10 @@ func (c caller) abridge(duty *wire.Duty, active *state.ActiveEpoch, was wire.Hel
 	}
 	for _, line := range c.head.Facts.RetargetedSince(revision, lines[:kept]) {
 		position, _ := slices.BinarySearch(lines, line)
-		change.Amended[position] = lineFacts(c.head, duty.Lines[position], line)
+		change.Amended[position] = c.head.LineFacts(duty.Lines[position], line)
 	}
 	for i, line := range lines[kept:] {
-		change.Added = append(change.Added, lineFacts(c.head, duty.Lines[kept+i], line))
+		change.Added = append(change.Added, c.head.LineFacts(duty.Lines[kept+i], line))
 	}
 	switch was.Nodes {
 	case wire.NodesDigest(duty.Nodes):

@@ -18,11 +18,11 @@ const factsEvery = 200 * time.Millisecond
 func (in *Server) PushFacts(ctx context.Context, store *state.Store) {
 	var pushed []uint64 // by committee
 	for last := uint64(0); clock.Sleep(ctx, factsEvery) == nil; {
-		head, err := store.Await(ctx, func(h *state.Head) bool { return h.Current != nil && h.Facts.Header().Revision != last })
+		head, err := store.Await(ctx, func(h *state.Head) bool { return h.Current != nil && h.NextRevision() != last })
 		if err != nil {
 			return
 		}
-		last = head.Facts.Header().Revision
+		last = head.NextRevision()
 		for active := range head.Epochs {
 			pushed = append(pushed, make([]uint64, max(0, len(active.Committees)-len(pushed)))...)
 		}
@@ -100,21 +100,18 @@ func (f *factFrames) get(c caller, from, to uint64) []byte {
 	if key == f.key {
 		return f.frame
 	}
-	facts, listed := wire.Facts{From: from, To: to}, map[uint32]bool{}
+	facts, listed := wire.Facts{From: from, To: to}, map[string]bool{}
 	for _, active := range []*state.ActiveEpoch{c.head.Current, c.head.Next} {
 		if committee := c.committee(active); committee >= 0 {
-			for _, line := range c.head.Facts.RetargetedSince(from, active.Committees[committee].Lines) {
-				if !listed[line] {
-					facts.Lines, listed[line] = append(facts.Lines, lineFacts(c.head, active.Inventory.Name(line), line)), true
+			lines, since := c.head.Retargeted(active, committee, from)
+			facts.From = max(facts.From, since)
+			for _, line := range lines {
+				if !listed[line.Line] {
+					facts.Lines, listed[line.Line] = append(facts.Lines, line), true
 				}
 			}
 		}
 	}
 	f.key, f.frame = key, facts.Frame()
 	return f.frame
-}
-
-func lineFacts(head *state.Head, name string, line uint32) wire.LineFacts {
-	target := head.Facts.Target(line)
-	return wire.LineFacts{Line: name, Address: target.Address.String(), PingLimit: target.PingLimit.PerSecond(), Displaced: target.Displaced}
 }

@@ -5,17 +5,28 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// notice returns a collector's wire.ActiveFaults, or nil before faults are tracked.
+// notice returns a collector's wire.ActiveFaults, or nil if they are not known.
 func notice(head *state.Head, id uint32) (notice wire.ActiveFaults) {
-	if head.Faults == nil || head.Current == nil {
+	if head.Current == nil {
 		return nil
 	}
 	for _, active := range []*state.ActiveEpoch{head.Current, head.Next} {
 		if committee := (caller{id: id}).committee(active); committee >= 0 {
-			notice = append(notice, head.Notice(active, committee)...)
+			part := head.Notice(active, committee)
+			if part == nil {
+				return nil
+			}
+			notice = append(notice, part...)
 		}
 	}
 	return notice
+}
+
+func (in *Server) faulty(c caller) ([2][]string, error) {
+	if in.Voter != nil {
+		return in.Voter.Faulty(c.query(nil))
+	}
+	return [2][]string{c.faulty(c.head.Current), c.faulty(c.head.Next)}, nil
 }
 
 // faulty names the caller's lines in an epoch that have an active fault. It gives a program that reports in JSON what a Status gives the others.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -139,16 +140,25 @@ func (in *Server) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 		return refusal
 	}
 	var body []byte
-	var err error
-	refusal := in.compute(r, time.Duration(c.mostLines())*assignedLineCost, func() {
-		if body, err = in.assignments.frame(c); err == nil {
-			body, err = wire.AssignmentJSON(body[wire.HeaderSize:], c.head.Final, c.faulty(c.head.Current), c.faulty(c.head.Next))
+	err := in.patiently(c, func(c caller) error {
+		frame, err := in.assignments.frame(c)
+		if err != nil {
+			return err
 		}
+		if busy := in.compute(r, time.Duration(c.mostLines())*assignedLineCost, func() {
+			var faulty [2][]string
+			if faulty, err = in.faulty(c); err == nil {
+				body, err = wire.AssignmentJSON(frame[wire.HeaderSize:], c.head.Final, faulty[0], faulty[1])
+			}
+		}); busy != nil {
+			return busy
+		}
+		return err
 	})
-	if err != nil {
-		return wire.Refuse(0, http.StatusInternalServerError, "%v", err)
-	} else if refusal != nil {
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
 		return refusal
+	} else if err != nil {
+		return wire.Refuse(0, http.StatusInternalServerError, "%v", err)
 	}
 	in.seen(c)
 	reply(w, http.StatusOK, body)
@@ -220,8 +230,9 @@ func (in *Server) readReport(w http.ResponseWriter, r *http.Request, c caller) (
 	// The exact limit takes a walk through every name, which a short report does not need.
 	limit := jsonOverhead + jsonPerLine*c.mostLines()
 	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
-		if refusal := in.compute(r, time.Duration(c.mostLines())*namedLineCost, func() { limit = c.jsonLimit() }); refusal != nil {
-			return nil, refusal
+		var refusal *wire.Refusal
+		if busy := in.compute(r, time.Duration(c.mostLines())*namedLineCost, func() { limit, refusal = in.jsonLimit(c) }); busy != nil || refusal != nil {
+			return nil, cmp.Or(busy, refusal)
 		}
 	}
 	tooLarge := wire.Refuse(0, http.StatusRequestEntityTooLarge, "a report on this collector's lines is at most %d bytes, with reasons for at most %d lines", limit, whyLines)

@@ -54,6 +54,8 @@ type Config struct {
 	WarmupReports WarmupReports
 	Anchors       Anchors
 	Reasons       Reasons
+	// Voter is set on a merger.
+	Voter Voter
 }
 
 // Server is safe for concurrent use.
@@ -62,6 +64,7 @@ type Server struct {
 	links       atomic.Int64
 	meters      sync.Map // collector name to *meter
 	assignments assignments
+	glossaries  glossaries
 	statuses    statuses
 	directory   directory
 	tips        tipRelay
@@ -84,7 +87,9 @@ type meter struct {
 }
 
 // New returns an ingest server.
-func New(config Config) *Server { return &Server{Config: config, budget: listener.Compute} }
+func New(config Config) *Server {
+	return &Server{Config: config, assignments: assignments{voter: config.Voter}, budget: listener.Compute}
+}
 
 // Links returns how many collectors' frame connections are open.
 func (in *Server) Links() int { return int(in.links.Load()) }

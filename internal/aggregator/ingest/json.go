@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -37,15 +36,19 @@ const (
 
 // jsonLimit is the largest JSON report of the caller: the overhead, room for reasons, and for each
 // line its share and its name. A byte that encoders may escape counts as six.
-func (c caller) jsonLimit() (limit int) {
+func (in *Server) jsonLimit(c caller) (limit int, _ *wire.Refusal) {
 	for active := range c.head.Epochs {
 		committee, size := c.committee(active), 0
 		if committee < 0 {
 			continue
 		}
+		names, refusal := in.namer(active, committee)
+		if refusal != nil {
+			return 0, refusal
+		}
 		for _, line := range active.Committees[committee].Lines {
 			size += jsonPerLine
-			for _, b := range []byte(active.Inventory.Name(line)) {
+			for _, b := range []byte(names.Name(line)) {
 				if size++; b < '0' && b != '-' && b != '.' || b == '<' || b == '>' || b == '\\' || b > '~' {
 					size += 5
 				}
@@ -53,7 +56,7 @@ func (c caller) jsonLimit() (limit int) {
 		}
 		limit = max(limit, size)
 	}
-	return limit + jsonOverhead + whyRoom(c.mostLines())
+	return limit + jsonOverhead + whyRoom(c.mostLines()), nil
 }
 
 // receipt answers a JSON report that was taken.
@@ -82,8 +85,12 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if edits, _ := active.EditsSince(committee, key.Epoch); live && len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
 		return nil, reports.Outdated(key, active.Revision(committee))
 	}
+	names, refusal := in.namer(active, committee)
+	if refusal != nil {
+		return nil, refusal
+	}
 	listed, _ := active.LinesAt(committee, key.Epoch)
-	findings, err := report.findings(len(listed), positionsIn(active.Inventory, listed), active.Merger.Cut())
+	findings, err := report.findings(len(listed), positionsIn(names, listed), active.Merger.Cut())
 	if err != nil {
 		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
 	}
@@ -92,7 +99,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if refusal := in.Reports.TakePosted(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
 		return taken, refusal
 	}
-	if reasons, err := parseReasons(report.Why, positionsIn(active.Inventory, active.Committees[committee].Lines)); err != nil {
+	if reasons, err := parseReasons(report.Why, positionsIn(names, active.Committees[committee].Lines)); err != nil {
 		taken.Warning = fmt.Sprintf(`the report was taken without its "why": %v`, err)
 	} else {
 		in.Reasons.Tell(c.id, len(active.Collectors), key.Window, reasons)
@@ -101,7 +108,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 }
 
 // positionsIn returns what finds a name in a committee's list of lines.
-func positionsIn(inventory *placement.Inventory, lines []uint32) func(name string) (uint32, bool) {
+func positionsIn(inventory namer, lines []uint32) func(name string) (uint32, bool) {
 	return func(name string) (uint32, bool) {
 		line, known := inventory.Lookup(name)
 		position, own := slices.BinarySearch(lines, line)

@@ -185,11 +185,14 @@ func (l *link) serveFrame() error {
 		}
 	case wire.KindFetch:
 		l.seen(c)
-		var frame []byte
-		if frame, err = l.assignments.answer(c, body); err == nil {
-			l.send(c.seatFrames())
-			l.send(frame)
-		}
+		err = l.patiently(c, func(c caller) error {
+			frame, err := l.assignments.answer(c, body)
+			if err == nil {
+				l.send(c.seatFrames())
+				l.send(frame)
+			}
+			return err
+		})
 	}
 	if acknowledge {
 		l.statuses.owe(l)

@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"context"
 	"encoding/gob"
-	"fmt"
+	"io"
 	"net"
-	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -27,7 +25,7 @@ const (
 // connection each. A message to one that is dead or slow is dropped.
 type Stream[Message any] struct {
 	mesh    *Mesh
-	path    string
+	name    string
 	receive func(from uint64, message Message)
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -39,9 +37,9 @@ type Stream[Message any] struct {
 
 // NewStream passes the messages that come to receive. Call it before the mesh is in use.
 func NewStream[Message any](m *Mesh, name string, receive func(from uint64, message Message)) *Stream[Message] {
-	s := &Stream[Message]{mesh: m, path: Prefix + name + "/", receive: receive, queues: map[uint64]chan Message{}}
+	s := &Stream[Message]{mesh: m, name: name, receive: receive, queues: map[uint64]chan Message{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	m.HandleFunc("POST "+s.path+"{from}", s.serve)
+	m.serveRaw(name, s.serve)
 	return s
 }
 
@@ -102,7 +100,7 @@ func (s *Stream[Message]) write(conn net.Conn, queue <-chan Message) {
 		}
 	})
 	w := bufio.NewWriter(conn)
-	fmt.Fprintf(w, "POST %s%d HTTP/1.1\r\nHost: peer\r\n\r\n", s.path, s.mesh.self)
+	s.mesh.openRaw(w, s.name)
 	for encoder := gob.NewEncoder(w); ; {
 		select {
 		case <-ctx.Done():
@@ -115,16 +113,7 @@ func (s *Stream[Message]) write(conn net.Conn, queue <-chan Message) {
 	}
 }
 
-func (s *Stream[Message]) serve(w http.ResponseWriter, r *http.Request) {
-	from, err := strconv.ParseUint(r.PathValue("from"), 10, 64)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	conn, buffered, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return
-	}
+func (s *Stream[Message]) serve(_ context.Context, from uint64, conn net.Conn, buffered io.Reader) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { abort(conn) })

@@ -17,7 +17,7 @@ const backlogBytes = 32 << 20
 
 // quota returns a collector's share of the budget: an equal part among those that have this aggregator as their first owner.
 func quota(head *state.Head, active *state.ActiveEpoch, committee int) int {
-	equal := backlogBytes * max(1, len(head.Aggregators)) / (len(active.Committees) * active.Rule.PerLine)
+	equal := backlogBytes * head.OwnerCount() / (len(active.Committees) * active.Rule.PerLine)
 	return min(equal, head.Schedule.Allowance(len(active.Committees[committee].Lines)))
 }
 

@@ -64,7 +64,7 @@ func (b *backlog) misses(t *tally, m moment) bool {
 	switch {
 	case t.phase != open && t.phase != finished, m.now.Before(m.closed.Add(wire.Cutoff)), !t.inDoubt():
 		return false
-	case m.interrupted():
+	case m.interrupted(), t.hasOrphans(m):
 		return true
 	case t.phase == open || b.openAt.Before(m.closed):
 		return false

@@ -105,7 +105,7 @@ func (t *tally) lastCall(m moment) time.Time {
 	}
 	t.notePace(m)
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
-	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/max(1, len(t.head.Aggregators))) * wire.ByteTime
+	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/t.head.OwnerCount()) * wire.ByteTime
 	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
 }
 

@@ -98,11 +98,7 @@ func (all *tallies) take(d delivered) {
 // step steps every window, proposes what is ready, and returns how long that holds if nothing happens.
 func (all *tallies) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
-	members := make([]uint64, len(head.Aggregators))
-	for i, a := range head.Aggregators {
-		members[i] = a.ID
-	}
-	voters, pause := all.Voters(), untilNextClose(head.Schedule, now)
+	members, voters, pause := state.IDs(head.Aggregators), all.Voters(), untilNextClose(head.Schedule, now)
 	if resumed := at(head.Schedule.LastClosed(now) + 1).resumed; resumed.Sub(all.backlog.since) > Outage/2 {
 		all.backlog.restart(resumed)
 	}
@@ -112,7 +108,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 			all.broadcast(head, note{Request: r})
 		}
 		if all.backlog.noteTurnout(t, now); all.backlog.misses(t, m) {
-			t.phase, t.delayed = missing, !m.interrupted()
+			t.phase, t.delayed = missing, !m.interrupted() && !t.hasOrphans(m)
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, 10*tallyTick)))
 		return m

@@ -84,7 +84,8 @@ type sender interface {
 type heartbeat struct {
 	at, started, epochAt time.Time
 	decided              int64
-	epoch, leader        uint64
+	epoch, leader, leads uint64
+	absent               []absence
 	// unheard says that its sender did not hear this node.
 	unheard bool
 }
@@ -190,7 +191,7 @@ func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
 	head, _ := n.Store.Watch()
 	n.mu.Lock()
-	n.peers[from] = heartbeat{n.Clock.Now(), note.Started, note.EpochAt, note.Decided, note.Epoch, note.Leader, note.Unheard}
+	n.peers[from] = heartbeat{n.Clock.Now(), note.Started, note.EpochAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
 	if from == leader && !note.Unheard && !lags(head, note) {
 		n.leaderless = 0
 	}
@@ -211,14 +212,17 @@ func offer[T any](queue chan<- T, item T) {
 }
 
 func (n *Node) send(head *state.Head, to uint64, note note) {
-	leader, _ := n.Leader()
+	leader, term := n.Leader()
+	if leader == n.self {
+		note.Leads = term
+	}
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started
 	if _, known := n.announced[note.Epoch]; known {
 		note.EpochAt = later(n.announcedLate, n.started)
 	}
 	now, last := n.Clock.Now(), n.peers[to]
-	note.Unheard = to != n.self && (now.Sub(last.at) > 3*idleBeat/2 || last.missed(head, head.Decided()+1, now))
+	note.Unheard = to != n.self && (!last.fresh(now) || last.missed(head, head.Decided()+1, now))
 	if !n.lost(head, leader, now) {
 		note.Leader = leader
 	}
@@ -226,9 +230,18 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 	n.notes.Send(to, note)
 }
 
+// broadcast goes to every aggregator, but not from one merger to another.
 func (n *Node) broadcast(head *state.Head, note note) {
+	merger := head.IsMerger(n.self)
+	if !merger {
+		n.mu.Lock()
+		note.Absent = n.absences(head, n.Clock.Now())
+		n.mu.Unlock()
+	}
 	for _, a := range head.Aggregators {
-		n.send(head, a.ID, note)
+		if !merger || !a.Merger {
+			n.send(head, a.ID, note)
+		}
 	}
 }
 
@@ -287,7 +300,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 	if hasLeader {
 		resumed = now.Add(-n.Uptime.Extend(0))
 	}
-	announced := n.noteEpochs(head, now)
+	announced, merger := n.noteEpochs(head, now), head.IsMerger(n.self)
 	return func(window int64) moment {
 		resumed, epoch := resumed, head.EpochFor(window).Number
 		closed, decided := head.Schedule.Close(window), window <= head.Decided()
@@ -299,9 +312,11 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, a := range head.Aggregators {
-			last := n.peers[a.ID]
-			missed := !decided && last.missed(head, window, now)
-			silent[a.ID] = a.ID != n.self && (missed || last.lacks(epoch) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2)
+			last, suspect := n.peers[a.ID], a.ID != n.self
+			if suspect && merger && a.Merger {
+				last, suspect = n.hearsay(head, a.ID, now)
+			}
+			silent[a.ID] = suspect && n.silent(last, head, window, now)
 			if silent[a.ID] && !last.lacks(epoch) {
 				lostAt = later(lostAt, last.at)
 			}
@@ -311,6 +326,11 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			decided: decided, silent: func(id uint64) bool { return silent[id] },
 		}
 	}
+}
+
+// silent reports whether a window must do without an aggregator, given its last heartbeat. It needs n.mu.
+func (n *Node) silent(last heartbeat, head *state.Head, window int64, now time.Time) bool {
+	return window > head.Decided() && last.missed(head, window, now) || last.lacks(head.EpochFor(window).Number) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2
 }
 
 // liveWindows returns the closed windows that have no set, and can still be published.

@@ -25,7 +25,10 @@ type note struct {
 	// Unheard says that the receiver's heartbeats have stopped coming.
 	Unheard bool
 	// Leader is the one that the sender is in touch with, or 0.
-	Leader   uint64
+	Leader uint64
+	// Leads is the sender's term if it is the leader, and Absent has the mergers that it finds silent. Only mergers need these.
+	Leads    uint64
+	Absent   []absence
 	Delivery *delivery
 	Request  *request
 }

@@ -156,6 +156,9 @@ func (e *Epoch) CollectorID(name string) (uint32, bool) {
 // Position returns the committee that watches a line, and the line's place in
 // its list. A retired line has none.
 func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
+	if e.Inventory == nil {
+		return e.search(line)
+	}
 	home := e.homeIndex().At(line)
 	if home == 0 {
 		return 0, 0, false

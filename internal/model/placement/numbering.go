@@ -38,6 +38,9 @@ func (n *Numbering) Number(name string) (uint32, error) {
 	return n.last, nil
 }
 
+// Find returns the number of a name, if it has one. Unlike Number, it changes nothing.
+func (n *Numbering) Find(name string) (uint32, bool) { return n.index.find(n.list.at, name) }
+
 // Name returns the name that has a number.
 func (n *Numbering) Name(number uint32) string { return n.list.at(number) }
 

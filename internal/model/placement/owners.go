@@ -14,6 +14,15 @@ func Owners(committee int, aggregators []uint64) []uint64 {
 	return ranked
 }
 
+// Sharing splits the aggregators into those that share the committees, and those that are only a last resort.
+// The replicas of the log take their share until the mergers are over twice as many, and so can do without them.
+func Sharing(replicas, mergers []uint64) (sharing, others []uint64) {
+	if len(mergers) > 2*len(replicas) {
+		return mergers, replicas
+	}
+	return slices.Concat(replicas, mergers), nil
+}
+
 // scramble is the SplitMix64 finaliser. It is a bijection, so claims never tie.
 func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

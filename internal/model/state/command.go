@@ -52,6 +52,7 @@ var commands = byKind(
 	incidentCommands,
 	restoreCommands,
 	siteCommands,
+	mergerCommands,
 	renewalCommands,
 	faultCommands,
 	guardCommands,

@@ -78,14 +78,19 @@ func (h *Head) loadEpochs(r raftlog.Reader) error {
 			return err
 		}
 	}
-	h.Current, h.Next = loaded[h.Tenures[0]], loaded[h.Tenures[1]]
+	h.place(loaded)
+	return nil
+}
+
+// place puts epochs where the setup and the chain say.
+func (h *Head) place(loaded map[Tenure]*ActiveEpoch) {
+	h.Current, h.Next, h.earlier, h.coming = loaded[h.Tenures[0]], loaded[h.Tenures[1]], nil, nil
 	for _, tenure := range h.Earlier {
 		h.earlier = append(h.earlier, loaded[tenure])
 	}
 	for _, tenure := range h.Coming {
 		h.coming = append(h.coming, loaded[tenure])
 	}
-	return nil
 }
 
 // Epoch returns an epoch by its number, unless all its windows have expired. One that has been over for long

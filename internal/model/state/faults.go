@@ -150,8 +150,14 @@ var noticeLists = sync.Pool{New: func() any { return new([2][]uint32) }}
 
 // Notice returns what the members of a committee are told. The caller must not change it.
 // A line that the last window did not cover is blind: one that is only staged, or any after a restore.
+// It is nil if that is not known.
 func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
 	f := h.Faults
+	if bulletin, which := h.bulletin(active, committee); bulletin != nil {
+		return bulletin.Notices[which]
+	} else if f == nil {
+		return nil
+	}
 	key := noticeKey{active.Number, committee, cmp.Or(f.issued, h.Current.Inventory.Len())}
 	if h.Restored || h.Latest != h.Last {
 		key.seen = 0

@@ -40,6 +40,10 @@ type Head struct {
 	recent []recentEpoch
 	// unlabelled is the set of window Last+1, while it awaits its label.
 	unlabelled *wire.Set
+	// ranked is set when the head is published.
+	ranked *rankedOwners
+	// bulletins is by committee. Only an excerpt has any. See excerpt.go.
+	bulletins map[int]*Bulletin
 }
 
 // Setup is what changes seldom.
@@ -128,6 +132,8 @@ type Aggregator struct {
 	// Level is the KnownCommandLevel of the build that listed it. Only the replay of old logs needs it.
 	Level    int  `json:"level"`
 	NonVoter bool `json:"non_voter,omitempty"`
+	// Merger says that it has no log. It is then a NonVoter too.
+	Merger bool `json:"merger,omitempty"`
 }
 
 // Mark records an operator's act.
@@ -151,15 +157,6 @@ func (h *Head) Gathering(now time.Time) bool {
 	lull := h.Schedule.Lull()
 	window := h.Schedule.LastClosed(now.Add(lull / 10))
 	return window > h.Decided() && now.Before(h.Schedule.Close(window).Add(lull))
-}
-
-// Owners returns all aggregators, in a committee's order of preference. The first are at different sites.
-func (h *Head) Owners(committee int) []uint64 {
-	ids := make([]uint64, len(h.Aggregators))
-	for i, a := range h.Aggregators {
-		ids[i] = a.ID
-	}
-	return h.Sites.Spread(placement.Owners(committee, ids))
 }
 
 // Address returns an aggregator's address, or "" if it is not a member.

@@ -141,7 +141,7 @@ func (a *Activate) apply(c *change) ([]byte, error) {
 	return c.saveSetup()
 }
 
-// SetAggregators mirrors the log's membership, from which committees get their owners.
+// SetAggregators mirrors the log's membership, from which committees get their owners. It leaves the mergers alone.
 type SetAggregators struct {
 	Aggregators []Aggregator `json:"aggregators"`
 }
@@ -150,11 +150,7 @@ type SetAggregators struct {
 func (*SetAggregators) Kind() Kind { return 19 }
 
 func (s *SetAggregators) apply(c *change) ([]byte, error) {
-	if !slices.EqualFunc(c.head.Aggregators, s.Aggregators, Aggregator.SamePlace) {
-		c.head.reviseAll()
-	}
-	c.head.Aggregators = s.Aggregators
-	return c.saveSetup()
+	return c.setAggregators(s.Aggregators, c.head.Mergers())
 }
 
 // Quarantine makes collectors' reports count as missing.

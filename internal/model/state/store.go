@@ -135,6 +135,7 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 // Publish implements raftlog.Machine.
 func (s *Store) Publish() {
 	head := s.head
+	head.ranked = s.Head().ranked.forHead(&head)
 	close(s.published.Swap(&publication{head: &head, position: s.position, outdated: make(chan struct{})}).outdated)
 }
 

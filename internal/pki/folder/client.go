@@ -33,7 +33,7 @@ func LoadClient(dir string, role identity.Role) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{cluster.Addresses(), ca, token}, nil
+	return &Client{cluster.ReplicaAddresses(), ca, token}, nil
 }
 
 // TokenFile returns the name of the token that Init issues for a role.

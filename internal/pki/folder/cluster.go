@@ -39,7 +39,9 @@ type Member struct {
 	Index   int    `json:"index"`
 	Address string `json:"address"`
 	Voter   bool   `json:"voter"`
-	Site    string `json:"site,omitempty"`
+	// Merger says that it has no log, and serves no readers.
+	Merger bool   `json:"merger,omitempty"`
+	Site   string `json:"site,omitempty"`
 }
 
 // Cluster is what every folder knows. Its aggregators are where to begin: a
@@ -67,6 +69,11 @@ func (c Cluster) Addresses() []string {
 	return addresses
 }
 
+// ReplicaAddresses returns those at which readers are served.
+func (c Cluster) ReplicaAddresses() []string {
+	return Cluster{Aggregators: c.Aggregators.Replicas()}.Addresses()
+}
+
 // Member returns the aggregator with the given index.
 func (c Cluster) Member(index int) (Member, bool) {
 	for _, member := range c.Aggregators {
@@ -84,7 +91,7 @@ func (c Cluster) check() error {
 		return fmt.Errorf("the window is %v: it must be a whole number of milliseconds from 10ms to 24h", window)
 	case lag < 0 || lag > 24*time.Hour || lag%time.Millisecond != 0:
 		return fmt.Errorf("the lag is %v: it must be a whole number of milliseconds from 0 to 24h", lag)
-	case len(c.Aggregators) == 0:
+	case len(c.Aggregators.Replicas()) == 0:
 		return errors.New("a cluster needs at least one aggregator")
 	}
 	listed := map[string]bool{}

@@ -25,6 +25,7 @@ type Options struct {
 	Collectors  []placement.Collector
 	Aggregators []string // HOST:PORT, or HOST:PORT@SITE
 
+	Mergers     []string       // like Aggregators
 	Voters      int            // default DefaultVoters
 	Window      time.Duration  // default 10 s
 	Lag         time.Duration  // default none
@@ -48,7 +49,7 @@ func (o Options) Sizing() (placement.Sizing, error) {
 }
 
 func (o Options) cluster() (Cluster, error) {
-	layout, err := NewLayout(o.Aggregators, o.Voters)
+	layout, err := NewLayout(o.Aggregators, o.Voters, o.Mergers...)
 	c := Cluster{
 		ID:          strings.ToLower(rand.Text()[:16]),
 		Schedule:    wire.Schedule{Window: cmp.Or(o.Window, defaultWindow), Lag: o.Lag},
@@ -136,7 +137,8 @@ func empty(dir string) error {
 // firstOwners returns where each seated collector will report. One that starts there needs
 // no second handshake, and its assignment is built by one aggregator and not by all.
 func (c Cluster) firstOwners(epoch *placement.Epoch) map[string]string {
-	ids, first := c.Aggregators.ids(), map[string]string{}
+	ids, _ := placement.Sharing(c.Aggregators.Replicas().ids(), c.Aggregators.Mergers().ids())
+	first := map[string]string{}
 	for i, committee := range epoch.Committees {
 		owner, _ := c.Member(int(placement.Owners(i, ids)[0]) - 1)
 		for _, id := range committee.Members {
@@ -158,6 +160,9 @@ func (o *Operator) found(epoch *placement.Epoch) error {
 	}
 	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, encoded, secret}}
 	for _, member := range o.Aggregators {
+		if member.Merger { // They come last.
+			founding = nil
+		}
 		if err := o.writeAggregator(member, founding...); err != nil {
 			return err
 		}

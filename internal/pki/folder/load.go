@@ -27,6 +27,8 @@ type Aggregator struct {
 	RenewedPath string
 	// MembersPath is where it keeps the latest list of aggregators, which outlives its data.
 	MembersPath string
+	// ReplicasPath is where a merger keeps the latest list of replicas.
+	ReplicasPath string
 	// TokenPath is the one-use token that lets an empty disk found the cluster.
 	// The file is absent once used, and from aggregators that were added later.
 	TokenPath string
@@ -48,6 +50,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 		RevokedPath:    filepath.Join(dir, "revoked.json"),
 		RenewedPath:    filepath.Join(dir, "renewed.json"),
 		MembersPath:    filepath.Join(dir, "members.json"),
+		ReplicasPath:   filepath.Join(dir, "replicas.json"),
 		TokenPath:      filepath.Join(dir, createTokenFile),
 		FirstEpochPath: filepath.Join(dir, firstEpochFile),
 	}
@@ -63,6 +66,12 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 func (a *Aggregator) Address() string {
 	self, _ := a.Member(a.Index)
 	return self.Address
+}
+
+// IsMerger reports whether this aggregator has no log.
+func (a *Aggregator) IsMerger() bool {
+	self, _ := a.Member(a.Index)
+	return self.Merger
 }
 
 // ListenAddress returns where to listen so that Address can be dialled. Debian

@@ -25,23 +25,23 @@ func SplitSite(text string) (address, site string, err error) {
 // Layout lists a cluster's aggregators.
 type Layout []Member
 
-// NewLayout reads a new cluster's aggregators. The sites take turns to give their first ones a vote.
-func NewLayout(aggregators []string, voters int) (layout Layout, _ error) {
+// NewLayout reads a new cluster's aggregators. The sites take turns to give their first ones a vote. The mergers come last.
+func NewLayout(aggregators []string, voters int, mergers ...string) (layout Layout, _ error) {
 	if voters < 0 || voters > len(aggregators) {
 		return nil, fmt.Errorf("the number of voters must be from 1 to %d, the number of aggregators", len(aggregators))
 	}
-	for index, text := range aggregators {
+	for index, text := range slices.Concat(aggregators, mergers) {
 		address, site, err := SplitSite(text)
 		if err != nil {
 			return nil, err
 		}
-		layout = append(layout, Member{Index: index, Address: address, Site: site})
+		layout = append(layout, Member{Index: index, Address: address, Site: site, Merger: index >= len(aggregators)})
 	}
 	if member, found := layout.unsited(); found {
 		return nil, fmt.Errorf("the aggregator %s has no site: give every aggregator one, as HOST:PORT@SITE, or none", member.Address)
 	}
 	sites := layout.Sites()
-	for _, id := range sites.Spread(layout.ids())[:cmp.Or(voters, min(DefaultVoters, len(layout)))] {
+	for _, id := range sites.Spread(layout.Replicas().ids())[:cmp.Or(voters, min(DefaultVoters, len(aggregators)))] {
 		layout[id-1].Voter = true
 	}
 	return layout, sites.Check()
@@ -72,6 +72,16 @@ func (l Layout) unsited() (Member, bool) {
 		return Member{}, false
 	}
 	return l[at], true
+}
+
+// Replicas returns those that have the log.
+func (l Layout) Replicas() Layout {
+	return slices.DeleteFunc(slices.Clone(l), func(m Member) bool { return m.Merger })
+}
+
+// Mergers returns those that do not.
+func (l Layout) Mergers() Layout {
+	return slices.DeleteFunc(slices.Clone(l), func(m Member) bool { return !m.Merger })
 }
 
 // Voters counts those that vote.

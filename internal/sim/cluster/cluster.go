@@ -31,6 +31,8 @@ type Config struct {
 	// addresses on loopback are chosen, 5 by default.
 	Options     folder.Options
 	Aggregators int
+	// Mergers is how many mergers follow those, also on loopback.
+	Mergers int
 	// Sites, if set, deals the aggregators to so many sites in turn.
 	Sites int
 	// Earlier says that Binary is an earlier release, which cannot read what this one's init writes. Its
@@ -98,8 +100,14 @@ func (c *Cluster) initialise() (err error) {
 		}
 	}
 	options.Aggregators = folder.SyntheticSites(options.Aggregators, c.config.Sites)
+	if c.config.Mergers > 0 {
+		if options.Mergers, err = FreeAddresses(c.config.Mergers); err != nil {
+			return err
+		}
+		options.Mergers = folder.SyntheticSites(options.Mergers, c.config.Sites)
+	}
 	if c.config.Pin {
-		if c.cpus, err = planCPUs(len(options.Aggregators), c.config.Cores); err != nil {
+		if c.cpus, err = planCPUs(len(options.Aggregators)+len(options.Mergers), c.config.Cores); err != nil {
 			return err
 		}
 	}
@@ -238,10 +246,16 @@ func (c *Cluster) Restart(index int) error {
 
 // Usage returns the CPU time of all the aggregators so far, dead runs
 // included, and the most memory that any one of them has held.
-func (c *Cluster) Usage() (usage child.Usage) {
+func (c *Cluster) Usage() child.Usage { return c.UsageOf(func(folder.Member) bool { return true }) }
+
+// UsageOf is Usage for some of them.
+func (c *Cluster) UsageOf(counts func(folder.Member) bool) (usage child.Usage) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, runs := range c.runs {
+	for index, runs := range c.runs {
+		if member, _ := c.Member(index); !counts(member) {
+			continue
+		}
 		for _, run := range runs {
 			usage = usage.Plus(run.Usage())
 		}

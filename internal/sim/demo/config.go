@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"syscall"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -25,9 +23,11 @@ type Config struct {
 	Binary, Dir                             string
 	Lines, Collectors, Aggregators, PerLine int
 	Sites, Voters                           int
-	Window                                  time.Duration
-	AggregatorCores                         int
-	Pin                                     bool
+	// Mergers is the fewest that have room for the fleet, if it is nil.
+	Mergers         *int
+	Window          time.Duration
+	AggregatorCores int
+	Pin             bool
 
 	// The fleet.
 	PerProcess, ReconnectEvery int
@@ -67,16 +67,16 @@ func (c Config) check() error {
 		return errors.New("a number of windows, cores or collectors cannot be negative")
 	case min(c.AddressChanges, c.NewLines) < 0 || max(c.AddressChanges, c.NewLines) > min(c.Lines, mostPuts):
 		return fmt.Errorf("the numbers of address changes and of new lines must be from 0 to %d", min(c.Lines, mostPuts))
+	case c.Mergers != nil && *c.Mergers < 0:
+		return errors.New("the number of mergers cannot be negative")
 	case c.Sites < 0 || c.Sites > c.Aggregators:
 		return fmt.Errorf("%d aggregators cannot stand at %d sites", c.Aggregators, c.Sites)
 	}
 	if err := c.checkKill(); err != nil {
 		return err
 	}
-	if _, err := c.Scenario.World(c.Lines); err != nil {
-		return err
-	}
-	return c.checkOpenFiles()
+	_, err := c.Scenario.World(c.Lines)
+	return err
 }
 
 // checkKill refuses a kill that would stop the cluster, since the demo would wait for its window for ever.
@@ -88,23 +88,10 @@ func (c Config) checkKill() error {
 		return fmt.Errorf("the number of voters must be from 1 to %d, the number of aggregators", c.Aggregators)
 	case c.Kill == KillSite && (c.Sites == 0 || voters <= 2*((voters+c.Sites-1)/c.Sites)):
 		return errors.New("a cluster survives the loss of a site only if each has under half of the voters: try --sites 3 --voters 9")
+	case c.Kill == KillMerger && c.Mergers != nil && *c.Mergers == 0:
+		return errors.New("there is no merger to kill")
 	case voters <= 2*lost:
 		return errors.New("a cluster needs 3 aggregators to survive the loss of one, and 5 to survive that of two, all of them voters")
-	}
-	return nil
-}
-
-// checkOpenFiles refuses a fleet that could never connect.
-func (c Config) checkOpenFiles() error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return err
-	}
-	const others = 100
-	busiest := max(c.Collectors/c.Aggregators, min(c.Collectors, c.PerProcess))
-	if need := min(wire.Owners, c.Aggregators)*busiest + others; uint64(need) > limit.Max {
-		return fmt.Errorf("a process would need about %d open files, and the limit is %d: raise it (ulimit -Hn), "+
-			"or use more --aggregators and a smaller --per-process", need, limit.Max)
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ type run struct {
 	cluster *cluster.Cluster
 	stage   *scenario.Stage
 	fleet   []*child.Process
+	// linking is how long the fleet took to be ready.
+	linking time.Duration
 
 	killedByHand atomic.Int32
 }
@@ -61,12 +63,20 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 func (r *run) create() (err error) {
 	key := placement.Key(sha256.Sum256(fmt.Append(nil, "demo ", r.Scenario.Seed)))
+	files, err := openFileLimit()
+	if err != nil {
+		return err
+	}
+	mergers, err := r.mergersFor(files)
+	if err != nil {
+		return err
+	}
 	inventory, collectors, err := placement.SyntheticRegions(r.Lines, r.Collectors, r.Scenario.Regions)
 	if err != nil {
 		return err
 	}
 	r.cluster, err = cluster.Create(cluster.Config{
-		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Sites: r.Sites, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
+		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Mergers: mergers, Sites: r.Sites, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
 		Options: folder.Options{
 			Inventory: inventory, Collectors: collectors,
 			Voters: r.Voters, Window: r.Window, PerLine: r.PerLine, Key: &key,
@@ -98,6 +108,9 @@ func (r *run) start(ctx context.Context) (err error) {
 	}
 	fmt.Fprintf(r.Progress, "Starting %d aggregators and %d collectors for %d lines, %d collectors a line. %d collectors lie (%s).\n",
 		len(r.cluster.Aggregators), r.Collectors, r.Lines, r.stage.Epoch.Rule.PerLine, r.stage.Lying.Count(), r.Scenario.Attack)
+	if mergers := len(r.cluster.Aggregators.Mergers()); mergers > 0 {
+		fmt.Fprintf(r.Progress, "The last %d aggregators are mergers.\n", mergers)
+	}
 	r.warnOfOverload()
 	if _, err := r.cluster.Ready(ctx); err != nil {
 		return err
@@ -106,9 +119,11 @@ func (r *run) start(ctx context.Context) (err error) {
 		Dir: r.cluster.Dir, Scenario: r.Scenario, Span: fleet.Span{End: r.Collectors},
 		ReconnectEvery: r.ReconnectEvery, Live: r.Live, LogDir: r.LogDir,
 	}
+	began := time.Now()
 	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, r.PerProcess); err != nil {
 		return err
 	}
+	r.linking = time.Since(began)
 	return r.announce()
 }
 

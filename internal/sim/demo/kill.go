@@ -24,6 +24,8 @@ const (
 	KillTwo Kill = "two"
 	// KillSite kills every aggregator at the leader's site. If the cluster can bear it, another voter then restarts while they are down.
 	KillSite Kill = "site"
+	// KillMerger kills any one merger.
+	KillMerger Kill = "merger"
 )
 
 // Failovers is the score of the windows in which aggregators were killed.
@@ -105,6 +107,9 @@ func (k *killer) victims(window int64, leader int) []int {
 	if k.kill == KillLeader {
 		return []int{leader}
 	}
+	if mergers := k.cluster.Aggregators.Mergers(); k.kill == KillMerger {
+		return []int{mergers[k.key.At(uint64(window)).Below(len(mergers))].Index}
+	}
 	if k.kill == KillSite {
 		var site []int
 		for _, member := range k.cluster.Aggregators {
@@ -114,7 +119,7 @@ func (k *killer) victims(window int64, leader int) []int {
 		}
 		return site
 	}
-	count, key := len(k.cluster.Aggregators), k.key.At(uint64(window))
+	count, key := len(k.cluster.Aggregators.Replicas()), k.key.At(uint64(window))
 	step := key.At(0).Below(count - 1)
 	follower := func(step int) int { return (leader + 1 + step%(count-1)) % count }
 	if k.kills%2 == 0 {

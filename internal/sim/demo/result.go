@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/child"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/watch"
@@ -26,24 +27,31 @@ type Result struct {
 	FleetCPU      float64 `json:"fleet_cpu_s_per_window"`
 	// AggregatorMemory is the most that any one aggregator held, its start included.
 	AggregatorMemory float64 `json:"aggregator_peak_mib"`
+	// MergerCPU and MergerMemory are the same for the mergers alone.
+	MergerCPU    float64 `json:"merger_cpu_s_per_window,omitempty"`
+	MergerMemory float64 `json:"merger_peak_mib,omitempty"`
+	// FleetReady is the seconds from the fleet's start until every collector had its links, and its test was warm.
+	FleetReady float64 `json:"fleet_ready_s"`
 
 	Lines       int               `json:"lines"`
 	Collectors  int               `json:"collectors"`
 	PerLine     int               `json:"per_line"`
 	Aggregators int               `json:"aggregators"`
+	Mergers     int               `json:"mergers,omitempty"`
 	WindowMS    int64             `json:"window_ms"`
 	Scenario    scenario.Scenario `json:"scenario"`
 }
 
 // A sample is the state of the counters at one moment.
 type sample struct {
-	at                 time.Time
-	aggregators, fleet child.Usage
-	term               uint64
+	at                          time.Time
+	aggregators, mergers, fleet child.Usage
+	term                        uint64
 }
 
 func (r *run) sample() sample {
 	s := sample{at: time.Now(), aggregators: r.cluster.Usage(), term: r.cluster.Term()}
+	s.mergers = r.cluster.UsageOf(func(m folder.Member) bool { return m.Merger })
 	for _, process := range r.fleet {
 		s.fleet = s.fleet.Plus(process.Usage())
 	}
@@ -59,7 +67,9 @@ func (r *run) result(scored watch.Result, failovers Failovers, before, after sam
 		Result: scored, Failovers: failovers, KilledByHand: int(r.killedByHand.Load()), Elections: after.term - min(before.term, after.term),
 		AggregatorCPU: perWindow(before.aggregators, after.aggregators), FleetCPU: perWindow(before.fleet, after.fleet),
 		AggregatorMemory: math.Round(float64(after.aggregators.PeakMemory) / (1 << 20)),
-		Lines:            r.Lines, Collectors: r.Collectors, PerLine: r.stage.Epoch.Rule.PerLine,
+		MergerCPU:        perWindow(before.mergers, after.mergers), MergerMemory: math.Round(float64(after.mergers.PeakMemory) / (1 << 20)),
+		FleetReady: r.linking.Round(100 * time.Millisecond).Seconds(), Mergers: len(r.cluster.Aggregators.Mergers()),
+		Lines: r.Lines, Collectors: r.Collectors, PerLine: r.stage.Epoch.Rule.PerLine,
 		Aggregators: len(r.cluster.Aggregators), WindowMS: schedule.Window.Milliseconds(), Scenario: r.Scenario,
 	}
 }
@@ -79,5 +89,8 @@ func (r *Result) Print(out io.Writer) {
 	if r.AggregatorMemory > 0 {
 		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d elections\n",
 			r.AggregatorCPU, r.AggregatorMemory, r.Elections)
+	}
+	if r.MergerMemory > 0 {
+		fmt.Fprintf(out, "Mergers       %.3f of those core-seconds, at most %.0f MiB each\n", r.MergerCPU, r.MergerMemory)
 	}
 }

@@ -26,7 +26,7 @@ function render(s) {
       figure("Chance of capture", percent(s.capture_probability), `if ${percent(s.compromised)} lie; ${count(s.quarantined)} quarantined`)),
     card("Aggregators", table(s.aggregators, {
       "No.": (a) => String(a.index),
-      "Address:main": (a) => [consoleOf(a), a.site && tag(a.site), a.index === s.leader && tag("leader"), !a.voter && tag("non-voter")],
+      "Address:main": (a) => [a.merger ? a.address : consoleOf(a), a.site && tag(a.site), a.index === s.leader && tag("leader"), !a.voter && tag(a.merger ? "merger" : "non-voter")],
       "State": health,
       "Safe to stop:wide": (a) => a.safe_to_stop ? "yes" : [tag("no", "warn"), quiet(a.unsafe_because ?? "")],
       "Last window:number:wide": (a) => a.reachable && String(a.last_window),

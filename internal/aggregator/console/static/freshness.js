@@ -64,7 +64,7 @@ function prospects(a) {
 }
 
 function others() {
-  const rest = (status?.aggregators.filter((a) => a.index !== status?.self) ?? []).sort((a, b) => prospects(b) - prospects(a));
+  const rest = (status?.aggregators.filter((a) => a.index !== status?.self && !a.merger) ?? []).sort((a, b) => prospects(b) - prospects(a));
   return rest.length > 0 && [" Try another: ", rest.map((a) => [consoleOf(a), " "])];
 }
 

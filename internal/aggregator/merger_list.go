@@ -1,0 +1,53 @@
+package aggregator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// listAggregators returns the command that gives a new or restored cluster its aggregators. The mergers are this folder's.
+// But a folder may be out of date, so a restore keeps the backup's mergers unless it has taken the folder's replicas.
+func (s *Server) listAggregators(head *state.Head) state.Command {
+	var mergers []state.Aggregator
+	for _, m := range s.Folder.Aggregators {
+		if id := uint64(m.Index) + 1; m.Merger && !s.isRemoved(id) {
+			mergers = append(mergers, state.NewMerger(id, m.Address))
+		}
+	}
+	if head.Restored && !slices.Equal(asMembers(s.members()), logMembers(s.Folder)) || len(mergers)+len(head.Mergers()) == 0 {
+		return &state.SetAggregators{Aggregators: s.members()}
+	}
+	return &state.SetMergers{Replicas: s.members(), Mergers: mergers, Turn: head.MemberTurn}
+}
+
+// changeMergers adds or removes a merger. It runs on the leader.
+func (s *Server) changeMergers(ctx context.Context, head *state.Head, change memberChange) error {
+	id := uint64(change.Step.Index) + 1
+	mergers := slices.DeleteFunc(head.Mergers(), func(a state.Aggregator) bool { return a.ID == id })
+	if change.Step.Action == "add" {
+		mergers = append(mergers, state.NewMerger(id, change.Step.Address))
+	}
+	_, err := s.commit(ctx, &state.SetMergers{Mergers: mergers, Turn: change.Turn})
+	return err
+}
+
+// judgeMergerStops says that a merger may not be stopped while it is the only one at work of some committee's owners.
+func judgeMergerStops(aggregators []client.AggregatorStatus, working map[int]bool, head *state.Head) {
+	if head.Current == nil {
+		return
+	}
+	for committee := range head.Current.Committees {
+		owners := head.Owners(committee)
+		left := slices.DeleteFunc(slices.Clone(owners[:min(len(owners), wire.Owners)]), func(id uint64) bool { return !working[int(id)-1] })
+		if len(left) != 1 || !head.IsMerger(left[0]) {
+			continue
+		}
+		if at := slices.IndexFunc(aggregators, func(a client.AggregatorStatus) bool { return a.Index == int(left[0])-1 }); at >= 0 {
+			aggregators[at].SafeToStop, aggregators[at].UnsafeBecause = false, "it is the only one at work of some committee's owners"
+		}
+	}
+}

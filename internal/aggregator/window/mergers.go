@@ -1,0 +1,107 @@
+package window
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Mergers exchange heartbeats with the replicas, which are few, and never with each other. So a merger learns
+// from the replicas' notes who leads, and which other mergers are silent.
+
+// relinking is how long a large fleet may take to return to a merger that has started.
+const relinking = 3 * wire.Cutoff
+
+// absence is the last heartbeat of a merger that a replica finds silent.
+type absence struct {
+	ID, Epoch uint64
+	At        time.Time
+	Decided   int64
+}
+
+// absences lists the mergers that are silent for the next set. It needs n.mu.
+func (n *Node) absences(head *state.Head, now time.Time) (absent []absence) {
+	for _, a := range head.Aggregators {
+		if last := n.peers[a.ID]; a.Merger && n.silent(last, head, head.Decided()+1, now) {
+			absent = append(absent, absence{a.ID, last.epoch, last.at, last.decided})
+		}
+	}
+	return absent
+}
+
+// hearsay returns the last heartbeat of another merger, and whether most of the replicas that are heard find it absent.
+// One replica's word would not do, since that may be the one which is cut off. It needs n.mu.
+func (n *Node) hearsay(head *state.Head, id uint64, now time.Time) (last heartbeat, absent bool) {
+	witnesses, missing := 0, 0
+	for from, peer := range n.peers {
+		if from == n.self || !peer.fresh(now) || peer.missed(head, head.Decided()+1, now) {
+			continue
+		}
+		witnesses++
+		if at := slices.IndexFunc(peer.absent, func(a absence) bool { return a.ID == id }); at >= 0 {
+			if missing++; !peer.absent[at].At.Before(last.at) {
+				last = heartbeat{at: peer.absent[at].At, epoch: peer.absent[at].Epoch, decided: peer.absent[at].Decided}
+			}
+		}
+	}
+	return last, 2*missing > witnesses
+}
+
+// fresh reports whether no heartbeat is overdue since this one, even at the idle rate.
+func (h heartbeat) fresh(now time.Time) bool { return now.Sub(h.at) <= 3*idleBeat/2 }
+
+// Claimant is a merger's Config.Leader: of the replicas that it hears, the one that says that it leads in the latest term.
+func (n *Node) Claimant() (id, term uint64) {
+	now := n.Clock.Now()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for from, peer := range n.peers {
+		if peer.leads > term && peer.fresh(now) {
+			id, term = from, peer.leads
+		}
+	}
+	return id, term
+}
+
+// Hears reports whether an aggregator's heartbeats are coming.
+func (n *Node) Hears(id uint64) bool {
+	now := n.Clock.Now()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.peers[id].fresh(now)
+}
+
+// Lags reports whether this node's state is so far behind the leader's that it will soon be CutOff.
+func (n *Node) Lags() bool {
+	leader, _ := n.Leader()
+	head, _ := n.Store.Watch()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return lags(head, note{Epoch: n.peers[leader].epoch, Decided: n.peers[leader].decided})
+}
+
+// orphaned reports whether a committee has doubts, and lacks reports that may have found no owner at some time.
+// Each of its owners is a merger that is silent, or that had not run for long enough to have its links again.
+func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
+	c := &t.committees[committee]
+	if len(c.doubts) == 0 || c.known|c.merged == c.counted {
+		return false
+	}
+	owners := t.head.Owners(committee)
+	return !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], func(id uint64) bool {
+		a := t.holders[id]
+		return !t.head.IsMerger(id) || !m.silent(id) && (a == nil || at.Sub(a.started) > relinking)
+	})
+}
+
+// hasOrphans reports whether the close found such a committee. For that one it was an outage, although the voters ran.
+func (t *tally) hasOrphans(m moment) bool {
+	for i := range t.committees {
+		if t.orphaned(i, m, m.closed) {
+			return true
+		}
+	}
+	return false
+}
