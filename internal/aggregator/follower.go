@@ -42,9 +42,9 @@ type follower struct {
 	// current is nil until a voter has briefed the merger. Its session may be over.
 	current atomic.Pointer[following]
 	// replicas and polls are replaced, never modified.
-	replicas atomic.Pointer[[]raftlog.Member]
-	polls    atomic.Pointer[map[int]*wire.Anchors]
-	storm    atomic.Bool
+	replicas       atomic.Pointer[[]raftlog.Member]
+	polls          atomic.Pointer[map[int]*wire.Anchors]
+	storm, stopped atomic.Bool
 	// calls has a place for each call that is out. Each takes a connection.
 	calls chan struct{}
 }
@@ -74,7 +74,7 @@ func newFollower(s *node) *follower {
 // Status implements source.
 func (f *follower) Status() raftlog.Status {
 	status := raftlog.Status{Phase: raftlog.PhaseCatchingUp, Members: *f.replicas.Load()}
-	if f.current.Load() != nil {
+	if f.current.Load() != nil && !f.stopped.Load() {
 		status.Serving, status.Phase = true, raftlog.PhaseServing
 		status.Leader, status.Term = f.node.windows.Claimant()
 	}
@@ -97,6 +97,7 @@ func (f *follower) Barrier(ctx context.Context) error {
 
 // run follows one voter after another, until ctx ends or the cluster has been restored.
 func (f *follower) run(ctx context.Context) error {
+	defer f.stopped.Store(true)
 	complaint := rate.Sometimes{Interval: complainEvery}
 	for voter := uint64(0); ; {
 		voter = f.after(voter)

@@ -140,14 +140,11 @@ func (in *Server) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 		return refusal
 	}
 	var body []byte
-	err := in.patiently(c, func(c caller) error {
-		frame, err := in.assignments.frame(c)
-		if err != nil {
-			return err
-		}
+	err := in.patiently(c, func(c caller) (err error) {
 		if busy := in.compute(r, time.Duration(c.mostLines())*assignedLineCost, func() {
-			var faulty [2][]string
-			if faulty, err = in.faulty(c); err == nil {
+			frame, frameErr := in.assignments.frame(c)
+			faulty, faultyErr := in.faulty(c)
+			if err = cmp.Or(frameErr, faultyErr); err == nil {
 				body, err = wire.AssignmentJSON(frame[wire.HeaderSize:], c.head.Final, faulty[0], faulty[1])
 			}
 		}); busy != nil {
