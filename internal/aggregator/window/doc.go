@@ -36,7 +36,7 @@
 //
 // # When an owner fails
 //
-// Until the set is committed, all aggregators exchange quick heartbeats.
+// Until the set is committed, all aggregators exchange quick heartbeats. Two mergers do not, and hear of each other from the rest.
 //
 //   - If an owner's connection closes, its collectors send to the next owner.
 //   - If its heartbeats stop for about 0.13 s, the next owner asks the collectors for their reports. This needs no
@@ -81,7 +81,7 @@
 // that is announced after its window's close.
 //
 // A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the live
-// ones follow. Such a window is missed, and so is one whose cutoff an outage cut short.
+// ones follow. Such a window is missed, and so is one whose cutoff an outage cut short, or that found all the mergers of a committee down.
 //
 // Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:

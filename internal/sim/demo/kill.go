@@ -79,10 +79,11 @@ func (k *killer) run(ctx context.Context, first int64, windows int) error {
 			commit = latency
 		}
 		leader, amiss := k.cluster.Leader(ctx)
-		if amiss != nil || time.Now().After(schedule.Close(window)) {
+		if amiss != nil {
 			window++
 			continue
 		}
+		window = max(window, schedule.LastClosed(time.Now())+1) // On a busy machine, asking takes longer than a window.
 		delay := time.Duration(k.key.At(uint64(window)).Uniform() * float64(commit))
 		if err := k.strike(ctx, window, delay, k.victims(window, leader)); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/sim/child"
@@ -20,6 +21,10 @@ type Launcher interface {
 	Launch(name string, cmd *exec.Cmd) (*child.Process, error)
 }
 
+// startingAtOnce is how many collectors one machine starts together. Real ones each bring a processor
+// for their handshakes. Simulated ones would take the aggregators' too.
+func startingAtOnce() int { return max(12_000, 750*runtime.NumCPU()) }
+
 // Spawn hosts the collectors in as few `quorvet fleet` processes as hold at
 // most perProcess each, and returns them once all are ready. If one exits, the
 // caller's ctx must end.
@@ -29,7 +34,18 @@ func Spawn(ctx context.Context, launcher Launcher, config Config, perProcess int
 	}
 	processes := make([]*child.Process, (config.Span.Len()+perProcess-1)/perProcess)
 	ready := make(chan struct{}, len(processes))
-	for i := range processes {
+	atOnce := max(1, startingAtOnce()/perProcess)
+	for i := range len(processes) + atOnce {
+		if i >= atOnce {
+			select {
+			case <-ready:
+			case <-ctx.Done():
+				return nil, fmt.Errorf("the fleet is not connected: %w", context.Cause(ctx))
+			}
+		}
+		if i >= len(processes) {
+			continue
+		}
 		part := config
 		part.Span = config.Span.Part(i, len(processes))
 		cmd := launcher.Command(part.args()...)
@@ -37,13 +53,6 @@ func Spawn(ctx context.Context, launcher Launcher, config Config, perProcess int
 		var err error
 		if processes[i], err = launcher.Launch(fmt.Sprint("fleet-", part.Span.First), cmd); err != nil {
 			return nil, err
-		}
-	}
-	for range processes {
-		select {
-		case <-ready:
-		case <-ctx.Done():
-			return nil, fmt.Errorf("the fleet is not connected: %w", context.Cause(ctx))
 		}
 	}
 	return processes, nil
