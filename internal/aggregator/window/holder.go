@@ -49,8 +49,9 @@ type holder struct {
 
 // holding is a holder's knowledge of one committee. Each mask has a bit for each seat.
 type holding struct {
-	owners  []uint64
-	counted uint64
+	// before are those of its owners that it prefers to this aggregator.
+	owners, before []uint64
+	counted        uint64
 	// expected says that its reports are due here, at its first owner or at one that asked for them ahead.
 	expected bool
 	// told are the seats that the leader knows to be here, and merged those of the best view that it is known to have.
@@ -94,7 +95,7 @@ func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual f
 	h := &holder{self: self, usual: usual, activeEpoch: active, committees: make([]holding, len(active.Committees))}
 	for i := range h.committees {
 		owners := head.Owners(i)
-		h.committees[i] = holding{owners: owners, counted: countedSeats(head, active, i), expected: len(owners) > 0 && owners[0] == self}
+		h.committees[i] = holding{owners: owners, before: ownersBefore(self, owners), counted: countedSeats(head, active, i), expected: len(owners) > 0 && owners[0] == self}
 	}
 	return h
 }
@@ -182,7 +183,7 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 	for i := range h.committees {
 		c := &h.committees[i]
 		seats := held[i] & c.counted
-		if canStandIn && standsIn(h.self, c.owners, m.silent) {
+		if canStandIn && standsIn(c.before, m.silent) {
 			c.toAsk = c.counted
 		}
 		add(&todo.ask, i, c.toAsk&^c.asked&^seats)

@@ -307,7 +307,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		if announced[epoch].After(closed) {
 			resumed = later(resumed, announced[epoch])
 		}
-		silent := map[uint64]bool{}
+		var silent []uint64
 		var lostAt time.Time
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -316,14 +316,16 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			if suspect && merger && a.Merger {
 				last, suspect = n.hearsay(head, a.ID, now)
 			}
-			silent[a.ID] = suspect && n.silent(last, head, window, now)
-			if silent[a.ID] && !last.lacks(epoch) {
+			if !suspect || !n.silent(last, head, window, now) {
+				continue
+			}
+			if silent = append(silent, a.ID); !last.lacks(epoch) {
 				lostAt = later(lostAt, last.at)
 			}
 		}
 		return moment{
 			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt,
-			decided: decided, silent: func(id uint64) bool { return silent[id] },
+			decided: decided, silent: func(id uint64) bool { return slices.Contains(silent, id) },
 		}
 	}
 }

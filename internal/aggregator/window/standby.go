@@ -48,7 +48,7 @@ func (all *holders) askAhead(head *state.Head, at func(window int64) moment) tim
 	var collectors []uint32
 	s.asked, s.committees = keyOf(head, window), nil
 	for i, committee := range head.EpochFor(window).Committees {
-		if len(committee.Lines) > 0 && standsIn(all.self, head.Owners(i), func(id uint64) bool { return !s.silentAt[id].IsZero() }) {
+		if len(committee.Lines) > 0 && standsIn(ownersBefore(all.self, head.Owners(i)), func(id uint64) bool { return !s.silentAt[id].IsZero() }) {
 			collectors, s.committees = append(collectors, committee.Members...), append(s.committees, i)
 		}
 	}
@@ -56,8 +56,11 @@ func (all *holders) askAhead(head *state.Head, at func(window int64) moment) tim
 	return time.Hour
 }
 
-// standsIn reports whether a committee has owners before self, and all of them are silent.
-func standsIn(self uint64, owners []uint64, silent func(id uint64) bool) bool {
-	rank := slices.Index(owners, self)
-	return rank > 0 && !slices.ContainsFunc(owners[:rank], func(id uint64) bool { return !silent(id) })
+func ownersBefore(self uint64, owners []uint64) []uint64 {
+	return owners[:max(0, slices.Index(owners, self))]
+}
+
+// standsIn reports whether a committee has owners before this one, and all of them are silent.
+func standsIn(before []uint64, silent func(id uint64) bool) bool {
+	return len(before) > 0 && !slices.ContainsFunc(before, func(id uint64) bool { return !silent(id) })
 }
