@@ -15,6 +15,8 @@ type fleetCommand struct {
 	Part  string     `xor:"which" placeholder:"I/N" help:"Host part I of N, counted from 0. A part is whole hosts, with few of any one committee (default: all collectors)."`
 	Range fleet.Span `xor:"which" placeholder:"FIRST:END" help:"Host these collectors, counted host by host."`
 
+	ByCommittee bool `help:"Count the collectors committee by committee instead. That takes far less memory, but a process that stalls silences whole committees."`
+
 	Fleet    fleetFlags        `embed:""`
 	Scenario scenario.Scenario `embed:"" group:"Scenario"`
 }
@@ -29,7 +31,7 @@ Examples:
 }
 
 func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live, LogDir: c.Fleet.LogSent}
+	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ByCommittee: c.ByCommittee, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live, LogDir: c.Fleet.LogSent}
 	if config.Span.Len() == 0 {
 		stage, err := c.Scenario.Load(c.Dir, true)
 		if err != nil {

@@ -30,6 +30,9 @@ var (
 	allowed = headroom{255 << 20, 120}
 )
 
+// mostGarbage bounds any headroom. With tens of millions of lines, more would save next to no collections.
+const mostGarbage = 512 << 20
+
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
 const rushLinks = 200
 
@@ -94,9 +97,9 @@ func (s *node) allowGarbage(busy bool) {
 	read := func(i int) int { return int(heap[i].Value.Uint64()) }
 	lines, live, overhead := head.Current.Rule.Lines, read(0), read(1)-read(2)-read(3)-read(4)
 	if s.Folder.IsMerger() {
-		lines = min(lines, lines*wire.Copies/head.OwnerCount())
+		lines /= head.OwnerCount()
 	}
-	debug.SetGCPercent(1 + 100*room.bytes(lines)/max(1<<24, live))
+	debug.SetGCPercent(1 + 100*min(room.bytes(lines), mostGarbage)/max(1<<24, live))
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
 	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))
 }

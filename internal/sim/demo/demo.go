@@ -27,6 +27,9 @@ import (
 // startLimit bounds the start of the cluster and the fleet, at any size.
 const startLimit = 10 * time.Minute
 
+// mostNames is how many lines' names the fleet may hold, before a committee's members must share theirs. They take 10 GiB.
+const mostNames = 100_000_000
+
 type run struct {
 	Config
 	cluster *cluster.Cluster
@@ -117,6 +120,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	}
 	hosted := fleet.Config{
 		Dir: r.cluster.Dir, Scenario: r.Scenario, Span: fleet.Span{End: r.Collectors},
+		ByCommittee:    r.Lines*r.stage.Epoch.Rule.PerLine > mostNames,
 		ReconnectEvery: r.ReconnectEvery, Live: r.Live, LogDir: r.LogDir,
 	}
 	began := time.Now()

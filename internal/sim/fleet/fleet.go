@@ -31,6 +31,8 @@ type Config struct {
 	Dir      string
 	Scenario scenario.Scenario
 	Span     Span
+	// ByCommittee counts the span committee by committee. Members in one process share their list of lines.
+	ByCommittee bool
 	// ReconnectEvery, if set, drops every connection at once in each Nth window.
 	ReconnectEvery int
 	// Live feeds real collectors their samples as they are measured, and not a window's at once, ahead of time.
@@ -110,7 +112,7 @@ func load(config Config, logger *slog.Logger) (*fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	ids, err := config.Span.of(stage.Epoch)
+	ids, err := config.Span.of(stage.Epoch, config.ByCommittee)
 	if err != nil {
 		return nil, err
 	}

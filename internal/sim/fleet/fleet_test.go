@@ -25,7 +25,7 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		ids, err := span.of(epoch)
+		ids, err := span.of(epoch, false)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -39,7 +39,7 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 			t.Errorf("part %q was taken", text)
 		}
 	}
-	if _, err := (Span{40, 48}).of(epoch); err == nil {
+	if _, err := (Span{40, 48}).of(epoch, false); err == nil {
 		t.Error("a range past the last collector was taken")
 	}
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -30,11 +31,19 @@ func (s Span) Part(index, parts int) Span {
 }
 
 // of returns the ids of the span's collectors.
-func (s Span) of(epoch *placement.Epoch) ([]uint32, error) {
+func (s Span) of(epoch *placement.Epoch, byCommittee bool) ([]uint32, error) {
 	if s.Len() < 1 || s.End > len(epoch.Collectors) {
 		return nil, fmt.Errorf("the range %v is not within the cluster's %d collectors", s, len(epoch.Collectors))
 	}
-	return scenario.ByHost(epoch)[s.First:s.End], nil
+	ids := scenario.ByHost(epoch)
+	if byCommittee {
+		slices.SortStableFunc(ids, func(a, b uint32) int {
+			c, _, _ := epoch.Seat(a)
+			d, _, _ := epoch.Seat(b)
+			return c - d
+		})
+	}
+	return ids[s.First:s.End], nil
 }
 
 // ParsePart returns part "I/N" of an epoch's collectors, or all of them for "". No host is in two parts.
