@@ -77,18 +77,10 @@ func (s *Store) SetAnswersPulls(collector uint32, answers bool) {
 // Behind returns the seats whose collectors are alive, and have yet to get as far as a window.
 // They send their oldest reports first, and may not go on until earlier lists are final.
 func (s *Store) Behind(key Key, active *state.ActiveEpoch) (behind []Pick) {
-	heard := s.Heard(active)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for c, committee := range active.Committees {
-		pick := Pick{Committee: c}
-		for seat, collector := range committee.Members {
-			if a := s.account(collector); !a.answersPulls && s.finals[0] < a.newest && a.newest < key.Window {
-				pick.Seats |= 1 << seat
-			}
-		}
-		if pick.Seats &= heard[c]; pick.Seats != 0 {
-			behind = append(behind, pick)
+	lags := func(a *account) bool { return !a.answersPulls && s.finals[0] < a.newest && a.newest < key.Window }
+	for committee, seats := range s.heardWhere(active, lags) {
+		if seats != 0 {
+			behind = append(behind, Pick{committee, seats})
 		}
 	}
 	return behind

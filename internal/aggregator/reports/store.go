@@ -34,6 +34,8 @@ type Store struct {
 	windows map[Key]*window
 	// collectors is indexed by collector id, and grows as needed.
 	collectors []account
+	// callers are those that have ever been heard here. In a large cluster they are few of the fleet.
+	callers []uint32
 	// epochs are those that have been current, back to the last that may still take reports.
 	epochs []*state.ActiveEpoch
 	// backlog is the bytes that count against backlogBytes.

@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -32,6 +33,11 @@ type holder struct {
 	activeEpoch *state.ActiveEpoch
 	phase       holderPhase
 	committees  []holding
+	// concerned lists, in order, the committees that are expected, wanted, stood in for, or have reports here.
+	// In a large cluster they are few, and a step visits no others.
+	concerned []int
+	// firstOwners has the committees of each other aggregator.
+	firstOwners map[uint64][]int
 	arrivals    Arrivals
 	// start is when the reports were due, as of the last step, and seats how many could come here.
 	start time.Time
@@ -92,18 +98,42 @@ type chores struct {
 }
 
 func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
-	h := &holder{self: self, usual: usual, activeEpoch: active, committees: make([]holding, len(active.Committees))}
+	h := &holder{self: self, usual: usual, activeEpoch: active, committees: make([]holding, len(active.Committees)), firstOwners: map[uint64][]int{}}
 	for i := range h.committees {
 		owners := head.Owners(i)
 		h.committees[i] = holding{owners: owners, before: ownersBefore(self, owners), counted: countedSeats(head, active, i), expected: len(owners) > 0 && owners[0] == self}
+		if h.committees[i].expected {
+			h.concern(i)
+		} else if len(owners) > 0 {
+			h.firstOwners[owners[0]] = append(h.firstOwners[owners[0]], i)
+		}
 	}
 	return h
+}
+
+func (h *holder) concern(committee int) {
+	if at, found := slices.BinarySearch(h.concerned, committee); !found {
+		h.concerned = slices.Insert(h.concerned, at, committee)
+	}
+}
+
+// standIn has the collectors asked whose earlier owners are all silent.
+func (h *holder) standIn(m moment) {
+	for owner, committees := range h.firstOwners {
+		for i := 0; i < len(committees) && m.silent(owner); i++ {
+			if c := &h.committees[committees[i]]; standsIn(c.before, m.silent) {
+				c.toAsk = c.counted
+				h.concern(committees[i])
+			}
+		}
+	}
 }
 
 // expect notes that some committees were asked for their reports before the close.
 func (h *holder) expect(committees []int) {
 	for _, i := range committees {
 		h.committees[i].expected = true
+		h.concern(i)
 	}
 }
 
@@ -134,6 +164,7 @@ func (h *holder) take(r *request, now time.Time) {
 		c := &h.committees[w.Committee]
 		c.wanted, c.counted, c.told, c.merged, c.fetch, c.fetched = true, w.Counted, 0, w.Merged, w.Fetch, 0
 		c.toAsk |= w.Ask
+		h.concern(w.Committee)
 	}
 }
 
@@ -153,7 +184,7 @@ func (h *holder) repliesAreIn(m moment) bool {
 // Copies count once their collectors would be asked, or another of the committee reports here: its first owner may lack that one.
 func (h *holder) reveal(held, copies []uint64) []uint64 {
 	for i := range h.committees {
-		if c := &h.committees[i]; !c.wanted && c.toAsk == 0 && held[i] == copies[i] {
+		if c := &h.committees[i]; held[i] != 0 && held[i] == copies[i] && !c.wanted && c.toAsk == 0 {
 			held[i] = 0
 		}
 	}
@@ -174,18 +205,17 @@ func (h *holder) step(m moment, held []uint64) (todo chores) {
 		todo.changed, h.toldDeserted = true, deserted
 	}
 	// A holder in mid-rush is slow to hear its peers, and must not add to its own load. An answer takes a round trip, though.
-	canStandIn := h.phase != setDecided && (h.phase != collecting || h.seats > 0 && 20*h.arrivals.total() >= 17*h.expected())
+	if h.phase != setDecided && (h.phase != collecting || h.seats > 0 && 20*h.arrivals.total() >= 17*h.expected()) {
+		h.standIn(m)
+	}
 	add := func(picks *[]reports.Pick, committee int, seats uint64) {
 		if seats != 0 {
 			*picks = append(*picks, reports.Pick{Committee: committee, Seats: seats})
 		}
 	}
-	for i := range h.committees {
+	for _, i := range h.concerned {
 		c := &h.committees[i]
 		seats := held[i] & c.counted
-		if canStandIn && standsIn(c.before, m.silent) {
-			c.toAsk = c.counted
-		}
 		add(&todo.ask, i, c.toAsk&^c.asked&^seats)
 		add(&todo.fetch, i, c.fetch&seats&^c.fetched)
 		c.asked, c.fetched = c.asked|c.toAsk, c.fetch&seats
@@ -214,8 +244,13 @@ func (h *holder) advance(m moment, held []uint64) {
 		h.phase = collecting
 	}
 	h.start = m.start
+	for i, seats := range held {
+		if seats != 0 {
+			h.concern(i)
+		}
+	}
 	var replies int
-	for i := range h.committees {
+	for _, i := range h.concerned {
 		c := &h.committees[i]
 		seats := held[i] & c.counted
 		if c.majorityAt.IsZero() && majority(seats, c.counted) {
@@ -259,7 +294,7 @@ func (h *holder) turnout(held []uint64) float64 {
 
 // received counts the reports and the seats of the committees that report here.
 func (h *holder) received(held []uint64) (got, all int) {
-	for i := range h.committees {
+	for _, i := range h.concerned {
 		if c := &h.committees[i]; !c.majorityAt.IsZero() || c.expected {
 			got, all = got+count(held[i]&c.counted), all+count(c.counted)
 		}
