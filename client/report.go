@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -121,7 +122,7 @@ func (c *Client) Report(ctx context.Context, q ReportQuery) iter.Seq2[ReportRow,
 }
 
 func (q ReportQuery) read(body io.Reader, yield func(ReportRow, error) bool) error {
-	rows := csv.NewReader(body)
+	rows := csv.NewReader(bufio.NewReaderSize(body, 64<<10))
 	rows.FieldsPerRecord, rows.ReuseRecord = len(q.Columns()), true
 	if _, err := rows.Read(); err != nil { // The header.
 		return err

@@ -30,6 +30,18 @@ That is 52 million spells, and takes 300 MB. It also has 1,000 moves a day and 3
 
 I had guessed 2 s for the first. Each spell missed the cache three times in a row: for its line, its place and that place's silences.
 
+`go run ./lab/history -windows 259200 -alerts 200 -outage 1m` has as many spells, on five real aggregators of 2 cores, and times the command line.
+No collector runs, so each live window has every line undecided. In two runs, the machine had two to three times as much work as cores.
+
+| report | time |
+| --- | --- |
+| By region, before the old windows are condensed | 37 s |
+| By region | 4.5 and 6.6 s |
+| By line, all 2,000,000 rows as CSV | 14.5 to 23.8 s |
+
+So the last missed its target there, and I have not found why. `BenchmarkSendingAReportOfTwoMillionLines` sends and reads that many rows in 2 s.
+The client asks up to three aggregators when the first is slow, and each then counts.
+
 A report has no pages, since each would count the period again or need a cache of all its rows. CSV is one stream, and JSON has the first rows.
 
 ## Tests

@@ -35,3 +35,14 @@ func TestAReportIsTheSameOnEveryReplicaAndItsNamesStayText(t *testing.T) {
 		reader.get(http.StatusBadRequest, "/v1/report?"+query)
 	}
 }
+
+func BenchmarkSendingAReportOfTwoMillionLines(b *testing.B) {
+	c := apitest.New(b, apitest.Options{Inventory: placement.SyntheticInventory(2_000_000), Replicas: 1})
+	c.Decide(nil, nil)
+	reader := c.Client(identity.Reader)
+	for b.Loop() {
+		for _, err := range reader.Report(b.Context(), client.ReportQuery{By: "line"}) {
+			must.Do(err)
+		}
+	}
+}

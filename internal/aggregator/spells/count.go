@@ -155,6 +155,9 @@ func (t *tally) report(q Query) *Report {
 
 func (t *tally) lineRows(only string) *Report {
 	r := &Report{name: func(id uint32) incident.Place { return t.name(t.lines[id].place, t.names.Name(id)) }}
+	if only == "" {
+		r.rows = make([]row, 0, len(t.byLine))
+	}
 	for id, times := range t.byLine {
 		if times != (Times{}) && (only == "" || only == t.names.Name(uint32(id))) {
 			r.rows = append(r.rows, row{times, uint32(id)})
