@@ -45,7 +45,7 @@ const (
 	blindBudget, quietBudget = 0.1, 0.25
 )
 
-// randomLoss is only for runs with $QUORVET_SEED, since about one in nine then fails: see TestKnownIssueALuckyRunOfAnswersPassesALossyLine.
+// randomLoss is only for runs with $QUORVET_SEED, since chance then decides how soon a lossy line is found.
 var randomLoss = seedOr(0) != 0
 
 type fieldLine struct {

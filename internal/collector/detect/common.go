@@ -45,6 +45,7 @@ const (
 // windows, so the order in which they are tested does not matter.
 type common struct {
 	habits [checks]habits
+	hints  hints
 	kinds  kinds
 
 	latest  int64   // the time of their last sample
@@ -90,6 +91,7 @@ func (m *metric) advance() {
 		}
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
 		c.kinds.add(&s.Reader)
+		c.hints.add(s)
 		if uses.add(s); b.keptAlive() { // Its swings are no noise of the steady lines.
 			continue
 		}

@@ -123,6 +123,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 			}
 		}
 	}
+	paused := told <= suspectAt && s.mayHavePaused(m, !s.Departed)
 	s.Inherited = s.Inherited && p <= suspectAt
 	s.Alerts *= 1 - 1.0/restlessMemory
 	if told, doubtful = t.follow(p, told, elapsed); read && (told < p || b.Last == 0 && t.level > 0 && told <= alertAt && s.Reader.Counter && !m.errors()) {
@@ -137,7 +138,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		shifted := jumped && warm && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
-	if s.habitual(m) {
+	if s.habitual(m) || paused {
 		return 0, s.Departed || doubtful
 	}
 	return told * oneIf(warm), doubtful

@@ -13,7 +13,7 @@
 //   - counter.go turns a counter's totals into rates, over the spans of span.go, which allow for stale polls.
 //   - limit.go compares it with its limit, and departure.go with its baseline.
 //   - count.go weighs the samples outside a bound against the stated law. common.go
-//     loosens that law where healthy lines are noisier, and never tightens it.
+//     loosens that law where healthy lines are noisier, and never tightens it. bursts.go says what waits until that is known.
 //     paced.go takes the law of the collector's own probes from the prober. lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.

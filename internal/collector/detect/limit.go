@@ -26,14 +26,6 @@ const (
 	// Past grossLoss, its size counts too. That is the default tolerance of a loss ratio.
 	grossLoss = 0.4
 
-	// Whether healthy lines lose probes in bursts is known after firstWindows, or from firstProbes on all the lines.
-	firstWindows = 6
-	firstProbes  = 20_000
-	// Meanwhile a burst of outageRun probes is an outage, and teaches nothing.
-	outageRun = 15
-	// Under fewestLines, waiting so long would teach nothing.
-	fewestLines = 100
-
 	// noLight is the least power that an optical module can report, in dBm.
 	noLight = -40
 )
@@ -93,6 +85,8 @@ func (s *series) testLimit(m *metric, before float64, values []float64, baseline
 func (s *series) countPolls(m *metric, badness []float64, total float64, t trains) float64 {
 	c := &s.Counts[limit]
 	bursts := c.History.Fresh.Past[1]
+	s.noteHint(badness)
+	c.Lull.Outage = c.Lull.Outage && float32(c.Clean)*s.Reader.Interval <= float32(flapWithin)
 	p := c.testTrains(badness, total, t.follows, func(inTrain bool) law {
 		if inTrain {
 			return m.law(limit, m.allowed(), t.shortest)
@@ -101,6 +95,8 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 	})
 	if p <= alertAt {
 		c.Lull.alert()
+	} else if p > suspectAt {
+		s.calmAt = s.Reader.LastTime
 	}
 	if c.History.Fresh.Past[1] > bursts {
 		s.BurstEnd = s.Reader.LastTime - int64(c.Clean)*int64(s.Reader.Interval)
@@ -144,16 +140,4 @@ func (s *series) weighLoss(lost, before float64) float64 {
 		return lost
 	}
 	return min(max(lost, 2*lost/heavyLoss-1, float64(s.Reader.Interval)/float64(slowPoll)), 1)
-}
-
-// tooEarly reports whether lost probes may be a harmless burst that a new collector has not yet learnt of.
-func (s *series) tooEarly(m *metric) bool {
-	return m.role != noRole && m.role != linkState && m.config.Burst == 0 && s.Reader.Interval < float32(slowPoll) &&
-		len(m.series) >= fewestLines && m.habits[limit].samples < firstProbes && s.Counts[limit].History.Windows < firstWindows
-}
-
-// excusedUnsurely reports whether the present burst would alert, but for usual bursts that may have been learnt from faulty lines.
-func (s *series) excusedUnsurely(m *metric) bool {
-	run := s.Counts[limit].Run
-	return run > 0 && m.habits[limit].unsure && math.Pow(m.allowed()+math.Exp(-float64(s.Reader.Interval)/float64(m.burst())), float64(run)) <= alertAt
 }

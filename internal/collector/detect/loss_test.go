@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // newProbes is a bench of lines that are pinged once a second.
@@ -69,8 +67,8 @@ func TestLossyLinesDeafenNoOther(t *testing.T) {
 func TestEachOutageOfAFlappingLineAlertsAndEnds(t *testing.T) {
 	b := newProbes(t, 5)
 	b.quiet(1, constant(1))
-	// From the third outage of a series, the line is blind between them.
-	for _, up := range []struct{ blind, healthy int }{{0, 1}, {0, 2}, {3, 0}, {10, 0}, {31, 69}, {0, 1}, {0, 31}} {
+	// From the second outage of a series, the line is blind between them.
+	for _, up := range []struct{ blind, healthy int }{{0, 1}, {1, 1}, {3, 0}, {10, 0}, {31, 69}, {0, 1}, {1, 30}} {
 		b.alerting(1, with(constant(0), constant(1)))
 		b.blind(up.blind, constant(1))
 		b.sighted(up.healthy, constant(1))
@@ -257,6 +255,7 @@ func TestAChanceLossAfterARepairDoesNotProlongTheAlert(t *testing.T) {
 	b.alertsOf(3, constant(1))
 	stray := 10 * b.window
 	b.alertsOf(2, func(_, second int) float64 { return oneIf(second != stray) })
+	b.quiet(7, constant(1))
 	b.sighted(20, constant(1))
 }
 
@@ -302,6 +301,7 @@ func TestStrayLossesAfterARepairDoNotBringTheAlertBack(t *testing.T) {
 	repair := 10 * b.window
 	strays := with(func(_, second int) float64 { return oneIf(!slices.Contains([]int{30, 130, 380, 900}, second-repair)) }, constant(1))
 	b.alertsOf(6, strays)
+	b.quiet(6, strays)
 	b.sighted(100, strays)
 }
 
@@ -362,28 +362,75 @@ func TestSteadyLossAlertsAtAnyPaceOfPolls(t *testing.T) {
 	}
 }
 
-// It has too few lines to learn from within the time for which a dead line may wait.
-func TestKnownIssueASmallNewCollectorTakesABurstOfLossForAFault(t *testing.T) {
-	alerts := alertsOnCommonBursts(t, 50, Config{})
-	if stated := alertsOnCommonBursts(t, 50, Config{Others: MetricConfig{Burst: 4 * time.Second}}); alerts > 100 || stated > 0 {
-		t.Errorf("%d of 100,000 verdicts alert, and %d if the bursts' length is stated", alerts, stated)
+func TestASmallNewCollectorTakesNoBurstForAFaultOnceTwoLinesHaveHadShortOnes(t *testing.T) {
+	if early, late := alertsOnCommonBursts(t, 50, Config{}); early > 5 || late > 0 {
+		t.Errorf("of 100,000 verdicts, %d alert before that and %d after", early, late)
 	}
-	knownbug.Shows(t, alerts > 0, "%d of 100,000 verdicts alert on bursts that all the lines have", alerts)
+	if early, late := alertsOnCommonBursts(t, 50, Config{Others: MetricConfig{Burst: 4 * time.Second}}); early+late > 0 {
+		t.Errorf("%d alert though the bursts' length is stated", early+late)
+	}
+}
+
+func TestOnlyTwoLinesSeparateBurstsMakeADeadLineWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		from           [3]int // the second at which each line's burst begins, or 0
+		length, waited int
+	}{
+		"two bursts":  {[3]int{0, 400, 450}, 4, 6},
+		"one burst":   {[3]int{0, 400, 0}, 4, 0},
+		"one outage":  {[3]int{0, 400, 401}, 4, 0},
+		"two outages": {[3]int{0, 400, 450}, 9, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, dead := newProbes(t, 3), with(constant(0), constant(1))
+			b.alertsOf(50, func(line, second int) float64 {
+				return oneIf(c.from[line] == 0 || second < c.from[line] || second >= c.from[line]+c.length)
+			})
+			b.blind(c.waited, dead)
+			b.alerting(5, dead)
+		})
+	}
+}
+
+// A line that has died gives the same samples, and so few other lines would need minutes to show that bursts are usual.
+func TestLimitTheFirstLongBurstOfAFewLinesAlerts(t *testing.T) {
+	b := newProbes(t, 2)
+	b.sighted(3, constant(1))
+	b.alerting(1, with(constant(0), constant(1)))
+	b.sighted(3, constant(1))
 }
 
 // alertsOnCommonBursts counts the alerts of 20 new collectors, whose lines all lose probes in bursts of 4 s.
-func alertsOnCommonBursts(t *testing.T, lines int, config Config) (alerts int) {
+// One is late if two lines had each lost 3 to 6 in a row by 20 s before its window.
+func alertsOnCommonBursts(t *testing.T, lines int, config Config) (early, late int) {
 	for seed := range uint64(20) {
 		b := newBench(t, lines, config)
 		b.metric, b.random = probeSuccess, rand.New(rand.NewPCG(seed, 7))
-		bursty := b.gilbert(0.002, 0.75)
-		for range 100 {
-			for _, p := range b.next(bursty) {
-				alerts += int(oneIf(p <= 1e-9))
+		bursty, runs, shown, known := b.gilbert(0.002, 0.75), make([]int, lines), map[int]bool{}, math.MaxInt
+		watched := func(line, second int) float64 {
+			if bursty(line, second) == 0 {
+				runs[line]++
+				return 0
+			}
+			if runs[line] >= 3 && runs[line] <= 6 {
+				shown[line] = true
+			}
+			if runs[line] = 0; len(shown) >= 2 {
+				known = min(known, second+20)
+			}
+			return 1
+		}
+		for window := range 100 {
+			for _, p := range b.next(watched) {
+				if p <= 1e-9 && 10*window >= known {
+					late++
+				} else if p <= 1e-9 {
+					early++
+				}
 			}
 		}
 	}
-	return alerts
+	return early, late
 }
 
 // healthyAfterEarlyLoss returns the most windows for which a dead line reads as healthy, after a twentieth of a new collector's lines lost 30%.

@@ -1,15 +1,21 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// A line that has alerted on partial loss is healthy again once a lull has repairedEvidence against its fault.
-	repairedEvidence = 10
+	// A line that has alerted on partial loss is healthy again once a lull has sureEvidence against its fault: odds of a billion.
+	// If the pauses are so long that this would take over sureWithin samples, it needs less, down to repairedEvidence.
+	sureEvidence, sureWithin, repairedEvidence = 21, 150, 10
 	// Where healthy lines are so noisy that this may never come, the doubt ends mostPauses after the last alert.
 	// A fault that has had few pauses gets only doubtByPause for each.
 	mostPauses, doubtByPause = 30, 2
-	// Loss is partial once it has had partialAfter bad samples. An outage counts as one, so a line that keeps having them is not healthy in between.
+	// Loss is partial once it has had partialAfter bad samples. An outage counts as one, but a second outage is enough.
 	partialAfter = 3
+	// Two outages that are further apart than flapWithin are taken for separate faults.
+	flapWithin = 5 * time.Minute
 	// The usual pause follows about pauseMemory of them.
 	pauseMemory = 16
 )
@@ -23,12 +29,14 @@ type lull struct {
 	Latest  uint16  // clean samples before the latest burst, or 0 if that began the episode
 	Pauses  uint8
 	Partial uint8 // up to partialAfter
+	Outage  bool  // the episode has had one
+	Sparse  bool  // its modem limits pings, so each further answer costs a whole turn of blindness
 	Alerted bool
 	Doubt   bool // the evidence has not been given since it last alerted
 }
 
 // unknownLull is for a fault of which only its alert was saved. It takes the pauses of 15% loss.
-var unknownLull = lull{Pause: 7, Pauses: 1, Partial: partialAfter, Owed: repairedEvidence, Left: 7 * mostPauses, Alerted: true, Doubt: true}
+var unknownLull = lull{Pause: 7, Pauses: 1, Partial: partialAfter, Owed: sureEvidence, Left: 7 * mostPauses, Alerted: true, Doubt: true}
 
 // follow takes a sample before its count does.
 func (l *lull) follow(c *count, bad float64, w *wager) {
@@ -42,9 +50,17 @@ func (l *lull) follow(c *count, bad float64, w *wager) {
 		l.Latest = c.Clean
 	}
 	if l.Left > 0 {
-		l.Left, l.Owed = max(l.Left-1, 0), min(max(l.Owed+float32(l.weigh(bad, c.Run > 0, w)), 0), repairedEvidence)
+		l.Left, l.Owed = max(l.Left-1, 0), min(max(l.Owed+float32(l.weigh(bad, c.Run > 0, w)), 0), l.needed())
 		l.Doubt = l.Doubt && l.Left > 0 && l.Owed > 0
 	}
+}
+
+// needed returns the evidence that shows a repair.
+func (l *lull) needed() float32 {
+	if l.Sparse {
+		return repairedEvidence
+	}
+	return min(max(sureWithin/l.Pause, repairedEvidence), sureEvidence)
 }
 
 // weigh returns a sample's evidence that the fault goes on.
@@ -59,15 +75,20 @@ func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
 func (l *lull) endBurst(length uint16, outage bool) {
 	pause := float32(l.Latest)
 	losses := max(int(length), 1)
-	if outage {
-		losses = 1
+	if outage && l.Outage {
+		losses = partialAfter
+	} else if outage {
+		losses, l.Outage = 1, true
 	}
 	l.Partial = uint8(min(int(l.Partial)+losses, partialAfter))
-	if chance := l.Alerted && length < 2 && pause > heldGaps*l.Pause; pause == 0 || chance { // A repaired line loses a probe now and then.
+	if l.Alerted && !outage && length < 2 { // A repaired line loses a probe now and then.
+		pause = min(pause, heldGaps*l.Pause) * float32(oneIf(!l.Sparse))
+	}
+	if pause == 0 {
 		return
 	}
 	l.Pauses = min(l.Pauses+1, pauseMemory)
-	if l.Pause += (pause - l.Pause) / float32(l.Pauses); l.Alerted && length > partialAfter {
+	if l.Pause += (pause - l.Pause) / float32(l.Pauses); l.Alerted && (outage || length > partialAfter) {
 		l.alert()
 	}
 }
@@ -78,7 +99,7 @@ func (l *lull) alert() {
 		return
 	}
 	if l.Left == 0 {
-		l.Owed = repairedEvidence
+		l.Owed = l.needed()
 	}
 	l.Doubt, l.Left = l.Owed > 0, min(mostPauses, doubtByPause*float32(l.Pauses))*l.Pause
 }

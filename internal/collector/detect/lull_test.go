@@ -2,8 +2,6 @@ package detect
 
 import (
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestALineIsNotHealthyBetweenItsBurstsOfLoss(t *testing.T) {
@@ -52,7 +50,7 @@ func TestLossInLongBurstsIsNotHealthyBetweenThem(t *testing.T) {
 		b := newProbes(t, 20)
 		b.quiet(20, constant(1))
 		bursts := b.outages(period)
-		b.alertsOf(2*period/10+2, bursts)
+		b.alertsOf(period/10+2, bursts)
 		if healthy := b.healthyOf(1000, bursts); healthy > 0 {
 			t.Errorf("%d of 1,000 windows are healthy with an outage every %d s", healthy, period)
 		}
@@ -70,14 +68,66 @@ func TestLimitALineIsHealthyAfterItsFirstOutage(t *testing.T) {
 	b.sighted(6, bursts)
 }
 
-func TestKnownIssueAFlappingLineIsHealthyAfterItsSecondOutage(t *testing.T) {
+func TestAFlappingLineIsNotHealthyAfterItsSecondOutage(t *testing.T) {
+	for metric, down := range map[string]int{probeSuccess: 10, "link_up": 1} {
+		for _, period := range []int{3, 7, 15} { // windows
+			b := newProbes(t, 20)
+			b.metric = metric
+			b.quiet(10*period, constant(1))
+			flapping := with(func(_, second int) float64 { return oneIf(second%(10*period) >= down) }, constant(1))
+			b.alertsOf(period, flapping)
+			for range 5 {
+				b.alerting(1, flapping)
+				b.blind(period-1, flapping)
+			}
+			b.quiet(10*period, constant(1))
+			b.sighted(10, constant(1))
+		}
+	}
+}
+
+// Beside liars that make up the rest of a majority, one collector that called the line healthy would pass it.
+func TestALuckyRunOfAnswersDoesNotPassALossyLine(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.2, 0.4} {
+		b, loss, healthy := newProbes(t, 400), 0.0, 0.0
+		s := every(2, func(line, _ int) float64 { return 1 - b.chance(loss*oneIf(line < 100), 1) })
+		b.quiet(50, s)
+		loss = share
+		b.alertsOf(50, s)
+		for range 2000 {
+			for _, p := range b.next(s)[:100] {
+				healthy += oneIf(p > alertAt)
+			}
+		}
+		if healthy > 0 {
+			t.Errorf("%v of 200,000 verdicts are healthy at a loss of %g", healthy, share)
+		}
+	}
+}
+
+// A repair shows only as a run of answers, and a line that loses 40% gives 50 in a row with a chance of 1e-11.
+func TestLimitALongEnoughRunOfAnswersIsARepair(t *testing.T) {
 	b := newProbes(t, 20)
 	b.quiet(20, constant(1))
-	bursts := b.outages(70)
-	b.alertsOf(7, bursts)
-	b.alerting(1, bursts)
-	healthy := b.healthyOf(6, bursts)
-	b.alerting(1, bursts)
-	b.blind(6, bursts)
-	knownbug.Shows(t, healthy > 0, "%d of the 6 windows before its third outage are healthy", healthy)
+	b.alertsOf(50, with(func(_, second int) float64 { return oneIf(second%5%2 == 0) }, constant(1)))
+	b.alertsOf(1, constant(1))
+	b.blind(1, constant(1))
+	b.quiet(2, constant(1))
+	b.sighted(5, constant(1))
+}
+
+// Two faults that were each repaired give the same samples, and the line would be blind for twice the time between them.
+func TestLimitALineIsHealthyAfterASecondOutageLongAfterTheFirst(t *testing.T) {
+	b := newProbes(t, 20)
+	up, down := every(10, constant(1)), every(10, with(constant(0), constant(1)))
+	b.quiet(20, up)
+	for range 2 {
+		b.within(10, down)
+		b.alertsOf(1, up)
+		b.sighted(40, up)
+	}
+	b.within(10, down)
+	b.alertsOf(1, up)
+	b.blind(40, up)
 }

@@ -56,6 +56,8 @@ type Pace struct {
 	Afresh bool
 	// Young says that its delay is the least of too few probes to rule out a full queue.
 	Young bool
+	// Raised says that its delay may have risen for good, though the probes cannot yet rule out several swells.
+	Raised bool
 }
 
 // Probing is what the config says of the collector's own probes.
@@ -187,6 +189,7 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 	if bad == 0 && c.idle() {
 		return 0, 0
 	}
+	c.Lull.Sparse = p.Limited
 	// Tips bring a prober to most bursts, but the calm between them has few probes. So that evidence fades with time, as at a probe a second.
 	if c.Run == 0 && c.Bursty < faultEvidence {
 		c.Bursty = max(c.Bursty-burstyFade*float32(max(p.Rested.Seconds()-1, 0)), 0)

@@ -81,6 +81,9 @@ type series struct {
 
 	trace trace
 
+	// See bursts.go. These are when its last short burst and its last hint ended, and when its loss was last no cause for suspicion, or 0.
+	burstAt, hintAt, calmAt int64
+
 	late *lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
@@ -163,12 +166,12 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.Baseline.learnStep(before, values)
 		}
 	}
-	unsure := false
+	unsure := pace.Raised
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {
 				p = s.countPolls(m, badness, total, trains)
-				unsure = s.excusedUnsurely(m)
+				unsure = unsure || s.excusedUnsurely(m)
 			} else {
 				p, unsure = s.testProbes(m, badness, samples, at)
 			}

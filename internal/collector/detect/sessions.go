@@ -40,7 +40,6 @@ type sessions struct {
 }
 
 // resumes reports whether traffic is back at its level, after what may have been the end of a long first session.
-// That fall alerts, since a trunk may collapse in the same way.
 func (own *sessions) resumes(level, least, most float64, elapsed time.Duration) bool {
 	longest, back := float32(longestSession.Seconds()), own.Paused && least > level/sessionTimes
 	own.Watched = min(own.Watched+float32(elapsed.Seconds()), longest)
@@ -110,6 +109,15 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	if own.Use > was {
 		s.dropFault()
 	}
+}
+
+// mayHavePaused reports whether a fall of traffic may be the end of a household's first session. A trunk may collapse in the same way,
+// so it gets no verdict. A session ends between two polls, so the first rate of that fall may be of any size.
+func (s *series) mayHavePaused(m *metric, first bool) bool {
+	b, own := &s.Baseline, &s.Baseline.Sessions
+	young := own.Watched > 0 && own.Watched < float32(longestSession.Seconds())
+	return m.use > steadyUse && own.Use == steadyUse && b.Last > 0 &&
+		(own.Paused || young && (b.Last < keepaliveShare*b.Level || first && b.Last < b.Level))
 }
 
 func (s *series) dropFault() {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // households stream for 25 minutes about once in an hour and a half, and otherwise send so many bytes a second. Lines from steady on always stream.
@@ -165,15 +163,33 @@ func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
 	}
 }
 
-// A trunk that collapses gives the same samples.
-func TestKnownIssueAHouseholdThatStreamsThroughItsFirstHourIsTakenForATrunk(t *testing.T) {
+func TestAHouseholdThatStreamsThroughItsFirstHoursIsBlindUntilItsNextSession(t *testing.T) {
 	t.Parallel()
-	h, b, alerts := households{idle: 150, steady: 29}, newBench(t, 30, Config{}), 0.0
-	s := h.polled(b, 10)
-	b.alertsOf(400, s)
-	h.steady = 30
-	for range 2000 {
-		alerts += oneIf(b.next(s)[29] <= alertAt)
+	for _, first := range []int{400, 1300} { // windows
+		h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
+		s := h.polled(b, 10)
+		b.alertsOf(first, s)
+		h.share[29] = 0.9 // The session ends between two polls.
+		for window := range 2000 {
+			p := b.next(s)[29]
+			if p <= alertAt || window == 3 && !math.IsNaN(p) || window > 1900 && math.IsNaN(p) {
+				t.Fatalf("%d windows after a session of %d, p = %v", window, first, p)
+			}
+			h.steady, h.share[29] = 30, 0
+		}
 	}
-	knownbug.Shows(t, alerts > 0, "%v of 2,000 windows alert", alerts)
+}
+
+// A trunk that collapses gives the same samples. Withholding these would leave no fall of a trunk that alerts.
+func TestLimitAFirstSessionThatEndsLateOrInSilenceAlerts(t *testing.T) {
+	t.Parallel()
+	for first, lost := range map[int]float64{1500: 0.9997, 400: 1} {
+		h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
+		s := h.polled(b, 10)
+		b.alertsOf(first, s)
+		h.share[29] = lost
+		if b.alertsOf(10, s); !(b.next(s)[29] <= alertAt) {
+			t.Errorf("a fall by %v after %d windows does not alert", lost, first)
+		}
+	}
 }

@@ -132,6 +132,9 @@ func (p *Prober) give(f *flight) {
 	var tell bool
 	if r.Pace, tell = l.judge(f, p.Probing); f.answered && f.took > 0 {
 		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)
+		if r.Pace.Raised = l.floor.doubtful(p.Probing.Swell); l.floor.swollen() { // One more probe for each result is one in about 3 s, which misses no rest of the queue.
+			l.left = max(l.left, 1)
+		}
 	}
 	if p.results = append(p.results, r); tell {
 		p.tell(l)

@@ -118,3 +118,13 @@ func TestANewcomerLearnsItsLinesDelaysInMinutes(t *testing.T) {
 		t.Errorf("it has learnt %.0f%%", 100*run.Warm())
 	}
 }
+
+// tally runs on for some time, and counts the verdicts.
+func tally(run *Committee, length time.Duration) (verdicts [Alert + 1]int) {
+	for range length / Window {
+		for _, verdict := range run.Next() {
+			verdicts[verdict]++
+		}
+	}
+	return verdicts
+}
