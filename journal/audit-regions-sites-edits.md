@@ -74,3 +74,4 @@ That guess was first dropped, since in one kept run the record began with the cl
 The failure itself did not come back in those runs, so this is its likely cause and not a proven one.
 
 The recorder now reads the digests of the earlier lists at its end, and a further list may follow only one of those. The test keeps its record when it fails.
+A second reader found that the first version allowed any earlier digest, and so a fork. Only those that no other earlier list follows now count.

@@ -81,7 +81,7 @@ func (h Header) LastClosed(t Time) int64 { return (int64(t)/1000-h.LagMS)/h.Wind
 type Span struct {
 	First int64 `json:"first"`
 	Last  int64 `json:"last"`
-	// EarlierLists has the digests of late lists before First. A missed one can end during the record, and be followed by any.
+	// EarlierLists has the digests of the late lists before First that no other of those follows. A missed one can end during the record, and be followed by any.
 	EarlierLists []string `json:",omitempty"`
 }
 

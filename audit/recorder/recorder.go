@@ -164,7 +164,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	defer cancel()
 	if readers.await(settling, span.Last); c.hosts(0) {
 		readers.sweep(finishing, span.Last)
-		span.EarlierLists = readers.earlierLists(finishing)
+		span.EarlierLists = tips(readers.earlierLists(finishing))
 	}
 	if operator != nil {
 		operator.sweep(finishing)
