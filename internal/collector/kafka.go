@@ -108,10 +108,6 @@ func (c *Collector) kafkaPlace() (write func() error) {
 }
 
 func (c *Collector) addKafkaMetrics(add promauto.Factory) {
-	consumer := c.kafka.Load()
-	if consumer == nil {
-		return
-	}
 	gauge := func(name, help string, read func() float64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Subsystem: "kafka", Name: name, Help: help}, read)
 	}
@@ -120,6 +116,10 @@ func (c *Collector) addKafkaMetrics(add promauto.Factory) {
 	}
 	gauge("lag_seconds", "The most by which a line's samples are behind, or 0 if none is.", func() float64 { return c.behind().longest().Seconds() })
 	gauge("behind_lines", "Lines that may not be called healthy, because their samples are behind.", func() float64 { return float64(len(c.behind())) })
+	consumer := c.kafka.Load()
+	if consumer == nil {
+		return
+	}
 	gauge("partitions", "Partitions that the collector follows.", func() float64 { return float64(consumer.Stats().Partitions) })
 	counter("bad_records_total", "Records, or whole batches, that could not be read in full.", func() int64 { return consumer.Stats().BadRecords })
 	counter("followed_bytes_total", "Bytes received from the partitions that it follows.", func() int64 { return consumer.Stats().FollowedBytes })

@@ -334,7 +334,7 @@ func TestAnOpaqueKeyIsFoundWhereItsNodesNameWouldBe(t *testing.T) {
 func TestNodesThatFirstStreamAfterTheSweepAreFound(t *testing.T) {
 	inPlant(t, func(p *plant) {
 		hiddenAtHints(p)
-		p.dead = map[int]bool{0: true, 1: true, 2: true, 3: true}
+		p.nodes, p.dead = 200, map[int]bool{0: true, 1: true, 2: true, 3: true} // A sweep ends in a partition that has others.
 	}, func(p *plant) {
 		p.stream(4 * window)
 		delete(p.dead, 0)
