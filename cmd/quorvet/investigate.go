@@ -80,6 +80,39 @@ func (c historyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return display.Spells.Print(os.Stdout, c.Output.format(), cluster.Spells(ctx, c.Line, c.Period.periodOr(24*time.Hour)))
 }
 
+type graphCommand struct {
+	Line    string        `arg:"" help:"The line's name."`
+	Cluster clusterFlags  `embed:""`
+	Metric  string        `placeholder:"TEXT" help:"Only the metrics whose names contain this."`
+	Since   time.Duration `placeholder:"DURATION" help:"Only the last so long, such as 1h. A day is kept."`
+	Output  formatFlags   `embed:""`
+}
+
+func (graphCommand) Help() string {
+	return `Examples:
+
+	quorvet graph L7 fleet --since 1h
+	quorvet graph L7 fleet --metric rx_power --csv`
+}
+
+func (c graphCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return err
+	}
+	graph, err := cluster.Graph(ctx, c.Line, c.Metric)
+	if err != nil {
+		return err
+	}
+	if graph.More {
+		logger.Warn("the line has more metrics than are shown: choose some with --metric")
+	}
+	if c.Since != 0 {
+		graph = graph.Last(c.Since.Abs())
+	}
+	return display.Graph(os.Stdout, c.Output.format(), graph)
+}
+
 type evidenceCommand struct {
 	Line    string       `arg:"" help:"The line's name."`
 	Cluster clusterFlags `embed:""`

@@ -21,7 +21,7 @@ import (
 // Config describes a collector.
 type Config struct {
 	// Uplink says how to reach the cluster. The collector logs to its Logger,
-	// and sets its OnAssignment, OnAnchors and Why.
+	// and sets its OnAssignment, OnAnchors and Why. With a Data folder it sets Graph too.
 	Uplink uplink.Config
 	// Window is the cluster's window length.
 	Window time.Duration
@@ -47,8 +47,9 @@ type Collector struct {
 	uplink   *uplink.Uplink
 	distrust *distrustKeeper
 	disk     disk
-	assigned chan struct{} // signals a new assignment
-	adopted  chan struct{} // and that it has been taken in
+	assigned chan struct{}  // signals a new assignment
+	adopted  chan struct{}  // and that it has been taken in
+	minutes  chan wire.Span // those that have ended, for the graphs
 	tally    tally
 	reasons  reasons
 	started  time.Time
@@ -82,6 +83,7 @@ func New(config Config) (*Collector, error) {
 		disk:     disk(config.Data),
 		assigned: make(chan struct{}, 1),
 		adopted:  make(chan struct{}, 1),
+		minutes:  make(chan wire.Span),
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
 
@@ -108,6 +110,9 @@ func New(config Config) (*Collector, error) {
 	}
 	config.Uplink.OnAnchors = c.onAnchors
 	config.Uplink.Why, config.Uplink.WarmsUp = c.reasons.find, true
+	if c.disk != "" {
+		config.Uplink.Graph = c.disk.graphs().Read
+	}
 	c.uplink = uplink.New(config.Uplink)
 	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now
 	return c, nil
@@ -131,6 +136,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	if c.disk != "" {
 		background.Go(func() { c.saveRegularly(ctx) })
 		background.Go(func() { c.keepLinesFile(ctx) })
+		background.Go(func() { c.keepGraphs(ctx) })
 	}
 	return c.reportWindows(ctx)
 }

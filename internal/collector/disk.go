@@ -18,6 +18,7 @@ const (
 	damagedFile   = "baselines.damaged"
 	doubtsFile    = "doubts.json"
 	kafkaFile     = "kafka.json"
+	graphsFolder  = "graphs"
 	linesFile     = "lines.txt"
 	memoFile      = "memo.json"
 	addressFile   = "address"

@@ -3,7 +3,6 @@ package collector
 import (
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -53,8 +52,7 @@ func (c *Collector) keepReasons() {
 			levels[0].Metric = slowedProbe
 		}
 		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
-			metric := strings.ToValidUTF8(l.Metric[:min(len(l.Metric), wire.MaxMetricName)], "")
-			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: metric, Value: l.Now, Expected: l.Usual}})
+			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: wire.MetricName(l.Metric), Value: l.Now, Expected: l.Usual}})
 		}
 	}
 	c.reasons.mu.Lock()

@@ -131,6 +131,7 @@ func (c *Collector) learn(window int64) {
 	c.reportWarmup(news)
 	c.noteWarming()
 	c.mu.Unlock()
+	c.noteMinute(window)
 	if c.config.OnIdle != nil {
 		c.config.OnIdle()
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/console"
@@ -45,6 +46,8 @@ type Cluster interface {
 	Evidence(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 	// Why returns the reason that a majority of them give for what they said, or none.
 	Why(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
+	// Graph returns what the committees that have had a line measured on it. They are as [state.Store.WatchersSince] gives them.
+	Graph(ctx context.Context, line string, query wire.GraphQuery, committees [][]uint32) (client.Graph, error)
 	// Suspects returns the collectors that depart from their committees, worst first.
 	Suspects(ctx context.Context) ([]suspects.Finding, error)
 	// Vouch declares that the voters which answer this node hold all that was committed.
@@ -84,6 +87,7 @@ type server struct {
 	history chan struct{}
 	// reporting does the same for reports, which take too long to share that turn.
 	reporting chan struct{}
+	graphs    *rate.Limiter
 	probes    singleflight.Group
 }
 
@@ -97,6 +101,7 @@ func New(config Config) http.Handler {
 		config.Yield = context.Context.Err
 	}
 	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
+	s.graphs = rate.NewLimiter(graphsPerSecond, graphsPerSecond)
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, r := range s.routes() {

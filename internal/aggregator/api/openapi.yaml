@@ -506,6 +506,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/History'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/graph:
+    get:
+      operationId: graph
+      tags: [reader]
+      summary: A line's metrics over the last day, as the median of its collectors, who are asked now.
+      parameters:
+        - {$ref: '#/components/parameters/line'}
+        - {$ref: '#/components/parameters/stale'}
+        - {name: metric, in: query, schema: {type: string}, description: "Only the metrics whose names contain this. At most 200 bytes."}
+        - {name: minutes, in: query, schema: {type: integer, format: int64}, description: "Only the last so many. By default, the whole day."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Graph'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/evidence:
     get:
       operationId: evidence
@@ -1147,6 +1162,42 @@ components:
         through_window: {type: integer, format: int64}
         items: {type: array, items: {$ref: '#/components/schemas/Spell'}}
         next: {type: string}
+    Graph:
+      type: object
+      required: [line, from, to, seats, answered, series, spells]
+      properties:
+        line: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        seats: {type: integer, format: int64, description: "The size of the line's committee."}
+        answered: {type: integer, format: int64, description: "How many of them had anything to show."}
+        series: {type: array, items: {$ref: '#/components/schemas/GraphSeries'}, description: "Those that a majority measured, in order of name."}
+        more: {type: boolean, description: "There were too many to give all. Ask for the rest with `metric`."}
+        spells: {type: array, items: {$ref: '#/components/schemas/Spell'}, description: "Its alerts and blind times since `from`, newest first."}
+    GraphSeries:
+      type: object
+      required: [metric, points]
+      properties:
+        metric: {type: string, description: "A counter is given as its rate a second."}
+        points: {type: array, items: {$ref: '#/components/schemas/GraphPoint'}, description: "Oldest first. There is none for a time that no majority measured."}
+    GraphPoint:
+      type: object
+      description: "A metric's mean, and the bounds of its healthy values. A bound is absent if there is none on that side, or it is being learnt."
+      required: [start, seconds, collectors, value]
+      properties:
+        start: {type: string, format: date-time}
+        seconds: {type: integer, format: int64, description: "60 in the last hour, and 300 before."}
+        collectors: {type: integer, format: int64, description: "How many gave a value."}
+        value: {$ref: '#/components/schemas/Range'}
+        healthy_from: {$ref: '#/components/schemas/Range'}
+        healthy_to: {$ref: '#/components/schemas/Range'}
+    Range:
+      type: object
+      description: "Where the median of the whole committee must lie, whatever its silent seats would say."
+      required: [min, max]
+      properties:
+        min: {type: number}
+        max: {type: number}
     Testimony:
       type: object
       required: [verdict]

@@ -28,9 +28,13 @@ func startDemo(t *testing.T) *folder.Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = demo.Process.Signal(os.Interrupt); _ = demo.Wait() })
-	for deadline := time.Now().Add(patience); exec.Command(binary, "alerts", dir).Run() != nil; time.Sleep(200 * time.Millisecond) {
+	drawn := func() bool {
+		graph, _ := exec.Command(binary, "graph", "line-7", dir).Output()
+		return strings.Contains(string(graph), ", faulty ")
+	}
+	for deadline := time.Now().Add(patience); exec.Command(binary, "alerts", dir).Run() != nil || !drawn(); time.Sleep(200 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("the demo published nothing")
+			t.Fatal("the demo published nothing, or has no graph")
 		}
 	}
 	access, err := folder.LoadClient(dir, identity.Operator)
@@ -63,7 +67,7 @@ func TestEveryViewOfTheDemo(t *testing.T) {
 	b.until(`document.querySelector(".strip .outlier")`)
 	look("incident", "acknowledged", "Crew is on its way.")
 	b.activate("line-")
-	look("line", "alerting", "collector-")
+	look("line", "alerting", "collector-", "collectors had a graph")
 	for view, texts := range map[string]string{"windows": "Degraded", "suspects": "contradicting", "cluster": "5 of 5,leader"} {
 		b.visit(view)
 		look(view, strings.Split(texts, ",")...)

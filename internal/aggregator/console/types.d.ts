@@ -34,6 +34,10 @@ interface IncidentEvent { seq: number; type: string; at: string; incident?: numb
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
 interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
+interface Between { min: number; max: number }
+interface GraphPoint { start: string; seconds: number; collectors: number; value: Between; healthy_from?: Between; healthy_to?: Between }
+interface GraphSeries { metric: string; points: GraphPoint[] }
+interface Graph { line: string; from: string; to: string; seats: number; answered: number; series: GraphSeries[]; more?: boolean; spells: Spell[] }
 interface Testimony { collector?: string; verdict: string; p?: number }
 interface Evidence extends Reason { line: string; window: number; reason_window?: number; testimonies: Testimony[] }
 interface Quarantined extends Stamp { collector: string; reason?: string }

@@ -34,6 +34,7 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindPing:         {},
 	wire.KindSparePing:    {},
 	wire.KindTip:          {},
+	wire.KindGraph:        {},
 	wire.KindHandover:     {},
 	wire.KindAnchors:      {serve: (*link).takeAnchors, cost: questionCost},
 	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost},

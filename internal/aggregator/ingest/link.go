@@ -132,7 +132,7 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors {
+	if kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	if kind == wire.KindReport || kind == wire.KindCopy || kind == wire.KindSparePing {
@@ -164,6 +164,9 @@ func (l *link) serveFrame() error {
 	case wire.KindAnchors, wire.KindHandover:
 		acknowledge, price = false, max(price, largest/4)
 		l.asked.unanswered.Store(0)
+	case wire.KindGraph:
+		err = l.answerGraph(c, body)
+		fallthrough
 	case wire.KindWhy:
 		if acknowledge = false; l.whys.answer() {
 			price = 0 // Questions must not slow a collector's reports.

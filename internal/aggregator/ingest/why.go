@@ -18,6 +18,8 @@ import (
 type Reasons interface {
 	// Answer takes the answer to a [wire.KindWhy].
 	Answer(collector uint32, answer wire.Why)
+	// AnswerGraph takes a [wire.KindGraph], which is decoded only if it was asked for.
+	AnswerGraph(collector uint32, question uint64, graph []byte)
 	// Tell takes the reasons that came with a JSON report, from one of so many collectors.
 	Tell(collector uint32, collectors int, window int64, reasons []wire.LineReason)
 }
@@ -31,6 +33,17 @@ func (l *link) answerWhy(c caller, body []byte) (reply []byte, _ *wire.Refusal) 
 		l.Reasons.Answer(c.id, answer)
 	}
 	return nil, nil
+}
+
+func (l *link) answerGraph(c caller, body []byte) error {
+	question, graph, err := wire.SplitGraph(body)
+	if err != nil {
+		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
+	}
+	if l.Reasons != nil {
+		l.Reasons.AnswerGraph(c.id, question, graph)
+	}
+	return nil
 }
 
 // AskWhy sends a KindWhy frame to those of the collectors that are linked here, and returns them. It never blocks.

@@ -9,6 +9,8 @@
 //  3. The first takes what a majority say (agree.go).
 //
 // Neither waits long for the rest once a majority agree, so a silent liar costs little time.
+//
+// A line's graph is fetched by the same path (graph.go), and joined in median.go.
 package reason
 
 import (
@@ -60,13 +62,21 @@ type Asker struct {
 // An inquiry is a question to this aggregator's collectors.
 type inquiry struct {
 	awaited map[uint32]bool
-	replies chan Answers // has room for all
+	hear    func(reply)
+}
+
+// A reply is one collector's reasons, or its graph.
+type reply struct {
+	collector uint32
+	reasons   []wire.Reason
+	graph     []byte
 }
 
 // New returns an Asker. Call it before the mesh is in use.
 func New(mesh *peer.Mesh, send Send) *Asker {
 	a := &Asker{mesh: mesh, send: send, open: map[uint64]*inquiry{}, told: map[uint32]*wire.RecentReasons{}}
 	call.Serve(mesh, a.askCollectors)
+	graphCall.Serve(mesh, a.askForGraphs)
 	return a
 }
 
@@ -88,32 +98,41 @@ func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.
 	return agree(q.collect(ctx, Answers{}, replies, len(aggregators)), q.Majority)
 }
 
-func (a *Asker) askCollectors(ctx context.Context, q Question) (Answers, error) {
-	answers, open := Answers{}, &inquiry{awaited: map[uint32]bool{}, replies: make(chan Answers, len(q.Collectors))}
+// inquire sends a question to those of the collectors that are linked here, and returns them.
+// It passes each one's first answer to hear, until done is called. hear must not block.
+func (a *Asker) inquire(question wire.Why, collectors []uint32, hear func(reply)) (asked map[uint32]bool, done func()) {
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.lastID++
-	id := a.lastID
-	a.open[id] = open
-	for _, collector := range a.send(wire.Why{ID: id, Window: q.Window, Line: q.Line}.Frame(), q.Collectors) {
-		open.awaited[collector] = true
+	question.ID, asked = a.lastID, map[uint32]bool{}
+	for _, collector := range a.send(question.Frame(), collectors) {
+		asked[collector] = true
 	}
+	a.open[question.ID] = &inquiry{maps.Clone(asked), hear}
+	return asked, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.open, question.ID)
+	}
+}
+
+func (a *Asker) askCollectors(ctx context.Context, q Question) (Answers, error) {
+	answers, replies := Answers{}, make(chan Answers, len(q.Collectors))
+	asked, done := a.inquire(wire.Why{Window: q.Window, Line: q.Line}, q.Collectors, func(r reply) { replies <- Answers{r.collector: r.reasons} })
+	defer done()
+	a.mu.Lock()
 	for _, collector := range q.Collectors {
-		if told := a.told[collector]; told != nil && !open.awaited[collector] {
+		if told := a.told[collector]; told != nil && !asked[collector] {
 			if reasons, held := told.Find(q.Window, q.Line); held {
 				answers[collector] = reasons
 			}
 		}
 	}
-	awaited := len(open.awaited)
 	a.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	answers = q.collect(ctx, answers, open.replies, awaited)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.open, id)
-	return answers, nil
+	return q.collect(ctx, answers, replies, len(asked)), nil
 }
 
 // collect adds so many replies to the answers. It stops sooner when more would change little, or ctx ends.
@@ -148,12 +167,16 @@ func (q Question) settled(answers Answers) bool {
 
 // Answer takes a collector's answer.
 func (a *Asker) Answer(collector uint32, answer wire.Why) {
+	a.take(answer.ID, reply{collector: collector, reasons: answer.Reasons})
+}
+
+func (a *Asker) take(question uint64, r reply) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	open := a.open[answer.ID]
-	if open != nil && open.awaited[collector] {
-		delete(open.awaited, collector)
-		open.replies <- Answers{collector: answer.Reasons}
+	open := a.open[question]
+	if open != nil && open.awaited[r.collector] {
+		delete(open.awaited, r.collector)
+		open.hear(r)
 	}
 }
 

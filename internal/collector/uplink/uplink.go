@@ -41,6 +41,8 @@ type Config struct {
 	OnAnchors func(wire.Anchors) *wire.Anchors
 	// Why, if set, returns why a line was an outlier in a recent window, strongest reason first. It must not block.
 	Why func(window int64, line string) []wire.Reason
+	// Graph, if set, returns what the collector has measured on a line. It may wait for a disk.
+	Graph func(line string, query wire.GraphQuery) wire.Graph
 	// WarmsUp says that the collector sends warm-up reports, so that a change waits for them however slow the first is.
 	WarmsUp bool
 	// NoFacts says that the collector has no use for changes to its lines' addresses and ping limits. A simulated
@@ -52,6 +54,8 @@ type Config struct {
 
 // An Uplink connects one collector to its cluster. It is safe for concurrent use.
 type Uplink struct {
+	drawing atomic.Int32 // calls of config.Graph that have not returned
+
 	config     Config
 	clock      clock
 	tipping    tipping

@@ -30,7 +30,7 @@ import (
 //     that window's report on this link too, at once or when it has one.
 //   - KindPull is a KindRequest for a window that is past its deadline. It is answered at once with
 //     KindPulled, which has the report's body, or none if there is no such report. One is asked at a time.
-//   - KindWhy, from the aggregator, is answered at once with a KindWhy, or ignored.
+//   - KindWhy, from the aggregator, is answered at once with a KindWhy or a KindGraph, or ignored.
 //
 // A collector keeps links to its first Owners aggregators. It sends each report on the
 // first, on any that requests it, and on all if the first does not acknowledge it.
@@ -128,6 +128,8 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 		limit = max(limit, MaxAnchorsSize)
 	case KindWhy:
 		limit = max(limit, maxWhySize)
+	case KindGraph:
+		limit = max(limit, maxGraphSize)
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	if size > int64(limit) {

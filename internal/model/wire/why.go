@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // KindWhy is a frame that holds a Why. It goes both ways, and gets no Status.
@@ -34,6 +35,8 @@ type Why struct {
 	Window  int64    `json:"window,omitempty"`
 	Line    string   `json:"line,omitempty"`
 	Reasons []Reason `json:"reasons,omitempty"`
+	// Graph makes it a question for the line's graph. A collector that keeps none answers as if it had no reasons.
+	Graph *GraphQuery `json:"graph,omitempty"`
 }
 
 // Frame returns w as a whole frame. Its reasons must be valid.
@@ -62,6 +65,11 @@ type Reason struct {
 // Valid reports whether the name is fit to show, and the numbers to calculate with.
 func (r Reason) Valid() bool {
 	return r.Metric != "" && len(r.Metric) <= MaxMetricName && math.Abs(r.Value)+math.Abs(r.Expected) <= math.MaxFloat32
+}
+
+// MetricName cuts a series' name to what an answer may hold.
+func MetricName(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), MaxMetricName)], "")
 }
 
 // Allowed returns the first MaxReasons of the valid reasons, in a new slice.

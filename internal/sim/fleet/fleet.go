@@ -62,6 +62,7 @@ type fleet struct {
 	pollers  *pollers
 	members  []*member
 	windows  recent[*world.Window]
+	past     past
 }
 
 // Run hosts the collectors in this process until ctx ends. It calls ready once
@@ -120,6 +121,7 @@ func load(config Config, logger *slog.Logger) (*fleet, error) {
 		Config: config, stage: stage, schedule: cluster.Schedule, owners: min(wire.Owners, len(cluster.Aggregators)),
 		logger: logger, pollers: newPollers(stage.World, cluster.Schedule.Window), members: make([]*member, len(ids)),
 	}
+	f.past.first = f.schedule.At(time.Now())
 	if f.sent, err = newSentLog(config.LogDir, config.Span); err != nil {
 		return nil, err
 	}
@@ -142,6 +144,7 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 	if logs {
 		link.Logger = f.logger.With("collector", m.name)
 	}
+	link.Graph = func(line string, query wire.GraphQuery) wire.Graph { return f.graph(id, line, query) }
 	if f.tests(m) {
 		return m, f.equip(m, link)
 	}

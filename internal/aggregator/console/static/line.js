@@ -1,8 +1,9 @@
 // @ts-check
-// One line's history and evidence.
+// One line's graph, history and evidence.
 import { get, refused } from "./api.js";
 import { draw, h, svg } from "./dom.js";
 import { between, magnitude, moment, path, sentence } from "./format.js";
+import { graphCard } from "./graph.js";
 import { incidentTable } from "./incidents.js";
 import { card, filters, link, quiet, searchBox, select, table, tag } from "./widgets.js";
 
@@ -101,9 +102,13 @@ function historyCard(past, status, period) {
  */
 export function lineView(context) {
   const narrow = filters(context, searchBox("A line's full name"), select("span", { "1h": "One hour", "24h": "One day", "168h": "One week", "840h": "35 days" }));
-  const body = h("div", { class: "stack" });
+  const heading = h("div", { class: "stack" }), graph = graphCard(), body = h("div", { class: "stack" });
   /** @param {string} text */
-  const notice = (text) => draw(body, card("", h("p", { class: "empty" }, text)));
+  const notice = (text) => {
+    draw(heading);
+    graph.show("", 0);
+    draw(body, card("", h("p", { class: "empty" }, text)));
+  };
 
   /** @param {Status} status */
   async function refresh(status) {
@@ -122,10 +127,11 @@ export function lineView(context) {
     const [why, evidence, incidents] = await Promise.all([
       !context.params.has("window") && lastAlertCard(past),
       evidenceCard(line, context.params.get("window") ?? undefined), get("incidents", { line, limit: 10 })]);
+    draw(heading, h("div", {}, h("h1", {}, past.place.line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))));
+    graph.show(past.place.line ?? line, parseInt(span));
     draw(body,
-      h("div", {}, h("h1", {}, past.place.line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))),
       h("div", { class: "columns" }, historyCard(past, status, span), h("div", { class: "stack" }, why, evidence)),
       card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));
   }
-  return { title: "Lines", element: h("div", {}, card("", narrow.element), body), refresh };
+  return { title: "Lines", element: h("div", {}, card("", narrow.element), heading, graph.element, body), refresh };
 }

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// graphsPerSecond is how many graphs one aggregator fetches. Each takes some hundred kilobytes from its collectors.
+const graphsPerSecond = 5
+
+func (s *server) graph(c *call) (any, error) {
+	metric, minutes := c.query.Get("metric"), min(c.number("minutes", wire.GraphMinutes), wire.GraphMinutes)
+	if len(metric) > wire.MaxMetricName {
+		c.reject("metric must be at most %d bytes", wire.MaxMetricName)
+	}
+	line, err := s.line(c)
+	if err != nil {
+		return nil, err
+	}
+	if s.graphs.Wait(c.Context()) != nil {
+		return nil, refuse(http.StatusTooManyRequests, "too many graphs are being read")
+	}
+	head := s.Store.Head()
+	// Collectors write a minute early in the window after it, so all have by the time that window is decided.
+	query := wire.GraphQuery{End: wire.MinuteOf(head.Schedule.Start(head.Last)), Metric: metric}
+	name, ids := head.Current.Inventory.Name(line), head.Current.Inventory.Namesakes(line)
+	from, spells := head.Schedule.At(query.Spans()[0].From.Start()), []client.Spell{}
+	watchers, err := readingHistory(c.Context(), s, func() ([][]uint32, error) {
+		if err := s.Store.Sightings(ids, from, head.Last+1, func(seen state.Sighting) bool {
+			if !seen.Unwatched {
+				spells = extendSpells(spells, seen, head.Schedule)
+			}
+			return c.Context().Err() == nil
+		}); err != nil {
+			return nil, err
+		}
+		return s.Store.WatchersSince(ids, from)
+	})
+	if err != nil {
+		return nil, err
+	}
+	graph, err := s.Cluster.Graph(c.Context(), name, query, watchers)
+	if err != nil {
+		return nil, unavailable("the line's collectors could not be asked in time")
+	}
+	graph.Line, graph.Spells = name, spells
+	return graph.Last(time.Duration(minutes) * time.Minute), nil
+}

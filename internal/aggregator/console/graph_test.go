@@ -1,0 +1,43 @@
+//go:build integration
+
+package console_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+func TestALinesGraphShowsItsFaultAndNoLieAtAnyWidth(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	for range 15 {
+		c.Decide([]uint32{7}, nil)
+	}
+	b := newBrowser(t)
+	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	const shaded = `document.querySelector(".graph .mark-alert")?.getBBox().width`
+	for _, width := range []int64{1280, 360} {
+		b.do(chromedp.EmulateViewport(width, 1000))
+		b.visit("line?search=line-7")
+		b.sees("Metrics in the last hour", apitest.Reason.Metric, "-31.24 at", "faulty under -21.4", "faulty over 25", "5 of its 5 collectors", "Where the median is a band")
+		b.misses("a_lie")
+		b.until(`[...document.querySelectorAll(".graph .scale span")].every(s => Math.abs(s.textContent) < 100)`)
+		b.until(shaded + " > 30")
+		b.until(fitsTheScreen)
+		b.picture(fmt.Sprint("graph-hour-", width))
+		b.choose("span", "24h")
+		b.sees("Metrics in the last day")
+		b.until(`document.querySelector(".graph .mark-median").getAttribute("d").match(/M/g).length === 2`) // An hour is missing.
+		b.until(fitsTheScreen)
+		b.picture(fmt.Sprint("graph-day-", width))
+		b.choose("search", "line-8")
+		b.until(shaded + " === 0")
+		b.choose("search", "nobody")
+		b.sees("There is no line")
+		b.misses("Metrics in")
+	}
+}
