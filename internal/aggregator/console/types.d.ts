@@ -50,7 +50,7 @@ interface Suspect {
 interface Aggregator {
   index: number; address: string; voter: boolean; reachable: boolean; serving: boolean; phase: string;
   waiting_for?: number[]; last_window: number; links: number; clock_offset_ms: number;
-  site?: string; safe_to_stop: boolean; unsafe_because?: string;
+  merger?: boolean; site?: string; safe_to_stop: boolean; unsafe_because?: string;
 }
 
 interface Status {
