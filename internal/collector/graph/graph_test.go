@@ -168,19 +168,6 @@ func TestALimitIsKeptWhileTheBaselineIsLearnt(t *testing.T) {
 	}
 }
 
-func TestAQueryChoosesAmongManySeries(t *testing.T) {
-	t.Parallel()
-	for metric, want := range map[string]int{"": wire.MaxGraphSeries, "-3": 11, "nothing": 0} {
-		d := NewDrawing(wire.GraphQuery{End: noon, Metric: metric})
-		for _, name := range names(0, 40) {
-			d.Add(name, noon-1, wire.Point{})
-		}
-		if g := d.Graph(); len(g.Series) != want || g.More != (metric == "") {
-			t.Errorf("%q gives %d series, and more is %v", metric, len(g.Series), g.More)
-		}
-	}
-}
-
 // The block is given a right checksum, or it would never be parsed.
 func FuzzRead(f *testing.F) {
 	f.Add(new(shelf).appendBlock(nil, contents{[]string{"L"}, []int{1}, []detect.Point{{Metric: "m", Value: 7}}}, 0))

@@ -3,19 +3,15 @@ package graph
 import (
 	"encoding/binary"
 	"iter"
-	"maps"
-	"math"
 	"os"
 	"slices"
-	"sort"
-	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Read returns what the folder has of a line, which need no longer be the collector's. What cannot be read is a gap.
 func (f Folder) Read(line string, query wire.GraphQuery) wire.Graph {
-	drawing := NewDrawing(query)
+	drawing := wire.NewDrawing(query)
 	for _, first := range f.files() {
 		var own []string // the line's series, which have the last of the pens
 		var pens []pen
@@ -108,53 +104,4 @@ func find(names []byte, line string) (before int, own []string) {
 		}
 	}
 	return 0, nil
-}
-
-// A Drawing gathers a line's minutes into the answer to a query.
-type Drawing struct {
-	metric string
-	spans  []wire.Span
-	series map[string][]mean
-}
-
-// A mean is of the values of so many minutes. Its bounds are the last one's.
-type mean struct {
-	wire.Point
-	minutes float32
-}
-
-// NewDrawing returns an empty Drawing.
-func NewDrawing(query wire.GraphQuery) *Drawing {
-	return &Drawing{query.Metric, query.Spans(), map[string][]mean{}}
-}
-
-// Add takes a minute of a series, if the query asks for it. Minutes must come in order.
-func (d *Drawing) Add(name string, minute wire.Minute, point wire.Point) {
-	at := sort.Search(len(d.spans), func(i int) bool { return d.spans[i].To > minute })
-	if at == len(d.spans) || minute < d.spans[at].From || math.IsNaN(float64(point.Value)) || !strings.Contains(name, d.metric) {
-		return
-	}
-	if d.series[name] == nil {
-		d.series[name] = make([]mean, len(d.spans))
-	}
-	m := &d.series[name][at]
-	m.minutes++
-	point.Value = m.Value + (point.Value-m.Value)/m.minutes
-	m.Point = point
-}
-
-// Graph returns the answer.
-func (d *Drawing) Graph() wire.Graph {
-	names := slices.Sorted(maps.Keys(d.series))
-	g := wire.Graph{More: len(names) > wire.MaxGraphSeries}
-	for _, name := range names[:min(len(names), wire.MaxGraphSeries)] {
-		points := make([]wire.Point, len(d.spans))
-		for i, m := range d.series[name] {
-			if points[i] = m.Point; m.minutes == 0 {
-				points[i] = wire.NoPoint()
-			}
-		}
-		g.Series = append(g.Series, wire.Series{Name: name, Points: points})
-	}
-	return g
 }

@@ -25,6 +25,19 @@ func TestTheLargestGraphIsReadAndALargerFrameIsNot(t *testing.T) {
 	}
 }
 
+func TestAQueryChoosesAmongManySeries(t *testing.T) {
+	const noon = 30_000_000
+	for metric, want := range map[string]int{"": MaxGraphSeries, "-3": 11, "nothing": 0} {
+		d := NewDrawing(GraphQuery{End: noon, Metric: metric})
+		for i := range 40 {
+			d.Add(fmt.Sprint("metric-", i), noon-1, Point{})
+		}
+		if g := d.Graph(); len(g.Series) != want || g.More != (metric == "") {
+			t.Errorf("%q gives %d series, and more is %v", metric, len(g.Series), g.More)
+		}
+	}
+}
+
 func FuzzDecodeGraph(f *testing.F) {
 	endless := []Point{{Value: float32(math.Inf(1))}, {}}
 	for _, series := range [][]Series{{{"a", endless}, {"b", endless}}, {{"a", endless}, {"a", endless}}, {{"a", endless[:1]}}} {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/collector/graph"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -27,7 +26,7 @@ func (f *fleet) graph(collector uint32, name string, query wire.GraphQuery) wire
 	first, end := f.schedule.At((query.End - graphMinutes).Start()), f.schedule.At(query.End.Start())
 	source, faults := f.pollers.source, f.faultsOf(line, first, end)
 	source.Poller = 1 + uint64(collector)
-	d, drawing := detect.New(telemetry.Config(), f.schedule.Window), graph.NewDrawing(query)
+	d, drawing := detect.New(telemetry.Config(), f.schedule.Window), wire.NewDrawing(query)
 	d.SetLines([]string{name})
 	source.Warm(d, []uint32{line}, first)
 	for window := first; window < end; window++ {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/reason"
-	"github.com/quorvet/quorvet/internal/collector/graph"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -16,7 +15,7 @@ func (*Replica) Graph(_ context.Context, _ string, query wire.GraphQuery, commit
 	answers, none := reason.Graphs{}, float32(math.Inf(1))
 	for _, members := range committees {
 		for seat, collector := range members {
-			drawing := graph.NewDrawing(query)
+			drawing := wire.NewDrawing(query)
 			for age := wire.Minute(wire.GraphMinutes); age > 0; age-- {
 				if age/60 == 10 || age/10 == 3 && (seat == 1 || seat == 2) {
 					continue
