@@ -54,7 +54,7 @@ func expectPromptSets(t *testing.T, c *simcluster.Cluster, first int64, within t
 	last := c.Schedule.LastClosed(time.Now())
 	expectSets(t, c, first, last, mergedLines)
 	for reader, window := c.Operator(), first; window <= last; window++ {
-		if took := must.Get(reader.Summary(t.Context(), window, time.Minute)).LatencyMS; int64(took) > within.Milliseconds() {
+		if took := must.Get(reader.Summary(t.Context(), window, time.Minute)).LatencyMS; took > within.Milliseconds() {
 			t.Errorf("window %d took %d ms", window-first, took)
 		}
 	}

@@ -164,9 +164,10 @@ func (b *briefing) tellPolls(told, open map[int]*wire.Anchors, wanted []bool) ma
 	maps.DeleteFunc(open, func(committee int, _ *wire.Anchors) bool { return committee >= len(wanted) || !wanted[committee] })
 	b.Opened = maps.Clone(open)
 	for committee, question := range told {
-		if open[committee] == nil {
+		switch open[committee] {
+		case nil:
 			b.Closed = append(b.Closed, committee)
-		} else if open[committee] == question {
+		case question:
 			delete(b.Opened, committee)
 		}
 	}

@@ -48,9 +48,10 @@ func (c Config) mergersFor(files int) (int, error) {
 func (c Config) filesNeeded(mergers int) int {
 	sharing, _ := placement.Sharing(make([]uint64, c.Aggregators), make([]uint64, mergers))
 	owners := len(sharing)
-	if c.Kill == KillSite {
+	switch c.Kill {
+	case KillSite:
 		owners -= (owners + c.Sites - 1) / c.Sites
-	} else if c.Kill == KillMerger {
+	case KillMerger:
 		owners--
 	}
 	return min(c.Collectors, wire.Owners*c.Collectors/owners*7/6) + 500
