@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -39,10 +40,18 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 		}
 		duty.Accepted = c.head.Acceptances(lines)
 	}
-	for _, id := range c.head.Owners(max(0, committee)) {
+	for _, id := range c.head.Owners(c.group(active)) {
 		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))
 	}
 	return duty
+}
+
+// group returns the caller's committee in an epoch, or else its group of spares. All of a group have the same duty.
+func (c caller) group(active *state.ActiveEpoch) int {
+	if committee := c.committee(active); committee >= 0 || active == nil {
+		return committee
+	}
+	return placement.SpareGroup(c.id)
 }
 
 // framesKept is how long after the last fetch the frames are dropped. They are as large as a third of the epoch.
@@ -51,7 +60,7 @@ const framesKept = 20 * time.Second
 // assignments keeps each committee's latest frame while a fleet fetches, since its members all get the same.
 type assignments struct {
 	mu     sync.Mutex
-	frames map[[2]int]*sharedFrames // by committee, in this epoch and the next
+	frames map[[2]int]*sharedFrames // by group, in this epoch and the next
 	expiry *time.Timer
 	// building keeps a whole fleet's fetches to one core, so that the log's heartbeats go on.
 	building sync.Mutex
@@ -92,7 +101,7 @@ func (a *assignments) shared(c caller) *sharedFrames {
 		a.expiry = time.AfterFunc(framesKept, a.forget)
 	}
 	a.expiry.Reset(framesKept)
-	key, revision := [2]int{c.committee(c.head.Current), c.committee(c.head.Next)}, c.head.RevisionsOf(c.id).Latest()
+	key, revision := [2]int{c.group(c.head.Current), c.group(c.head.Next)}, c.head.RevisionsOf(c.id).Latest()
 	if shared := a.frames[key]; shared == nil || shared.revision != revision {
 		a.frames[key] = &sharedFrames{revision: revision, differences: map[wire.Held]func() ([]byte, error){}}
 	}

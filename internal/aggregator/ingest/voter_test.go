@@ -113,3 +113,19 @@ func TestAVoterRefusesAMergerThatHasAnotherDuty(t *testing.T) {
 		t.Error("it gave an assignment of another revision")
 	}
 }
+
+// Regions leave thousands of a large fleet without a seat. On one committee's owners, they would use up the open files.
+func TestSparesAreSpreadOverTheAggregators(t *testing.T) {
+	t.Parallel()
+	epoch := must.Get(placement.Synthetic(100, 41, 21, placement.Key{}))
+	head, firsts := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, window).Head(), map[string]bool{}
+	var frames assignments
+	for id := range uint32(len(epoch.Collectors)) {
+		if _, _, seated := epoch.Seat(id); !seated {
+			firsts[must.Get(wire.DecodeAssignment(must.Get(frames.frame(caller{id: id, head: head}))[wire.HeaderSize:])).Aggregators[0]] = true
+		}
+	}
+	if len(firsts) < 3 {
+		t.Errorf("20 spares go first to %v", firsts)
+	}
+}

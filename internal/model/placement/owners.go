@@ -14,6 +14,10 @@ func Owners(committee int, aggregators []uint64) []uint64 {
 	return ranked
 }
 
+// SpareGroup stands for the committee of a collector that has no seat, so that a large fleet's spares are spread
+// over all the owners. It is negative, and so no committee's index. The groups are few, since each has its own assignment.
+func SpareGroup(collector uint32) int { return -1 - int(collector%256) }
+
 // Sharing splits the aggregators into those that share the committees, and those that are only a last resort.
 // The replicas of the log take their share until the mergers are over twice as many, and so can do without them.
 func Sharing(replicas, mergers []uint64) (sharing, others []uint64) {

@@ -134,16 +134,18 @@ func empty(dir string) error {
 	return err
 }
 
-// firstOwners returns where each seated collector will report. One that starts there needs
+// firstOwners returns each collector's first owner. One that starts there needs
 // no second handshake, and its assignment is built by one aggregator and not by all.
 func (c Cluster) firstOwners(epoch *placement.Epoch) map[string]string {
 	ids, _ := placement.Sharing(c.Aggregators.Replicas().ids(), c.Aggregators.Mergers().ids())
 	first := map[string]string{}
-	for i, committee := range epoch.Committees {
-		owner, _ := c.Member(int(placement.Owners(i, ids)[0]) - 1)
-		for _, id := range committee.Members {
-			first[epoch.Collectors[id].Name] = owner.Address
+	for id, collector := range epoch.Collectors {
+		group, _, seated := epoch.Seat(uint32(id))
+		if !seated {
+			group = placement.SpareGroup(uint32(id))
 		}
+		owner, _ := c.Member(int(placement.Owners(group, ids)[0]) - 1)
+		first[collector.Name] = owner.Address
 	}
 	return first
 }
