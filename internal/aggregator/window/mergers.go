@@ -84,6 +84,7 @@ func (n *Node) Lags() bool {
 
 // orphaned reports whether a committee has doubts, and lacks reports that may have found no owner at some time.
 // Each of its owners is a merger that is silent, or that had not run for long enough to have its links again.
+// One that started along with the voters does not count, since the rules for their outage cover that.
 func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
 	c := &t.committees[committee]
 	if len(c.doubts) == 0 || c.known|c.merged == c.counted {
@@ -92,7 +93,8 @@ func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
 	owners := t.head.Owners(committee)
 	return !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], func(id uint64) bool {
 		a := t.holders[id]
-		return !t.head.IsMerger(id) || !m.silent(id) && (a == nil || at.Sub(a.started) > relinking)
+		relinks := a != nil && at.Sub(a.started) < relinking && a.started.Sub(m.resumed) > wire.Cutoff
+		return !t.head.IsMerger(id) || !m.silent(id) && !relinks
 	})
 }
 

@@ -42,6 +42,8 @@ type Config struct {
 	// many CPUs of its own, and keeps the other processes off them (Linux only).
 	Cores int
 	Pin   bool
+	// VotersFirst lowers the priority of the mergers and the other processes. On a machine that they fill, heartbeats would otherwise wait behind them.
+	VotersFirst bool
 	// Flags, if set, returns further arguments for an aggregator, each time it starts.
 	Flags func(index int) []string
 	// OnKill, if set, is told when somebody else kills or stops an aggregator, which is then no failure.
@@ -176,7 +178,14 @@ func (c *Cluster) LogPath(name string) string { return filepath.Join(c.Dir, "log
 
 // Command returns a quorvet command for Launch, kept off the aggregators' CPUs.
 func (c *Cluster) Command(args ...string) *exec.Cmd {
-	return onCPUs(c.cpus.others, c.config.Binary, args)
+	return c.command(c.cpus.others, true, args)
+}
+
+func (c *Cluster) command(cpus string, yields bool, args []string) *exec.Cmd {
+	if yields && c.config.VotersFirst {
+		return onCPUs(cpus, "nice", append([]string{c.config.Binary}, args...))
+	}
+	return onCPUs(cpus, c.config.Binary, args)
 }
 
 // Launch starts a process that ends with the cluster. Its standard error is
@@ -200,7 +209,8 @@ func (c *Cluster) Start(index int) error {
 	if c.config.Flags != nil {
 		args = append(args, c.config.Flags(index)...)
 	}
-	cmd := onCPUs(c.cpus.aggregators[index], c.config.Binary, args)
+	member, _ := c.Member(index)
+	cmd := c.command(c.cpus.aggregators[index], member.Merger, args)
 	if c.config.Cores > 0 {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.config.Cores))
 	}

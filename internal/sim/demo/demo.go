@@ -79,7 +79,7 @@ func (r *run) create() (err error) {
 		return err
 	}
 	r.cluster, err = cluster.Create(cluster.Config{
-		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Mergers: mergers, Sites: r.Sites, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
+		Binary: r.Binary, Dir: r.Dir, Aggregators: r.Aggregators, Mergers: mergers, VotersFirst: mergers > 0, Sites: r.Sites, Cores: r.AggregatorCores, Pin: r.Pin, OnKill: r.revive,
 		Options: folder.Options{
 			Inventory: inventory, Collectors: collectors,
 			Voters: r.Voters, Window: r.Window, PerLine: r.PerLine, Key: &key,
