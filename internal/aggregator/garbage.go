@@ -33,6 +33,9 @@ var (
 // mostGarbage bounds any headroom. With tens of millions of lines, more would save next to no collections.
 const mostGarbage = 512 << 20
 
+// mergerGarbage is a merger's only headroom. Its heap is mostly links, which are slow to mark, so with less a rush of handshakes would keep it collecting.
+const mergerGarbage = 64 << 20
+
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
 const rushLinks = 200
 
@@ -97,7 +100,8 @@ func (s *node) allowGarbage(busy bool) {
 	read := func(i int) int { return int(heap[i].Value.Uint64()) }
 	lines, live, overhead := head.Current.Rule.Lines, read(0), read(1)-read(2)-read(3)-read(4)
 	if s.Folder.IsMerger() {
-		lines /= head.OwnerCount()
+		debug.SetGCPercent(1 + 100*mergerGarbage/max(1<<24, live))
+		return
 	}
 	debug.SetGCPercent(1 + 100*min(room.bytes(lines), mostGarbage)/max(1<<24, live))
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.

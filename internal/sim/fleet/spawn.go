@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/sim/child"
@@ -23,7 +22,7 @@ type Launcher interface {
 
 // startingAtOnce is how many collectors one machine starts together. Real ones each bring a processor
 // for their handshakes. Simulated ones would take the aggregators' too.
-func startingAtOnce() int { return max(12_000, 750*runtime.NumCPU()) }
+const startingAtOnce = 12_000
 
 // Spawn hosts the collectors in as few `quorvet fleet` processes as hold at
 // most perProcess each, and returns them once all are ready. If one exits, the
@@ -34,7 +33,7 @@ func Spawn(ctx context.Context, launcher Launcher, config Config, perProcess int
 	}
 	processes := make([]*child.Process, (config.Span.Len()+perProcess-1)/perProcess)
 	ready := make(chan struct{}, len(processes))
-	atOnce := max(1, startingAtOnce()/perProcess)
+	atOnce := max(1, startingAtOnce/perProcess)
 	for i := range len(processes) + atOnce {
 		if i >= atOnce {
 			select {
