@@ -81,7 +81,7 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} does not answer.'
       - alert: QuorvetAggregatorRecovering
-        expr: quorvet_serving == 0 or quorvet_merger_ready == 0
+        expr: quorvet_serving == 0 or (quorvet_takes_reports == 0 unless quorvet_serving)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -33,6 +33,7 @@ func newMetrics(s *node) *metrics {
 	m.refused = m.counter("connections_refused_total", "reason", "Connections turned away.")
 	m.refused.WithLabelValues("crowded")
 
+	m.gauge("takes_reports", "1 while this aggregator takes reports.", func() float64 { return number(s.ready()) })
 	m.gauge("collector_links", "Open connections from collectors.", func() float64 { return float64(s.ingest.Links()) })
 	m.gauge("clock_offset_seconds", "This machine's clock less the cluster's.", func() float64 { return s.clock.Wall().Sub(s.Now()).Seconds() })
 	m.gauge("certificate_expiry_timestamp_seconds", "When this aggregator's certificate expires.", func() float64 {
