@@ -15,7 +15,7 @@
 // A line that never had a verdict does not count as down. A port or node also pages if ten are down, and they are 90%
 // of its lines that ever had one.
 //
-// A line is asleep if it was down about this hour on two earlier days, or weekends, and came back (nights.go).
+// A line is asleep if it was down about this hour on two earlier days, or weekends, and came back (nights.go). Its place gets only a ticket.
 //
 // # Scattered lines (scatter.go)
 //

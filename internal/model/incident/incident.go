@@ -64,6 +64,8 @@ type Incident struct {
 	Scattered bool `json:"scattered,omitempty"`
 	// Gradual says that most of its lines had been down for over 5 minutes when it paged, as modems that are switched off would be.
 	Gradual bool `json:"gradual,omitempty"`
+	// Nightly says that its lines are usually down at this hour. It never pages: a place that loses more gets another.
+	Nightly bool `json:"nightly,omitempty"`
 	// Past says that it only records faults which were found afterwards, in windows that the cluster had missed.
 	Past bool `json:"past,omitempty"`
 

@@ -154,9 +154,11 @@ func (t *Tracker) page(c *tracked, news int) {
 // leave others without data. The two incidents then count together, and the blind one waits while the fault pages for both.
 func (t *Tracker) pagesBySize(c *tracked) bool {
 	other := t.find(c.site, func(o *tracked) bool {
-		return o.Kind != c.Kind && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
+		return o.Kind != c.Kind && o.Lines > 0 && !o.Scattered && !o.Nightly && o.silenced == c.silenced
 	})
 	switch {
+	case c.Nightly:
+		return false
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
 	case other == nil || c.Lines == 0:

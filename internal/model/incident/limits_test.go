@@ -36,3 +36,17 @@ func TestLimitALineThatShowsAnIncidentsFaultLateGetsItsOwnTicket(t *testing.T) {
 		t.Errorf("a modem that was off: %q", s.titles())
 	}
 }
+
+// Noise that strikes the same scattered lines at once each evening gives the same alerts, and must page.
+func TestLimitASuddenRiseInModemsThatAreOffPagesEachEvening(t *testing.T) {
+	t.Parallel()
+	for kind, down := range ways {
+		s, off := newScene(t, 20*node), every(2*port+1, 0, 60)
+		for evening := range 4 {
+			s.pass(8, down(off))
+			if s.play(16*hour, seen{}); s.pages() != evening+1 {
+				t.Errorf("%s: %d pages in %d evenings", kind, s.pages(), evening+1)
+			}
+		}
+	}
+}

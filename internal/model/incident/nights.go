@@ -15,17 +15,17 @@ import (
 const (
 	day, week  = 24, 7 * 24
 	nightsKept = 3*week + day
-	// A line may go off so much earlier than it did before, and come on so much later.
-	earlier, later = 3, 1
+	// A line may go off so much earlier or later than it did before, and come on so much later.
+	earlier, stayingUp, later = 3, 4, 1
 )
 
-// mostPorts bounds the ports that are watched before they have paged, and so the diary's size.
-const mostPorts = 4096
+// These bound the ports that are watched before they have paged, and those whose habits are renewed, and so the diary's size.
+const mostPorts, mostAsleep = 4096, 16384
 
-// A rhythm is how often spells repeat, and the longest that can.
-type rhythm struct{ period, longest int64 }
+// A rhythm is how often spells repeat, the longest that can, and for how many periods one counts.
+type rhythm struct{ period, longest, periods int64 }
 
-var nights, weekends = rhythm{day, 18}, rhythm{week, 4 * day}
+var nights, weekends = rhythm{day, 18, 7}, rhythm{week, 4 * day, 3}
 
 // sleepers are the lines that are usually down in one hour.
 type sleepers struct {
@@ -39,15 +39,19 @@ func (t *Tracker) findSleepers() {
 	}
 }
 
-// usual returns the lines that had a spell about this hour in two earlier periods. One that has been down for too long is not among them.
+// usual returns the lines that had a spell about this hour in two earlier periods.
+// One that has been down for too long is not among them, nor one that was still up long after that spell began.
 func (d *diary) usual(now int64, r rhythm) (twice lineset.Set) {
 	var spells []Cohort // those that go on, by their first hour
-	byPeriod := make([]lineset.Set, (nightsKept+earlier)/r.period+1)
-	for hour := now - nightsKept; hour < now; hour++ {
+	byPeriod := make([]lineset.Set, r.periods+2)
+	for hour := now - r.periods*r.period - day; hour < now; hour++ {
 		down := d.lines[entry{topicNights, hour}]
 		for i, s := range spells {
 			over, ago := s.Lines.Without(down), (now+earlier-s.Onset)/r.period
 			if spells[i].Lines = s.Lines.Without(over); hour-s.Onset <= r.longest && now-ago*r.period < hour+later {
+				if due := s.Onset + ago*r.period + stayingUp; due < now {
+					over = over.In(d.lines[entry{topicNights, due}].Word)
+				}
 				byPeriod[ago] = byPeriod[ago].Union(over)
 			}
 		}
@@ -55,7 +59,7 @@ func (d *diary) usual(now int64, r rhythm) (twice lineset.Set) {
 		spells = slices.DeleteFunc(spells, func(s Cohort) bool { return len(s.Lines) == 0 })
 	}
 	var once lineset.Set
-	for _, lines := range byPeriod[1:] {
+	for _, lines := range byPeriod[1 : r.periods+1] {
 		once, twice = once.Union(lines), twice.Union(lines.In(once.Word))
 	}
 	overdue := twice
@@ -75,14 +79,19 @@ func (t *Tracker) noteNight() {
 		return
 	}
 	down, watched := t.down(all), map[site]bool{}
-	noted := []Cohort{{Lines: t.asleep()}}
+	asleep, dropped := t.asleep(), map[site]bool{}
+	for rank, d := range t.worstPorts([]part{{nil, Cohort{Lines: asleep}}}, 1) {
+		if rank >= mostAsleep {
+			dropped[d.site] = true
+		}
+	}
+	noted := []Cohort{{Lines: asleep.Where(func(line uint32) bool { return !dropped[t.topology.holding(line)] })}}
 	for _, c := range t.cases {
 		if c.Gradual && c.Lines > 0 && c.site.tier <= tierNode {
 			watched[c.site], down = true, append(down, c.parts(math.MinInt64, t.history.down)...)
 		}
 	}
-	ports := slices.DeleteFunc(t.topology.takeCensus(down).tiers[tierPort], func(d *district) bool { return d.lines < t.policy.PageLines })
-	slices.SortStableFunc(ports, func(a, b *district) int { return b.lines*a.size - a.lines*b.size })
+	ports := t.worstPorts(down, t.policy.PageLines)
 	for _, d := range ports[:min(len(ports), mostPorts)] {
 		watched[d.site] = true
 	}
@@ -94,6 +103,28 @@ func (t *Tracker) noteNight() {
 		}
 	}
 	t.diary.note(entry{topicNights, t.sleepers.hour}, nightsKept+1, LinesOf(noted))
+}
+
+// worstPorts returns the ports that have at least so many of some lines, the greatest share first.
+func (t *Tracker) worstPorts(parts []part, least int) []*district {
+	ports := slices.DeleteFunc(t.topology.takeCensus(parts).tiers[tierPort], func(d *district) bool { return d.lines < least })
+	slices.SortStableFunc(ports, func(a, b *district) int { return b.lines*a.size - a.lines*b.size })
+	return ports
+}
+
+// houseSleepers gives a ticket to a port or node that would page but for its habit, since that may be a fault that returns daily.
+// Young lines stay loose, and a place's own warning keeps its lines, so that no page comes later for it.
+func (s side) houseSleepers(c *cluster) {
+	asleep := cluster{site: c.site}
+	for _, p := range c.parts {
+		alone := p.from == nil || p.from.gathers() || p.from.site.tier == tierLine
+		if p = p.with(s.oldLines(p).In(s.sleepers.Word)); alone && !p.empty() {
+			asleep.parts = append(asleep.parts, p)
+		}
+	}
+	if s.nightly = true; c.site.tier <= tierNode {
+		s.houseSlow(&asleep)
+	}
 }
 
 // moreThanAsleep reports whether a place, which has so many lines in service, has lost several that are usually up.

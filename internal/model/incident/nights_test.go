@@ -3,6 +3,7 @@ package incident_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -92,6 +93,7 @@ func TestAPlaceThatIsAsleepHidesNoOutage(t *testing.T) {
 		"it is cut at night":              func(p *park) { p.evening(); p.play(8, p.down(span(0, 16))) },
 		"its offices fail together":       func(p *park) { p.play(2, p.down(p.offices)) },
 		"its offices fail slowly, by day": func(p *park) { p.pass(15, seen{}); p.evening() },
+		"its offices stay on, then fail":  func(p *park) { p.pass(7, seen{}); p.evening() },
 		"its other lines fail slowly": func(p *park) {
 			p.evening()
 			for n := range 4 {
@@ -124,6 +126,19 @@ func TestLongOrSuddenOutagesAndOldNightsAreNoHabit(t *testing.T) {
 	for name, before := range map[string]func(*park){
 		"long": func(p *park) { p.closed(5*24+12, 36) },
 		"old":  func(p *park) { p.closed(12, 12, 12); p.window += 22 * 24 * hour },
+		"rare": func(p *park) {
+			for range 2 {
+				p.closed(12)
+				p.window += 9 * 24 * hour
+			}
+		},
+		"repaired": func(p *park) { p.closed(12, 12); p.window += 8 * 24 * hour },
+		"weekly, from another day": func(p *park) {
+			for _, well := range []int64{3, 4} {
+				p.closed(84)
+				p.window += well * 24 * hour
+			}
+		},
 		"sudden": func(p *park) {
 			for range 3 {
 				p.pass(12, p.down(p.offices))
@@ -138,6 +153,59 @@ func TestLongOrSuddenOutagesAndOldNightsAreNoHabit(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// A fault that comes on line by line each evening gives the same alerts as offices that close.
+func TestLimitAGradualFaultAtTheSameHoursEachDayGetsOnlyATicketFromItsThird(t *testing.T) {
+	eachPark(t, 12, func(t *testing.T, p *park) {
+		live := func() []saved {
+			return slices.DeleteFunc(slices.Clone(p.saved), func(i saved) bool { return !i.State.Live() })
+		}
+		p.closed(12, 12)
+		for range 2 {
+			p.evening()
+			p.pass(10, p.down(p.offices))
+			if got := live(); len(got) != 1 || got[0].Lines != 12 || !strings.HasSuffix(got[0].Title(), "in port north/olt-0/p0, as on earlier days") {
+				t.Fatalf("at night, %q", p.titles())
+			}
+			if p.pass(12, seen{}); len(live()) > 0 || p.pages() != 2 {
+				t.Errorf("by day, %d pages and %q", p.pages(), p.titles())
+			}
+		}
+	})
+}
+
+func TestADailyFaultOnASmallShareOfAPortKeepsItsTicket(t *testing.T) {
+	t.Parallel()
+	p := &park{newScene(t, 2*node), ways[incident.Fault], span(0, 10)}
+	pages := p.closed(6, 6, 6)
+	if !slices.Equal(pages, []int{1, 1, 0}) || !slices.ContainsFunc(p.saved, func(i saved) bool { return i.Nightly && i.Peak == 10 }) {
+		t.Errorf("the pages are %v, and the incidents %q", pages, p.titles())
+	}
+}
+
+func TestAChangeOfTheClocksPagesForNoPlaceThatIsAsleep(t *testing.T) {
+	eachPark(t, 12, func(t *testing.T, p *park) {
+		p.closed(12, 12)
+		for _, shift := range []int{1, -1, -1} {
+			p.evening()
+			p.pass(10+shift, p.down(p.offices))
+			p.pass(12, seen{})
+			if p.closed(12, 12); p.pages() != 2 {
+				t.Fatalf("%d pages after a shift of %d hours", p.pages(), shift)
+			}
+		}
+	})
+}
+
+func TestTheHabitsOfOnlySoManyPortsAreKept(t *testing.T) {
+	t.Parallel()
+	s, off := newScene(t, 20_000*port), every(port, 0, 20_000)
+	s.tracker.RecallSightings([]incident.Sighting{{Slot: 24, Lines: lineset.SetOf(off...)}, {Slot: 48, Lines: lineset.SetOf(off...)}})
+	s.window = 72*hour - 1
+	if s.play(1, seen{blind: off}); s.sighted[0].Lines.Len() != 16384 {
+		t.Errorf("it has noted lines of %d ports", s.sighted[0].Lines.Len())
 	}
 }
 

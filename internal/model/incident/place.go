@@ -13,12 +13,13 @@ type side struct {
 	*Tracker
 	kind     Kind
 	silenced bool
+	nightly  bool // it houses lines that are asleep (nights.go)
 }
 
 // sides calls do for the lines that are not silenced, and then for any that are.
 func (t *Tracker) sides(kind Kind, do func(side)) {
-	if do(side{t, kind, false}); t.silenced != nil {
-		do(side{t, kind, true})
+	if do(side{Tracker: t, kind: kind}); t.silenced != nil {
+		do(side{Tracker: t, kind: kind, silenced: true})
 	}
 }
 
@@ -34,7 +35,7 @@ func (s side) has(at int) uint64 { return s.free(at) & s.covers(at) }
 
 // admits reports whether an incident can take the side's lines.
 func (s side) admits(c *tracked) bool {
-	return c.Kind == s.kind && c.State != Merged && !c.Past && (c.Lines == 0 || c.silenced == s.silenced)
+	return c.Kind == s.kind && c.State != Merged && !c.Past && c.Nightly == s.nightly && (c.Lines == 0 || c.silenced == s.silenced)
 }
 
 // place gives an incident to the loose lines that deserve one.
@@ -132,7 +133,7 @@ func (s side) house(c *cluster) *tracked {
 		host.note(EventSpread) // With slow polls, any outage looks scattered at first, but not for so long.
 	}
 	stale := host.Paging() && s.window > host.Settles && !host.widened
-	host.whole, host.Scattered = true, c.scattered
+	host.whole, host.Scattered, host.Nightly = true, c.scattered, s.nightly
 	s.move(host, c.parts...)
 	for _, piece := range pieces {
 		if piece == host {
@@ -172,7 +173,7 @@ func (s side) host(c *cluster, pieces []*tracked) *tracked {
 		})
 	}
 	piece := func(severity Severity) *tracked {
-		if at := slices.IndexFunc(pieces, func(p *tracked) bool { return p.Severity == severity }); at >= 0 {
+		if at := slices.IndexFunc(pieces, func(p *tracked) bool { return p.Severity == severity && !p.Nightly }); at >= 0 {
 			return pieces[at]
 		}
 		return nil

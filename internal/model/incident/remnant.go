@@ -27,7 +27,7 @@ func (t *Tracker) handOverRemnants() {
 		if c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young+int64(t.policy.Persist) {
 			continue // The other lines of a weak fault may be back with their next poll, and take some windows to be sure.
 		}
-		s := side{t, c.Kind, c.silenced}
+		s := side{Tracker: t, kind: c.Kind, silenced: c.silenced}
 		clusters, rest := s.regroup(c.parts(math.MinInt64, all))
 		// While a place within it is down that would page, it stands for that place. A storm does not for long, as it may have hidden that fault.
 		storm := c.site.tier >= tierRegion && !notable(c.Lines, c.Height)
@@ -45,10 +45,10 @@ func (t *Tracker) handOverRemnants() {
 func (t *Tracker) separateSilenced() {
 	t.sortSilenced()
 	for _, c := range slices.Clone(t.cases) {
-		if t.silenced == nil || c.silenced || c.Scattered {
+		if t.silenced == nil || c.silenced || c.Scattered || c.Nightly {
 			continue
 		}
-		side{t, c.Kind, true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
+		side{Tracker: t, kind: c.Kind, silenced: true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
 	}
 }
 

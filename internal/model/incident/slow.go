@@ -10,24 +10,36 @@ import (
 // placeSlow pages for the places whose lines have failed too far apart to be one fault, as when water gets into a cable.
 // It looks at all the lines that are down, and for which no place's page stands, however old their trouble is.
 // Those that alert are also judged by themselves, since many networks always have far more lines without data.
-// Lines that are usually down at this hour (nights.go) are not enough by themselves.
+// Lines that are usually down at this hour (nights.go) get only a ticket by themselves.
 func (t *Tracker) placeSlow() {
 	if t.window%recent != 0 { // It is no news of one window, and visits every modem that is off.
 		return
 	}
-	awake := func(at int) uint64 { return ^t.sleepers.Word(at) }
-	failing := t.unpaged(func(at int) uint64 { return t.history.failing(at) & awake(at) })
-	t.houseStricken(failing, t.mostlyOld, func(d *district, lines int) bool { return notable(lines, d.size) && d.standsOut(lines) })
-
 	unused := sync.OnceValue(t.unused)
 	inService := func(s site) int { return t.topology.size(s) - unused().in(s) }
+	many := func(d *district, lines int) bool { return notable(lines, d.size) && d.standsOut(lines) }
 	tooMany := func(d *district, lines int) bool {
 		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, inService(d.site))
 	}
-	t.houseStricken(t.down(awake), t.mostlyOld, tooMany)
-	if len(t.asleep()) > 0 {
-		t.houseStricken(t.down(all), func(c *cluster) bool { return t.moreThanAsleep(c, inService(c.site)) }, tooMany)
+	pageIfOld := func(s side, c *cluster) {
+		if t.mostlyOld(c) {
+			s.houseSlow(c)
+		}
 	}
+	awake := func(at int) uint64 { return ^t.sleepers.Word(at) }
+	t.eachStricken(t.unpaged(func(at int) uint64 { return t.history.failing(at) & awake(at) }), many, pageIfOld)
+	t.eachStricken(t.down(awake), tooMany, pageIfOld)
+	if len(t.asleep()) == 0 {
+		return
+	}
+	t.eachStricken(t.down(all), tooMany, func(s side, c *cluster) {
+		if t.moreThanAsleep(c, inService(c.site)) {
+			s.houseSlow(c)
+		} else {
+			s.houseSleepers(c)
+		}
+	})
+	t.eachStricken(t.unpaged(t.history.failing), many, side.houseSleepers)
 }
 
 // down returns those lines of a mask that alert or have lost their verdicts, and for which no place's page stands.
@@ -45,7 +57,7 @@ func (t *Tracker) unused() *census {
 // unpaged returns those lines of a mask that are in an incident, unless that has paged for a place.
 func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	for _, c := range t.cases {
-		paged := c.Severity == Critical || c.Lines >= t.policy.PageLines // The latter pages as this window ends.
+		paged := c.Severity == Critical || !c.Nightly && c.Lines >= t.policy.PageLines // The latter pages as this window ends.
 		if !paged || c.Scattered && !c.whole && t.window > c.Settles {
 			parts = append(parts, c.parts(math.MinInt64, mask)...)
 		}
@@ -53,8 +65,8 @@ func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	return parts
 }
 
-// houseStricken gives some lines to the incidents of the places that have enough of them, if those pass a test.
-func (t *Tracker) houseStricken(parts []part, passes func(*cluster) bool, enough func(d *district, lines int) bool) {
+// eachStricken calls house for each place that has enough of some lines.
+func (t *Tracker) eachStricken(parts []part, enough func(d *district, lines int) bool, house func(side, *cluster)) {
 	suffice := func(d *district, lines int) bool {
 		return lines >= t.policy.PageLines && enough(d, lines)
 	}
@@ -77,13 +89,19 @@ func (t *Tracker) houseStricken(parts []part, passes func(*cluster) bool, enough
 			}
 		}
 		for _, d := range stricken {
-			if c := clusters[d]; c != nil && suffice(d, c.lines) && passes(c) {
-				gradual := t.mostlyOld(c)
-				s.houseOwn(c, gradual)
-				side{t, Blind, s.silenced}.houseOwn(c, gradual)
+			if c := clusters[d]; c != nil && suffice(d, c.lines) {
+				house(s, c)
 			}
 		}
 	})
+}
+
+// houseSlow houses a cluster's faulty lines, and then its blind ones.
+func (s side) houseSlow(c *cluster) {
+	gradual := !s.nightly && s.mostlyOld(c)
+	for _, s.kind = range []Kind{Fault, Blind} {
+		s.houseOwn(c, gradual)
+	}
 }
 
 // houseOwn houses the lines of a cluster that have the side's kind of trouble. Those in no incident are blind.
@@ -105,13 +123,16 @@ func (t *Tracker) mostlyOld(c *cluster) bool { return 2*t.old(c) >= c.lines }
 
 func (t *Tracker) old(c *cluster) (old int) {
 	for _, p := range c.parts {
-		if p.Onset <= t.window-young {
-			old += p.Lines.Len()
-		} else {
-			old += p.Lines.CountIn(t.history.never.Word)
-		}
+		old += t.oldLines(p).Len()
 	}
 	return old
+}
+
+func (t *Tracker) oldLines(p part) lineset.Set {
+	if p.Onset <= t.window-young {
+		return p.Lines
+	}
+	return p.Lines.In(t.history.never.Word)
 }
 
 // district is a site with the lines that are down in it.

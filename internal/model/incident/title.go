@@ -45,6 +45,9 @@ func (i *Incident) describe(lines, blind int) (title string) {
 	default:
 		title = fmt.Sprintf("%d %s %s in %s", lines, noun, what, i.Scope)
 	}
+	if i.Nightly {
+		title += ", as on earlier days"
+	}
 	if i.Past {
 		title += ", found afterwards"
 	}
