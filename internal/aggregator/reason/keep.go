@@ -18,6 +18,9 @@ const askedAtOnce = 8
 // perWindow is how many lines are asked about in a window. Each costs a frame to and from a whole committee.
 func perWindow(head *state.Head) int { return max(64, head.Current.Inventory.Count()/32_000) }
 
+// ripe returns the last window to ask about. That waits for its late alerts, but not until collectors have forgotten it.
+func ripe(head *state.Head) int64 { return max(head.Settled(), head.Last-wire.EvidenceWindows/2) }
+
 // Keeper commits why each spell of alerts began, while collectors still know. It is a duty of the leader.
 // The newest window goes first, so a storm's backlog does not keep a later fault from its reason.
 type Keeper struct {
@@ -46,12 +49,12 @@ type unasked struct {
 // Run keeps reasons until ctx ends.
 func (k Keeper) Run(ctx context.Context) error {
 	head := k.Store.Head()
-	at := head.Settled()
+	at := ripe(head)
 	b := &backlog{read: max(head.Oldest-1, at-wire.EvidenceWindows), kept: map[state.KeptReason]bool{}}
 	err := k.Store.ReasonsAround(b.read+1, func(r state.KeptReason) { b.kept[state.KeptReason{Window: r.Window, Line: r.Line}] = true })
 	for err == nil {
-		if head, err = k.Store.Await(ctx, func(h *state.Head) bool { return h.Settled() > at }); err == nil {
-			at, err = head.Settled(), k.round(ctx, b, head)
+		if head, err = k.Store.Await(ctx, func(h *state.Head) bool { return ripe(h) > at }); err == nil {
+			at, err = ripe(head), k.round(ctx, b, head)
 		}
 	}
 	return err
@@ -62,7 +65,7 @@ func (k Keeper) round(ctx context.Context, b *backlog, head *state.Head) error {
 	if err := clock.Sleep(ctx, min(head.Schedule.Window/2, time.Second)); err != nil {
 		return err
 	}
-	at, budget := head.Settled(), perWindow(head)
+	at, budget := ripe(head), perWindow(head)
 	for b.read < at {
 		if err := k.Yield(ctx); err != nil {
 			return err

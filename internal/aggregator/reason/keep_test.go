@@ -111,3 +111,20 @@ func TestAStormIsAskedAboutWithinABudgetAfterNewerFaultsAndAcrossLeaders(t *test
 		}
 	})
 }
+
+// With short windows, a late list can stay open for longer than collectors remember.
+func TestALateListThatStaysOpenCostsLaterAlertsNoReason(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newKeeping(t)
+		defer c.lead()()
+		c.decide(nil, 8)
+		c.decide(alerts(7))
+		for range wire.EvidenceWindows {
+			c.decide(nil)
+		}
+		c.Must(t, state.NewLate(firstWindow, nil, false, false))
+		c.decide(nil)
+		c.expect(7, 1, 1)
+	})
+}

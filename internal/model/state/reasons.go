@@ -73,7 +73,7 @@ func (*KeepReasons) Kind() Kind { return 1931 }
 func (k *KeepReasons) bulk() *[]byte { return &k.reasons }
 
 func (k *KeepReasons) apply(c *change) ([]byte, error) {
-	return c.appendSettled(streamReasons, keyReasoned, k.At, k.reasons)
+	return c.appendUpTo(c.head.Last, streamReasons, keyReasoned, k.At, k.reasons)
 }
 
 // ReasonsAround visits the kept reasons of a window, and all that were kept in the wire.EvidenceWindows after it.

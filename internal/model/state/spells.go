@@ -34,16 +34,16 @@ func (*KeepSpells) Kind() Kind { return 1930 }
 func (k *KeepSpells) bulk() *[]byte { return &k.Chapter }
 
 func (k *KeepSpells) apply(c *change) ([]byte, error) {
-	return c.appendSettled(streamSpells, keyChaptered, k.Through, k.Chapter)
+	return c.appendUpTo(c.head.Settled(), streamSpells, keyChaptered, k.Through, k.Chapter)
 }
 
-// appendSettled adds any item to a stream that is by final windows. A key has the last of those.
-func (c *change) appendSettled(stream raftlog.Stream, key []byte, window int64, item []byte) ([]byte, error) {
+// appendUpTo adds any item to a stream that is by windows, up to a newest. A key has the last of those.
+func (c *change) appendUpTo(newest int64, stream raftlog.Stream, key []byte, window int64, item []byte) ([]byte, error) {
 	var last int64
 	if err := load(c.tx, key, &last); err != nil {
 		return nil, err
 	}
-	if window <= last || window > c.head.Settled() {
+	if window <= last || window > newest {
 		return refuse("window %d has been dealt with, or is not final", window)
 	}
 	if len(item) > 0 {
