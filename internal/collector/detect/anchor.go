@@ -32,7 +32,7 @@ const (
 
 // ReadAs has a counter read over the spans that an anchor was learnt from. It would take many polls to show its beat here.
 func (s Series) ReadAs(a *anchor.Anchor) {
-	r, least := &s.s.Reader, min(a.Sizes[anchor.Span]*1e9, float32(slowestBeat))
+	r, least := &s.series().Reader, min(a.Sizes[anchor.Span]*1e9, float32(slowestBeat))
 	if least > 0 && r.Counter && r.Span.Least == 0 && !s.Own() {
 		s.Forget()
 		r.Span.keepBeat(float64(a.Level)/1e9, 1.1*least, 0.9*least) // It is stored to within a tenth.
@@ -42,7 +42,7 @@ func (s Series) ReadAs(a *anchor.Anchor) {
 
 // Fit compares the series with an anchor. It changes nothing.
 func (s Series) Fit(a *anchor.Anchor) Fit {
-	m, own, b := s.m, s.s, &s.s.Baseline
+	m, own, b := s.m, s.series(), &s.series().Baseline
 	switch {
 	case own.Reach == unreached && (s.worked(a) || m.role == noRole && a.Kind != anchor.NoLevel):
 		return Outside
@@ -84,8 +84,8 @@ func (s Series) Fit(a *anchor.Anchor) Fit {
 // outside returns a test of whether a level is worse than an anchor allows.
 func (s Series) outside(a *anchor.Anchor) func(level float64) bool {
 	m, l := s.m, s.baselineOf(a)
-	other := series{Reader: s.s.Reader, Baseline: baselineFrom(l)}
-	other.Baseline.Fractional, other.Baseline.Varied, other.Baseline.Last = s.s.Baseline.Fractional, s.s.Baseline.Varied, l.Usual
+	other := series{Reader: s.series().Reader, Baseline: baselineFrom(l)}
+	other.Baseline.Fractional, other.Baseline.Varied, other.Baseline.Last = s.series().Baseline.Fractional, s.series().Baseline.Varied, l.Usual
 	y := other.lastReference(m)
 	drift := 0.0
 	if !m.stated() && m.quantity <= usage && l.Wander > walkingAt*l.Noise { // It may be on a random walk.
@@ -98,7 +98,7 @@ func (s Series) outside(a *anchor.Anchor) func(level float64) bool {
 	sides, allowance, fault := m.sides, m.config.Allowance(l.Usual), float64(a.Sizes[anchor.Fault])
 	for side, reach := range [2]float64{high: l.Above, low: l.Below} {
 		drift, tolerance := drift, max(y.bound, y.harm[side]+y.least)
-		if side == low && (s.s.Reader.Counter || m.config.Bad == Low) && l.Usual > l.Below {
+		if side == low && (s.series().Reader.Counter || m.config.Bad == Low) && l.Usual > l.Below {
 			drift = min(drift, mostFall*(l.Usual-l.Below))
 		}
 		switch allowed[side] = reach + max(tolerance, drift) + float64(s.Allowance(a)); {
@@ -132,7 +132,7 @@ func (s Series) worked(a *anchor.Anchor) bool {
 
 // Distance returns how far the series' last level is from an anchor's.
 func (s Series) Distance(a *anchor.Anchor) float32 {
-	return finite(math.Abs(s.s.Baseline.Last-float64(a.Level))) * float32(oneIf(a.Kind != anchor.NoLevel && s.s.Baseline.Age > 0))
+	return finite(math.Abs(s.series().Baseline.Last-float64(a.Level))) * float32(oneIf(a.Kind != anchor.NoLevel && s.series().Baseline.Age > 0))
 }
 
 // Alerts reports whether the series may alert by an anchor. It may not if this collector's place could explain a departure.
@@ -160,8 +160,8 @@ func (s Series) Allowance(a *anchor.Anchor) float32 {
 
 // Offset returns how far the last level of a Placed series is over an anchor's, and whether it has both.
 func (s Series) Offset(a *anchor.Anchor) (_ float32, measured bool) {
-	measured = s.Placed() && a.Kind != anchor.NoLevel && s.s.Baseline.Age > 0
-	return finite((s.s.Baseline.Last - float64(a.Level)) * oneIf(measured)), measured
+	measured = s.Placed() && a.Kind != anchor.NoLevel && s.series().Baseline.Age > 0
+	return finite((s.series().Baseline.Last - float64(a.Level)) * oneIf(measured)), measured
 }
 
 // Inherit has the series tested against an anchor, and not against what it has learnt here.
@@ -170,23 +170,23 @@ func (s Series) Inherit(a *anchor.Anchor, fits bool) {
 	s.d.beforeChange()
 	if a.Kind != anchor.NoLevel && s.Leveled() {
 		l := s.baselineOf(a)
-		if l.Alerting = a.Has(anchor.Blamed) && !fits; s.s.Baseline.Age > 0 && (l.Reading == "" || l.Reading == s.s.Reader.reading()) {
-			l.Now = s.s.Baseline.Last
+		if l.Alerting = a.Has(anchor.Blamed) && !fits; s.series().Baseline.Age > 0 && (l.Reading == "" || l.Reading == s.series().Reader.reading()) {
+			l.Now = s.series().Baseline.Last
 		}
 		if far := math.Abs(l.Now-l.Usual) > 2*noiseMargin*l.Noise; fits && far && !s.m.errors() {
 			l.Usual, l.Below, l.Above = l.Now, 0, 0
 		}
-		s.s.take(s.m, l)
+		s.series().take(s.m, l)
 	}
 	if s.worked(a) && s.m.role != noRole {
-		s.s.Reach = reached
+		s.series().Reach = reached
 	}
 }
 
 // BeyondDistance returns how far the series' last level is over an anchor's, if no place of this collector could explain that, or else 0.
 func (s Series) BeyondDistance(a *anchor.Anchor) float32 {
 	rise := s.Distance(a) - a.Sizes[anchor.Above]
-	if s.s.Baseline.Last < float64(a.Level) || float64(rise) <= s.m.config.Farthest(float64(a.Level)) {
+	if s.series().Baseline.Last < float64(a.Level) || float64(rise) <= s.m.config.Farthest(float64(a.Level)) {
 		return 0
 	}
 	return rise
@@ -197,14 +197,14 @@ func (s Series) BeyondDistance(a *anchor.Anchor) float32 {
 // It does nothing if the fault is too small for that, or the level does not show it.
 func (s Series) InheritFault(a *anchor.Anchor, size float32) (taken bool) {
 	l, fault := s.baselineOf(a), float64(size)
-	l.Now, l.Below, l.Above, l.Alerting = s.s.Baseline.Last, 0, 0, true
+	l.Now, l.Below, l.Above, l.Alerting = s.series().Baseline.Last, 0, 0, true
 	back := max(fault/3, 1.5*s.m.tolerance(l.Now))
-	if rise := l.Now - l.Usual; !s.Placed() || s.m.config.Bad != High || s.s.Baseline.Age == 0 || rise < fault/2 || back > fault {
+	if rise := l.Now - l.Usual; !s.Placed() || s.m.config.Bad != High || s.series().Baseline.Age == 0 || rise < fault/2 || back > fault {
 		return false
 	}
 	s.d.beforeChange()
 	l.Usual = l.Now - back
-	return s.s.take(s.m, l)
+	return s.series().take(s.m, l)
 }
 
 // baselineOf gives a series that is not quantised a step all the same, or it would take a fault's for its own.
@@ -220,8 +220,8 @@ func (s Series) baselineOf(a *anchor.Anchor) Baseline {
 // Disown keeps the series' present excursion from teaching what healthy lines do.
 func (s Series) Disown() {
 	s.d.beforeChange()
-	for side := range s.s.Sides {
-		s.s.Sides[side].Pending.Spoilt = true
+	for side := range s.series().Sides {
+		s.series().Sides[side].Pending.Spoilt = true
 	}
 }
 
@@ -229,20 +229,20 @@ func (s Series) Disown() {
 // A young test may not find such short spells yet, and would take them for a habit.
 func (s Series) Suspect() {
 	s.d.beforeChange()
-	if t := (sideTest{series: s.s, m: s.m, reference: s.s.lastReference(s.m)}); s.Warm() && s.s.Fault.Probation == 0 {
-		t.beginFault(s.s.Baseline.Last - t.anchor)
-		s.s.Fault.Probation = probation
+	if t := (sideTest{series: s.series(), m: s.m, reference: s.series().lastReference(s.m)}); s.Warm() && s.series().Fault.Probation == 0 {
+		t.beginFault(s.series().Baseline.Last - t.anchor)
+		s.series().Fault.Probation = probation
 	}
 }
 
 // Remember gives a warm baseline what only a longer life could teach it: how far the line has drifted while it was
 // healthy, where a slow decay or an improvement began, and the healthy rate of its errors.
 func (s Series) Remember(a *anchor.Anchor) {
-	if a.Kind != s.s.Reader.kind() || !s.Warm() || a.Has(anchor.Distrusted) {
+	if a.Kind != s.series().Reader.kind() || !s.Warm() || a.Has(anchor.Distrusted) {
 		return
 	}
 	s.d.beforeChange()
-	m, b, l := s.m, &s.s.Baseline, s.baselineOf(a)
+	m, b, l := s.m, &s.series().Baseline, s.baselineOf(a)
 	if own := b.Rate; l.Rate > 0 && m.testsRate() && !own.held() {
 		b.Rate = inheritedRate(l.Rate, false)
 		b.Rate.catchUp(own)
@@ -254,7 +254,7 @@ func (s Series) Remember(a *anchor.Anchor) {
 	if start := min(max(b.Anchor, least), most); !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
 		b.Anchor, b.Lead = start, 0
 	}
-	far := s.s.lastReference(m).far
+	far := s.series().lastReference(m).far
 	for _, edge := range []float64{least, most} {
 		switch {
 		case !m.improves(b.Level-edge) || math.Abs(b.Level-edge) <= max(m.tolerance(b.Level)/2, far):

@@ -50,7 +50,7 @@ type baseline struct {
 	Former      former
 	Stood       float32 // seconds since Level last jumped, up to longestFormer
 	Rate        errorRate
-	Beat        *beatV6 // only while older baselines are being read
+	Beat        beatV6 // only while older baselines are being read
 	Lasting     lasting
 	Seeds       [seeds]float64
 	Zeros       float32 // share of the values that are exactly 0

@@ -2,7 +2,6 @@ package detect
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -91,16 +90,23 @@ func newBuffer(window time.Duration) buffer {
 	}
 }
 
-func (b *buffer) add(slot uint32, metric MetricID, t time.Time, v float64) Outcome {
-	switch seconds := t.Unix(); {
+// nanoseconds returns a time as the buffer takes it, or why it cannot.
+func nanoseconds(t time.Time) (at int64, refusal Outcome) {
+	seconds := t.Unix()
+	switch {
 	case seconds < 0:
-		return Late
+		return 0, Late
 	case seconds > maxSeconds:
-		return Early
-	case b.waiting >= MaxWaiting:
+		return 0, Early
+	}
+	return seconds*int64(time.Second) + int64(t.Nanosecond()), Taken
+}
+
+func (b *buffer) add(slot uint32, metric MetricID, at int64, v float64) Outcome {
+	if b.waiting >= MaxWaiting {
 		return Full
 	}
-	at, outcome := t.UnixNano(), Taken
+	outcome := Taken
 	if b.latest == nil || uint64(at-b.latest.start) >= uint64(b.length) {
 		window := at / b.length
 		if window <= b.closed && at >= (b.closed+1)*b.length-int64(MaxDelay) {
@@ -153,8 +159,9 @@ func (b *buffer) batchOf(window int64) *batch {
 	return to
 }
 
-// close removes and returns the batches up to a window, oldest first.
+// close removes and returns the batches up to a window, oldest first. The last is its own, which may be empty.
 func (b *buffer) close(window int64) []*batch {
+	b.batchOf(window)
 	b.closed = max(b.closed, window)
 	b.latest = nil
 	var due []*batch
@@ -227,21 +234,9 @@ type scratch struct {
 	dead, works             []bool // by line
 	polled, wanted          []bool // by slot
 	rungs                   []uint8
-}
-
-// bySlot yields each series' samples in time order, without repeats.
-func (s *scratch) bySlot(samples []sample, slots int) iter.Seq2[int, []sample] {
-	return func(yield func(int, []sample) bool) {
-		if !inSlotOrder(samples) {
-			samples = s.group(samples, slots, nil)
-		}
-		for len(samples) > 0 {
-			var group []sample
-			if group, samples = firstSeries(samples); !yield(int(group[0].slot), group) {
-				return
-			}
-		}
-	}
+	times                   []int64
+	teachings               []teaching
+	series                  series
 }
 
 // firstSeries splits off the first series' samples, and puts them in time order.
@@ -256,20 +251,12 @@ func firstSeries(samples []sample) (group, rest []sample) {
 	return samples[:n], samples[n:]
 }
 
-func inSlotOrder(samples []sample) bool {
-	for i := 1; i < len(samples); i++ {
-		if samples[i].slot < samples[i-1].slot {
-			return false
-		}
-	}
-	return true
-}
-
-// group is a stable counting sort by slot. It keeps only the wanted slots, or all if that is nil.
-func (s *scratch) group(samples []sample, slots int, wanted []bool) []sample {
+// group is a stable counting sort by slot. It keeps only the wanted slots.
+func (s *scratch) group(samples []sample, wanted []bool) []sample {
+	slots := len(wanted)
 	s.ends = append(s.ends[:0], make([]uint32, slots+1)...)
 	for _, one := range samples {
-		if wanted == nil || wanted[one.slot] {
+		if wanted[one.slot] {
 			s.ends[one.slot+1]++
 		}
 	}
@@ -278,7 +265,7 @@ func (s *scratch) group(samples []sample, slots int, wanted []bool) []sample {
 	}
 	s.grouped = slices.Grow(s.grouped[:0], int(s.ends[slots]))[:s.ends[slots]]
 	for _, one := range samples {
-		if wanted == nil || wanted[one.slot] {
+		if wanted[one.slot] {
 			s.grouped[s.ends[one.slot]] = one
 			s.ends[one.slot]++
 		}

@@ -68,7 +68,7 @@ func (s *series) hinted(m *metric) bool {
 // tooEarly reports whether lost probes may be a harmless burst that a new collector has not yet learnt of.
 func (s *series) tooEarly(m *metric) bool {
 	return m.role != noRole && m.role != linkState && m.config.Burst == 0 && s.Reader.Interval < float32(slowPoll) && m.habits[limit].samples < firstProbes &&
-		(len(m.series) >= fewestLines && s.Counts[limit].History.Windows < firstWindows || s.hinted(m))
+		(m.series.len() >= fewestLines && s.Counts[limit].History.Windows < firstWindows || s.hinted(m))
 }
 
 // excusedUnsurely reports whether the present burst would alert, but for usual bursts that may have been learnt from faulty lines.

@@ -21,7 +21,7 @@ type claim struct {
 func (d *Detector) matchUnclaimed(line int, st *Stream) (found bool) {
 	siblings, _ := d.siblings(line, MetricID(st.ref.metric))
 	for _, r := range siblings {
-		_, s, o := d.at(r)
+		_, s, o := d.view(r)
 		if !o.Claimed && st.Labels.Fit(s.Selector) && (s.Selector != "" || len(siblings) == 1 || st.Labels == "") {
 			if st.ref, found = r, true; s.Selector != "" {
 				break
@@ -35,8 +35,9 @@ func (d *Detector) matchUnclaimed(line int, st *Stream) (found bool) {
 func (d *Detector) retireUnclaimed(line int, st *Stream) {
 	siblings, _ := d.siblings(line, MetricID(st.ref.metric))
 	for _, r := range siblings {
-		if _, s, o := d.at(r); !o.Claimed && s.Selector != "" && !s.Retired && st.Labels.Fit(s.Selector) {
+		if _, s, o := d.view(r); !o.Claimed && s.Selector != "" && !s.Retired && st.Labels.Fit(s.Selector) {
 			d.beforeChange()
+			_, s, _ = d.at(r)
 			s.forget()
 			s.Retired = true
 		}
@@ -55,7 +56,7 @@ func (d *Detector) claim(st *Stream, one stream.Sample, arrived time.Duration) O
 	if c := d.claims[r]; !slices.Contains(c.streams, st) && len(c.streams) < MaxSiblings {
 		c.streams = append(c.streams, st)
 	}
-	if _, s, _ := d.at(r); st.rival.Hold(one, arrived) > 1 || s.Selector != "" || st.Labels == "" {
+	if _, s, _ := d.view(r); st.rival.Hold(one, arrived) > 1 || s.Selector != "" || st.Labels == "" {
 		d.settle(r)
 	}
 	return Taken
@@ -73,7 +74,7 @@ func (d *Detector) settleClaims() {
 func (d *Detector) settle(r ref) {
 	streams := d.claims[r].streams
 	delete(d.claims, r)
-	_, _, o := d.at(r)
+	_, o := d.bound(r)
 	line, id, first := int(o.Line), MetricID(r.metric), streams[0].id
 	if slices.ContainsFunc(streams, func(st *Stream) bool { return st.id.Part != first.Part || st.id.Rest != first.Rest }) {
 		d.open(line, id, first)
@@ -86,7 +87,7 @@ func (d *Detector) settle(r ref) {
 		if d.locate(line, st) != Taken {
 			continue
 		}
-		if _, _, o := d.at(st.ref); o.Claimed && o.Source.Identity == st.id {
+		if _, o := d.bound(st.ref); o.Claimed && o.Source.Identity == st.id {
 			d.release(st)
 		}
 	}

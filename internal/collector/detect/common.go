@@ -84,8 +84,8 @@ func (m *metric) advance() {
 	var uses uses
 	c.good, c.poor = m.usualLevels()
 	outage := m.sharedOutage()
-	for i := range m.series {
-		s, b := &m.series[i], &m.series[i].Baseline
+	for i, s := range m.series.all {
+		b := &s.Baseline
 		if s.Reader.LastTime == 0 || s.Retired && m.bindings[i].sibling { // What a replaced series once did would never fade.
 			continue
 		}
@@ -149,18 +149,18 @@ func (m *metric) advance() {
 
 // sharedOutage returns a test of whether a series' last burst ended with many of the others'. That was one outage, and no habit of the lines.
 func (m *metric) sharedOutage() func(*series) bool {
-	bursting, intervals := 0, 0.0
-	for i := range m.series {
-		if s := &m.series[i]; s.BurstEnd != 0 {
-			bursting, intervals = bursting+1, intervals+float64(s.Reader.Interval)
+	var times []int64
+	intervals := 0.0
+	for _, p := range m.series.allPacked {
+		if end := peek(p, &layout.BurstEnd); end != 0 {
+			times, intervals = append(times, end), intervals+float64(peek(p, &layout.Reader.Interval))
 		}
 	}
+	bursting := len(times)
 	ends, width := map[int64]int{}, max(int64(intervals)/int64(max(bursting, 1)), int64(time.Second))
 	slot := func(s *series) int64 { return s.BurstEnd / width }
-	for i := range m.series {
-		if s := &m.series[i]; s.BurstEnd != 0 {
-			ends[slot(s)]++
-		}
+	for _, end := range times {
+		ends[end/width]++
 	}
 	return func(s *series) bool {
 		if s.BurstEnd == 0 {

@@ -5,13 +5,12 @@ import "slices"
 // A dead line has no errors and no traffic, and some pollers give it a delay of 0. None of that says what the line is like when it works.
 // A live line's errors or delay may be 0 too, so only its probes and links tell the two apart.
 
-// withoutUnanswered returns a metric's samples in a batch, less the delays of 0 on dead lines. No series may have taken the batch yet.
-func (d *Detector) withoutUnanswered(b *batch, id MetricID) []sample {
+// withoutUnanswered returns a metric's samples in a batch, less the delays of 0 on dead lines.
+func (d *Detector) withoutUnanswered(b *batch, id MetricID, dead []bool) []sample {
 	m, samples := d.metrics[id], b.samples[id]
 	if m.quantity != delay || m.config.Bad != High || m.setup || m.role != noRole || !slices.ContainsFunc(samples, func(s sample) bool { return s.value == 0 }) {
 		return samples
 	}
-	dead := d.deadLines(b)
 	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.value == 0 && dead[m.bindings[s.slot].Line] })
 }
 
@@ -56,16 +55,16 @@ func (d *Detector) deadLines(b *batch) []bool {
 				works[line] = works[line] || m.failure(value) < 1
 				dead[line] = !works[line]
 			}
-			polled := cleared(&d.scratch.polled, len(m.series))
+			polled := cleared(&d.scratch.polled, m.series.len())
 			if id < len(b.samples) {
 				for _, s := range b.samples[id] {
 					polled[s.slot] = true
 					take(int(s.slot), s.value)
 				}
 			}
-			for slot := range m.series {
-				if s := &m.series[slot]; !polled[slot] && s.Reader.LastTime != 0 && s.Until >= b.start {
-					take(slot, s.Reader.LastValue)
+			for slot, p := range m.series.allPacked {
+				if !polled[slot] && peek(p, &layout.Reader.LastTime) != 0 && peek(p, &layout.Until) >= b.start {
+					take(slot, peek(p, &layout.Reader.LastValue))
 				}
 			}
 		}

@@ -72,7 +72,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		return 0, false
 	}
-	t := sideTest{series: s, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
+	t := sideTest{series: s, slot: at.slot, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	if t.polls = len(values); s.Reader.Counter && m.spanned() {
 		t.polls = max(t.polls, int(float32(elapsed)/s.Reader.Interval+0.5))
 	}
@@ -170,6 +170,7 @@ func (s *series) endExcursions() {
 type sideTest struct {
 	reference
 	series   *series
+	slot     int32
 	m        *metric
 	values   []float64
 	polls    int     // that they are of

@@ -22,7 +22,7 @@
 //
 // A line's p-value is the smallest of all its tests', multiplied by the number of tests.
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
-// forecast.go takes most of the work away from the moment of a close.
+// forecast.go takes most of the work away from the moment of a close, and table.go keeps the series small.
 package detect
 
 import (
@@ -70,12 +70,12 @@ type Detector struct {
 
 	verdicts verdicts
 	forecast forecast
-	sealed   *batch // whose window is closed, and not yet learnt from
+	sealed   int64 // the window that is closed and not yet learnt from, or unopened
 }
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, sealed: unopened, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.
@@ -153,7 +153,12 @@ func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Ou
 		return Ignored
 	}
 	d.noteScale(metric, v)
-	return d.buffer.add(uint32(d.first(line, metric).slot), metric, t, v)
+	slot := uint32(d.first(line, metric).slot)
+	at, refusal := nanoseconds(t)
+	if refusal != Taken {
+		return refusal
+	}
+	return d.buffer.add(slot, metric, at, v)
 }
 
 // first returns a line's first series of a metric, and makes it if need be.
@@ -164,61 +169,6 @@ func (d *Detector) first(line int, metric MetricID) ref {
 		}
 	}
 	return d.addSeries(line, metric, binding{Claimed: true})
-}
-
-// Close ends a window, and any earlier ones that are still open. It returns the
-// window's p-value for each line, NaN where there is no verdict. The slice is
-// valid until the next Close. A window that is already closed has no verdicts.
-func (d *Detector) Close(window int64) []float64 {
-	d.followNumbers((window + 1) * d.buffer.length)
-	d.conclude(window, d.buffer.close(window)...)
-	return d.verdicts.p
-}
-
-// conclude tests the batches that a window's close made due, and learns from them.
-func (d *Detector) conclude(window int64, due ...*batch) {
-	d.forecast.batch = nil
-	for _, b := range due {
-		d.testBatch(b)
-		d.buffer.recycle(b)
-	}
-	d.countPlaces()
-	d.expirePaces(window)
-	v, end := &d.verdicts, (window+1)*d.buffer.length
-	v.resize(len(d.lines))
-	for line := range d.lines {
-		v.reset(line, end <= d.index[line].crowdedUntil)
-	}
-	if window == d.buffer.closed {
-		for id, m := range d.metrics {
-			for slot := range m.series {
-				v.add(ref{int32(id), int32(slot)}, m, &m.series[slot], end)
-			}
-		}
-	}
-	for line := range d.lines {
-		if v.finish(line); v.lines[line].waking {
-			for m, s := range d.seriesOf(line) {
-				s.wake(m, window*d.buffer.length)
-			}
-		}
-	}
-	d.reviewSiblings(end)
-	d.settleClaims()
-}
-
-// test gives one metric's samples in one window to their series.
-func (d *Detector) test(m *metric, b *batch, samples []sample, dead []bool) {
-	if len(samples) == 0 {
-		return
-	}
-	at, turns := d.moment(b), m.turns()
-	for slot, group := range d.scratch.bySlot(samples, len(m.series)) {
-		at.teaches, at.dead = (int64(slot)+b.window/turnLength)%turns == 0, dead[m.bindings[slot].Line]
-		at.paces = d.paces[d.lines[m.bindings[slot].Line]]
-		m.series[slot].step(m, group, at, &d.scratch)
-	}
-	m.advance()
 }
 
 func (d *Detector) moment(b *batch) moment {
@@ -239,7 +189,7 @@ func (d *Detector) Clone() *Detector {
 	clone.lines, clone.places, clone.buffer.closed = slices.Clip(d.lines), d.places, d.buffer.closed
 	for id, m := range d.metrics {
 		twin := new(*m)
-		twin.series, twin.bindings = slices.Clone(m.series), slices.Clone(m.bindings)
+		twin.series, twin.bindings = m.series.clone(), slices.Clone(m.bindings)
 		clone.metrics = append(clone.metrics, twin)
 		clone.ids[m.name] = MetricID(id)
 	}

@@ -178,11 +178,11 @@ func TestEveryBatchOfBaselinesIsLoaded(t *testing.T) {
 	if err := loaded.Load(saved(t, b.Detector)); err != nil {
 		t.Fatal(err)
 	}
-	for slot := range b.metrics[0].series {
-		b.metrics[0].series[slot].trace = trace{} // It is no part of a baseline.
-	}
-	if !reflect.DeepEqual(loaded.metrics[0].series, b.metrics[0].series) {
-		t.Error("the loaded baselines differ from those saved")
+	for slot, s := range b.metrics[0].series.all {
+		s.trace = trace{} // It is no part of a baseline.
+		if loaded.total != b.total || !reflect.DeepEqual(loaded.metrics[0].at(int32(slot)), s) {
+			t.Fatal("the loaded baselines differ from those saved")
+		}
 	}
 }
 
@@ -221,7 +221,7 @@ func TestAnySamplesGiveAPValueOrNoVerdict(t *testing.T) {
 				}
 			}
 		}
-		for _, s := range b.metrics[0].series {
+		for _, s := range b.metrics[0].series.all {
 			if sum := s.Baseline.Level + s.Baseline.Anchor + s.Baseline.Noise + s.Baseline.Wander; math.IsNaN(sum - sum) {
 				r.Fatalf("the baseline is spoiled: %+v", s)
 			}

@@ -20,15 +20,15 @@ func (m *metric) usualLevels() (good, poor float64) {
 	if len(m.sides) == 0 || m.twoSided() || m.role != noRole || m.errors() {
 		return math.NaN(), math.NaN()
 	}
-	young := false
-	for i := 0; i < len(m.series) && !young; i++ {
-		age := m.series[i].Baseline.Age
-		young = age > 0 && age < WarmUp
-	}
+	young := m.series.any(func(p packed) bool {
+		age := peek(p, &layout.Baseline.Age)
+		return age > 0 && age < WarmUp
+	})
+	var s series
 	var room [mostNeighbours]float64
 	sign, levels := signs[m.sides[0]], room[:0]
-	for i := 0; i < len(m.series) && young; i += 1 + len(m.series)/mostNeighbours {
-		if s := &m.series[i]; s.Baseline.Age > 0 && !s.Reader.Counter {
+	for i := 0; i < m.series.len() && young; i += 1 + m.series.len()/mostNeighbours {
+		if m.series.read(i, &s); s.Baseline.Age > 0 && !s.Reader.Counter {
 			levels = append(levels, sign*s.Baseline.Last)
 		}
 	}

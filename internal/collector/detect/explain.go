@@ -20,7 +20,7 @@ func (d *Detector) Explain(w io.Writer, withheld func(line string) string) error
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "METRIC\tSERIES\tFROM\tTAKEN FOR")
 	for _, m := range slices.SortedFunc(slices.Values(d.metrics), func(a, b *metric) int { return cmp.Compare(a.name, b.name) }) {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", printable(m.name), len(m.series), m.config.Origin(), m.describe())
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", printable(m.name), m.series.len(), m.config.Origin(), m.describe())
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.untested)) {
 		meaning := d.meaning(name)

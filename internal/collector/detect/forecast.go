@@ -2,42 +2,57 @@ package detect
 
 import "slices"
 
-// A forecast is the verdicts of an open window, as its samples so far give
-// them. It is worked out on copies of the series, so it teaches nothing.
+// A series takes the test once for each window. That is done on a copy, which gives a verdict and proposes
+// what the series becomes. So it can be done before the close, and again for the lines that get more samples.
+// The proposals are committed afterwards, when that delays no report.
+
+// A forecast is what the samples so far make of an open window.
 type forecast struct {
 	verdicts
-	batch *batch // nil if there is no forecast
-	seen  []int  // by metric, how many of the batch's samples it covers
-	stale []bool // by line
+	batch   *batch // nil if there is no forecast
+	metrics []metricForecast
+	stale   []bool // by line
 	// voided lists the lines that have changed since without a sample, as by a standby's.
 	voided []int
+}
+
+type metricForecast struct {
+	seen      int      // how many of the batch's samples it covers
+	tested    bool     // some of them were
+	waiting   []sample // those that wait for a companion's
+	teachings []teaching
 }
 
 // Forecast does ahead of time what Seal would, so that Seal has only the lines
 // with later samples left to test. It changes no verdict.
 func (d *Detector) Forecast(window int64) {
 	d.Learn()
-	b := d.buffer.oldest(window)
-	if b == nil {
-		return
+	if b := d.buffer.oldest(window); b != nil {
+		d.try(b, true)
 	}
-	f := &d.forecast
+}
+
+// try brings the forecast up to date with a batch. Told says that its verdicts are a window's.
+func (d *Detector) try(b *batch, told bool) {
+	f, end := &d.forecast, b.start+d.buffer.length
+	unforeseen := f.batch != b && b.window <= d.buffer.closed
 	if !f.markStale(b, len(d.lines), d.metrics) {
 		return
 	}
 	for line, stale := range f.stale {
 		if stale {
-			f.reset(line, b.start+d.buffer.length <= d.index[line].crowdedUntil)
+			f.reset(line, end <= d.index[line].crowdedUntil)
 		}
 	}
+	dead := d.deadLines(b)
+	tested := make([][]sample, len(d.metrics))
+	for id := range d.metrics {
+		tested[id], f.metrics[id].waiting = d.measured(b, MetricID(id), dead)
+	}
 	for id, m := range d.metrics {
-		wanted := d.scratch.wanted[:0]
-		for slot := range m.bindings {
-			wanted = append(wanted, f.stale[m.bindings[slot].Line])
+		if d.tryMetric(MetricID(id), b, tested[id], dead, told); unforeseen { // The next metric can then use the same pages.
+			m.series.commit()
 		}
-		d.scratch.wanted = wanted
-		samples, _ := d.measured(b, MetricID(id))
-		d.try(MetricID(id), m, b, d.scratch.group(samples, len(m.series), wanted), wanted)
 	}
 	for line, stale := range f.stale {
 		if stale {
@@ -55,13 +70,13 @@ func (f *forecast) void(line int) {
 
 // markStale finds the lines whose forecast does not cover b, and reports whether there are any.
 func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool) {
-	if found = f.batch != b || len(f.stale) != lines; found {
+	afresh := f.batch != b || len(f.stale) != lines
+	if found = afresh; afresh {
 		f.resize(lines)
-		f.batch, f.seen = b, f.seen[:0]
-		f.stale = slices.Grow(f.stale[:0], lines)[:lines]
+		f.batch, f.stale = b, slices.Grow(f.stale[:0], lines)[:lines]
 	}
 	for line := range f.stale {
-		f.stale[line] = found
+		f.stale[line] = afresh
 	}
 	for _, line := range f.voided {
 		if line < lines {
@@ -69,49 +84,131 @@ func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool
 		}
 	}
 	f.voided = f.voided[:0]
-	f.seen = append(f.seen, make([]int, len(b.samples)-len(f.seen))...)
-	for id, samples := range b.samples {
-		for _, s := range samples[f.seen[id]:] {
-			f.stale[metrics[id].bindings[s.slot].Line], found = true, true
+	f.metrics = append(f.metrics, make([]metricForecast, len(metrics)-len(f.metrics))...)
+	b.samples = append(b.samples, make([][]sample, len(metrics)-len(b.samples))...)
+	for id, m := range metrics {
+		samples, own := b.samples[id], &f.metrics[id]
+		if m.series.putBack(); !afresh {
+			for _, slot := range m.series.changed {
+				f.stale[m.bindings[slot].Line], found = true, true
+			}
+			for _, s := range samples[own.seen:] {
+				f.stale[m.bindings[s.slot].Line], found = true, true
+			}
 		}
-		f.seen[id] = len(samples)
+		own.seen, m.series.changed = len(samples), m.series.changed[:0]
 	}
 	return found
 }
 
-// try adds one metric's verdicts to the forecast of each stale line. samples are those of their slots, which are the wanted ones, in order.
-func (d *Detector) try(id MetricID, m *metric, b *batch, samples []sample, wanted []bool) {
-	f, at := &d.forecast, d.moment(b)
-	at.trial = true
-	for slot := range m.series {
+// tryMetric tests one metric's series on the stale lines.
+func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []bool, told bool) {
+	f, own, m, at := &d.forecast, &d.forecast.metrics[id], d.metrics[id], d.moment(b)
+	wanted := d.scratch.wanted[:0]
+	for slot := range m.bindings {
+		wanted = append(wanted, f.stale[m.bindings[slot].Line])
+	}
+	if d.scratch.wanted = wanted; !slices.Contains(wanted, false) {
+		m.series.proposed.free()
+		own.teachings = own.teachings[:0]
+	}
+	d.scratch.teachings = slices.DeleteFunc(own.teachings, func(t teaching) bool { return wanted[t.slot] })
+	var group []sample
+	own.tested, samples = len(samples) > 0, d.scratch.group(samples, wanted)
+	s, turns := &d.scratch.series, m.turns()
+	for slot := range wanted {
 		if !wanted[slot] {
 			continue
 		}
-		trial := m.series[slot]
-		if len(samples) > 0 && int(samples[0].slot) == slot {
-			var group []sample
+		wasTold, polled := m.series.read(slot, s).Told, len(samples) > 0 && int(samples[0].slot) == slot
+		if line := m.bindings[slot].Line; polled {
 			group, samples = firstSeries(samples)
-			at.paces = d.paces[d.lines[m.bindings[slot].Line]]
-			trial.step(m, group, at, &d.scratch)
+			at.slot, at.dead, at.paces = int32(slot), dead[line], d.paces[d.lines[line]]
+			at.teaches = (int64(slot)+b.window/turnLength)%turns == 0
+			s.step(m, group, at, &d.scratch)
 		}
-		f.add(ref{int32(id), int32(slot)}, m, &trial, at.start+at.length)
+		if told {
+			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
+		}
+		if polled || s.Told != wasTold {
+			m.series.propose(slot, s)
+		} else {
+			m.series.propose(slot, nil)
+		}
 	}
+	own.teachings = d.scratch.teachings
+}
+
+// Close ends a window, and any earlier ones that are still open. It returns the
+// window's p-value for each line, NaN where there is no verdict. The slice is
+// valid until the next Close. A window that is already closed has no verdicts.
+func (d *Detector) Close(window int64) []float64 {
+	p := d.Seal(window)
+	d.Learn()
+	return p
 }
 
 // Seal is Close for a caller in a hurry: it leaves the learning to Learn.
 func (d *Detector) Seal(window int64) []float64 {
 	d.followNumbers((window + 1) * d.buffer.length)
-	if d.Forecast(window); d.buffer.oldest(window) == nil {
-		return d.Close(window)
+	for _, b := range d.buffer.close(window) {
+		earlier := b.window < window
+		d.try(b, b.window == d.buffer.closed)
+		if d.finishBatch(b); earlier {
+			d.commit()
+		}
 	}
-	d.sealed, d.forecast.batch = d.buffer.close(window)[0], nil
-	return d.forecast.p
+	d.verdicts, d.forecast.verdicts, d.sealed = d.forecast.verdicts, d.verdicts, window
+	return d.verdicts.p
+}
+
+// finishBatch passes on to the next batch the samples that wait for a companion's.
+func (d *Detector) finishBatch(b *batch) {
+	for id, own := range d.forecast.metrics {
+		for _, s := range own.waiting {
+			d.buffer.add(s.slot, MetricID(id), d.moment(b).timeOf(s), s.value)
+		}
+	}
+	d.buffer.recycle(b)
+	d.forecast.batch = nil
 }
 
 // Learn learns from the window that was sealed last. Any method that needs it done calls it.
 func (d *Detector) Learn() {
-	if b := d.sealed; b != nil {
-		d.sealed = nil
-		d.conclude(b.window, b)
+	if d.sealed != unopened {
+		d.conclude(d.sealed)
+	}
+}
+
+func (d *Detector) conclude(window int64) {
+	d.sealed = unopened
+	d.commit()
+	d.countPlaces()
+	d.expirePaces(window)
+	for line := range d.verdicts.lines {
+		if d.verdicts.lines[line].waking {
+			for m, s := range d.seriesOf(line) {
+				s.wake(m, window*d.buffer.length)
+			}
+		}
+	}
+	d.reviewSiblings((window + 1) * d.buffer.length)
+	d.settleClaims()
+}
+
+// commit makes the forecast of a closed batch come true.
+func (d *Detector) commit() {
+	for id, own := range d.forecast.metrics {
+		m := d.metrics[id]
+		m.series.commit()
+		for _, t := range own.teachings {
+			m.learn(t)
+		}
+		if len(own.teachings) < cap(own.teachings)/4 { // At first every series teaches.
+			d.forecast.metrics[id].teachings = nil
+		}
+		if own.tested {
+			m.advance()
+		}
 	}
 }

@@ -55,9 +55,23 @@ type binding struct {
 
 func (s *series) name(m *metric) string { return m.name + s.Selector }
 
-func (d *Detector) at(r ref) (*metric, *series, *binding) {
+// bound returns a series' metric and binding.
+func (d *Detector) bound(r ref) (*metric, *binding) {
 	m := d.metrics[r.metric]
-	return m, &m.series[r.slot], &m.bindings[r.slot]
+	return m, &m.bindings[r.slot]
+}
+
+// at takes a series in hand: see metric.at. A sealed window is learnt first, since its proposals are for the series as they were.
+func (d *Detector) at(r ref) (*metric, *series, *binding) {
+	d.Learn()
+	m, o := d.bound(r)
+	return m, m.at(r.slot), o
+}
+
+// view is at for a caller that changes nothing. Its copy of the series is valid until the next call, or any test.
+func (d *Detector) view(r ref) (*metric, *series, *binding) {
+	m, o := d.bound(r)
+	return m, m.series.read(int(r.slot), &d.scratch.series), o
 }
 
 // seriesOf yields a line's series.
@@ -87,25 +101,25 @@ func (d *Detector) siblings(line int, id MetricID) (found []ref, from int) {
 // addSeries gives a line another series of a metric.
 func (d *Detector) addSeries(line int, id MetricID, o binding) ref {
 	m := d.metrics[id]
-	if n := len(m.series); n == cap(m.series) { // Series are large, and most metrics end with one for each line.
+	if n := m.series.len(); n == cap(m.series.rows) { // Most metrics end with one for each line.
 		room := max(2*n, 1)
 		if n < len(d.lines) {
 			room = min(room, len(d.lines))
 		} else {
 			room = n + max(n/8, 1)
 		}
-		m.series = append(make([]series, 0, room), m.series...)
+		m.series.rows, m.bindings = append(make([]row, 0, room), m.series.rows...), append(make([]binding, 0, room), m.bindings...)
 	}
 	o.Line = int32(line)
-	m.series, m.bindings = append(m.series, series{}), append(m.bindings, o)
-	r := ref{int32(id), int32(len(m.series) - 1)}
+	m.series.rows, m.bindings = append(m.series.rows, row{}), append(m.bindings, o)
+	r := ref{int32(id), int32(m.series.len() - 1)}
 	d.enter(r)
 	return r
 }
 
 // enter adds a series to its line's index.
 func (d *Detector) enter(r ref) {
-	m, _, o := d.at(r)
+	m, o := d.bound(r)
 	others, from := d.siblings(int(o.Line), MetricID(r.metric))
 	if o.sibling = len(others) > 0; o.sibling {
 		m.bindings[others[0].slot].sibling, m.several = true, true
@@ -119,7 +133,7 @@ func (d *Detector) reindex() {
 	d.index, d.total, d.claims = make([]lineIndex, len(d.lines)), 0, nil
 	for id, m := range d.metrics {
 		m.several = false
-		for slot := range m.series {
+		for slot := range m.bindings {
 			d.enter(ref{int32(id), int32(slot)})
 		}
 	}
@@ -129,17 +143,18 @@ func (d *Detector) reindex() {
 // regroup gives each series the line that a function names, and drops those for which that is -1.
 func (d *Detector) regroup(lineOf func(*metric, *series, *binding) int) {
 	for id, m := range d.metrics {
-		moved, kept := make([]int, len(m.series)), 0
-		for slot := range m.series {
-			line := lineOf(m, &m.series[slot], &m.bindings[slot])
+		moved, kept := make([]int, m.series.len()), 0
+		rows := m.series.rows
+		for slot, s := range m.series.all {
+			line := lineOf(m, s, &m.bindings[slot])
 			if moved[slot] = -1; line >= 0 {
-				m.series[kept], m.bindings[kept], moved[slot] = m.series[slot], m.bindings[slot], kept
+				rows[kept], m.bindings[kept], moved[slot] = rows[slot], m.bindings[slot], kept
 				m.bindings[kept].Line = int32(line)
 				kept++
 			}
 		}
-		if m.series, m.bindings = m.series[:kept], m.bindings[:kept]; kept < cap(m.series)/2 {
-			m.series, m.bindings = slices.Clone(m.series), slices.Clone(m.bindings)
+		if m.series.rows, m.bindings = slices.Delete(rows, kept, len(rows)), m.bindings[:kept]; kept < cap(rows)/2 {
+			m.series.rows, m.bindings = slices.Clone(m.series.rows), slices.Clone(m.bindings)
 		}
 		d.buffer.move(MetricID(id), moved)
 	}
@@ -167,14 +182,14 @@ func (d *Detector) open(line int, id MetricID, identity stream.Identity) (_ ref,
 		r = d.addSeries(line, id, fresh)
 	} else {
 		siblings, _ := d.siblings(line, id)
-		gone := slices.DeleteFunc(slices.Clone(siblings), func(r ref) bool { return !d.spare(d.at(r)) })
+		gone := slices.DeleteFunc(slices.Clone(siblings), func(r ref) bool { return !d.spare(d.view(r)) })
 		if len(gone) == 0 {
 			return r, false
 		}
 		d.beforeChange()
 		m := d.metrics[id]
-		r = slices.MinFunc(gone, func(a, b ref) int { return cmp.Compare(m.series[a.slot].Until, m.series[b.slot].Until) })
-		m.series[r.slot], m.bindings[r.slot] = series{}, fresh
+		r = slices.MinFunc(gone, func(a, b ref) int { return cmp.Compare(m.at(a.slot).Until, m.at(b.slot).Until) })
+		*m.at(r.slot), m.bindings[r.slot] = series{}, fresh
 		d.generation++
 	}
 	d.rename(line, id, identity.Part)
@@ -185,7 +200,7 @@ func (d *Detector) open(line int, id MetricID, identity stream.Identity) (_ ref,
 func (d *Detector) group(line int, id MetricID, part stream.Labels) (found []ref) {
 	siblings, _ := d.siblings(line, id)
 	for _, r := range siblings {
-		if _, _, o := d.at(r); o.Claimed && o.Source.Part == part {
+		if _, o := d.bound(r); o.Claimed && o.Source.Part == part {
 			found = append(found, r)
 		}
 	}
@@ -196,7 +211,7 @@ func (d *Detector) group(line int, id MetricID, part stream.Labels) (found []ref
 func (d *Detector) telling(group []ref) []string {
 	rests := make([]stream.Labels, len(group))
 	for i, r := range group {
-		_, _, o := d.at(r)
+		_, o := d.bound(r)
 		rests[i] = o.Source.Rest
 	}
 	return stream.Telling(rests)
@@ -210,7 +225,7 @@ func (d *Detector) rename(line int, id MetricID, part stream.Labels) {
 		d.generation++
 	}
 	for _, r := range group {
-		_, s, o := d.at(r)
-		s.Selector = o.Source.Selector(telling)
+		m, o := d.bound(r)
+		m.series.rename(r.slot, o.Source.Selector(telling))
 	}
 }

@@ -56,20 +56,19 @@ type Sample struct {
 
 // Take is Observe for a sample with labels. It decides which of the line's series the sample is of, as package stream describes.
 func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
-	switch {
-	case uint(line) >= uint(len(d.lines)) || !valid(s.Value):
+	if uint(line) >= uint(len(d.lines)) || !valid(s.Value) {
 		return Invalid
-	case s.Time.Unix() < 0:
-		return Late
-	case s.Time.Unix() > maxSeconds:
-		return Early
+	}
+	at, refusal := nanoseconds(s.Time)
+	if refusal != Taken {
+		return refusal
 	}
 	if !st.begun {
 		st.carried, st.begun = d.carriedStates(st), true
 	}
-	result := d.takeOwn(line, st, s)
+	result := d.takeOwn(line, st, stream.Sample{Time: at, Value: s.Value}, s.Word, s.Arrived)
 	for i := range st.carried {
-		if carried := d.takeOwn(line, &st.carried[i], Sample{Time: s.Time, Value: 1, Arrived: s.Arrived}); result == Ignored {
+		if carried := d.takeOwn(line, &st.carried[i], stream.Sample{Time: at, Value: 1}, "", s.Arrived); result == Ignored {
 			result = carried
 		}
 	}
@@ -78,11 +77,10 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 
 func valid(v float64) bool { return math.Abs(v) <= MaxValue || math.IsInf(v, 0) }
 
-func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
-	one := stream.Sample{Time: s.Time.UnixNano(), Value: s.Value}
-	if s.Word != "" {
+func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string, arrived time.Duration) Outcome {
+	if word != "" {
 		var isState bool
-		if one.Value, isState = d.readWord(st, s.Word); !isState {
+		if one.Value, isState = d.readWord(st, word); !isState {
 			return Ignored
 		}
 	}
@@ -96,7 +94,7 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	if st.refusal != Taken {
 		return st.refusal
 	}
-	m, _, o := d.at(st.ref)
+	m, o := d.bound(st.ref)
 	if st.Sum != nil {
 		one.Value += d.baseOf(st, one)
 	}
@@ -111,19 +109,20 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	case !counts:
 		return Ignored
 	case !o.Claimed:
-		return d.claim(st, one, s.Arrived)
+		return d.claim(st, one, arrived)
 	case o.Source.Identity != st.id:
-		return d.contend(st, one, s.Arrived)
+		return d.contend(st, one, arrived)
 	}
 	return d.feed(st.ref, one)
 }
 
 // baseOf returns what makes a summed total go on from its series' last. The feed's own starts from zero when the collector does.
 func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
-	if _, s, o := d.at(st.ref); !st.based && o.Source.Identity == st.id && o.Source.Newest.Time != 0 {
+	if _, o := d.bound(st.ref); !st.based && o.Source.Identity == st.id && o.Source.Newest.Time != 0 {
 		last := o.Source.Newest
 		if st.base = last.Value + math.Round(st.Sum.Rate*float64(first.Time-last.Time)) - first.Value; !st.Sum.Rated {
 			d.beforeChange()
+			_, s, _ := d.at(st.ref)
 			s.Reader.SwitchedAt = last.Time + 1
 		}
 	}
@@ -138,7 +137,7 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	if d.noteScale(MetricID(r.metric), s.Value); m.config.OnChange {
 		at = d.noteChange(o, s)
 	}
-	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), time.Unix(0, at), s.Value)
+	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), at, s.Value)
 	if (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
 		if o.Source.Note(s); o.Began == 0 {
 			o.Began = at
@@ -207,7 +206,7 @@ func (d *Detector) identify(st *Stream) (wanted bool) {
 func (d *Detector) match(st *Stream, group []ref) bool {
 	for _, id := range []stream.Identity{st.id.AsTarget(), st.id} {
 		for _, r := range group {
-			if _, _, o := d.at(r); o.Source.Rest == id.Rest {
+			if _, o := d.bound(r); o.Source.Rest == id.Rest {
 				st.id, st.ref = id, r
 				return true
 			}
@@ -218,12 +217,12 @@ func (d *Detector) match(st *Stream, group []ref) bool {
 
 // matchRival finds the series that a stream may continue under other labels: the one from which no telling label parts it.
 func (d *Detector) matchRival(st *Stream, group []ref) bool {
-	if wanted := slices.DeleteFunc(slices.Clone(group), func(r ref) bool { return d.spare(d.at(r)) }); len(wanted) > 0 {
+	if wanted := slices.DeleteFunc(slices.Clone(group), func(r ref) bool { return d.spare(d.view(r)) }); len(wanted) > 0 {
 		group = wanted
 	}
 	telling := d.telling(group)
 	for _, r := range group {
-		if m, _, o := d.at(r); o.Source.Selector(telling) == st.id.Selector(telling) && !o.onChange(m) {
+		if m, o := d.bound(r); o.Source.Selector(telling) == st.id.Selector(telling) && !o.onChange(m) {
 			st.ref = r
 			return true
 		}
@@ -240,7 +239,7 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	if d.buffer.closed != unopened && d.buffer.early(one.Time/d.buffer.length) {
 		return Early
 	}
-	m, s, o := d.at(st.ref)
+	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
 	if m.role != noRole && !replica && o.Source.TakesTurns(&st.rival, one) {
 		st.rival.Hold(one, arrived)
@@ -311,7 +310,7 @@ func (d *Detector) takeOver(st *Stream) Outcome {
 
 // split gives a rival a series of its own.
 func (d *Detector) split(st *Stream) Outcome {
-	_, _, o := d.at(st.ref)
+	_, o := d.bound(st.ref)
 	line, id, old := int(o.Line), MetricID(st.ref.metric), st.ref
 	r, opened := d.open(line, id, st.id)
 	if !opened {
@@ -319,9 +318,10 @@ func (d *Detector) split(st *Stream) Outcome {
 		return Crowded
 	}
 	st.ref = r
-	if _, s, o := d.at(old); o.Source.Former != nil && o.Source.Former.Rest == st.id.Rest { // It had only paused.
-		_, _, fresh := d.at(r)
+	if _, o := d.bound(old); o.Source.Former != nil && o.Source.Former.Rest == st.id.Rest { // It had only paused.
+		_, fresh := d.bound(r)
 		fresh.Source, o.Source = stream.Source{Identity: o.Source.Identity}, stream.Source{Identity: st.id, Newest: o.Source.Newest}
+		_, s, _ := d.at(old)
 		st.ref, s.Reader.SwitchedAt = old, o.Source.Newest.Time+1
 		d.rename(line, id, st.id.Part)
 	}

@@ -14,10 +14,10 @@ func (d *Detector) Interval() int {
 	var counts [longestInterval + 1]int32
 	total := int32(0)
 	for _, m := range d.metrics {
-		for slot := range m.series {
-			if s := &m.series[slot]; s.P > 0 && s.Until >= (d.buffer.closed+1)*d.buffer.length {
+		for _, p := range m.series.allPacked {
+			if peek(p, &layout.P) > 0 && peek(p, &layout.Until) >= (d.buffer.closed+1)*d.buffer.length {
 				const jitter = 0.25
-				windows := math.Ceil(float64(s.Reader.Interval)/float64(d.buffer.length) - jitter)
+				windows := math.Ceil(float64(peek(p, &layout.Reader.Interval))/float64(d.buffer.length) - jitter)
 				counts[int(min(max(windows, 1), longestInterval))]++
 				total++
 			}
@@ -30,12 +30,13 @@ func (d *Detector) Interval() int {
 	return windows
 }
 
-// MostlyWithin reports whether most series are polled at least once in so long.
+// MostlyWithin reports whether most series are polled at least once in so long. It goes by a sample of them.
 func (d *Detector) MostlyWithin(gap time.Duration) bool {
+	const stride = 31
 	lead := 0
 	for _, m := range d.metrics {
-		for slot := range m.series {
-			if own := m.series[slot].Reader.Interval; own > float32(gap) {
+		for slot := 0; slot < m.series.len(); slot += stride {
+			if own := peek(m.series.packed(slot), &layout.Reader.Interval); own > float32(gap) {
 				lead--
 			} else if own > 0 {
 				lead++

@@ -52,7 +52,7 @@ type metric struct {
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
 	// By slot: see index.go.
-	series   []series
+	series   table
 	bindings []binding
 	rank     int  // only while baselines of version 6 are read: see joinRanks
 	several  bool // some line has more than one
@@ -157,5 +157,5 @@ func (m *metric) turns() int64 {
 	if max(m.tails[high].Samples, m.tails[low].Samples) < enoughSamples {
 		return 1
 	}
-	return int64(1 + len(m.series)/teachers)
+	return int64(1 + m.series.len()/teachers)
 }

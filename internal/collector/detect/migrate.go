@@ -36,12 +36,8 @@ func (d *Detector) migrateMetric(decoder *gob.Decoder, count int) (*metric, erro
 	if err := decoder.Decode(&saved); err != nil {
 		return nil, err
 	}
-	all, err := decodeSeries[seriesV2](decoder, count)
 	m := d.newMetric(saved.Name)
-	for i := range all {
-		m.series = append(m.series, all[i].migrate(m, saved.Config.Bad))
-	}
-	return m, err
+	return m, decodeBatches(decoder, count, func(old seriesV2) { m.series.add(old.migrate(m, saved.Config.Bad)) })
 }
 
 func (old *seriesV2) migrate(m *metric, bad Direction) series {
@@ -99,8 +95,7 @@ func (s *series) reachFrom(m *metric, level float64) {
 
 // takeRole converts the series that were tested before their metric's name gave it a role.
 func (m *metric) takeRole() {
-	for i := range m.series {
-		s := &m.series[i]
+	for _, s := range m.series.edit {
 		if m.role == noRole || s.Reach != untried || s.Baseline.Age < seeds || s.Reader.Counter {
 			continue
 		}
@@ -120,8 +115,8 @@ func (m *metric) takeRole() {
 // mendRanges is for versions 4 and 5. Their builds converted version 2 with a range of healthy levels that reached to zero,
 // and passed it on. A gauge's range that is nearer to zero than to its level is taken for one of those.
 func (m *metric) mendRanges() {
-	for i := range m.series {
-		s, b := &m.series[i], &m.series[i].Baseline
+	for _, s := range m.series.edit {
+		b := &s.Baseline
 		if s.Reader.Counter || m.config.Bad == High || b.Zeros > 0 || m.quantity == usage {
 			continue
 		}
@@ -144,10 +139,10 @@ func (d *Detector) decodeMetricV3(decoder *gob.Decoder, count int) (*metric, err
 	if err != nil {
 		return nil, err
 	}
-	for i := range m.series {
-		b := &m.series[i].Baseline
+	for _, s := range m.series.edit {
+		b := &s.Baseline
 		b.Least, b.Most, b.Rejoined = b.Anchor, b.Anchor, 0
-		b.Stood = float32(b.Age) * max(float32(d.buffer.length), m.series[i].Reader.Interval) / 1e9
+		b.Stood = float32(b.Age) * max(float32(d.buffer.length), s.Reader.Interval) / 1e9
 	}
 	m.takeRole()
 	return m, nil
@@ -168,7 +163,8 @@ func (d *Detector) joinRanks(ranked []*metric, waiting []savedSamples, lines int
 			joined = append(joined, byName[name])
 		}
 		m := byName[name]
-		m.series, m.bindings, slots[at] = append(m.series, s), append(m.bindings, binding{Line: int32(at.line)}), uint32(len(m.series))
+		m.series.add(s)
+		m.bindings, slots[at] = append(m.bindings, binding{Line: int32(at.line)}), uint32(m.series.len()-1)
 		return slots[at]
 	}
 	for _, old := range ranked {
@@ -176,9 +172,9 @@ func (d *Detector) joinRanks(ranked []*metric, waiting []savedSamples, lines int
 		if old.rank > 0 {
 			key += "\x00" + strconv.Itoa(old.rank)
 		}
-		for line, s := range old.series {
+		for line, s := range old.series.all {
 			if s.Reader.LastTime != 0 || s.Selector != "" || s.HeldSince != 0 || s.Reach != untried || s.Baseline.Age > 0 {
-				add(place{key, uint32(line)}, s)
+				add(place{key, uint32(line)}, *s)
 			}
 		}
 		if m := byName[old.name]; m != nil && old.rank == 0 {
@@ -188,10 +184,10 @@ func (d *Detector) joinRanks(ranked []*metric, waiting []savedSamples, lines int
 	for _, m := range joined { // Those versions called a line healthy without a sibling that had stopped, so it is not missed now.
 		latest := map[int32]int64{}
 		for slot, o := range m.bindings {
-			latest[o.Line] = max(latest[o.Line], m.series[slot].Reader.LastTime)
+			latest[o.Line] = max(latest[o.Line], m.at(int32(slot)).Reader.LastTime)
 		}
 		for slot, o := range m.bindings {
-			s := &m.series[slot]
+			s := m.at(int32(slot))
 			s.Retired = s.Retired || s.HeldSince == 0 && s.Reader.LastTime != 0 && s.Until < latest[o.Line]
 		}
 	}
@@ -222,10 +218,10 @@ type beatV6 struct {
 // takeBeats gives such counters their usual pause, and their mean rate as a baseline.
 func (m *metric) takeBeats() {
 	const known = 16
-	for i := range m.series {
-		s, b := &m.series[i], &m.series[i].Baseline
+	for _, s := range m.series.edit {
+		b := &s.Baseline
 		beat, poll := b.Beat, s.Reader.Interval
-		if b.Beat = nil; beat == nil || beat.Score < known || !m.spanned() {
+		if b.Beat = (beatV6{}); beat.Score < known || !m.spanned() {
 			continue
 		}
 		pause := max(beat.Period-poll, 0)

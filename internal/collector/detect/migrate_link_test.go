@@ -31,7 +31,7 @@ func TestPartialLossThatAlertedInVersion2IsNotHealthy(t *testing.T) {
 		b := newBench(t, 1, Config{})
 		b.metric = "percent_packet_loss"
 		m, old := b.newMetric(b.metric), seriesV2{LastTime: timeOf(-10).UnixNano(), Until: timeOf(5).UnixNano(), LastValue: last, Latest: 40, Interval: 1e10, Age: 100, Held: true}
-		m.series = append(m.series, old.migrate(m, High))
+		m.series.add(old.migrate(m, High))
 		b.install(m)
 		if healthy := b.healthyOf(100, polled(func(_, second int) float64 { return max(last, 40*float64(second/10%2)) })); healthy > 0 {
 			t.Errorf("with a last value of %g, %d of 100 windows are healthy", last, healthy)
@@ -45,7 +45,7 @@ func TestAResultCodeThatAlertedForBeingZeroIsHealthyAfterAnUpgrade(t *testing.T)
 	b := newBench(t, 1, Config{})
 	b.metric = "net_response_result_code"
 	m := b.newMetric(b.metric)
-	m.series = []series{{Reader: reader{LastTime: timeOf(-1).UnixNano(), Interval: 1e9}, Baseline: baseline{Level: 0.3, Age: 100}, Departed: true, HeldSince: 1}}
+	m.series.add(series{Reader: reader{LastTime: timeOf(-1).UnixNano(), Interval: 1e9}, Baseline: baseline{Level: 0.3, Age: 100}, Departed: true, HeldSince: 1})
 	m.takeRole()
 	b.install(m)
 	b.sighted(30, constant(0))

@@ -16,7 +16,7 @@ func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
 		b, old := newBench(t, 1, Config{}), seriesV2{Age: 100}
 		old.Tracks[high].Level, old.Tracks[low].Level = level, -level
 		m := b.newMetric(metric)
-		m.series = append(m.series, old.migrate(m, Both))
+		m.series.add(old.migrate(m, Both))
 		b.install(m)
 		if got := b.Baselines(0)[0]; got.Below != 0 || got.Above != 0 {
 			t.Errorf("%s is handed over as %+v", metric, got)
@@ -29,9 +29,9 @@ func TestABaselineOfVersion2HasNeverBeenAtZero(t *testing.T) {
 func (b *bench) reloadAs(version byte) {
 	saved, m := bytes.NewBufferString(saveMagic+string(version)), b.metrics[0]
 	encoder := gob.NewEncoder(saved)
-	must.Do(encoder.Encode(heading{Window: testWindow, Lines: b.lines, Series: []int{len(m.series)}}))
+	must.Do(encoder.Encode(heading{Window: testWindow, Lines: b.lines, Series: []int{m.series.len()}}))
 	must.Do(encoder.Encode(savedMetric{Name: m.name, Tails: m.tails}))
-	must.Do(encodeBatches(encoder, m.series))
+	must.Do(encodeSeries(encoder, &m.series))
 	file := saved.Bytes()
 
 	b.Detector = New(Config{}, testWindow)

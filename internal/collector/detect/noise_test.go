@@ -47,7 +47,7 @@ func TestAnIdleCounterThatIsOftenResetStaysACounter(t *testing.T) {
 		}
 		return 3
 	}, func(_, second int) float64 { return float64(second / 50) }))
-	if s := b.metrics[0].series[0].Reader; !s.Counter {
+	if s := b.metrics[0].at(0).Reader; !s.Counter {
 		t.Errorf("after %d rises and %d falls it is a gauge", s.Rises, s.Falls)
 	}
 }

@@ -35,7 +35,7 @@ func (d *Detector) Open(window int64, lag time.Duration) {
 		for id, samples := range open.samples {
 			open.samples[id] = slices.DeleteFunc(samples, func(s sample) bool {
 				t := at.timeOf(s)
-				return t >= window*b.length-int64(MaxDelay) && b.add(s.slot, MetricID(id), time.Unix(0, t), s.value) == Delayed
+				return t >= window*b.length-int64(MaxDelay) && b.add(s.slot, MetricID(id), t, s.value) == Delayed
 			})
 			b.waiting -= len(samples) - len(open.samples[id])
 		}

@@ -44,6 +44,6 @@ func (d *Detector) idle(m *metric) bool {
 func (d *Detector) worthSaving() []*metric {
 	return slices.DeleteFunc(slices.Clone(d.metrics), func(m *metric) bool {
 		return d.places.kept > MaxMetrics && !m.named && d.places.latest-m.latest > int64(keptFor) &&
-			!slices.ContainsFunc(m.series, func(s series) bool { return s.HeldSince != 0 })
+			!m.series.any(func(p packed) bool { return peek(p, &layout.HeldSince) != 0 })
 	})
 }

@@ -172,7 +172,7 @@ func TestOnlyTheSeriesThatLinesHaveTakeMemory(t *testing.T) {
 	}
 	room := 0
 	for _, m := range b.metrics {
-		room += cap(m.series)
+		room += cap(m.series.rows)
 	}
 	if room != 1000 {
 		t.Errorf("1,000 lines with one series each have room for %d", room)

@@ -59,8 +59,8 @@ func (d *Detector) Unanswered(line int) (since time.Time, alone bool) {
 		}
 		alone = true
 	}
-	for m, s := range d.seriesOf(line) {
-		if m.name == probeSuccess && s.silentSince != 0 {
+	for _, r := range d.index[line].refs {
+		if m, s, _ := d.view(r); m.name == probeSuccess && s.silentSince != 0 {
 			since = time.Unix(0, s.silentSince)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 // only where the labels cannot: during a fault, and for an interface that has only a number.
 
 // continues reports whether a series that has stopped goes on as a sibling that is current. It gives that one what it needs.
-func (m *metric) continues(slot, as int, siblings []ref, end int64) bool {
-	s, o, heir, its := &m.series[slot], &m.bindings[slot], &m.series[as], &m.bindings[as]
+func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
+	s, o, heir, its := m.at(slot), &m.bindings[slot], m.at(as), &m.bindings[as]
 	if its.Source.Respells(o.Source.Identity) && heir.works(m) && (s.HeldSince == 0 || heir.AlertedAt >= s.HeldSince) {
 		return true // Another poller has had it all along.
 	}
@@ -19,7 +19,7 @@ func (m *metric) continues(slot, as int, siblings []ref, end int64) bool {
 	}
 	another := func(is func(other *series, current bool) bool) bool {
 		return slices.ContainsFunc(siblings, func(r ref) bool {
-			other := &m.series[r.slot]
+			other := m.at(r.slot)
 			return other != s && other != heir && is(other, other.current(&m.bindings[r.slot], end))
 		})
 	}
@@ -47,10 +47,10 @@ func (m *metric) continues(slot, as int, siblings []ref, end int64) bool {
 }
 
 // takeBack is for a series that is sent again, and so had not been renamed. An heir that has not been well since gives all back.
-func (m *metric) takeBack(slot int, siblings []ref) {
-	s, o := &m.series[slot], &m.bindings[slot]
+func (m *metric) takeBack(slot int32, siblings []ref) {
+	s, o := m.at(slot), &m.bindings[slot]
 	for _, r := range siblings {
-		if heir := &m.series[r.slot]; heir != s && heir.Selector == o.Heir && heir.OnLoan {
+		if heir := m.at(r.slot); heir != s && heir.Selector == o.Heir && heir.OnLoan {
 			heir.passTo(s)
 		}
 	}

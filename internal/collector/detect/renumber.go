@@ -17,8 +17,8 @@ const renumberedPolls, renumberedWithin = 4, time.Minute
 func (d *Detector) followNumbers(end int64) {
 	d.Learn()
 	for id, m := range d.metrics {
-		for slot := 0; m.several && m.role == noRole && !m.errors() && slot < len(m.series); slot++ {
-			if s, o := &m.series[slot], &m.bindings[slot]; o.sibling && o.Source.Numbered() && s.displaced(m, o, end) {
+		for slot := int32(0); m.several && m.role == noRole && !m.errors() && int(slot) < m.series.len(); slot++ {
+			if s, o := m.at(slot), &m.bindings[slot]; o.sibling && o.Source.Numbered() && s.displaced(m, o, end) {
 				if siblings, _ := d.siblings(int(o.Line), MetricID(id)); m.renumber(slot, siblings, end) {
 					d.forecast.void(int(o.Line))
 				}
@@ -60,17 +60,17 @@ func (s *series) sent(o *binding, end int64) bool {
 }
 
 // renumber moves the baselines among a displaced series and its siblings, if a renumbering explains all that are displaced.
-func (m *metric) renumber(first int, siblings []ref, end int64) (done bool) {
+func (m *metric) renumber(first int32, siblings []ref, end int64) (done bool) {
 	givers, takers := m.unsettled(first, siblings, end)
 	heirs, passed, began := m.pair(givers, takers, end), map[int32]series{}, map[int32]int64{}
 	for slot, heir := range heirs {
-		s, o := &m.series[slot], &m.bindings[slot]
+		s, o := m.at(slot), &m.bindings[slot]
 		passed[heir], began[heir] = s.beforeRenumbering(), o.Began
 		s.forget()
 		s.Retired, s.numberedAt, o.Began = !s.sent(o, end), o.Source.Newest.Time, o.Source.Newest.Time
 	}
 	for slot, from := range passed {
-		s, o := &m.series[slot], &m.bindings[slot]
+		s, o := m.at(slot), &m.bindings[slot]
 		from.passTo(s)
 		s.Reader.adopt(m, from.Reader.reading())
 		// A counter's rate was of two samples, so both are this interface's.
@@ -81,10 +81,10 @@ func (m *metric) renumber(first int, siblings []ref, end int64) (done bool) {
 }
 
 // unsettled returns the series whose interfaces may have a new number, and those whose numbers may have a new interface.
-func (m *metric) unsettled(first int, siblings []ref, end int64) (givers, takers []int32) {
+func (m *metric) unsettled(first int32, siblings []ref, end int64) (givers, takers []int32) {
 	for _, r := range siblings {
-		switch s, o := &m.series[r.slot], &m.bindings[r.slot]; {
-		case int(r.slot) != first && !o.Source.Renumbers(m.bindings[first].Source.Identity):
+		switch s, o := m.at(r.slot), &m.bindings[r.slot]; {
+		case r.slot != first && !o.Source.Renumbers(m.bindings[first].Source.Identity):
 		case s.displaced(m, o, end):
 			givers, takers = append(givers, r.slot), append(takers, r.slot)
 		case s.sent(o, end) && s.Baseline.Age < seeds:
@@ -98,7 +98,7 @@ func (m *metric) unsettled(first int, siblings []ref, end int64) (givers, takers
 
 // pair returns the taker of each giver's baseline, or nothing if a fault explains their levels too.
 func (m *metric) pair(givers, takers []int32, end int64) map[int32]int32 {
-	isNew := func(slot int32) bool { return !m.series[slot].works(m) }
+	isNew := func(slot int32) bool { return !m.at(slot).works(m) }
 	// Traffic that moves to a backup link, because the first has failed, looks like a swap of numbers. A signal does not move so.
 	if m.quantity != decibels && !slices.ContainsFunc(takers, isNew) {
 		return nil
@@ -109,7 +109,7 @@ func (m *metric) pair(givers, takers []int32, end int64) map[int32]int32 {
 		if i := m.nearestTo(slot, takers); i >= 0 {
 			heirs[slot], taken = takers[i], taken || !isNew(takers[i])
 			takers = slices.Delete(takers, i, i+1)
-		} else if m.series[slot].sent(&m.bindings[slot], end) {
+		} else if m.at(slot).sent(&m.bindings[slot], end) {
 			left = append(left, slot)
 		}
 	}
@@ -124,10 +124,10 @@ func (m *metric) pair(givers, takers []int32, end int64) map[int32]int32 {
 
 // nearestTo returns which of some series is nearest to the level that another had, or -1 if none is near.
 func (m *metric) nearestTo(slot int32, others []int32) int {
-	s, nearest, least := &m.series[slot], -1, math.Inf(1)
+	s, nearest, least := m.at(slot), -1, math.Inf(1)
 	was, _ := s.lately()
 	for i, other := range others {
-		now := m.series[other].newest(&m.bindings[other], s.Reader.Counter)
+		now := m.at(other).newest(&m.bindings[other], s.Reader.Counter)
 		if distance := math.Abs(now - was); distance < least && !s.apart(m, now, was) {
 			nearest, least = i, distance
 		}

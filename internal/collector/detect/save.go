@@ -80,7 +80,7 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 	}
 	metrics := d.worthSaving()
 	for _, m := range metrics {
-		h.Series = append(h.Series, len(m.series))
+		h.Series = append(h.Series, m.series.len())
 	}
 	if err := encoder.Encode(h); err != nil {
 		return err
@@ -89,7 +89,21 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 		if err := encoder.Encode(&savedMetric{Name: m.name, Tails: m.tails, Revised: m.revised, OfLabels: d.ofLabels[m.name], Scaled: m.scaled}); err != nil {
 			return err
 		}
-		if err := cmp.Or(encodeBatches(encoder, m.series), encodeBatches(encoder, m.bindings)); err != nil {
+		if err := cmp.Or(encodeSeries(encoder, &m.series), encodeBatches(encoder, m.bindings)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeSeries(encoder *gob.Encoder, t *table) error {
+	batch := make([]series, min(t.len(), saveBatch))
+	for from := 0; from < t.len(); from += saveBatch {
+		batch = batch[:min(t.len()-from, saveBatch)]
+		for i := range batch {
+			t.read(from+i, &batch[i])
+		}
+		if err := encoder.Encode(batch); err != nil {
 			return err
 		}
 	}
@@ -125,8 +139,8 @@ func (d *Detector) Load(data []byte) error {
 		if m.config.Ignore {
 			continue
 		}
-		for i := range m.series {
-			if s := &m.series[i]; m.config.Stated.Kind == Gauge && s.Reader.Counter || m.config.Stated.Kind == Counter && !s.Reader.Counter {
+		for _, s := range m.series.edit {
+			if m.config.Stated.Kind == Gauge && s.Reader.Counter || m.config.Stated.Kind == Counter && !s.Reader.Counter {
 				s.forget()
 			}
 		}
@@ -170,7 +184,8 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 			return h, nil, err
 		}
 		if data[start-1] >= 7 {
-			if m.bindings, err = decodeSeries[binding](decoder, count); err != nil {
+			m.bindings = slices.Grow(m.bindings, count)
+			if err := decodeBatches(decoder, count, func(o binding) { m.bindings = append(m.bindings, o) }); err != nil {
 				return h, nil, err
 			}
 		}
@@ -202,21 +217,23 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 	}
 	m := d.defineMetric(saved.Name, saved.Revised)
 	m.tails, m.scaled, m.rank = saved.Tails, saved.Scaled, saved.Rank
-	m.series, err = decodeSeries[series](decoder, count)
-	return m, err
+	m.series.rows = make([]row, 0, count)
+	return m, decodeBatches(decoder, count, m.series.add)
 }
 
-func decodeSeries[S any](decoder *gob.Decoder, count int) ([]S, error) {
-	all := make([]S, count)
-	for batch := range slices.Chunk(all, saveBatch) {
-		var saved []S
-		if err := decoder.Decode(&saved); err != nil {
-			return nil, err
+func decodeBatches[T any](decoder *gob.Decoder, count int, take func(T)) error {
+	var batch []T
+	for ; count > 0; count -= saveBatch {
+		clear(batch[:cap(batch)]) // gob leaves alone the fields that were saved as zero.
+		if err := decoder.Decode(&batch); err != nil {
+			return err
 		}
-		if len(saved) != len(batch) {
-			return nil, errors.New("a batch of baselines has the wrong length")
+		if len(batch) != min(count, saveBatch) {
+			return errors.New("a batch of baselines has the wrong length")
 		}
-		copy(batch, saved)
+		for _, one := range batch {
+			take(one)
+		}
 	}
-	return all, nil
+	return nil
 }

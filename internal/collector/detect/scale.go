@@ -18,23 +18,37 @@ func (t *sideTest) tails() *tails {
 	return all
 }
 
-// teach gives the tails a window's peaks. Those of an excursion wait in its lesson until it ends.
+// A teaching is what one side of a series gives the tails in one window.
+type teaching struct {
+	slot, samples int32
+	side          uint8
+	pending       lesson
+	found         peaks
+	excursion     bool
+}
+
+// teach notes a window's peaks for the tails. Those of an excursion wait in its lesson until it ends.
 func (t *sideTest) teach(pending *lesson, found peaks, excursion bool) {
-	taught := []*tails{&t.m.tails[t.side], &t.m.scaled[t.side]}
-	if pending.Unscaled {
-		taught = taught[:1]
-	}
-	for _, tails := range taught {
-		if !pending.Spoilt {
-			tails.Samples += float64(len(t.values))
-		}
-		if !excursion {
-			tails.learn(*pending, found, !t.m.stated())
-		}
-	}
+	t.buffers.teachings = append(t.buffers.teachings, teaching{t.slot, int32(len(t.values)), uint8(t.side), *pending, found, excursion})
 	if excursion {
 		pending.hold(found)
 	} else {
 		*pending = lesson{}
+	}
+}
+
+// learn takes a teaching, once its window has closed.
+func (m *metric) learn(t teaching) {
+	taught := []*tails{&m.tails[t.side], &m.scaled[t.side]}
+	if t.pending.Unscaled {
+		taught = taught[:1]
+	}
+	for _, tails := range taught {
+		if !t.pending.Spoilt {
+			tails.Samples += float64(t.samples)
+		}
+		if !t.excursion {
+			tails.learn(t.pending, t.found, !m.stated())
+		}
 	}
 }

@@ -24,11 +24,12 @@ type moment struct {
 	start, length, origin int64
 	shift                 uint
 	acceptAfter           time.Duration
-	// trial is set for a forecast, which must change nothing but its own copy of a series.
+	slot                  int32 // of the series in hand
+	// trial is set for stragglers, whose copy of a series is thrown away.
 	trial bool
 	// teaches says that it is the series' turn to teach the tails.
 	teaches bool
-	// dead says that the line is: see deadLines. It only stops learning, so a forecast leaves it out.
+	// dead says that the line is: see deadLines. It only stops learning.
 	dead bool
 	// paces are those of the line's own probes.
 	paces paces
@@ -37,6 +38,7 @@ type moment struct {
 func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) << at.shift }
 
 // A series is one metric of one line. Exported fields, here and in the types below it, are what is saved.
+// Only Selector and Reader.Troubled may hold pointers: see packed.go.
 type series struct {
 	Selector string // see index.go
 	Reader   reader
@@ -84,7 +86,7 @@ type series struct {
 	// See bursts.go. These are when its last short burst and its last hint ended, and when its loss was last no cause for suspicion, or 0.
 	burstAt, hintAt, calmAt int64
 
-	late *lateVerdict
+	late lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.

@@ -87,9 +87,6 @@ func (s *series) lastReference(m *metric) (y reference) {
 // Both are finite: a metric with no reading has a Now of plus or minus MaxValue.
 func (d *Detector) Why(line int) (levels []Baseline) {
 	v := &d.verdicts
-	if d.sealed != nil {
-		v = &d.forecast.verdicts
-	}
 	if line >= len(v.p) || !(v.p[line] < 1) {
 		return nil
 	}
@@ -104,7 +101,7 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		if math.IsNaN(now) {
 			now = MaxValue
 		}
-		levels = append(levels, Baseline{Metric: m.series[c.series.slot].name(m), TwoSided: m.twoSided(), Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+		levels = append(levels, Baseline{Metric: m.name + m.series.rows[c.series.slot].selector, TwoSided: m.twoSided(), Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
 	}
 	return levels
 }

@@ -227,7 +227,7 @@ func TestACachedCountersStopOutlivesAnUpgrade(t *testing.T) {
 			t.Fatal(err)
 		}
 		b.window, b.metric = 470, "ifHCInOctets"
-		for line, s := range b.metrics[0].series {
+		for line, s := range b.metrics[0].series.all {
 			c.shown[line] = s.Reader.LastValue
 			c.totals[line] = c.shown[line] + 1e6*float64((4699+7*line)%cache)*oneIf(line > 0)
 		}

@@ -123,13 +123,13 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 		}
 	}
 	m, at := d.metrics[id], d.moment(b)
-	sent := make([]bool, len(m.series))
+	sent := make([]bool, m.series.len())
 	for _, s := range samples {
 		sent[s.slot] = true
 	}
 	samples = slices.Clip(samples)
-	for slot := range m.bindings {
-		o, r := &m.bindings[slot], &m.series[slot].Reader
+	for slot, s := range m.series.all {
+		o, r := &m.bindings[slot], &s.Reader
 		again := sample{uint32(slot), heard[o.Line], r.LastValue}
 		if newest := o.Source.Newest; newest.Time != 0 && newest.Time <= r.LastTime { // A change may arrive after a repeat that is dated later.
 			again.value = newest.Value

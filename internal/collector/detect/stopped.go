@@ -74,11 +74,11 @@ func (d *Detector) reviewSiblings(end int64) {
 	}
 	anyExpired := false
 	for id, m := range d.metrics {
-		for slot := 0; m.several && slot < len(m.bindings); slot++ {
+		for slot := int32(0); m.several && int(slot) < len(m.bindings); slot++ {
 			if o := &m.bindings[slot]; o.sibling {
 				siblings, _ := d.siblings(int(o.Line), MetricID(id))
 				m.review(slot, siblings, end)
-				anyExpired = anyExpired || expired(m, &m.series[slot], o)
+				anyExpired = anyExpired || expired(m, m.at(slot), o)
 			}
 		}
 	}
@@ -101,8 +101,8 @@ func (d *Detector) reviewSiblings(end int64) {
 // longestOverlap is how long before a series stops its replacement may have begun.
 const longestOverlap = time.Hour
 
-func (m *metric) review(slot int, siblings []ref, end int64) {
-	s, o := &m.series[slot], &m.bindings[slot]
+func (m *metric) review(slot int32, siblings []ref, end int64) {
+	s, o := m.at(slot), &m.bindings[slot]
 	current, sent, twin := s.current(o, end), false, false
 	if current && o.Heir != "" {
 		m.takeBack(slot, siblings)
@@ -110,7 +110,7 @@ func (m *metric) review(slot int, siblings []ref, end int64) {
 	if o.LostFault != 0 && s.Retired { // It has been accepted. A series that began since may be the same one, and have learnt its fault.
 		for _, r := range siblings {
 			if m.bindings[r.slot].Began > o.LostFault {
-				m.series[r.slot].forgetBaseline()
+				m.at(r.slot).forgetBaseline()
 			}
 		}
 	}
@@ -118,11 +118,11 @@ func (m *metric) review(slot int, siblings []ref, end int64) {
 		o.LostFault = s.HeldSince
 	}
 	for _, r := range siblings {
-		other, its := &m.series[r.slot], &m.bindings[r.slot]
-		if int(r.slot) == slot || current && its.Source.Part != o.Source.Part || !other.current(its, end) {
+		other, its := m.at(r.slot), &m.bindings[r.slot]
+		if r.slot == slot || current && its.Source.Part != o.Source.Part || !other.current(its, end) {
 			continue
 		}
-		if sent = true; !current && !s.Retired && m.continues(slot, int(r.slot), siblings, end) {
+		if sent = true; !current && !s.Retired && m.continues(slot, r.slot, siblings, end) {
 			s.forget()
 			s.Retired, o.LostFault = true, 0
 			its.Began = min(its.Began, o.Began) // It replaces only one.

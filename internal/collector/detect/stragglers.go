@@ -33,6 +33,7 @@ type lateVerdict struct {
 // step tests one window's samples, which are in time order, and learns from them.
 func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) {
 	r := &s.Reader
+	s.late = lateVerdict{}
 	if r.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
 		r.LastTime = 0
 	}
@@ -59,7 +60,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	s.test(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
 	if r.Zeros, s.Retired = zeros, false; !at.trial {
-		r.noteTroubled(s, samples, at)
+		r.noteTroubled(s, samples, at, buffers)
 	}
 }
 
@@ -78,8 +79,8 @@ func (s *series) testBeforeSilence(m *metric, samples []sample, at moment, buffe
 	}
 	until, end := s.Until, at.start+at.length
 	s.test(m, samples[:after], at, buffers)
-	if p := float64(s.P); p > 0 && p <= suspectAt && (s.late == nil || s.late.end != end || p < s.late.p) {
-		s.late = &lateVerdict{end, p, s.Value, s.Expected}
+	if p := float64(s.P); p > 0 && p <= suspectAt && (s.late.end != end || p < s.late.p) {
+		s.late = lateVerdict{end, p, s.Value, s.Expected}
 	}
 	s.Until = until
 	return samples[after:]
@@ -90,8 +91,8 @@ func (s *series) silence(gap time.Duration, at moment) bool {
 	return float64(gap) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
 }
 
-// noteTroubled takes samples that a series has just tested. Copies of a reader share its list, so that is never changed in place.
-func (r *reader) noteTroubled(s *series, samples []sample, at moment) {
+// noteTroubled takes samples that a series has just tested. Its list is then in the buffers, until it is packed.
+func (r *reader) noteTroubled(s *series, samples []sample, at moment, buffers *scratch) {
 	expired, _ := slices.BinarySearch(r.Troubled, at.start-int64(MaxDelay))
 	if r.Troubled = r.Troubled[expired:]; len(r.Troubled) == 0 {
 		r.Troubled = nil
@@ -99,10 +100,11 @@ func (r *reader) noteTroubled(s *series, samples []sample, at moment) {
 	if calm := (s.P == 0 || s.P >= 1) && s.Counts[high].idle() && s.Counts[low].idle() && s.Counts[limit].idle(); calm || r.Counter {
 		return
 	}
-	times := append(make([]int64, 0, len(r.Troubled)+len(samples)), r.Troubled...)
+	times := append(buffers.times[:0], r.Troubled...)
 	for _, one := range samples {
 		times = append(times, at.timeOf(one))
 	}
+	buffers.times = times
 	slices.Sort(times)
 	if extra := len(times) - mostTroubled; extra > 0 {
 		r.TroubledFrom, times = times[extra], times[extra:]
@@ -128,9 +130,9 @@ func (s *series) testStragglers(m *metric, old []sample, at moment, buffers *scr
 	trial, aside := *s, at
 	trial.Reader.LastTime, aside.trial = at.timeOf(stragglers[0])-int64(r.Interval)-1, true
 	if trial.test(m, stragglers, aside, buffers); trial.P > 0 && !trial.Reader.Counter {
-		s.late = &lateVerdict{at.start + at.length, float64(trial.P), trial.Value, trial.Expected}
+		s.late = lateVerdict{at.start + at.length, float64(trial.P), trial.Value, trial.Expected}
 	}
 	if !at.trial {
-		r.noteTroubled(&trial, stragglers, at)
+		r.noteTroubled(&trial, stragglers, at, buffers)
 	}
 }

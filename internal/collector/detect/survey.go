@@ -36,7 +36,12 @@ type Series struct {
 	behind time.Duration // its line's last sample
 	d      *Detector
 	m      *metric
-	s      *series
+	slot   int32
+}
+
+func (s Series) series() *series {
+	s.d.Learn()
+	return s.m.at(s.slot)
 }
 
 // Survey returns a line's series.
@@ -52,7 +57,7 @@ func (d *Detector) Survey(line int) (all []Series) {
 		if s.Reader.LastTime == 0 {
 			continue
 		}
-		one := Series{Name: s.name(m), Last: time.Unix(0, s.Reader.LastTime), Interval: cmp.Or(time.Duration(s.Reader.Interval), window), d: d, m: m, s: s}
+		one := Series{Name: s.name(m), Last: time.Unix(0, s.Reader.LastTime), Interval: cmp.Or(time.Duration(s.Reader.Interval), window), d: d, m: m, slot: r.slot}
 		one.Key = anchor.KeyOf(one.Name)
 		if one.behind = time.Duration(latest - s.Reader.LastTime); one.behind <= 4*max(one.Interval, window)+time.Minute {
 			shown = max(shown, m.liveness)
@@ -62,64 +67,64 @@ func (d *Detector) Survey(line int) (all []Series) {
 		all = append(all, one)
 	}
 	for i, one := range all {
-		needed := one.m.liveness > shown && one.s.awaited(one.m, latest)
+		needed := one.m.liveness > shown && one.series().awaited(one.m, latest)
 		all[i].Stopped = one.Stopped && !needed || !one.Alerting() && one.Interval > longestPoll*window
 	}
 	return all
 }
 
 // Own reports whether the series' baseline has been marked as one that was not learnt during a fault. The mark is saved, and goes if the baseline does.
-func (s Series) Own() bool { return s.s.Own }
+func (s Series) Own() bool { return s.series().Own }
 
 // SetOwn sets or clears that mark.
-func (s Series) SetOwn(own bool) { s.s.Own = own }
+func (s Series) SetOwn(own bool) { s.series().Own = own }
 
 // Current reports whether the series' samples are coming.
-func (s Series) Current() bool { return s.s.Until >= (s.d.buffer.closed+1)*s.d.buffer.length }
+func (s Series) Current() bool { return s.series().Until >= (s.d.buffer.closed+1)*s.d.buffer.length }
 
 // Leveled reports whether it is tested against a baseline, as a link is not.
 func (s Series) Leveled() bool { return len(s.m.sides) > 0 }
 
 // Begun reports whether it has learnt anything that it needs.
-func (s Series) Begun() bool { return s.s.Baseline.Age > 0 || !s.Learning() }
+func (s Series) Begun() bool { return s.series().Baseline.Age > 0 || !s.Learning() }
 
 // Learning reports whether more samples like its last will give it its first verdict against a baseline.
-func (s Series) Learning() bool { return s.s.warming(s.m) }
+func (s Series) Learning() bool { return s.series().warming(s.m) }
 
 // Warm reports whether it has a baseline.
-func (s Series) Warm() bool { return s.s.Baseline.Age >= WarmUp }
+func (s Series) Warm() bool { return s.series().Baseline.Age >= WarmUp }
 
 // Counted reports whether a healthy line has bad samples of it now and then: lost probes, errors, or values past a limit.
 func (s Series) Counted() bool { return s.m.limited() && s.m.allowed() > linkAllowed || s.m.errors() }
 
 // Alerting reports whether it has alerted, and has not been found well since.
-func (s Series) Alerting() bool { return s.s.HeldSince != 0 }
+func (s Series) Alerting() bool { return s.series().HeldSince != 0 }
 
 // AlertedLately reports whether its last alert may be why its line has an active fault.
 func (s Series) AlertedLately() bool {
-	return s.s.AlertedAt != 0 && s.s.Reader.LastTime-s.s.AlertedAt < blameWindows*s.d.buffer.length
+	return s.series().AlertedAt != 0 && s.series().Reader.LastTime-s.series().AlertedAt < blameWindows*s.d.buffer.length
 }
 
 // Calm reports whether its recent samples show no sign of a fault.
 func (s Series) Calm() bool {
-	troubled := slices.ContainsFunc(s.s.Counts[:], func(c count) bool {
+	troubled := slices.ContainsFunc(s.series().Counts[:], func(c count) bool {
 		return s.Counted() && !c.idle() && c.Clean < calmAfter || c.Clean == 0 && max(c.Steady, c.Bursty) >= episodeEvidence
 	})
-	return !troubled && !s.Alerting() && s.s.Reach != unreached && !s.s.suspect() && !s.s.away(s.m) && !s.s.Baseline.Rate.suspect()
+	return !troubled && !s.Alerting() && s.series().Reach != unreached && !s.series().suspect() && !s.series().away(s.m) && !s.series().Baseline.Rate.suspect()
 }
 
 // Steady reports whether its last level is near its own baseline, on either side. A baseline that was learnt during a fault is not so after the repair.
 func (s Series) Steady() bool {
-	if !s.Warm() || s.m.errors() && s.s.Baseline.Last > s.s.Baseline.Level {
+	if !s.Warm() || s.m.errors() && s.series().Baseline.Last > s.series().Baseline.Level {
 		return true
 	}
-	y := s.s.lastReference(s.m)
-	return math.Abs(s.s.Baseline.Last-y.anchor) <= max(y.bound, y.tolerance[high], y.tolerance[low])+y.least
+	y := s.series().lastReference(s.m)
+	return math.Abs(s.series().Baseline.Last-y.anchor) <= max(y.bound, y.tolerance[high], y.tolerance[low])+y.least
 }
 
 // Anchor returns what this collector has learnt of the series. It returns false for a series that the line is taken to have lost for good.
 func (s Series) Anchor() (a anchor.Anchor, _ bool) {
-	m, own := s.m, s.s
+	m, own := s.m, s.series()
 	a.Key = s.Key
 	a.Mark(anchor.Blamed, s.Alerting() || own.faulty() || own.suspect() || s.AlertedLately())
 	a.Mark(anchor.Worked, m.role != noRole && own.Reach >= justReached)
@@ -188,8 +193,8 @@ func (s *series) reach(m *metric, level float64) (below, above float64) {
 // Forget drops the series' baseline, so that it warms up again.
 func (s Series) Forget() {
 	s.d.beforeChange()
-	s.s.forgetBaseline()
-	s.s.Retried = true
+	s.series().forgetBaseline()
+	s.series().Retried = true
 }
 
 // Worsened reports whether a line's last alert stands whatever its baselines are worth.

@@ -38,7 +38,7 @@ func (d *Detector) companionOf(o *binding, companion MetricID) (_ ref, found boo
 	others, _ := d.siblings(int(o.Line), companion)
 	for _, r := range others {
 		// Its own setup phase is a label, which its success lacks.
-		if _, _, other := d.at(r); other.Source.Rest == o.Source.Rest && other.Source.Part.Without("phase") == o.Source.Part || len(others) == 1 && !o.sibling {
+		if _, other := d.bound(r); other.Source.Rest == o.Source.Rest && other.Source.Part.Without("phase") == o.Source.Part || len(others) == 1 && !o.sibling {
 			return r, true
 		}
 	}
@@ -47,7 +47,7 @@ func (d *Detector) companionOf(o *binding, companion MetricID) (_ ref, found boo
 
 // followsCompanion reports whether a replica's poller feeds the companion of its series. The two must come from one poller.
 func (d *Detector) followsCompanion(st *Stream) bool {
-	m, _, o := d.at(st.ref)
+	m, o := d.bound(st.ref)
 	other, paired := d.ids[m.companion]
 	if !paired || m.companion == "" {
 		return false
@@ -56,27 +56,24 @@ func (d *Detector) followsCompanion(st *Stream) bool {
 	return found && d.metrics[other].bindings[r.slot].Source.Poller == st.id.Poller
 }
 
-// measured returns a metric's samples in a batch, less those that are void and those that wait. No series may have taken the batch yet.
-func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
-	for int(id) >= len(b.samples) {
-		b.samples = append(b.samples, nil)
-	}
+// measured returns a metric's samples in a batch, less those that are void and those that wait.
+func (d *Detector) measured(b *batch, id MetricID, dead []bool) (tested, waiting []sample) {
 	m := d.metrics[id]
 	if m.config.OnChange && m.role == linkState {
 		return d.withHeldStates(b, id, b.samples[id]), nil
 	}
 	other, paired := d.ids[m.companion]
 	if !paired || m.companion == "" || len(b.samples[id]) == 0 {
-		return d.withoutUnanswered(b, id), nil
+		return d.withoutUnanswered(b, id, dead), nil
 	}
-	at, companions := d.moment(b), d.metrics[other].series
+	at, companions := d.moment(b), &d.metrics[other].series
 	pairs := slices.Repeat([]int32{-1}, len(m.bindings)) // the companion's slot, by this one's
 	for slot := range pairs {
 		if r, found := d.companionOf(&m.bindings[slot], other); found {
 			pairs[slot] = r.slot
 		}
 	}
-	zeros, newest := map[sample]bool{}, append(d.scratch.newest[:0], make([]uint32, len(companions))...)
+	zeros, newest := map[sample]bool{}, append(d.scratch.newest[:0], make([]uint32, companions.len())...)
 	if d.scratch.newest = newest; int(other) < len(b.samples) {
 		for _, s := range b.samples[other] {
 			if newest[s.slot] = max(newest[s.slot], s.offset); s.value == 0 {
@@ -92,13 +89,14 @@ func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
 		if pair < 0 || s.offset <= newest[pair] && t >= b.start {
 			return false, false
 		}
-		c := &companions[pair]
-		if r := &c.Reader; t <= r.LastTime {
-			return r.Zeros>>secondsBetween(t, r.LastTime)&1 == 1, false
+		c := companions.packed(int(pair))
+		last := peek(c, &layout.Reader.LastTime)
+		if t <= last {
+			return peek(c, &layout.Reader.Zeros)>>secondsBetween(t, last)&1 == 1, false
 		}
-		heard := max(c.Reader.LastTime, at.timeOf(sample{offset: newest[pair]}))
+		heard := max(last, at.timeOf(sample{offset: newest[pair]}))
 		recent := t >= max(b.start-int64(companionWait), b.start+at.length-int64(MaxDelay))
-		return false, t > heard+int64(samePoll) && t <= c.Until+at.length && recent && b.window >= d.buffer.closed
+		return false, t > heard+int64(samePoll) && t <= peek(c, &layout.Until)+at.length && recent && b.window >= d.buffer.closed
 	}
 	leftOut := func(s sample) bool { void, waits := fate(s); return void || waits }
 	if !slices.ContainsFunc(b.samples[id], leftOut) {
@@ -112,20 +110,4 @@ func (d *Detector) measured(b *batch, id MetricID) (tested, waiting []sample) {
 		}
 	}
 	return tested, waiting
-}
-
-// testBatch tests a batch that has closed, and passes on to the next those of its samples that wait for a companion's.
-func (d *Detector) testBatch(b *batch) {
-	tested := make([][]sample, len(d.metrics))
-	for id := range d.metrics {
-		var waiting []sample
-		tested[id], waiting = d.measured(b, MetricID(id))
-		for _, s := range waiting {
-			d.buffer.add(s.slot, MetricID(id), time.Unix(0, d.moment(b).timeOf(s)), s.value)
-		}
-	}
-	dead := d.deadLines(b)
-	for id, samples := range tested {
-		d.test(d.metrics[id], b, samples, dead)
-	}
 }

@@ -67,7 +67,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	to.noteLiveness(m, s, current, end)
-	if s.late != nil && s.late.end == end && current {
+	if s.late.end == end && current {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
 	}
 	if current {

@@ -61,7 +61,7 @@ func decodeWaiting(decoder *gob.Decoder) (all []savedSamples, _ error) {
 func (d *Detector) restoreWaiting(all []savedSamples) {
 	b := &d.buffer
 	for _, saved := range all {
-		if id, tested := d.ids[saved.Metric]; tested && int(slices.Max(saved.Lines)) < len(d.metrics[id].series) {
+		if id, tested := d.ids[saved.Metric]; tested && int(slices.Max(saved.Lines)) < d.metrics[id].series.len() {
 			b.latest = b.batchOf(saved.Window)
 			for i, slot := range saved.Lines {
 				b.put(id, sample{slot, saved.Offsets[i], saved.Values[i]})

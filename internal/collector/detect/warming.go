@@ -7,13 +7,17 @@ import "time"
 func (d *Detector) WarmingUp(line int) (interval time.Duration) {
 	const spare = 4
 	const secondPoll = 32 // One poll shows no interval, so the next is awaited for so many windows.
-	for m, s := range d.seriesOf(line) {
+	for _, r := range d.index[line].refs {
+		if p := d.metrics[r.metric].series.packed(int(r.slot)); peek(p, &layout.Baseline.Age) > WarmUp+spare && !peek(p, &layout.Inherited) {
+			continue // Most are long warm, and need not be unpacked.
+		}
+		m, s, _ := d.view(r)
 		justWarm := len(m.sides) > 0 && s.Baseline.Age >= WarmUp && s.Baseline.Age <= WarmUp+spare
 		switch {
 		case !justWarm && !s.warming(m):
 		case s.Reader.Interval == 0 && d.buffer.closed*d.buffer.length-s.Reader.LastTime <= secondPoll*d.buffer.length:
 			interval = max(interval, time.Duration(secondPoll*d.buffer.length))
-		case Series{d: d, s: s}.Current():
+		case s.Until >= (d.buffer.closed+1)*d.buffer.length:
 			interval = max(interval, time.Duration(s.Reader.Interval), time.Duration(d.buffer.length))
 		}
 	}

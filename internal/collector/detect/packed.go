@@ -1,0 +1,75 @@
+package detect
+
+import (
+	"math/bits"
+	"unsafe"
+)
+
+// A series has room for every kind of metric and for every stage of a fault, so most of a calm one is zero.
+// At rest it is packed: a mask says which of its words are not zero, those follow, and last come its troubled times.
+// That loses nothing, and a series pays for a field only while it uses it. No packed series leaves the process.
+
+const (
+	seriesWords = unsafe.Sizeof(series{}) / 8
+	maskWords   = (seriesWords + 63) / 64
+	_           = -(unsafe.Sizeof(series{}) % 8) // This compiles only if a series is whole words.
+)
+
+// A packed series lacks only its selector. The nil one is a new series.
+type packed []int64
+
+// words gives a series' memory. The words of its two pointers must be neither kept nor written.
+func (s *series) words() *[seriesWords]int64 { return (*[seriesWords]int64)(unsafe.Pointer(s)) }
+
+// pack packs a series into a buffer, and leaves the series without its selector and its troubled times.
+func (s *series) pack(buffer packed) packed {
+	troubled := s.Reader.Troubled[max(len(s.Reader.Troubled)-mostTroubled, 0):]
+	s.Selector, s.Reader.Troubled = "", nil
+	if cap(buffer) < int(maskWords+seriesWords) {
+		buffer = make(packed, maskWords+seriesWords)
+	}
+	to, n := (*[maskWords + seriesWords]int64)(buffer[:cap(buffer)]), uint64(maskWords)
+	for part := range maskWords {
+		var mask uint64
+		words := s.words()[64*part : min(64*part+64, seriesWords)]
+		for _, word := range words {
+			used := uint64(word|-word) >> 63 // A branch would often be mispredicted.
+			to[n], n, mask = word, n+used, mask>>1|used<<63
+		}
+		to[part] = int64(mask >> (64 - len(words)))
+	}
+	return append(buffer[:n], troubled...)
+}
+
+// unpack overwrites a series, whose troubled times are then valid until p changes.
+func (p packed) unpack(s *series) {
+	if *s = (series{}); len(p) == 0 {
+		return
+	}
+	words, n := s.words(), int(maskWords)
+	for part, mask := range p[:maskWords] {
+		for ; mask != 0; mask, n = mask&(mask-1), n+1 {
+			words[64*part+bits.TrailingZeros64(uint64(mask))] = p[n]
+		}
+	}
+	if n < len(p) {
+		s.Reader.Troubled = p[n:len(p):len(p)]
+	}
+}
+
+// layout names the fields for peek. It is never written.
+var layout series
+
+// peek reads one field of a packed series, as in peek(p, &layout.Until).
+func peek[T int64 | seconds | float64 | float32 | uint16 | bool](p packed, field *T) (value T) {
+	offset := uintptr(unsafe.Pointer(field)) - uintptr(unsafe.Pointer(&layout))
+	part, bit := offset/8/64, uint64(1)<<(offset/8%64)
+	if len(p) == 0 || uint64(p[part])&bit == 0 {
+		return value
+	}
+	n := int(maskWords) + bits.OnesCount64(uint64(p[part])&(bit-1))
+	for _, mask := range p[:part] {
+		n += bits.OnesCount64(uint64(mask))
+	}
+	return *(*T)(unsafe.Add(unsafe.Pointer(&p[n]), offset%8))
+}
