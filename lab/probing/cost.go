@@ -3,106 +3,132 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"math"
-	"math/rand/v2"
-	"net/http"
+	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/procfs"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 type cost struct {
-	Source  string        `arg:"" enum:"icmp,tcp,prometheus,influx,remote-write" help:"icmp, tcp, prometheus, influx or remote-write. The last two send 5 metrics of each line."`
-	Lines   int           `default:"3500"`
-	Every   time.Duration `default:"1s" help:"The time between polls of a line."`
-	Batch   int           `default:"10000" help:"Samples in one remote write, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
-	WarmUp  time.Duration `default:"4m"`
-	Measure time.Duration `default:"5m"`
-	Floor   bool          `help:"Also measure a program that only moves the same packets or bytes."`
+	Source   string        `arg:"" enum:"icmp,tcp,prometheus,influx,remote-write,otlp,otlp-json" help:"icmp, tcp, prometheus, influx, remote-write, otlp or otlp-json. The last four send 5 metrics of each line."`
+	Lines    int           `default:"3500"`
+	Seats    int           `default:"21" help:"With icmp or tcp, the collectors that share a line's probes. All run, and the first is measured."`
+	Every    time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
+	Batch    int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
+	WarmUp   time.Duration `default:"6m" help:"A metric is learnt in 4 minutes, and the modems are measured in 6."`
+	Measure  time.Duration `default:"5m" help:"Should span a save of the baselines."`
+	Floor    bool          `help:"Also measure a program that only moves the same packets or bytes."`
+	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
 }
 
-const floorPort = 9479
+const (
+	floorPort    = 9479
+	victoriaPort = 8428
+	// brokenLine fails once the measurement is over, to show that the collector was doing its job.
+	brokenLine = 7
+)
 
 func (c *cost) Run(r *rig) error {
-	r.cluster(c.Lines, 1, 0, map[string]string{"tcp": ":80"}[c.Source])
-	pids := map[string]int{}
-	switch c.Source {
-	case "icmp", "tcp":
-		r.start("server", "ip", "netns", "exec", "lines", must.Get(os.Executable()), "floor", "accept")
-		pids["collector"] = r.collector(0, "--probe", c.Source, "--probe-every", c.Every.String())
-	case "prometheus":
-		pids["collector"] = r.collector(0)
-		pids["prometheus"], pids["exporter"] = r.poller(0, c.Every, "")
-	default:
-		pids["collector"] = r.collector(0)
-		go c.send(collectorPort)
-	}
-	if c.Floor && c.Source == "icmp" {
-		pids["floor"] = r.start("floor", must.Get(os.Executable()), "floor", "ping", fmt.Sprint(c.Lines), c.Every.String())
-	} else if c.Floor {
-		pids["floor"] = r.start("floor", must.Get(os.Executable()), "floor", "read")
-		go c.send(floorPort)
-	}
+	pids, fail := c.start(r)
 	time.Sleep(c.WarmUp)
-	before := map[string]float64{}
+	before := map[string]usage{}
 	for name, pid := range pids {
-		before[name] = cpuSeconds(pid)
+		before[name] = usageOf(pid)
 	}
-	time.Sleep(c.Measure)
-	for name, pid := range pids {
-		status := must.Get(must.Get(procfs.NewProc(pid)).NewStatus())
-		fmt.Printf("%s, %s: %.2f%% of a core, %.1f MiB resident and %.1f at its peak\n", c.Source, name,
-			100*(cpuSeconds(pid)-before[name])/c.Measure.Seconds(), float64(status.VmRSS)/(1<<20), float64(status.VmHWM)/(1<<20))
+	// Memory rises and falls with garbage, so it is read all along.
+	const readings = 101
+	private := map[string][]float64{}
+	for range readings {
+		time.Sleep(c.Measure / readings)
+		for name, pid := range pids {
+			private[name] = append(private[name], usageOf(pid).private)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(pids)) {
+		was, now := before[name], usageOf(pids[name])
+		seconds := now.at.Sub(was.at).Seconds()
+		slices.Sort(private[name])
+		fmt.Printf("%s, %s: %.2f%% of a core, %.0f wake-ups a second, %.1f MiB private (at most %.1f), %.1f resident at its peak, writes %.2f GB a day\n", c.Source, name,
+			100*(now.cpu-was.cpu)/seconds, (now.wakes-was.wakes)/seconds, private[name][readings/2], private[name][readings-1], now.peak, (now.written-was.written)/seconds*86400/1e9)
 	}
 	counts := regexp.MustCompile(`(?m)^quorvet_collector_(samples_total\S* [^0].*|(no_data|outlier)_lines .*)`)
 	fmt.Printf("%s\n", bytes.Join(counts.FindAll(get("http://"+local(collectorPort)+"/metrics"), -1), []byte("\n")))
-	return nil
+	return r.expectAlert(fail)
 }
 
-func cpuSeconds(pid int) float64 { return must.Get(must.Get(procfs.NewProc(pid)).Stat()).CPUTime() }
-
-var metrics = [...]string{"snr", "loss_db", "rtt", "errors", "bytes"}
-
-// send plays a poller.
-func (c *cost) send(port int) {
-	post := func(path, contentType string, content []byte) {
-		body(http.Post("http://"+local(port)+path, contentType, bytes.NewReader(content))) //nolint:bodyclose // body closes it.
+// start returns the processes to measure, and a function that makes brokenLine fail.
+func (c *cost) start(r *rig) (pids map[string]int, fail func()) {
+	pids, fail = map[string]int{}, func() {
+		r.nft("table ip faults { chain input { type filter hook input priority 0; }; }")
+		r.breakLine(brokenLine, "dead")
 	}
-	for now := range time.Tick(c.Every) {
-		var rows []byte
-		var series [][]byte
-		for line := range c.Lines {
-			values := [len(metrics)]float64{30 + rand.Float64(), 12 + rand.Float64(), 9 + rand.ExpFloat64(), float64(rand.N(50) / 49), float64(now.UnixMilli()%1e9 + rand.N[int64](500))}
-			rows = fmt.Appendf(rows, "dsl,host=poller,line=L%d snr=%.1f,loss_db=%.1f,rtt=%.2f,errors=%.0fi,bytes=%.0fi %d\n",
-				line, values[0], values[1], values[2], values[3], values[4], now.UnixNano())
-			for i := 0; i < len(values) && c.Source == "remote-write"; i++ {
-				series = append(series, remoteSeries(values[i], now, "__name__", "dsl_"+metrics[i], "instance", address(line), "job", "lines", "line", fmt.Sprint("L", line)))
-			}
+	self := must.Get(os.Executable())
+	switch c.Source {
+	case "icmp", "tcp":
+		r.wire()
+		r.found(inventoryOf(c.Lines, map[string]string{"tcp": ":80"}[c.Source]), c.Seats, 1, 0)
+		r.start("server", "ip", "netns", "exec", "lines", self, "floor", "accept")
+		for i := c.Seats - 1; i >= 0; i-- {
+			pids["collector"] = r.collector(i, "--probe", c.Source)
 		}
-		if c.Source == "influx" {
-			post("/write", "text/plain", rows)
+		if c.Floor && c.Source == "icmp" {
+			pids["floor"] = r.start("floor", self, "floor", "ping", fmt.Sprint(c.Lines), (time.Duration(c.Seats) * time.Second).String())
 		}
-		for batch := range slices.Chunk(series, c.Batch) {
-			post("/api/v1/write", "application/x-protobuf", snappy.Encode(nil, slices.Concat(batch...)))
+	case "prometheus":
+		r.cluster(c.Lines, 1, 0)
+		pids["collector"] = r.collector(0)
+		pids["prometheus"], pids["exporter"] = r.poller(0, c.Every, "")
+	default:
+		r.cluster(c.Lines, 1, 0)
+		p := &poller{cost: c, ports: []int{collectorPort}}
+		if c.Floor {
+			pids["floor"], p.ports = r.start("floor", self, "floor", "read"), append(p.ports, floorPort)
 		}
+		if c.Victoria != "" {
+			pids["VictoriaMetrics"], p.ports = r.start("victoria", c.Victoria, "-httpListenAddr", local(victoriaPort)), append(p.ports, victoriaPort)
+		}
+		pids["collector"], fail = r.collector(0), func() { p.broken.Store(true) }
+		time.AfterFunc(5*time.Second, p.run) // By then the others listen too.
 	}
+	return pids, fail
 }
 
-func remoteSeries(value float64, at time.Time, labels ...string) []byte {
-	nest := func(to []byte, id protowire.Number, body []byte) []byte {
-		return protowire.AppendBytes(protowire.AppendTag(to, id, protowire.BytesType), body)
+// expectAlert makes a line fail, and waits until it alerts.
+func (r *rig) expectAlert(fail func()) error {
+	alerts := func() []string {
+		return lineName.FindAllString(string(r.output(r.program, "alerts", "fleet")), -1)
 	}
-	var series []byte
-	for pair := range slices.Chunk(labels, 2) {
-		series = nest(series, 1, nest(nest(nil, 1, []byte(pair[0])), 2, []byte(pair[1])))
+	fmt.Println("false alerts:", len(alerts()))
+	fail()
+	for began := time.Now(); time.Since(began) < 3*time.Minute; time.Sleep(2 * time.Second) {
+		if slices.Contains(alerts(), fmt.Sprint("L", brokenLine)) {
+			fmt.Printf("a planted fault alerted after %.0f s\n", time.Since(began).Seconds())
+			return nil
+		}
 	}
-	sample := protowire.AppendFixed64(protowire.AppendTag(nil, 1, protowire.Fixed64Type), math.Float64bits(value))
-	return nest(nil, 1, nest(series, 2, protowire.AppendVarint(protowire.AppendTag(sample, 2, protowire.VarintType), uint64(at.UnixMilli()))))
+	return fmt.Errorf("a fault on L%d did not alert, so this run does not count", brokenLine)
+}
+
+// A usage is what a process has consumed by some time. Its memory is in MiB.
+type usage struct {
+	at                                 time.Time
+	cpu, wakes, written, private, peak float64
+}
+
+func usageOf(pid int) usage {
+	process := must.Get(procfs.NewProc(pid))
+	status := must.Get(process.NewStatus())
+	u := usage{at: time.Now(), written: float64(must.Get(process.IO()).WriteBytes), private: float64(status.RssAnon) / (1 << 20), peak: float64(status.VmHWM) / (1 << 20)}
+	for _, thread := range must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) { // These are finer than the process's ticks.
+		var ran, waited, wakes float64
+		must.Get(fmt.Sscan(string(must.Get(os.ReadFile(thread))), &ran, &waited, &wakes))
+		u.cpu, u.wakes = u.cpu+ran/1e9, u.wakes+wakes
+	}
+	return u
 }

@@ -36,7 +36,7 @@ const crashLines = 8
 
 // Run prints a row for each line, with a letter for each window from just before the crash.
 func (c *crash) Run(r *rig) error {
-	r.cluster(64, collectors, 0, "")
+	r.cluster(64, collectors, 0)
 	start := func() (pids []int) {
 		for i := range collectors {
 			pids = append(pids, r.collector(i, "--probe", "icmp"))

@@ -39,7 +39,7 @@ func (f *floor) Run(*rig) error {
 	expanded := make([]byte, 1<<24)
 	return (&http.Server{Addr: local(floorPort), ReadHeaderTimeout: time.Second, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		sent.Reset()
-		if must.Get(sent.ReadFrom(r.Body)); r.URL.Path != "/write" {
+		if must.Get(sent.ReadFrom(r.Body)); r.URL.Path == "/api/v1/write" {
 			must.Get(snappy.Decode(expanded, sent.Bytes()))
 		}
 	})}).ListenAndServe()
@@ -47,14 +47,14 @@ func (f *floor) Run(*rig) error {
 
 // ping only sends. On a virtual link the kernel also does the target's work, and delivers the answer, within that call.
 func (f *floor) ping() {
-	const rounds = 50
+	rounds := int(f.Every / (100 * time.Millisecond))
 	fd := must.Get(syscall.Socket(syscall.AF_INET, syscall.SOCK_DGRAM, syscall.IPPROTO_ICMP))
 	targets := make([]syscall.RawSockaddrInet4, f.Lines)
 	for line := range targets {
 		targets[line] = syscall.RawSockaddrInet4{Family: syscall.AF_INET, Addr: netip.MustParseAddr(address(line)).As4()}
 	}
 	request, next := [32]byte{8}, 0
-	for range time.Tick(f.Every / rounds) {
+	for range time.Tick(f.Every / time.Duration(rounds)) {
 		for range f.Lines / rounds {
 			if _, _, errno := syscall.RawSyscall6(syscall.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&request)), uintptr(len(request)), 0,
 				uintptr(unsafe.Pointer(&targets[next])), syscall.SizeofSockaddrInet4); errno != 0 {

@@ -53,7 +53,7 @@ receivers: [{name: pager, webhook_configs: [{url: "http://` + pager + `"}]}]
 )
 
 func (o *onset) Run(r *rig) error {
-	r.cluster(o.Lines, collectors, o.Lag, "")
+	r.cluster(o.Lines, collectors, o.Lag)
 	pages := listenForPages()
 	r.start("alertmanager", "prometheus-alertmanager", "--web.listen-address", alertmanager, "--cluster.listen-address=",
 		"--storage.path", "alertmanager", "--config.file", r.write("alertmanager.yml", fmt.Sprintf(routing, o.GroupWait)))

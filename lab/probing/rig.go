@@ -68,14 +68,20 @@ func (r *rig) write(name, text string) string {
 }
 
 // cluster starts the targets, and so many aggregators for as many collectors, each of which watches every line.
-func (r *rig) cluster(lines, size int, lag time.Duration, port string) {
-	r.output("bash", "-ec", topology)
+func (r *rig) cluster(lines, size int, lag time.Duration) {
+	r.wire()
+	r.found(inventoryOf(lines, ""), size, size, lag)
+}
+
+func (r *rig) wire() { r.output("bash", "-ec", topology) }
+
+func inventoryOf(lines int, port string) string {
 	var inventory strings.Builder
 	inventory.WriteString("line,address\n")
 	for line := range lines {
 		fmt.Fprintf(&inventory, "L%d,%s%s\n", line, address(line), port)
 	}
-	r.found(inventory.String(), size, size, lag)
+	return inventory.String()
 }
 
 // found makes a cluster with one committee of so many seats, and starts its aggregators.
