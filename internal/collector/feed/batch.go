@@ -24,6 +24,8 @@ type batch struct {
 	held    int      // bytes of names that samples refer to
 	symbols [][]byte // room for those of a remote write 2.0
 	totals  totals   // of OTLP's delta sums
+
+	transcoder transcoder
 }
 
 type tally struct {

@@ -8,14 +8,11 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"net/http"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	metricspb "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 )
 
 // Field numbers of OTLP. A request holds resources, which hold scopes, then metrics, then points.
@@ -46,21 +43,15 @@ const (
 	pointFlags      = 8
 )
 
-// maxJSONValues bounds the memory of a write in JSON, which is decoded whole.
-const maxJSONValues = 1 << 20
-
-var (
-	nameLabel, scopeLabel = []byte(NameLabel), []byte("otel.scope.name")
-
-	errTooManyValues = &refusal{http.StatusRequestEntityTooLarge,
-		fmt.Sprintf("a write in JSON may hold %d objects and commas: send smaller batches, or protobuf", maxJSONValues)}
-)
+var nameLabel, scopeLabel = []byte(NameLabel), []byte("otel.scope.name")
 
 // An otlpParser reads one write.
 type otlpParser struct {
 	*batch
 	arrived  time.Time
 	rejected tally
+	// attributesInJSON says that a transcoder wrote the points.
+	attributesInJSON bool
 
 	// These are of the resource, scope, metric and point being read, in that order.
 	labels labels
@@ -84,27 +75,14 @@ type otlpPoint struct {
 	flags      uint64
 }
 
-// parseOTLPJSON turns JSON into protobuf, so that one parser serves both.
-func parseOTLPJSON(body []byte, b *batch) (rejected tally, err error) {
-	if bytes.Count(body, []byte("{"))+bytes.Count(body, []byte(",")) > maxJSONValues {
-		return rejected, errTooManyValues
-	}
-	var request metricspb.MetricsData
-	// An attribute's value is 8 messages deep, and each map in it adds 3.
-	options := protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: 8 + 3*maxNesting}
-	if err = options.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &request); err == nil {
-		body, err = proto.Marshal(&request)
-	}
-	if err != nil {
-		return rejected, fmt.Errorf("not OTLP metrics in JSON: %.200s", err.Error())
-	}
-	return parseOTLP(body, b)
-}
-
 // parseOTLP returns the points of which the sender must be told, and an error if it could not read all of some resource.
 // The other resources are still taken, since a pipeline joins those of many senders.
 func parseOTLP(body []byte, b *batch) (rejected tally, err error) {
-	p := otlpParser{batch: b, arrived: time.Now()}
+	return (&otlpParser{batch: b}).parse(body)
+}
+
+func (p *otlpParser) parse(body []byte) (rejected tally, err error) {
+	p.arrived = time.Now()
 	broken := each(body, requestResources, func(resource []byte) error {
 		err = cmp.Or(err, p.resource(resource))
 		return nil

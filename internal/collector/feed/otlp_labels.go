@@ -36,7 +36,11 @@ func (p *otlpParser) series(point []byte, key uint64) (*Series, error) {
 	}
 	shared := len(p.labels)
 	defer func() { p.labels = p.labels[:shared] }()
-	if err := each(point, pointAttributes, p.addAttribute); err != nil {
+	add := p.addAttribute
+	if p.attributesInJSON {
+		add = p.addJSONAttributes
+	}
+	if err := each(point, pointAttributes, add); err != nil {
 		return nil, err
 	}
 	// They are sorted here even if they name no line, for which the catalogue charges nothing.
