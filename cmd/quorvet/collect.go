@@ -67,7 +67,8 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	saveMemory()
 	c.Kafka.makeRoom()
 	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
-	seldom := rate.Sometimes{Interval: 5 * time.Second}
+	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too, and delays no report.
+	seldom := rate.Sometimes{Interval: 100 * time.Second}
 	running, err := collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), First: self.First, Logger: logger.With("collector", self.Name)},
 		Window: self.Schedule.Window, Test: test, Data: data,
