@@ -29,6 +29,9 @@ func (p *Prober) probe(l *line, turn bool) bool {
 	} else {
 		l.overdueAt = never
 	}
+	if left && l.mayVolley() {
+		p.listening = max(p.listening, l.overdueAt)
+	}
 	return left
 }
 
@@ -127,7 +130,7 @@ func (p *Prober) judge(ctx context.Context) {
 // give adds a probe's result to those of this round.
 func (p *Prober) give(f *flight) {
 	l, troubled := f.line, f.line.troubled
-	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+longestRound+p.offset)), Lost: !f.answered}
+	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+calmRound+p.offset)), Lost: !f.answered}
 	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
 	if r.Pace, tell = l.judge(f, p.Probing); f.answered && f.took > 0 {

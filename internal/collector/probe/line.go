@@ -51,6 +51,7 @@ type line struct {
 	watching bool // it has lost probes in several bursts, and the evidence has not faded
 	faulty   bool // by the cluster's word, though this member has not seen the loss
 	seen     bool // it has
+	troubled bool // partial loss has been found, and the repair is not yet settled
 
 	tips      tips
 	losses    detect.Losses
@@ -60,7 +61,6 @@ type line struct {
 	recent    recent
 	floor     floor
 	restUntil time.Duration
-	troubled  bool // partial loss has been found, and the repair is not yet settled
 }
 
 func newLine(name string) *line {

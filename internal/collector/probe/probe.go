@@ -3,7 +3,7 @@
 // A line's collectors share one budget of probes (budget.go). They take turns, and a member that
 // has cause goes faster (line.go), within what it knows the modem to answer (train.go, volley.go), and tips the others (tips.go).
 //
-// One goroutine does it all, in rounds a few milliseconds apart: it collects the
+// One goroutine does it all, in rounds a tenth of a second apart or less: it collects the
 // answers, gives the results of probes whose time is up, and sends those that
 // are due (schedule.go, flights.go). The kernel times the answers, so nothing need wake for each.
 //
@@ -66,6 +66,8 @@ const (
 	// A round sends about roundProbes, whose answers fit in a socket's buffer, and rounds are at most longestRound apart.
 	roundProbes  = 64
 	longestRound = 20 * time.Millisecond
+	// While no probe must leave on time they are calmRound apart, since waking costs more than a ping.
+	calmRound = 100 * time.Millisecond
 	// After a round that is this late, the socket's buffer may have lost answers.
 	stall = 250 * time.Millisecond
 	// mostFast is how many probes a second a collector sends between turns, however many of its lines fail.
@@ -167,6 +169,8 @@ type Prober struct {
 	started time.Time
 	wake    time.Duration // when the next round is due
 	newsAt  time.Duration
+	// listening is until when an answer may come that cannot wait for a calmRound.
+	listening time.Duration
 
 	lines  map[string]*line
 	queue  queue
@@ -231,7 +235,10 @@ func (p *Prober) Round(ctx context.Context, now time.Time) time.Time {
 	for len(p.queue) > 0 && p.queue[0].wake <= p.now {
 		p.attend(p.queue[0])
 	}
-	p.wake = p.now + p.round()
+	// A connection must be given up on time, and a fixed rate may be too high to wait.
+	if p.wake = p.now + p.round(); p.Method == ICMP && p.Every == 0 && p.now >= p.listening {
+		p.wake = max(p.wake, p.queue.restUntil(p.now+calmRound))
+	}
 	return p.started.Add(p.wake)
 }
 

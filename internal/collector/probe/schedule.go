@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"net/netip"
-	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 )
@@ -20,6 +20,30 @@ func (q *queue) Pop() any          { panic("a queue is built whole") }
 func (q queue) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
 	q[i].index, q[j].index = i, j
+}
+
+// restUntil returns when the first probe is due that must leave on time, or else the limit. Only a turn may wait,
+// and not on a limited modem, for which members keep their distance.
+// There is no rest if more than a round's lines would be waiting by then.
+func (q queue) restUntil(limit time.Duration) time.Duration {
+	waiting := 0
+	var visit func(i int)
+	visit = func(i int) {
+		if i >= len(q) || q[i].wake >= limit {
+			return
+		}
+		l := q[i]
+		if l.limited && !l.modem.Deaf {
+			limit = min(limit, l.turnAt)
+		}
+		if limit, waiting = min(limit, l.fastAt, l.modem.trainAt, l.spare.sendAt), waiting+1; waiting > roundProbes {
+			limit = longAgo
+		}
+		visit(2*i + 1)
+		visit(2*i + 2)
+	}
+	visit(0)
+	return limit
 }
 
 // aim replaces the targets. A line keeps what is known of it, unless it has a new address: losses at the old one say nothing.
@@ -128,12 +152,16 @@ func (p *Prober) hearNews() {
 	for _, name := range p.Host.Faulty() {
 		faulty[name] = true
 	}
-	for _, l := range slices.Clone(p.queue) {
+	var changed []*line
+	for _, l := range p.queue {
 		name, was := l.Line, l.faulty
 		l.seen = faulty[name] && (l.seen || l.losses.Unsettled())
 		if l.faulty = faulty[name] && !l.seen; l.faulty != was {
-			p.requeue(l)
+			changed = append(changed, l)
 		}
+	}
+	for _, l := range changed {
+		p.requeue(l)
 	}
 }
 

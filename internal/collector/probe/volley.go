@@ -107,6 +107,11 @@ func (l *line) resting() bool {
 	return s.owed && s.worth <= 0 && (s.volley != nil || l.sent < s.nextAt)
 }
 
+// mayVolley reports whether the line's next answer may start a volley, which must follow it at once.
+func (l *line) mayVolley() bool {
+	return l.volleys() && (l.overdue > 0 || l.spare.owed || l.spare.untried)
+}
+
 // bookVolley is called at an answer, so no burst of loss is going on. Just after a loss, a modem that has run out has saved nothing.
 func (l *line) bookVolley(f *flight, now time.Duration) {
 	s := &l.spare

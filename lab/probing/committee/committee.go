@@ -141,8 +141,8 @@ func (c *Committee) Next() []Verdict {
 		c.lie()
 		c.passTips()
 		for _, m := range c.members {
-			if !m.lies || !c.Liars.Hide {
-				m.prober.Round(context.Background(), epoch.Add(c.Now))
+			if now := epoch.Add(c.Now); (!m.lies || !c.Liars.Hide) && !m.wake.After(now) {
+				m.wake = m.prober.Round(context.Background(), now)
 			}
 		}
 	}

@@ -25,6 +25,7 @@ type member struct {
 	detector          *detect.Detector
 	success, duration detect.MetricID
 
+	wake    time.Time // when the prober wants its next round
 	aimed   bool
 	answers []comingAnswer
 	tips    []sentTip
