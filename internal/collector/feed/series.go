@@ -96,6 +96,9 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 	metric, metricParts := ls.join(c.naming.Metric, '_')
 	if lineParts == len(c.naming.Line) && metricParts > 0 {
 		s.Line, s.Metric, s.Labels = c.keep(line), c.keep(metric), ls.others(c.naming)
+		if s.Labels == c.last.Labels { // A poll's series come together, and share one copy.
+			s.Labels = c.last.Labels
+		}
 		s.OfLabels, s.Targeted = ls.afterName(c.naming.Metric), slices.ContainsFunc(c.naming.Line, profile.NamesTarget)
 		c.bytes, c.sorted = c.bytes+len(s.Labels), c.sorted+len(ls)
 		return nil
