@@ -101,14 +101,32 @@ func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
 	for name, begin := range outages {
 		// The operator has 5 s from the outage's end. With no lag, it sends the addresses at once, and again until they are taken.
 		for length, lag := range map[time.Duration]time.Duration{16: 4, 60: 0} {
-			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) { leaseInAnOutage(t, begin, length*time.Second, lag*time.Second) })
+			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) { leaseInAnOutage(t, 0, begin, length*time.Second, lag*time.Second) })
 		}
 	}
 }
 
-func leaseInAnOutage(t *testing.T, begin func(*carrier) func(), length, lag time.Duration) {
+// The voters take the addresses at once, but no collector hears of them.
+func TestALineThatGetsANewAddressWhileAllMergersAreDownDoesNotAlert(t *testing.T) {
+	t.Parallel()
+	powerOff := func(c *carrier) func() {
+		for _, merger := range c.Aggregators[3:] {
+			merger.PowerOff()
+		}
+		return func() {
+			for _, merger := range c.Aggregators[3:] {
+				merger.Start()
+			}
+		}
+	}
+	for _, length := range []time.Duration{13 * time.Second, time.Minute} {
+		t.Run(length.String(), func(t *testing.T) { leaseInAnOutage(t, 9, powerOff, length, 0) })
+	}
+}
+
+func leaseInAnOutage(t *testing.T, mergers int, begin func(*carrier) func(), length, lag time.Duration) {
 	const moved, dies, wasDead, weak = "line-3", "line-4", "line-5", "line-6"
-	onLeases(t, func(c *carrier, network *leasing) {
+	onLeases(t, mergers, func(c *carrier, network *leasing) {
 		network.addresses.Delete(wasDead)
 		c.skip(4)
 
@@ -134,7 +152,7 @@ func leaseInAnOutage(t *testing.T, begin func(*carrier) func(), length, lag time
 
 // Its probes and its edit are just those of a line that was well at its new address throughout.
 func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testing.T) {
-	onLeases(t, func(c *carrier, network *leasing) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
 		time.AfterFunc(time.Minute, c.crashFirst(2))
 		network.addresses.Delete("line-3")
 		time.Sleep(50 * time.Second)
@@ -147,9 +165,9 @@ func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testi
 	})
 }
 
-func onLeases(t *testing.T, test func(*carrier, *leasing)) {
+func onLeases(t *testing.T, mergers int, test func(*carrier, *leasing)) {
 	const lines = 12
-	simcluster.Run(t, simcluster.Config{Aggregators: 3, Lines: lines, Collectors: 3, PerLine: 3, Log: io.Discard}, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Mergers: mergers, Lines: lines, Collectors: 3, PerLine: 3, Log: io.Discard}, func(t *testing.T, cluster *simcluster.Cluster) {
 		network := new(leasing)
 		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), stops: map[string]func(){}, poller: network.poll, window: cluster.Schedule.At(time.Now())}
 		defer c.stopAll()

@@ -9,6 +9,7 @@ import (
 
 // No address can be put while most voters are down, so a line that gets a new one then looks dead. A report cannot be
 // taken back. So one that blames such a silence is held for a moment after the outage, in which the collector can correct it.
+// A collector that has had no link has missed new addresses too, and holds such a report until it has fetched them.
 
 const (
 	// addressDelay is the 5 s that an operator has to put an address, and the 2 s in which collectors hear of it.
@@ -18,14 +19,17 @@ const (
 	lingering = 3 * time.Second
 	// LongestFetch is for how long reports wait for the assignment, which a large fleet fetches all at once.
 	LongestFetch = 20 * time.Second
+	// quickFetch is for how long even a report that is about to be too late waits for it, as if the link had come that much later.
+	quickFetch = time.Second
 	// holdStep is how often a hold is looked at. The collector has that long to act on a new assignment.
 	holdStep = time.Second / 4
 )
 
-// An Outage is a time in which the cluster could take no edits. It runs from the collector's last Status before it to the first after it.
+// An Outage is a time in which the cluster could take no edits, or the collector hear of none.
+// It runs from the collector's last Status before it to the first after it.
 type Outage struct{ From, To time.Time }
 
-// A hold follows an Outage. It lasts for addressDelay, and until the collector has what was put before it linked again.
+// A hold follows an Outage. It lasts for addressDelay after the cluster has resumed, and until the collector has what was put before it linked again.
 type hold struct {
 	resumed  time.Time // by the cluster's time
 	relinked time.Time // by this machine's
@@ -54,13 +58,17 @@ func (u *Uplink) Correct(report wire.Report) {
 // only cut off itself may speak of an outage too, but then the collector has other links. It needs u.mu.
 func (u *Uplink) noteOutage(l *link, status wire.Status) {
 	heard, now, a := u.heard, time.UnixMilli(status.NowMS), u.Assignment()
-	if u.heard = now; a == nil || !l.resumed.After(heard) || u.hasLink() {
+	if u.heard = now; a == nil || u.hasLink() {
+		return
+	}
+	fetched := a.Revision >= status.Revision
+	if fetched && !l.resumed.After(heard) {
 		return
 	}
 	if u.hold == nil { // Or else it goes on from the last.
 		u.outage.From = heard
 	}
-	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: a.Revision >= status.Revision}
+	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: fetched}
 	u.outage.To, u.hold = now, h
 	for _, p := range u.pending {
 		p.held = p.held || u.holds(p)
@@ -74,9 +82,13 @@ func (u *Uplink) holds(p *pending) bool {
 	if h == nil || !p.silenced.After(u.outage.From.Add(-addressDelay-lingering)) {
 		return false
 	}
-	// The list of a window that closed in the outage waits for slow collectors. That of a later one ends at its cutoff.
 	now, closed := u.outage.To.Add(time.Since(h.relinked)), u.Assignment().Schedule().Close(p.window)
-	return now.Sub(h.resumed) < addressDelay || !h.fetched && (closed.Before(h.resumed) || now.Sub(closed) < addressDelay)
+	if now.Sub(h.resumed) < addressDelay {
+		return true
+	}
+	// The list of a missed window waits for slow collectors. Any other ends at its cutoff, for which a report must be in time.
+	age := now.Sub(closed)
+	return !h.fetched && (closed.Before(h.resumed) || age < addressDelay || age > wire.Cutoff || time.Since(h.relinked) < quickFetch)
 }
 
 // release sends the live reports that need be held no longer, and answers the pulls that waited for others.

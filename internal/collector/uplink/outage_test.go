@@ -17,7 +17,8 @@ func TestAReportOfANewSilenceWaitsForAddressesAfterAnOutage(t *testing.T) {
 	}{
 		"just after it":              {silent: 20 * second, held: 4 * second},
 		"an older silence":           {silent: 90 * second},
-		"only the collector was cut": {silent: 20 * second, ended: 55 * second, fetch: 4 * second},
+		"only the collector was cut": {silent: 20 * second, ended: 55 * second},
+		"and it has missed an edit":  {silent: 20 * second, ended: 55 * second, fetch: 4 * second, held: 4 * second},
 		"late, with nothing new":     {silent: 20 * second, ended: 12 * second},
 		"late, with a slow fetch":    {silent: 20 * second, ended: 12 * second, fetch: 4 * second, held: 4 * second},
 	} {
@@ -46,4 +47,22 @@ func TestAReportOfANewSilenceWaitsForAddressesAfterAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// There was no outage, so the window's list ends at its cutoff.
+func TestASlowFetchTakesNoReportPastItsCutoff(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.kill(order...)
+		time.Sleep(30 * time.Second)
+		c.locked(func() { c.slowFetch, c.revision, c.nodes["a"].down = time.Minute, c.revision+1, false })
+		for c.uplink.Linked() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		schedule := c.uplink.Assignment().Schedule()
+		window := schedule.LastClosed(time.Now()) + 1
+		time.Sleep(time.Until(schedule.Close(window)))
+		c.uplink.SendSilences(wire.Report{Epoch: 1, Window: window}, time.Now())
+		time.Sleep(wire.Cutoff - 2*time.Second)
+		c.wantWindows("a", window)
+	})
 }
