@@ -56,7 +56,7 @@ func (d *Detector) claim(st *Stream, one stream.Sample, arrived time.Duration) O
 	if c := d.claims[r]; !slices.Contains(c.streams, st) && len(c.streams) < MaxSiblings {
 		c.streams = append(c.streams, st)
 	}
-	if _, s, _ := d.view(r); st.rival.Hold(one, arrived) > 1 || s.Selector != "" || st.Labels == "" {
+	if _, s, _ := d.view(r); st.oddities().rival.Hold(one, arrived) > 1 || s.Selector != "" || st.Labels == "" {
 		d.settle(r)
 	}
 	return Taken
@@ -87,7 +87,7 @@ func (d *Detector) settle(r ref) {
 		if d.locate(line, st) != Taken {
 			continue
 		}
-		if _, o := d.bound(st.ref); o.Claimed && o.Source.Identity == st.id {
+		if _, o := d.bound(st.ref); o.Claimed && o.fedBy(st) {
 			d.release(st)
 		}
 	}

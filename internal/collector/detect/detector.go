@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 const (
@@ -60,9 +61,10 @@ type Detector struct {
 	buffer   buffer
 	scratch  scratch
 
-	index         []lineIndex // by line
-	total         int         // series
-	generation    int32       // grows whenever a stream's series may have changed; never 0
+	index         []lineIndex      // by line
+	total         int              // series
+	generation    int32            // grows whenever a stream's series may have changed; never 0
+	identity      *stream.Identity // the last that share made
 	claims        map[ref]*claim
 	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
 
@@ -75,7 +77,7 @@ type Detector struct {
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, sealed: unopened, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, identity: unlabelled, sealed: unopened, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.

@@ -13,9 +13,9 @@ type hostTest struct {
 }
 
 // parts takes a poll of two hosts, and reports whether they have shown that they measure different things.
-func (st *Stream) parts(m *metric, s *series, own, source float64) bool {
-	h := &st.hosts
-	if !st.compared {
+func (odd *oddities) parts(m *metric, s *series, own, source float64) bool {
+	h := &odd.hosts
+	if !odd.compared {
 		return false
 	}
 	var unlike, alike bool
@@ -23,11 +23,11 @@ func (st *Stream) parts(m *metric, s *series, own, source float64) bool {
 	case m.role != noRole:
 		unlike, alike = math.Abs(m.failure(own)-m.failure(source)) > lightLoss, m.failure(own) < 1
 	case h.joined:
-		h.step = max(h.step, own-st.own+source-st.source)
+		h.step = max(h.step, own-odd.own+source-odd.source)
 		lead := math.Abs(own - h.own - (source - h.source))
 		unlike, alike = lead > h.step, lead <= defaultTolerance*(source-h.source)
 	default: // One poller may see a change a poll before the other. Their totals would then be in order.
-		unlike, alike = s.unlike(m, own, source) || s.Reader.Counter && (own < st.source || source < st.own), true
+		unlike, alike = s.unlike(m, own, source) || s.Reader.Counter && (own < odd.source || source < odd.own), true
 	}
 	if unlike {
 		h.apart += mostUnlike
@@ -39,12 +39,13 @@ func (st *Stream) parts(m *metric, s *series, own, source float64) bool {
 
 // splitHosts gives each of two hosts a series. What was learnt while they were alike holds for both, but for a fault.
 func (d *Detector) splitHosts(st *Stream) Outcome {
+	odd := st.oddities()
 	d.beforeChange()
 	m, s, o := d.at(st.ref)
 	both, old := *s, st.ref
-	st.id, st.hosts.apart, o.Source.Identity, o.Unlike = st.id.AsTarget(), 0, o.Source.AsTarget(), 0
+	st.id, odd.hosts.apart, o.Source.Identity, o.Unlike = new(st.id.AsTarget()), 0, new(o.Source.AsTarget()), 0
 	result := d.split(st)
-	if _, own, _ := d.at(st.ref); st.hosts.agreed && st.ref != old {
+	if _, own, _ := d.at(st.ref); odd.hosts.agreed && st.ref != old {
 		if both.Baseline.Age >= WarmUp {
 			l := both.baseline(m)
 			l.Alerting, l.Now = false, l.Usual

@@ -31,7 +31,8 @@ type lineIndex struct {
 
 // A binding says whose a series is, and what feeds it. Unlike the series itself, it is touched by every sample. Exported fields are saved.
 type binding struct {
-	Line int32
+	Line    int32
+	sibling bool // its line has other series of its metric
 	// Claimed says that Source is known. It is not for a series that an earlier release saved: see claim.go.
 	Claimed bool
 	// Unlike counts the recent polls in which a replica's value was far from the source's.
@@ -47,11 +48,12 @@ type binding struct {
 	Heir   string
 	Source stream.Source
 
-	sibling bool // its line has other series of its metric
 	excused bool // its line can do without it: see reviewSiblings
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
 }
+
+var unlabelled = new(stream.Identity)
 
 func (s *series) name(m *metric) string { return m.name + s.Selector }
 
@@ -120,6 +122,7 @@ func (d *Detector) addSeries(line int, id MetricID, o binding) ref {
 // enter adds a series to its line's index.
 func (d *Detector) enter(r ref) {
 	m, o := d.bound(r)
+	o.Source.Identity = d.share(int(o.Line), *cmp.Or(o.Source.Identity, unlabelled))
 	others, from := d.siblings(int(o.Line), MetricID(r.metric))
 	if o.sibling = len(others) > 0; o.sibling {
 		m.bindings[others[0].slot].sibling, m.several = true, true
@@ -175,7 +178,7 @@ func (d *Detector) hasRoom(line int, id MetricID) bool {
 }
 
 // open returns a new series for a stream. With no room, it takes the slot of the sibling that has been gone for longest, if one is not missed.
-func (d *Detector) open(line int, id MetricID, identity stream.Identity) (_ ref, opened bool) {
+func (d *Detector) open(line int, id MetricID, identity *stream.Identity) (_ ref, opened bool) {
 	fresh := binding{Line: int32(line), Claimed: true, Source: stream.Source{Identity: identity}, sibling: true}
 	var r ref
 	if d.hasRoom(line, id) {

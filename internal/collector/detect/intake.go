@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -20,20 +21,25 @@ type Stream struct {
 	Sum *stream.Sum
 
 	// These hold for one generation of the detector's lines and series, and a refusal for one window.
+	ref        ref
 	generation int32
 	refusal    Outcome
-	refusedIn  int64
-	ref        ref
 
 	begun               bool
 	identified, revised bool // it has been, with its metric as it then was
-	wordless            bool // its metric is no state, so its text is ignored
-	id                  stream.Identity
-	result              bool // a label gives its poll's result
-	state               *stateLabel
-	carried             []Stream // the states that are its labels
-	rival               stream.Rival
-	last                int64 // the time of its last sample that found no room
+	id                  *stream.Identity
+	odd                 *oddities // nil for most
+}
+
+// oddities is what a stream needs only if it is more than a number, or is not its series' source.
+type oddities struct {
+	wordless  bool // its metric is no state, so its text is ignored
+	result    bool // a label gives its poll's result
+	state     *stateLabel
+	carried   []Stream // the states that are its labels
+	rival     stream.Rival
+	refusedIn int64 // the window of its refusal
+	last      int64 // the time of its last sample that found no room
 
 	// These are its value and the source's when it last contended, if it has.
 	own, source float64
@@ -43,6 +49,13 @@ type Stream struct {
 	// base is added to a total that the feed has summed, once it is based.
 	base  float64
 	based bool
+}
+
+func (st *Stream) oddities() *oddities {
+	if st.odd == nil {
+		st.odd = new(oddities)
+	}
+	return st.odd
 }
 
 // A Sample of a stream is a number, or else a word.
@@ -64,11 +77,17 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 		return refusal
 	}
 	if !st.begun {
-		st.carried, st.begun = d.carriedStates(st), true
+		if carried := d.carriedStates(st); carried != nil {
+			st.oddities().carried = carried
+		}
+		st.begun = true
 	}
 	result := d.takeOwn(line, st, stream.Sample{Time: at, Value: s.Value}, s.Word, s.Arrived)
-	for i := range st.carried {
-		if carried := d.takeOwn(line, &st.carried[i], stream.Sample{Time: at, Value: 1}, "", s.Arrived); result == Ignored {
+	if st.odd == nil {
+		return result
+	}
+	for i := range st.odd.carried {
+		if carried := d.takeOwn(line, &st.odd.carried[i], stream.Sample{Time: at, Value: 1}, "", s.Arrived); result == Ignored {
 			result = carried
 		}
 	}
@@ -84,9 +103,11 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 			return Ignored
 		}
 	}
-	if st.generation != d.generation && st.refusal != Ignored || st.refusal == Crowded && st.refusedIn != d.buffer.closed {
+	if st.generation != d.generation && st.refusal != Ignored || st.refusal == Crowded && st.oddities().refusedIn != d.buffer.closed {
 		st.refusal = d.locate(line, st)
-		st.generation, st.refusedIn = d.generation, d.buffer.closed
+		if st.generation = d.generation; st.refusal == Crowded {
+			st.oddities().refusedIn = d.buffer.closed
+		}
 	}
 	if st.refusal == Crowded {
 		d.noteCrowded(line, st, one.Time)
@@ -99,10 +120,10 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 		one.Value += d.baseOf(st, one)
 	}
 	var counts bool
-	if one.Value, counts = m.reading(one.Value); counts && st.state != nil {
-		one.Value, counts = st.state.read(m, o, one)
+	if one.Value, counts = m.reading(one.Value); counts && st.odd != nil && st.odd.state != nil {
+		one.Value, counts = st.odd.state.read(m, o, one)
 	}
-	if st.result && m.role != noRole && m.failure(one.Value) == 1 { // Telegraf stamps a timeout when it ends, which may be with the next poll.
+	if st.odd != nil && st.odd.result && m.role != noRole && m.failure(one.Value) == 1 { // Telegraf stamps a timeout when it ends, which may be with the next poll.
 		one.Time += int64(time.Millisecond)
 	}
 	switch {
@@ -110,7 +131,7 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 		return Ignored
 	case !o.Claimed:
 		return d.claim(st, one, arrived)
-	case o.Source.Identity != st.id:
+	case !o.fedBy(st):
 		return d.contend(st, one, arrived)
 	}
 	return d.feed(st.ref, one)
@@ -118,16 +139,17 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 
 // baseOf returns what makes a summed total go on from its series' last. The feed's own starts from zero when the collector does.
 func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
-	if _, o := d.bound(st.ref); !st.based && o.Source.Identity == st.id && o.Source.Newest.Time != 0 {
+	odd := st.oddities()
+	if _, o := d.bound(st.ref); !odd.based && o.Source.Identity == st.id && o.Source.Newest.Time != 0 {
 		last := o.Source.Newest
-		if st.base = last.Value + math.Round(st.Sum.Rate*float64(first.Time-last.Time)) - first.Value; !st.Sum.Rated {
+		if odd.base = last.Value + math.Round(st.Sum.Rate*float64(first.Time-last.Time)) - first.Value; !st.Sum.Rated {
 			d.beforeChange()
 			_, s, _ := d.at(st.ref)
 			s.Reader.SwitchedAt = last.Time + 1
 		}
 	}
-	st.based = true
-	return st.base
+	odd.based = true
+	return odd.base
 }
 
 // feed puts a sample of a series' source in its window.
@@ -156,7 +178,7 @@ func (d *Detector) locate(line int, st *Stream) Outcome {
 		}
 		return Crowded
 	}
-	if st.ref.metric = int32(id); !d.identify(st) {
+	if st.ref.metric = int32(id); !d.identify(line, st) {
 		return Ignored
 	}
 	found := true
@@ -172,7 +194,7 @@ func (d *Detector) locate(line int, st *Stream) Outcome {
 }
 
 // identify sorts a stream's labels, and reports whether its profile wants it.
-func (d *Detector) identify(st *Stream) (wanted bool) {
+func (d *Detector) identify(line int, st *Stream) (wanted bool) {
 	id := MetricID(st.ref.metric)
 	m, labels := d.metrics[id], st.Labels
 	for name, value := range m.config.Only {
@@ -184,30 +206,49 @@ func (d *Detector) identify(st *Stream) (wanted bool) {
 		return true
 	}
 	for name, value := range st.Labels.All() {
-		st.result = st.result || m.config.GivesResult(name)
+		if m.config.GivesResult(name) {
+			st.oddities().result = true
+		}
 		if m.role == linkState && !m.config.OnChange && profile.ShowsGNMI(name, value) {
 			m = d.revise(id)
 		}
 		switch {
-		case slices.ContainsFunc(st.carried, func(c Stream) bool { return c.Metric == name }):
+		case st.odd != nil && slices.ContainsFunc(st.odd.carried, func(c Stream) bool { return c.Metric == name }):
 			labels = labels.Without(name)
 		case m.config.GivesState(name, value):
 			if profile.IsHealthyWord(value) && m.config.Measures == profile.Code {
 				m = d.revise(id)
 			}
-			st.state, labels = newStateLabel(m, value), labels.Without(name)
+			st.oddities().state, labels = newStateLabel(m, value), labels.Without(name)
 		}
 	}
-	st.id, st.identified, st.revised = stream.Identify(labels, st.Targeted, d.config, m.config), true, m.revised
+	st.id, st.identified, st.revised = d.share(line, stream.Identify(labels, st.Targeted, d.config, m.config)), true, m.revised
 	return true
+}
+
+// share returns a copy of an identity. Mostly the same one can serve a line's other series too, or every line.
+func (d *Detector) share(line int, id stream.Identity) *stream.Identity {
+	for _, r := range d.index[line].refs {
+		if _, o := d.bound(r); *o.Source.Identity == id {
+			return o.Source.Identity
+		}
+	}
+	if *d.identity != id {
+		d.identity = new(id)
+	}
+	return d.identity
+}
+
+func (o *binding) fedBy(st *Stream) bool {
+	return o.Source.Identity == st.id || *o.Source.Identity == *st.id
 }
 
 // match finds the series whose source has a stream's labels.
 func (d *Detector) match(st *Stream, group []ref) bool {
-	for _, id := range []stream.Identity{st.id.AsTarget(), st.id} {
+	for _, id := range []stream.Identity{st.id.AsTarget(), *st.id} {
 		for _, r := range group {
 			if _, o := d.bound(r); o.Source.Rest == id.Rest {
-				st.id, st.ref = id, r
+				st.id, st.ref = d.share(int(o.Line), id), r
 				return true
 			}
 		}
@@ -236,34 +277,35 @@ const unlikeFrom, mostUnlike = 2, 8
 
 // contend takes a sample of a stream that is not its series' source.
 func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration) Outcome {
+	odd := st.oddities()
 	if d.buffer.closed != unopened && d.buffer.early(one.Time/d.buffer.length) {
 		return Early
 	}
 	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
-	if m.role != noRole && !replica && o.Source.TakesTurns(&st.rival, one) {
-		st.rival.Hold(one, arrived)
+	if m.role != noRole && !replica && o.Source.TakesTurns(&odd.rival, one) {
+		odd.rival.Hold(one, arrived)
 		return d.feedHeld(st)
 	}
-	move := o.Source.Offer(st.id, &st.rival, one, arrived, interval)
+	move := o.Source.Offer(*st.id, &odd.rival, one, arrived, interval)
 	own, source := one.Value, o.Source.Newest.Value
 	switch counter := s.Reader.Counter; {
 	case !replica:
-	case counter && st.compared && own > st.own: // Totals may differ, so a counter need only show that it is not stuck.
+	case counter && odd.compared && own > odd.own: // Totals may differ, so a counter need only show that it is not stuck.
 		o.Unlike = 0
 	case move != stream.Outrun:
-	case counter && st.compared && source > st.source, s.unlike(m, own, source):
+	case counter && odd.compared && source > odd.source, s.unlike(m, own, source):
 		o.Unlike = min(o.Unlike+1, mostUnlike)
 	case !counter:
 		o.Unlike = max(o.Unlike, 1) - 1
 	}
-	if replica && move == stream.Outrun && st.id.Host != "" && o.Source.Host != "" && st.id.Host != o.Source.Host && st.parts(m, s, own, source) {
+	if replica && move == stream.Outrun && st.id.Host != "" && o.Source.Host != "" && st.id.Host != o.Source.Host && odd.parts(m, s, own, source) {
 		return d.splitHosts(st)
 	}
-	if !st.compared && s.Reader.Counter && s.works(m) {
-		st.hosts = hostTest{joined: true, own: own, source: source}
+	if !odd.compared && s.Reader.Counter && s.works(m) {
+		odd.hosts = hostTest{joined: true, own: own, source: source}
 	}
-	st.own, st.source, st.compared = own, source, true
+	odd.own, odd.source, odd.compared = own, source, true
 	trusted := !replica || o.Unlike < unlikeFrom || s.Retired
 	switch {
 	case move == stream.Split:
@@ -294,15 +336,16 @@ func (s *series) apart(m *metric, a, b float64) bool {
 
 // takeOver makes a rival its series' source.
 func (d *Detector) takeOver(st *Stream) Outcome {
+	odd := st.oddities()
 	d.beforeChange()
 	_, s, o := d.at(st.ref)
 	if o.Unlike >= unlikeFrom && s.Retired { // Its line was accepted without the first poller.
 		s.forgetBaseline()
 	}
 	if st.id.Rest != o.Source.Rest && s.Reader.Interval > 0 {
-		o.Source.Former = new(o.Source.Identity)
+		o.Source.Former = o.Source.Identity
 	}
-	st.rival.Held = slices.DeleteFunc(st.rival.Held, func(one stream.Sample) bool { return one.Time <= o.Source.Newest.Time })
+	odd.rival.Held = slices.DeleteFunc(odd.rival.Held, func(one stream.Sample) bool { return one.Time <= o.Source.Newest.Time })
 	o.Source.Identity, o.Unlike, s.Reader.SwitchedAt = st.id, 0, o.Source.Newest.Time+1
 	d.rename(int(o.Line), MetricID(st.ref.metric), st.id.Part)
 	return d.release(st)
@@ -314,7 +357,7 @@ func (d *Detector) split(st *Stream) Outcome {
 	line, id, old := int(o.Line), MetricID(st.ref.metric), st.ref
 	r, opened := d.open(line, id, st.id)
 	if !opened {
-		st.refusal, st.refusedIn = Crowded, d.buffer.closed
+		st.refusal, st.oddities().refusedIn = Crowded, d.buffer.closed
 		return Crowded
 	}
 	st.ref = r
@@ -331,25 +374,29 @@ func (d *Detector) split(st *Stream) Outcome {
 // release feeds a series what its new source has held back.
 func (d *Detector) release(st *Stream) Outcome {
 	result := d.feedHeld(st)
-	st.rival = stream.Rival{}
+	if st.odd.rival = (stream.Rival{}); reflect.ValueOf(st.odd).Elem().IsZero() {
+		st.odd = nil
+	}
 	return result
 }
 
 func (d *Detector) feedHeld(st *Stream) (result Outcome) {
-	for _, one := range st.rival.Held {
+	odd := st.oddities()
+	for _, one := range odd.rival.Held {
 		result = d.feed(st.ref, one)
 	}
-	st.rival.Held = st.rival.Held[:0]
+	odd.rival.Held = odd.rival.Held[:0]
 	return result
 }
 
 // noteCrowded keeps a line from being called healthy while some of its samples cannot be tested.
 func (d *Detector) noteCrowded(line int, st *Stream, at int64) {
+	odd := st.oddities()
 	if d.buffer.closed != unopened && d.buffer.early(at/d.buffer.length) {
 		return
 	}
-	gap := min(at-st.last, int64(longestGuess)) * int64(oneIf(st.last != 0))
+	gap := min(at-odd.last, int64(longestGuess)) * int64(oneIf(odd.last != 0))
 	of := &d.index[line]
-	of.crowdedUntil, st.last = max(of.crowdedUntil, at+2*max(gap, d.buffer.length)), at
+	of.crowdedUntil, odd.last = max(of.crowdedUntil, at+2*max(gap, d.buffer.length)), at
 	d.forecast.void(line)
 }

@@ -11,7 +11,7 @@ import (
 // continues reports whether a series that has stopped goes on as a sibling that is current. It gives that one what it needs.
 func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 	s, o, heir, its := m.at(slot), &m.bindings[slot], m.at(as), &m.bindings[as]
-	if its.Source.Respells(o.Source.Identity) && heir.works(m) && (s.HeldSince == 0 || heir.AlertedAt >= s.HeldSince) {
+	if its.Source.Respells(*o.Source.Identity) && heir.works(m) && (s.HeldSince == 0 || heir.AlertedAt >= s.HeldSince) {
 		return true // Another poller has had it all along.
 	}
 	if m.role == noRole && (heir.Baseline.Age == 0 || heir.Reader.Counter != s.Reader.Counter) {
@@ -33,7 +33,7 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 		}
 		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
 		goesOn = same && its.Began > s.HeldSince || sole && follows && !s.unlike(m, now, was.Level)
-	case follows && its.Source.Renumbers(o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
+	case follows && its.Source.Renumbers(*o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
 		// The heir must be well within its tolerance, or the two be all that is left once the others have paired off.
 		left := heir.Baseline.Age > 1 && heir.Baseline.Age < WarmUp &&
 			!another(func(other *series, current bool) bool { return current != other.works(m) && !other.Retired })

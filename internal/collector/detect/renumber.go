@@ -84,7 +84,7 @@ func (m *metric) renumber(first int32, siblings []ref, end int64) (done bool) {
 func (m *metric) unsettled(first int32, siblings []ref, end int64) (givers, takers []int32) {
 	for _, r := range siblings {
 		switch s, o := m.at(r.slot), &m.bindings[r.slot]; {
-		case r.slot != first && !o.Source.Renumbers(m.bindings[first].Source.Identity):
+		case r.slot != first && !o.Source.Renumbers(*m.bindings[first].Source.Identity):
 		case s.displaced(m, o, end):
 			givers, takers = append(givers, r.slot), append(takers, r.slot)
 		case s.sent(o, end) && s.Baseline.Age < seeds:

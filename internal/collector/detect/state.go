@@ -12,7 +12,7 @@ import (
 
 // readWord returns the code of a text field, if its metric is a state.
 func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool) {
-	if st.wordless {
+	if st.odd != nil && st.odd.wordless {
 		return 0, false
 	}
 	d.NoteLabels(st.Metric, st.OfLabels)
@@ -23,7 +23,7 @@ func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool
 		meaning = d.meaning(st.Metric)
 	}
 	if meaning.Measures != profile.Code && meaning.Measures != profile.State {
-		st.wordless = true
+		st.oddities().wordless = true
 	}
 	return d.codeOf(st.Metric, meaning, word)
 }

@@ -16,8 +16,8 @@ type Sum struct {
 
 // A Source is the stream that feeds a series. One does at a time. Exported fields are saved.
 type Source struct {
-	Identity
-	Newest Sample
+	*Identity // shared, so never changed
+	Newest    Sample
 	// Former is the stream that it took over from under other labels. If that comes back, the series is its own.
 	Former *Identity
 
