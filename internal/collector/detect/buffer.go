@@ -126,7 +126,11 @@ func (b *buffer) put(metric MetricID, s sample) {
 	for int(metric) >= len(to.samples) {
 		to.samples = append(to.samples, nil)
 	}
-	to.samples[metric] = append(to.samples[metric], s)
+	samples := &to.samples[metric]
+	if n := len(*samples); n == cap(*samples) && n > 1024 { // append would leave up to a quarter unused.
+		*samples = append(make([]sample, 0, n+n/8), *samples...)
+	}
+	*samples = append(*samples, s)
 	b.waiting++
 }
 

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -12,7 +13,10 @@ import (
 const (
 	seriesWords = unsafe.Sizeof(series{}) / 8
 	maskWords   = (seriesWords + 63) / 64
-	_           = -(unsafe.Sizeof(series{}) % 8) // This compiles only if a series is whole words.
+	// mostWords lets a byte be an index that needs no check.
+	mostWords = 256
+	// These compile only if a series is whole words, and not too many.
+	_, _ = -(unsafe.Sizeof(series{}) % 8), mostWords - 1 - maskWords - seriesWords
 )
 
 // A packed series lacks only its selector. The nil one is a new series.
@@ -25,18 +29,30 @@ func (s *series) words() *[seriesWords]int64 { return (*[seriesWords]int64)(unsa
 func (s *series) pack(buffer packed) packed {
 	troubled := s.Reader.Troubled[max(len(s.Reader.Troubled)-mostTroubled, 0):]
 	s.Selector, s.Reader.Troubled = "", nil
-	if cap(buffer) < int(maskWords+seriesWords) {
-		buffer = make(packed, maskWords+seriesWords)
-	}
-	to, n := (*[maskWords + seriesWords]int64)(buffer[:cap(buffer)]), uint64(maskWords)
+	buffer = slices.Grow(buffer[:0], mostWords)
+	to, n := (*[mostWords]int64)(buffer[:mostWords]), uint8(maskWords)
 	for part := range maskWords {
 		var mask uint64
-		words := s.words()[64*part : min(64*part+64, seriesWords)]
-		for _, word := range words {
-			used := uint64(word|-word) >> 63 // A branch would often be mispredicted.
-			to[n], n, mask = word, n+used, mask>>1|used<<63
+		take := func(word int64) {
+			used := uint64(word|-word) & (1 << 63) // A branch would often be mispredicted.
+			to[n], n, mask = word, n+uint8(used>>63), mask>>1|used
 		}
-		to[part] = int64(mask >> (64 - len(words)))
+		all := s.words()[64*part : min(64*part+64, seriesWords)]
+		words := all
+		for ; len(words) >= 4; words = words[4:] {
+			if words[0]|words[1]|words[2]|words[3] == 0 {
+				mask >>= 4
+				continue
+			}
+			take(words[0])
+			take(words[1])
+			take(words[2])
+			take(words[3])
+		}
+		for _, word := range words {
+			take(word)
+		}
+		to[part] = int64(mask >> (64 - len(all)))
 	}
 	return append(buffer[:n], troubled...)
 }

@@ -93,14 +93,14 @@ func inheritedRate(perSecond float64, alerting bool) errorRate {
 
 // hold takes a sample's errors into the search for a repair, once a fault has alerted.
 func (r *errorRate) hold(count, usual float64) {
-	if !r.held() && r.chance() > alertAt {
+	if !r.held() && (r.evidence() < shortOfAlert || r.chance() > alertAt) {
 		return
 	}
 	if r.Back == 0 { // A burst says nothing of how soon the next error is due.
 		r.Seen, r.Expected = r.Seen+float32(min(count, mostOneByOne(usual))), r.Expected+float32(usual)
 	}
 	times := max(heldTimes, float64(r.Seen/(r.Expected+1))/2)
-	if r.Back = max(r.Back+float32((times-1)*usual-count*math.Log(times)), 0); r.Back >= backEvidence {
+	if r.Back = max(r.Back+float32((times-1)*usual-timesLog(count, times)), 0); r.Back >= backEvidence {
 		r.Fault, r.Slight, r.Back, r.Seen, r.Expected = 0, 0, 0, 0, 0
 	}
 }
@@ -123,14 +123,17 @@ func (r *errorRate) test(m *metric, s *series, values []float64, outage bool) fl
 		}
 		// An impulse may cause any number of errors, so a sample counts for no more than any bad one.
 		weigh := func(evidence float32, fault, healthy float64) float32 {
-			return min(max(evidence+float32(min(count*math.Log(fault/healthy)-(fault-healthy)*usual, -math.Log(defaultAllowed))), 0), mostEvidence)
+			if count == 0 && evidence == 0 {
+				return 0
+			}
+			return min(max(evidence+float32(min(timesLog(count, fault/healthy)-(fault-healthy)*usual, badSample)), 0), mostEvidence)
 		}
 		r.Fault, r.Slight, r.Risen = weigh(r.Fault, faultTimes, healthyTimes), weigh(r.Slight, slightTimes, healthyTimes), min(weigh(r.Risen, slightTimes, learntTimes), keptEvidence)
 		times := float64(faultTimes)
 		if r.Expected > steadyErrors { // The fault has shown its own rate.
 			times = min(max(float64(r.Seen/r.Expected), slightTimes), faultTimes)
 		}
-		repair := (times-1)*usual - count*math.Log(times)
+		repair := (times-1)*usual - timesLog(count, times)
 		r.Repair = min(max(r.Repair+float32(repair), 0), repairEvidence)
 		if r.hold(count, usual); r.Repair == repairEvidence {
 			kept := keptEvidence * float32(oneIf(r.held()))
@@ -165,5 +168,18 @@ func (r *errorRate) learn(errors, surprise, seconds float64, wait bool) {
 
 // chance returns the p-value of the evidence of either fault.
 func (r *errorRate) chance() float64 {
-	return min(1, (1+math.Exp(-slightCost))*math.Exp(-float64(max(r.Fault, r.Slight-slightCost))))
+	return min(1, bothFaults*math.Exp(-float64(r.evidence())))
+}
+
+func (r *errorRate) evidence() float32 { return max(r.Fault, r.Slight-slightCost) }
+
+// These are the most evidence that one sample gives, the price of testing for two faults, and less evidence than any alert has.
+var badSample, bothFaults, shortOfAlert = -math.Log(defaultAllowed), 1 + math.Exp(-slightCost), float32(-math.Log(alertAt))
+
+// timesLog saves the logarithm for the usual count of 0.
+func timesLog(count, of float64) float64 {
+	if count == 0 {
+		return 0
+	}
+	return count * math.Log(of)
 }

@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"strings"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 )
@@ -53,7 +52,7 @@ func (m *metric) tolerance(level float64) float64 {
 		return t.At(level)
 	case m.status:
 		return 0
-	case strings.Contains(m.name, probeDuration):
+	case m.probeTime:
 		return max(level/2, probeSlack)
 	case m.quantity == delay && m.config.Declared() && m.config.Scale > 0:
 		return max(defaultTolerance*level, leastDelay/m.config.Scale)
