@@ -146,18 +146,28 @@ func (c *Collector) poll(window int64) {
 	c.config.Poll(window, c.lineTable.lines, c.detector)
 }
 
-// forecastEarly leaves it to the next forecast if lines are fed four times a window or more, since most would be tested again.
+// fedOften reports whether most lines are fed four times a window or more. The caller holds the lock.
+func (c *Collector) fedOften() bool { return c.detector.MostlyWithin(c.config.Window / 4) }
+
+// forecastEarly leaves it to the next forecast if lines are fed often, since most would be tested again.
 func (c *Collector) forecastEarly(window int64) {
 	c.mu.Lock()
-	often := c.detector.MostlyWithin(c.config.Window / 4)
+	often := c.fedOften()
 	c.mu.Unlock()
 	if !often {
 		c.forecast(window)
 	}
 }
 
+// It takes a few tens of milliseconds to test quickSeries.
+const quickSeries = 25_000
+
+// forecast leaves so few to the close if they are fed often. It would double their memory, and the next write would often void it.
+// Simulated collectors always forecast, since hundreds share a core.
 func (c *Collector) forecast(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.detector.Forecast(window)
+	if c.config.Poll != nil || c.detector.Size() > quickSeries || !c.fedOften() {
+		c.detector.Forecast(window)
+	}
 }

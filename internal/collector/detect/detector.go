@@ -83,6 +83,9 @@ func New(config Config, window time.Duration) *Detector {
 // Lines returns the lines' names by position. The caller must not change them.
 func (d *Detector) Lines() []string { return d.lines }
 
+// Size returns how many series there are.
+func (d *Detector) Size() int { return d.total }
+
 // SetLines replaces the lines. Those that stay keep their baselines and waiting samples.
 func (d *Detector) SetLines(names []string) {
 	d.beforeChange()
