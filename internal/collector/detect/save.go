@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
@@ -11,12 +12,15 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"github.com/klauspost/compress/flate"
 )
 
 // Saved baselines are the magic, a version byte, a gob stream, and a CRC-32 of
 // all that. The stream is a heading, and then each metric without its series,
 // followed by those and their bindings in batches, and last any waiting samples. gob buffers a
 // whole value, so batches keep a save from needing memory in proportion to the lines.
+// From version 7 on, the stream is deflated.
 const (
 	saveMagic   = "QVBASE"
 	saveVersion = 7
@@ -55,12 +59,16 @@ func (d *Detector) SaveLast(w io.Writer) error { return d.save(w, true) }
 
 func (d *Detector) save(w io.Writer, waiting bool) error {
 	d.Learn()
-	sum := crc32.NewIEEE()
-	summed := io.MultiWriter(w, sum)
+	sum, buffered := crc32.NewIEEE(), bufio.NewWriterSize(w, 64<<10) // flate writes a few hundred bytes at a time.
+	summed := io.MultiWriter(buffered, sum)
 	if _, err := summed.Write(append([]byte(saveMagic), saveVersion)); err != nil {
 		return err
 	}
-	encoder := gob.NewEncoder(summed)
+	deflated, err := flate.NewWriter(summed, flate.BestSpeed)
+	if err != nil {
+		return err
+	}
+	encoder := gob.NewEncoder(deflated)
 	if err := d.encode(encoder, waiting); err != nil {
 		return err
 	}
@@ -69,8 +77,11 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 			return err
 		}
 	}
-	_, err := w.Write(sum.Sum(nil))
-	return err
+	if err := deflated.Close(); err != nil {
+		return err
+	}
+	_, err = buffered.Write(sum.Sum(nil))
+	return cmp.Or(err, buffered.Flush())
 }
 
 func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
@@ -165,7 +176,11 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 	case crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]):
 		return h, nil, ErrDamaged
 	}
-	decoder, decodeMetric := gob.NewDecoder(bytes.NewReader(data[start:end])), d.decodeMetric
+	var stream io.Reader = bytes.NewReader(data[start:end])
+	if data[start-1] >= 7 {
+		stream = flate.NewReader(stream)
+	}
+	decoder, decodeMetric := gob.NewDecoder(stream), d.decodeMetric
 	switch data[start-1] {
 	case 2:
 		decodeMetric = d.migrateMetric
