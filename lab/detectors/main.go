@@ -22,6 +22,7 @@ type commands struct {
 	Recall    recallCommand    `cmd:"" help:"Measure how many faults of each kind and size become clear, and how soon."`
 	Traces    tracesCommand    `cmd:"" help:"Compare the tests on real, labelled traces."`
 	Cost      costCommand      `cmd:"" help:"Measure a collector's processor time and memory."`
+	Stale     staleCommand     `cmd:"" help:"Count the wrong verdicts after a crash, by the age of the saved baselines."`
 }
 
 // A population is one collector's lines, and the test that it runs.
