@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -24,7 +23,7 @@ var plantMetrics = [...]string{"dsl_snr", "dsl_loss_db", "dsl_rtt", "dsl_errors"
 func newPlant(t testing.TB, lines int) *plant {
 	p := &plant{bench: newBench(t, lines, Config{}), streams: make([]Stream, lines*len(plantMetrics)), noise: make([]float64, 1<<12)}
 	for i := range p.streams {
-		p.streams[i] = Stream{Metric: plantMetrics[i%len(plantMetrics)], Labels: stream.Labels("")}
+		p.streams[i] = Stream{Metric: plantMetrics[i%len(plantMetrics)]}
 	}
 	for i := range p.noise {
 		p.noise[i] = math.Round(100*p.random.ExpFloat64()) / 100
@@ -69,6 +68,7 @@ func (p *plant) run(windows int) (alerts int) {
 func liveHeap() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // It takes two to drop the free pages.
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
 }

@@ -13,7 +13,8 @@ type forecast struct {
 	metrics []metricForecast
 	stale   []bool // by line
 	// voided lists the lines that have changed since without a sample, as by a standby's.
-	voided []int
+	voided   []int
+	eventful bool // see Eventful
 }
 
 type metricForecast struct {
@@ -125,7 +126,9 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 			group, samples = firstSeries(samples)
 			at.slot, at.dead, at.paces = int32(slot), dead[line], d.paces[d.lines[line]]
 			at.teaches = (int64(slot)+b.window/turnLength)%turns == 0
+			before := s.stage()
 			s.step(m, group, at, &d.scratch)
+			f.eventful = f.eventful || s.stage() != before
 		}
 		if told {
 			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
@@ -198,6 +201,7 @@ func (d *Detector) conclude(window int64) {
 
 // commit makes the forecast of a closed batch come true.
 func (d *Detector) commit() {
+	d.eventful, d.forecast.eventful = d.eventful || d.forecast.eventful, false
 	for id, own := range d.forecast.metrics {
 		m := d.metrics[id]
 		m.series.commit()
