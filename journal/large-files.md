@@ -27,3 +27,19 @@ does more for `decide` in six lines, though nothing when no name repeats.
 **Mistyped metrics.** A line in the log had listed the metrics, and was easy to miss. Refusing every name within a letter of another would
 refuse `tx_power` beside `rx_power`, so that applies only to a name with too few rows ever to be tested. Names that differ in a number are
 never slips. A slip of more than case or punctuation that runs through a whole line's samples still passes for a metric of its own.
+
+## Byte order marks
+
+0.4.0 began to drop the marks inside files that were joined, with `runes.Remove`. That decodes every rune, and took 37% of `decide` and 31% of `detect`. A search for the mark's three bytes does the same.
+
+These are three runs each, in turn, on an otherwise idle machine of 32 cores. The inputs had 42 million reports, collector by collector, and 10.5 million samples. Every output had the same checksum.
+
+| seconds | 0.4.0 | with the search | and a second core |
+| --- | --- | --- | --- |
+| `decide` | 32.4, 28.4, 29.2 | 18.8, 18.3, 17.3 | 15.8, 15.1, 22.6 |
+| `detect` | 11.6, 11.8, 16.4 | 9.1, 8.0, 7.6 | 8.8, 8.1, 10.8 |
+| `backtest` | 11.8, 11.9, 16.4 | 8.5, 7.9, 7.9 | 7.7, 8.1, 7.8 |
+
+We built the second core again before reading the section above, and it lost again: a sixth off `decide` at best, nothing off the others, and a tenth more CPU. `lab/files/second-core.patch` has it. The middle column is that code with no batch read ahead.
+
+The targets of 12 s and 5 s are missed. Over half of what is left of `decide` is `encoding/csv` and the tidying of fields. A splitter of our own for rows without quotes might halve that, but would be a second CSV parser.

@@ -3,6 +3,7 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -68,4 +69,17 @@ func EachWhole(r io.Reader, columns []Column, visit func(rows *Reader, fields []
 // Column returns the name of a field's column, and whether the file has it.
 func (r *Reader) Column(field int) (name string, present bool) {
 	return r.split.columns[field].Name, r.split.header.index[field] >= 0
+}
+
+func (s *splitter) each(visit func(rows *Reader, fields []string) error) (err error) {
+	for rows := (&Reader{split: s}); err == nil; {
+		var fields []string
+		if fields, err = s.next(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			rows.position = s.position
+			err = visit(rows, fields)
+		}
+	}
+	return err
 }
