@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
@@ -34,13 +36,37 @@ type workspace struct {
 	gzip     gzip.Reader
 }
 
+// keptBytes is the most memory that is kept for good from one write to the next. It holds the usual writes.
+const keptBytes = 4 << 20
+
+// workspaces keeps one workspace outside its pool. Two collections between writes empty a pool, and new buffers then cause more collections.
+type workspaces struct {
+	kept atomic.Pointer[workspace]
+	pool sync.Pool
+}
+
+func (ws *workspaces) get() *workspace {
+	if w := ws.kept.Swap(nil); w != nil {
+		return w
+	}
+	if w, ok := ws.pool.Get().(*workspace); ok {
+		return w
+	}
+	return new(workspace)
+}
+
+func (ws *workspaces) put(w *workspace) {
+	if w.sent.Cap()+w.expanded.Cap() > keptBytes || !ws.kept.CompareAndSwap(nil, w) {
+		ws.pool.Put(w)
+	}
+}
+
 // body reads and decompresses all of a request, so that a refused write has no effect.
 func (w *workspace) body(r *http.Request, encoding string) ([]byte, error) {
 	if r.ContentLength > MaxBody {
 		return nil, errTooLarge
 	}
-	w.sent.Reset()
-	w.sent.Grow(int(max(0, r.ContentLength)) + bytes.MinRead) // Doubling would leave as much again as garbage.
+	makeRoom(&w.sent, int(max(0, r.ContentLength))+bytes.MinRead)
 	sent, err := fill(&w.sent, r.Body)
 	if errors.Is(err, errTooLarge) {
 		return nil, err
@@ -70,13 +96,19 @@ func (w *workspace) expandSnappy(sent []byte) ([]byte, error) {
 	if size > MaxBody {
 		return nil, errTooLarge
 	}
-	w.expanded.Reset()
-	w.expanded.Grow(size)
+	makeRoom(&w.expanded, size)
 	body, err := snappy.Decode(w.expanded.AvailableBuffer()[:size], sent)
 	if err != nil {
 		return nil, errNotSnappy
 	}
 	return body, nil
+}
+
+// makeRoom empties a buffer. Left to itself, one would double for a write that is a byte longer than the last.
+func makeRoom(buffer *bytes.Buffer, size int) {
+	if buffer.Reset(); buffer.Cap() < size {
+		*buffer = *bytes.NewBuffer(make([]byte, 0, size+size/16))
+	}
 }
 
 func fill(buffer *bytes.Buffer, r io.Reader) ([]byte, error) {

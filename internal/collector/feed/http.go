@@ -33,7 +33,7 @@ var errNotReady = &refusal{http.StatusServiceUnavailable, "the collector has no 
 type receiver struct {
 	sink       Sink
 	turns      turns
-	workspaces sync.Pool
+	workspaces workspaces
 
 	parsing sync.Mutex // Bodies are read side by side, and parsed in turn.
 	batch   batch
@@ -42,7 +42,6 @@ type receiver struct {
 // Register adds the endpoints of Influx 1, Influx 2, Prometheus remote write and OTLP to mux.
 func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	rc := &receiver{sink: sink, turns: turns{senders: map[netip.Addr]*sender{}}}
-	rc.workspaces.New = func() any { return new(workspace) }
 	rc.batch = batch{sink: sink, catalogue: catalogue{naming: naming}}
 
 	mux.HandleFunc("POST /write", answer(rc.influx))
@@ -99,8 +98,8 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 		return Receipt{}, &refusal{http.StatusServiceUnavailable, "too many writes at once: retry"}
 	}
 	defer rc.turns.end(from)
-	w := rc.workspaces.Get().(*workspace)
-	defer rc.workspaces.Put(w)
+	w := rc.workspaces.get()
+	defer rc.workspaces.put(w)
 
 	body, err := w.body(r, encoding)
 	if err != nil {

@@ -37,6 +37,7 @@ func parseOTLPJSON(body []byte, b *batch) (rejected tally, err error) {
 		return rejected, errTooManyValues
 	}
 	body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	defer b.transcoder.release()
 	if b.transcoder.request(body) {
 		return (&otlpParser{batch: b, attributesInJSON: true}).parse(b.transcoder.out)
 	}
@@ -124,6 +125,13 @@ func (t *transcoder) request(body []byte) bool {
 	t.source, t.out = *bytes.NewBuffer(body), t.out[:0]
 	t.in.Reset(&t.source, jsontext.AllowDuplicateNames(true)) // message finds them for less.
 	return t.message(t.schema) && len(bytes.TrimLeft(body[t.in.InputOffset():], " \t\r\n")) == 0
+}
+
+// release lets go of an unusually large request.
+func (t *transcoder) release() {
+	if t.in.InputOffset()+int64(len(t.in.UnreadBuffer())) > keptBytes {
+		*t = transcoder{schema: t.schema}
+	}
 }
 
 // take reads the next token if it is of some kind.
