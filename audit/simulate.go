@@ -44,7 +44,7 @@ func (c simulateCommand) features(seed uint64) []string {
 		return c.With
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
-	return slices.DeleteFunc(simulate.Features(), func(string) bool { return random.IntN(3) == 0 })
+	return slices.DeleteFunc(simulate.Features(), func(feature string) bool { return feature == simulate.WithMergers || random.IntN(3) == 0 })
 }
 
 func (c simulateCommand) Run(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/audit/record"
@@ -30,7 +31,8 @@ func (c *checker) checkSites() {
 // losesSite reports whether a fault takes all aggregators of one site from all the others, and leaves those a majority and one more.
 // A voter can then still start.
 func (c *checker) losesSite(f record.Fault) bool {
-	if c.Sites == nil || f.Nodes == nil || 2*(c.Voters-len(f.Nodes)-1) <= c.Voters {
+	replicas := bits.OnesCount(maskOf(f.Nodes) & (1<<c.Aggregators - 1)) // The others are mergers.
+	if c.Sites == nil || f.Nodes == nil || 2*(c.Voters-replicas-1) <= c.Voters {
 		return false
 	}
 	lost := f.Nodes[0]

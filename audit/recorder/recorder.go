@@ -28,6 +28,7 @@ type Config struct {
 	Dir          string        `arg:"" type:"existingdir" help:"The folder that init made. The aggregators' folders are not needed."`
 	Out          string        `required:"" placeholder:"DIR" help:"Where to write the record."`
 	Aggregators  []string      `placeholder:"HOST:PORT" help:"Every aggregator, in the order of their indexes. The default is init's."`
+	Mergers      []string      `kong:"-"` // They follow the Aggregators, and only collectors dial them.
 	Duration     time.Duration `help:"How long to report. The default is until SIGINT or SIGTERM."`
 	Seed         uint64        `default:"1" help:"Fixes the truth and the lies. Give every recorder of a run the same."`
 	Liars        float64       `default:"0.1" help:"The share of each committee that lies. Every fourth has the largest minority."`
@@ -104,7 +105,7 @@ func Run(ctx context.Context, config Config, ready func()) error {
 	// Links outlive ctx, so that the last windows' reports are sent again if need be.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	defer unlink()
-	fleet := &fleet{Config: config, linked: linked, addresses: access.Addresses, out: out}
+	fleet := &fleet{Config: config, linked: linked, addresses: slices.Concat(access.Addresses, config.Mergers), out: out}
 	if err = fleet.connect(starting, seats); err == nil {
 		ready()
 		err = config.record(ctx, access, header, fleet, out)

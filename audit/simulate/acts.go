@@ -67,6 +67,7 @@ var acts = []act{
 	{"site", 5, 0, (*run).loseSite},
 	{"safe-stops", 1, 0, (*run).stopWhatIsSafe},
 	{"backlog", 1, 0, (*run).backlog},
+	{"mergers", 10, 0, (*run).failMergers},
 }
 
 // A cluster may have any of these features.
@@ -74,13 +75,15 @@ const (
 	withRegions = "regions"
 	withSites   = "sites"
 	withEdits   = "edits"
+	// WithMergers costs several times as much, so it must be named.
+	WithMergers = "mergers"
 )
 
 // Features returns their names.
-func Features() []string { return []string{withRegions, withSites, withEdits} }
+func Features() []string { return []string{withRegions, withSites, withEdits, WithMergers} }
 
 // needs has the acts that belong to a feature. A run has either both or neither.
-var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites, "backlog": withEdits}
+var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites, "backlog": withEdits, "mergers": WithMergers}
 
 func (r *run) has(feature string) bool {
 	return slices.Contains(r.With, feature) || slices.ContainsFunc(r.Acts, func(act string) bool { return feature != "" && needs[act] == feature })
@@ -104,7 +107,8 @@ func (r *run) deck() (deck []act) {
 			deck = append(deck, slices.Repeat([]act{a}, a.cards)...)
 		}
 	}
-	return deck
+	// A spare would come after the mergers, and the recorder takes the first aggregators for the replicas.
+	return slices.DeleteFunc(deck, func(a act) bool { return a.name == "replace" && r.mergers != nil && r.Acts == nil })
 }
 
 // order returns the members at random, but in two draws of three with the leader first.

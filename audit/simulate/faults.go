@@ -121,7 +121,7 @@ func (r *run) partition(name string, effect record.Effect, nodes, others []int, 
 
 // isolate leaves the nodes their collectors and readers.
 func (r *run) isolate(nodes []int) func() {
-	others := without(r.members, nodes)
+	others := without(r.everyone(), nodes)
 	return r.partition("partition", record.Cut, nodes, others, between(nodes, others))
 }
 
@@ -138,16 +138,16 @@ func (r *run) oneWay(name string, from, to []int, end func(simnet.Flow) string) 
 func sender(f simnet.Flow) string { return f.From }
 
 func (r *run) mute(nodes []int) func() {
-	return r.oneWay("one-way-out", nodes, without(r.members, nodes), sender)
+	return r.oneWay("one-way-out", nodes, without(r.everyone(), nodes), sender)
 }
 
 func (r *run) deafen(nodes []int) func() {
-	return r.oneWay("one-way-in", without(r.members, nodes), nodes, sender)
+	return r.oneWay("one-way-in", without(r.everyone(), nodes), nodes, sender)
 }
 
 // unreachable lets the nodes dial the others, but not be dialled, as a firewall would. The log sends only on what it has dialled.
 func (r *run) unreachable(nodes []int) func() {
-	return r.oneWay("one-way-dial", without(r.members, nodes), nodes, func(f simnet.Flow) string { return f.Dialer })
+	return r.oneWay("one-way-dial", without(r.everyone(), nodes), nodes, func(f simnet.Flow) string { return f.Dialer })
 }
 
 // isolateFromAll leaves each of the nodes only its readers and operators.
@@ -161,7 +161,7 @@ func (r *run) isolateFromAll(nodes []int) func() {
 // strand is isolateFromAll, but the nodes still reach each other. If they are a majority, it works with no collector.
 func (r *run) strand(nodes []int) func() {
 	touching := simnet.Touching(simcluster.Hosts(nodes...)...)
-	return r.partition("stranded", record.Stranded, nodes, without(r.members, nodes), func(f simnet.Flow) bool {
+	return r.partition("stranded", record.Stranded, nodes, without(r.everyone(), nodes), func(f simnet.Flow) bool {
 		return touching(f) && f.Dialer != recorder.ClientsHost
 	})
 }
@@ -183,10 +183,10 @@ func (r *run) bridge(nodes []int) func() {
 // split cuts each collector from four aggregators, those in `from` among them. Of five that leaves it one,
 // so that none has enough of a committee's reports.
 func (r *run) split(from []int) func() {
-	hosts, turn := simcluster.Hosts(without(r.members, from)...), r.random.IntN(1000)
+	hosts, turn := simcluster.Hosts(without(r.everyone(), from)...), r.random.IntN(1000)
 	return r.partition("split-collectors", record.Split, nil, nil, func(f simnet.Flow) bool {
 		first := (int(crc32.ChecksumIEEE([]byte(f.Dialer))>>1) + turn) % len(hosts)
-		left := slices.Concat(hosts, hosts)[first:][:len(r.members)-4]
+		left := slices.Concat(hosts, hosts)[first:][:len(r.everyone())-4]
 		return (strings.HasPrefix(f.Dialer, "collector-") || strings.HasPrefix(f.Dialer, "heir-")) && !slices.Contains(left, f.From) && !slices.Contains(left, f.To)
 	})
 }

@@ -4,6 +4,7 @@ package simulate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/audit/recorder"
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -66,8 +68,8 @@ type run struct {
 	// rewiring is that of the recorder.
 	rewiring chan struct{}
 
-	// members are the aggregators in the cluster, and voters those of them that vote.
-	members, voters []int
+	// members are the aggregators that have the log, and voters those of them that vote.
+	members, voters, mergers []int
 	// old has a disk that each aggregator once had.
 	old map[int]*simcluster.Disk
 	// spoiled counts the disks that this act has replaced.
@@ -102,13 +104,20 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 		r.work.config.LyingRegion = draw(r, "", regionName(r.random.IntN(len(collectorsOfRegion))))
 	}
 	if r.has(withSites) {
-		cluster.Aggregators, cluster.Voters, cluster.Sites, r.setup.Sites = votersOnSites, votersOnSites, sites, siteNames()
+		cluster.Aggregators, cluster.Voters, cluster.Sites = votersOnSites, votersOnSites, sites
+	}
+	if r.has(WithMergers) {
+		cluster.Mergers = draw(r, 3, 2*cluster.Aggregators+3) // With more, the voters own no committee.
+	}
+	if r.has(withSites) {
+		r.setup.Sites = siteNames(cluster.Mergers)
 	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
 		r.Cluster, r.ctx, r.network, r.attempts, r.rewiring = c, t.Context(), cluster.Network, make(chan int), make(chan struct{}, 1)
-		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "network", cluster.Network, "work", r.work.name,
+		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "mergers", cluster.Mergers, "network", cluster.Network, "work", r.work.name,
 			"with", r.With, "lying", r.work.config.LyingRegion)
-		r.members, r.voters = r.Indexes(), r.Indexes()[:cluster.Voters]
+		r.members, r.voters = r.Indexes()[:cluster.Aggregators], r.Indexes()[:cluster.Voters]
+		r.mergers = append(r.mergers, r.Indexes()[cluster.Aggregators:]...)
 		r.perform()
 		recorded, err := record.Load(r.recordDir())
 		if err != nil {
@@ -180,7 +189,11 @@ func (r *run) startRecorder() (stop func()) {
 	config.Edit, config.Rewiring = r.has(withEdits), r.rewiring
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {
-		config.Aggregators = append(config.Aggregators, a.Address)
+		if a.Merger {
+			config.Mergers = append(config.Mergers, a.Address)
+		} else {
+			config.Aggregators = append(config.Aggregators, a.Address)
+		}
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	ready, ended := make(chan struct{}), make(chan error, 1)
@@ -202,8 +215,10 @@ func (r *run) startRecorder() (stop func()) {
 // It does not wait for windows, so faults also strike during a catch-up.
 func (r *run) settle() bool {
 	for began := time.Now(); time.Since(began) < settleTimeout; time.Sleep(time.Second) {
-		for _, node := range r.members {
-			if a := r.Aggregators[node]; !a.Running() {
+		for _, node := range r.everyone() {
+			if a := r.Aggregators[node]; errors.Is(a.Err(), aggregator.ErrRestored) {
+				a.Start() // As `quorvet aggregator` does.
+			} else if !a.Running() {
 				r.violate(check.ProcessLives, "aggregator %d stopped by itself: %v", node, a.Err())
 				a.Start()
 			}
@@ -219,7 +234,7 @@ func (r *run) settle() bool {
 
 func (r *run) whole() (leader int, _ bool) {
 	status, _ := r.Aggregators[draw(r, r.members...)].Status()
-	return status.Leader, slices.Contains(r.members, status.Leader) && !slices.ContainsFunc(r.members, func(node int) bool {
+	return status.Leader, slices.Contains(r.members, status.Leader) && !slices.ContainsFunc(r.everyone(), func(node int) bool {
 		row, _ := status.Aggregator(node)
 		return !row.Serving
 	})

@@ -14,8 +14,8 @@ import (
 const sites, votersOnSites = 3, 9
 
 // siteNames returns the site of each aggregator, and of the spare.
-func siteNames() (names []string) {
-	for index := range votersOnSites + 1 {
+func siteNames(mergers int) (names []string) {
+	for index := range votersOnSites + mergers + 1 {
 		names = append(names, fmt.Sprint("site-", index%sites))
 	}
 	return names
@@ -36,7 +36,7 @@ func (r *run) beside(node int, nodes []int) []int {
 
 // loseSite takes a site, half the time in a storm, and then restarts a voter elsewhere: if it can, the next leader.
 func (r *run) loseSite() {
-	lost := r.beside(r.order()[0], r.members)
+	lost := r.beside(r.order()[0], r.everyone())
 	if r.random.IntN(2) == 0 {
 		defer r.storm(0)()
 	}

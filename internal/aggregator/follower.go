@@ -238,6 +238,7 @@ func (f *follower) wanted() (wanted []bool) {
 }
 
 // keepTime takes the cluster's time from the voter, whose clock has weighed all the voters'.
+// It does not take the uptime. A collector that found no merger heard of no new address, just as in an outage of the voters.
 func (f *follower) keepTime(ctx context.Context) {
 	for s := f.node; clock.Tick(ctx, s.pulsePause()) == nil; {
 		if now := f.current.Load(); now != nil {

@@ -98,6 +98,9 @@ func (s *Server) keepTime(ctx context.Context) {
 		for _, m := range status.Members {
 			if m.Voter || m.ID == s.id || status.Leader == s.id {
 				go s.askTime(ctx, m.ID, func(h health, asked time.Time) {
+					if h.Uptime > 0 {
+						s.uptime.Adopt(h.Uptime, asked.Add(pulse))
+					}
 					if m.Voter {
 						s.clock.Observe(m.ID, h.Wall, asked, voters)
 					}
@@ -135,9 +138,6 @@ func (s *node) askTime(ctx context.Context, id uint64, observe func(h health, as
 	h, err := healthCall.Call(ctx, s.mesh, id, checkup{})
 	if err != nil {
 		return
-	}
-	if h.Uptime > 0 {
-		s.uptime.Adopt(h.Uptime, asked.Add(pulse))
 	}
 	if observe(h, asked); !h.Now.IsZero() {
 		s.clock.Borrow(h.Now, asked)
