@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -99,5 +101,21 @@ func TestMergersFindASuspectThatReportsElsewhere(t *testing.T) {
 		if got := suspectsOf(t, c); !slices.Equal(got, []string{"collector-0 flooding"}) {
 			t.Errorf("the suspects are %v", got)
 		}
+	})
+}
+
+func TestTheLeaderAsksThroughMergersWhyLinesAreBlind(t *testing.T) {
+	simcluster.Run(t, oneMergedCommittee, func(_ *testing.T, c *simcluster.Cluster) {
+		var asked atomic.Bool
+		c.Why = func(_ string, window int64, _ string) []wire.Reason {
+			asked.CompareAndSwap(false, window == wire.Now)
+			return nil
+		}
+		c.StartCollectors(func(name string, window int64, lines []string) (fdr.Report, bool) {
+			every, _ := storm(name, window, lines)
+			return fdr.Report{NoData: every.Lines}, true
+		})
+		time.Sleep(10 * time.Minute) // New lines get that long before anybody asks.
+		c.Await("a collector to be asked", asked.Load)
 	})
 }

@@ -27,3 +27,7 @@ func TestRegionsSitesAndEditsKeepThePromises(t *testing.T) {
 		"edits amid a rotation and an outage": {Seed: 1, Duration: time.Minute, Work: "rotate", Acts: []string{"majority"}, With: []string{withEdits}},
 	})
 }
+
+func TestMergersKeepThePromises(t *testing.T) {
+	keepThePromises(t, map[string]Config{"some fail": {Seed: 1, Duration: 10 * time.Second, Work: "incidents", Acts: []string{"mergers"}}})
+}

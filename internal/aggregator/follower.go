@@ -108,10 +108,19 @@ func (f *follower) run(ctx context.Context) error {
 			voter = 0
 			continue
 		}
-		if _ = clock.Sleep(ctx, redial); ctx.Err() != nil {
+		if f.awaitLeader(ctx); ctx.Err() != nil {
 			return nil
 		}
 		complaint.Do(func() { f.node.Logger.Info("looking for a voter to follow", "tried", voter-1, "error", err) })
+	}
+}
+
+// awaitLeader pauses between attempts. No voter feeds without a leader, so in an outage they are a pulse apart.
+func (f *follower) awaitLeader(ctx context.Context) {
+	for began := time.Now(); clock.Sleep(ctx, redial) == nil && time.Since(began) < pulse; {
+		if status := f.Status(); !status.Serving || status.Leader != 0 {
+			return
+		}
 	}
 }
 

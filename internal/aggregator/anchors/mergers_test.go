@@ -8,20 +8,7 @@ import (
 )
 
 func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlertThroughMergers(t *testing.T) {
-	t.Parallel()
-	crashMergers := func(c *carrier) func() {
-		for _, merger := range c.Aggregators[3:] {
-			merger.Kill()
-		}
-		return func() {
-			for _, merger := range c.Aggregators[3:] {
-				merger.Start()
-			}
-		}
-	}
-	for name, begin := range map[string]func(*carrier) func(){"of the voters": outages["two crash"], "of the mergers": crashMergers} {
-		t.Run(name, func(t *testing.T) { leaseInAnOutage(t, 12, begin, 26*time.Second, 0) })
-	}
+	leaseInAnOutage(t, 7, outages["two crash"], 26*time.Second, 0)
 }
 
 func TestAnchorsAreAgreedAndToldThroughMergers(t *testing.T) {

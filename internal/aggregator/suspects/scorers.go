@@ -54,11 +54,14 @@ func (d *Scorers) Observe(window int64, epoch *placement.Epoch, committee int, r
 	}
 	s, lines := d.scorers[committee], epoch.Committees[committee].Lines
 	if s == nil || !slices.Equal(s.names, names) {
+		if d.alerted == nil && d.Alerted != nil {
+			d.mu.Unlock() // A merger asks its voter, and Opinions must not wait for that.
+			alerted := d.Alerted(window)
+			d.mu.Lock()
+			d.alerted = alerted
+		}
 		s = NewScorer(committee, names)
 		d.scorers[committee] = s
-		if d.alerted == nil && d.Alerted != nil {
-			d.alerted = d.Alerted(window)
-		}
 		s.past.start(lines, len(reports), d.alerted)
 	} else if !slices.Equal(s.lines, lines) {
 		s.relocate(lines)
