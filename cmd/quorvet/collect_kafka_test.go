@@ -106,6 +106,7 @@ func TestKafkaIsReadOverTLSWithSASL(t *testing.T) {
 		{"dsl_snr", func(f *kafkaFlags) { f.SASL = "SCRAM-SHA-256" }},
 		{"dsl_snr", func(f *kafkaFlags) { f.SASL = "plain" }},
 		{"cannot read from Kafka", func(f *kafkaFlags) { f.PasswordFile = file("wrong", []byte("another secret")) }},
+		{"--kafka-tls, --kafka-user", func(f *kafkaFlags) { f.TLS, f.CA, f.Cert, f.Key = false, "", "", "" }},
 		{"unknown authority", func(f *kafkaFlags) { f.CA = "" }},
 		{"UNKNOWN_TOPIC", func(f *kafkaFlags) { f.Topic = "other" }},
 		{"bad Kafka record", func(f *kafkaFlags) { f.Format = "gnmic" }},

@@ -44,6 +44,7 @@ type plant struct {
 	pollEvery                    time.Duration
 	partitioner                  kgo.Partitioner
 	keyOf                        func(node int) []byte
+	stamp                        func() time.Time // of a record
 	faulty                       map[string]bool
 	dead                         map[int]bool
 	queued                       []*kgo.Record // what the producer has not sent
@@ -66,7 +67,7 @@ func inPlant(t *testing.T, setUp func(*plant), test func(*plant)) {
 		p := &plant{
 			data: data, noise: rand.New(rand.NewPCG(5, 6)), nodes: 24, linesEach: 2, partitions: 32, pollEvery: 5 * time.Second,
 			partitioner: kgo.StickyKeyPartitioner(nil), keyOf: func(node int) []byte { return []byte(nodeName(node)) },
-			faulty: map[string]bool{}, dead: map[int]bool{},
+			faulty: map[string]bool{}, dead: map[int]bool{}, stamp: time.Now,
 		}
 		if p.stall("none"); setUp != nil {
 			setUp(p)
@@ -148,7 +149,7 @@ func (p *plant) dial(ctx context.Context, network, address string) (net.Conn, er
 }
 
 func (p *plant) say(node int, format string, args ...any) {
-	p.queued = append(p.queued, &kgo.Record{Key: p.keyOf(node), Value: fmt.Appendf(nil, format, args...), Timestamp: time.Now()})
+	p.queued = append(p.queued, &kgo.Record{Key: p.keyOf(node), Value: fmt.Appendf(nil, format, args...), Timestamp: p.stamp()})
 }
 
 // stream plays the plant for so long, and returns the collector's reports of that time. Nodes are polled at different seconds.

@@ -151,16 +151,17 @@ func TestASlowlyPolledLineIsBlindWhileItsStreamIsBehind(t *testing.T) {
 	})
 }
 
+// A direct write that is so late is not tested either.
 func TestAStreamThatIsAlwaysLateNeverReadsHealthy(t *testing.T) {
 	inPlant(t, nil, func(p *plant) {
 		p.warm()
 		p.dead[0] = true
 		p.stream(5 * window)
 		for range 6 {
-			p.say(0, "dsl,line=L0 snr=30 %d", time.Now().Add(-40*time.Second).UnixNano())
+			p.say(0, "dsl,line=L0 snr=30 %d", time.Now().Add(-75*time.Second).UnixNano())
 			wantStory(p.t, p.stream(window), 0, `\?`)
 		}
-		p.wantText("/metrics", `kafka_lag_seconds 40`)
+		p.wantText("/metrics", `kafka_lag_seconds 75`)
 		p.wantText("/metrics", `samples_total{outcome="stale"} 6`)
 	})
 }

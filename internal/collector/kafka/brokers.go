@@ -63,8 +63,11 @@ func (b *brokers) layout(ctx context.Context) (*layout, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &b.topic}}
 	answer, err := request.RequestWith(ctx, b.client)
-	if err != nil || len(answer.Topics) != 1 {
-		return nil, cmp.Or(err, errors.New("the broker did not describe the topic"))
+	if err != nil { // A broker that expects another way of signing in just hangs up, or says nothing.
+		return nil, fmt.Errorf("%w: check that the brokers are up, and that --kafka-tls, --kafka-user and --kafka-sasl are as they expect", err)
+	}
+	if len(answer.Topics) != 1 {
+		return nil, errors.New("the broker did not describe the topic")
 	}
 	topic := answer.Topics[0]
 	l := &layout{id: topic.TopicID, leaders: make([]int32, len(topic.Partitions))}

@@ -2,7 +2,8 @@
 //
 // A collector needs a few of the topic's partitions, and only the producers know which. So two jobs run side by side:
 //
-//   - search.go looks into partitions for the collector's nodes and lines, first where the hashes of hashes.go would put them.
+//   - search.go looks into partitions for the collector's nodes and lines, first where the hashes of hashes.go would put them,
+//     and where growth.go has counted more records than usual.
 //   - follow.go reads the partitions in which they were found. If it falls behind, it jumps to the present.
 //
 // fresh.go keeps old samples from the test, and status.go says which lines may not be called healthy meanwhile.

@@ -147,7 +147,7 @@ func (r *round) readPresent(ctx context.Context) error {
 		if err = cmp.Or(err, got.err); got.err != nil {
 			continue
 		}
-		next := r.take(number, p, got.batches, p.at.Offset)
+		next := r.take(number, p, got.batches, p.at)
 		r.more = r.more || p.at.Offset < next && next < got.end
 		r.mu.Lock()
 		if p.at.Offset = next; next >= got.end {
@@ -183,7 +183,7 @@ func (r *round) readBacklog(ctx context.Context) error {
 		next := p.backlog.from
 		switch {
 		case got.err == nil && next < got.end:
-			next = r.take(number, p, got.batches, next)
+			next = r.take(number, p, got.batches, place{next, p.Resume.ReadAt})
 		case got.err != nil && !errors.Is(got.err, kerr.OffsetOutOfRange):
 			err = cmp.Or(err, got.err)
 		default: // Read what is left of it, if anything is.
@@ -203,9 +203,9 @@ func (r *round) readBacklog(ctx context.Context) error {
 }
 
 // take parses the records that may be the collector's, and returns the offset to fetch next.
-func (r *round) take(number int32, p *partition, batches []byte, from int64) (next int64) {
+func (r *round) take(number int32, p *partition, batches []byte, from place) (next int64) {
 	if len(batches) == 0 {
-		return from
+		return from.Offset
 	}
 	r.parsing.Lock()
 	defer r.parsing.Unlock()
@@ -223,7 +223,10 @@ func (r *round) take(number int32, p *partition, batches []byte, from int64) (ne
 	var key []byte
 	var named bool
 	var second, bytes int64
-	next = r.following.eachRecord(batches, from, func(one *record) {
+	next = r.following.eachRecord(batches, from.Offset, func(one *record) {
+		if one.millis <= 0 { // It has no time, so it gets the earliest at which it can have been written.
+			one.millis = from.ReadAt.UnixMilli()
+		}
 		if string(one.key) != string(key) {
 			key, named, second = append(key[:0], one.key...), r.duty.nodeOf(one.key) != nil, -1
 		}

@@ -18,6 +18,32 @@ func (d *Duty) freshFor(interval time.Duration) time.Duration {
 	return d.Lag + max(batching, d.Window, min(interval, time.Minute))
 }
 
+// A delay is how late a line's samples come. A pipeline that is always late has nothing newer to give, unlike one that is catching up.
+type delay struct {
+	Usual time.Duration `json:"usual_delay,omitempty"`
+
+	// These are the ages on arrival of the newest sample, and of the one that came at checkedAt.
+	last, checked time.Duration
+	checkedAt     time.Time
+}
+
+// arrive takes the age of a line's newest sample. A backlog cannot raise the usual delay, since its ages fall as it is read.
+func (d *delay) arrive(age time.Duration, now time.Time) {
+	if since := now.Sub(d.checkedAt).Abs(); since >= batching/2 {
+		catchingUp := d.checked-age > since/4
+		if steady := min(age, d.last); !d.checkedAt.IsZero() && (steady < d.Usual || !catchingUp) {
+			d.Usual = steady
+		}
+		d.checked, d.checkedAt = age, now
+	}
+	d.last = age
+}
+
+// stale reports whether a sample is too old to test. A line's usual delay is allowed for, as far as the test takes late samples.
+func (d *Duty) stale(age time.Duration, h *hearing) bool {
+	return age > min(d.freshFor(h.Interval)+max(0, h.Usual-d.Lag), d.freshFor(time.Minute))
+}
+
 // A freshFilter is the sink of the followed partitions. It passes on only fresh samples of the collector's lines.
 // An old one could end a fault that has come back, or page for one that is over.
 type freshFilter struct {
@@ -103,7 +129,10 @@ func (f *freshFilter) hear(line string, t, now time.Time) (ours, stale bool) {
 		f.keylessAt = now
 	}
 	newest, age := h.note(t, now, f.duty.Window), now.Sub(t)
-	if stale = age > f.duty.freshFor(h.Interval); newest && stale {
+	if newest {
+		h.arrive(age, now)
+	}
+	if stale = f.duty.stale(age, h); newest && stale {
 		h.Behind = age
 	} else if newest {
 		h.Behind = 0

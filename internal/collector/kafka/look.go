@@ -13,7 +13,9 @@ type look struct {
 	purpose purpose
 	stage   stage
 	offset  int64
-	until   time.Time // set from reading on
+	to      int64 // where a look at growth ends
+	// From reading on, it ends when the records' times pass until, or else when the clock passes closes. A pipeline may be late.
+	until, closes time.Time
 	// forward says that it starts at the end, since the records' times do not show where the last poll begins.
 	forward bool
 	anyway  bool // the partition is to be followed, whatever it holds
@@ -26,6 +28,7 @@ type purpose int
 const (
 	forHint purpose = iota // it reads only keys, and goes on while the partition is hinted at
 	forPatrol
+	forGrowth
 	forSweep
 )
 
@@ -50,20 +53,31 @@ func (s *search) read(ctx context.Context) (more bool) {
 	for number, k := range s.looks {
 		leader := s.layout.leader(number)
 		idle := k.stage == empty && !s.hints[number] && time.Since(k.askedAt) < s.span/4
-		if !idle && leader != noLeader && time.Now().After(s.shunned[leader]) {
+		if !idle {
 			byLeader[leader] = append(byLeader[leader], number)
 		}
 	}
-	for leader, numbers := range byLeader {
-		began := time.Now()
+	s.ask(ctx, byLeader, func(leader int32, numbers []int32) error {
 		unsought := s.seekLooks(ctx, leader, numbers)
 		unread, err := s.readLooks(ctx, leader, numbers)
-		if more, err = more || unread, cmp.Or(unsought, err); err != nil {
+		more = more || unread
+		return cmp.Or(unsought, err)
+	})
+	return more
+}
+
+// ask gives each broker a turn with its partitions, unless it has just failed.
+func (s *search) ask(ctx context.Context, byLeader map[int32][]int32, turn func(leader int32, numbers []int32) error) {
+	for leader, numbers := range byLeader {
+		began := time.Now()
+		if leader == noLeader || !began.After(s.shunned[leader]) {
+			continue
+		}
+		if err := turn(leader, numbers); err != nil {
 			s.fail(ctx, err)
 			s.shunned[leader] = time.Now().Add(tick + 3*time.Since(began)) // One that hangs gets a quarter of the time.
 		}
 	}
-	return more
 }
 
 func (s *search) seekLooks(ctx context.Context, leader int32, numbers []int32) (err error) {
@@ -115,20 +129,25 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 	followed := s.partitions[number] != nil
 	over = followed && s.partitions[number].Unnamed
 	s.mu.Unlock()
-	// Parsing costs far more than a glance at the key, so the patrol does it only while something is missing.
-	parse := k.purpose == forSweep || k.purpose == forPatrol && len(s.missing) > 0
 	spotter := lineSpotter{duty: &s.duty}
 	reader := feed.NewRecordReader(s.config.Format, s.config.Naming, &spotter)
 	now, from := s.host.Now(), k.offset
 	var newest time.Time
 	allPast := true // the end of the look. One record proves nothing, since its device's clock may be ahead.
 	k.offset = s.searching.eachRecord(got.batches, from, func(r *record) {
-		if k.purpose == forPatrol {
+		switch k.purpose {
+		case forPatrol:
 			s.credit -= r.size()
+		case forGrowth:
+			s.growthCredit -= r.size()
+		case forHint, forSweep:
 		}
 		t := r.time()
 		if k.stage == empty {
-			k.stage, k.until = reading, now.Add(s.span-min(max(now.Sub(t), 0), s.span))
+			k.stage, k.until, k.closes = reading, t.Add(s.span), now.Add(s.span)
+			if age := now.Sub(t); age < 0 || age > 2*s.span { // Its time is no guide to those of the others.
+				k.until = k.closes
+			}
 		}
 		if allPast = allPast && t.After(k.until); t.After(newest) && !t.After(now.Add(time.Minute)) {
 			newest = t
@@ -138,7 +157,7 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 		case named && !followed:
 			over = true
 			s.found(number, r.offset, r.key)
-		case !named && parse && !spotter.spotted:
+		case !named && k.purpose != forHint && !spotter.spotted:
 			_ = reader.Read(r.value, t) // A bad record is for its own collectors to count.
 		}
 	}, func(int64, error) {})
@@ -149,9 +168,11 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 	switch {
 	case over || k.stage != reading:
 		return over
+	case k.purpose == forGrowth:
+		return k.offset >= min(k.to, got.end)
 	case k.offset > from && k.offset < got.end && now.Sub(newest) > 2*s.span+time.Minute && !k.forward:
 		k.stage, k.forward = seeking, true
-	case (allPast && k.offset > from || k.offset >= got.end) && !now.Before(k.until):
+	case allPast && k.offset > from && !now.Before(k.until), k.offset >= got.end && !now.Before(k.closes):
 		k.purpose = forHint
 		return !s.hints[number]
 	}

@@ -64,6 +64,7 @@ type hearing struct {
 	Interval time.Duration `json:"interval,omitempty"`
 	// Behind is not 0 if its newest sample was too old to test, or may have been jumped over. It says by how much.
 	Behind time.Duration `json:"behind,omitempty"`
+	delay
 
 	heardAt time.Time
 	newest  time.Time     // of its samples

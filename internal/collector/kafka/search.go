@@ -14,18 +14,21 @@ import (
 
 const (
 	// The patrol may read so many bytes for each of the collector's own, while something is missing and while nothing is.
-	missingShare, idleShare = 1.5, 0.25
+	missingShare, idleShare = 0.5, 0.25
+	// growthShare is the same for the looks at growth.
+	growthShare = 1.5
 	// blindRate is its bytes a second while nothing at all is heard.
 	blindRate = 256 << 10
 	// A sweep costs as much as an hour of a collector's own bytes, in a plant of 1,000 nodes. So there may be few.
 	sweepEvery, sweepBurst = time.Hour, 4
 )
 
-// A search decides which partitions to look into. It has three ways, from the cheapest up:
+// A search decides which partitions to look into. It has four ways, from the cheapest up:
 //
 //   - A hint is where a common hash would put one of the nodes. It is watched for as long as it is not followed.
-//   - The patrol goes round all partitions for ever, within a budget. It finds what comes late, or in a second partition.
-//   - A sweep looks into all partitions at once, when something has newly been missing for a poll.
+//   - A partition that has grown busier is looked into, within a budget. That finds what comes late, or in a second partition.
+//   - The patrol goes round all partitions for ever, within a budget. It finds what the others miss.
+//   - A sweep looks into all partitions at once, when something has newly been missing for a poll, or many have grown.
 //
 // What can be missing is a node, if the keys name nodes, and otherwise a line.
 type search struct {
@@ -35,13 +38,20 @@ type search struct {
 	looks   map[int32]*look
 	hints   map[int32]bool
 	shunned map[int32]time.Time // until when each broker that failed is left alone
-	span    time.Duration       // of a look: a little over the time between polls
+	poll    time.Duration       // the usual time between polls
+	span    time.Duration       // of a look: a little over that
+
+	paces        []pace // of each partition
+	measuredAt   time.Time
+	growthCredit int64 // bytes that the looks at growth may read
 
 	missing map[string]*absence
 	sweeps  *rate.Limiter
 	sweptAt time.Time
 	// thorough says that the sweep goes on when all is found, since a node may have several keys.
 	thorough bool
+	// forGrowth says that it goes on whatever the keys are, since it looks for new ones.
+	forGrowth bool
 	// surveyed says that one such sweep has begun, in this run or an earlier one. Until then, keys that were found by luck may not be all.
 	surveyed bool
 
@@ -83,6 +93,7 @@ func (s *search) run(ctx context.Context) {
 		}
 		if more = false; s.host.Ready() && s.Consumer.layout.Load() != nil {
 			s.plan(s.host.Now())
+			s.measure(ctx, s.host.Now())
 			more = s.read(ctx)
 		}
 	}
@@ -93,22 +104,24 @@ func (s *search) plan(now time.Time) {
 	if s.layout == nil || l.id != s.layout.id || len(l.leaders) != len(s.layout.leaders) {
 		clear(s.looks)
 		clear(s.missing)
-		s.sweeps = nil
+		s.sweeps, s.paces = nil, make([]pace, len(l.leaders))
 	}
 	if s.sweeps == nil || !maps.Equal(duty.Nodes, s.duty.Nodes) {
 		s.sweeps = rate.NewLimiter(rate.Every(sweepEvery), sweepBurst)
 	}
 	s.duty, s.layout = duty, l
 	found := s.takeCensus(now)
-	s.span = max(duty.Window, time.Second)
+	s.poll = max(duty.Window, time.Second)
 	if slices.Sort(found.intervals); len(found.intervals) > 0 {
-		s.span = max(s.span, found.intervals[len(found.intervals)/2])
+		s.poll = max(s.poll, found.intervals[len(found.intervals)/2])
 	}
-	s.span += s.span / 5
+	s.span = s.poll + s.poll/5
 	s.noteMissing(&found, now)
 	s.hint(&found)
 	s.sweep(&found, now)
-	s.patrol(&found)
+	s.pay(&found)
+	s.lookAtGrowth()
+	s.patrol()
 }
 
 func (s *search) takeCensus(now time.Time) census {
@@ -193,7 +206,8 @@ func (s *search) hint(found *census) {
 
 func (s *search) sweep(found *census, now time.Time) {
 	severalKeys := found.byLine || len(found.suffixes) > 1 || !found.suffixes[""]
-	due := severalKeys && len(found.heard) > 0 && !s.surveyed
+	grown := s.manyGrown()
+	due := grown || severalKeys && len(found.heard) > 0 && !s.surveyed
 	for _, a := range s.missing {
 		// A sweep is worth repeating if polls have turned out to be slower than it allowed for.
 		due = due || now.Sub(a.since) >= s.span && s.span > 2*a.swept
@@ -201,6 +215,9 @@ func (s *search) sweep(found *census, now time.Time) {
 	if due && s.sweeps.Allow() {
 		s.logger.Info("searching the whole Kafka topic", "missing", len(s.missing), "such_as", slices.Sorted(maps.Keys(s.missing))[:min(3, len(s.missing))])
 		s.sweptAt, s.thorough, s.surveyed = now, !s.surveyed, true
+		if s.forGrowth = grown; grown {
+			clear(s.paces)
+		}
 		for number := range int32(len(s.layout.leaders)) {
 			s.looks[number] = &look{purpose: forSweep} // One that is open may have passed over records without parsing them.
 		}
@@ -212,23 +229,28 @@ func (s *search) sweep(found *census, now time.Time) {
 		}
 		sought = sought || a.sweptAt.Equal(s.sweptAt)
 	}
-	if !sought && (!s.thorough || !severalKeys) {
+	if !sought && !s.forGrowth && (!s.thorough || !severalKeys) {
 		maps.DeleteFunc(s.looks, func(number int32, k *look) bool { return k.purpose == forSweep && !s.hints[number] })
 	}
 }
 
-// patrol opens one look at a time, once the last is paid for. Credit is not saved up.
-func (s *search) patrol(found *census) {
+// pay gives the budgets their shares of what has been read since it was last called.
+func (s *search) pay(found *census) {
 	own := s.ownBytes.Load()
-	pay := missingShare * float64(own-s.paidFor)
+	earned, share := float64(own-s.paidFor), missingShare
 	if len(s.missing) == 0 {
-		pay = idleShare * float64(own-s.paidFor)
+		share = idleShare
 	} else if !slices.Contains(slices.Collect(maps.Values(found.heard)), true) {
-		pay = blindRate * time.Since(s.paidAt).Seconds()
+		earned, share = blindRate*time.Since(s.paidAt).Seconds(), 1
 	}
-	if s.paidFor, s.paidAt = own, time.Now(); pay > 0 {
-		s.credit = min(s.credit, 0) + int64(pay)
+	if s.paidFor, s.paidAt = own, time.Now(); earned > 0 {
+		s.credit = min(s.credit, 0) + int64(share*earned)
+		s.growthCredit += int64(growthShare * earned)
 	}
+}
+
+// patrol opens one look at a time, once the last is paid for. Credit is not saved up.
+func (s *search) patrol() {
 	if s.credit > 0 {
 		s.patrolAt = (s.patrolAt + 1) % int32(len(s.layout.leaders))
 		if s.open(s.patrolAt).purpose == forHint {

@@ -1,0 +1,182 @@
+package collector
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// large is a plant that the patrol takes long to go round.
+func large(producer string) func(*plant) {
+	return func(p *plant) {
+		producers[producer](p)
+		p.nodes, p.partitions, p.pollEvery = 400, 128, window
+	}
+}
+
+// streamAlso has a second producer say for some windows that the first line of each node is down.
+func (p *plant) streamAlso(windows int, key func(node int) string, nodes ...int) (reports []wire.Report) {
+	for range windows {
+		for _, node := range nodes {
+			p.say(node, "dsl,line=%s link_up=0", p.linesOf(node)[0])
+			p.queued[len(p.queued)-1].Key = []byte(key(node))
+		}
+		reports = append(reports, p.stream(window)...)
+	}
+	return reports
+}
+
+func secondKey(node int) string { return nodeName(node) + ":states" }
+
+func TestASecondPartitionThatANodeGainsLaterIsFound(t *testing.T) {
+	t.Parallel()
+	for name, key := range map[string]func(int) string{"named": secondKey, "opaque": func(int) string { return "states" }} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, large("a common hash"), func(p *plant) {
+				p.warm()
+				p.wantStories(p.streamAlso(5, key, 1), `\.+`, map[uint32]string{2: `\.{0,3}A+`})
+			})
+		})
+	}
+}
+
+func TestASingleRecordInAnotherPartitionIsFound(t *testing.T) {
+	inPlant(t, large("a common hash"), func(p *plant) {
+		p.say(1, `interface,line=L2 oper-status="UP"`)
+		p.warm()
+		p.say(1, `interface,line=L2 oper-status="DOWN"`)
+		p.queued[0].Key = []byte(secondKey(1))
+		wantStory(p.t, p.stream(4*window), 2, `\.{0,2}A+`)
+	})
+}
+
+func TestASubscriptionThatTheWholePlantGainsIsFound(t *testing.T) {
+	inPlant(t, large("a strange hash"), func(p *plant) {
+		p.warm()
+		all := make([]int, p.nodes)
+		for node := range all {
+			all[node] = node
+		}
+		const found = `\.{0,5}A+`
+		p.wantStories(p.streamAlso(7, secondKey, all...), `\.+`, map[uint32]string{0: found, 2: found, 4: found, 6: found})
+	})
+}
+
+func TestANodeThatStartsLateIsFoundUnderAnyHash(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a strange hash", "opaque keys"} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, large(name), func(p *plant) {
+				p.dead[1] = true
+				p.stream(9 * window)
+				clear(p.dead)
+				p.wantStories(p.stream(5*window), `\.+`, map[uint32]string{2: `\?{0,3}\.+`, 3: `\?{0,3}\.+`})
+			})
+		})
+	}
+}
+
+func TestKnownIssueASecondPartitionThatGetsNoBusierIsFoundLate(t *testing.T) {
+	inPlant(t, func(p *plant) {
+		p.nodes, p.partitions, p.pollEvery = 128, 128, window
+		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int {
+			node, err := strconv.Atoi(string(key[len("olt-"):]))
+			if err != nil {
+				return 100
+			}
+			return node
+		})
+	}, func(p *plant) {
+		p.warm()
+		p.dead[100] = true
+		got := story(p.streamAlso(9, secondKey, 1), 2)
+		knownbug.Shows(p.t, got == ".........", "a line that is down reads %s", got)
+	})
+}
+
+func TestAPipelineThatIsSteadilyLateIsTestedLikeDirectWrites(t *testing.T) {
+	t.Parallel()
+	for _, ages := range [][]time.Duration{{25}, {55}, {18, 23, 24}, {35, 48, 41}} {
+		t.Run(fmt.Sprintf("%d s", ages), func(t *testing.T) {
+			inPlant(t, func(p *plant) { p.nodes, p.dead[0] = 4, true }, func(p *plant) {
+				p.twin = newBench(p.t, "", p.duty(0, 1, 2, 3))
+				play := func(windows, up int) (reports []wire.Report) {
+					for i := range windows {
+						point := fmt.Sprintf("dsl,line=L0 link_up=%d %d", up, time.Now().Add(-ages[i%len(ages)]*time.Second).UnixNano())
+						p.say(0, "%s", point)
+						request(p.twin.handler, http.MethodPost, "/write", point)
+						reports = append(reports, p.stream(window)...)
+					}
+					return reports
+				}
+				play(6, 1)
+				p.restartAfter(0)
+				before := len(p.twin.sent())
+				got := story(play(3, 1), 0) + story(play(3, 0), 0) + story(play(6, 1), 0)
+				direct := story(p.twin.sent()[before:], 0)
+				if wantLetters(p.t, direct, `\.+A+\.+`); got != direct {
+					p.t.Errorf("from Kafka the line reads %s, and by direct writes %s", got, direct)
+				}
+			})
+		})
+	}
+}
+
+// Telegraf gives a record the time of its sample, and a producer may give it none.
+func TestNodesAreFoundWhateverTimesTheirRecordsHave(t *testing.T) {
+	t.Parallel()
+	for name, stamp := range map[string]func() time.Time{
+		"8 s ago":  func() time.Time { return time.Now().Add(-8 * time.Second) },
+		"40 s ago": func() time.Time { return time.Now().Add(-40 * time.Second) },
+		"none":     noTime,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, func(p *plant) {
+				producers["a strange hash"](p)
+				p.nodes, p.pollEvery, p.stamp = 300, window, stamp
+			}, (*plant).warm)
+		})
+	}
+}
+
+func noTime() time.Time { return time.UnixMilli(-1) }
+
+func TestASampleWithNoTimeInARecordWithNoneIsTested(t *testing.T) {
+	inPlant(t, func(p *plant) { p.stamp, p.dead[0] = noTime, true }, func(p *plant) {
+		var reports []wire.Report
+		for _, up := range []int{1, 1, 1, 1, 0, 0} {
+			p.stream(window / 2)
+			p.say(0, "dsl,line=L0 link_up=1\ndsl,line=L1 link_up=%d", up)
+			reports = append(reports, p.stream(window/2)...)
+		}
+		wantStory(p.t, reports, 0, `\??\.+`)
+		wantStory(p.t, reports, 1, `\??\.+A+`)
+	})
+}
+
+func TestAPipelineThatCatchesUpSlowlyDoesNotPageForAFaultThatIsOver(t *testing.T) {
+	inPlant(t, func(p *plant) { p.nodes = 4 }, func(p *plant) {
+		p.warm()
+		p.holding = true
+		p.stream(7 * window)
+		p.faulty["L5"] = true
+		p.stream(2 * window)
+		p.faulty = map[string]bool{"L6": true}
+		var reports []wire.Report
+		for range 24 {
+			reports = append(reports, p.stream(p.pollEvery)...)
+			twoPolls := min(len(p.queued), 2*p.nodes)
+			must.Do(p.producer.ProduceSync(p.t.Context(), p.queued[:twoPolls]...).FirstErr())
+			p.queued = p.queued[twoPolls:]
+		}
+		p.wantStories(reports, `\?+\.+`, map[uint32]string{6: `\?+A+`})
+	})
+}
