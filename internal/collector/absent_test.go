@@ -25,6 +25,7 @@ func loseLine(t *testing.T, data string, atLeaving levels) *bench {
 func margin(db float64) levels { return levels{"snr_margin_db": db} }
 
 func TestAFaultyLineThatComesBackAlertsThoughTheClusterHasForgottenIt(t *testing.T) {
+	t.Parallel()
 	for _, atLeaving := range []float64{5.5, 20.5} {
 		data := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -40,6 +41,7 @@ func TestAFaultyLineThatComesBackAlertsThoughTheClusterHasForgottenIt(t *testing
 }
 
 func TestALineThatWasAcceptedWhileItWasAwayIsLearntAfresh(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b, back := loseLine(t, data, margin(5.5)), assignment(0, names(0, 20))

@@ -20,6 +20,7 @@ func acceptingL3() *wire.Assignment {
 var oldProfile, newProfile = levels{"sync_rate_kbps": 80000}, levels{"sync_rate_kbps": 30000}
 
 func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		restarts bool
 		back     levels
@@ -52,6 +53,7 @@ func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
 }
 
 func TestRemovingAFileRepeatsNoAcceptance(t *testing.T) {
+	t.Parallel()
 	for _, files := range [][]string{{memoFile}, {doubtsFile}, {memoFile, doubtsFile}} {
 		data := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {

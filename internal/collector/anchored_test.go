@@ -44,6 +44,7 @@ func TestAnAnchorClearsNoLineThatHasGotAnotherMetric(t *testing.T) {
 }
 
 func TestAFaultThatStartsNoTrueBaselineAlertsByItsAnchor(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		metric string
 		usual  float64

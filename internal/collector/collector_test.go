@@ -195,6 +195,7 @@ func TestReportsEachWindowFromItsStart(t *testing.T) {
 }
 
 func TestFaultsAlertUnderEachWayOfFeeding(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ every, flush, lag time.Duration }{
 		"prompt":                      {time.Second, time.Second, 0},
 		"Prometheus, with lag":        {time.Second, 5 * time.Second, 6 * time.Second},
@@ -228,6 +229,7 @@ func TestFaultsAlertUnderEachWayOfFeeding(t *testing.T) {
 }
 
 func TestWarmsUpOnTheNextEpoch(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		spare := assignment(0, nil)
 		spare.Next = &wire.Duty{Epoch: 2, Cut: 1e-3, Lines: names(0, 20)}
@@ -320,6 +322,7 @@ func TestReportsAgainUnderARestoredEpoch(t *testing.T) {
 }
 
 func TestAFaultSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 20))
@@ -352,6 +355,7 @@ func TestAFaultSurvivesARestart(t *testing.T) {
 }
 
 func TestAnAcceptanceActsOnce(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 20)))
@@ -420,6 +424,7 @@ func TestStampsMoveToTheClustersClock(t *testing.T) {
 
 // A cluster that ran a day ahead is restored.
 func TestReportsResumeWhenTimeIsSetBack(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()

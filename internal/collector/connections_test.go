@@ -59,6 +59,7 @@ func answered(conn net.Conn, token string) bool {
 }
 
 func TestConnectionsAreBoundedAndLeaveRoomForThePoller(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		token string
 		hosts int

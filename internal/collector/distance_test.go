@@ -9,6 +9,7 @@ import (
 
 // The old collectors were 40 ms from the line, and nobody else is left to judge it. No other line has an anchor. A new one may be 50 ms further.
 func TestADelayIsJudgedWithinTheAllowanceForDistanceAndBlindBeyondIt(t *testing.T) {
+	t.Parallel()
 	const well, blind = `\?{0,36}\.+`, `\?+`
 	rtt := gauge("rtt_ms", 40.5, 0.02)
 	apart := sized(rtt, 8, anchor.Below, anchor.Above)
@@ -87,6 +88,7 @@ func TestAFaultThatIsFoundAgainClearsTheOtherSeries(t *testing.T) {
 }
 
 func TestADeadLineThatComesBackSlowerIsNotHealthy(t *testing.T) {
+	t.Parallel()
 	for _, standIn := range []levels{{"probe_success": 0}, {"probe_success": 0, "rtt_ms": 5000}, {"probe_success": 0, "rtt_ms": 65535}} {
 		for _, restarts := range []bool{false, true} {
 			data := t.TempDir()
@@ -115,6 +117,7 @@ func answeringIn(ms float64) levels { return levels{"probe_success": 1, "rtt_ms"
 
 // The heir is as far from the line as the collector that saw it die.
 func TestADeadLinesDelayOfZeroIsNotLearnt(t *testing.T) {
+	t.Parallel()
 	for _, moves := range []bool{false, true} {
 		for back, want := range map[float64]string{40: `[?A]{0,25}\.+`, 300: `[.?]{0,3}A+`} {
 			synctest.Test(t, func(t *testing.T) {

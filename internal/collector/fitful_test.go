@@ -105,6 +105,7 @@ func successorOf(t *testing.T, old *bench) *bench {
 }
 
 func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
+	t.Parallel()
 	for name, use := range map[string]func() use{
 		"cached for two polls": refreshedEvery(2), "cached for three": refreshedEvery(3), "idle": mostlyIdle, "a household": household,
 	} {
@@ -125,6 +126,7 @@ func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
 }
 
 func TestACachedCounterThatStopsUnseenAlertsByItsAnchor(t *testing.T) {
+	t.Parallel()
 	for _, polls := range []int{2, 3, 6} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped := false
@@ -140,6 +142,7 @@ func TestACachedCounterThatStopsUnseenAlertsByItsAnchor(t *testing.T) {
 }
 
 func TestStalePollsDoNotKeepRepairedTrafficAlerting(t *testing.T) {
+	t.Parallel()
 	for _, polls := range []int{4, 5} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped := false
@@ -155,6 +158,7 @@ func TestStalePollsDoNotKeepRepairedTrafficAlerting(t *testing.T) {
 
 // Each spell of traffic is too short to be a repair.
 func TestTrafficThatKeepsStoppingIsNotTakenForStalePolls(t *testing.T) {
+	t.Parallel()
 	for _, spell := range [][2]int{{1, 1}, {3, 2}, {4, 4}, {3, 6}} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped := false
@@ -174,6 +178,7 @@ func TestTrafficThatKeepsStoppingIsNotTakenForStalePolls(t *testing.T) {
 
 // No test of its fall is made, since such a line may be idle for hours.
 func TestLimitTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
+	t.Parallel()
 	for _, moves := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped := false
@@ -209,6 +214,7 @@ func leveled(anchors []anchor.Anchor) int {
 }
 
 func TestOnlyALevelThatMeansSomethingIsHandedOver(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		metric string
 		use    func() use
@@ -243,6 +249,7 @@ func TestASparseCountOfAnUnknownNameIsHandedOver(t *testing.T) {
 }
 
 func TestIdleTrafficUnderAnUnknownNameIsHealthyAfterAMove(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		old, model := newBenchOn(t, "", nil), using("downstream", mostlyIdle, new(false))
 		old.feedModel(200, model)

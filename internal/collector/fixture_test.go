@@ -12,6 +12,7 @@ import (
 
 // The folder is what that release left three windows into a fault on L3. Never change it.
 func TestAFaultSurvivesAnUpgrade(t *testing.T) {
+	t.Parallel()
 	const savedAfter = 630 * time.Second
 	data := t.TempDir()
 	must.Do(os.CopyFS(data, os.DirFS("testdata/9e89247")))
@@ -31,6 +32,7 @@ func TestAFaultSurvivesAnUpgrade(t *testing.T) {
 
 // That release did not save which of a line's series it tested.
 func TestAnUpgradeGivesABaselineToTheSeriesThatItWasLearntFrom(t *testing.T) {
+	t.Parallel()
 	tested, other := poller{"way=down", 30, 0}, poller{"way=up", 15, 0}
 	for _, pollers := range [][]poller{{tested, other}, {other, tested}} {
 		data := t.TempDir()
@@ -48,6 +50,7 @@ func TestAnUpgradeGivesABaselineToTheSeriesThatItWasLearntFrom(t *testing.T) {
 
 // Each release left its folder three windows into a fault on L3. It had met L5 during a fault, and learnt that as its level.
 func TestAnUpgradeKeepsEachFaultAndEachDoubt(t *testing.T) {
+	t.Parallel()
 	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0"} {
 		for want, stored := range map[string][]anchor.Anchor{`\?+`: nil, `\?{0,3}A+`: {blamed(gauge("dsl_snr", 30, 0.3), 15)}} {
 			data := copyOf(t, "testdata/"+release)

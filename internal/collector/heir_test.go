@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
+	t.Parallel()
 	healthy := levels{"snr_margin_db": 20.5, "link_up": 1, "rx_power_dbm": 40.5}
 	for name, faulty := range map[string]levels{
 		"a level": {"snr_margin_db": 2.5, "link_up": 1, "rx_power_dbm": 40.5},
@@ -34,6 +35,7 @@ func TestAnHeirCallsNoLineHealthyWithoutTheMetricOfItsFault(t *testing.T) {
 
 // Its first metric has been repaired since the baselines were kept.
 func TestAnHeirWaitsForEachMetricThatMayShowTheFault(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		old, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 10.5}
 		old.feedLevels(60, healthy, healthy)
@@ -74,6 +76,7 @@ func TestAnHeirKeepsAFaultThatWasHandedOverInAGoodSpell(t *testing.T) {
 }
 
 func TestAnHeirCountsTheLossOfALineThatHasBaselinesToo(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		lossy := false
 		model := func(line string, window int64) levels {
@@ -121,6 +124,7 @@ func TestAnHeirReadsACachedCounterAsItsCommitteeDid(t *testing.T) {
 
 // The gauge crept up, so it was taken for a counter, and alerted when it stopped.
 func TestStatingAKindEndsTheAlertsOfTheWrongOne(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		old, rate := newBenchOn(t, data, rules{"attainable_rate": {Kind: detect.Counter}}), levels{"attainable_rate": 80e6}
@@ -142,6 +146,7 @@ func TestStatingAKindEndsTheAlertsOfTheWrongOne(t *testing.T) {
 }
 
 func TestIgnoringAMetricLeavesTheOthersTrusted(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b, healthy, faulty := newBenchOn(t, data, nil), levels{"snr_margin_db": 20.5, "throughput": 100.5}, levels{"snr_margin_db": 8.5, "throughput": 900.5}
@@ -178,6 +183,7 @@ func TestAnHeirOfALineThatIsOffTakesEveryBaseline(t *testing.T) {
 }
 
 func TestARestartMakesNoFaultOfAMetricThatHasStopped(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b, both, left := newBenchOn(t, data, nil), levels{"snr_margin_db": 30.5, "temperature": 40.5}, levels{"snr_margin_db": 30.5}
@@ -194,6 +200,7 @@ func TestARestartMakesNoFaultOfAMetricThatHasStopped(t *testing.T) {
 
 // A new collector would take many polls to find these beats, and would test single polls against their mean meanwhile.
 func TestAnHeirKeepsTheBeatOfACache(t *testing.T) {
+	t.Parallel()
 	for metric, c := range map[string]struct {
 		cache       int64 // windows
 		rise, fault float64

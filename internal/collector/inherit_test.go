@@ -36,6 +36,7 @@ func (b *bench) neverAlerts() {
 }
 
 func TestAnInheritedFaultAlertsUntilItIsRepaired(t *testing.T) {
+	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)
 		b.expecting(30, 0.1)
@@ -51,6 +52,7 @@ func TestAnInheritedFaultAlertsUntilItIsRepaired(t *testing.T) {
 }
 
 func TestARestartKeepsAnInheritedFault(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		for range 2 {
@@ -68,6 +70,7 @@ func TestARestartKeepsAnInheritedFault(t *testing.T) {
 
 // The other collectors measure from elsewhere, and differ by more than the fault.
 func TestBaselinesThatDoNotShowAFaultDoNotEndIt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, "", detect.Low)
 		b.expecting(30, 10)
@@ -77,6 +80,7 @@ func TestBaselinesThatDoNotShowAFaultDoNotEndIt(t *testing.T) {
 }
 
 func TestBaselinesThatDoNotFitAreDroppedOnceTheOthersSeeTheLineWell(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, "", detect.Low)
 		b.expecting(60, 0.1)
@@ -89,6 +93,7 @@ func TestBaselinesThatDoNotFitAreDroppedOnceTheOthersSeeTheLineWell(t *testing.T
 }
 
 func TestTheClusterCannotReplaceTheBaselineOfAKnownLine(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
 		b.poll(warmUp)
@@ -116,6 +121,7 @@ func TestACollectorThatHasJustMetALineDoesNotAnswerForItsFault(t *testing.T) {
 }
 
 func TestAnAnswerFitsItsFrame(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, many := newBench(t, "", assignment(0, names(0, wire.MaxAsked))), []anchor.Anchor{}
 		for i := range 64 {
@@ -132,6 +138,7 @@ func TestAnAnswerFitsItsFrame(t *testing.T) {
 }
 
 func TestOnlyALineThatHasMovedIsOfferedAgain(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "rtt_ms": 30.5, "link_up": 1}
 		b.feedLevels(60, healthy, healthy)
@@ -144,6 +151,7 @@ func TestOnlyALineThatHasMovedIsOfferedAgain(t *testing.T) {
 }
 
 func TestAFaultThatInheritedBaselinesAreTooWideToShowIsBlindUntilItIsRepaired(t *testing.T) {
+	t.Parallel()
 	for _, noise := range []float32{8, 14} {
 		synctest.Test(t, func(t *testing.T) {
 			b := meetFaulty(t, "", detect.Low)

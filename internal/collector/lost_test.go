@@ -14,6 +14,7 @@ import (
 
 // The committee was evacuated, and the collector is restarted before its levels are warm.
 func TestTheEndOfALossEndsNoFaultInALevelWhoseBaselineIsLost(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []bool{false, true} {
 		for own, want := range map[float64]string{8.5: `A{0,9}\?+`, 20.5: `.{90}\.+`} {
 			data := t.TempDir()
@@ -110,6 +111,7 @@ func traffic(metric string, share *float64) func(string, int64) levels {
 }
 
 func TestAnEvacuatedLineRecoversFromAFaultThatHasNoLevel(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(window int64) levels{
 		"partial loss": func(window int64) levels { return levels{"probe_success": float64(min(1, window%5%3))} },
 		"zero":         func(int64) levels { return levels{"snr_margin_db": 0} },
@@ -142,6 +144,7 @@ func TestAnEvacuatedLineRecoversFromAFaultThatHasNoLevel(t *testing.T) {
 
 // The line is as bad as some healthy ones, and nobody knows which metric its fault is in.
 func TestALaterOutageEndsNoFaultWhoseBaselinesAreLost(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		up, down := levels{"snr_margin_db": 8.5, "probe_success": 1}, levels{"snr_margin_db": 8.5, "probe_success": 0}
@@ -176,6 +179,7 @@ func TestACountersFaultIsHandedOverWithoutItsUnits(t *testing.T) {
 
 // The old collectors are dead.
 func TestASuccessorHoldsCountersAndSignalsToTheirAnchors(t *testing.T) {
+	t.Parallel()
 	for _, share := range []float64{0, 0.1} {
 		for _, metric := range []string{"ifHCInOctets", "ifHCInUcastPkts", "dsl_snr"} {
 			t.Run(fmt.Sprint(metric, share), func(t *testing.T) {
@@ -197,6 +201,7 @@ func TestASuccessorHoldsCountersAndSignalsToTheirAnchors(t *testing.T) {
 }
 
 func TestTheEndOfErrorsThatVariedIsARepair(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, total, mean := newBenchOn(t, "", nil), 100.0, 500.0
 		model := func(line string, _ int64) levels {
@@ -216,6 +221,7 @@ func TestTheEndOfErrorsThatVariedIsARepair(t *testing.T) {
 
 // The old collectors are dead, and their probes of L3 took a third as long, or came a third as often.
 func TestASuccessorHoldsNoProbersCounterToItsAnchor(t *testing.T) {
+	t.Parallel()
 	for _, metric := range []string{"ping_time_us_total", "smokeping_response_duration_seconds_sum", "ping_packets_transmitted_total"} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBenchKeeping(t, "", counter(metric, 100, 2))
@@ -237,6 +243,7 @@ func TestARepairNearAnAlertingAnchorCounts(t *testing.T) {
 
 // The line's committee was evacuated. It is repaired while the collector is down.
 func TestARestartHidesNoFirstSignOfLife(t *testing.T) {
+	t.Parallel()
 	healthy := levels{"probe_success": 1, "snr_margin_db": 20.5}
 	for name, fault := range map[string]levels{
 		"dead":       {"probe_success": 0},

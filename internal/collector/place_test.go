@@ -120,6 +120,7 @@ func storyOfAnUnseenRise(t *testing.T, metric string, others, own float64) (got 
 }
 
 func TestADelayThatRoseUnseenAlertsIfOtherLinesDidNot(t *testing.T) {
+	t.Parallel()
 	for others, own := range map[float64]float64{20.5: 80.5, 30.5: 90.5, 5.5: 80.5, 120.5: 200.5} {
 		wantLetters(t, storyOfAnUnseenRise(t, "rtt_ms", others, own), `\?{0,24}A+`)
 	}
@@ -133,6 +134,7 @@ func TestACollectorThatHasOnlyLostItsDiskGetsNoAllowanceForDistance(t *testing.T
 
 // Other collectors may measure it differently, as they do a delay.
 func TestAnUndeclaredMetricThatChangesUnseenAlertsForThoseWhoMeasuredIt(t *testing.T) {
+	t.Parallel()
 	for level, want := range map[float64]string{900.5: `\?{0,6}A+`, 2.5: `\?{0,10}A+`, 20.5: `\?{0,25}\.+`} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBenchKeeping(t, "", gauge("temperature", 20.5, 0.1))
@@ -158,6 +160,7 @@ func TestLimitADelayThatIsRepairedInAMoveOfItsFaultsSizeAlertsUntilItIsAccepted(
 }
 
 func TestARepairAfterAnEvacuationIsSeenWithinAWarmUp(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []int{0, 30, 58, 61, 65} {
 		data := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {

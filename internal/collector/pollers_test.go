@@ -71,6 +71,7 @@ func (b *bench) want(alerting, blind int, pollers ...poller) {
 }
 
 func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
+	t.Parallel()
 	up, down := poller{"way=up,if=1", 8, 3}, poller{"way=down,if=1", 28, 3}
 	for name, c := range map[string]struct {
 		before, after []poller
@@ -100,6 +101,7 @@ func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
 }
 
 func TestAnotherMeasurementNeverTakesOver(t *testing.T) {
+	t.Parallel()
 	up, down := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -158,6 +160,7 @@ func TestLimitALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed(t *testing.T
 
 // A replica of the first series wears its contest down, since the second no longer contests it.
 func TestSiblingsKeepTheirSeriesThroughARestart(t *testing.T) {
+	t.Parallel()
 	up, replica, down, data := poller{"way=up", 8, 0}, poller{"way=up,ha=b", 8, 0}, poller{"way=down", 28, 0}, t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
@@ -172,6 +175,7 @@ func TestSiblingsKeepTheirSeriesThroughARestart(t *testing.T) {
 
 // A second series is faulty from when it first differs, so that level must not become a baseline.
 func TestTheRepairOfASecondSeriesDoesNotAlert(t *testing.T) {
+	t.Parallel()
 	down, up, fallen := poller{"way=down", 28, 0}, poller{"way=up", 28, 0}, poller{"way=up", 45, 0}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
@@ -184,6 +188,7 @@ func TestTheRepairOfASecondSeriesDoesNotAlert(t *testing.T) {
 }
 
 func TestAFaultUnderAChangedLabelBesideASecondSeriesIsNotHealthy(t *testing.T) {
+	t.Parallel()
 	after := []poller{{"way=down,if=2", 3, 0}, {"way=up,if=2", 18, 0}}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))

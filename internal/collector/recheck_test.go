@@ -78,6 +78,7 @@ func restartBeforeAFault(t *testing.T, seed uint64) (_ *bench, data string) {
 }
 
 func TestAFaultThatBeganAfterTheLastSaveIsBlindUntilItIsFoundAgain(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []float64{1, 0.3, 0.15} {
 		for seed := range uint64(5) {
 			synctest.Test(t, func(t *testing.T) {
@@ -91,6 +92,7 @@ func TestAFaultThatBeganAfterTheLastSaveIsBlindUntilItIsFoundAgain(t *testing.T)
 }
 
 func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, data := restartBeforeAFault(t, 1)
 		b.ping(2, 0)
@@ -102,6 +104,7 @@ func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
 }
 
 func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 1)
 		wantStory(t, b.ping(10, 0), 3, `\?{5,7}\.+`)
@@ -110,6 +113,7 @@ func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
 
 // Nor is it on a line that was silent before the save.
 func TestAFaultIsNotTakenForDriftSinceTheLastSave(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		gap  time.Duration
 		news wire.ActiveFaults
@@ -142,6 +146,7 @@ func TestAFaultIsNotTakenForDriftSinceTheLastSave(t *testing.T) {
 
 // The collector is still learning its lines, and the last regular save is from before the fault.
 func TestAPowerCutDoesNotBlindALineThatWasRepairedDuringItsWarmUp(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 4))
@@ -161,6 +166,7 @@ func TestAPowerCutDoesNotBlindALineThatWasRepairedDuringItsWarmUp(t *testing.T) 
 }
 
 func TestALineThatWasDeadWhenItWasMetIsHealthyOnceItAnswers(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		data, a := t.TempDir(), assignment(0, names(0, 4))
 		b, dead := newBench(t, data, a), marked(worked("probe_success"), anchor.Distrusted)
@@ -223,6 +229,7 @@ func TestALevelAtItsBaselineIsHealthyAtOnceAfterARestart(t *testing.T) {
 }
 
 func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b, fast, both := newBenchOn(t, data, nil), levels{"temperature": 40.5}, levels{"temperature": 40.5, "ifOperStatus": 1}
@@ -245,6 +252,7 @@ func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
 
 // The link's poller was down at the last save. It may have come back, and found the fault, before the crash.
 func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		link anchor.Anchor
 		want string
@@ -275,6 +283,7 @@ func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
 
 // The window in which the loss alerted is decided only after the collector has started again.
 func TestLateNewsOfAFaultFromBeforeACrashBeginsItsRecheck(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 3)
 		b.answering(worked("probe_success"))

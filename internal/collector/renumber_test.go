@@ -35,6 +35,7 @@ func link(index int, name string, status int) string {
 }
 
 func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
+	t.Parallel()
 	light := func(index int, name string, level float64) string {
 		return fmt.Sprintf("optic,ifIndex=%d,ifName=%s rx_power_dbm=%g", index, name, level)
 	}
@@ -70,6 +71,7 @@ func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
 }
 
 func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
@@ -87,6 +89,7 @@ func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
 }
 
 func TestADirectionThatIsSpeltAnewInARestartKeepsItsFault(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
@@ -149,6 +152,7 @@ func TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved(t *testing.T) {
 }
 
 func TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown(t *testing.T) {
+	t.Parallel()
 	for name, rows := range map[string]func(up int) []string{
 		"a set": func(up int) []string {
 			return []string{fmt.Sprint("link,state=down state=", 1-up), fmt.Sprint("link,state=up state=", up), "link,state=testing state=0"}
@@ -183,6 +187,7 @@ func TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown(t *testing.T) {
 
 // Each poller's backlog has the last six polls, series by series, and that of up comes some seconds after the others.
 func TestABacklogOfALinksOtherStatesIsNoOutage(t *testing.T) {
+	t.Parallel()
 	for _, interfaces := range [][]string{{"a"}, {"a", "b"}} {
 		for _, restart := range []bool{false, true} {
 			data := t.TempDir()
@@ -222,6 +227,7 @@ func states(present string, interfaces []string, all ...string) (rows []string) 
 }
 
 func TestALinksSeriesForUpTakesItsPlaceBack(t *testing.T) {
+	t.Parallel()
 	for _, interfaces := range [][]string{{"a"}, {"a", "b"}} {
 		for _, order := range [][]string{{"down", "testing", "up"}, {"up", "down"}, {"down", "up", "testing"}} {
 			synctest.Test(t, func(t *testing.T) {
@@ -265,6 +271,7 @@ func TestAnInterfaceOfAnotherNameNeverTakesOver(t *testing.T) {
 }
 
 func TestInterfacesWhoseNamesComeAndGoAreStillTested(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		for session := range detect.MaxSiblings + 20 {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
+	t.Parallel()
 	a := assignment(0, names(0, 20))
 	for name, stop := range map[string]func(b *bench, data string){
 		"the poller stops first": func(b *bench, _ string) {
@@ -48,6 +49,7 @@ func returnAfterAcceptance(t *testing.T, data string) *bench {
 }
 
 func TestCatchesUpOnTheAcceptanceOfAChangeThatItNeverSaw(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := returnAfterAcceptance(t, data)
@@ -59,6 +61,7 @@ func TestCatchesUpOnTheAcceptanceOfAChangeThatItNeverSaw(t *testing.T) {
 }
 
 func TestCatchingUpOnAnAcceptanceHidesNoLaterFault(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := returnAfterAcceptance(t, data)

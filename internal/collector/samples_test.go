@@ -31,6 +31,7 @@ func (b *bench) linksUp(windows int) string {
 }
 
 func TestPromptSamplesAreTakenWhateverTheLag(t *testing.T) {
+	t.Parallel()
 	for _, lag := range []time.Duration{0, 5 * time.Minute, 20 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t, "", assignment(lag, names(0, 2)))
@@ -45,6 +46,7 @@ func TestPromptSamplesAreTakenWhateverTheLag(t *testing.T) {
 }
 
 func TestSamplesThatWaitAtACleanStopAreTested(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ lag, down time.Duration }{{0, 0}, {0, 3 * window}, {time.Minute, 0}, {time.Minute, 9 * window}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			data := t.TempDir()
@@ -95,6 +97,7 @@ func TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst(t *testing.T) {
 }
 
 func TestAnOldWriteAtAStartEndsNoFault(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 20))
@@ -143,6 +146,7 @@ func TestALateSampleIsTestedOnceThoughAnotherOfItsSecondWas(t *testing.T) {
 }
 
 func TestAnyWordThatCameFromALabelLeavesALinkALink(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		for _, state := range []int{1, 2, 2} {

@@ -12,6 +12,7 @@ import (
 
 // A line that has never answered has no verdict, so a collector must soon save that it has.
 func TestADeadLineStillAlertsAfterAPowerCutInTheFirstMinutes(t *testing.T) {
+	t.Parallel()
 	data, left := t.TempDir(), t.TempDir()
 	ping := func(b *bench, windows, answer int) {
 		for range windows * int(window/time.Second) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestBaselinesWithoutTheirDoubtsAreAllInDoubt(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		meetFaulty(t, data, detect.Low).stop()
@@ -29,6 +30,7 @@ func crashInASave(b *bench, data string, between func()) {
 }
 
 func TestACrashBetweenTheFilesOfASaveEndsNoDoubt(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, data, detect.Both)
@@ -41,6 +43,7 @@ func TestACrashBetweenTheFilesOfASaveEndsNoDoubt(t *testing.T) {
 }
 
 func TestACrashBetweenTheFilesOfASaveRaisesNoDoubt(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBenchOn(t, data, nil)
@@ -54,6 +57,7 @@ func TestACrashBetweenTheFilesOfASaveRaisesNoDoubt(t *testing.T) {
 }
 
 func TestTheDoubtsOfVersion1StillHold(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBenchOn(t, data, nil)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestEachOfALinesSeriesIsTested(t *testing.T) {
+	t.Parallel()
 	for name, healthy := range map[string][]poller{
 		"unlike":                       {{"way=up", 18, 0}, {"way=down", 28, 0}},
 		"alike":                        {{"way=up", 28, 0}, {"way=down", 28, 0}},
@@ -44,6 +45,7 @@ func TestEachOfALinesSeriesIsTested(t *testing.T) {
 }
 
 func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		data := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -68,6 +70,7 @@ func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
 }
 
 func TestInterfacesWithOnlyNumbersAreBlindUntilEachNewNumberWorks(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		data := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -111,6 +114,7 @@ func (b *bench) feedWays(windows int, label string, ways []string, healthy, odd 
 
 // The fault makes one series read like the other, and the heir meets them in either order.
 func TestAnHeirGivesEachBaselineToItsOwnSeries(t *testing.T) {
+	t.Parallel()
 	healthy, faulty := levels{"up": 8, "down": 28}, levels{"up": 8, "down": 8}
 	for _, label := range []string{"way", "end"} {
 		for _, order := range [][]string{{"up", "down"}, {"down", "up"}} {
@@ -127,6 +131,7 @@ func TestAnHeirGivesEachBaselineToItsOwnSeries(t *testing.T) {
 }
 
 func TestAnHeirMissesASeriesThatItsLinesCollectorsMissed(t *testing.T) {
+	t.Parallel()
 	healthy, faulty, up := levels{"up": 18, "down": 28}, levels{"up": 3}, []string{"up"}
 	synctest.Test(t, func(t *testing.T) {
 		old := newBenchOn(t, "", nil)
@@ -179,11 +184,13 @@ func TestEachLinkAlertsUnlessItHasNeverBeenUp(t *testing.T) {
 }
 
 func TestALineThatFlapsUnderChangingTagsAlertsWhenItDies(t *testing.T) {
+	t.Parallel()
 	flapAndDie(t, "result")
 }
 
 // No profile names this label, but its failures come only in place of successes.
 func TestALineThatFlapsUnderAnUnknownTagAlertsWhenItDies(t *testing.T) {
+	t.Parallel()
 	flapAndDie(t, "verdict")
 }
 
@@ -246,6 +253,7 @@ func TestSeriesThatCountEachResultAreNotMerged(t *testing.T) {
 
 // The line drops everything for two seconds. The collector's probes and the exporter's come at different moments of each.
 func TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes(t *testing.T) {
+	t.Parallel()
 	const step = 100 * time.Millisecond
 	for _, slower := range []float64{0, 0.01} {
 		for _, ownAt := range []int{1, 4} {
@@ -299,6 +307,7 @@ func TestSiblingsAreNamedAlikeOnCollectorsWhosePollersAddTheirOwnLabels(t *testi
 }
 
 func TestAFaultThatPartsTwoLikeSeriesDuringARestartAlerts(t *testing.T) {
+	t.Parallel()
 	near, data := poller{"end=near", 28, 0}, t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 3)))

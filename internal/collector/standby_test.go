@@ -40,6 +40,7 @@ func (b *bench) wantSent(windows, alerting, blind int, probers ...*prober) {
 }
 
 func TestAPollerWithOtherTotalsOrAnotherDelayTakesOver(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		metric        string
 		first, second float64
@@ -136,6 +137,7 @@ func TestPartialLossInASecondJobAlerts(t *testing.T) {
 
 // Under a label that nobody has declared, the two may measure different things.
 func TestOnlyADeclaredReplicaMayStopDuringAFault(t *testing.T) {
+	t.Parallel()
 	for label, blind := range map[string]int{"replica": 0, "site": 10} {
 		for _, alone := range []int{2, 100} { // polls before the repair
 			synctest.Test(t, func(t *testing.T) {
@@ -372,6 +374,7 @@ func TestALaterFaultOfAnotherProbeDoesNotEndOneThatHasStopped(t *testing.T) {
 }
 
 func TestAReplicaOfOneDirectionDoesNotSpeakForTheOther(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 3)))
 		play := func(up, down float64) {
@@ -429,6 +432,7 @@ func TestAStandbyWhoseCounterIsAsIdleAsTheFirstTakesOver(t *testing.T) {
 }
 
 func TestEitherOfTwoTargetsThatOnlyTheLabelHostNamesCanFail(t *testing.T) {
+	t.Parallel()
 	for _, c := range [][3]string{{"probe,job=x,host=%s success=%s", "1", "0"}, {"if,host=%s ifOperStatus=%s", "1", "2"}, {"dsl,host=%s snr_margin_db=%s", "20.5", "8.5"}} {
 		for _, dead := range []string{"data", "voice"} {
 			data := t.TempDir()

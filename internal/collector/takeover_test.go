@@ -28,6 +28,7 @@ func TestAReplicaTakesOverACounterFromAPollerThatFellBehind(t *testing.T) {
 }
 
 func TestASecondSeriesDoesNotTakeOverBetweenSlowPolls(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{0, 20 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t, "", assignment(0, names(0, 1)))
@@ -57,6 +58,7 @@ func TestLoneFailuresUnderAnotherTagDoNotHideADeadLine(t *testing.T) {
 }
 
 func TestAStandbyThatDiffersForAWhileChangesNothingAndStillTakesOver(t *testing.T) {
+	t.Parallel()
 	first, standby, failing := poller{"ha=a", 30, 0}, poller{"ha=b", 30, 0}, poller{"ha=b", 3, 0}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 20)))
@@ -70,6 +72,7 @@ func TestAStandbyThatDiffersForAWhileChangesNothingAndStillTakesOver(t *testing.
 }
 
 func TestSecondSeriesTakeNoPlacesFromOtherMetrics(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		for poll := range 700 {

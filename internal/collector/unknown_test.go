@@ -44,6 +44,7 @@ func eachDirection(t *testing.T, test func(*testing.T, detect.Direction)) {
 
 // Nothing tells its repair from any other change.
 func TestLimitALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)
 		from := len(b.sent())
@@ -59,6 +60,7 @@ func TestLimitALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted(t *test
 }
 
 func TestADoubtOutlastsAnyOtherChange(t *testing.T) {
+	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)
 		if b.neverPasses(40, -28); bad == detect.Low { // A worse fault alerts, if it cannot be a repair.
@@ -94,6 +96,7 @@ func TestOnlyASightingOfHealthByOthersEndsADoubt(t *testing.T) {
 }
 
 func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(disk){
 		"as it was saved": func(disk) {},
 		"as an older release leaves the folder": func(d disk) {
@@ -119,6 +122,7 @@ func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
 
 // Without its doubts, a collector cannot know that it has seen the line well. What the cluster keeps must show that.
 func TestAKnownLineIsWellAgainWithoutTheDoubts(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 20)))
@@ -135,6 +139,7 @@ func TestAKnownLineIsWellAgainWithoutTheDoubts(t *testing.T) {
 }
 
 func TestARestartKeepsADoubtAndAWarmUp(t *testing.T) {
+	t.Parallel()
 	for name, windows := range map[string]time.Duration{"in doubt": 60, "warming up": 10} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()
@@ -150,6 +155,7 @@ func TestARestartKeepsADoubtAndAWarmUp(t *testing.T) {
 }
 
 func TestANewConfigThatDropsAFaultsBaselineRaisesADoubt(t *testing.T) {
+	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBenchFor(t, data, assignment(0, names(0, 20)), detect.Low)
@@ -246,6 +252,7 @@ func TestAnotherMetricsImprovementEndsNoFaultWithNoAnchors(t *testing.T) {
 }
 
 func TestALevelThatWasLearntWithNoAnchorIsOfferedOnlyIfItsLineHadNoFault(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := meetFaulty(t, "", detect.Low)
 		if got := b.offered(3); len(got) != 1 || got[0].Marks != anchor.Pending {

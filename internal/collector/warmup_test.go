@@ -10,6 +10,7 @@ import (
 
 // Lines come to a collector that has been running, and 100 of them break while it warms up on them.
 func TestAFaultLateInTheWarmUpIsNotLearnt(t *testing.T) {
+	t.Parallel()
 	const known, coming, first = 1000, 500, 180_000_000
 	source := telemetry.Source{Seed: 6, Window: window, OneMetric: true}
 	running := detect.New(telemetry.Config(), window)
