@@ -35,7 +35,7 @@ Freshness was first kept for each line in each partition. With no keys, a line s
 
 A counter's total includes the errors of the time that was jumped over. They fall in one poll, which the test forgives: `TestErrorsThatWereCountedWhileTheStreamWasBehindDoNotPage`.
 
-The price of the 20 s limit is that a pipeline which is always slower leaves its lines blind, until the cluster is given a lag. Direct writes would have been tested up to a minute late.
+A plain limit of 20 s left the lines of a slower pipeline blind. [A later test](kafka-test.md) added each line's usual delay.
 
 ## The client
 

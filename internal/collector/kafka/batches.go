@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -35,16 +36,32 @@ type room []byte
 func (r *room) GetDecompressBytes([]byte, kgo.CompressionCodecType) []byte { return *r }
 func (r *room) PutDecompressBytes(used []byte)                             { *r = used }
 
+// aborted has the aborted transactions of one chunk whose ends are still to come.
+type aborted []kmsg.FetchResponseTopicPartitionAbortedTransaction
+
+// hides takes each batch in turn, and reports whether it was aborted, or only marks the end of a transaction.
+func (a *aborted) hides(batch *kmsg.RecordBatch) bool {
+	within := func(t kmsg.FetchResponseTopicPartitionAbortedTransaction) bool {
+		return t.ProducerID == batch.ProducerID && t.FirstOffset <= batch.FirstOffset
+	}
+	if batch.Attributes&controlBit != 0 {
+		*a = slices.DeleteFunc(*a, within)
+		return true
+	}
+	return slices.ContainsFunc(*a, within)
+}
+
 // eachRecord visits the records from an offset on, and returns the offset to fetch next. Only one call may run at a time.
 // A batch that cannot be read is passed over, since it would be the same the next time.
-func (b *brokers) eachRecord(batches []byte, from int64, visit func(*record), unreadable func(offset int64, err error)) (next int64) {
+func (b *brokers) eachRecord(got chunk, from int64, visit func(*record), unreadable func(offset int64, err error)) (next int64) {
+	batches := got.batches
 	for next = from; len(batches) > afterChecksum; {
 		size := afterLength + int64(binary.BigEndian.Uint32(batches[lengthAt:]))
 		if size > int64(len(batches)) || size <= afterChecksum { // A broker cuts off the last one where the answer is full.
 			break
 		}
 		first := int64(binary.BigEndian.Uint64(batches))
-		more, err := b.readBatch(batches[:size], func(r *record) {
+		more, err := b.readBatch(batches[:size], &got.aborted, func(r *record) {
 			if r.offset >= next {
 				visit(r)
 			}
@@ -59,7 +76,7 @@ func (b *brokers) eachRecord(batches []byte, from int64, visit func(*record), un
 }
 
 // readBatch returns how many offsets the batch takes after its first.
-func (b *brokers) readBatch(raw []byte, visit func(*record)) (more int64, err error) {
+func (b *brokers) readBatch(raw []byte, undone *aborted, visit func(*record)) (more int64, err error) {
 	var batch kmsg.RecordBatch
 	if raw[versionAt] != 2 {
 		return 0, errors.New("a batch is in a format from before Kafka 0.11")
@@ -67,7 +84,7 @@ func (b *brokers) readBatch(raw []byte, visit func(*record)) (more int64, err er
 	if batch.ReadFrom(raw) != nil || uint32(batch.CRC) != crc32.Checksum(raw[afterChecksum:], crc32.MakeTable(crc32.Castagnoli)) {
 		return 0, errors.New("a batch fails its checksum")
 	}
-	if more = int64(batch.LastOffsetDelta); batch.Attributes&controlBit != 0 {
+	if more = int64(batch.LastOffsetDelta); undone.hides(&batch) {
 		return more, nil
 	}
 	records, err := b.decompressor.Decompress(batch.Records, kgo.CompressionCodecType(batch.Attributes&codecBits))

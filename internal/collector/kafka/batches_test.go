@@ -55,7 +55,7 @@ func unconnected(tb testing.TB) *brokers {
 
 func transcript(b *brokers, from int64, batches ...[]byte) string {
 	var text strings.Builder
-	next := b.eachRecord(slices.Concat(batches...), from,
+	next := b.eachRecord(chunk{batches: slices.Concat(batches...)}, from,
 		func(r *record) { fmt.Fprintf(&text, "%d:%s@%d ", r.offset, r.value, r.millis) },
 		func(offset int64, err error) { fmt.Fprintf(&text, "%d:(%v) ", offset, err) })
 	return fmt.Sprint(&text, "next ", next)
@@ -99,7 +99,7 @@ func FuzzBatches(f *testing.F) {
 	f.Add(encodeBatch(0, kgo.NoCompression(), 0, "a", "b"))
 	f.Add(encodeBatch(0, kgo.Lz4Compression(), 0, "a", "b"))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if next := b.eachRecord(withChecksum(slices.Clone(raw)), 1, func(*record) {}, func(int64, error) {}); next < 1 {
+		if next := b.eachRecord(chunk{batches: withChecksum(slices.Clone(raw))}, 1, func(*record) {}, func(int64, error) {}); next < 1 {
 			t.Errorf("it went back to %d", next)
 		}
 	})

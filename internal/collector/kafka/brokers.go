@@ -20,6 +20,8 @@ const (
 	noLeader   = -1
 	// These timestamps ask for the offsets of the oldest record, and of the next to be written.
 	theStart, theEnd = -2, -1
+	// readCommitted has a broker stop at the first open transaction, and list those that were aborted.
+	readCommitted = 1
 )
 
 // A layout has the broker that leads each of a topic's partitions.
@@ -107,6 +109,7 @@ func (b *brokers) offsets(ctx context.Context, leader int32, partitions []int32,
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, topic := kmsg.NewPtrListOffsetsRequest(), kmsg.ListOffsetsRequestTopic{Topic: b.topic}
+	request.IsolationLevel = readCommitted
 	for _, partition := range partitions {
 		p := kmsg.NewListOffsetsRequestTopicPartition()
 		p.Partition, p.Timestamp = partition, timestamp
@@ -131,7 +134,9 @@ func (b *brokers) offsets(ctx context.Context, leader int32, partitions []int32,
 // A chunk is what one fetch brought of one partition.
 type chunk struct {
 	batches []byte
-	end     int64 // of the partition's log
+	aborted aborted
+	end     int64 // of what may be read
+	held    bool  // more waits behind an open transaction
 	err     error
 }
 
@@ -143,6 +148,7 @@ func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets ma
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, topic := kmsg.NewPtrFetchRequest(), kmsg.FetchRequestTopic{Topic: b.topic, TopicID: l.id}
+	request.IsolationLevel = readCommitted
 	request.MinBytes, request.MaxBytes, request.MaxWaitMillis = 1, fetchBytes, int32(wait.Milliseconds())
 	for partition, offset := range offsets {
 		p := kmsg.NewFetchRequestTopicPartition()
@@ -161,7 +167,11 @@ func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets ma
 	for _, topic := range answer.Topics {
 		for _, p := range topic.Partitions {
 			if _, asked := offsets[p.Partition]; asked {
-				chunks[p.Partition] = chunk{p.RecordBatches, p.HighWatermark, partitionError(p.Partition, p.ErrorCode)}
+				end := p.HighWatermark
+				if p.LastStableOffset >= 0 {
+					end = p.LastStableOffset
+				}
+				chunks[p.Partition] = chunk{p.RecordBatches, p.AbortedTransactions, end, end < p.HighWatermark, partitionError(p.Partition, p.ErrorCode)}
 			}
 		}
 	}

@@ -14,6 +14,9 @@ import (
 // gather is the pause after a fetch that reached the end, in which a trickle of records gathers into one answer.
 const gather = 50 * time.Millisecond
 
+// longestHold is how long an open transaction may hold a partition up before that counts as lag. A direct write may be as late.
+const longestHold = time.Minute
+
 // followLeader reads the followed partitions that one broker leads, so that a broker that fails holds up no other.
 func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause) == nil && ctx.Err() == nil; {
@@ -147,10 +150,13 @@ func (r *round) readPresent(ctx context.Context) error {
 		if err = cmp.Or(err, got.err); got.err != nil {
 			continue
 		}
-		next := r.take(number, p, got.batches, p.at)
+		next := r.take(number, p, got, p.at)
 		r.more = r.more || p.at.Offset < next && next < got.end
 		r.mu.Lock()
-		if p.at.Offset = next; next >= got.end {
+		if !got.held || next > p.at.Offset {
+			p.movedAt = asked
+		}
+		if p.at.Offset = next; next >= got.end && asked.Sub(p.movedAt) <= longestHold {
 			p.at.ReadAt = asked
 		}
 		r.mu.Unlock()
@@ -183,7 +189,7 @@ func (r *round) readBacklog(ctx context.Context) error {
 		next := p.backlog.from
 		switch {
 		case got.err == nil && next < got.end:
-			next = r.take(number, p, got.batches, place{next, p.Resume.ReadAt})
+			next = r.take(number, p, got, place{next, p.Resume.ReadAt})
 		case got.err != nil && !errors.Is(got.err, kerr.OffsetOutOfRange):
 			err = cmp.Or(err, got.err)
 		default: // Read what is left of it, if anything is.
@@ -203,8 +209,8 @@ func (r *round) readBacklog(ctx context.Context) error {
 }
 
 // take parses the records that may be the collector's, and returns the offset to fetch next.
-func (r *round) take(number int32, p *partition, batches []byte, from place) (next int64) {
-	if len(batches) == 0 {
+func (r *round) take(number int32, p *partition, got chunk, from place) (next int64) {
+	if len(got.batches) == 0 {
 		return from.Offset
 	}
 	r.parsing.Lock()
@@ -223,7 +229,7 @@ func (r *round) take(number int32, p *partition, batches []byte, from place) (ne
 	var key []byte
 	var named bool
 	var second, bytes int64
-	next = r.following.eachRecord(batches, from.Offset, func(one *record) {
+	next = r.following.eachRecord(got, from.Offset, func(one *record) {
 		if one.millis <= 0 { // It has no time, so it gets the earliest at which it can have been written.
 			one.millis = from.ReadAt.UnixMilli()
 		}

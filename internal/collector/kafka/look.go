@@ -134,7 +134,7 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 	now, from := s.host.Now(), k.offset
 	var newest time.Time
 	allPast := true // the end of the look. One record proves nothing, since its device's clock may be ahead.
-	k.offset = s.searching.eachRecord(got.batches, from, func(r *record) {
+	k.offset = s.searching.eachRecord(got, from, func(r *record) {
 		switch k.purpose {
 		case forPatrol:
 			s.credit -= r.size()

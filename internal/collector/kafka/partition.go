@@ -36,7 +36,8 @@ type partition struct {
 	at       place
 	foundAt  time.Time
 	jumpedAt time.Time
-	busy     bool // a fetch is under way
+	movedAt  time.Time // when no open transaction last held it up
+	busy     bool      // a fetch is under way
 	// The backlog is what a jump passed over, and is still to be read for its states. There is none if from >= to.
 	backlog struct{ from, to int64 }
 	// Of each state that is sent only on change, these have the time of the newest sample, and that sample if it is old and untested.
@@ -122,7 +123,7 @@ func (p *partition) hearAll(now time.Time) {
 func (c *Consumer) follow(number int32, from place) *partition {
 	p := c.partitions[number]
 	if p == nil {
-		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
+		p = &partition{Resume: from, at: from, movedAt: from.ReadAt, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
 		p.newest, p.waiting = map[seriesName]time.Time{}, map[seriesName]feed.Sample{}
 		if l := c.layout.Load(); l != nil {
 			p.Among = len(l.leaders)
