@@ -7,7 +7,7 @@ Forty nodes streamed for 200 s. One fault ran from 80 to 100 s, and another from
 | --- | --- |
 | Murmur2, FNV and manual partitions by franz-go, CRC-32 by `kcat`, each compression, two nodes in a record, new leaders every 20 s | Both faults alerted in their own windows. |
 | The topic comes late, or is made again, or the brokers restart | Blind while there were no records, and for at most one window more. |
-| More partitions, which the producer uses at once | Six of eight lines were blind for one window. |
+| More partitions, which the producer uses at once | Six of eight lines were blind for one window. In simulated time, a state that changed meanwhile was lost. The hints now look back over that time. |
 | For 90 s, the collectors freeze, or the producer holds its records, or the collectors are off and their offsets expire | Blind meanwhile. Only the fault that was not over alerted. |
 | Garbage, a million brackets, 15 MiB, and 60 MiB compressed | Each was counted, and no verdict changed. |
 | TLS or SASL that the broker does not expect | Blind. The log said only "EOF" or "context deadline exceeded", and now names the flags. |

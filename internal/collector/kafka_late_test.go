@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
@@ -178,5 +179,24 @@ func TestAPipelineThatCatchesUpSlowlyDoesNotPageForAFaultThatIsOver(t *testing.T
 			p.queued = p.queued[twoPolls:]
 		}
 		p.wantStories(reports, `\?+\.+`, map[uint32]string{6: `\?+A+`})
+	})
+}
+
+func TestAStateSentBeforeNewPartitionsAreNoticedIsNotLost(t *testing.T) {
+	inPlant(t, nil, func(p *plant) {
+		setAll := func(state string) {
+			for line := range 8 {
+				p.say(line/2, "interface,line=L%d oper-status=%q", line, state)
+			}
+		}
+		setAll("UP")
+		p.warm()
+		p.stream(12 * time.Second) // The collector has just asked for the partitions.
+		request := kmsg.NewPtrCreatePartitionsRequest()
+		request.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: topic, Count: 99}}
+		must.Get(request.RequestWith(p.t.Context(), p.producer))
+		p.startProducer()
+		setAll("DOWN")
+		p.wantStories(p.stream(6*window), `[.?]{0,3}A+`, nil)
 	})
 }

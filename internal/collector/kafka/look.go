@@ -81,7 +81,11 @@ func (s *search) ask(ctx context.Context, byLeader map[int32][]int32, turn func(
 }
 
 func (s *search) seekLooks(ctx context.Context, leader int32, numbers []int32) (err error) {
-	for forward, since := range map[bool]time.Time{false: s.host.Now().Add(-s.span), true: {}} {
+	back := s.span
+	if s.relaid { // The producers may have heard of it first.
+		back += layoutEvery
+	}
+	for forward, since := range map[bool]time.Time{false: s.host.Now().Add(-back), true: {}} {
 		var unplaced []int32
 		for _, number := range numbers {
 			if k := s.looks[number]; k.stage == seeking && k.forward == forward {

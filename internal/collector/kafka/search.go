@@ -34,6 +34,7 @@ const (
 type search struct {
 	*Consumer
 	layout  *layout
+	relaid  bool // the partitions have just been found to have changed
 	duty    Duty
 	looks   map[int32]*look
 	hints   map[int32]bool
@@ -101,7 +102,8 @@ func (s *search) run(ctx context.Context) {
 
 func (s *search) plan(now time.Time) {
 	duty, l := s.host.Duty(), s.Consumer.layout.Load()
-	if s.layout == nil || l.id != s.layout.id || len(l.leaders) != len(s.layout.leaders) {
+	s.relaid = s.layout != nil && (l.id != s.layout.id || len(l.leaders) != len(s.layout.leaders))
+	if s.layout == nil || s.relaid {
 		clear(s.looks)
 		clear(s.missing)
 		s.sweeps, s.paces = nil, make([]pace, len(l.leaders))
