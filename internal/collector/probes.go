@@ -46,6 +46,13 @@ type probeHost struct {
 
 type probeSeries struct{ success, duration feed.Series }
 
+var successName, durationName = feed.Name{Metric: probe.SuccessMetric}, feed.Name{Metric: probe.DurationMetric}
+
+func newProbeSeries(line string) *probeSeries {
+	subject := &feed.Subject{Line: line}
+	return &probeSeries{feed.Series{Subject: subject, Name: &successName}, feed.Series{Subject: subject, Name: &durationName}}
+}
+
 func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 	r := h.currentLineTable()
 	if r.assignment == h.told.assignment {
@@ -63,7 +70,7 @@ func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 	for line, address := range r.addresses() {
 		name := r.lines[line]
 		targets[line] = probe.Target{Line: name, Address: address, Coming: r.coming(line), Learnt: h.limits.of(name)}
-		h.series[name] = &probeSeries{feed.Series{Line: name, Metric: probe.SuccessMetric}, feed.Series{Line: name, Metric: probe.DurationMetric}}
+		h.series[name] = newProbeSeries(name)
 	}
 	for _, duty := range r.assignment.Duties() {
 		seat := h.uplink.Seat(duty.Epoch)

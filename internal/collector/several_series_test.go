@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
-	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -260,7 +259,8 @@ func TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes(t *testing.T)
 			for from := 12080; from < 12100; from += 5 {
 				synctest.Test(t, func(t *testing.T) {
 					b := newBench(t, "", assignment(0, names(0, 1)))
-					success, duration := &feed.Series{Line: "L0", Metric: probe.SuccessMetric}, &feed.Series{Line: "L0", Metric: probe.DurationMetric}
+					own := newProbeSeries("L0")
+					success, duration := &own.success, &own.duration
 					for tick := range 12400 {
 						lost, delay := tick >= from && tick < from+20, 0.02+0.0005*b.random.ExpFloat64()
 						switch exporter := tick%10 == (ownAt+5)%10 && tick > 10; {

@@ -332,6 +332,7 @@ func BenchmarkParse(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			to := newBatch(checker{b})
+			parse(to) // The first write also reads the labels.
 			for b.Loop() {
 				parse(to)
 				_, _ = to.finish()

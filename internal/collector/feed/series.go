@@ -13,20 +13,33 @@ import (
 // A Series is one set of labels. A poller sends the same ones for days, so each
 // is read once, and then known by the hash of its text.
 type Series struct {
-	Line, Metric string
-	// OfLabels is how many bytes at the end of Metric come from labels that are no name.
-	OfLabels int32
-	// Targeted says that Line is from a label that names what a poller measures.
-	Targeted bool
-	// Labels are those that name neither.
-	Labels stream.Labels
+	// It shares these with others, and so fits one line of the processor's cache.
+	*Subject
+	*Name
 	// Sum is set for the total of a delta sum.
 	Sum *stream.Sum
 	// Route is for the sink, to remember where it puts the samples.
 	Route any
 
-	key     uint64
-	next    *Series // what followed it last time, and most likely will again
+	key  uint64
+	next *Series // what followed it last time, and most likely will again
+}
+
+// A Subject is what a series measures.
+type Subject struct {
+	Line string
+	// Labels are those that name neither the line nor the metric.
+	Labels stream.Labels
+}
+
+// A Name is that of a series' metric.
+type Name struct {
+	Metric string
+	// OfLabels is how many bytes at the end of Metric come from labels that are no name.
+	OfLabels int32
+	// Targeted says that the line is from a label that names what a poller measures.
+	Targeted bool
+
 	refusal *dropped
 }
 
@@ -45,12 +58,13 @@ const (
 
 // A catalogue holds the series seen so far.
 type catalogue struct {
-	naming Naming
-	byKey  map[uint64]*Series
-	names  map[string]string // one copy of each
-	bytes  int
-	sorted int // labels of the series that are new in this write
-	last   *Series
+	naming   Naming
+	byKey    map[uint64]*Series
+	subjects map[string]*Subject // by line
+	names    map[Name]*Name
+	bytes    int
+	sorted   int // labels of the series that are new in this write
+	last     *Series
 }
 
 // find returns nil for a series that it does not know.
@@ -72,11 +86,12 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 		return s
 	}
 	if c.byKey == nil || c.bytes > catalogueBytes {
-		*c = catalogue{naming: c.naming, sorted: c.sorted, byKey: map[uint64]*Series{}, names: map[string]string{}, last: new(Series)}
+		*c = catalogue{naming: c.naming, sorted: c.sorted, byKey: map[uint64]*Series{}, subjects: map[string]*Subject{}, names: map[Name]*Name{}, last: new(Series)}
 	}
 	s := &Series{key: key}
-	if s.refusal = c.name(s, ls); s.refusal != nil {
-		c.bytes += len(s.refusal.why)
+	if refusal := c.name(s, ls); refusal != nil {
+		s.Subject, s.Name = c.shareSubject(nil, ""), &Name{refusal: refusal}
+		c.bytes += len(refusal.why)
 	}
 	c.byKey[key], c.last.next, c.last = s, s, s
 	c.bytes += entryBytes
@@ -95,11 +110,8 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 	line, lineParts := ls.join(c.naming.Line, '/')
 	metric, metricParts := ls.join(c.naming.Metric, '_')
 	if lineParts == len(c.naming.Line) && metricParts > 0 {
-		s.Line, s.Metric, s.Labels = c.keep(line), c.keep(metric), ls.others(c.naming)
-		if s.Labels == c.last.Labels { // A poll's series come together, and share one copy.
-			s.Labels = c.last.Labels
-		}
-		s.OfLabels, s.Targeted = ls.afterName(c.naming.Metric), slices.ContainsFunc(c.naming.Line, profile.NamesTarget)
+		s.Subject = c.shareSubject(line, ls.others(c.naming))
+		s.Name = c.shareName(Name{Metric: string(metric), OfLabels: ls.afterName(c.naming.Metric), Targeted: slices.ContainsFunc(c.naming.Line, profile.NamesTarget)})
 		c.bytes, c.sorted = c.bytes+len(s.Labels), c.sorted+len(ls)
 		return nil
 	}
@@ -130,14 +142,24 @@ func (ls labels) repeats(name string, naming Naming) bool {
 	return name == NameLabel && ls.get(FieldLabel) != nil
 }
 
-func (c *catalogue) keep(name []byte) string {
-	kept, ok := c.names[string(name)]
-	if !ok {
-		kept = string(name)
-		c.names[kept] = kept
-		c.bytes += len(kept) + entryBytes
+// shareSubject looks only at a line's latest subject, since a poll's series come together.
+func (c *catalogue) shareSubject(line []byte, others stream.Labels) *Subject {
+	s := c.subjects[string(line)]
+	switch {
+	case s == nil:
+		s, c.bytes = &Subject{string(line), others}, c.bytes+len(line)+entryBytes
+	case s.Labels != others:
+		s = &Subject{s.Line, others}
 	}
-	return kept
+	c.subjects[s.Line] = s
+	return s
+}
+
+func (c *catalogue) shareName(name Name) *Name {
+	if c.names[name] == nil {
+		c.names[name], c.bytes = new(name), c.bytes+len(name.Metric)+entryBytes
+	}
+	return c.names[name]
 }
 
 // scrapePrefix begins the names of the series in which Prometheus and its kin describe a scrape.
