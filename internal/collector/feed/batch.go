@@ -41,7 +41,10 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 	if t.IsZero() {
 		t = b.undated
 	}
-	b.samples, b.held = append(b.samples, Sample{s, t, value, word}), b.held+len(s.Line)+len(s.Metric)
+	// Filling it in place saves a copy that would stall the processor.
+	b.samples, b.held = append(b.samples, Sample{}), b.held+len(s.Line)+len(s.Metric)
+	added := &b.samples[len(b.samples)-1]
+	added.Series, added.Time, added.Value, added.Word = s, t, value, word
 	if len(b.samples) == batchSize || b.held > MaxBody {
 		b.deliver()
 	}

@@ -33,7 +33,7 @@ type protoField struct {
 	number uint64
 }
 
-func (f protoField) is(id protowire.Number, kind protowire.Type) bool {
+func (f *protoField) is(id protowire.Number, kind protowire.Type) bool {
 	return f.id == id && f.kind == kind
 }
 

@@ -48,9 +48,9 @@ func (r *row) scan(text []byte) bool {
 		if equals+1 >= len(text) || len(r.fields) == maxFields {
 			return false
 		}
-		r.fields = append(r.fields, rowField{hash: hash})
+		r.fields = append(r.fields, rowField{})
 		f := &r.fields[len(r.fields)-1]
-		f.key = text[1:equals]
+		f.hash, f.key = hash, text[1:equals]
 		size := f.scanValue(text[equals+1:])
 		text = text[equals+1+size:]
 		switch {
