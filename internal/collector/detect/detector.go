@@ -196,6 +196,11 @@ func (d *Detector) Clone() *Detector {
 	for id, m := range d.metrics {
 		twin := new(*m)
 		twin.series, twin.bindings = m.series.clone(), slices.Clone(m.bindings)
+		for slot, o := range m.bindings {
+			if o.Rare != nil {
+				twin.bindings[slot].Rare = new(*o.Rare)
+			}
+		}
 		clone.metrics = append(clone.metrics, twin)
 		clone.ids[m.name] = MetricID(id)
 	}

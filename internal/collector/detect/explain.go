@@ -104,7 +104,7 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 	switch {
 	case !current && s.HeldSince != 0:
 		return "it stopped while it was faulty: bring it back, or accept the line", 9
-	case !current && end <= o.untestedUntil && o.Unlike >= unlikeFrom:
+	case !current && end <= o.rare().untestedUntil && o.Unlike >= unlikeFrom:
 		return "its poller has stopped, and the standby had given other values: bring it back, or accept the line", 8
 	case current && s.contradicted(m) != "":
 		return s.contradicted(m), 8

@@ -36,21 +36,39 @@ type binding struct {
 	// Claimed says that Source is known. It is not for a series that an earlier release saved: see claim.go.
 	Claimed bool
 	// Unlike counts the recent polls in which a replica's value was far from the source's.
-	Unlike uint8
+	Unlike  uint8
+	excused bool  // its line can do without it: see reviewSiblings
+	Began   int64 // the time of its first sample, or of the series that it has replaced
+	Source  stream.Source
+	Rare    *rarities // nil for most
+}
+
+// rarities is what a binding needs only for a state, a rival or a sibling that has stopped.
+type rarities struct {
 	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see state.go.
 	Repeats uint8
 	Form    stream.Form
 	Gap     int64
-	Began   int64 // the time of its first sample, or of the series that it has replaced
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.
-	Heir   string
-	Source stream.Source
-
-	excused bool // its line can do without it: see reviewSiblings
+	Heir string
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
+}
+
+func (o *binding) rare() rarities {
+	if o.Rare == nil {
+		return rarities{}
+	}
+	return *o.Rare
+}
+
+func (o *binding) editRare() *rarities {
+	if o.Rare == nil {
+		o.Rare = new(rarities)
+	}
+	return o.Rare
 }
 
 var unlabelled = new(stream.Identity)

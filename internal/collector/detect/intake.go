@@ -313,9 +313,9 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	case trusted && move == stream.TakeOver, replica && (o.onChange(m) || d.followsCompanion(st)):
 		return d.takeOver(st)
 	case trusted && (replica || !s.unlike(m, one.Value, o.Source.Newest.Value) && !(m.limited() && m.pastLimit(one.Value) > 0)):
-		o.standsUntil = one.Time + int64(interval+interval/2)
+		o.editRare().standsUntil = one.Time + int64(interval+interval/2)
 	}
-	o.untestedUntil = one.Time + 2*(int64(interval)+d.buffer.length)
+	o.editRare().untestedUntil = one.Time + 2*(int64(interval)+d.buffer.length)
 	d.forecast.void(int(o.Line))
 	if !trusted {
 		return Untrusted

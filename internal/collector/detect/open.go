@@ -20,7 +20,9 @@ func (d *Detector) Open(window int64, lag time.Duration) {
 	for _, m := range d.metrics {
 		for slot := range m.bindings {
 			if o := &m.bindings[slot]; b.early(o.Source.Newest.Time / b.length) {
-				o.Source.Newest.Time, o.standsUntil, o.untestedUntil = 0, 0, 0
+				if o.Source.Newest.Time = 0; o.Rare != nil {
+					o.Rare.standsUntil, o.Rare.untestedUntil = 0, 0
+				}
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 	}
 	if goesOn {
 		s.passTo(heir)
-		o.Heir, heir.OnLoan = heir.Selector, true
+		o.editRare().Heir, heir.OnLoan = heir.Selector, true
 	}
 	return goesOn
 }
@@ -50,11 +50,11 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 func (m *metric) takeBack(slot int32, siblings []ref) {
 	s, o := m.at(slot), &m.bindings[slot]
 	for _, r := range siblings {
-		if heir := m.at(r.slot); heir != s && heir.Selector == o.Heir && heir.OnLoan {
+		if heir := m.at(r.slot); heir != s && heir.Selector == o.rare().Heir && heir.OnLoan {
 			heir.passTo(s)
 		}
 	}
-	o.Heir, s.Retired = "", false
+	o.editRare().Heir, s.Retired = "", false
 }
 
 // passTo gives another series all that this one has learnt and found.

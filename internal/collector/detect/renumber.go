@@ -75,7 +75,7 @@ func (m *metric) renumber(first int32, siblings []ref, end int64) (done bool) {
 		s.Reader.adopt(m, from.Reader.reading())
 		// A counter's rate was of two samples, so both are this interface's.
 		s.numberedAt = o.Source.Newest.Time - int64(1.5*from.Reader.Interval)*int64(oneIf(from.Reader.Counter))
-		s.Reader.Span, s.Reader.SwitchedAt, o.standsUntil, o.Began = from.Reader.Span, s.numberedAt, end, began[slot]
+		s.Reader.Span, s.Reader.SwitchedAt, o.editRare().standsUntil, o.Began = from.Reader.Span, s.numberedAt, end, began[slot]
 	}
 	return len(heirs) > 0
 }

@@ -58,9 +58,9 @@ func newStateLabel(m *metric, word string) *stateLabel {
 func (l *stateLabel) read(m *metric, o *binding, s stream.Sample) (code float64, counts bool) {
 	switch zero := s.Value == 0; {
 	case zero && l.healthy: // Another word may be healthy too, and then the one that is 1 tells.
-		return profile.Unhealthy, len(m.config.Healthy) == 1 && o.Form.Counts(s.Time, o.Source.Newest.Time, false)
+		return profile.Unhealthy, len(m.config.Healthy) == 1 && o.editRare().Form.Counts(s.Time, o.Source.Newest.Time, false)
 	case zero || s.Value == 1:
-		return l.code, o.Form.Counts(s.Time, o.Source.Newest.Time, zero)
+		return l.code, o.editRare().Form.Counts(s.Time, o.Source.Newest.Time, zero)
 	}
 	return s.Value, true
 }
@@ -90,18 +90,20 @@ func (d *Detector) carriedStates(st *Stream) (carried []Stream) {
 const pollRepeats, stoppedPolls = 8, 3
 
 // onChange reports whether a series' streams may each send a change only once. None can then wait to take over.
-func (o *binding) onChange(m *metric) bool { return m.config.OnChange && o.Repeats < pollRepeats }
+func (o *binding) onChange(m *metric) bool {
+	return m.config.OnChange && o.rare().Repeats < pollRepeats
+}
 
 // noteChange takes a sample of such a state, and returns the time at which it counts. A device stamps it with that of its last change.
 func (d *Detector) noteChange(o *binding, s stream.Sample) (at int64) {
-	last := o.Source.Newest
+	last, own := o.Source.Newest, o.editRare()
 	if s.Time < last.Time {
 		return s.Time
 	}
 	if gap := s.Time - last.Time; gap > int64(longestGuess) {
-		o.Repeats = 0
+		own.Repeats = 0
 	} else if s.Value == last.Value && gap > 0 {
-		o.Repeats, o.Gap = min(o.Repeats+1, pollRepeats), max(gap, o.Gap-o.Gap/8)
+		own.Repeats, own.Gap = min(own.Repeats+1, pollRepeats), max(gap, own.Gap-own.Gap/8)
 	}
 	if open := (d.buffer.closed + 1) * d.buffer.length; d.buffer.closed != unopened && s.Time < open-int64(MaxDelay) {
 		return open
@@ -134,7 +136,7 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 		if newest := o.Source.Newest; newest.Time != 0 && newest.Time <= r.LastTime { // A change may arrive after a repeat that is dated later.
 			again.value = newest.Value
 		}
-		stopped := o.Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.Gap
+		stopped := o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
 		if !sent[slot] && again.offset != 0 && r.LastTime != 0 && at.timeOf(again) > r.LastTime && !stopped {
 			samples = append(samples, again)
 		}

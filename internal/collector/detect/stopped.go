@@ -104,18 +104,18 @@ const longestOverlap = time.Hour
 func (m *metric) review(slot int32, siblings []ref, end int64) {
 	s, o := m.at(slot), &m.bindings[slot]
 	current, sent, twin := s.current(o, end), false, false
-	if current && o.Heir != "" {
+	if current && o.rare().Heir != "" {
 		m.takeBack(slot, siblings)
 	}
-	if o.LostFault != 0 && s.Retired { // It has been accepted. A series that began since may be the same one, and have learnt its fault.
+	if o.rare().LostFault != 0 && s.Retired { // It has been accepted. A series that began since may be the same one, and have learnt its fault.
 		for _, r := range siblings {
-			if m.bindings[r.slot].Began > o.LostFault {
+			if m.bindings[r.slot].Began > o.rare().LostFault {
 				m.at(r.slot).forgetBaseline()
 			}
 		}
 	}
-	if o.LostFault = 0; !current {
-		o.LostFault = s.HeldSince
+	if lost := s.HeldSince * int64(oneIf(!current)); lost != o.rare().LostFault {
+		o.editRare().LostFault = lost
 	}
 	for _, r := range siblings {
 		other, its := m.at(r.slot), &m.bindings[r.slot]
@@ -124,7 +124,7 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 		}
 		if sent = true; !current && !s.Retired && m.continues(slot, r.slot, siblings, end) {
 			s.forget()
-			s.Retired, o.LostFault = true, 0
+			s.Retired, o.editRare().LostFault = true, 0
 			its.Began = min(its.Began, o.Began) // It replaces only one.
 		}
 		if !other.works(m) {

@@ -86,7 +86,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.awake = to.awake || !first && o.sibling && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
 	}
 	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0 || !current && (end <= o.untestedUntil || s.missed(m, o, end)) || current && s.unreadable()
+		to.unknown = to.unknown || s.HeldSince != 0 || !current && (end <= o.rare().untestedUntil || s.missed(m, o, end)) || current && s.unreadable()
 		return
 	}
 	v.count(line, cause{s.tell(), id, s.Value, s.Expected})
@@ -94,7 +94,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 
 // current reports whether a series' samples are coming, as of the end of a window.
 func (s *series) current(o *binding, end int64) bool {
-	return end <= max(s.Until, o.standsUntil) && end > s.Reader.LastTime
+	return end <= max(s.Until, o.rare().standsUntil) && end > s.Reader.LastTime
 }
 
 // count adds one test to a line's verdict.
