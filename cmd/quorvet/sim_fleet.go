@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
@@ -48,6 +49,9 @@ func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	ready := func() { fmt.Printf("ready: collectors %v are connected\n", config.Span) }
 	if config.Span.Len() <= min(c.Fleet.PerProcess, fleet.MaxPerProcess) {
+		if c.Scenario.Source == scenario.Metrics && os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(20) // Baselines fill the heap, and have few pointers to follow.
+		}
 		return fleet.Run(ctx, config, logger, ready)
 	}
 	binary, err := os.Executable()

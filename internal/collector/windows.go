@@ -163,11 +163,10 @@ func (c *Collector) forecastEarly(window int64) {
 const quickSeries = 25_000
 
 // forecast leaves so few to the close if they are fed often. It would double their memory, and the next write would often void it.
-// Simulated collectors always forecast, since hundreds share a core.
 func (c *Collector) forecast(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.config.Poll != nil || c.detector.Size() > quickSeries || !c.fedOften() {
+	if c.detector.Size() > quickSeries || !c.fedOften() {
 		c.detector.Forecast(window)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
@@ -80,6 +81,9 @@ type buffer struct {
 	spare   *batch
 }
 
+// spareBatches lets the many detectors of a simulation take turns with a few.
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
 func newBuffer(window time.Duration) buffer {
 	return buffer{
 		length: int64(window),
@@ -154,7 +158,7 @@ func (b *buffer) batchOf(window int64) *batch {
 	to := b.open[window]
 	if to == nil {
 		if to, b.spare = b.spare, nil; to == nil {
-			to = &batch{}
+			to, _ = spareBatches.Get().(*batch)
 		}
 		to.window, to.start = window, window*b.length
 		to.origin = (to.start - int64(MaxDelay)) >> b.shift
@@ -253,6 +257,15 @@ func firstSeries(samples []sample) (group, rest []sample) {
 		return inTimeOrder(samples[:n]), samples[n:]
 	}
 	return samples[:n], samples[n:]
+}
+
+func inSlotOrder(samples []sample) bool {
+	for i := 1; i < len(samples); i++ {
+		if samples[i].slot < samples[i-1].slot {
+			return false
+		}
+	}
+	return true
 }
 
 // group is a stable counting sort by slot. It keeps only the wanted slots.

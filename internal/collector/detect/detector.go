@@ -74,11 +74,12 @@ type Detector struct {
 	verdicts verdicts
 	forecast forecast
 	sealed   int64 // the window that is closed and not yet learnt from, or unopened
+	settled  int64 // see Settle
 }
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, identity: unlabelled, sealed: unopened, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, identity: unlabelled, sealed: unopened, settled: unopened, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.
@@ -184,7 +185,7 @@ func (d *Detector) moment(b *batch) moment {
 // beforeChange finishes what depends on the lines and baselines as they are.
 func (d *Detector) beforeChange() {
 	d.Learn()
-	d.forecast.batch, d.eventful = nil, true
+	d.forecast.batch, d.settled, d.eventful = nil, unopened, true
 }
 
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.

@@ -86,7 +86,7 @@ func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool
 	}
 	f.voided = f.voided[:0]
 	f.metrics = append(f.metrics, make([]metricForecast, len(metrics)-len(f.metrics))...)
-	b.samples = append(b.samples, make([][]sample, len(metrics)-len(b.samples))...)
+	b.samples = append(b.samples, make([][]sample, max(len(metrics)-len(b.samples), 0))...)[:len(metrics)]
 	for id, m := range metrics {
 		samples, own := b.samples[id], &f.metrics[id]
 		if m.series.putBack(); !afresh {
@@ -109,13 +109,17 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 	for slot := range m.bindings {
 		wanted = append(wanted, f.stale[m.bindings[slot].Line])
 	}
-	if d.scratch.wanted = wanted; !slices.Contains(wanted, false) {
+	all := !slices.Contains(wanted, false)
+	if d.scratch.wanted = wanted; all {
 		m.series.proposed.free()
 		own.teachings = own.teachings[:0]
 	}
 	d.scratch.teachings = slices.DeleteFunc(own.teachings, func(t teaching) bool { return wanted[t.slot] })
 	var group []sample
-	own.tested, samples = len(samples) > 0, d.scratch.group(samples, wanted)
+	// The test reorders samples, which only a closed batch can bear.
+	if own.tested = len(samples) > 0; !all || b.window > d.buffer.closed || !inSlotOrder(samples) {
+		samples = d.scratch.group(samples, wanted)
+	}
 	s, turns := &d.scratch.series, m.turns()
 	for slot := range wanted {
 		if !wanted[slot] {
@@ -153,7 +157,13 @@ func (d *Detector) Close(window int64) []float64 {
 
 // Seal is Close for a caller in a hurry: it leaves the learning to Learn.
 func (d *Detector) Seal(window int64) []float64 {
+	if window == d.settled && len(d.verdicts.p) == len(d.lines) {
+		return d.verdicts.p
+	}
 	d.followNumbers((window + 1) * d.buffer.length)
+	if d.settled = unopened; d.forecast.batch == nil { // Without forecasts, one set of verdicts is enough.
+		d.verdicts, d.forecast.verdicts = d.forecast.verdicts, d.verdicts
+	}
 	for _, b := range d.buffer.close(window) {
 		earlier := b.window < window
 		d.try(b, b.window == d.buffer.closed)
@@ -163,6 +173,16 @@ func (d *Detector) Seal(window int64) []float64 {
 	}
 	d.verdicts, d.forecast.verdicts, d.sealed = d.forecast.verdicts, d.verdicts, window
 	return d.verdicts.p
+}
+
+// Settle closes a window ahead of time, for a caller that knows it to have all its samples. Unlike Forecast, it leaves nothing in memory.
+// Seal then gives the same verdicts. If the lines or baselines have changed since, it gives them as they stand between polls.
+func (d *Detector) Settle(window int64) {
+	d.Close(window)
+	if d.settled = window; d.buffer.spare != nil {
+		spareBatches.Put(d.buffer.spare)
+		d.buffer.spare = nil
+	}
 }
 
 // finishBatch passes on to the next batch the samples that wait for a companion's.

@@ -53,6 +53,10 @@ func TestSealingGivesWhatClosingDoes(t *testing.T) {
 		if number%70 == 69 { // The next close ends two windows.
 			continue
 		}
+		if number%3 == 0 {
+			hurried.Settle(window)
+			hurried.Forecast(window)
+		}
 		want, got := plain.Close(window), hurried.Seal(window)
 		for line := range want {
 			if math.Float64bits(got[line]) != math.Float64bits(want[line]) {

@@ -52,6 +52,7 @@ func (d *Detector) Survey(line int) (all []Series) {
 		latest = max(latest, s.Reader.LastTime)
 	}
 	shown := showsNothing
+	all = slices.Grow(all, len(d.index[line].refs))
 	for _, r := range d.index[line].refs {
 		m, s, o := d.at(r)
 		if s.Reader.LastTime == 0 {

@@ -51,7 +51,9 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 			if stopLive == nil {
 				p.feed(d, m.id, window)
 			}
-			if stopLive == nil && f.Live {
+			if !f.Live {
+				d.Settle(window)
+			} else if stopLive == nil {
 				var live context.Context
 				live, stopLive = context.WithCancel(running)
 				go f.feedLive(live, c, m.id, p, window+1)
