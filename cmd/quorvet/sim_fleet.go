@@ -50,7 +50,7 @@ func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	ready := func() { fmt.Printf("ready: collectors %v are connected\n", config.Span) }
 	if config.Span.Len() <= min(c.Fleet.PerProcess, fleet.MaxPerProcess) {
 		if c.Scenario.Source == scenario.Metrics && os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(20) // Baselines fill the heap, and have few pointers to follow.
+			debug.SetGCPercent(10) // Baselines fill the heap, and have few pointers to follow.
 		}
 		return fleet.Run(ctx, config, logger, ready)
 	}

@@ -100,7 +100,10 @@ func (c *check) renew(a anchor.Anchor) {
 }
 
 // anchor returns what the series is held against. Nobody has said where an unexplained fault is, so any series may have it.
-func (c *check) anchor(l *line) *anchor.Anchor {
+func (c *check) anchor(l *line) *anchor.Anchor { return new(c.adjusted(l)) }
+
+// adjusted is apart from anchor so that the result can stay on the caller's stack.
+func (c *check) adjusted(l *line) anchor.Anchor {
 	a := c.told
 	if l.past&anchor.Unexplained != 0 && (!l.explained || c.outside > 0) && !c.fitted && !a.Has(anchor.Stopped) {
 		a.Mark(anchor.Blamed, true)
@@ -111,7 +114,7 @@ func (c *check) anchor(l *line) *anchor.Anchor {
 	// A place is known after a poll of the other lines, if at all.
 	a.Mark(anchor.Near, !l.moved && (c.near || c.place == nil && c.watched.polls < 2))
 	c.place.move(&a)
-	return &a
+	return a
 }
 
 // onTrial reports whether a series must be calm for a while before its line is called healthy. The blame may be from before a second fault.

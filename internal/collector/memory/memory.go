@@ -224,6 +224,9 @@ func (m *Memory) Advance(window int64, index map[string]int, news *News) {
 		}
 		return over
 	})
+	if len(m.lines) == 0 { // A map keeps the room that it has had.
+		m.lines = map[string]*line{}
+	}
 	m.places.update(len(index))
 }
 
