@@ -140,7 +140,7 @@ func (s Series) Distance(a *anchor.Anchor) float32 {
 // found the fault in it. Or else its place must have been ruled out, which located says.
 func (s Series) Alerts(a *anchor.Anchor, located bool) bool {
 	config := &s.m.config
-	traffic := volumeName.MatchString(s.m.name) && !proberName.MatchString(s.m.name)
+	traffic := s.m.volume && !proberName.MatchString(s.m.name)
 	local := config.Local() || !config.Declared() && config.Measures == "" && config.Bad != Low && !traffic // A prober may keep the counter.
 	return !a.Has(anchor.Distrusted) && !s.Placed() && (!local || a.Has(anchor.Blamed) || located)
 }

@@ -49,6 +49,7 @@ type metric struct {
 	revised             bool // see revise
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
 	result              bool // it is a probe's result code
+	volume              bool // its name is that of traffic
 	probeTime           bool // it is the time that a probe took
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
@@ -73,7 +74,7 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	}
 	m := &metric{name: fullName, config: config, named: config.Key == fullName || config.Profile != "", role: roleOf(config)}
 	m.companion, m.setup = companionOf(fullName, config.Stem), strings.Contains(config.Stem, probeSetup)
-	m.probeTime = strings.Contains(fullName, probeDuration)
+	m.probeTime, m.volume = strings.Contains(fullName, probeDuration), volumeName.MatchString(fullName)
 	m.revised, m.openScale = revised, !revised && config.Measures == profile.Loss && config.Stated.Scale == 0
 	m.counterName, m.likelyGauge, m.physical = config.LikelyCounter, config.LikelyGauge, config.Physical
 	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code

@@ -219,7 +219,7 @@ func (t *sideTest) drifted() bool {
 // fellFar reports whether traffic is further under the least level that it has had than noise may excuse.
 func (t *sideTest) fellFar() bool {
 	s, b := t.series, &t.series.Baseline
-	return t.m.config.Bad != High && b.Least > 0 && b.Last < (1-mostFall)*b.Least && (s.Reader.Counter || volumeName.MatchString(t.m.name))
+	return t.m.config.Bad != High && b.Least > 0 && b.Last < (1-mostFall)*b.Least && (s.Reader.Counter || t.m.volume)
 }
 
 // improves reports whether a move is known to be for the better.

@@ -45,14 +45,17 @@ func (s Series) series() *series {
 }
 
 // Survey returns a line's series.
-func (d *Detector) Survey(line int) (all []Series) {
+func (d *Detector) Survey(line int) []Series { return d.SurveyInto(nil, line) }
+
+// SurveyInto is Survey that reuses an earlier result's memory.
+func (d *Detector) SurveyInto(all []Series, line int) []Series {
 	d.Learn()
 	latest, window := int64(0), time.Duration(d.buffer.length)
 	for _, s := range d.seriesOf(line) {
 		latest = max(latest, s.Reader.LastTime)
 	}
 	shown := showsNothing
-	all = slices.Grow(all, len(d.index[line].refs))
+	all = slices.Grow(all[:0], len(d.index[line].refs))
 	for _, r := range d.index[line].refs {
 		m, s, o := d.at(r)
 		if s.Reader.LastTime == 0 {
@@ -177,7 +180,7 @@ var volumeName = regexp.MustCompile(`(?i)octets|bytes|packets|pkts|traffic|bps|t
 func (s *series) fitful(m *metric) bool {
 	b := &s.Baseline
 	idle := s.Reader.Counter && s.Reader.Span.idles(pace{poll: s.Reader.Interval})
-	use := (m.quantity == usage || volumeName.MatchString(m.name)) && (b.Varied || s.Reader.Counter)
+	use := (m.quantity == usage || m.volume) && (b.Varied || s.Reader.Counter)
 	return m.config.Bad != High && (idle || s.Reader.Blurred || use && (b.Zeros > oftenZero || b.Between))
 }
 

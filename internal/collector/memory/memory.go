@@ -71,6 +71,10 @@ type Memory struct {
 	names   anchor.Names      // of those
 	places  places
 
+	// offer reuses these, since each poll asks it about every line.
+	survey  []detect.Series
+	anchors []anchor.Anchor
+
 	started  time.Time // this run
 	accepted int64     // the serial of the last acceptance acted on
 	unsaved  bool

@@ -8,14 +8,15 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
-// offer returns the anchors that this collector would have the cluster store for a line, if it can say.
+// offer returns the anchors that this collector would have the cluster store for a line, if it can say. They are valid until its next call.
 // An Own baseline learns nothing from a fault, so it is offered during one too. For any other series the stored level should stay.
 func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok bool) {
 	l := cmp.Or(m.lines[name], &line{restarted: true}) // One that is all Own has no checks.
 	if !l.answered && !l.restarted {
 		return nil, false
 	}
-	p := l.pair(m.detector.Survey(position))
+	m.survey, anchors = m.detector.SurveyInto(m.survey, position), m.anchors[:0]
+	p := l.pair(m.survey)
 	for i, s := range p.all {
 		a, kept := s.Anchor()
 		if p.checks[i] != nil {
@@ -36,6 +37,7 @@ func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok b
 			anchors = append(anchors, a)
 		}
 	}
+	m.anchors = anchors
 	return anchor.Sort(anchors), true
 }
 
