@@ -71,7 +71,11 @@ func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
 		if !p.faulty {
 			b.Run.add(b.Open)
 		}
-		found = !b.Kept && !b.Vague && b.Evidence >= beatEvidence && within(leapTimes, b.Open.rate(), b.Run.rate())
+		shown := !b.Kept && !b.Vague && b.Evidence >= beatEvidence
+		if shown && b.hidFault(b.Open.rate(), p) {
+			b.Run = b.Open
+		}
+		found = shown && within(leapTimes, b.Open.rate(), b.Run.rate())
 		if !b.Vague {
 			b.Leap, b.Period = rise, b.Open.Length
 		}
@@ -80,6 +84,9 @@ func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
 	b.Rate, b.Open = rise/elapsed, stretch{b.Open.Rise + rise, b.Open.Length + elapsed}
 	return found
 }
+
+// hidFault reports whether steady traffic has collapsed to some rate, unseen among the uneven polls of a quick cache.
+func (b *beat) hidFault(rate float64, p pace) bool { return !b.Paused && alike*rate < p.most }
 
 // usual returns the counter's healthy rate. Errors may have begun to leap only with a fault, so their earlier rate counts if it is lower.
 // It must be of so long a time that chance cannot have made it so.
@@ -103,6 +110,8 @@ const wrongBy = 1.2
 func (s *series) followCache(m *metric, read yield) {
 	b, waited := &s.Baseline, min(s.Baseline.Waited+1, WarmUp)
 	switch {
+	case read.sure && s.Reader.Span.Beat.hidFault(read.cached/1e9, s.pace(m)):
+		s.assumeRate(b.Most)
 	case read.sure:
 		most := b.Most
 		if s.assumeRate(read.cached); !s.Reader.Span.Beat.Paused && most > leapTimes*read.cached { // Its uneven polls hid a fall, whose end is no fault.

@@ -221,10 +221,36 @@ func TestJitterInItsPollsHidesNoCache(t *testing.T) {
 }
 
 // Until the cache is known, the fall is under three times the noise. Traffic that is so noisy gives the same samples.
-func TestLimitAFallIsMissedBeforeAQuickCacheIsKnown(t *testing.T) {
+// That takes about 65 polls, so the fault is healthy in at most 100 of the 600 windows.
+func TestLimitAFallIsMissedOnlyUntilAQuickCacheIsKnown(t *testing.T) {
 	t.Parallel()
-	if fallAndReturn(t, 70) == 0 {
-		t.Error("no window is healthy")
+	for _, after := range []int{70, 100, 120} {
+		if healthy := fallAndReturn(t, after); healthy > 100 || after == 70 && healthy == 0 {
+			t.Errorf("a fall after %d windows is healthy in %d", after, healthy)
+		}
+	}
+}
+
+// Such a fault is found between two refreshes, when the counter stands still.
+func TestCachedErrorsThatFailBeforeTheirBeatIsKnownAreRepaired(t *testing.T) {
+	t.Parallel()
+	const lines, repair = 200, 500
+	b, totals := newBench(t, lines, Config{}), make([]float64, lines)
+	b.metric = "ifInErrors"
+	s := func(line, second int) float64 {
+		if (second+7*line)%60 == 0 {
+			totals[line] += b.poisson(30) * (1 + 49*oneIf(line < 60 && second > 1000+20*line && second < 10*repair))
+		}
+		if second%10 > 0 || b.random.Float64() < 0.2 {
+			return noSample
+		}
+		return 1e6 + totals[line]
+	}
+	b.alertsOf(repair+35, s)
+	for range 200 {
+		if line := slices.IndexFunc(b.next(s), func(p float64) bool { return p <= alertAt }); line >= 0 {
+			t.Fatalf("line %d alerts %d windows after its repair", line, b.window-repair)
+		}
 	}
 }
 

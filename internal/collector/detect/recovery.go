@@ -28,6 +28,9 @@ const (
 	// A repair may leave leftOfFault of a deep fault, if that is at most mostDrift times what the series' slow noise allows.
 	leftOfFault = 0.05
 	mostDrift   = 4
+	// While a fall hides it, traffic may grow by its level in each doublesIn, up to mostGrowth times.
+	doublesIn  = time.Hour
+	mostGrowth = 1
 	// strongestHeld bounds the verdict that stands while a level stays away.
 	strongestHeld = 1e-15
 )
@@ -112,6 +115,9 @@ func (t *sideTest) beginFault(distance float64) {
 // completeOnset takes the window after a fault's first. That one did not show the fault's level if the fault began late in it, or if it had a spike.
 func (t *sideTest) completeOnset(silent bool) {
 	s, f, distance := t.series, &t.series.Fault, t.distance()
+	if s.Departed && t.m.errors() && f.Onset <= 0 && distance > t.far && !t.unread() { // Its errors come in bursts, and it was found between two.
+		f.Onset, f.Under = distance, false
+	}
 	if !s.Departed || f.P == 0 || f.Seconds > 0 || f.Unsteady || silent || math.Abs(distance) <= t.far {
 		return
 	}
@@ -210,6 +216,9 @@ func (t *sideTest) drifted() bool {
 	}
 	if s.Inherited && f.Probation == 0 { // It may be a little stale.
 		within = max(within, t.tolerance[low])
+	}
+	if distance > 0 && f.Under && f.Onset < 0 && s.Reader.Counter && !t.m.stated() { // A rise is no remainder of a fall, and traffic grows every day.
+		within = max(within, t.level*min(float64(f.Seconds)/doublesIn.Seconds(), mostGrowth))
 	}
 	// The fault's own level may have moved as far, and as slowly.
 	return seen || math.Abs(distance) <= within || math.Abs(distance-(f.Stands-f.Onset)) <= noise ||

@@ -67,12 +67,14 @@ type pace struct {
 	errors       bool    // it counts errors, which pause by themselves
 	silence      float32 // see silentFor
 	usual, noise float64 // its baseline's rate, or 0
+	most         float64 // the highest that it has had, if it is steady traffic, or else 0
 }
 
 func (s *series) pace(m *metric) pace {
 	return pace{
 		stated: float32(m.config.Span), faulty: s.Fault.Probation > 0, errors: !m.spanned(), silence: s.silentFor(m),
 		usual: s.Baseline.Level / 1e9, noise: s.Baseline.Noise / 1e9,
+		most: s.Baseline.Most / 1e9 * oneIf(m.spanned() && m.config.Bad != High && !m.erratic && s.use(m) <= steadyUse),
 	}
 }
 

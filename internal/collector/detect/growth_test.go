@@ -1,0 +1,43 @@
+package detect
+
+import (
+	"math"
+	"testing"
+)
+
+// afterAFall has line 0's traffic fall to a tenth for so many windows, and come back at some times its old rate.
+func afterAFall(t *testing.T, windows int, back float64) (*bench, signal) {
+	b, times := newBench(t, 20, Config{}), 1.0
+	b.metric = "ifHCInOctets"
+	s := polled(running(func(line, _ int) float64 { return math.Round(1e4 * b.noisy(0, 0) * (1 + (times-1)*oneIf(line == 0))) }))
+	b.quiet(500, s)
+	times = 0.1
+	b.within(10, s)
+	b.alerting(windows, s)
+	times = back
+	b.alertsOf(10, s)
+	return b, s
+}
+
+func TestTrafficThatHasGrownDuringAFallIsRepaired(t *testing.T) {
+	t.Parallel()
+	for _, back := range []float64{1.13, 1.5} {
+		b, s := afterAFall(t, 400, back)
+		b.sighted(200, s)
+	}
+}
+
+func TestTrafficThatComesBackHigherThanItCanHaveGrownAlerts(t *testing.T) {
+	t.Parallel()
+	for windows, back := range map[int]float64{20: 1.5, 2000: 3} {
+		b, s := afterAFall(t, windows, back)
+		b.alerting(200, s)
+	}
+}
+
+// Demand has shrunk during the fault, or the repair is only partial. The samples are the same.
+func TestLimitTrafficThatComesBackLowerThanItHasEverBeenAlerts(t *testing.T) {
+	t.Parallel()
+	b, s := afterAFall(t, 400, 0.8)
+	b.alerting(200, s)
+}
