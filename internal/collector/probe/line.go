@@ -106,7 +106,7 @@ func (l *line) urgency() (urgent, costs bool) {
 	case l.losses.Found():
 		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false
 	}
-	return l.credit > 0 && (l.left > 0 || l.watching || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
+	return l.credit > 0 && (l.left > 0 || l.watching || l.limited && l.recent.lossy || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
 }
 
 // book sets the next probe before the line's turn, if it needs one.

@@ -8,8 +8,8 @@ const (
 	// blindEvidence is the logarithm of the odds that a majority must have between them, for a line that loses lossyShare.
 	blindEvidence = 16
 	lossyShare    = 0.2
-	// A member keeps at most spareEvidence beyond its part, which about 18 answers use up.
-	spareEvidence = 4
+	// A member keeps at most spareEvidence beyond its part, which about 27 answers use up.
+	spareEvidence = 6
 	// A silence of fewer than outageLosses is partial loss.
 	outageLosses = 3
 	// shareMemory is about how many probes make up a line's recent share of losses.

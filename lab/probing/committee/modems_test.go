@@ -86,6 +86,60 @@ func TestLossOnALimitedModemIsBlindAfterAboutAMinuteUntilItsRepair(t *testing.T)
 	}
 }
 
+// hiddenLoss returns when each line of some modem, with 30% loss that ten members hide, first goes blind, and the verdicts of ten later minutes.
+func hiddenLoss(modem access.Modem) (blind []time.Duration, later [Alert + 1]int) {
+	lines := linesWith(modem)
+	Plant(lines, 128, 1, trained, 0, time.Hour, Lossy)
+	_, run := score(Config{Lines: lines, Seats: 21, Seed: 128, Liars: Liars{Hide: true}}, 0, trained)
+	return firstOf(run, Blind, 15*time.Minute), tally(run, 10*time.Minute)
+}
+
+func TestLossOnALimitedModemStaysBlindThoughLiarsHideIt(t *testing.T) {
+	t.Parallel()
+	for _, modem := range []access.Modem{{Rate: 5, Burst: 20}, {Rate: 10, Burst: 5}} {
+		if _, later := hiddenLoss(modem); 100*later[Healthy] > later[Blind] {
+			t.Errorf("%+v: the later verdicts that are healthy, blind and alerting are %v", modem, later)
+		}
+	}
+}
+
+// A member that has lost no probe sees a healthy line. Each of 11 must lose one, in turns 26 s apart, which takes 8 turns at the median.
+func TestLimitLiarsHideLossOnTheStrictestModemForMinutes(t *testing.T) {
+	t.Parallel()
+	blind, later := hiddenLoss(access.Modem{Rate: 1, Burst: 5})
+	if len(blind) < 20 || blind[10] < 3*time.Minute || blind[10] > 7*time.Minute || 10*later[Healthy] > later[Blind] {
+		t.Errorf("the lines go blind after %v, and the later verdicts are %v", blind, later)
+	}
+}
+
+// Beside ten such liars, a line is blind while any one member doubts it.
+func TestAChanceLossOnALimitedModemIsSoonCleared(t *testing.T) {
+	t.Parallel()
+	_, run := score(Config{Lines: linesWith(access.Modem{Rate: 10, Burst: 5}), Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
+	if verdicts := tally(run, 30*time.Minute); 10*verdicts[Blind] > verdicts[Healthy] || verdicts[Alert] > 0 {
+		t.Errorf("the verdicts that are healthy, blind and alerting are %v", verdicts)
+	}
+}
+
+// The queue empties for a second in every minute, which some member's probes miss. It sees what a lasting delay shows.
+func TestLimitSwellsWhoseRestsFallBetweenProbesAlertBesideLiars(t *testing.T) {
+	t.Parallel()
+	for modem, quietMinutes := range map[access.Modem]int{{}: 1, {Rate: 1, Burst: 5}: 7} {
+		lines := linesWith(modem)
+		_, run := score(Config{Lines: lines, Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
+		var alerts []int
+		for range 10 {
+			for i := range lines {
+				lines[i].Fault = access.Fault{From: run.Now, Until: run.Now + 59*time.Second, Delay: 100 * time.Millisecond}
+			}
+			alerts = append(alerts, tally(run, time.Minute)[Alert])
+		}
+		if slices.Max(alerts[:quietMinutes]) > 0 || slices.Max(alerts) == 0 {
+			t.Errorf("%+v: the alerts of each minute are %v", modem, alerts)
+		}
+	}
+}
+
 func TestALimitedModemThatFlapsFastAlertsWithinTwoMinutes(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []float64{20, 30} {
