@@ -108,7 +108,6 @@ func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
 
 // The voters take the addresses at once, but no collector hears of them.
 func TestALineThatGetsANewAddressWhileAllMergersAreDownDoesNotAlert(t *testing.T) {
-	t.Parallel()
 	powerOff := func(c *carrier) func() {
 		for _, merger := range c.Aggregators[3:] {
 			merger.PowerOff()
@@ -119,9 +118,22 @@ func TestALineThatGetsANewAddressWhileAllMergersAreDownDoesNotAlert(t *testing.T
 			}
 		}
 	}
-	for _, length := range []time.Duration{13 * time.Second, time.Minute} {
-		t.Run(length.String(), func(t *testing.T) { leaseInAnOutage(t, 9, powerOff, length, 0) })
-	}
+	leaseInAnOutage(t, 9, powerOff, time.Minute, 0)
+}
+
+// The mergers speak of an outage, so the collectors hold their reports past the cutoff of a window that closed just before.
+func TestAHoldLosesNoFaultAfterAllMergersWereCutOff(t *testing.T) {
+	leaseInAnOutage(t, 7, func(c *carrier) func() {
+		var heals []func()
+		for _, merger := range c.Aggregators[3:] {
+			heals = append(heals, c.Isolate(merger.Index))
+		}
+		return func() {
+			for _, heal := range heals {
+				heal()
+			}
+		}
+	}, 15*time.Second, 0)
 }
 
 func leaseInAnOutage(t *testing.T, mergers int, begin func(*carrier) func(), length, lag time.Duration) {

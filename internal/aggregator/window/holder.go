@@ -81,6 +81,8 @@ type moment struct {
 	resumed, start time.Time
 	// lostAt is the last time that any aggregator was heard from which is now silent.
 	lostAt time.Time
+	// backAt has the aggregators that were cut off until about the close or later, and when each was heard again.
+	backAt map[uint64]time.Time
 	// decided says that the window's set is committed.
 	decided bool
 	// silent reports whether an aggregator has missed its heartbeats.

@@ -83,7 +83,7 @@ func (n *Node) Lags() bool {
 }
 
 // orphaned reports whether a committee has doubts, and lacks reports that may have found no owner at some time.
-// Each of its owners is a merger that is silent, or that had not run for long enough to have its links again.
+// Each of its owners is a merger that is silent, or that had started or come back too lately to have its links and their reports again.
 // One that started along with the voters does not count, since the rules for their outage cover that.
 func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
 	c := &t.committees[committee]
@@ -92,8 +92,11 @@ func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
 	}
 	owners := t.head.Owners(committee)
 	return !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], func(id uint64) bool {
-		a := t.holders[id]
-		relinks := a != nil && at.Sub(a.started) < relinking && a.started.Sub(m.resumed) > wire.Cutoff
+		since := m.backAt[id]
+		if a := t.holders[id]; a != nil {
+			since = later(since, a.started)
+		}
+		relinks := at.Sub(since) < relinking && since.Sub(m.resumed) > wire.Cutoff
 		return !t.head.IsMerger(id) || !m.silent(id) && !relinks
 	})
 }

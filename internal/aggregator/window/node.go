@@ -83,6 +83,7 @@ type sender interface {
 
 type heartbeat struct {
 	at, started, epochAt time.Time
+	backAt               time.Time // when its sender was first heard after a silence as long as an outage
 	decided              int64
 	epoch, leader, leads uint64
 	absent               []absence
@@ -191,7 +192,11 @@ func (n *Node) receive(from uint64, note note) {
 	leader, _ := n.Leader()
 	head, _ := n.Store.Watch()
 	n.mu.Lock()
-	n.peers[from] = heartbeat{n.Clock.Now(), note.Started, note.EpochAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
+	now, last := n.Clock.Now(), n.peers[from]
+	if !last.at.IsZero() && now.Sub(last.at) > Outage {
+		last.backAt = now
+	}
+	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.backAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
 	if from == leader && !note.Unheard && !lags(head, note) {
 		n.leaderless = 0
 	}
@@ -309,10 +314,14 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		}
 		var silent []uint64
 		var lostAt time.Time
+		backAt := map[uint64]time.Time{}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, a := range head.Aggregators {
 			last, suspect := n.peers[a.ID], a.ID != n.self
+			if closed.Sub(last.backAt) < relinking {
+				backAt[a.ID] = last.backAt
+			}
 			if suspect && merger && a.Merger {
 				last, suspect = n.hearsay(head, a.ID, now)
 			}
@@ -324,7 +333,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			}
 		}
 		return moment{
-			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt,
+			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt, backAt: backAt,
 			decided: decided, silent: func(id uint64) bool { return slices.Contains(silent, id) },
 		}
 	}
