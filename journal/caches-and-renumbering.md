@@ -40,7 +40,7 @@ These are sums over the unused seeds 911 to 913, with 86,400 windows of faults. 
 | Errors, 20% | 8,414, now 990 | 0, 0 | 362,356, now 291,596 |
 
 The remainders that were looked at are faults that began before the beat was found. Until then, the fall of a quick cache is under three times its noise.
-`TestLimitAFallIsMissedBeforeAQuickCacheIsKnown` holds that. On seed 811, with 20% missed, one line's errors still alerted 86 windows after their repair.
+On seed 811, with 20% missed, one line's errors still alerted 86 windows after their repair. [Both were taken up later](fixes-tested.md).
 
 Seed 812 showed an older bug. A line with no error in its first seconds took that for its usual rate, and alerted for good. An earlier rate now counts only if 40 errors were due in it.
 
