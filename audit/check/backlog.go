@@ -27,7 +27,17 @@ func (c *checker) interrupted(number int64) bool {
 	return !c.timeline.healthy(closed.Add(-c.slack-deadline), closed.Add(deadline+c.slack+labelling))
 }
 
-// findMissed notes the windows that may have been missed. Apart from those that were interrupted, a window's reports must have
+// orphaned reports whether some committee's owners were all mergers that failed by a window's deadline, and after the half minute before its close.
+func (c *checker) orphaned(number int64, reports []record.Report) bool {
+	closed := c.Close(number)
+	return slices.ContainsFunc(reports, func(r record.Report) bool {
+		return r.Owners != nil && !slices.ContainsFunc(r.Owners, func(owner int) bool {
+			return owner < c.Aggregators || !c.timeline.troubled(owner, closed.Add(-c.slack-3*cutoff), closed.Add(deadline))
+		})
+	})
+}
+
+// findMissed notes the windows that may have been missed. Apart from those that were interrupted or orphaned, a window's reports must have
 // been held up by the backlog of one that was: collectors were kept away, or may have been returning.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
 	// A minority can be behind for as long as it likes, so that counts only within a horizon of the outage.
@@ -40,13 +50,14 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		w, closed := c.windows[number], c.Close(number)
 		// Readers do not wait for the lists after the record's last, and a restore takes those that are open.
 		unread, gone := w == nil || w.late == nil, c.sighting(number, lateStage).gone
-		if c.interrupted(number) {
+		interrupted := c.interrupted(number) || c.orphaned(number, reports[number])
+		if interrupted {
 			behindUntil = closed.Add(c.horizon())
 		}
 		switch {
 		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0:
 			continue
-		case c.interrupted(number):
+		case interrupted:
 		case unread && number <= c.Last && gone == 0, !unread && w.late.Status != "deferred", min(openUntil, behindUntil) < closed.Add(-c.slack):
 			continue
 		case w != nil && c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):

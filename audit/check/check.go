@@ -50,6 +50,7 @@ const (
 	WholePorts   Rule = "whole-ports"
 	SitesApart   Rule = "sites-apart"
 	SafeToStop   Rule = "safe-to-stop"
+	NoElection   Rule = "no-election"
 	EditTaken    Rule = "edit-taken"
 	EditKept     Rule = "edit-kept"
 	Atomic       Rule = "atomic"

@@ -215,7 +215,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 
 // mayBeRetired reports whether an edit of which no collector heard in time can have taken a line that the window does not name.
 func (h *hearing) mayBeRetired(line string) bool {
-	return h.everRetired(line) && h.presence(line, h.window.Number) != present && !h.window.alerts(line) && !h.window.late.alerts(line)
+	return h.everRetired(line) && h.presence(line, h.window.Number) != present && !h.undecided[line] && !h.window.alerts(line) && !h.window.late.alerts(line)
 }
 
 // ownersOf returns a panel's owners, as its first reporter knew them.

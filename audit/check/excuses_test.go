@@ -55,6 +55,7 @@ func TestWhatExcusesAHeldWindow(t *testing.T) {
 			}
 		}
 	}
+	merged := func(r *record.Record) { r.Mergers = 7 }
 	tryExcuses(t, NotHeld, func(t *told) { t.latency, t.seenAfter = 9800, 9800*time.Millisecond }, map[string]excuse{
 		"a late honest report":            {after: reportsOf(sentLate, "a")},
 		"most reports late":               {after: reportsOf(sentLate, "a", "c")},
@@ -66,6 +67,8 @@ func TestWhatExcusesAHeldWindow(t *testing.T) {
 		"one that has just come back":     {faults: []string{"1090 1100.5 kill down 0"}},
 		"one that fails meanwhile":        {faults: []string{"1101.5 1130 kill down 0"}, holds: true},
 		"an outage just before":           {faults: []string{"1090 1095 kill down 0,1"}, holds: true},
+		"all mergers dead":                {faults: []string{"1090 1130 kill down 3,4,5,6,7,8,9"}, after: merged, holds: true},
+		"all but one":                     {faults: []string{"1090 1130 kill down 3,4,5,6,7,8"}, after: merged},
 		"an outage a cutoff before":       {faults: []string{"1085 1090 kill down 0,1"}},
 	})
 }

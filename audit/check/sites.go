@@ -7,11 +7,17 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// checkSites wants each committee's owners at different sites, and a majority to be left by each stop that was called safe.
+// checkSites wants each committee's owners at different sites, and each stop that was called safe to leave a majority, and a merger's an owner.
 func (c *checker) checkSites() {
 	for _, f := range c.Faults {
 		if f.Name == record.SafeStop && !c.timeline.possible(f.Start, f.Start) {
 			c.fail(SafeToStop, 0, "aggregator %d was called safe to stop at %v, and that left no majority", f.Nodes[0], f.Start)
+		}
+		if f.Name == record.SafeStop && f.Nodes[0] >= c.Aggregators && slices.ContainsFunc(c.Reports, func(r record.Report) bool {
+			return r.Window == c.LastClosed(f.Start) && slices.Contains(r.Owners, f.Nodes[0]) &&
+				!slices.ContainsFunc(r.Owners, func(owner int) bool { return !c.timeline.down(owner, f.Start) })
+		}) {
+			c.fail(SafeToStop, 0, "merger %d was called safe to stop at %v, and that left a committee no owner", f.Nodes[0], f.Start)
 		}
 	}
 	if c.Sites == nil {
@@ -31,8 +37,7 @@ func (c *checker) checkSites() {
 // losesSite reports whether a fault takes all aggregators of one site from all the others, and leaves those a majority and one more.
 // A voter can then still start.
 func (c *checker) losesSite(f record.Fault) bool {
-	replicas := bits.OnesCount(maskOf(f.Nodes) & (1<<c.Aggregators - 1)) // The others are mergers.
-	if c.Sites == nil || f.Nodes == nil || 2*(c.Voters-replicas-1) <= c.Voters {
+	if c.Sites == nil || f.Nodes == nil || 2*(c.Voters-bits.OnesCount(maskOf(f.Nodes)&(1<<c.Aggregators-1))-1) <= c.Voters {
 		return false
 	}
 	lost := f.Nodes[0]

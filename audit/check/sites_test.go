@@ -28,6 +28,14 @@ func TestAStopThatIsCalledSafeLeavesAMajority(t *testing.T) {
 	})
 }
 
+func TestAMergersStopThatIsCalledSafeLeavesAnOwner(t *testing.T) {
+	merged := reportsOf(func(r *record.Report) { r.Owners = []int{3, 4, 5} }, "a")
+	tryExcuses(t, SafeToStop, nil, map[string]excuse{
+		"the second of three": {faults: []string{"1090 1110 kill down 3", "1101.5 1110 safe-stop down 5"}, after: merged, holds: true},
+		"the last":            {faults: []string{"1090 1110 kill down 3,4", "1101.5 1110 safe-stop down 5"}, after: merged},
+	})
+}
+
 func TestAVoterStartsWhileASiteIsLost(t *testing.T) {
 	waits := func(replica int) func(*record.Record) {
 		return func(r *record.Record) {

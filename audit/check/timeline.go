@@ -159,7 +159,17 @@ func (t timeline) working(from, to record.Time) bool {
 	return t.healthy(from, to) && !t.split(from, to) && !t.marooned(from, to)
 }
 
-func (t timeline) split(from, to record.Time) bool { return t.stood(record.Split, from, to) }
+// split reports whether collectors were kept from their owners. So they are while every merger has failed, if the mergers own all committees.
+func (t timeline) split(from, to record.Time) bool {
+	return t.stood(record.Split, from, to) || t.Mergers > 2*t.Voters && t.ever(from, to, func(at record.Time) bool {
+		for merger := range t.Mergers {
+			if !t.troubled(t.Aggregators+merger, at, at) {
+				return false
+			}
+		}
+		return true
+	})
+}
 
 // marooned reports whether, at some moment, most voters reached each other and no collector.
 func (t timeline) marooned(from, to record.Time) bool {

@@ -55,6 +55,8 @@ type Header struct {
 	// Aggregators counts the replicas, of which the first Voters vote until a fault says otherwise.
 	Aggregators int `json:"aggregators"`
 	Voters      int `json:"voters"`
+	// Mergers counts the aggregators that follow the replicas.
+	Mergers int `json:"mergers,omitempty"`
 	Setup
 }
 

@@ -27,8 +27,8 @@ import (
 type Config struct {
 	Dir          string        `arg:"" type:"existingdir" help:"The folder that init made. The aggregators' folders are not needed."`
 	Out          string        `required:"" placeholder:"DIR" help:"Where to write the record."`
-	Aggregators  []string      `placeholder:"HOST:PORT" help:"Every aggregator, in the order of their indexes. The default is init's."`
-	Mergers      []string      `kong:"-"` // They follow the Aggregators, and only collectors dial them.
+	Aggregators  []string      `placeholder:"HOST:PORT" help:"Every aggregator but the mergers, in the order of their indexes. The default is init's."`
+	Mergers      []string      `placeholder:"HOST:PORT" help:"Every merger, in the order of their indexes, which must follow the others'."`
 	Duration     time.Duration `help:"How long to report. The default is until SIGINT or SIGTERM."`
 	Seed         uint64        `default:"1" help:"Fixes the truth and the lies. Give every recorder of a run the same."`
 	Liars        float64       `default:"0.1" help:"The share of each committee that lies. Every fourth has the largest minority."`
@@ -217,7 +217,7 @@ func (c Config) survey(ctx context.Context) (header record.Header, seats []seat,
 		return header, nil, fmt.Errorf("the cluster does not serve: %w", errors.Join(ended, err))
 	}
 	header = record.Header{Cluster: status.Cluster, WindowMS: status.WindowMS, LagMS: status.LagMS, PerLine: status.PerLine, Aggregators: len(access.Addresses)}
-	header.Setup = c.Setup
+	header.Setup, header.Mergers = c.Setup, len(c.Mergers)
 	for _, aggregator := range status.Aggregators {
 		if aggregator.Voter {
 			header.Voters++

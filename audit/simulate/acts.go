@@ -67,7 +67,12 @@ var acts = []act{
 	{"site", 5, 0, (*run).loseSite},
 	{"safe-stops", 1, 0, (*run).stopWhatIsSafe},
 	{"backlog", 1, 0, (*run).backlog},
-	{"mergers", 10, 0, (*run).failMergers},
+	{"mergers", 4, 0, withoutElection((*run).loseMergers)},
+	{"all-mergers", 1, 0, withoutElection((*run).loseAllMergers)},
+	{"owners", 4, 0, (*run).loseOwners},
+	{"feeds", 3, 0, (*run).cutFeeds},
+	{"behind-mergers", 2, 0, (*run).partReplicas},
+	{"replace-merger", 1, 0, (*run).replaceMerger},
 }
 
 // A cluster may have any of these features.
@@ -83,7 +88,10 @@ const (
 func Features() []string { return []string{withRegions, withSites, withEdits, WithMergers} }
 
 // needs has the acts that belong to a feature. A run has either both or neither.
-var needs = map[string]string{"region": withRegions, "site": withSites, "safe-stops": withSites, "backlog": withEdits, "mergers": WithMergers}
+var needs = map[string]string{
+	"region": withRegions, "site": withSites, "safe-stops": withSites, "backlog": withEdits,
+	"mergers": WithMergers, "all-mergers": WithMergers, "owners": WithMergers, "feeds": WithMergers, "behind-mergers": WithMergers, "replace-merger": WithMergers,
+}
 
 func (r *run) has(feature string) bool {
 	return slices.Contains(r.With, feature) || slices.ContainsFunc(r.Acts, func(act string) bool { return feature != "" && needs[act] == feature })
@@ -107,14 +115,16 @@ func (r *run) deck() (deck []act) {
 			deck = append(deck, slices.Repeat([]act{a}, a.cards)...)
 		}
 	}
-	// A spare would come after the mergers, and the recorder takes the first aggregators for the replicas.
-	return slices.DeleteFunc(deck, func(a act) bool { return a.name == "replace" && r.mergers != nil && r.Acts == nil })
+	return deck
 }
 
-// order returns the members at random, but in two draws of three with the leader first.
+// order returns the aggregators at random, but in two draws of three with the leader first. In half, mergers come last, since they are many.
 func (r *run) order() []int {
-	nodes := slices.Clone(r.members)
+	nodes := r.everyone()
 	r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	if len(r.mergers) > 0 && r.random.IntN(2) == 0 {
+		nodes = slices.Concat(without(nodes, r.mergers), without(nodes, r.members))
+	}
 	if at := slices.Index(nodes, r.leader); r.random.IntN(3) > 0 && at >= 0 {
 		nodes[0], nodes[at] = nodes[at], nodes[0]
 	}
@@ -146,9 +156,13 @@ func (r *run) anyFault(nodes []int) func() { return draw(r, slices.Concat(fatal,
 
 // overlap fails so many aggregators, each in its own way, at once or in turn.
 func (r *run) overlap(count int) {
-	var undos []func()
 	r.aim()
-	for _, node := range r.order()[:count] {
+	r.failEach(r.order()[:count])
+}
+
+func (r *run) failEach(nodes []int) {
+	var undos []func()
+	for _, node := range nodes {
 		if undos = append(undos, r.anyFault([]int{node})); r.random.IntN(3) == 0 {
 			r.hold()
 		}
@@ -159,7 +173,7 @@ func (r *run) overlap(count int) {
 
 // loseMinority fails as many voters as can be spared, and every other aggregator, all in one way.
 func (r *run) loseMinority() {
-	voters := without(r.order(), without(r.members, r.voters))
+	voters := without(r.order(), without(r.everyone(), r.voters))
 	r.aim()
 	undo := r.anyFault(without(r.members, voters[(len(voters)-1)/2:]))
 	r.hold()
@@ -170,7 +184,7 @@ func (r *run) loseMinority() {
 // loseMajority takes any number from a majority to all.
 func (r *run) loseMajority() {
 	spared := len(r.voters) / 2
-	nodes := r.order()[:spared+1+r.random.IntN(len(r.members)-spared)]
+	nodes := without(r.order(), r.mergers)[:spared+1+r.random.IntN(len(r.members)-spared)]
 	r.aim()
 	undos := []func(){draw(r, fatal...)(r, nodes[:2]), draw(r, fatal...)(r, nodes[2:])}
 	r.hold()
@@ -179,7 +193,7 @@ func (r *run) loseMajority() {
 
 // strandSome cuts off from two to all but one of the aggregators, as one site whose uplink has failed.
 func (r *run) strandSome() {
-	nodes := r.order()[:2+r.random.IntN(len(r.members)-2)]
+	nodes := without(r.order(), r.mergers)[:2+r.random.IntN(len(r.members)-2)]
 	r.aim()
 	undo := r.strand(nodes)
 	r.hold()
@@ -232,7 +246,7 @@ func (r *run) splitReports() {
 }
 
 func (r *run) slowDisks() {
-	undo := r.slowDisk(r.order()[:2+r.random.IntN(len(r.members)-1)])
+	undo := r.slowDisk(without(r.order(), r.mergers)[:2+r.random.IntN(len(r.members)-1)])
 	time.Sleep(r.between(20*time.Second, 90*time.Second))
 	undo()
 }

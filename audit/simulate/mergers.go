@@ -1,21 +1,142 @@
 package simulate
 
-import "slices"
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
 
-// everyone returns the members, and then the mergers.
+	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// mergerCount is few enough to share the committees with the replicas, or in two runs of three enough to carry them all.
+func (r *run) mergerCount(replicas int) int {
+	all := (2*replicas/sites + 1) * sites
+	return draw(r, 2*sites, all, all)
+}
+
+// everyone returns the replicas and the mergers.
 func (r *run) everyone() []int { return slices.Concat(r.members, r.mergers) }
 
-// failMergers fails one or two, each in its own way, and half the time a member as well.
-func (r *run) failMergers() {
-	var nodes []int
-	for _, at := range r.random.Perm(len(r.mergers))[:1+r.random.IntN(2)] {
-		nodes = append(nodes, r.mergers[at])
+// addMergers gives mergers to a cluster that began without.
+func (r *run) addMergers(count int) {
+	for range count {
+		merger := r.NewAggregator()
+		merger.Merger = true
+		must.Do(r.insist(r.Operator(r.members...), func(ctx context.Context, c *client.Client) error { return c.ChangeMembers(ctx, r.adding(merger)) }))
+		r.enrol(merger)
 	}
-	var undos []func()
+}
+
+// withoutElection plays an act that fails only mergers.
+func withoutElection(play func(*run)) func(*run) {
+	return func(r *run) {
+		time.Sleep(10 * time.Second) // A voter that has just started causes one.
+		witness := r.Aggregators[r.voters[0]]
+		before, _ := witness.Status()
+		play(r)
+		r.settle()
+		if after, _ := witness.Status(); after.Term != before.Term {
+			r.violate(check.NoElection, "only mergers failed, and the term went from %d to %d", before.Term, after.Term)
+		}
+	}
+}
+
+// loseMergers fails up to four mergers, each in its own way. Half the time, any number have wrong clocks meanwhile, which excuses nothing.
+func (r *run) loseMergers() {
+	mergers := without(r.order(), r.members)
+	for _, node := range mergers[draw(r, len(mergers), r.random.IntN(len(mergers))):] {
+		defer r.skew([]int{node}, r.anyOffset())()
+	}
 	r.aim()
-	for _, node := range append(nodes, r.order()[:r.random.IntN(2)]...) {
-		undos = append(undos, r.anyFault([]int{node}))
+	r.failEach(mergers[:1+r.random.IntN(4)])
+}
+
+// loseOwners fails the first two or all three owners of one committee, and half the time the leader.
+func (r *run) loseOwners() {
+	head := state.Head{}
+	head.Sites = placement.Sites{}
+	for _, node := range r.everyone() {
+		id := uint64(node) + 1
+		head.Aggregators, head.Sites[id] = append(head.Aggregators, state.Aggregator{ID: id, Merger: r.Aggregators[node].Merger}), r.siteOf(node)
+	}
+	var nodes []int
+	for _, id := range head.Owners(r.random.IntN(collectors / perLine))[:draw(r, 2, wire.Owners)] {
+		nodes = append(nodes, int(id)-1)
+	}
+	r.aim()
+	r.failEach(append(nodes, without(draw(r, nil, []int{r.leader}), nodes)...))
+}
+
+// loseAllMergers fails them all in one way.
+func (r *run) loseAllMergers() {
+	r.aim()
+	undo := draw(r, fatal...)(r, r.mergers)
+	r.hold()
+	undo()
+}
+
+// cutFeeds cuts one voter from some or all of the mergers, in both directions or in one. Those that it fed must find another.
+func (r *run) cutFeeds() {
+	voter := without(r.order(), without(r.everyone(), r.voters))[:1]
+	mergers := draw(r, r.mergers, r.beside(voter[0], r.mergers), without(r.order(), r.members)[:3])
+	r.aim()
+	var undo func()
+	switch r.random.IntN(4) {
+	case 0:
+		undo = r.oneWay("feed-unheard", voter, mergers, sender)
+	case 1:
+		undo = r.oneWay("feed-deaf", mergers, voter, sender)
+	default:
+		undo = r.partition("feed-cut", record.Cut, voter, mergers, between(voter, mergers))
 	}
 	r.hold()
-	r.undo(undos...)
+	undo()
+}
+
+// partReplicas parts the replicas, while every merger reaches both sides.
+func (r *run) partReplicas() {
+	nodes := without(r.order(), r.mergers)[:1+r.random.IntN(len(r.members)/2)]
+	others := without(r.members, nodes)
+	r.aim()
+	undo := r.partition("partition-behind-mergers", record.Cut, nodes, others, between(nodes, others))
+	r.hold()
+	undo()
+}
+
+// replaceMerger adds the spare merger and removes one of its site, with a fault during each step. That one runs on for a while.
+func (r *run) replaceMerger() {
+	spare := r.Aggregators[len(r.Aggregators)-1]
+	if slices.Contains(r.mergers, spare.Index) || !r.despiteFault(r.adding(spare), record.None) {
+		return
+	}
+	old := r.beside(spare.Index, without(r.order(), r.members))[:1]
+	if r.enrol(spare); r.settle() && r.despiteFault(client.Membership{Action: "remove", Index: old[0]}, record.Leaves) {
+		r.dismiss(old)
+	}
+}
+
+// renewMergers starts each merger again once it has heard of a restore, as `quorvet aggregator` does.
+func (r *run) renewMergers() {
+	waiting := slices.Clone(r.mergers)
+	for began := time.Now(); len(waiting) > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > settleTimeout {
+			r.violate(check.Recovers, "mergers %v have not heard of the restore", waiting)
+			return
+		}
+		waiting = slices.DeleteFunc(waiting, func(node int) bool {
+			heard := errors.Is(r.Aggregators[node].Err(), aggregator.ErrRestored)
+			if heard {
+				r.Aggregators[node].Start()
+			}
+			return heard
+		})
+	}
 }

@@ -4,7 +4,6 @@ package simulate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 	"github.com/quorvet/quorvet/audit/recorder"
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
-	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -68,8 +66,10 @@ type run struct {
 	// rewiring is that of the recorder.
 	rewiring chan struct{}
 
-	// members are the aggregators that have the log, and voters those of them that vote.
+	// members are the replicas in the cluster, and voters those of them that vote. Mergers are no members.
 	members, voters, mergers []int
+	// spare may replace a voter. The record wants the replicas' indexes first, so a cluster that was founded with mergers has none.
+	spare *simcluster.Aggregator
 	// old has a disk that each aggregator once had.
 	old map[int]*simcluster.Disk
 	// spoiled counts the disks that this act has replaced.
@@ -106,19 +106,18 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 	if r.has(withSites) {
 		cluster.Aggregators, cluster.Voters, cluster.Sites = votersOnSites, votersOnSites, sites
 	}
+	mergers := 0
 	if r.has(WithMergers) {
-		cluster.Mergers = draw(r, 3, 2*cluster.Aggregators+3) // With more, the voters own no committee.
-	}
-	if r.has(withSites) {
-		r.setup.Sites = siteNames(cluster.Mergers)
+		if mergers = r.mergerCount(cluster.Aggregators); !slices.Contains(r.Acts, "replace") {
+			cluster.Mergers = draw(r, 0, mergers)
+		}
 	}
 	start(t, cluster, func(t *testing.T, c *simcluster.Cluster) {
 		r.Cluster, r.ctx, r.network, r.attempts, r.rewiring = c, t.Context(), cluster.Network, make(chan int), make(chan struct{}, 1)
-		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "mergers", cluster.Mergers, "network", cluster.Network, "work", r.work.name,
+		r.logger.Info("simulating", "seed", r.Seed, "aggregators", cluster.Aggregators, "mergers", mergers, "network", cluster.Network, "work", r.work.name,
 			"with", r.With, "lying", r.work.config.LyingRegion)
-		r.members, r.voters = r.Indexes()[:cluster.Aggregators], r.Indexes()[:cluster.Voters]
-		r.mergers = append(r.mergers, r.Indexes()[cluster.Aggregators:]...)
-		r.perform()
+		r.members, r.voters, r.mergers = r.Indexes()[:cluster.Aggregators], r.Indexes()[:cluster.Voters], r.Indexes()[cluster.Aggregators:]
+		r.perform(mergers - cluster.Mergers)
 		recorded, err := record.Load(r.recordDir())
 		if err != nil {
 			t.Fatal(err, r.violations)
@@ -159,10 +158,14 @@ func (r *run) between(least, most time.Duration) time.Duration {
 
 func (r *run) recordDir() string { return filepath.Join(r.Config.Dir, "record") }
 
-func (r *run) perform() {
+func (r *run) perform(newMergers int) {
 	deck := r.deck()
-	if slices.ContainsFunc(deck, func(a act) bool { return a.name == "replace" }) {
-		r.note(absent, record.Down, []int{r.NewAggregator().Index}, nil)
+	if len(r.mergers) == 0 && slices.ContainsFunc(deck, func(a act) bool { return a.name == "replace" }) {
+		r.spare = r.newSpare()
+	}
+	if r.has(WithMergers) {
+		r.addMergers(newMergers)
+		r.newSpare().Merger = true
 	}
 	stop := r.startRecorder()
 	time.Sleep(30 * time.Second)
@@ -194,6 +197,9 @@ func (r *run) startRecorder() (stop func()) {
 		} else {
 			config.Aggregators = append(config.Aggregators, a.Address)
 		}
+		if r.has(withSites) {
+			config.Setup.Sites = append(config.Setup.Sites, r.siteOf(a.Index))
+		}
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	ready, ended := make(chan struct{}), make(chan error, 1)
@@ -216,9 +222,7 @@ func (r *run) startRecorder() (stop func()) {
 func (r *run) settle() bool {
 	for began := time.Now(); time.Since(began) < settleTimeout; time.Sleep(time.Second) {
 		for _, node := range r.everyone() {
-			if a := r.Aggregators[node]; errors.Is(a.Err(), aggregator.ErrRestored) {
-				a.Start() // As `quorvet aggregator` does.
-			} else if !a.Running() {
+			if a := r.Aggregators[node]; !a.Running() {
 				r.violate(check.ProcessLives, "aggregator %d stopped by itself: %v", node, a.Err())
 				a.Start()
 			}

@@ -13,20 +13,12 @@ import (
 // With sites, each has three voters.
 const sites, votersOnSites = 3, 9
 
-// siteNames returns the site of each aggregator, and of the spare.
-func siteNames(mergers int) (names []string) {
-	for index := range votersOnSites + mergers + 1 {
-		names = append(names, fmt.Sprint("site-", index%sites))
-	}
-	return names
-}
-
 // siteOf is empty in a cluster without sites.
 func (r *run) siteOf(node int) string {
-	if r.setup.Sites == nil {
+	if !r.has(withSites) {
 		return ""
 	}
-	return r.setup.Sites[node]
+	return fmt.Sprint("site-", node%sites)
 }
 
 // beside returns those of the nodes that are at one's site.
@@ -59,7 +51,7 @@ func (r *run) stopWhatIsSafe() {
 	time.Sleep(5 * time.Second) // Just after an outage, voters that serve may still be catching up.
 	var undos []func()
 	for running := r.order(); len(running) > 0; time.Sleep(r.between(0, 15*time.Second)) {
-		status, _ := r.Aggregators[draw(r, running...)].Status()
+		status, _ := r.Aggregators[draw(r, without(running, r.mergers)...)].Status()
 		at := slices.IndexFunc(running, func(node int) bool {
 			row, _ := status.Aggregator(node)
 			return row.SafeToStop

@@ -51,22 +51,46 @@ func (r *run) changeInventory() {
 // replaceAggregator adds the spare, promotes it and removes a voter of its site, with a fault during each step.
 // The one that was removed runs on for a while.
 func (r *run) replaceAggregator() {
-	spare, home := r.Aggregators[len(r.Aggregators)-1], must.Get(folder.LoadOperator(r.Cluster.Dir))
-	if _, added := home.Member(spare.Index); added || !r.despiteFault(client.Membership{Action: "add", Index: spare.Index, Address: spare.Address, Site: r.siteOf(spare.Index)}, record.None) {
+	spare := r.spare
+	if spare == nil || slices.Contains(r.members, spare.Index) || !r.despiteFault(r.adding(spare), record.None) {
 		return
 	}
-	member := folder.Member{Index: spare.Index, Address: spare.Address, Site: r.siteOf(spare.Index)}
+	if r.enrol(spare); !r.settle() || !r.despiteFault(client.Membership{Action: "promote", Index: spare.Index}, record.Joins) {
+		return
+	}
+	old := r.beside(spare.Index, without(r.order(), without(r.everyone(), r.voters)))[:1]
+	if r.voters = append(r.voters, spare.Index); r.settle() && r.despiteFault(client.Membership{Action: "remove", Index: old[0]}, record.Leaves) {
+		r.dismiss(old)
+	}
+}
+
+func (r *run) newSpare() *simcluster.Aggregator {
+	spare := r.NewAggregator()
+	r.note(absent, record.Down, []int{spare.Index}, nil)
+	return spare
+}
+
+func (r *run) adding(a *simcluster.Aggregator) client.Membership {
+	return client.Membership{Action: "add", Index: a.Index, Address: a.Address, Site: r.siteOf(a.Index), Merger: a.Merger}
+}
+
+// enrol makes the folder of an aggregator that was added, and starts it.
+func (r *run) enrol(a *simcluster.Aggregator) {
+	home, member := must.Get(folder.LoadOperator(r.Cluster.Dir)), folder.Member{Index: a.Index, Address: a.Address, Site: r.siteOf(a.Index), Merger: a.Merger}
 	must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
-	r.faults[slices.IndexFunc(r.faults, func(f record.Fault) bool { return f.Name == absent })].End = record.At(time.Now())
-	r.members = append(r.members, spare.Index)
-	if spare.Start(); !r.settle() || !r.despiteFault(client.Membership{Action: "promote", Index: spare.Index}, record.Joins) {
-		return
+	if at := slices.IndexFunc(r.faults, func(f record.Fault) bool { return f.Name == absent && f.Nodes[0] == a.Index }); at >= 0 {
+		r.faults[at].End = record.At(time.Now())
 	}
-	old := r.beside(spare.Index, without(r.order(), without(r.members, r.voters)))[:1]
-	if r.voters = append(r.voters, spare.Index); !r.settle() || !r.despiteFault(client.Membership{Action: "remove", Index: old[0]}, record.Leaves) {
-		return
+	if a.Start(); a.Merger {
+		r.mergers = append(r.mergers, a.Index)
+	} else {
+		r.members = append(r.members, a.Index)
 	}
-	r.members, r.voters = without(r.members, old), without(r.voters, old)
+}
+
+// dismiss lets an aggregator that was removed run on for a while.
+func (r *run) dismiss(old []int) {
+	r.members, r.voters, r.mergers = without(r.members, old), without(r.voters, old), without(r.mergers, old)
 	r.note("removed", record.Down, old, nil)
 	r.hold()
 	r.Aggregators[old[0]].Kill()
@@ -126,6 +150,7 @@ func (r *run) restore() {
 	}
 	restored()
 	restart()
+	r.renewMergers()
 }
 
 // pauseRewiring leaves only addresses to change, and waits until the lines have moved to their committees.
