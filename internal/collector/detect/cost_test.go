@@ -90,6 +90,7 @@ func BenchmarkPlant(b *testing.B) {
 			p.run(100)
 			p.faulty = storm
 			p.run(8)
+			b.ReportAllocs()
 			for b.Loop() {
 				if alerts := p.run(1); alerts != lines*int(oneIf(storm)) {
 					b.Fatalf("%d lines alert", alerts)

@@ -36,7 +36,6 @@ func (d *Detector) Forecast(window int64) {
 // try brings the forecast up to date with a batch. Told says that its verdicts are a window's.
 func (d *Detector) try(b *batch, told bool) {
 	f, end := &d.forecast, b.start+d.buffer.length
-	unforeseen := f.batch != b && b.window <= d.buffer.closed
 	if !f.markStale(b, len(d.lines), d.metrics) {
 		return
 	}
@@ -50,10 +49,8 @@ func (d *Detector) try(b *batch, told bool) {
 	for id := range d.metrics {
 		tested[id], f.metrics[id].waiting = d.measured(b, MetricID(id), dead)
 	}
-	for id, m := range d.metrics {
-		if d.tryMetric(MetricID(id), b, tested[id], dead, told); unforeseen { // The next metric can then use the same pages.
-			m.series.commit()
-		}
+	for id := range d.metrics {
+		d.tryMetric(MetricID(id), b, tested[id], dead, told)
 	}
 	for line, stale := range f.stale {
 		if stale {
@@ -116,8 +113,9 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 	}
 	d.scratch.teachings = slices.DeleteFunc(own.teachings, func(t teaching) bool { return wanted[t.slot] })
 	var group []sample
-	// The test reorders samples, which only a closed batch can bear.
-	if own.tested = len(samples) > 0; !all || b.window > d.buffer.closed || !inSlotOrder(samples) {
+	// A closed batch that is tested whole needs no second copy of its samples, or of the series.
+	final := all && b.window <= d.buffer.closed
+	if own.tested = len(samples) > 0; !final || !inSlotOrder(samples) {
 		samples = d.scratch.group(samples, wanted)
 	}
 	s, turns := &d.scratch.series, m.turns()
@@ -142,8 +140,13 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 		} else {
 			m.series.propose(slot, nil)
 		}
+		if final {
+			m.series.confirm(slot)
+		}
 	}
-	own.teachings = d.scratch.teachings
+	if own.teachings = d.scratch.teachings; final {
+		m.series.commit()
+	}
 }
 
 // Close ends a window, and any earlier ones that are still open. It returns the

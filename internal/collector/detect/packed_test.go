@@ -57,6 +57,9 @@ func TestPackingLosesNothing(t *testing.T) {
 				want[slot] = s
 				table.propose(slot, &s)
 			}
+			if round == 3 {
+				table.confirm(slot)
+			}
 		}
 		table.commit()
 		for slot, got := range table.all {

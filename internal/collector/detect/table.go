@@ -154,6 +154,16 @@ func (t *table) propose(slot int, s *series) {
 	}
 }
 
+// confirm says that a series' proposal is its last, which frees its room for the next. It cannot then be read until commit.
+func (t *table) confirm(slot int) {
+	r := &t.rows[slot]
+	if r.proposal.words == 0 {
+		r.proposal = t.proposed.add(t.pages.get(r.now))
+	}
+	t.pages.remove(r.now)
+	r.now = spot{}
+}
+
 // commit makes each series what was last proposed.
 func (t *table) commit() {
 	if t.putBack(); !t.proposing {
@@ -161,9 +171,7 @@ func (t *table) commit() {
 	}
 	for slot := range t.rows {
 		r := &t.rows[slot]
-		if r.proposal.words == 0 {
-			r.proposal = t.proposed.add(t.pages.get(r.now))
-		}
+		t.confirm(slot)
 		r.now, r.proposal = r.proposal, spot{}
 	}
 	t.pages.free()
