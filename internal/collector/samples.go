@@ -19,6 +19,7 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
 	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
+	c.route(samples)
 	for i := range samples {
 		s := &samples[i]
 		result := c.observe(s, clusterTime(s.Time, now, skew, local), uptime)
@@ -56,21 +57,34 @@ var detectorOutcomes = [...]outcome{
 
 // A route is where a feed's series goes, for one generation of the collector's lines.
 type route struct {
-	generation, line int32
 	stream           detect.Stream
+	generation, line int32
 }
 
-func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) outcome {
-	r, known := s.Route.(*route)
-	if !known || r.generation != c.generation {
+// route brings the samples' routes up to date, where their lines are assigned.
+// In a loop of its own, the processor fetches many routes from memory at once.
+func (c *Collector) route(samples []feed.Sample) {
+	for i := range samples {
+		s := &samples[i]
+		r, known := s.Route.(*route)
+		if known && r.generation == c.generation {
+			continue
+		}
 		line, assigned := c.lineTable.index[s.Line]
 		if !assigned {
-			return unassigned
+			continue
 		}
 		if !known {
 			r = &route{stream: detect.Stream{Metric: s.Metric, OfLabels: int(s.OfLabels), Labels: s.Labels, Targeted: s.Targeted, Sum: s.Sum}}
 		}
 		r.generation, r.line, s.Route = c.generation, int32(line), r
+	}
+}
+
+func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) outcome {
+	r, known := s.Route.(*route)
+	if !known || r.generation != c.generation {
+		return unassigned
 	}
 	return detectorOutcomes[c.detector.Take(int(r.line), &r.stream, detect.Sample{Time: t, Value: s.Value, Word: s.Word, Arrived: uptime})]
 }
