@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -70,5 +71,22 @@ func TestPackingLosesNothing(t *testing.T) {
 				t.Fatalf("round %d: peek gives other fields than %+v", round, *got)
 			}
 		}
+	}
+}
+
+// A simulated committee clones one detector, so under the race detector this shows that Clone writes nothing.
+func TestClonesAreMadeAtOnceAndShareNoSeries(t *testing.T) {
+	b := newBench(t, 50, Config{})
+	b.quiet(30, b.noisy)
+	want := saved(t, b.Detector)
+	var clones sync.WaitGroup
+	for range 4 {
+		clones.Go(func() {
+			twin := &bench{Detector: b.Clone(), window: b.window}
+			twin.next(constant(500))
+		})
+	}
+	if clones.Wait(); !slices.Equal(saved(t, b.Detector), want) {
+		t.Error("a clone's fault changed the original")
 	}
 }

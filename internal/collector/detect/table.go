@@ -35,9 +35,7 @@ func (t *table) add(s series) {
 }
 
 func (t *table) packed(slot int) packed {
-	if len(t.hand) > 0 {
-		t.putBack()
-	}
+	t.putBack()
 	return t.pages.get(t.rows[slot].now)
 }
 
@@ -97,6 +95,9 @@ func (m *metric) at(slot int32) *series {
 
 // putBack packs the series that are in hand.
 func (t *table) putBack() {
+	if len(t.hand) == 0 { // Nothing is written then, so several may clone a table at once.
+		return
+	}
 	for i, slot := range t.hand {
 		t.write(int(slot), t.held[i])
 	}
