@@ -96,10 +96,14 @@ func (g *connections) arrive(c *conn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.crowd >= MaxUnauthenticated || g.sockets.room() <= g.rushReserve() {
-		most := g.unauthenticated[c.source]
+		most, surplus := g.unauthenticated[c.source], g.crowd-len(g.unauthenticated)
 		for _, conns := range g.unauthenticated {
 			if len(conns) > len(most) {
 				most = conns
+			}
+			// In a fleet's rush nearly every address has one, and none that is left can have more than the surplus allows.
+			if surplus -= len(conns) - 1; len(most) > surplus {
+				break
 			}
 		}
 		at, long := 0, time.Now().Add(-idleGrace)

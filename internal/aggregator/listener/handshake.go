@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -154,8 +155,13 @@ func (d *server) queue(c *conn, protocols []string) error {
 	if !d.connections.inCredit(c.debtor) {
 		lane, full = d.slow, "noisy_address"
 	}
-	timeout := time.After(laneWait)
+	timeout, began := time.After(laneWait), time.Now()
 	var entered bool
+	if lane != d.slow && slices.Contains(protocols, wire.QueueHint) {
+		over := c.tellOfQueue(closed)
+		// To have waited in vain for the route to open is no sign of a rush.
+		defer func() { over(!entered && (!closed() || time.Since(began) < laneWait)) }()
+	}
 	switch {
 	case lane == d.slow && closed(): // It would hold up the other routes.
 	case c.spare:
@@ -179,6 +185,26 @@ func (d *server) queue(c *conn, protocols []string) error {
 		return refusal("abandoned")
 	}
 	return nil
+}
+
+// tellOfQueue sends wire.Queued if a handshake's turn is slow to come. The caller
+// says when the wait is over, and whether the client is turned away for want of room.
+func (c *conn) tellOfQueue(closed func() bool) (over func(full bool)) {
+	var once sync.Once
+	queued := func() {
+		if !closed() {
+			_, _ = c.Write([]byte{wire.Queued}) // If it fails, so will the handshake.
+		}
+	}
+	timer := time.AfterFunc(queuedAfter, func() { once.Do(queued) })
+	return func(full bool) {
+		if timer.Stop(); !full {
+			once.Do(func() {}) // Nothing may be written once TLS has begun to answer.
+			return
+		}
+		once.Do(queued)
+		_, _ = c.Write([]byte{wire.Full})
+	}
 }
 
 // affordHandshake waits for the shared budget while a window needs the processor. Nobody

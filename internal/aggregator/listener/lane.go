@@ -16,6 +16,8 @@ const (
 	spareLength = 5000
 	// laneWait keeps a lane from spending all its turns on clients that have given up.
 	laneWait = 8 * time.Second
+	// queuedAfter is how long a collector waits before it is told why. It would soon dial another aggregator.
+	queuedAfter = 250 * time.Millisecond
 	// slowRate is how many handshakes a second the sources without credit share.
 	slowRate = 100
 	// slowRest is how many times as long as a turn to finish the slow lane then rests, up to longestRest.

@@ -42,8 +42,10 @@ type cluster struct {
 type node struct {
 	down, frozen bool
 	statuses     int
-	polling      []byte // the last ping that had a body
-	starting     bool   // it turns every hello away
+	polling      []byte        // the last ping that had a body
+	starting     bool          // it turns every hello away
+	says         []byte        // of its queue, to every hello
+	queue        time.Duration // for which every hello waits
 	ahead        time.Duration
 	transit      time.Duration // of a Status
 	refuse       int           // the code for the next report
@@ -145,6 +147,12 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 	defer raw.Close()
 	c.waitWhileFrozen(n)
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		var says []byte
+		var queue time.Duration
+		if c.locked(func() { says, queue = n.says, n.queue }); says != nil {
+			_, _ = raw.Write(says)
+		}
+		time.Sleep(queue)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if n.hinted = append(n.hinted, slices.Contains(hello.SupportedProtos, wire.SpareHint)); n.starting {

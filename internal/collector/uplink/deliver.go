@@ -14,9 +14,16 @@ import (
 // overdue is how long after a report its acknowledgement is missed.
 const overdue = wire.StatusDelay + time.Second/2
 
-// slack puts off that moment in a large cluster, whose owners take longer to read their
+// slack puts off that moment where owners have so many senders that they take long to read their
 // reports. It comes out of the time that the other links then have to answer.
-func (u *Uplink) slack() time.Duration { return min(u.crowding()-1, 2) * time.Second / 2 }
+func (u *Uplink) slack() time.Duration {
+	const promptSenders = 3000
+	a := u.Assignment()
+	if a == nil {
+		return 0
+	}
+	return min(time.Duration(max(0, a.Senders-promptSenders))*time.Second/promptSenders, time.Second)
+}
 
 // holder returns the open link of some rank, or nil. Those that seem to work come first.
 func (u *Uplink) holder(rank int) *link {

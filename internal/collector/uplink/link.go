@@ -74,7 +74,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 
-	socket := &socket{Conn: raw}
+	socket := &socket{Conn: raw, told: func(word byte) { u.told(r, word) }}
 	conn, err := u.handshake(r, socket, spare && !u.overtakeFirst(ctx, r))
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 		return fmt.Errorf("%w: turned away, as happens while an aggregator starts or is busy: %w", errHandshake, err)
@@ -111,7 +111,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 // handshake leaves a read deadline in place for the first Status.
 func (u *Uplink) handshake(r *route, raw net.Conn, spare bool) (*tls.Conn, error) {
 	config := u.config.Credentials.ClientTLS(wire.ReportProtocol)
-	if spare {
+	if config.NextProtos = append(config.NextProtos, wire.QueueHint); spare {
 		config.NextProtos = append(config.NextProtos, wire.SpareHint)
 	}
 	slot := r.offerTicket(config)

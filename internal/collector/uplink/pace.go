@@ -11,25 +11,25 @@ import (
 // This file says when a route may be dialled. A whole fleet loses its links at
 // once, and one link is enough for a report to count. So a collector hurries for
 // its first link, and leaves the rest until they cost nobody anything.
-// Everything here needs u.mu.
+//
+// An aggregator that is down and one that is overloaded need opposite answers, so the overloaded one says
+// that it is: see wire.QueueHint. It then keeps its place, and is asked half as often each time that it is full.
+// A rush of any size therefore costs each collector a few refusals. Everything here needs u.mu.
 
 const (
 	// Retries start at firstBackoff and double up to maxBackoff. Each waits a random half or more of that.
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 2 * time.Second
-	// headStart is how long the dial for a first link runs alone.
-	headStart = 500 * time.Millisecond
+	// headStart is how long the dial for a first link runs alone, and queuedStart how long if it is known to be in a queue.
+	headStart   = 500 * time.Millisecond
+	queuedStart = 2 * time.Second
 	// longestQueue is a little over the time for which an aggregator keeps a handshake waiting.
 	longestQueue = 9 * time.Second
 	// handshakeTime is about what a link costs an aggregator.
 	handshakeTime = time.Millisecond
-	// mostRebuffs is how often in a row an owner may turn a spare link away, and not be replaced.
-	mostRebuffs = 3
+	// mostFull is how often in a row an owner may be full and not be replaced. The wait for it doubles as often.
+	mostFull = 3
 )
-
-// crowding stretches the waits in a large cluster, where each aggregator has more
-// collectors, and a refusal is not free. It is 1 up to nine aggregators, and 4 from twenty.
-func (u *Uplink) crowding() time.Duration { return time.Duration(min(max(1, len(u.routes)/5), 4)) }
 
 // delay returns how long an idle route must still wait.
 func (u *Uplink) delay(r *route, now time.Time) time.Duration {
@@ -38,10 +38,14 @@ func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 		if r != u.routes[0] && r.ticket.Load() == nil { // A resumed link costs little, and guards against the next failure.
 			delay = max(delay, u.fleetLinked().Sub(now))
 		}
-		return max(delay, r.retrySpare.Sub(now), u.staggered.Sub(now), u.lull(now))
+		return max(delay, r.retrySpare.Sub(now), u.lull(now))
 	}
 	if left := u.firstInFlight(now); left > 0 {
-		delay = max(delay, min(left, r.retrySpare.Sub(now)), u.first.dialled.Add(headStart*u.crowding()).Sub(now))
+		alone := headStart
+		if u.first.queued {
+			alone = queuedStart
+		}
+		delay = max(delay, min(left, r.retrySpare.Sub(now)), u.first.dialled.Add(alone).Sub(now))
 	}
 	// A far route goes at the end of a round, never between two.
 	if u.far(r) && (r.retry.After(u.failed) || now.Sub(u.failed) > firstBackoff) {
@@ -50,8 +54,13 @@ func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 	return delay
 }
 
+// ring is 0 for the routes that any collector tries, and counts outwards in groups of as many.
+func (u *Uplink) ring(r *route) time.Duration {
+	return time.Duration(slices.Index(u.routes, r) / (wire.Owners + spares))
+}
+
 // far reports whether a route is one that only a collector long without any link tries.
-func (u *Uplink) far(r *route) bool { return slices.Index(u.routes, r) >= wire.Owners+spares }
+func (u *Uplink) far(r *route) bool { return u.ring(r) > 0 }
 
 // lull returns how much longer the newest report's window should be left to be
 // decided. The owners that remain hold the report, and a handshake would only slow them.
@@ -67,11 +76,6 @@ func (u *Uplink) lull(now time.Time) time.Duration {
 		return 0
 	}
 	return left
-}
-
-// stagger spreads a large fleet's next spare links over some seconds.
-func (u *Uplink) stagger() {
-	u.staggered = time.Now().Add(time.Duration(u.luck * float64((u.crowding()-1)*maxBackoff)))
 }
 
 // fleetLinked returns when this collector's turn for spare links comes, if the whole fleet began to link when it did.
@@ -106,12 +110,16 @@ func (u *Uplink) firstInFlight(now time.Time) time.Duration {
 // rebuff paces a route whose handshake has failed. The time that it waited in the
 // aggregator's queue counts: that cost nothing, and in an outage it is the best place to be.
 func (u *Uplink) rebuff(r *route) {
-	r.rebuffs++
-	r.retrySpare = r.dialled.Add(jitter(longestQueue * min(u.crowding(), 2*time.Duration(r.rebuffs))))
-	if time.Since(r.dialled) > wire.LinkTimeout {
+	r.rebuffed = true
+	doublings := min(max(0, r.fulls-1), mostFull)
+	r.retrySpare = r.dialled.Add(jitter(longestQueue << doublings))
+	if r.fulls > 0 {
+		r.retry = r.dialled.Add(jitter(maxBackoff << doublings))
+	} else if time.Since(r.dialled) > wire.LinkTimeout {
 		r.retry = time.Now()
 	}
-	if at := slices.Index(u.routes, r); at >= 0 && u.queuesSingly() {
+	// Any seed can give the assignment, and until then there is no report to lose. So the collector asks one after another.
+	if at := slices.Index(u.routes, r); at >= 0 && r.full && u.Assignment() == nil {
 		u.routes = append(slices.Delete(u.routes, at, at+1), r)
 		next := r.dialled.Add(jitter(longestQueue))
 		for _, other := range u.routes {
@@ -120,20 +128,24 @@ func (u *Uplink) rebuff(r *route) {
 	}
 }
 
-// queuesSingly reports whether the collector waits at one seed after another. Without
-// an assignment it has no report to lose, and a large fleet that tried several at once would get nowhere.
-func (u *Uplink) queuesSingly() bool { return u.Assignment() == nil && u.crowding() > 1 }
+// keepsPlace reports whether an idle route is waited for, because it takes reports and
+// was full. That means a rush, in which any other link would only have to be moved.
+func (r *route) keepsPlace() bool { return r.queued && 0 < r.fulls && r.fulls <= mostFull }
 
-// worthAwaiting reports whether a route keeps its place although it has turned a spare link
-// away. In a large cluster that means a rush, in which any other link would only have to be moved.
-func (u *Uplink) worthAwaiting(r *route) bool {
-	return u.crowding() > 1 && u.hasLink() && 0 < r.rebuffs && r.rebuffs <= mostRebuffs
+// endOutage is called when a first link opens. Aggregators that were full while they took no reports may take them now.
+func (u *Uplink) endOutage() {
+	u.linkedAt = time.Now()
+	for _, r := range u.routes {
+		if soon := u.linkedAt.Add(rand.N(longestQueue)); r.fulls > 0 && !r.queued && r.retrySpare.After(soon) {
+			r.retry, r.retrySpare, r.fulls = soon, soon, 0
+		}
+	}
 }
 
 func jitter(backoff time.Duration) time.Duration { return backoff - rand.N(backoff/2) }
 
 // retryTime returns when to dial a route that has just failed. A collector with
-// no link tries its nearest routes in rounds, at most 4 s apart and in order, so that
+// no link tries its nearest routes in rounds, at most 2 s apart and in order, so that
 // after an outage a committee's reports are in time and meet at one owner.
 func (u *Uplink) retryTime(r *route) time.Time {
 	now := time.Now()
@@ -143,11 +155,11 @@ func (u *Uplink) retryTime(r *route) time.Time {
 	}
 	switch {
 	case u.hasLink():
-		return after(u.crowding())
+		return after(1)
 	case u.far(r):
-		return after(u.crowding() * u.crowding())
+		return after(u.ring(r) * u.ring(r))
 	case !now.Before(u.round):
-		u.round = after(min(u.crowding(), 2))
+		u.round = after(1)
 	}
 	return u.round
 }
@@ -155,7 +167,7 @@ func (u *Uplink) retryTime(r *route) time.Time {
 // forgetBackoff is called when the last link is lost. The waits that suit spare links are then too long.
 func (u *Uplink) forgetBackoff() {
 	for _, r := range u.routes {
-		if r.retry.After(u.round) {
+		if r.fulls == 0 && r.retry.After(u.round) {
 			r.retry = u.round
 		}
 	}

@@ -82,14 +82,13 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	opened := l.route.link == nil
 	if opened {
 		if !u.hasLink() {
-			u.linkedAt = time.Now()
-			u.stagger()
+			u.endOutage()
 		}
-		l.route.link = l
+		l.route.link, l.route.fulls = l, 0
 		l.ping.Reset(wire.PingInterval)
 		u.nudge()
 	} else {
-		l.route.failures, l.route.rebuffs = 0, 0 // Not at the opening: a link that always fails then must back off too.
+		l.route.failures, l.route.rebuffed = 0, false // Not at the opening: a link that always fails then must back off too.
 	}
 	if l.patience = wire.LinkTimeout; u.Assignment() == nil {
 		l.patience = handshakeTimeout // A fleet that starts has every committee's assignment built at once.

@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // recordSize is the most that a link puts in one TLS record. An aggregator keeps a buffer
@@ -14,9 +16,28 @@ const recordSize = 960
 // A socket is a link's connection beneath TLS. It can join records into one write.
 type socket struct {
 	net.Conn
-	mu sync.Mutex
+	// told gets what the aggregator says of its queue. It is nil once TLS has begun.
+	told func(word byte)
+	mu   sync.Mutex
 	// joined is nil unless records are being joined.
 	joined []byte
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	for {
+		n, err := s.Conn.Read(b)
+		for s.told != nil && n > 0 {
+			if b[0] != wire.Queued && b[0] != wire.Full {
+				s.told = nil
+				break
+			}
+			s.told(b[0])
+			n = copy(b, b[1:n])
+		}
+		if n > 0 || err != nil || len(b) == 0 {
+			return n, err
+		}
+	}
 }
 
 func (s *socket) Write(record []byte) (int, error) {

@@ -30,7 +30,11 @@ type route struct {
 	hangUp   context.CancelFunc // set while dialled or linked
 	dialled  time.Time
 	failures int // in a row
-	rebuffs  int // the last of those, that were handshakes
+	// rebuffed says that the last of those was a handshake's.
+	rebuffed bool
+	// queued and full say what the aggregator told the latest dial, and fulls how many in a row have ended in wire.Full.
+	queued, full bool
+	fulls        int
 	// mute says that the last failure was a timeout. An aggregator that is only busy turns a handshake away sooner.
 	mute  bool
 	retry time.Time
@@ -51,9 +55,6 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	if u.Assignment() == nil {
 		wanted, patience = 1, seedPatience
 	}
-	if u.crowding() > 1 && (u.queuesSingly() || u.hasLink()) {
-		patience = longestQueue
-	}
 	now, wait := time.Now(), u.followDuty()
 	reach := wanted + spares + u.strandedFor(now)
 	if !u.stranded.IsZero() {
@@ -63,7 +64,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 	for rank, r := range u.routes {
 		// A report's copy needs a second link. It is sought further off if the nearer aggregators are down, and not just busy.
 		lone := linked == 1 && expected == 0 && !busy
-		busy = busy || r.rebuffs > 0 && !r.mute
+		busy = busy || r.rebuffed && !r.mute
 		switch {
 		case linked >= wanted:
 			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
@@ -80,22 +81,38 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		case linked+expected >= wanted:
 		case r.hangUp == nil && u.delay(r, now) > 0:
 			wait = min(wait, u.delay(r, now))
-			if u.worthAwaiting(r) {
+			if r.keepsPlace() {
 				expected++
 			}
 		default:
 			if r.hangUp == nil {
 				u.dial(ctx, r, links)
 			}
-			if left := r.dialled.Add(patience).Sub(now); (r.failures == 0 || u.queuesSingly()) && left > 0 {
+			if left := r.dialled.Add(r.patience(patience)).Sub(now); left > 0 {
 				expected++
 				wait = min(wait, left)
-			} else if u.worthAwaiting(r) {
-				expected++
 			}
 		}
 	}
 	return wait
+}
+
+// patience returns for how long a dial is expected to give a link, given how long that is for a route of which nothing is known.
+func (r *route) patience(usual time.Duration) time.Duration {
+	switch {
+	case r.fulls > mostFull || r.fulls == 0 && r.failures > 0 && (!r.queued || r.mute):
+		return 0
+	case r.queued:
+		return longestQueue
+	}
+	return usual
+}
+
+// told takes what an aggregator says of its queue.
+func (u *Uplink) told(r *route, word byte) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	r.queued, r.full = r.queued || word == wire.Queued, r.full || word == wire.Full
 }
 
 // strandedFor returns for how many timeouts there has been no link at all.
@@ -113,7 +130,7 @@ func (u *Uplink) strandedFor(now time.Time) int {
 
 func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 	ctx, hangUp := context.WithCancel(ctx)
-	r.hangUp, r.dialled = hangUp, time.Now()
+	r.hangUp, r.dialled, r.queued, r.full = hangUp, time.Now(), false, false
 	spare := !u.claimFirst(r)
 	links.Go(func() {
 		defer hangUp()
@@ -131,7 +148,7 @@ func (u *Uplink) overtakeFirst(ctx context.Context, r *route) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	waitsFurtherOff := slices.Index(u.routes, u.first) > slices.Index(u.routes, r) && time.Since(u.first.dialled) >= headStart
-	if !waitsFurtherOff || ctx.Err() != nil || u.linked() > 0 || r.rebuffs > 0 {
+	if !waitsFurtherOff || ctx.Err() != nil || u.linked() > 0 || r.rebuffed {
 		return false
 	}
 	u.first.close()
@@ -154,9 +171,6 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	defer u.nudge()
 	_, refused := errors.AsType[*wire.Refusal](why)
 	cut := r.link != nil && !refused && !errors.Is(why, os.ErrDeadlineExceeded)
-	if cut { // After a silence there is no time to lose: the other links may be silent too.
-		u.stagger()
-	}
 	r.link, r.hangUp = nil, nil
 	u.promote()
 	if u.first == r {
@@ -172,10 +186,13 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	if ctx.Err() != nil || cut && r.failures == 0 && time.Since(r.dialled) > wire.LinkTimeout {
 		return false
 	}
+	if r.fulls++; !r.full {
+		r.fulls = 0
+	}
 	if r.retry = u.retryTime(r); errors.Is(why, errHandshake) {
 		u.rebuff(r)
 	} else {
-		r.rebuffs = 0
+		r.rebuffed = false
 	}
 	r.failures, r.mute, r.refused = r.failures+1, errors.Is(why, os.ErrDeadlineExceeded), refused
 	return r.failures == 1

@@ -3,6 +3,8 @@ package uplink
 import (
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 func (c *cluster) dials() (all int) {
@@ -14,29 +16,89 @@ func (c *cluster) dials() (all int) {
 	return all
 }
 
-func TestANewCollectorOfALargeClusterWaitsAtOneSeedAfterAnother(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		c.resize(20)
+// overloaded is an aggregator that takes reports, and has no room for a handshake.
+var overloaded = node{starting: true, says: []byte{wire.Queued, wire.Full}}
+
+func (c *cluster) makeAll(like node) {
+	c.locked(func() {
 		for _, n := range c.nodes {
-			n.starting = true
+			*n = like
 		}
-	}, func(t *testing.T, c *cluster) {
+	})
+}
+
+func TestANewCollectorOfALargeClusterWaitsAtOneSeedAfterAnother(t *testing.T) {
+	for _, size := range []int{5, 20} {
+		scenario(t, func(c *cluster) {
+			c.resize(size)
+			c.makeAll(node{starting: true, says: []byte{wire.Full}})
+		}, func(t *testing.T, c *cluster) {
+			c.forgetDials()
+			if time.Sleep(time.Minute); c.dials() < 6 || c.dials() > 14 {
+				t.Fatalf("%d dials in a minute", c.dials())
+			}
+			c.locked(func() { *c.nodes[c.order[size-1]] = node{} })
+			if time.Sleep(20 * longestQueue); c.uplink.Assignment() == nil {
+				t.Fatal("the one seed that serves was not found")
+			}
+		})
+	}
+}
+
+func TestACollectorInAQueueDialsOnlyItsOwners(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		c.locked(func() {
+			for _, n := range c.nodes {
+				for _, conn := range n.conns {
+					conn.Close()
+				}
+				*n = node{says: []byte{wire.Queued}, queue: 8 * time.Second}
+			}
+		})
+		time.Sleep(time.Minute)
+		if c.wantLinks("abc"); c.dials() != wire.Owners {
+			t.Errorf("%d dials", c.dials())
+		}
+	})
+}
+
+func TestAnOverloadedClusterIsAskedLessAndLessOften(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		c.kill(c.order...)
+		c.makeAll(overloaded)
+		time.Sleep(time.Minute)
 		c.forgetDials()
-		if time.Sleep(time.Minute); c.dials() < 6 || c.dials() > 14 {
-			t.Fatalf("%d dials in a minute", c.dials())
+		if time.Sleep(time.Minute); c.dials() > 8*len(c.order) {
+			t.Errorf("%d dials in the second minute", c.dials())
 		}
-		c.locked(func() { c.nodes["t"].starting = false })
-		if time.Sleep(20 * longestQueue); c.uplink.Assignment() == nil {
-			t.Fatal("the one seed that serves was not found")
+		c.makeAll(node{})
+		if time.Sleep(maxBackoff << mostFull); c.uplink.Linked() == 0 {
+			t.Error("no link after the rush")
 		}
+		time.Sleep(longestQueue << mostFull)
+		c.wantLinks("abc")
+	})
+}
+
+func TestAFullOwnerThatTakesNoReportsIsReplacedAtOnce(t *testing.T) {
+	scenario(t, nil, func(_ *testing.T, c *cluster) {
+		c.locked(func() {
+			c.nodes["a"].starting, c.nodes["a"].says = true, []byte{wire.Full}
+			c.nodes["a"].link.NetConn().Close()
+		})
+		time.Sleep(time.Second)
+		c.wantLinks("bcd")
 	})
 }
 
 func TestABusyOwnerOfALargeClusterIsReplacedOnlyAfterSomeRebuffs(t *testing.T) {
 	scenario(t, func(c *cluster) { c.resize(20) }, func(_ *testing.T, c *cluster) {
 		time.Sleep(time.Minute)
-		c.kill("a")
-		c.locked(func() { *c.nodes["a"] = node{starting: true} })
+		c.locked(func() {
+			c.nodes["a"].link.NetConn().Close()
+			*c.nodes["a"] = overloaded
+		})
 		time.Sleep(30 * time.Second)
 		c.wantLinks("bc")
 		time.Sleep(90 * time.Second)

@@ -77,7 +77,6 @@ type Uplink struct {
 	first        *route           // the one that is being dialled for a first link
 	round        time.Time        // when a collector with no link tries again
 	failed       time.Time        // when a route last did
-	staggered    time.Time        // no spare link is dialled before this
 	linkedAt     time.Time        // when the last first link opened
 	fetching     *link            // the one link that has been asked for the assignment
 	fetchingFrom *wire.Assignment // the one from which it was asked for a difference, if any

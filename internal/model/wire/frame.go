@@ -49,11 +49,6 @@ const ReportProtocol = "quorvet-report/1"
 // Copies is how many aggregators get each report while none fails.
 const Copies = 2
 
-// SpareHint follows ReportProtocol in the ALPN list of a collector that has
-// another link, or is about to. It is never chosen: it lets the aggregator serve
-// the collectors that have none first.
-const SpareHint = "quorvet-spare"
-
 // The protocol's timers.
 const (
 	StatusDelay       = time.Second
