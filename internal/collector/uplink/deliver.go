@@ -83,11 +83,17 @@ func (p *pending) sendOn(l *link) bool {
 }
 
 // copyOn sends a copy on a link, if there is one and it has not carried the report. A copy
-// gets no answer, so it is the pings that show whether the link works.
+// gets no answer, so it is the pings that show whether the link works. One that is due goes
+// in the same packet: waking both ends for it would cost more than the copy does.
 func (p *pending) copyOn(l *link) {
-	if l != nil && !p.held && l != p.copied && !slices.Contains(p.sent, l) {
-		p.copied = l
-		l.enqueue(wire.Frame(wire.KindCopy, p.frame[wire.HeaderSize:]))
+	if l == nil || p.held || l == p.copied || slices.Contains(p.sent, l) {
+		return
+	}
+	p.copied, l.copied = l, time.Now()
+	if frame := wire.Frame(wire.KindCopy, p.frame[wire.HeaderSize:]); time.Since(l.written) < wire.PingInterval {
+		l.enqueue(frame)
+	} else {
+		l.send(append(frame, sparePingFrame...))
 	}
 }
 
@@ -154,14 +160,14 @@ func (u *Uplink) promote() {
 
 // keepAlive pings a link that has been idle for long enough, and returns when to look again.
 func (u *Uplink) keepAlive(l *link) time.Duration {
-	interval, ping := wire.SparePingInterval, sparePingFrame
+	interval, ping, idle := wire.SparePingInterval, sparePingFrame, time.Since(l.written)
 	switch l {
 	case u.preferred():
 		interval, ping = wire.PingInterval, pingFrame
 	case u.second():
-		interval = wire.PingInterval
+		interval, idle = wire.PingInterval, min(idle, time.Since(l.copied))
 	}
-	if left := interval - time.Since(l.written); left > 0 {
+	if left := interval - idle; left > 0 {
 		return min(left, wire.PingInterval)
 	}
 	l.send(ping)

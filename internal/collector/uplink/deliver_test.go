@@ -9,7 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// The second link carries copies, so it is pinged as often as an idle first one.
+// The second link carries copies, and a ping with every other one.
 func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
 	scenario(t, nil, func(t *testing.T, c *cluster) {
 		c.reportAtTheClose()
@@ -20,7 +20,7 @@ func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
 		}
 		time.Sleep(2 * wire.StatusDelay)
 		c.locked(func() {
-			for name, want := range map[string][2]int{"a": {31, 30}, "b": {0, 20}, "c": {0, 6}} {
+			for name, want := range map[string][2]int{"a": {31, 30}, "b": {0, 15}, "c": {0, 6}} {
 				if n := c.nodes[name]; len(n.windows) != want[0] || n.statuses != want[1] {
 					t.Errorf("%s took %d reports and sent %d statuses, want %v", name, len(n.windows), n.statuses, want)
 				}
@@ -62,6 +62,26 @@ func TestCopiesLeaveASecondOwnerThatHasGoneSilent(t *testing.T) {
 		time.Sleep(time.Second)
 		c.wantCopies("c", windows...)
 	})
+}
+
+func TestAReportLacksItsCopyForAtMostAPingAndATimeout(t *testing.T) {
+	for before := range 4 {
+		scenario(t, nil, func(t *testing.T, c *cluster) {
+			for range before {
+				c.reportAtTheClose()
+			}
+			time.Sleep(2 * wire.StatusDelay)
+			c.locked(func() { c.nodes["b"].frozen = true })
+			window, sent := c.reportAtTheClose(), time.Now()
+			c.reportAtTheClose()
+			time.Sleep(time.Until(sent.Add(wire.PingInterval + wire.LinkTimeout - time.Second)))
+			c.locked(func() {
+				if !slices.Contains(c.nodes["c"].copies, window) {
+					t.Errorf("after %d reports, the next one still has no copy", before)
+				}
+			})
+		})
+	}
 }
 
 func TestARequestIsAnsweredOnceAndAsSoonAsThereIsAReport(t *testing.T) {

@@ -48,6 +48,7 @@ type link struct {
 	patience time.Duration // for an answer
 	ping     *time.Timer
 	written  time.Time // when a frame that calls for an answer was last queued
+	copied   time.Time // when a copy last was
 	asked    time.Time // when a frame last began a wait for an answer
 	answers  int       // Statuses so far
 

@@ -43,7 +43,8 @@ import (
 //
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
 // pings a link on which it has sent neither for PingInterval, or for SparePingInterval
-// if that is not its first or second. The aggregator drops a connection that is silent for IdleTimeout.
+// if that is not its first or second. On a link that carries copies, the ping waits for the next of those.
+// The aggregator drops a connection that is silent for IdleTimeout.
 const ReportProtocol = "quorvet-report/1"
 
 // Copies is how many aggregators get each report while none fails.
