@@ -15,7 +15,7 @@ type parkable interface {
 	net.Conn
 	// peek sets whether Read fails with errIdle where it would wait.
 	peek(on bool)
-	// park calls resume on a new goroutine once Read has bytes or an error, or soon after its deadline.
+	// park calls resume on another goroutine once Read has bytes or an error, or soon after its deadline.
 	park(resume func())
 }
 

@@ -46,13 +46,15 @@ func (p *poller) run(ctx context.Context) {
 	events, wait, swept := make([]unix.EpollEvent, pollBatch), 0, time.Now()
 	for ctx.Err() == nil {
 		n, _ := unix.EpollWait(p.epoll, events, wait) // It fails only when a signal interrupts it.
+		jobs := make([]func(), 0, max(n, 0))
 		p.mu.Lock()
 		for _, event := range events[:max(n, 0)] {
-			if s := p.sockets[event.Fd]; s != nil {
-				s.signal(event.Events)
+			if s := p.sockets[event.Fd]; s != nil && s.signal(event.Events) {
+				jobs = s.unpark(jobs)
 			}
 		}
 		p.mu.Unlock()
+		runBatch(jobs)
 		if time.Since(swept) >= sweepEvery {
 			swept = p.sweep()
 		}

@@ -70,22 +70,28 @@ func (d *direction) set(deadline time.Time) {
 	}
 }
 
-func (s *socket) signal(events uint32) {
+// signal notes what epoll has seen, and reports whether a read has news.
+func (s *socket) signal(events uint32) bool {
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		s.ended.Store(true)
 	}
-	if s.out.signal(); events != unix.EPOLLOUT {
-		s.unread.Store(true)
-		s.in.signal()
-		s.resume()
+	if s.out.signal(); events == unix.EPOLLOUT {
+		return false
 	}
+	s.unread.Store(true)
+	s.in.signal()
+	return true
 }
 
-func (s *socket) resume() {
+// unpark adds the socket's reader to some jobs, if it is parked.
+func (s *socket) unpark(jobs []func()) []func() {
 	if parked := s.parked.Swap(nil); parked != nil {
-		go (*parked)()
+		return append(jobs, *parked)
 	}
+	return jobs
 }
+
+func (s *socket) resume() { runBatch(s.unpark(nil)) }
 
 // peek implements parkable.
 func (s *socket) peek(on bool) { s.peeking = on }
@@ -157,6 +163,7 @@ func (s *socket) Close() error {
 	err := unix.Close(s.fd)
 	s.fd = -1
 	s.signal(unix.EPOLLHUP)
+	s.resume()
 	return err
 }
 
