@@ -3,7 +3,7 @@
 // Reports carry no reasons, so a window costs nothing more. Collectors keep theirs, and are
 // asked only when a line begins to alert (keep.go), an incident opens or somebody reads a line's evidence:
 //
-//  1. The aggregator that wants to know asks the committee's owners.
+//  1. The aggregator that wants to know asks the committee's first owner, and the others if that one is slow or misses a member.
 //  2. Each asks the members that are linked to it. For a JSON reporter, which cannot
 //     be asked, it answers from what came with the report.
 //  3. The first takes what a majority say (agree.go).
@@ -27,6 +27,8 @@ const (
 	// patience is how long an owner waits for its collectors, and grace how long anybody does once a majority agree.
 	patience = 500 * time.Millisecond
 	grace    = 30 * time.Millisecond
+	// headStart is how long the first owner is asked alone. It usually reaches every member, and the others would ask each again.
+	headStart = 100 * time.Millisecond
 	// toldBytes bounds the reasons that are held for all JSON reporters. Each has an equal share.
 	toldBytes = 64 << 20
 )
@@ -86,12 +88,24 @@ func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.
 		return wire.Reason{}
 	}
 	replies := make(chan Answers, len(aggregators))
-	for _, id := range aggregators {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	alone, askAll := context.WithTimeout(ctx, headStart)
+	defer askAll()
+	for i, id := range aggregators {
 		go func() {
+			if i > 0 {
+				if <-alone.Done(); ctx.Err() != nil {
+					return
+				}
+			}
 			// A call that is cancelled loses its connection, so those that are not needed run on.
 			limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
 			defer cancel()
 			answers, _ := call.Call(limited, a.mesh, id, q) // The others may know enough.
+			if len(answers) < len(q.Collectors) {
+				askAll()
+			}
 			replies <- answers
 		}()
 	}
