@@ -10,6 +10,9 @@ import (
 // Any majority of a committee holds an honest member. So whatever a majority say, an honest member says.
 // Where no majority agree, an anchor stays as it is, and a mark falls on the side that makes a new collector more careful.
 
+// mostSeats is room for any committee. A list of a constant size needs no memory from the heap.
+const mostSeats = 64
+
 // A ballot is what the members of a committee have offered for one line.
 type ballot struct {
 	// offers has the anchors of each member that has answered. There are at least a majority.
@@ -26,7 +29,8 @@ func (b *ballot) agree(stored []anchor.Anchor) (agreed []anchor.Anchor, waiting 
 	offered := map[anchor.Key][]*anchor.Anchor{}
 	for _, member := range b.offers {
 		for i := range member {
-			offered[member[i].Key] = append(offered[member[i].Key], &member[i])
+			others := offered[member[i].Key]
+			offered[member[i].Key] = append(slices.Grow(others, max(0, len(b.offers)-len(others))), &member[i])
 		}
 	}
 	candidates := slices.Clone(stored)
@@ -78,7 +82,7 @@ func (b *ballot) series(old anchor.Anchor, offers []*anchor.Anchor) anchor.Ancho
 	}
 	fresh := old
 	for _, kind := range []anchor.Kind{anchor.NoLevel, anchor.Gauge, anchor.Counter} {
-		alike := slices.DeleteFunc(slices.Clone(offers), func(a *anchor.Anchor) bool { return a.Has(unusable) || a.Kind != kind })
+		alike := slices.DeleteFunc(append(make([]*anchor.Anchor, 0, mostSeats), offers...), func(a *anchor.Anchor) bool { return a.Has(unusable) || a.Kind != kind })
 		if len(alike) >= b.majority {
 			if level, ok := b.level(alike); ok {
 				fresh = level
@@ -130,9 +134,9 @@ func (b *ballot) level(offers []*anchor.Anchor) (a anchor.Anchor, agreed bool) {
 // bounds returns a number that a majority's are at or over, and one that a majority's are at or under.
 // So low is at most some honest member's, and high at least some honest member's. If all have answered, both are the median.
 func (b *ballot) bounds(offers []*anchor.Anchor, number func(*anchor.Anchor) float32) (low, high float32) {
-	numbers := make([]float32, len(offers))
-	for i, a := range offers {
-		numbers[i] = number(a)
+	numbers := make([]float32, 0, mostSeats)
+	for _, a := range offers {
+		numbers = append(numbers, number(a))
 	}
 	slices.Sort(numbers)
 	return numbers[len(numbers)-b.majority], numbers[b.majority-1]

@@ -39,8 +39,9 @@ type Exchange struct {
 	polls map[int]*poll // by committee
 
 	// Only Run uses these.
-	turns map[int]*turn // by committee
-	due   []bool        // by line: it is to be asked about
+	offers offers
+	turns  map[int]*turn // by committee
+	due    []bool        // by line: it is to be asked about
 }
 
 // New returns an Exchange that asks nothing until it runs.

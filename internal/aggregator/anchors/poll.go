@@ -152,17 +152,14 @@ func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
 func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll) {
 	t, lines, majority := x.turns[c], p.head.Current.Committees[c].Lines, head.Current.Merger.Need()
 	excluded := head.Excluded(head.Current, c)
-	offers, moved := map[uint32][][]anchor.Anchor{}, make([]int, len(lines))
-	heard := 0
+	moved, heard := make([]uint8, len(lines)), 0
+	x.offers.reset()
 	for seat, answer := range p.answers {
 		if answer == nil || excluded>>seat&1 == 1 {
 			continue
 		}
 		heard++
-		offered, _ := anchor.Unpack(answer.Lines) // A malformed answer has no lines.
-		for _, line := range offered {
-			offers[line.Number] = append(offers[line.Number], line.Anchors)
-		}
+		x.offers.add(answer.Lines)
 		for _, position := range answer.Moved[:min(len(answer.Moved), len(lines)/64+1)].IDs() {
 			if int(position) < len(lines) {
 				moved[position]++
@@ -187,9 +184,9 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 	}
 	// A line is left alone while a majority have nothing new to say of it, so liars cannot make work.
 	for position, line := range lines {
-		x.due[line] = x.due[line] || review || heard-moved[position] < majority
+		x.due[line] = x.due[line] || review || heard-int(moved[position]) < majority
 	}
-	answered := slices.DeleteFunc(slices.Clone(p.question.Asked), func(position uint32) bool { return len(offers[position]) < majority })
+	answered := slices.DeleteFunc(slices.Clone(p.question.Asked), func(position uint32) bool { return len(x.offers.of(position)) < majority })
 	if p.inPass && len(answered) > 0 { // Answers may be cut short to fit their frames.
 		t.from = int(slices.Max(answered)) + 1
 	} else if p.inPass {
@@ -202,7 +199,7 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 	stored, err := x.Store.Anchors(head, ids)
 	var changed anchor.Pack
 	for i := 0; i < len(ids) && err == nil; i++ {
-		b := ballot{offers: offers[answered[i]], majority: majority, faulty: head.Faults.Has(ids[i])}
+		b := ballot{offers: x.offers.of(answered[i]), majority: majority, faulty: head.Faults.Has(ids[i])}
 		b.unanimous = len(b.offers) == len(p.answers)-bits.OnesCount64(excluded)
 		agreed, waiting := b.agree(stored[i].Anchors)
 		line := anchor.Line{Number: ids[i]}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 )
 
 // A line's anchors are written as their number, and then for each, in order:
@@ -135,6 +136,8 @@ func (n *Names) Read(data []byte) ([]Anchor, error) {
 type reader struct {
 	data   []byte
 	failed bool
+	// read holds the anchors of the lines so far.
+	read []Anchor
 }
 
 func (r *reader) fail() { r.data, r.failed = nil, true }
@@ -177,7 +180,9 @@ func (r *reader) names() *Names {
 }
 
 func (r *reader) anchors(n *Names) []Anchor {
-	anchors, labels := make([]Anchor, r.number(uint64(min(MaxSeries, len(r.data)/2)))), uint32(0)
+	before := len(r.read)
+	r.read = append(r.read, make([]Anchor, int(r.number(uint64(min(MaxSeries, len(r.data)/2)))))...)
+	anchors, labels := slices.Clip(r.read[before:]), uint32(0)
 	for i := range anchors {
 		a := &anchors[i]
 		if place := r.number(uint64(len(n.list))); place > 0 {

@@ -54,11 +54,21 @@ func (p *Pack) Add(line Line, most int) (added bool) {
 func (p *Pack) Bytes() []byte { return append(p.table[:len(p.table):len(p.table)], p.lines...) }
 
 // Unpack reads a Pack.
-func Unpack(data []byte) (lines []Line, _ error) {
+func Unpack(data []byte) ([]Line, error) { return new(Unpacker).Unpack(data) }
+
+// An Unpacker reads one Pack after another into the same memory. Its zero value is ready.
+type Unpacker struct {
+	lines   []Line
+	anchors []Anchor
+}
+
+// Unpack returns lines that hold until its next call.
+func (u *Unpacker) Unpack(data []byte) ([]Line, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	r := reader{data: data}
+	r, lines := reader{data: data, read: u.anchors[:0]}, u.lines[:0]
+	defer func() { u.lines, u.anchors = lines, r.read }()
 	for names := r.names(); len(r.data) > 0; {
 		line := Line{Number: uint32(r.number(math.MaxUint32)), Past: Past(r.bytes(1)[0]), Anchors: r.anchors(names)}
 		if len(lines) > 0 && line.Number <= lines[len(lines)-1].Number {
