@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	longestQueue = 9 * time.Second
 	// handshakeTime is about what a link costs an aggregator.
 	handshakeTime = time.Millisecond
+	// slowRefusal is more than the round trips of any refusal.
+	slowRefusal = 500 * time.Millisecond
 	// mostFull is how often in a row an owner may be full and not be replaced. The wait for it doubles as often.
 	mostFull = 3
 )
@@ -107,14 +110,30 @@ func (u *Uplink) firstInFlight(now time.Time) time.Duration {
 	return u.first.dialled.Add(longestQueue).Sub(now)
 }
 
+// countFulls notes how a dial has ended. An aggregator that takes no reports fills up however idle
+// it is, and must be found soon when it opens. So it counts as overloaded only if it is slow even to refuse.
+func (r *route) countFulls(why error) {
+	switch {
+	case r.full && (r.queued || time.Since(r.dialled) > slowRefusal):
+		r.fulls = min(r.fulls+1, mostFull+1)
+	case r.full:
+		r.fulls = max(0, r.fulls-1)
+	case !os.IsTimeout(why): // One that is far behind does not even accept.
+		r.fulls = 0
+	}
+}
+
 // rebuff paces a route whose handshake has failed. The time that it waited in the
 // aggregator's queue counts: that cost nothing, and in an outage it is the best place to be.
 func (u *Uplink) rebuff(r *route) {
 	r.rebuffed = true
-	doublings := min(max(0, r.fulls-1), mostFull)
-	r.retrySpare = r.dialled.Add(jitter(longestQueue << doublings))
-	if r.fulls > 0 {
-		r.retry = r.dialled.Add(jitter(maxBackoff << doublings))
+	fulls := 0 // Each aggregator that is overloaded says that the others are too.
+	for _, other := range u.routes {
+		fulls += other.fulls
+	}
+	if r.retrySpare = r.dialled.Add(jitter(longestQueue)); r.fulls > 0 {
+		r.retrySpare = r.dialled.Add(jitter(longestQueue << min(max(fulls, 1)-1, mostFull)))
+		r.retry = r.dialled.Add(jitter(maxBackoff << (r.fulls - 1)))
 	} else if time.Since(r.dialled) > wire.LinkTimeout {
 		r.retry = time.Now()
 	}

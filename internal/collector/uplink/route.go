@@ -32,7 +32,7 @@ type route struct {
 	failures int // in a row
 	// rebuffed says that the last of those was a handshake's.
 	rebuffed bool
-	// queued and full say what the aggregator told the latest dial, and fulls how many in a row have ended in wire.Full.
+	// queued and full say what the aggregator told the latest dial, and fulls how often it has lately been overloaded: see countFulls.
 	queued, full bool
 	fulls        int
 	// mute says that the last failure was a timeout. An aggregator that is only busy turns a handshake away sooner.
@@ -186,9 +186,7 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 	if ctx.Err() != nil || cut && r.failures == 0 && time.Since(r.dialled) > wire.LinkTimeout {
 		return false
 	}
-	if r.fulls++; !r.full {
-		r.fulls = 0
-	}
+	r.countFulls(why)
 	if r.retry = u.retryTime(r); errors.Is(why, errHandshake) {
 		u.rebuff(r)
 	} else {

@@ -81,6 +81,33 @@ func TestAnOverloadedClusterIsAskedLessAndLessOften(t *testing.T) {
 	})
 }
 
+// In a long partition the whole fleet waits at every aggregator. The first owner stays cut off.
+func TestAggregatorsThatAreFullButIdleAreFoundSoonWhenTheyOpen(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		c.kill(c.order...)
+		c.makeAll(node{starting: true, says: []byte{wire.Full}})
+		c.locked(func() { *c.nodes["a"] = node{starting: true, queue: 8 * time.Second} })
+		time.Sleep(5 * time.Minute)
+		c.locked(func() { *c.nodes["b"] = node{} })
+		if time.Sleep(longestQueue + headStart); c.uplink.Linked() == 0 {
+			t.Error("no link")
+		}
+	})
+}
+
+func TestAggregatorsThatAreSlowEvenToRefuseAreLeftToStart(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		c.kill(c.order...)
+		c.makeAll(node{starting: true, says: []byte{wire.Full}, queue: time.Second})
+		c.locked(func() { *c.nodes["a"] = node{starting: true, queue: 8 * time.Second} })
+		time.Sleep(time.Minute)
+		c.forgetDials()
+		if time.Sleep(time.Minute); c.dials() > 8+4*2 {
+			t.Errorf("%d dials in the second minute", c.dials())
+		}
+	})
+}
+
 func TestAFullOwnerThatTakesNoReportsIsReplacedAtOnce(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.locked(func() {
