@@ -103,7 +103,8 @@ func (s *node) allowGarbage(busy bool) {
 		debug.SetGCPercent(1 + 100*mergerGarbage/max(1<<24, live))
 		return
 	}
-	debug.SetGCPercent(1 + 100*min(room.bytes(lines), mostGarbage)/max(1<<24, live))
+	// A collection visits every link, so with many links a fixed headroom would take a third of a rush's processor time.
+	debug.SetGCPercent(1 + 100*min(max(room.bytes(lines), live/2), mostGarbage)/max(1<<24, live))
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
 	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))
 }
