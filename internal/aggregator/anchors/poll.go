@@ -1,6 +1,7 @@
 package anchors
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -29,6 +30,9 @@ const (
 	// The members are asked with their next Status, and have answerWindows to answer.
 	answerWindows = 2
 )
+
+// batchSize is about that of one whole poll, so a commit of several takes little longer to apply.
+const batchSize = 4 * pollLines
 
 // A poll is a question to a committee, and its answers so far.
 type poll struct {
@@ -138,18 +142,54 @@ func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
 		}
 	}
 	x.mu.Unlock()
+	agreed := map[int64]*batch{} // by the window after which they were asked
 	for c, p := range over {
 		if p.head.Revision != head.Revision {
 			x.makeDue(linesAt(p.head.Current.Committees[c].Lines, p.question.Asked)) // Those who have answered will not mention them again.
 			x.turns[c].pollAt = 0
 		} else if len(p.question.Asked) == 0 || x.Yield(ctx) == nil {
-			x.settle(ctx, head, c, p)
+			b := cmp.Or(agreed[p.head.Last], new(batch))
+			if agreed[p.head.Last] = b; b.add(x.settle(head, c, p)) >= batchSize {
+				x.keep(ctx, head, p.head.Last, b.lines)
+				delete(agreed, p.head.Last)
+			}
+		}
+	}
+	for asked, b := range agreed {
+		x.keep(ctx, head, asked, b.lines)
+	}
+}
+
+// A batch has what several polls have agreed on. Most change a few lines, and each commit has every voter write to its disk.
+type batch struct {
+	lines []anchor.Line
+	size  int
+}
+
+// add returns how many lines and anchors the batch then has.
+func (b *batch) add(lines []anchor.Line) int {
+	for _, line := range lines {
+		b.lines, b.size = append(b.lines, line), b.size+1+len(line.Anchors)
+	}
+	return b.size
+}
+
+// keep commits the answers to the polls that were asked after a window. If it cannot, their lines are due again.
+func (x *Exchange) keep(ctx context.Context, head *state.Head, asked int64, lines []anchor.Line) {
+	slices.SortFunc(lines, func(a, b anchor.Line) int { return cmp.Compare(a.Number, b.Number) })
+	var pack anchor.Pack
+	for _, line := range lines {
+		pack.Add(line, math.MaxInt)
+	}
+	if len(lines) > 0 && !x.commit(ctx, &state.KeepAnchors{Revision: head.Revision, Asked: asked, Lines: pack.Bytes()}) {
+		for _, line := range lines {
+			x.due[line.Number] = true
 		}
 	}
 }
 
-// settle commits what a poll has agreed on, and notes which lines are due.
-func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll) {
+// settle returns the lines whose anchors a poll has changed, and notes which lines are due.
+func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Line) {
 	t, lines, majority := x.turns[c], p.head.Current.Committees[c].Lines, head.Current.Merger.Need()
 	excluded := head.Excluded(head.Current, c)
 	moved, heard := make([]uint8, len(lines)), 0
@@ -168,7 +208,7 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 	}
 	if t.heard = heard >= majority; !t.heard {
 		t.reviewAt = 0
-		return
+		return nil
 	}
 	review := head.Last >= t.reviewAt
 	if review {
@@ -193,12 +233,15 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 		t.from = int(slices.Max(p.question.Asked)) + 1
 	}
 	if len(answered) == 0 {
-		return
+		return nil
 	}
 	ids := linesAt(lines, answered)
 	stored, err := x.Store.Anchors(head, ids)
-	var changed anchor.Pack
-	for i := 0; i < len(ids) && err == nil; i++ {
+	if err != nil {
+		x.makeDue(ids)
+		return nil
+	}
+	for i := range ids {
 		b := ballot{offers: x.offers.of(answered[i]), majority: majority, faulty: head.Faults.Has(ids[i])}
 		b.unanimous = len(b.offers) == len(p.answers)-bits.OnesCount64(excluded)
 		agreed, waiting := b.agree(stored[i].Anchors)
@@ -208,13 +251,10 @@ func (x *Exchange) settle(ctx context.Context, head *state.Head, c int, p *poll)
 		}
 		if x.due[ids[i]] = x.due[ids[i]] || waiting; line.Past != 0 || !slices.Equal(agreed, stored[i].Anchors) || head.Faults.Unexplained(ids[i]) {
 			line.Anchors = withoutOfferedSizes(agreed)
-			changed.Add(line, math.MaxInt)
+			changed = append(changed, line)
 		}
 	}
-	command := &state.KeepAnchors{Revision: head.Revision, Asked: p.head.Last, Lines: changed.Bytes()}
-	if err != nil || len(command.Lines) > 0 && !x.commit(ctx, command) {
-		x.makeDue(ids)
-	}
+	return changed
 }
 
 func (x *Exchange) makeDue(lines []uint32) {
