@@ -27,15 +27,16 @@ type questions struct {
 	first atomic.Bool
 }
 
-// ask sends the collector any question that it has not had yet. told is the revision that it has had time to fetch.
-func (l *link) ask(head *state.Head, told uint64) {
+// question returns the frame of any question that the collector has not had yet. told is the revision that it has had time to fetch.
+func (l *link) question(head *state.Head, told uint64) []byte {
 	if l.Anchors == nil || !l.asked.first.Load() || l.asked.unanswered.Load() >= mostUnanswered {
-		return
+		return nil
 	}
 	if question := l.Anchors.Question(head, l.id.Load()); question != nil && question.Revision <= told && l.asked.last.Swap(question) != question {
 		l.asked.unanswered.Add(1)
-		l.send(question.Frame())
+		return question.Frame()
 	}
+	return nil
 }
 
 func (l *link) takeAnchors(c caller, body []byte) (reply []byte, _ *wire.Refusal) {

@@ -78,6 +78,7 @@ func (in *Server) resumed() []byte {
 func (l *link) sendStatus() {
 	l.owed.Store(false)
 	l.facts.mu.Lock()
+	defer l.facts.mu.Unlock()
 	head := l.Head()
 	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.RevisionsOf(l.id.Load()).Latest()}
 	if !l.spare.Load() {
@@ -87,9 +88,7 @@ func (l *link) sendStatus() {
 	if status.Faults != nil && head.Passed > head.Final {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
-	l.send(slices.Concat(l.resumed(), l.untoldFacts(head, new(factFrames)), frames)) // Or the Status would make it fetch.
-	told := l.facts.revision
+	facts := l.untoldFacts(head, new(factFrames)) // They go first, or the Status would make it fetch.
+	l.send(slices.Concat(l.resumed(), facts, frames, l.question(head, l.facts.revision)))
 	l.facts.revision = status.Revision
-	l.facts.mu.Unlock()
-	l.ask(head, told)
 }
