@@ -136,23 +136,31 @@ func versionOf(data []byte) (byte, error) {
 	return data[0], nil
 }
 
-func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
+// openWhole returns an epoch's header and key, and the decoder of what follows.
+func openWhole(packed []byte) (*Epoch, *decoder, error) {
 	var frame zstd.Header
 	if err := frame.Decode(packed); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	// It is read as a stream, since the whole body is as large as the epoch itself.
+	// It is read as a stream, since the whole body is as large as the epoch itself. With no goroutines, it needs no closing.
 	unpacker, err := zstd.NewReader(bytes.NewReader(packed), zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	defer unpacker.Close()
 	const unstated = 256 // A frame need not state a size under this.
 	d, e := &decoder{body: bufio.NewReaderSize(unpacker, 64<<10), size: int(min(max(frame.FrameContentSize, unstated), math.MaxUint32))}, &Epoch{}
 	if err := json.Unmarshal(d.take(d.count()), e); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	d.fill(e.key[:])
+	return e, d, nil
+}
+
+func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
+	e, d, err := openWhole(packed)
+	if err != nil {
+		return nil, err
+	}
 	v := new(Inventory).amend()
 	d.places(v)
 	d.names(v)

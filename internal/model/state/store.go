@@ -49,11 +49,11 @@ var (
 // Store is the state machine, and the way to read it. Its reading methods are
 // safe for concurrent use.
 type Store struct {
-	read       func(func(raftlog.Reader) error) error
-	published  atomic.Pointer[publication]
-	issued     sync.Map // by the number of a past epoch that has been read: its line ids
-	pastEpochs pastEpochs
-	lastRead   atomic.Pointer[weak.Pointer[placement.Epoch]]
+	read      func(func(raftlog.Reader) error) error
+	published atomic.Pointer[publication]
+	issued    sync.Map // by the number of a past epoch that has been read: its line ids
+	postings  pastPostings
+	lastRead  atomic.Pointer[weak.Pointer[placement.Epoch]]
 
 	// Only the log's calls touch these.
 	head     Head
