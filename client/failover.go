@@ -103,11 +103,14 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 
 	first, asked := int(c.preferred.Load()), 0
 	var dropped []int
-	patient := r.wait > 0
+	patient, atOnce := r.wait > 0, c.maxHedged()
+	if r.costly {
+		atOnce = 1
+	}
 	for {
 		if len(dropped) > 0 && !patient {
 			running[dropped[0]], dropped = c.launch(ctx, dropped[0], r, attempts), dropped[1:]
-		} else if asked < len(c.addresses) && len(running) < c.maxHedged() && len(dropped) == 0 {
+		} else if asked < len(c.addresses) && len(running) < atOnce && len(dropped) == 0 {
 			replica := (first + asked) % len(c.addresses)
 			asked++
 			running[replica] = c.launch(ctx, replica, r, attempts)

@@ -53,9 +53,16 @@ func (q ReportQuery) depth() int { return slices.Index(reportLevels, q.Level()) 
 func (q ReportQuery) Cells(r ReportRow) []string {
 	cells := append(make([]string, 0, 8), r.Place.Region, r.Place.Node, r.Place.Port, r.Place.Line)[:q.depth()]
 	for _, seconds := range r.times() {
-		cells = append(cells, strconv.FormatFloat(*seconds, 'f', -1, 64))
+		cells = append(cells, formatSeconds(*seconds))
 	}
 	return cells
+}
+
+func formatSeconds(seconds float64) string {
+	if whole := int64(seconds); float64(whole) == seconds { // Nearly all are, and this is several times quicker.
+		return strconv.FormatInt(whole, 10)
+	}
+	return strconv.FormatFloat(seconds, 'f', -1, 64)
 }
 
 func (q ReportQuery) parse(cells []string) (r ReportRow, err error) {
@@ -101,20 +108,44 @@ type ReportTop struct {
 // reportPatience allows for windows whose spells are not stored yet, as just after an upgrade.
 const reportPatience = 10 * time.Minute
 
-// Report yields every row of a report, with the most faulty time first. All are as of one moment.
-func (c *Client) Report(ctx context.Context, q ReportQuery) iter.Seq2[ReportRow, error] {
+// openReport has one replica count, since that takes it seconds. A cheap read first finds one that answers.
+func (c *Client) openReport(ctx context.Context, q ReportQuery) (*response, error) {
 	query := q.query()
 	for name, value := range map[string]string{"by": q.Level(), "region": q.Within.Region, "node": q.Within.Node, "port": q.Within.Port, "line": q.Within.Line} {
 		query.Set(name, value)
 	}
+	if _, err := c.Raw(ctx, "/v1/me"); err != nil {
+		return nil, err
+	}
+	answer, err := c.race(ctx, request{method: http.MethodGet, path: "/v1/report?" + query.Encode(), accept: "text/csv", wait: reportPatience, costly: true})
+	if err == nil {
+		answer.patience = c.timeout
+	}
+	return answer, err
+}
+
+// ExportReport writes a report as CSV. If it fails, what it has written is only a part.
+func (c *Client) ExportReport(ctx context.Context, w io.Writer, q ReportQuery) error {
+	answer, err := c.openReport(ctx, q)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	if _, err := io.Copy(w, answer); err != nil {
+		return fmt.Errorf("the report is incomplete: %w", err)
+	}
+	return nil
+}
+
+// Report yields every row of a report, with the most faulty time first. All are as of one moment.
+func (c *Client) Report(ctx context.Context, q ReportQuery) iter.Seq2[ReportRow, error] {
 	return func(yield func(ReportRow, error) bool) {
-		answer, err := c.race(ctx, request{method: http.MethodGet, path: "/v1/report?" + query.Encode(), accept: "text/csv", wait: reportPatience})
+		answer, err := c.openReport(ctx, q)
 		if err != nil {
 			yield(ReportRow{}, err)
 			return
 		}
 		defer answer.Close()
-		answer.patience = c.timeout
 		if err := q.read(answer, yield); err != nil && !errors.Is(err, io.EOF) {
 			yield(ReportRow{}, fmt.Errorf("the report is incomplete: %w", err))
 		}

@@ -40,6 +40,8 @@ type request struct {
 	wait time.Duration
 	// accept is the media type wanted, if it is not JSON.
 	accept string
+	// costly says that only one replica at a time should work on it. The connection's pings notice if that one freezes.
+	costly bool
 }
 
 // response is a 2xx answer whose body has not been read. A body that stays

@@ -40,6 +40,9 @@ func (c reportCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Period.Since != 0 {
 		query.From = query.From.Truncate(time.Second)
 	}
+	if c.Output.format() == display.CSV {
+		return cluster.ExportReport(ctx, os.Stdout, query)
+	}
 	rows := display.Table[client.ReportRow]{Columns: query.Columns(), Row: query.Cells, Empty: "The inventory had no such line in that time."}
 	return rows.Print(os.Stdout, c.Output.format(), cluster.Report(ctx, query))
 }

@@ -140,7 +140,7 @@ func (r *Report) Row(i int) (incident.Place, Times) { return r.name(r.rows[i].id
 func (t *tally) report(q Query) *Report {
 	var r *Report
 	if q.By == ByLine {
-		r = t.lineRows(q.Within.Line)
+		r = t.lineRows()
 	} else {
 		r = t.placeRows(q.By)
 	}
@@ -153,18 +153,11 @@ func (t *tally) report(q Query) *Report {
 	return r
 }
 
-func (t *tally) lineRows(only string) *Report {
-	r := &Report{name: func(id uint32) incident.Place { return t.name(t.lines[id].place, t.names.Name(id)) }}
-	if only == "" {
-		r.rows = make([]row, 0, len(t.byLine))
+func (t *tally) lineRows() *Report {
+	return &Report{
+		rows: slices.DeleteFunc(t.rows, func(r row) bool { return r.Times == Times{} }),
+		name: func(id uint32) incident.Place { return t.name(t.lines[id].place, t.names.Name(id)) },
 	}
-	for id, times := range t.byLine {
-		if times != (Times{}) && (only == "" || only == t.names.Name(uint32(id))) {
-			r.rows = append(r.rows, row{times, uint32(id)})
-		}
-	}
-	t.byLine = nil // The report may be held for as long as a slow reader takes.
-	return r
 }
 
 func (t *tally) placeRows(by Level) *Report {
@@ -181,6 +174,10 @@ func (t *tally) placeRows(by Level) *Report {
 	rowOf := map[incident.Place]int{}
 	for id, at := range t.places {
 		if !at.wanted || at.Times == (Times{}) {
+			continue
+		}
+		if by == ByPort {
+			r.rows = append(r.rows, row{at.Times, uint32(id)})
 			continue
 		}
 		place := r.name(uint32(id))

@@ -29,11 +29,13 @@ type tally struct {
 	dark   timeline
 	places []site
 	lines  []line
-	// byLine is nil unless the report is by line.
-	byLine []Times
+	// rows is nil unless the report is by line. A line gets one when some of its time is first wanted.
+	rows []row
+	// only is the name of the one line that is wanted, or empty.
+	only string
 	// left has the stays that have ended.
 	left map[uint32][]stay
-	// queues have the spells that are read and not yet counted.
+	// queues have the spells that are read and not yet counted. One is nil until any of its lines is wanted.
 	queues [][]spell
 	// A name that is retired and added again gets a new id, and is still one line.
 	// retired has the ids that may yet get such an heir, and heirs the pairs, in order of time.
@@ -49,6 +51,8 @@ type site struct {
 
 type line struct {
 	place uint32
+	// row is its position in tally.rows plus one, or 0.
+	row uint32
 	// A line is counted once it has been in the inventory during the period, and until it has an heir.
 	counted, watched bool
 	// named says that some silence names it, and moved that it has stays in tally.left.
@@ -63,7 +67,7 @@ type stay struct {
 // newTally starts with the lines of the period's first window.
 func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence) *tally {
 	t := &tally{
-		period: q.period(), schedule: schedule, names: names, lines: make([]line, names.Len()),
+		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
 		queues: make([][]spell, names.Len()/neighbours+1), left: map[uint32][]stay{}, retired: map[string]uint32{},
 	}
 	var named map[string]bool
@@ -75,16 +79,33 @@ func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory
 		}
 		t.places = append(t.places, site{silenced: silenced, wanted: q.Within.Holds(t.name(at, q.Within.Line))})
 	}
+	rows := max(0, names.Len()-first.Len())
 	for id := range uint32(names.Len()) {
 		if first.Active(id) {
-			t.lines[id] = line{place: first.PlaceIndex(id), counted: true, watched: true}
+			if t.lines[id] = (line{place: first.PlaceIndex(id), counted: true, watched: true}); t.follow(id) {
+				rows++
+			}
 		}
 		t.lines[id].named = len(named) > 0 && named[names.Name(id)]
 	}
 	if q.By == ByLine {
-		t.byLine = make([]Times, names.Len())
+		t.rows = make([]row, 0, rows)
 	}
 	return t
+}
+
+// wants reports whether the query asks for a line's time at a place.
+func (t *tally) wants(id, place uint32) bool {
+	return t.places[place].wanted && (t.only == "" || t.only == t.names.Name(id))
+}
+
+// follow has a line's spells counted from now on, if it is wanted where it is.
+func (t *tally) follow(id uint32) bool {
+	wanted := t.wants(id, t.lines[id].place)
+	if queue := &t.queues[id/neighbours]; wanted && *queue == nil {
+		*queue = []spell{}
+	}
+	return wanted
 }
 
 func (t *tally) name(place uint32, line string) incident.Place {
@@ -151,6 +172,7 @@ func (t *tally) put(id, place uint32, at int64) {
 	}
 	t.leave(id, at)
 	l.place, l.watched = place, true
+	t.follow(id)
 }
 
 // leave ends a line's stay, and starts another.
@@ -221,6 +243,9 @@ const neighbours = 4096
 
 func (t *tally) queue(s spell) {
 	queue := &t.queues[s.line/neighbours]
+	if *queue == nil {
+		return
+	}
 	if *queue = append(*queue, s); len(*queue) == neighbours {
 		t.countSpells(*queue)
 		*queue = (*queue)[:0]
@@ -246,11 +271,19 @@ func (t *tally) countSpell(s spell, part stay) {
 
 // account returns where a line's time at a place is summed.
 func (t *tally) account(id, place uint32) *Times {
-	at := &t.places[place]
-	if t.byLine != nil && at.wanted {
-		return &t.byLine[id]
+	if t.rows != nil && t.wants(id, place) {
+		return t.rowOf(id)
 	}
-	return &at.Times
+	return &t.places[place].Times
+}
+
+func (t *tally) rowOf(id uint32) *Times {
+	l := &t.lines[id]
+	if l.row == 0 {
+		t.rows = append(t.rows, row{id: id})
+		l.row = uint32(len(t.rows))
+	}
+	return &t.rows[l.row-1].Times
 }
 
 // finish counts the last spells, and ends every stay.
@@ -264,11 +297,11 @@ func (t *tally) finish() {
 			t.countStay(uint32(id), t.period.to)
 		}
 	}
-	if t.byLine == nil {
-		return
-	}
 	for _, pair := range t.heirs {
-		t.byLine[pair[1]].add(t.byLine[pair[0]])
-		t.byLine[pair[0]] = Times{}
+		if t.lines[pair[0]].row != 0 {
+			former := *t.rowOf(pair[0])
+			*t.rowOf(pair[0]) = Times{}
+			t.rowOf(pair[1]).add(former)
+		}
 	}
 }
