@@ -21,13 +21,13 @@ type factsPlan struct {
 
 // planFacts takes the facts that were listed with an inventory, and compares them with the cluster's.
 func planFacts(head *state.Head, next *placement.Inventory) (p factsPlan, _ error) {
-	listed, before := next.TakeListed(), latest(head).Inventory
+	known, listed, before := head.Facts.Scanning(), next.TakeListed().Scanning(), latest(head).Inventory
 	for line := range uint32(max(next.Len(), before.Len())) {
 		if !next.Active(line) {
 			if before.Active(line) {
 				p.edits = append(p.edits, facts.Edit{Line: line, Retire: true})
 			}
-		} else if patch, differs := head.Facts.PatchTo(listed, line); differs {
+		} else if patch, differs := known.PatchTo(listed, line); differs {
 			if p.edits = append(p.edits, facts.Edit{Line: line, Patch: patch}); head.Current.Inventory.Active(line) {
 				p.changed = append(p.changed, line)
 			}

@@ -128,7 +128,7 @@ func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
 		{404, "GET", "/v1/nonesuch", "", "no such path"},
 		{405, "DELETE", "/v1/silences", "", "GET or POST"},
 		{400, "POST", "/v1/incidents/1/notes", `{"txet":"a"}`, "unknown field"},
-		{400, "POST", "/v1/incidents/1/notes", `{"text":"a"}{}`, "more after"},
+		{400, "POST", "/v1/incidents/1/notes", `{"text":"a"}{}`, "after top-level value"},
 		{409, "POST", "/v1/incidents/1/notes", `{"text":" "}`, "a note needs"},
 		{413, "POST", "/v1/incidents/1/notes", `{"text":"` + strings.Repeat("a", 1<<20) + `"}`, "over"},
 		{400, "POST", "/v1/silences", `{"seconds":60,"reason":"r"}`, "name a place"},

@@ -3,15 +3,16 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
-	"io"
 	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -121,7 +122,7 @@ func (c *call) wait() time.Duration {
 }
 
 // receive reads a POST's body. Only then does the server notice if the sender has gone.
-func (c *call) receive() (err error) {
+func (c *call) receive() error {
 	limit, timeout := int64(maxChangeBytes), changeTimeout
 	if c.URL.Path == changesPath || c.URL.Path == inventoryPath {
 		limit, timeout = maxInventoryBytes, adminTimeout
@@ -131,7 +132,9 @@ func (c *call) receive() (err error) {
 	}
 	control := http.NewResponseController(c.writer)
 	_ = control.SetReadDeadline(time.Now().Add(timeout))
-	c.content, err = io.ReadAll(http.MaxBytesReader(c.writer, c.Body, limit))
+	content := bytes.NewBuffer(make([]byte, 0, min(c.ContentLength, limit)+bytes.MinRead))
+	_, err := content.ReadFrom(http.MaxBytesReader(c.writer, c.Body, limit))
+	c.content = content.Bytes()
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
 	}
@@ -146,7 +149,7 @@ func (c *call) receive() (err error) {
 // Go would read a required member that is absent, or a null in a list, as zero, so those are refused too.
 func (c *call) decode(change any, required ...string) {
 	var members map[string]stated
-	if err := cmp.Or(decodeStrictly(c.content, change), json.Unmarshal(c.content, &members)); err != nil {
+	if err := cmp.Or(decodeStrictly(c.content, change), decodeStrictly(c.content, &members)); err != nil {
 		c.reject("the body is not the JSON that this path takes: %v", err)
 	}
 	for _, name := range required {
@@ -165,7 +168,7 @@ func (s *stated) UnmarshalJSON(value []byte) error {
 		return nil
 	}
 	var items []stated
-	if err := json.Unmarshal(value, &items); err != nil || !slices.Contains(items, false) {
+	if err := decodeStrictly(value, &items); err != nil || !slices.Contains(items, false) {
 		return err
 	}
 	return errors.New("a list holds null")
@@ -174,16 +177,9 @@ func (s *stated) UnmarshalJSON(value []byte) error {
 // key is the sender's own name for a request, if it gave one.
 func (c *call) key() string { return c.Header.Get(client.KeyHeader) }
 
+// decodeStrictly reads as encoding/json does, but in place: a change may be a gigabyte.
 func decodeStrictly(text []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return err
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("there is more after the object")
-	}
-	return nil
+	return json.Unmarshal(text, value, jsonv1.DefaultOptionsV1(), json.RejectUnknownMembers(true))
 }
 
 // period reads the optional times from and to.

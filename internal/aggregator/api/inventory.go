@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -31,7 +34,7 @@ func (s *server) editInventory(c *call) (any, error) {
 // inventory lists the lines a page at a time, or sends them all as CSV.
 func (s *server) inventory(c *call) (any, error) {
 	head := s.Store.Head()
-	found := selectLines(c, head.Newest().Inventory, head.Facts)
+	found := selectLines(c, head.Newest().Inventory, head.Facts.Scanning())
 	asCSV, limit := c.wantsCSV(), c.limit()
 	if c.invalid != nil {
 		return nil, c.invalid
@@ -65,7 +68,7 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 	if wanted := (placement.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")}); wanted != (placement.Place{}) {
 		s.tests = append(s.tests, func(line uint32) bool {
 			p := lines.Place(line)
-			return p == placement.Place{Region: cmp.Or(wanted.Region, p.Region), Node: cmp.Or(wanted.Node, p.Node), Port: cmp.Or(wanted.Port, p.Port)}
+			return cmp.Or(wanted.Node, p.Node) == p.Node && cmp.Or(wanted.Port, p.Port) == p.Port && cmp.Or(wanted.Region, p.Region) == p.Region
 		})
 	}
 	if text := c.query.Get("address"); text != "" {
@@ -84,10 +87,22 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 		s.tests = append(s.tests, func(line uint32) bool { return strings.EqualFold(known.Label(line, name), value) })
 	}
 	if text := strings.ToLower(strings.TrimSpace(c.query.Get("search"))); text != "" {
-		has := func(value string) bool { return strings.Contains(strings.ToLower(value), text) }
+		has := containsLowered([]byte(text))
 		s.tests = append(s.tests, func(line uint32) bool { return has(lines.Name(line)) || known.AnyLabel(line, has) })
 	}
 	return s
+}
+
+// containsLowered returns a test for whether a value has some text once it is in lower case. It makes no garbage.
+func containsLowered(text []byte) func(string) bool {
+	var lower []byte
+	return func(value string) bool {
+		lower = lower[:0]
+		for _, r := range value {
+			lower = utf8.AppendRune(lower, unicode.ToLower(r))
+		}
+		return bytes.Contains(lower, text)
+	}
 }
 
 func (s selection) has(line uint32) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"strings"
+	"unsafe"
 )
 
 var errMalformed = errors.New("the table of facts is malformed")
@@ -35,7 +36,7 @@ func (t *Table) AppendBinary(data []byte) ([]byte, error) {
 // UnmarshalTable is the inverse of AppendBinary. It checks what readers rely on.
 func UnmarshalTable(data []byte) (*Table, error) {
 	var header Header
-	in := cursor{text: string(data)}
+	in := cursor{text: unsafe.String(unsafe.SliceData(data), len(data))} // Only copies of it are kept.
 	if err := json.Unmarshal([]byte(in.counted()), &header); err != nil || len(header.Labels) > MaxLabelNames {
 		return nil, errMalformed
 	}

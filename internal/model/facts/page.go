@@ -27,15 +27,16 @@ func (p page) cells(yield func(uint32, string) bool) {
 	}
 }
 
-func (p page) cell(wanted uint32) string {
+// from returns the cells from one on.
+func (p page) from(first uint32) cursor {
 	in := cursor{text: string(p)}
-	for in.number(); wanted > 0 && in.text != ""; wanted-- {
-		if size := int(in.text[0]); size < min(0x80, len(in.text)) { // Nearly all are this short.
-			in.text = in.text[1+size:]
-		} else {
-			in.counted()
-		}
-	}
+	in.number()
+	in.skip(first)
+	return in
+}
+
+func (p page) cell(wanted uint32) string {
+	in := p.from(wanted)
 	return in.counted()
 }
 
@@ -141,6 +142,16 @@ func (c *cursor) counted() string {
 	text := c.text[:size]
 	c.text = c.text[size:]
 	return text
+}
+
+func (c *cursor) skip(cells uint32) {
+	for ; cells > 0 && c.text != ""; cells-- {
+		if size := int(c.text[0]); size < min(0x80, len(c.text)) { // Nearly all are this short.
+			c.text = c.text[1+size:]
+		} else {
+			c.counted()
+		}
+	}
 }
 
 func (c *cursor) address() (a Address) {

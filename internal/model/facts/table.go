@@ -15,6 +15,22 @@ import (
 type Table struct {
 	header Header
 	pages  paged.List[page]
+	// bookmark is nil unless the table came from Scanning.
+	bookmark *bookmark
+}
+
+// A bookmark has the cells of one page from some line on.
+type bookmark struct {
+	line uint32
+	rest cursor
+}
+
+// Scanning returns the same table for one goroutine. It reads ascending lines several times quicker.
+func (t *Table) Scanning() *Table {
+	if t == nil {
+		return nil
+	}
+	return &Table{t.header, t.pages, &bookmark{0, t.page(0).from(0)}}
 }
 
 // Header is the part of a table that is in no page.
@@ -55,7 +71,18 @@ func (t *Table) page(number uint32) page {
 }
 
 func (t *Table) row(line uint32) row {
-	return decodeRow(t.page(line / pageLines).cell(line % pageLines))
+	if t == nil || t.bookmark == nil {
+		return decodeRow(t.page(line / pageLines).cell(line % pageLines))
+	}
+	at := t.bookmark
+	if line >= at.line && line/pageLines == at.line/pageLines {
+		at.rest.skip(line - at.line)
+	} else {
+		at.rest = t.page(line / pageLines).from(line % pageLines)
+	}
+	at.line = line
+	cells := at.rest
+	return decodeRow(cells.counted())
 }
 
 // rows yields every line that has a row, ascending.
