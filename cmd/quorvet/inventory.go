@@ -102,7 +102,13 @@ func (c putCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 func linePut(row placement.Row) client.LinePut {
-	put := client.LinePut{Line: row.Line, Region: row.Region, Node: row.Node, Port: row.Port, Labels: map[string]string{}}
+	kept := func(cell *string) *string {
+		if cell == nil {
+			return nil
+		}
+		return new(*cell)
+	}
+	put := client.LinePut{Line: row.Line, Region: kept(row.Region), Node: kept(row.Node), Port: kept(row.Port), Labels: map[string]string{}}
 	if row.Address != nil {
 		put.Address = new(row.Address.String())
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strings"
 )
 
 // An amendment is an inventory in the making. It shares with the one before it all that it does not change,
@@ -10,6 +11,8 @@ type amendment struct {
 	*Inventory
 	// newGroups has the nodes and regions that the inventory's indexes do not cover yet.
 	newGroups [levels]map[Place]uint32
+	// parts has one copy of each name in the new places. A million ports have few, and every copy would slow the garbage collector.
+	parts map[string]string
 }
 
 func (v *Inventory) amend() *amendment {
@@ -17,15 +20,16 @@ func (v *Inventory) amend() *amendment {
 	next.Listed = nil
 	next.names, next.active, next.placeOf, next.lives = v.names.fork(), slices.Clone(v.active), v.placeOf.Fork(), v.lives.Fork()
 	next.places, next.placeSizes, next.groupsOf = v.places.Fork(), v.placeSizes.Fork(), v.groupsOf.Fork()
-	a := &amendment{Inventory: &next}
+	a := &amendment{Inventory: &next, parts: map[string]string{}}
 	for level := range levels {
 		next.sizes[level], next.firstPlace[level], a.newGroups[level] = v.sizes[level].Fork(), v.firstPlace[level].Fork(), map[Place]uint32{}
 	}
 	return a
 }
 
-// addPlace takes a place that the inventory does not have.
+// addPlace takes a place that the inventory does not have. It keeps copies of the names.
 func (a *amendment) addPlace(place Place) uint32 {
+	place = Place{a.part(place.Region), a.part(place.Node), a.part(place.Port)}
 	id, groups := a.places.Add(place), [levels]GroupID{noGroup, noGroup, noGroup}
 	for level := range levels {
 		if prefix, named := place.upTo(level); named {
@@ -34,6 +38,15 @@ func (a *amendment) addPlace(place Place) uint32 {
 	}
 	a.groupsOf.Add(groups)
 	return a.placeSizes.Add(0)
+}
+
+func (a *amendment) part(name string) string {
+	kept, known := a.parts[name]
+	if !known {
+		kept = strings.Clone(name)
+		a.parts[kept] = kept
+	}
+	return kept
 }
 
 func (a *amendment) groupFor(level Level, prefix Place, place uint32) uint32 {

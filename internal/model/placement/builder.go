@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -112,17 +111,14 @@ func (b *Builder) placeID(place Place) (uint32, error) {
 		b.lastPlace = id
 		return id, nil
 	}
-	for _, name := range []*string{&place.Region, &place.Node, &place.Port} {
-		if *name == "" {
-			continue
-		}
-		if err := checkName(*name); err != nil {
+	for _, name := range []string{place.Region, place.Node, place.Port} {
+		if err := checkName(name); name != "" && err != nil {
 			return 0, err
 		}
-		*name = strings.Clone(*name) // It may be a slice of a whole buffer of input.
 	}
-	b.newPlaces[place] = b.next.addPlace(place)
-	return b.newPlaces[place], nil
+	b.lastPlace = b.next.addPlace(place)
+	b.newPlaces[b.next.places.At(b.lastPlace)] = b.lastPlace
+	return b.lastPlace, nil
 }
 
 // Build returns the inventory. The builder must not be used again.

@@ -3,6 +3,7 @@ package placement
 import (
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 )
@@ -21,8 +22,21 @@ const idMask = 1<<28 - 1
 
 func (x *hashIndex[K]) build(keyOf func(uint32) K) {
 	x.seed, x.slots = maphash.MakeSeed(), make([]uint32, 1<<bits.Len(4*uint(x.to-x.from)/3))
-	for id := x.from; id < x.to; id++ {
-		x.enter(keyOf, id)
+	// Each key's first slot misses the processor's cache. Read in a tight loop, those misses overlap.
+	const batch = 256
+	var hashes [batch]uint64
+	for from := x.from; from < x.to; from += batch {
+		count, read := min(batch, x.to-from), uint32(0)
+		for i := range count {
+			hashes[i] = maphash.Comparable(x.seed, keyOf(from+i))
+		}
+		for _, hash := range hashes[:count] {
+			read |= x.slots[hash&uint64(len(x.slots)-1)]
+		}
+		runtime.KeepAlive(read)
+		for i := range count {
+			x.enter(keyOf, from+i)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ var (
 // optional region, node, port, address, ping_limit and labels. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	builder, listed := NewBuilder(previous), facts.NewDraft()
-	rowOf, spelt := make([]uint32, builder.next.Len()), newSpellings(builder.previous.livePlaces(nil))
+	rowOf, named := make([]uint32, builder.next.Len()), mentions{}
 	err := EachRow(r, func(row int, line Row) error {
 		id, err := builder.Add(line.Line, line.placedIn(builder.previous))
 		switch {
@@ -49,16 +49,16 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 			rowOf = append(rowOf, 0)
 		}
 		rowOf[id] = uint32(row)
-		if err := listed.Put(id, line.Patch); err != nil {
-			return err
-		}
-		place := builder.next.placeOf.At(id)
-		return spelt.check(place, builder.next.places.At(place), row)
+		named.add(builder.next.placeOf.At(id), row)
+		return listed.Put(id, line.Patch)
 	})
 	if err != nil {
 		return nil, err
 	}
 	inventory := builder.Build()
+	if err := named.check(builder.previous, inventory); err != nil {
+		return nil, err
+	}
 	if err := checkRespeltLines(builder.previous, inventory, func(line uint32) string { return fmt.Sprint("row ", rowOf[line]) }); err != nil {
 		return nil, err
 	}

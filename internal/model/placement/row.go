@@ -31,29 +31,34 @@ func (r Row) Placed(was Place) Place {
 	return Place{Region: stated(r.Region, was.Region), Node: stated(r.Node, was.Node), Port: stated(r.Port, was.Port)}
 }
 
+// rowValues is what a Row points to.
+type rowValues struct {
+	Place
+	address facts.Address
+	limit   facts.PingLimit
+}
+
 // set reads the cell of one of the LineColumns, or of a label.
-func (r *Row) set(column, cell string, float func(string) (float64, error)) error {
+func (r *Row) set(v *rowValues, column, cell string, float func(string) (float64, error)) (err error) {
 	switch column {
 	case "region":
-		r.Region = new(region(cell))
+		r.Region, v.Region = &v.Region, region(cell)
 	case "node":
-		r.Node = new(optional(cell))
+		r.Node, v.Node = &v.Node, optional(cell)
 	case "port":
-		r.Port = new(optional(cell))
+		r.Port, v.Port = &v.Port, optional(cell)
 	case "address":
-		address, err := facts.ParseAddress(optional(cell))
-		r.Address = &address
-		return err
+		r.Address = &v.address
+		v.address, err = facts.ParseAddress(optional(cell))
 	case "ping_limit":
-		limit, err := parsePingLimit(optional(cell), float)
-		r.PingLimit = &limit
-		return err
+		r.PingLimit = &v.limit
+		v.limit, err = parsePingLimit(optional(cell), float)
 	default:
 		label, err := facts.NewLabel(column, region(cell))
 		r.Labels = append(r.Labels, label)
 		return err
 	}
-	return nil
+	return err
 }
 
 func parsePingLimit(cell string, float func(string) (float64, error)) (facts.PingLimit, error) {
@@ -70,7 +75,7 @@ func parsePingLimit(cell string, float func(string) (float64, error)) (facts.Pin
 
 // NewRow reads a row that came from no file, by the same rules. So it can be exported, and read again unchanged.
 func NewRow(line string, cells map[string]string) (Row, error) {
-	row, seen := Row{Line: table.Tidy(line)}, []string{"line"}
+	row, values, seen := Row{Line: table.Tidy(line)}, new(rowValues), []string{"line"}
 	if err := checkName(row.Line); err != nil {
 		return row, err
 	}
@@ -80,7 +85,7 @@ func NewRow(line string, cells map[string]string) (Row, error) {
 			err = fmt.Errorf("%s is given twice", name)
 		}
 		if seen = append(seen, name); err == nil {
-			err = row.set(name, table.Tidy(cells[column]), func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
+			err = row.set(values, name, table.Tidy(cells[column]), func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
 		}
 		if err != nil {
 			return row, err
@@ -98,8 +103,11 @@ func ColumnName(spelt string) (string, error) {
 }
 
 // EachRow visits the lines of a CSV file, with the numbers of their rows. Any column beyond the LineColumns is a label.
+// What a row points to is reused for the next, but its strings last.
 func EachRow(r io.Reader, visit func(number int, row Row) error) error {
 	var columns []string // by field, and empty if the file lacks it
+	var values rowValues
+	var row Row
 	return eachRow(table.EachWhole, r, LineColumns, func(rows *table.Reader, fields []string) error {
 		for field := len(columns); field < len(fields); field++ {
 			spelt, present := rows.Column(field)
@@ -113,10 +121,10 @@ func EachRow(r io.Reader, visit func(number int, row Row) error) error {
 				columns[field] = name
 			}
 		}
-		row := Row{Line: fields[0]}
+		row = Row{Line: fields[0], Patch: facts.Patch{Labels: row.Labels[:0]}}
 		for field, column := range columns {
 			if field > 0 && column != "" {
-				if err := row.set(column, fields[field], rows.Float); err != nil {
+				if err := row.set(&values, column, fields[field], rows.Float); err != nil {
 					return err
 				}
 			}

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // plain returns a name without what saving a file can change: its Unicode form, and a final dot.
@@ -92,6 +94,49 @@ func CheckSpelling(before, after *Inventory) error {
 		}
 	}
 	return checkRespeltLines(before, after, func(uint32) string { return "the edit retires one line for another" })
+}
+
+// mentions has the row in which a file first names each place, in the file's order.
+type mentions struct {
+	first []mention
+	seen  paged.List[bool] // by place id
+}
+
+type mention struct {
+	place uint32
+	row   int
+}
+
+func (m *mentions) add(place uint32, row int) {
+	if !m.seen.At(place) {
+		m.seen.Set(place, true)
+		m.first = append(m.first, mention{place, row})
+	}
+}
+
+// check refuses a file that spells a place in a second way. Only a node that has gained a place can have one.
+func (m *mentions) check(before, after *Inventory) error {
+	nodeOf := func(id uint32) Place {
+		node, _ := after.places.At(id).upTo(Node)
+		return node.spelt(plainLower)
+	}
+	nodes := map[Place]bool{}
+	for _, named := range m.first {
+		if before.placeSizes.At(named.place) == 0 {
+			nodes[nodeOf(named.place)] = true
+		}
+	}
+	s := newSpellings(before.livePlaces(nodes))
+	for _, named := range m.first {
+		place := after.places.At(named.place)
+		if !nodes[nodeOf(named.place)] {
+			place = Place{Region: place.Region}
+		}
+		if err := s.check(named.place, place, named.row); err != nil {
+			return fmt.Errorf("row %d: %w", named.row, err)
+		}
+	}
+	return nil
 }
 
 // twinOf returns an active line that a new name may be meant for. It tries the usual spellings, since an edit cannot look at every line.
