@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/console"
@@ -87,7 +86,7 @@ type server struct {
 	history chan struct{}
 	// reporting does the same for reports, which take too long to share that turn.
 	reporting chan struct{}
-	graphs    *rate.Limiter
+	graphs    *graphQueue
 	probes    singleflight.Group
 }
 
@@ -101,7 +100,7 @@ func New(config Config) http.Handler {
 		config.Yield = context.Context.Err
 	}
 	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
-	s.graphs = rate.NewLimiter(graphsPerSecond, graphsPerSecond)
+	s.graphs = newGraphQueue()
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, r := range s.routes() {

@@ -1,16 +1,43 @@
 package api
 
 import (
+	"context"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
-// graphsPerSecond is how many graphs one aggregator fetches. Each takes some hundred kilobytes from its collectors.
-const graphsPerSecond = 5
+const (
+	// graphsPerSecond is how many graphs one aggregator fetches. Each takes some hundred kilobytes from its collectors.
+	graphsPerSecond = 5
+	// graphPatience is how long one may queue. Its reader would soon take the aggregator for dead.
+	graphPatience = 4 * time.Second
+)
+
+// A graphQueue has one place for each token's holder, so a program that asks for thousands of graphs delays nobody else.
+type graphQueue struct {
+	rate  *rate.Limiter
+	turns sync.Map // of a channel for each identity
+}
+
+func newGraphQueue() *graphQueue {
+	return &graphQueue{rate: rate.NewLimiter(graphsPerSecond, graphsPerSecond)}
+}
+
+func (q *graphQueue) admits(ctx context.Context, who identity.Identity) bool {
+	ctx, cancel := context.WithTimeout(ctx, graphPatience)
+	defer cancel()
+	turn, _ := q.turns.LoadOrStore(who, make(chan struct{}, 1))
+	_, err := inTurn(ctx, turn.(chan struct{}), func() (any, error) { return nil, q.rate.Wait(ctx) })
+	return err == nil
+}
 
 func (s *server) graph(c *call) (any, error) {
 	metric, minutes := c.query.Get("metric"), min(c.number("minutes", wire.GraphMinutes), wire.GraphMinutes)
@@ -21,7 +48,7 @@ func (s *server) graph(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.graphs.Wait(c.Context()) != nil {
+	if !s.graphs.admits(c.Context(), c.who) {
 		return nil, refuse(http.StatusTooManyRequests, "too many graphs are being read")
 	}
 	head := s.Store.Head()
