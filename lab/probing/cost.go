@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -19,10 +21,11 @@ type cost struct {
 	Source   string        `arg:"" enum:"icmp,tcp,prometheus,influx,remote-write,otlp,otlp-json" help:"icmp, tcp, prometheus, influx, remote-write, otlp or otlp-json. The last four send 5 metrics of each line."`
 	Lines    int           `default:"3500"`
 	Seats    int           `default:"21" help:"With icmp or tcp, the collectors that share a line's probes. All run, and the first is measured."`
+	Trains   bool          `help:"With icmp or tcp, measure every modem first, as on a first start. That takes 6 to 17 minutes."`
 	Every    time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
 	Batch    int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
-	WarmUp   time.Duration `default:"6m" help:"A metric is learnt in 4 minutes, and the modems are measured in 6."`
-	Measure  time.Duration `default:"5m" help:"Should span a save of the baselines."`
+	WarmUp   time.Duration `default:"10m" help:"A metric is learnt in 4 minutes, and the cluster then fetches its anchors."`
+	Measure  time.Duration `default:"5m" help:"The writes to disk are right only over 20m, which spans a save of the baselines."`
 	Floor    bool          `help:"Also measure a program that only moves the same packets or bytes."`
 	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
 }
@@ -75,6 +78,9 @@ func (c *cost) start(r *rig) (pids map[string]int, fail func()) {
 		r.found(inventoryOf(c.Lines, map[string]string{"tcp": ":80"}[c.Source]), c.Seats, 1, 0)
 		r.start("server", "ip", "netns", "exec", "lines", self, "floor", "accept")
 		for i := c.Seats - 1; i >= 0; i-- {
+			if !c.Trains {
+				r.knowModems(i, c.Lines)
+			}
 			pids["collector"] = r.collector(i, "--probe", c.Source)
 		}
 		if c.Floor && c.Source == "icmp" {
@@ -97,6 +103,17 @@ func (c *cost) start(r *rig) (pids map[string]int, fail func()) {
 		time.AfterFunc(5*time.Second, p.run) // By then the others listen too.
 	}
 	return pids, fail
+}
+
+// knowModems gives a collector the file that its first trains would leave, since every target here answers all their pings.
+func (r *rig) knowModems(collector, lines int) {
+	learnt := map[string]probe.Learnt{}
+	for line := range lines {
+		learnt[fmt.Sprint("L", line)] = probe.Learnt{Rate: 25, At: time.Now().Unix()}
+	}
+	data := filepath.Join(r.folder(collector), "data")
+	must.Do(os.MkdirAll(data, 0o700))
+	must.Do(os.WriteFile(filepath.Join(data, "ping_limits.json"), must.Get(json.Marshal(map[string]any{"version": 1, "lines": learnt})), 0o600))
 }
 
 // expectAlert makes a line fail, and waits until it alerts.

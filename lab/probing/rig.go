@@ -97,9 +97,13 @@ func (r *rig) found(inventory string, seats, size int, lag time.Duration) {
 	}
 }
 
+func (r *rig) folder(collector int) string {
+	return must.Get(filepath.Glob(filepath.Join(r.work, "fleet/collectors/*")))[collector]
+}
+
 func (r *rig) collector(i int, flags ...string) int {
 	pid := r.start(fmt.Sprint("collector", i), r.program,
-		append([]string{"collector", must.Get(filepath.Glob(filepath.Join(r.work, "fleet/collectors/*")))[i], "--listen", local(collectorPort + i)}, flags...)...)
+		append([]string{"collector", r.folder(i), "--listen", local(collectorPort + i)}, flags...)...)
 	for patience := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		if response, err := http.Get("http://" + local(collectorPort+i) + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return pid
