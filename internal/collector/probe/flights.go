@@ -44,8 +44,21 @@ func (p *Prober) launch(f flight) bool {
 		return false
 	}
 	f.sent, f.unrouted = p.now, err != nil
+	p.makeRoom()
 	p.flights = append(p.flights, f)
 	return true
+}
+
+// makeRoom moves the flights back to the start of their room once they reach its end. It takes a new one only if their number has changed much.
+func (p *Prober) makeRoom() {
+	n := len(p.flights)
+	if n < cap(p.flights) {
+		return
+	}
+	if wanted := 2*n + roundProbes; len(p.room) < 3*wanted/4 || len(p.room) > 2*wanted {
+		p.room = make([]flight, wanted)
+	}
+	p.flights = p.room[:copy(p.room, p.flights)]
 }
 
 func (p *Prober) answered(a Answer) {

@@ -178,6 +178,7 @@ type Prober struct {
 	trains int // that are running
 
 	flights []flight // oldest first
+	room    []flight // of which flights is a part
 	first   uint64   // the number of flights[0]
 	waited  uint64   // the number of the first that has not waited for giveUp
 	network network

@@ -62,6 +62,9 @@ func (ls Labels) Get(name string) string {
 
 // Without returns the labels less one.
 func (ls Labels) Without(name string) Labels {
+	if !strings.Contains(string(ls), name) {
+		return ls
+	}
 	return Join(slices.DeleteFunc(strings.Split(string(ls), ","), func(pair string) bool { return strings.HasPrefix(pair, name+"=") }))
 }
 
