@@ -37,11 +37,13 @@ func (s Span) of(epoch *placement.Epoch, byCommittee bool) ([]uint32, error) {
 	}
 	ids := scenario.ByHost(epoch)
 	if byCommittee {
-		slices.SortStableFunc(ids, func(a, b uint32) int {
-			c, _, _ := epoch.Seat(a)
-			d, _, _ := epoch.Seat(b)
-			return c - d
-		})
+		place := func(id uint32) int {
+			if committee, _, seated := epoch.Seat(id); seated {
+				return committee
+			}
+			return len(epoch.Committees)
+		}
+		slices.SortStableFunc(ids, func(a, b uint32) int { return place(a) - place(b) })
 	}
 	return ids[s.First:s.End], nil
 }
