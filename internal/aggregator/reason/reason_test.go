@@ -3,6 +3,7 @@ package reason
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,5 +95,41 @@ func TestLiarsCostLittleTimeWhetherFirstOrSilent(t *testing.T) {
 	}
 	if got, took := ask(t, near, near, silent, silent, silent); got.Valid() || took != patience {
 		t.Errorf("when most cannot answer: %q after %v", got, took)
+	}
+}
+
+// One aggregator plays all three owners. Only the first may fail.
+func TestTheOtherOwnersAreAskedOnlyIfTheFirstFallsShort(t *testing.T) {
+	members := []uint32{0, 1, 2}
+	for name, c := range map[string]struct {
+		linked, answering []uint32
+		alone             bool
+		took              time.Duration
+	}{
+		"it reaches all":    {members, members, true, 0},
+		"it lacks links":    {members[:1], members[:1], false, 0},
+		"nobody answers it": {members, nil, false, headStart},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var a *Asker
+			var owners atomic.Int32
+			a = New(peer.NewMesh(1, nil), func(frame []byte, _ []uint32) []uint32 {
+				question, _ := wire.DecodeWhy(frame[wire.HeaderSize:])
+				linked, answering := members, members
+				if owners.Add(1) == 1 {
+					linked, answering = c.linked, c.answering
+				}
+				for _, id := range answering {
+					go a.Answer(id, wire.Why{ID: question.ID, Reasons: []wire.Reason{light}})
+				}
+				return linked
+			})
+			began := time.Now()
+			got := a.Ask(t.Context(), []uint64{1, 1, 1}, Question{Collectors: members, Majority: 2})
+			took := time.Since(began)
+			if time.Sleep(time.Minute); got != light || took != c.took || (owners.Load() == 1) != c.alone {
+				t.Errorf("%s: %q after %v, through %d owners", name, got, took, owners.Load())
+			}
+		})
 	}
 }
