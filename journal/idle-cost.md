@@ -25,7 +25,7 @@ over three windows. The builds of each table ran at the same time, on a shared v
 
 We had guessed that heartbeats were most of the rest. They are about a third. Go's monitor thread makes 60% of the switches: it polls every 20 µs after each wake-up.
 A timer slack of 1 ms slows it. At full size that took 2.87 core-seconds to 2.45, and 4,550 switches to 2,760, with a p50 of 158 ms against 180.
-An unprivileged process cannot set it for a thread that is already running, so the systemd unit does. No other figure here includes it.
+An unprivileged process cannot set it for a thread that is already running, so the systemd unit did, until [the program did](wake-ups.md). No other figure here includes it.
 
 ## Working less
 
