@@ -140,7 +140,7 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 // baseOf returns what makes a summed total go on from its series' last. The feed's own starts from zero when the collector does.
 func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
 	odd := st.oddities()
-	if _, o := d.bound(st.ref); !odd.based && o.Source.Identity == st.id && o.Source.Newest.Time != 0 {
+	if _, o := d.bound(st.ref); !odd.based && o.fedBy(st) && o.Source.Newest.Time != 0 {
 		last := o.Source.Newest
 		if odd.base = last.Value + math.Round(st.Sum.Rate*float64(first.Time-last.Time)) - first.Value; !st.Sum.Rated {
 			d.beforeChange()
