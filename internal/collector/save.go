@@ -18,13 +18,12 @@ import (
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// Baselines are saved every saveWindows windows, and no more often than minSaveInterval. To spare the disk,
-// they wait for calmSaveWindows while they only drift. At three times that, a crash can raise false alerts.
+// Baselines are saved every saveWindows windows, which is the most learning that
+// a crash loses, and no more often than minSaveInterval, to spare the disk.
 // After a start the first saves come sooner, since there may be nothing on the disk yet.
 // So does one after a series has passed its check, which a crash should not undo.
 const (
 	saveWindows     = 30
-	calmSaveWindows = 120
 	minSaveInterval = 10 * time.Second
 )
 
@@ -76,7 +75,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
 func (c *Collector) saveRegularly(ctx context.Context) {
-	for windows := int64(2); !c.stopped.Load(); windows = min(2*windows, calmSaveWindows) {
+	for windows := int64(2); !c.stopped.Load(); windows = min(2*windows, saveWindows) {
 		c.awaitSave(ctx, windows)
 		c.stopped.Store(ctx.Err() != nil)
 		err := c.save()
@@ -89,19 +88,15 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 	}
 }
 
-// awaitSave returns after so many windows, or after saveWindows if they are eventful, or when a series has passed its check, or ctx ends.
+// awaitSave returns after so many windows, or when a series has passed its check, or ctx ends.
 func (c *Collector) awaitSave(ctx context.Context, windows int64) {
-	saved := c.currentLineTable().assignment
-	for waited, unsaved := int64(0), false; waited < windows && !unsaved && ctx.Err() == nil; {
+	for unsaved := false; windows > 0 && !unsaved && ctx.Err() == nil; {
 		schedule, now := c.schedule(), c.now()
 		step := max(1, int64(minSaveInterval/schedule.Window))
 		due := schedule.Close(schedule.LastClosed(now) + step).Add(schedule.Window/4 + rand.N(schedule.Window/2))
 		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
 		c.mu.Lock()
-		if c.detector.Eventful() || c.saveFailing || c.lineTable.assignment != saved {
-			windows = min(windows, saveWindows)
-		}
-		unsaved, waited = c.memory.Unsaved(), waited+step
+		unsaved, windows = c.memory.Unsaved(), windows-step
 		c.mu.Unlock()
 	}
 }

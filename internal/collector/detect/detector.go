@@ -70,7 +70,6 @@ type Detector struct {
 
 	paces map[string]paces // by line: see NotePace
 
-	eventful bool
 	verdicts verdicts
 	forecast forecast
 	sealed   int64 // the window that is closed and not yet learnt from, or unopened
@@ -185,7 +184,7 @@ func (d *Detector) moment(b *batch) moment {
 // beforeChange finishes what depends on the lines and baselines as they are.
 func (d *Detector) beforeChange() {
 	d.Learn()
-	d.forecast.batch, d.settled, d.eventful = nil, unopened, true
+	d.forecast.batch, d.settled = nil, unopened
 }
 
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.

@@ -13,8 +13,7 @@ type forecast struct {
 	metrics []metricForecast
 	stale   []bool // by line
 	// voided lists the lines that have changed since without a sample, as by a standby's.
-	voided   []int
-	eventful bool // see Eventful
+	voided []int
 }
 
 type metricForecast struct {
@@ -128,9 +127,7 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 			group, samples = firstSeries(samples)
 			at.slot, at.dead, at.paces = int32(slot), dead[line], d.paces[d.lines[line]]
 			at.teaches = (int64(slot)+b.window/turnLength)%turns == 0
-			before := s.stage()
 			s.step(m, group, at, &d.scratch)
-			f.eventful = f.eventful || s.stage() != before
 		}
 		if told {
 			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
@@ -224,7 +221,6 @@ func (d *Detector) conclude(window int64) {
 
 // commit makes the forecast of a closed batch come true.
 func (d *Detector) commit() {
-	d.eventful, d.forecast.eventful = d.eventful || d.forecast.eventful, false
 	for id, own := range d.forecast.metrics {
 		m := d.metrics[id]
 		m.series.commit()

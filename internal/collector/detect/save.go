@@ -51,22 +51,6 @@ type savedMetric struct {
 	Scaled   [2]tails
 }
 
-// Eventful reports whether the baselines have done more than drift since they were last saved.
-func (d *Detector) Eventful() bool {
-	d.Learn()
-	return d.eventful
-}
-
-// A stage is what a crash should not undo of a series.
-type stage struct {
-	reach                          reach
-	sent, warm, alerting, unsteady bool
-}
-
-func (s *series) stage() stage {
-	return stage{s.Reach, s.Reader.LastTime != 0, s.Baseline.Age >= WarmUp, s.HeldSince != 0, s.Fault.Unsteady}
-}
-
 // Save writes the lines, their baselines and the tails, but no waiting samples.
 func (d *Detector) Save(w io.Writer) error { return d.save(w, false) }
 
@@ -75,7 +59,6 @@ func (d *Detector) SaveLast(w io.Writer) error { return d.save(w, true) }
 
 func (d *Detector) save(w io.Writer, waiting bool) error {
 	d.Learn()
-	d.eventful = false
 	sum, buffered := crc32.NewIEEE(), bufio.NewWriterSize(w, 64<<10) // flate writes a few hundred bytes at a time.
 	summed := io.MultiWriter(buffered, sum)
 	if _, err := summed.Write(append([]byte(saveMagic), saveVersion)); err != nil {
