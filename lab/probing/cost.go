@@ -24,7 +24,7 @@ type cost struct {
 	Trains   bool          `help:"With icmp or tcp, measure every modem first, as on a first start. That takes 6 to 17 minutes."`
 	Every    time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
 	Batch    int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
-	WarmUp   time.Duration `default:"10m" help:"A metric is learnt in 4 minutes, and the cluster then fetches its anchors."`
+	WarmUp   time.Duration `default:"11m" help:"Until then a collector learns and saves more than it does later."`
 	Measure  time.Duration `default:"5m" help:"The writes to disk are right only over 20m, which spans a save of the baselines."`
 	Floor    bool          `help:"Also measure a program that only moves the same packets or bytes."`
 	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
