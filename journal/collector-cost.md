@@ -20,7 +20,7 @@ Load changes them a lot, so compare only within a row. Each is one run, unless i
 - **A fed collector's CPU.** Of a profile, 52% is the test of each window, 14% taking samples into it, 12% parsing, 10% the scheduler and its monitor, and 2% collecting garbage. So even a free test would leave 0.5%.
 - **A prober's.** About 31% is sending and receiving, with the kernel's work in answering. Another 31% is the scheduler and its monitor.
 - **Memory.** At minute 8 a fed collector's heap was mostly the test's series and samples, 16 MB of it. The feed has 2.4 MB. A prober has 3 MB of lines, and 4 MB in the test. The runtime adds 3 MiB outside the heap.
-- **Kafka** costs 2.3 to 5 times what HTTP does, in single runs. It was 1.3 to 1.5 times. HTTP became cheaper, but the consumer also costs more than it did: 5.6 µs a sample against 1.7, side by side for 45 s.
+- **Kafka** costs 2.3 to 5 times what HTTP does, in single runs. It was 1.3 to 1.5 times. HTTP became cheaper, but the consumer also costs more than it did: 5.6 µs a sample against 1.7, side by side for 45 s. Half of that is the search, whose looks at other records decode each series as a new one. Whether that lasts beyond the first minutes was not measured.
 
 ## Each change
 
