@@ -34,7 +34,7 @@ The question is a `Why` with one more field. A collector of 0.4.0 answers that a
 ## Moves
 
 Handing points to a line's new collectors would have them vouch for what they never measured. So the old ones are asked. They are found in the epochs before each move of the day, which are decoded once and held for ten minutes.
-Without that, `TestAGraphOutlivesRestartsMovesAndTheLineItself` loses the time before its rotation. The time and memory of that decoding were not measured at full size.
+Without that, `TestAGraphOutlivesRestartsMovesAndTheLineItself` loses the time before its rotation. The time and memory of that decoding were [later found too great](interface-timings.md), and it was replaced.
 
 ## Wrong guesses
 

@@ -67,7 +67,7 @@ Two runs had three real aggregators and a fleet of 12,000 collectors on the same
 The second was a miss. Such a batch revises every committee, and every collector then fetched its whole list. See [below](#a-member-fetches-only-the-difference).
 
 A restart loads the epochs in 2.4 s when fresh, 6.2 s when a checkpoint is due after 4,579 small edits, and 5.9 s just after it. With checkpoints four times as rare it was 6.7 s after 18,225 edits.
-So the time hardly grows with the edits, but it does double, and why is not known. At 4,000,000 lines the three are 1.1, 1.4 and 1.2 s. Listing the oldest window's lines takes 0.13 to 0.21 s throughout.
+So the time hardly grows with the edits, but it does double, since [the first address brings the index of names](interface-timings.md). At 4,000,000 lines the three are 1.1, 1.4 and 1.2 s. Listing the oldest window's lines takes 0.13 to 0.21 s throughout.
 
 `apply` of a 1.6 GB file of 20,000,000 lines with IPv6 addresses, of which 1,000 lines differed, took 112 s and 4.4 GB on the aggregator.
 One that gave all those lines their first addresses ran past the request's 4 minutes. A large command now gets a later first window, so that it need not be sent twice. That run was not repeated.
