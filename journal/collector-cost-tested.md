@@ -14,9 +14,16 @@ Packed series, reused buffers, the JSON transcoder and the resting prober should
 
 **A crash can hide a fault.** After 24 windows of silence, any level that a line has had is healthy. Windows that a crash has lost look like such a silence.
 Saving calm baselines every 120 windows would have made that so for about four crashes in five. With a daily cycle, a fifth of the lines whose traffic halved
-during the crash then read healthy. So baselines are saved every 30 windows again, and about one short crash in four is left as a known issue.
+during the crash then read healthy. So baselines are saved every 30 windows again, which left about one short crash in four.
 
 A silence of 144 windows removed every miss, with no false alert from a daily cycle. But traffic that is back at an earlier level after a shorter, real silence then alerts for good.
-A fix needs the time at which the collector was last alive, so that only its downtime counts as silence.
 
-**Identities were compared as pointers** where a delta sum is joined to its series. That was found by reading, and no run showed it.
+The fix counts the windows that have had samples since the save, in 8 bytes that are written in place every 10 s or more, with no sync.
+After a restart, they are taken off the first gap of each series that was not silent at the save. A gauge that fell by 30% after 26 lost windows read healthy in all 60 that followed.
+It now alerts by the seventh, as without a crash. The time of the collector's last window would not do: a feed that had stopped before the crash then gave a lasting false alert.
+
+Two cases are left. A power cut can lose the last counts, which then pass for silence as before.
+And a line that alone fell silent after the save leaves the same files as one that was fed until the crash. If it is back at an earlier level, both now alert, where both read healthy.
+That is the safer answer, and `TestLimitALineThatAloneFellSilentSinceTheLastSaveAlertsAtAnotherLevel` asserts it. To tell them apart would take a count for each series.
+
+**Identities were compared as pointers** where a delta sum is joined to its series. That was found by reading, and no run showed it. `TestASummedTotalGoesOnUnderACopyOfItsIdentity` does.

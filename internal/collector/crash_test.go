@@ -3,25 +3,32 @@ package collector
 import (
 	"math"
 	"os"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// storyAfterACrash lets a gauge rise slowly by half. The collector crashes so many windows after a save, and is down for two.
+// A crash comes after a save, some windows with samples and then some without. The collector is then down for some more.
+type crash struct {
+	fed, unfed, down int
+	silentAfter      int // if set, so many windows come first, and then only another line has samples
+}
+
+// storyAfterACrash lets a gauge rise slowly by half. Then the collector crashes.
 // Meanwhile the gauge falls to near where it began.
-func storyAfterACrash(t *testing.T, unsaved int) (got string) {
+func storyAfterACrash(t *testing.T, c crash) (got string) {
 	data, left := disk(t.TempDir()), t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		a := assignment(0, names(0, 1))
+		a := assignment(0, names(0, 2))
+		silent := false
 		b := newBench(t, string(data), a)
 		send := func(windows int, level float64) {
 			for range windows {
-				b.write("dsl,line=L0 quality=%g", level+2*b.random.NormFloat64())
+				if b.write("dsl,line=L1 quality=100"); !silent {
+					b.write("dsl,line=L0 quality=%g", level+2*b.random.NormFloat64())
+				}
 				time.Sleep(window)
 			}
 		}
@@ -33,13 +40,18 @@ func storyAfterACrash(t *testing.T, unsaved int) (got string) {
 		for before := saved(); saved() == before; {
 			send(1, 150)
 		}
-		send(unsaved, 150)
-		b.wantLast(nil, nil)
+		if c.silentAfter > 0 {
+			send(c.silentAfter, 150)
+			silent = true
+		}
+		send(c.fed, 150)
+		wantLetters(t, story(b.sent(), 0), `[^A]+`)
+		time.Sleep(time.Duration(c.unfed) * window)
 		must.Do(os.CopyFS(left, os.DirFS(string(data))))
 		b.stop()
 
-		time.Sleep(2 * window)
-		b = newBench(t, left, a)
+		time.Sleep(time.Duration(c.down) * window)
+		b, silent = newBench(t, left, a), false
 		send(60, 105)
 		got = story(b.sent(), 0)
 	})
@@ -49,12 +61,30 @@ func storyAfterACrash(t *testing.T, unsaved int) (got string) {
 // So moderate a change takes six windows to alert without a crash too.
 func TestAFaultThatBeginsDuringACrashAlerts(t *testing.T) {
 	t.Parallel()
-	wantLetters(t, storyAfterACrash(t, 18), `\.{0,6}A+`)
+	wantLetters(t, storyAfterACrash(t, crash{fed: 18, down: 2}), `\.{0,6}A+`)
 }
 
-// The windows that were not saved look like a long silence, after which a level that the line has had is healthy.
-func TestKnownIssueAFaultThatBeginsDuringACrashJustBeforeASaveCanBeMissed(t *testing.T) {
+func TestAFaultThatBeginsDuringACrashJustBeforeASaveAlerts(t *testing.T) {
 	t.Parallel()
-	got := storyAfterACrash(t, 26)
-	knownbug.Shows(t, strings.HasSuffix(got, "."), "a line that fell by 30%% reads %s", got)
+	for _, c := range []crash{{fed: 26, down: 2}, {fed: 28, down: 20}} {
+		wantLetters(t, storyAfterACrash(t, c), `\.{0,6}A+`)
+	}
+}
+
+// After a long silence, a level that the line has had is healthy.
+func TestACrashDoesNotHideARealSilence(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]crash{
+		"of the collector": {fed: 26, down: 30},
+		"of the feed":      {unfed: 26, down: 10},
+		"of the line":      {silentAfter: saveWindows - 10, fed: 26, down: 10},
+	} {
+		t.Run(name, func(t *testing.T) { wantLetters(t, storyAfterACrash(t, c), `[^A]*\.`) })
+	}
+}
+
+// The disk does not say which lines had samples since the save. So this one leaves the same files as one that had, and then fell.
+func TestLimitALineThatAloneFellSilentSinceTheLastSaveAlertsAtAnotherLevel(t *testing.T) {
+	t.Parallel()
+	wantLetters(t, storyAfterACrash(t, crash{silentAfter: 1, fed: 25, down: 10}), `\.{0,6}A+`)
 }

@@ -21,6 +21,7 @@ const (
 	graphsFolder  = "graphs"
 	linesFile     = "lines.txt"
 	memoFile      = "memo.json"
+	unsavedFile   = "unsaved"
 	addressFile   = "address"
 )
 

@@ -60,7 +60,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 	if err := errors.Join(c.disk.readJSON(memoFile, memoVersion, &known), c.disk.readJSON(doubtsFile, memory.Version, &file)); err != nil {
 		return err
 	}
-	doubts := file.About(crc32.Checksum(baselines, castagnoli), known.Accepted)
+	sum := crc32.Checksum(baselines, castagnoli)
+	c.restoreUnsaved(sum)
+	doubts := file.About(sum, known.Accepted)
 	if c.memory.Restore(doubts); doubts != nil {
 		if c.onDisk, err = json.Marshal(doubts); err != nil {
 			return err
@@ -90,13 +92,17 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 
 // awaitSave returns after so many windows, or when a series has passed its check, or ctx ends.
 func (c *Collector) awaitSave(ctx context.Context, windows int64) {
-	for unsaved := false; windows > 0 && !unsaved && ctx.Err() == nil; {
-		schedule, now := c.schedule(), c.now()
+	samples := func() uint64 { return c.tally.of(taken) + c.tally.of(delayed) }
+	for checked := false; windows > 0 && !checked && ctx.Err() == nil; {
+		schedule, now, before := c.schedule(), c.now(), samples()
 		step := max(1, int64(minSaveInterval/schedule.Window))
 		due := schedule.Close(schedule.LastClosed(now) + step).Add(schedule.Window/4 + rand.N(schedule.Window/2))
 		_ = clock.Sleep(ctx, due.Sub(now)) // The end of ctx is a reason to save too.
+		if samples() > before {
+			c.noteUnsaved(step)
+		}
 		c.mu.Lock()
-		unsaved, windows = c.memory.Unsaved(), windows-step
+		checked, windows = c.memory.Unsaved(), windows-step
 		c.mu.Unlock()
 	}
 }
@@ -109,10 +115,10 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 func (c *Collector) save() error {
 	writePlace := c.kafkaPlace()
 	var known, doubts, file []byte
+	sum := crc32.New(castagnoli)
 	snapshot := func(w io.Writer) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		sum := crc32.New(castagnoli)
 		write := c.detector.Save
 		if c.stopped.Load() {
 			write = c.detector.SaveLast
@@ -135,6 +141,6 @@ func (c *Collector) save() error {
 	if err != nil {
 		return err
 	}
-	c.onDisk = doubts
+	c.onDisk, c.unsaved = doubts, unsaved{Baselines: sum.Sum32()}
 	return errors.Join(c.disk.write(memoFile, known), writePlace())
 }

@@ -52,3 +52,31 @@ func FuzzTake(f *testing.F) {
 		}
 	})
 }
+
+// A series gets its own copy of its identity when its host turns out to be a target, while a line's new streams share the first one's.
+func TestASummedTotalGoesOnUnderACopyOfItsIdentity(t *testing.T) {
+	metrics := []string{"ifInErrors", "ifOutErrors"}
+	d := New(Config{}, testWindow)
+	d.SetLines([]string{"a"})
+	take := func(metric string, after time.Duration, total float64) float64 {
+		st := &Stream{Metric: metric, Labels: "ifName=a", Sum: &stream.Sum{Rate: 20 / float64(testWindow), Rated: true}}
+		if got := d.Take(0, st, Sample{Time: timeOf(0).Add(after), Value: total, Arrived: after + 1}); got != Taken {
+			t.Fatalf("a sample of %s has the outcome %v", metric, got)
+		}
+		_, o := d.bound(st.ref)
+		return o.Source.Newest.Value
+	}
+	for _, metric := range metrics {
+		take(metric, 0, 1000)
+	}
+	d.Close(timeOf(0).UnixNano() / int64(testWindow))
+	for _, r := range d.index[0].refs {
+		_, o := d.bound(r)
+		o.Source.Identity = new(*o.Source.Identity)
+	}
+	for _, metric := range metrics {
+		if got := take(metric, testWindow, 7); got != 1020 {
+			t.Errorf("%s went from 1000 to %g", metric, got)
+		}
+	}
+}

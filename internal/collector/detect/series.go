@@ -93,6 +93,8 @@ type series struct {
 	unplaced bool
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
+	// lostWindows is how much of the gap after its last sample was no silence: see NoteLostWindows.
+	lostWindows uint16
 }
 
 // noReading reports whether a value is one that agents give when they have none, as for the dBm of no light.
@@ -138,7 +140,8 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	} else {
 		trains = buffers.findTrains(m, r, previous, samples, at)
 	}
-	s.unplaced = s.unplaced || s.silence(elapsed, at)
+	s.unplaced = s.unplaced || s.silence(elapsed-time.Duration(int64(s.lostWindows)*at.length), at)
+	s.lostWindows = 0
 	if len(values) == 0 && read.open && !quickened || (s.P > 0 || s.Inherited) && s.Baseline.Age >= WarmUp && !s.faulty() && s.awaitsRate(m) {
 		return // Its verdict stands until the span ends.
 	}
