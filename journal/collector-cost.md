@@ -20,7 +20,7 @@ Load changes them a lot, so compare only within a row. Each is one run, unless i
 - **A fed collector's CPU.** Of a profile, 52% is the test of each window, 14% taking samples into it, 12% parsing, 10% the scheduler and its monitor, and 2% collecting garbage. So even a free test would leave 0.5%.
 - **A prober's.** About 31% is sending and receiving, with the kernel's work in answering. Another 31% is the scheduler and its monitor.
 - **Memory.** At minute 8 a fed collector's heap was mostly the test's series and samples, 16 MB of it. The feed has 2.4 MB. A prober has 3 MB of lines, and 4 MB in the test. The runtime adds 3 MiB outside the heap.
-- **Kafka** costs 2.3 to 5 times what HTTP does, in single runs. It was 1.3 to 1.5 times. HTTP became cheaper, but the consumer also costs more than it did: 5.6 µs a sample against 1.7, side by side for 45 s. Half of that is the search, whose looks at other records decode each series as a new one. Whether that lasts beyond the first minutes was not measured.
+- **Kafka** costs 2.3 to 5 times what HTTP does, in single runs. It was 1.3 to 1.5 times. HTTP became cheaper, but the consumer also costs more than it did: 5.6 µs a sample against 1.7, side by side for 45 s. Half of that is the search, whose looks at other records decode each series as a new one. Whether that lasts beyond the first minutes was not measured. Skipping those records by key is not safe: a collector knows only its own nodes' names, and any other key may carry its lines.
 
 ## Each change
 
@@ -45,7 +45,7 @@ Load changes them a lot, so compare only within a row. Each is one run, unless i
 
 - **That parsing was the cost.** It was about 5% of a profile. Garbage was more: with `GOGC=5` each megabyte brings a collection, and two of those between writes emptied the pool of buffers, which made more garbage.
 - **That only sending must be on time.** A volley follows an answer at once. Heard up to 100 ms late, 171 of 200 lines that flap every 750 ms alerted within two minutes, where all had. The prober now stays awake for such an answer, and 199 do (20 unused seeds).
-- **That a limited modem's turns could wait too.** `TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing` then failed at 25 pings a second, so those turns keep their exact times, which also leaves the budget's margin whole.
+- **That a limited modem's turns could wait too.** `TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing` then failed at 25 pings a second, so those turns keep their exact times, which also leaves the budget's margin whole. That failure proved little, since [such a flood alerts on some seeds anyway](probing-limited.md#floods).
   That case depends on its seed, though. Of 20 unused seeds, 3 had alerts before any change, none with late turns, and 4 now.
   So a network with many limited modems wakes the prober more often than the lab's does. We did not measure that.
 - **That linked libraries mattered.** All packages together allocate 1.6 MB as they start.

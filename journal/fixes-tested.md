@@ -42,7 +42,7 @@ On the whole network (seed 8602), such liars now blind 1.7% of healthy lines and
 | One lost probe withholds a verdict for two turns, and not eight | It would meet the aim. But hidden loss read as healthy for 450 s on the strictest modem, which is worse than blindness. |
 | A member that is sure withholds until all its evidence is gone | A repaired line was blind for 20 minutes. |
 
-Floods of a modem with a stated limit were compared on 80 lines in each of 18 settings. False alerts are a fifth of those before [that work](probing-limited.md#a-flood-is-a-limit).
+Floods of a modem with a stated limit were compared on 80 lines in each of 18 settings. False alerts are a fifth of those before [that work](probing-limited.md#floods).
 Only 3 members under a tenfold flood of the strictest modem are clearly worse: 266 and not 117, nearly all in the flood's first two minutes. A check would help, but `TestAStatedLimitIsNeverPassed` forbids it.
 
 ## The limits

@@ -66,7 +66,9 @@ A stated limit, and one that was measured at another address, now get a volley i
 What is left stays a known issue. A modem "1, 1" has too few answers for 11 members in the time that a dead line takes. But for 7 members it has enough, so better sharing could help.
 These did not end it: resting at the first answer after three losses (a quarter fewer, but flapping lines took up to twice as long), probing on after the fault is found (no gain), and weighing a second silence against the first (fewer only with 7 members).
 
-## A flood is a limit
+## Floods
+
+A large flood is a limit, and a small one is an open bug.
 
 | one | the other | the answer |
 | --- | --- | --- |
@@ -75,7 +77,17 @@ These did not end it: resting at the first answer after three losses (a quarter 
 The bound: if others send F pings a second to a modem that answers r, then n pings all miss with a chance of about (1 - r/F)^n. For a check of 200 pings and a hundredfold flood, that is 13%, and the members' own checks raise it.
 A larger check only needs a larger flood. The test requires that, at every such alert, a majority have had no answer to as many pings in a row as a dead line needs.
 
-A stated limit is never passed, so it gets no check, and a tenfold flood can be enough. Checks there would raise that to fiftyfold, at the cost of that promise. They were not tried.
+We first took 25 pings a second to be safe, and 4 with a stated limit. That was the luck of one seed.
+These are the seeds from 5001 to 5100 with a false alert, for 20 modems that answer one ping a second, 5 members and 15 minutes of flood:
+
+| the limit is | pings a second | seeds of 100 |
+| --- | --- | --- |
+| Measured | 10, 15, 25 | 0, 1, 10 |
+| Stated | 1, 2, 4 | 0, 0, 26 |
+
+So the known issue is back. The limit's test now requires no alert only at 10 and 2, and checks 25 and 4 on a seed that alerts.
+
+A stated limit is never passed, so it gets no check. Checks there would make it take a larger flood, at the cost of that promise. They were not tried.
 
 A turn of exactly 26 s brought a member back at the same moment between two of the modem's answers, so most never got one. It is now 25.63 s.
 With a stated limit and a tenfold flood, false alerts fell from 1,381 to 22. With 3 members they rose from 15 to 65.
@@ -94,4 +106,4 @@ With a stated limit and a tenfold flood, false alerts fell from 1,381 to 22. Wit
 | `LossOnALimitedModemIsHealthyForMinutes` | `TestLossOnALimitedModemIsBlindAfterAboutAMinuteUntilItsRepair` |
 | `ALimitedModemThatFlapsFastAlertsMinutesLate` | `TestALimitedModemThatFlapsFastAlertsWithinTwoMinutes` |
 | `AVeryStrictModemThatIsBelievedUnlimitedCanLookDead` | `TestAVeryStrictModemWhoseLimitIsOverstatedDoesNotLookDead`, and a known issue for the swap |
-| `AFloodOfPingsMakesALimitedModemLookDead` | `TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing` |
+| `AFloodOfPingsMakesALimitedModemLookDead` | `TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing`, and still a known issue |

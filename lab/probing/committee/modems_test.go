@@ -183,17 +183,32 @@ func TestKnownIssueAModemThatTurnsVeryStrictUnnoticedCanLookDead(t *testing.T) {
 	knownbug.Shows(t, alerts > 0, "%d alerts on healthy lines", alerts)
 }
 
-// A dead line must alert once a majority have had no answer to enough pings, whatever the others say. A flood gives them the same input.
+// Floods this small alert on only some seeds: a tenth with a measured limit, and a quarter with a stated one.
+func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
+	t.Parallel()
+	for stated, flood := range map[bool]float64{false: 25, true: 4} {
+		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
+		s, _ := score(Config{Lines: lines, Seats: 5, Seed: 5013, StateLimits: stated, Liars: Liars{Ping: flood, From: 5 * time.Minute}}, 0, 20*time.Minute)
+		knownbug.Shows(t, s.False > 0, "%g pings a second: %d alerts on healthy lines", flood, s.False)
+	}
+}
+
+// A dead line must alert once a majority have had no answer to enough pings, whatever the others say. A flood can give them the same input.
+// That is a matter of chance, so only floods that alerted on none of 100 seeds are required to raise no alert.
 func TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing(t *testing.T) {
 	t.Parallel()
 	const check, turns = 200, 6 // the fewest lost pings for a dead line, with a measured limit and with a stated one
 	for _, c := range []struct {
 		flood  float64
 		needed int
+		seed   uint64
 		alerts bool
-	}{{25, check, false}, {100, check, true}, {1000, check, true}, {4, turns, false}, {25, turns, true}} {
+	}{
+		{10, check, 120, false}, {25, check, 5013, true}, {100, check, 120, true}, {1000, check, 120, true},
+		{2, turns, 120, false}, {4, turns, 5013, true}, {25, turns, 120, true},
+	} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
-		run, alerts := New(Config{Lines: lines, Seats: 5, Seed: 120, StateLimits: c.needed == turns, Liars: Liars{Ping: c.flood, From: 5 * time.Minute}}), 0
+		run, alerts := New(Config{Lines: lines, Seats: 5, Seed: c.seed, StateLimits: c.needed == turns, Liars: Liars{Ping: c.flood, From: 5 * time.Minute}}), 0
 		// An answer counts two seconds after its probe, so a silence in the window before may still stand.
 		var before [5][20]int
 		for run.Now < 20*time.Minute {
