@@ -69,6 +69,7 @@ const feedPause = 25 * time.Millisecond
 
 func (s *Server) wireFeeds(exchange *anchors.Exchange) {
 	feedSession.Serve(s.mesh, func(_ uint64, merger *peer.End[briefing, word]) { s.feed(merger, exchange) })
+	s.wireHandOver()
 	assignmentCall.Serve(s.mesh, atOnce(s.ingest.Assignment))
 	faultyCall.Serve(s.mesh, atOnce(s.ingest.Faulty))
 	namesCall.Serve(s.mesh, atOnce(s.ingest.Names))

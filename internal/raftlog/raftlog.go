@@ -115,6 +115,15 @@ func (l *Log) Read(f func(Reader) error) error {
 	return r.read(func(v *view) error { return f(v) })
 }
 
+// HandOver asks one of some voters to take the lead, if this replica has it. It does not wait for that.
+func (l *Log) HandOver(ctx context.Context, voters []uint64) {
+	r := l.replica.Load()
+	_, _ = r.request(ctx, func(reply chan<- outcome) { // A replica that has stopped leads no more.
+		r.node.HandOverTo(voters)
+		reply <- outcome{}
+	})
+}
+
 // Vouch takes an operator's word that the voters which answer now hold, between
 // them, all that was ever committed, so that they stop waiting for the others.
 // One call, on any replica that waits, serves them all.

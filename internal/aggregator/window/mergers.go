@@ -73,6 +73,28 @@ func (n *Node) Hears(id uint64) bool {
 	return n.peers[id].fresh(now)
 }
 
+// Unreached counts the committees whose owners are all mergers with which this node has been out of touch, in either direction, for some time.
+func (n *Node) Unreached(period time.Duration) (committees int) {
+	head, _ := n.Store.Watch()
+	now, lost := n.Clock.Now(), map[uint64]bool{}
+	n.mu.Lock()
+	for _, a := range head.Aggregators {
+		if a.Merger && now.Sub(n.peers[a.ID].mutualAt) > period {
+			lost[a.ID] = true
+		}
+	}
+	n.mu.Unlock()
+	if head.Current == nil || len(lost) < wire.Owners {
+		return 0
+	}
+	for committee := range head.Current.Committees {
+		if !slices.ContainsFunc(head.Owners(committee)[:wire.Owners], func(id uint64) bool { return !lost[id] }) {
+			committees++
+		}
+	}
+	return committees
+}
+
 // Lags reports whether this node's state is so far behind the leader's that it will soon be CutOff.
 func (n *Node) Lags() bool {
 	leader, _ := n.Leader()

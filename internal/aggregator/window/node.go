@@ -84,6 +84,7 @@ type sender interface {
 type heartbeat struct {
 	at, started, epochAt time.Time
 	backAt               time.Time // when its sender was first heard after a silence as long as an outage
+	mutualAt             time.Time // the last heartbeat whose sender heard this node too
 	decided              int64
 	epoch, leader, leads uint64
 	absent               []absence
@@ -196,7 +197,10 @@ func (n *Node) receive(from uint64, note note) {
 	if !last.at.IsZero() && now.Sub(last.at) > Outage {
 		last.backAt = now
 	}
-	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.backAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
+	if !note.Unheard {
+		last.mutualAt = now
+	}
+	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.backAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
 	if from == leader && !note.Unheard && !lags(head, note) {
 		n.leaderless = 0
 	}

@@ -224,9 +224,10 @@ func (n *Node) watchDisk() {
 
 // HandOver asks the voter that is furthest ahead to take the lead. It reports
 // whether this node leads and there is such a voter.
-func (n *Node) HandOver() bool { return n.handOverTo(n.log.head.Membership.Voters()) }
+func (n *Node) HandOver() bool { return n.HandOverTo(n.log.head.Membership.Voters()) }
 
-func (n *Node) handOverTo(voters []uint64) bool {
+// HandOverTo is HandOver among some voters. It changes their list.
+func (n *Node) HandOverTo(voters []uint64) bool {
 	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == n.cfg.ID || !n.alive(id) })
 	if !n.leads() || len(voters) == 0 {
 		return false

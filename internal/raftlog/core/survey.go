@@ -67,7 +67,7 @@ func (n *Node) weighSurvey() {
 		a, ok := answers[id]
 		return !ok || a.Damaged
 	})
-	if n.handOverTo(slices.Clone(sound)) {
+	if n.HandOverTo(slices.Clone(sound)) {
 		return // A damaged leader cannot give anyone a whole copy.
 	}
 	n.out.Salvage = len(sound) == 0 && allUp
