@@ -30,10 +30,12 @@ type backlog struct {
 	openAt time.Time
 	// news has when each committee last brought a new report on a missed window, and alive when most of it last reported on a live one.
 	news, alive map[int]time.Time
+	// found has the first close at which most of each committee reported, after mergers had left.
+	found map[int]time.Time
 }
 
 func (b *backlog) restart(since time.Time) {
-	*b = backlog{since: since, grewAt: since, openAt: b.openAt, news: map[int]time.Time{}, alive: map[int]time.Time{}}
+	*b = backlog{since: since, grewAt: since, openAt: b.openAt, found: b.found, news: map[int]time.Time{}, alive: map[int]time.Time{}}
 }
 
 func (b *backlog) noteTurnout(t *tally, now time.Time) {
@@ -64,7 +66,7 @@ func (b *backlog) misses(t *tally, m moment) bool {
 	switch {
 	case t.phase != open && t.phase != finished, m.now.Before(m.closed.Add(wire.Cutoff)), !t.inDoubt():
 		return false
-	case m.interrupted(), t.hasOrphans(m):
+	case m.interrupted(), t.hasOrphans(b, m):
 		return true
 	case t.phase == open || b.openAt.Before(m.closed):
 		return false

@@ -83,6 +83,8 @@ type moment struct {
 	lostAt time.Time
 	// backAt has the aggregators that were cut off until about the close or later, and when each was heard again.
 	backAt map[uint64]time.Time
+	// relistedAt is when mergers may last have left the cluster, unknown to their collectors.
+	relistedAt time.Time
 	// decided says that the window's set is committed.
 	decided bool
 	// silent reports whether an aggregator has missed its heartbeats.

@@ -107,8 +107,9 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
+		all.backlog.noteFound(t, m)
 		if all.backlog.noteTurnout(t, now); all.backlog.misses(t, m) {
-			t.phase, t.delayed = missing, !m.interrupted() && !t.hasOrphans(m)
+			t.phase, t.delayed = missing, !m.interrupted() && !t.hasOrphans(&all.backlog, m)
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, 10*tallyTick)))
 		return m

@@ -107,10 +107,14 @@ func (n *Node) Lags() bool {
 // orphaned reports whether a committee has doubts, and lacks reports that may have found no owner at some time.
 // Each of its owners is a merger that is silent, or that had started or come back too lately to have its links and their reports again.
 // One that started along with the voters does not count, since the rules for their outage cover that.
-func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
+// Or most of it is silent, and may still be looking for mergers that have left.
+func (t *tally) orphaned(b *backlog, committee int, m moment, at time.Time) bool {
 	c := &t.committees[committee]
 	if len(c.doubts) == 0 || c.known|c.merged == c.counted {
 		return false
+	}
+	if b.searches(committee, m, at) && !majority(c.known|c.merged, c.counted) {
+		return true
 	}
 	owners := t.head.Owners(committee)
 	return !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], func(id uint64) bool {
@@ -124,9 +128,9 @@ func (t *tally) orphaned(committee int, m moment, at time.Time) bool {
 }
 
 // hasOrphans reports whether the close found such a committee. For that one it was an outage, although the voters ran.
-func (t *tally) hasOrphans(m moment) bool {
+func (t *tally) hasOrphans(b *backlog, m moment) bool {
 	for i := range t.committees {
-		if t.orphaned(i, m, m.closed) {
+		if t.orphaned(b, i, m, m.closed) {
 			return true
 		}
 	}

@@ -74,6 +74,9 @@ type Node struct {
 	announced map[uint64]time.Time
 	// announcedLate is the latest of those that came after its epoch's first close.
 	announcedLate time.Time
+	// mergers is how many there were at the last beat, and mergerLeftAt when that last fell.
+	mergers      int
+	mergerLeftAt time.Time
 }
 
 type sender interface {
@@ -268,6 +271,7 @@ func (n *Node) beat(ctx context.Context) {
 		_ = clock.Sleep(ctx, pause) // The loop's condition sees its error.
 		n.mu.Lock()
 		n.leaderless += pause // A longer sleep was this machine's own stall.
+		n.noteMergers(head, now)
 		n.mu.Unlock()
 		if n.CutOff() {
 			n.SendAway()
@@ -337,7 +341,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			}
 		}
 		return moment{
-			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt, backAt: backAt,
+			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt, backAt: backAt, relistedAt: later(n.mergerLeftAt, restoredAt(head)),
 			decided: decided, silent: func(id uint64) bool { return slices.Contains(silent, id) },
 		}
 	}

@@ -133,7 +133,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		if (c.known|c.merged)&^c.noted != 0 && t.turned { // What the first turn finds may have been there all along.
 			b.news[i] = m.now
 		}
-		if t.orphaned(i, m, m.now) { // Its silence says nothing of its collectors.
+		if t.orphaned(b, i, m, m.now) { // Its silence says nothing of its collectors.
 			b.alive[i] = m.now
 		}
 		c.noted |= c.known | c.merged

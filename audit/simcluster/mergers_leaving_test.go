@@ -1,0 +1,63 @@
+package simcluster_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// In these, collectors are left with a list that begins with this many aggregators which are gone.
+const goneMergers = 9
+
+func TestRemovingAllMergersLosesNoFault(t *testing.T) {
+	config := simcluster.Config{Aggregators: firstMerger, Mergers: goneMergers, Lines: mergedLines, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		time.Sleep(20 * time.Second)
+		first := c.Schedule.At(time.Now())
+		for _, merger := range c.Aggregators[firstMerger:] {
+			merger.PowerOff()
+		}
+		for _, merger := range c.Aggregators[firstMerger:] {
+			must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: merger.Index}))
+		}
+		time.Sleep(time.Minute)
+		expectRecovery(t, c, first, time.Now(), mergedLines)
+	})
+}
+
+func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		var backup bytes.Buffer
+		must.Get(c.Operator().Backup(t.Context(), &backup, false))
+		for range goneMergers {
+			added, home := c.NewAggregator(), must.Get(folder.LoadOperator(c.Dir))
+			added.Merger = true
+			must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "add", Index: added.Index, Address: added.Address, Merger: true}))
+			member := folder.Member{Index: added.Index, Address: added.Address, Merger: true}
+			must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
+			added.Start()
+		}
+		time.Sleep(20 * time.Second)
+		for _, voter := range c.Aggregators[:firstMerger] {
+			voter.PowerOff()
+			voter.Disk = simcluster.NewDisk()
+		}
+		must.Do(c.Aggregators[0].Restore(backup.Bytes()))
+		for _, voter := range c.Aggregators[:firstMerger] {
+			voter.Start()
+		}
+		c.Leader()
+		first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1 // A restore skips the windows that are under way.
+		time.Sleep(time.Minute)
+		expectRecovery(t, c, first, time.Now(), mergedLines)
+	})
+}
