@@ -193,7 +193,8 @@ func (t timeline) troubled(replica int, from, to record.Time) bool {
 				parted |= 1 << peer
 			}
 		}
-		return t.holdsMost(parted, f.Start) || f.Leader && slices.Contains(f.Others, replica) && !t.holdsMost(maskOf(f.Others), f.Start)
+		far := (maskOf(f.Nodes) | maskOf(f.Others)) &^ maskOf(f.Victims())
+		return t.holdsMost(parted, f.Start) || f.Leader && far>>replica&1 == 1 && !t.holdsMost(far, f.Start)
 	})
 }
 
