@@ -1,12 +1,15 @@
 package simcluster_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The other voters still follow it, as they would a new voter whose firewall was opened only to them.
@@ -25,4 +28,26 @@ func TestALeaderThatIsCutFromTheMergersGivesWay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewLeaderDoesNotTakeItsOwnAbsenceForTheMergers(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Mergers: 7, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		dead := committees(t, c)[0]
+		c.StartCollectors(func(name string, _ int64, _ []string) (fdr.Report, bool) {
+			return fdr.Report{}, !slices.Contains(dead, name)
+		})
+		time.Sleep(20 * time.Second)
+		leader := c.Leader()
+		for _, follower := range []int{(leader + 1) % firstMerger, (leader + 2) % firstMerger} {
+			heal := c.Isolate(follower)
+			time.Sleep(5 * time.Second)
+			heal()
+			time.Sleep(3 * time.Second)
+		}
+		c.Aggregators[leader].Stop()
+		window := c.Schedule.At(time.Now().Add(time.Second))
+		if late := must.Get(c.Operator().Late(t.Context(), window, time.Minute)); late.Status != "published" {
+			t.Errorf("the list was treated as a missed window's: %+v", late)
+		}
+	})
 }

@@ -70,6 +70,8 @@ type Node struct {
 	peers   map[uint64]heartbeat
 	// leaderless is how long this node has listened in vain for a leader that hears it too, and that it keeps up with.
 	leaderless time.Duration
+	// ledAt is when it last heard one, and backAt the last time at which that was an outage ago. Its own stalls count too.
+	ledAt, backAt time.Time
 	// announced has when each epoch's first window became known, here or to a peer. It is zero for those that were known at the start.
 	announced map[uint64]time.Time
 	// announcedLate is the latest of those that came after its epoch's first close.
@@ -86,7 +88,7 @@ type sender interface {
 
 type heartbeat struct {
 	at, started, epochAt time.Time
-	backAt               time.Time // when its sender was first heard after a silence as long as an outage
+	backAt               time.Time
 	mutualAt             time.Time // the last heartbeat whose sender heard this node too
 	decided              int64
 	epoch, leader, leads uint64
@@ -197,15 +199,13 @@ func (n *Node) receive(from uint64, note note) {
 	head, _ := n.Store.Watch()
 	n.mu.Lock()
 	now, last := n.Clock.Now(), n.peers[from]
-	if !last.at.IsZero() && now.Sub(last.at) > Outage {
-		last.backAt = now
-	}
 	if !note.Unheard {
 		last.mutualAt = now
 	}
-	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.backAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
+	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, note.BackAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
 	if from == leader && !note.Unheard && !lags(head, note) {
-		n.leaderless = 0
+		n.noteAbsence(now)
+		n.leaderless, n.ledAt = 0, now
 	}
 	n.mu.Unlock()
 	if note.Request != nil {
@@ -213,6 +213,13 @@ func (n *Node) receive(from uint64, note note) {
 	}
 	if note.Delivery != nil {
 		offer(n.deliveries, delivered{from, note})
+	}
+}
+
+// noteAbsence needs n.mu.
+func (n *Node) noteAbsence(now time.Time) {
+	if !n.ledAt.IsZero() && now.Sub(n.ledAt) > Outage {
+		n.backAt = now
 	}
 }
 
@@ -234,6 +241,8 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 		note.EpochAt = later(n.announcedLate, n.started)
 	}
 	now, last := n.Clock.Now(), n.peers[to]
+	n.noteAbsence(now)
+	note.BackAt = n.backAt
 	note.Unheard = to != n.self && (!last.fresh(now) || last.missed(head, head.Decided()+1, now))
 	if !n.lost(head, leader, now) {
 		note.Leader = leader

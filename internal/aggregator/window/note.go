@@ -22,6 +22,8 @@ type note struct {
 	EpochAt time.Time
 	// Started is when the sender began to take reports.
 	Started time.Time
+	// BackAt is when the sender was last out of touch with every leader, for as long as an outage. Only it can tell that from a fault of the receiver's.
+	BackAt time.Time
 	// Unheard says that the receiver's heartbeats have stopped coming.
 	Unheard bool
 	// Leader is the one that the sender is in touch with, or 0.
