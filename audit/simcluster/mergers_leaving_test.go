@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -59,5 +60,21 @@ func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
 		first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1 // A restore skips the windows that are under way.
 		time.Sleep(time.Minute)
 		expectRecovery(t, c, first, time.Now(), mergedLines)
+	})
+}
+
+// The aggregators get the same input as from collectors that are dead, for which no list may wait.
+func TestLimitLinesAreBlindWhileCollectorsReachNoMerger(t *testing.T) {
+	config := simcluster.Config{Aggregators: firstMerger, Mergers: goneMergers, Lines: mergedLines, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		time.Sleep(20 * time.Second)
+		c.Network.Cut(simnet.Between(c.CollectorNames(), simcluster.Hosts(c.Indexes()[firstMerger:]...)))
+		first := c.Schedule.At(time.Now())
+		if got := must.Get(c.Operator().Summary(t.Context(), first, time.Minute)); got.BlindLines != mergedLines {
+			t.Errorf("the first window is %+v", got)
+		}
+		time.Sleep(time.Minute)
+		expectSets(t, c, first+6, first+6, mergedLines)
 	})
 }
