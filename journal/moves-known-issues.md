@@ -69,3 +69,8 @@ So the log now holds a checksum of the committee that measured a line's anchors,
 
 The rest of [that list](metrics-tested.md#tests-that-are-looser-than-in-040) is as it was.
 The known issue of the retired line told one collector of a fault that the cluster no longer begins. `TestALineThatIsRetiredJustAfterItsAcceptanceComesBackHealthy` replaces it, on a whole cluster, and failed on each of the first and last causes.
+
+## The opening of a link
+
+The frame that tells of an outage came before a Status, and so before a link's first. The protocol promises to open with a Status, and an outside program that relied on that could not link for a minute after each start.
+Sending it second would let a collector release its backlog before it knew to hold it. A second Status could pass for an acknowledgement. So a collector now asks for that preface in its handshake.

@@ -58,7 +58,8 @@ func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
 	in.links.Add(1)
 	in.Reports.Hear(c.id)
 	in.polling(c, 0)
-	l.sendStatus()
+	hinted, ok := conn.(interface{ Prefaced() bool })
+	l.writeStatus(ok && hinted.Prefaced())
 	l.limit, l.unlist = wire.MaxReportSize(c.mostLines()), in.directory.add(c.id, l)
 	_ = l.expect() // If it fails, so will the read.
 	l.serve()

@@ -75,7 +75,10 @@ func (in *Server) resumed() []byte {
 	return nil
 }
 
-func (l *link) sendStatus() {
+func (l *link) sendStatus() { l.writeStatus(true) }
+
+// writeStatus can leave out the frames that qualify a Status, since the protocol opens with one. No facts are untold then.
+func (l *link) writeStatus(prefaced bool) {
 	l.owed.Store(false)
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
@@ -85,10 +88,14 @@ func (l *link) sendStatus() {
 		status.Faults = notice(head, l.id.Load())
 	}
 	frames := wire.Frame(wire.KindStatus, status.Encode())
-	if status.Faults != nil && head.Passed > head.Final {
+	if prefaced && status.Faults != nil && head.Passed > head.Final {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
 	facts := l.untoldFacts(head, new(factFrames)) // They go first, or the Status would make it fetch.
-	l.send(slices.Concat(l.resumed(), facts, frames, l.question(head, l.facts.revision)))
+	var resumed []byte
+	if prefaced {
+		resumed = l.resumed()
+	}
+	l.send(slices.Concat(resumed, facts, frames, l.question(head, l.facts.revision)))
 	l.facts.revision = status.Revision
 }

@@ -28,6 +28,8 @@ type conn struct {
 	idleSince atomic.Pointer[time.Time]
 	// spare says that the client has another link, or is about to.
 	spare bool
+	// prefaced says that it offered wire.PrefaceHint.
+	prefaced bool
 	// greeting is what its route's Greet returned, if any.
 	greeting func(context.Context) context.Context
 	// valid is set once the handshake is over. It fails if the caller's certificate has been ended since.

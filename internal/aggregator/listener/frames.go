@@ -22,7 +22,8 @@ type parkable interface {
 // frames is a collector's link. It charges for each frame, since one TLS record can hold thousands.
 type frames struct {
 	net.Conn
-	meter *meter
+	meter    *meter
+	prefaced bool
 	// background and its account pay for Background.
 	background *budget
 	account    *account
@@ -33,6 +34,9 @@ type frames struct {
 	buffer [8]byte
 	err    error
 }
+
+// Prefaced reports whether the collector offered wire.PrefaceHint.
+func (f *frames) Prefaced() bool { return f.prefaced }
 
 func (f *frames) Read(b []byte) (int, error) {
 	if err := f.meter.spend(frameReadCost); err != nil {
@@ -74,7 +78,7 @@ func (f *frames) Idle(resume func()) bool {
 
 // frames hands a collector's socket to the poller, if it is a real one, and returns its link.
 func (d *server) frames(c *conn, secure net.Conn) *frames {
-	f := &frames{Conn: secure, meter: &c.meter, background: d.background, account: d.connections.backgroundOf(c.who)}
+	f := &frames{Conn: secure, meter: &c.meter, prefaced: c.prefaced, background: d.background, account: d.connections.backgroundOf(c.who)}
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		poller := d.poller()
 		d.connections.mu.Lock() // Whoever closes c has taken it first.

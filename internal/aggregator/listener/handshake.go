@@ -140,7 +140,7 @@ func (d *server) collectorAllowance() time.Duration {
 func (d *server) queue(c *conn, protocols []string) error {
 	c.route = max(0, slices.IndexFunc(d.Routes, func(r Route) bool { return slices.Contains(protocols, r.Protocol) }))
 	route := d.Routes[c.route]
-	c.spare = slices.Contains(protocols, wire.SpareHint)
+	c.spare, c.prefaced = slices.Contains(protocols, wire.SpareHint), slices.Contains(protocols, wire.PrefaceHint)
 	if route.Role == identity.Collector && !d.connections.roomForCollector(c) {
 		return refusal("out_of_files")
 	}

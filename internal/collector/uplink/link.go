@@ -112,7 +112,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 // handshake leaves a read deadline in place for the first Status.
 func (u *Uplink) handshake(r *route, raw net.Conn, spare bool) (*tls.Conn, error) {
 	config := u.config.Credentials.ClientTLS(wire.ReportProtocol)
-	if config.NextProtos = append(config.NextProtos, wire.QueueHint); spare {
+	if config.NextProtos = append(config.NextProtos, wire.QueueHint, wire.PrefaceHint); spare {
 		config.NextProtos = append(config.NextProtos, wire.SpareHint)
 	}
 	slot := r.offerTicket(config)

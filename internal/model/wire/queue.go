@@ -5,6 +5,9 @@ package wire
 // the collectors that have none first.
 const SpareHint = "quorvet-spare"
 
+// PrefaceHint, in the same list, asks that the opening Status too should follow the frames that qualify it: KindResumed and KindCovered.
+const PrefaceHint = "quorvet-preface"
+
 // QueueHint, in the same list, asks the aggregator to say if it is overloaded. It does so with the
 // bytes below, which come before its first TLS record and cannot begin one.
 //
