@@ -24,6 +24,6 @@ It now alerts by the seventh, as without a crash. The time of the collector's la
 
 Two cases are left. A power cut can lose the last counts, which then pass for silence as before.
 And a line that alone fell silent after the save leaves the same files as one that was fed until the crash. If it is back at an earlier level, both now alert, where both read healthy.
-That is the safer answer, and `TestLimitALineThatAloneFellSilentSinceTheLastSaveAlertsAtAnotherLevel` asserts it. To tell them apart would take a count for each series.
+That is the safer answer, but it is a known issue: a count for each series would tell them apart.
 
 **Identities were compared as pointers** where a delta sum is joined to its series. That was found by reading, and no run showed it. `TestASummedTotalGoesOnUnderACopyOfItsIdentity` does.

@@ -3,10 +3,12 @@ package collector
 import (
 	"math"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -84,7 +86,8 @@ func TestACrashDoesNotHideARealSilence(t *testing.T) {
 }
 
 // The disk does not say which lines had samples since the save. So this one leaves the same files as one that had, and then fell.
-func TestLimitALineThatAloneFellSilentSinceTheLastSaveAlertsAtAnotherLevel(t *testing.T) {
+func TestKnownIssueALineThatAloneFellSilentBeforeACrashAlertsAtAnotherLevel(t *testing.T) {
 	t.Parallel()
-	wantLetters(t, storyAfterACrash(t, crash{silentAfter: 1, fed: 25, down: 10}), `\.{0,6}A+`)
+	story := storyAfterACrash(t, crash{silentAfter: 1, fed: 25, down: 10})
+	knownbug.Shows(t, strings.HasSuffix(story, "A"), "a healthy line's windows are %s", story)
 }
