@@ -48,7 +48,23 @@ Aggregators with a log and no vote still work. A voter must pass through that st
 
 ## The large size on one machine
 
-[Performance](../docs/performance.md#the-large-size) has the one run that finished, which had the machine nearly to itself. Eight starts before it, beside other work and with 7 to 20 cores, did not finish.
+The first run that finished had the machine nearly to itself. It came before [the links were made cheaper](wake-ups.md), and [Performance](../docs/performance.md#the-large-size) has a run after that.
+
+    quorvet demo --lines 20000000 --collectors 120000 --regions 100 --sites 3 --voters 9 --window 10s \
+      --source p-values --aggregator-cores 2 --address-changes 250 --windows 10
+
+| | |
+| --- | --- |
+| Clear faults found | All 207,466 |
+| Mean FDP | 0.12% |
+| From a close to its readers: median, and worst | 0.86 s, 1.07 s |
+| Core-seconds a window: the mergers, and the voters | 50, 22 |
+| Most memory of a merger, and of a voter | 580 MiB, 2.5 GiB |
+| Until all collectors were linked, started 12,000 at a time | 168 s |
+
+A later run with `--attack flood --address-changes 250` had not ended its seven windows after 320 s. Its virtual cores waited a quarter of the time for their host, and its output was lost.
+
+Eight starts before the first, beside other work and with 7 to 20 cores, did not finish.
 
 | what stopped them | change |
 | --- | --- |

@@ -237,3 +237,18 @@ The targets are in a network namespace, so the figures for probing include the k
 
 A collector uses at most two cores, unless `GOMAXPROCS` is set. It does most of its testing shortly before a close, so that the report leaves at once.
 `scripts/measure-close` measures that.
+
+## Before the links were made cheaper
+
+An idle virtual machine of 32 cores ran a build between 0.4.0 and [that work](wake-ups.md). One window in four was a storm on a fifth of the lines.
+
+    quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values --readers 40 --aggregator-cores 2 --pin \
+      --attack flood --windows 4 --seed 60733 --storm-every 4 --storm-varied
+
+| run | p50 | p99 | aggregators' core-seconds a window | most memory |
+| --- | --- | --- | --- | --- |
+| 1 | 142 ms | 292 ms | 5.6 | 420 MiB |
+| 2 | 140 ms | 293 ms | 6.4 | 443 MiB |
+| 3 | 120 ms | 289 ms | 6.0 | 405 MiB |
+
+0.4.0 ran in turn with these. It was as quick, and cost less: 4.9 to 5.9 core-seconds, and about 350 MiB.
