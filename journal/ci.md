@@ -37,3 +37,12 @@ That came to about 180,000 runs. Of 1,902 tests, some 1,600 ran at least 20 time
 Three of the four causes were in the product, so loosening those tests would have hidden bugs.
 
 The drills have windows of 200 ms in real time, and fail if they are starved. `nice` does not protect them from another terminal's work, since Linux first shares the cores among terminals.
+
+## A drill that failed once
+
+`TestARunningClusterIsGivenRegionsAndLosesNoFault` failed in a run that took 900 s, where the one before took 740 s. At about a move's activation, one committee was blind for one window of 200 ms, whose set took 522 ms.
+Four of its five reports were made within 43 ms of the close, and the fifth after 2 s. The two faults that the set lacked came as late alerts.
+
+The cause is not known. A stalled owner would explain it, and the drill excuses only late collectors. Reading found no wait for the disk on a report's way out. Ten further runs, on a quieter machine, had no late window at all. The test is unchanged.
+
+The whole now takes over 12 minutes. Its longest parts are `internal/collector` under the race detector, and the integration tests of `aggregator/anchors`, at over 10 minutes each.
