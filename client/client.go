@@ -1,8 +1,3 @@
-// Package client reads and operates a Quorvet cluster over its HTTPS API.
-//
-// A Client asks one aggregator at a time and moves to the others when that one
-// fails, stalls or cannot know the answer. Windows never change once decided,
-// so it does not matter which replica answers.
 package client
 
 import (

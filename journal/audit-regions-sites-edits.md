@@ -2,7 +2,7 @@
 
 **Problem.** The checker knew one kind of epoch, which gave every collector a new duty. It asked for no weak fault, so a build that dropped them all would have passed. The simulator had five voters, no regions, and an inventory that changed a few times an hour.
 
-[The audit](../docs/audit.md) has the rules. Each new one has a test with a record that breaks it.
+[The audit](../audit/README.md) has the rules. Each new one has a test with a record that breaks it.
 
 ## Choices
 

@@ -26,7 +26,7 @@ A seed does not fix the faults' timing, so a pass does not rule out a rare failu
   and several leader failures in a window's last 4 s break `not-deferred`.
 - `not-blinded` also asks for more than is promised. If one aggregator alone holds a verdict that a line needs, and it stops, fails its calls or is silent for 2 s, the line is named blind.
 - [Too few cores](audit-starvation.md). Six clusters on three busy cores stall, defer windows and lose clear faults, whose lines they name blind. None of 7,164 `published` labels was false in such runs.
-- `upgrade` from c10db51, the release before, can break `recovers`: the cluster [waits for the upgrade to be finished](../docs/guarantees.md#when-too-few-voters-are-left) if all five stop.
+- `upgrade` from c10db51, the release before, can break `recovers`: the cluster [waits for the upgrade to be finished](../docs/recovery.md#when-too-few-voters-are-left) if all five stop.
 
 ## On separate machines
 

@@ -1,7 +1,7 @@
 # Reading a shared Kafka topic
 
 A carrier streams each device once. Each of 12,000 collectors needs about four of 1,000 nodes, and only the producers know which partitions hold them.
-The aims were at most ten times the needed bytes, at most twice the cost of a direct write, and no wrong answer from lag. [The manual](../docs/kafka.md#cost) has the figures.
+The aims were at most ten times the needed bytes, at most twice the cost of a direct write, and no wrong answer from lag. [The manual](../lab/kafka/README.md) has the figures.
 
 ## Finding the partitions
 

@@ -37,7 +37,7 @@ A cache of 20 s that is polled every 30 s can also alert late after a repair, fo
 ## Moves and renames
 
 Six healthy changes of labels gave one false alert, which 0.4.0 gives too: an interface takes another's `ifIndex`. It is a known issue.
-Of 15 sets of distances, none alerted while others saw the lines well. With nobody left to judge, they did as [the manual](../docs/moves.md#delays) says.
+Of 15 sets of distances, none alerted while others saw the lines well. With nobody left to judge, they did as [the manual](../docs/moves.md#faults-across-a-move) says.
 
 ## Tests that are looser than in 0.4.0
 

@@ -14,7 +14,7 @@ Two more waits could end too early and lose clear faults: a lull on slow links, 
 
 ## The design
 
-An overdue window is committed at once with no set. Its reports are pulled in turns, and its faults become late alerts. [Architecture](../internal/aggregator/window/doc.go) has the states, and [Statistics](../docs/statistics.md#a-window-with-no-set) the proof of the late ranking.
+An overdue window is committed at once with no set. Its reports are pulled in turns, and its faults become late alerts. [Architecture](../internal/aggregator/window/doc.go) has the states, and [Statistics](../internal/model/fdr/doc.go) the proof of the late ranking.
 
 Gone are the sums of uptime over outages, the shares of an allowance on both sides of a link, and four of the leader's reasons to wait: `behindReturn`, `awaitsReturn`, `awaitsRoom` and `awaitsBacklog`.
 

@@ -4,7 +4,7 @@
 caused the loss that it reported. It was also 42 million probes a second at full size.
 
 All figures are on the made-up network of `lab/probing/access`, whose shares are estimates. `simulate` runs the product's prober, test and rule on it in simulated
-time, and `live` runs real collectors on it through a TUN device. Tuning used seeds 1 and 7. [The manual](../docs/probing.md#on-a-noisy-network) has the final figures, from other seeds.
+time, and `live` runs real collectors on it through a TUN device. Tuning used seeds 1 and 7. [The manual](../lab/probing/README.md) has the final figures, from other seeds.
 
 With `live --lines 400 --seed 602`, the release 0.4.0 had a mean FDP of 74%: 2,755 of 3,961 alerts were false, and 1.8% of healthy lines were blind.
 With `live --lines 1000 --seed 602`, shortly before its last fixes, the budget had none false of 2,565, and 0.1% blind. Over those ten minutes a healthy line got 0.94 probes a second,

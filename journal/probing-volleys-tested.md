@@ -53,7 +53,7 @@ Letting its outages start the doubt that other lines get cut the healthy verdict
 
 ## The manual's figures
 
-Only the honest column of [its table](../docs/probing.md#on-a-noisy-network) was measured again. Its times are the same. One line's alert outlasted its repair by over two minutes, which counts as 3 false alerts, where there were none.
+Only the honest column of [its table](../lab/probing/README.md) was measured again. Its times are the same. One line's alert outlasted its repair by over two minutes, which counts as 3 false alerts, where there were none.
 
 ## Tests that were put back
 

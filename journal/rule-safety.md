@@ -47,7 +47,7 @@ costs no clear fault, and makes "blind" mean the same for every k.
 
 ## Sources
 
-I could open the abstracts and opening pages of these, not their whole text. The proof in docs/statistics.md stands by itself.
+I could open the abstracts and opening pages of these, not their whole text. The proof in internal/model/fdr/doc.go stands by itself.
 
 - Wang and Ramdas, [False discovery rate control with e-values](https://arxiv.org/abs/2009.02824): e-BH.
 - Xu and Ramdas, [Bringing closure to FDR control](https://arxiv.org/abs/2504.11759), and the manual of the R package

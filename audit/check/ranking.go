@@ -8,7 +8,7 @@ import (
 )
 
 // A window is ranked once: for its set, or for its late list if it has no set. The checker does not know the
-// calibrator, so it holds that ranking between two bounds from docs/statistics.md. Every alert must have been
+// calibrator, so it holds that ranking between two bounds from internal/model/fdr/doc.go. Every alert must have been
 // admissible, and every line that the weakest allowed calibrator would admit must alert.
 
 const (

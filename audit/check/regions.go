@@ -35,7 +35,7 @@ func (c *checker) mayBeAbsent(collector string, w *window) bool {
 // straying is how long some of a port's lines may take to join the others: two steps of a move, with their warm-ups.
 const straying = 15 * time.Minute
 
-// checkRegions holds each window's placement to docs/regions.md. It reports each rule once.
+// checkRegions holds each window's placement to docs/placement.md. It reports each rule once.
 func (c *checker) checkRegions(epochs map[uint64]*epoch) {
 	splitSince := map[record.Place]record.Time{}
 	for number := c.First; number <= c.Last && c.Vantages != nil; number++ {

@@ -1,5 +1,5 @@
 // Package raftlog is the replicated log, and the storage of the state machine that it drives. A commit takes one round
-// trip and one disk sync. docs/log.md says what an operator sees of it.
+// trip and one disk sync. docs/recovery.md says what an operator sees of it.
 //
 // # Elections
 //
@@ -8,9 +8,13 @@
 //   - A leader hands over when it is stopped, or when its disk falls 300 ms behind.
 //   - If commits stall for 1 s while some voter has no leader, the others elect a new one, if they are a majority.
 //   - A replica's start brings one quick election, timed to miss the close.
+//   - A leader that cannot reach any of some committee's mergers gives way, after about 7 s, to a voter that can.
 //
 // A leader that loses its place waits up to 2 s to learn whether a change was committed, and only then calls it
 // uncertain.
+//
+// An operator's change is answered once every voter has synced it, so that any one's backup has it. A voter that takes
+// over 1 s is not waited for.
 //
 // # Starts and repairs
 //

@@ -1,5 +1,5 @@
 // Command detectors measures the collector's test, and the candidates that lost to it.
-// Each subcommand prints a Markdown table; docs/detection.md holds the current ones.
+// Each subcommand prints a Markdown table; README.md holds the current ones.
 package main
 
 import (

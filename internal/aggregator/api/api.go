@@ -3,6 +3,14 @@
 //
 // A replica may be behind, so it serves a window that it has at once, and says
 // anything about the present ("not decided", "latest") only after a barrier.
+//
+// A note or a silence that is sent again is made once. Without an Idempotency-Key:
+//
+//   - A note is a repeat if its author's last note on the incident has the same words, and is under 5 minutes old.
+//   - A silence is a repeat if the same operator has sent the same fields, and that silence is not over. A repeat with
+//     seconds and no from prolongs it, if the end moves by over 5 minutes or a twentieth of its length.
+//
+// A change that has a Content-Length may be 1 GiB. Its files may each be 2 GiB once unzipped.
 package api
 
 import (

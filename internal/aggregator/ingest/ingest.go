@@ -5,6 +5,19 @@
 // A collector that has used its processor time waits for a shared 40% of the cores, behind those that have used less
 // since the close. Anchors and reasons on a link wait for a further 20%: the lightest user's first, one at a time for
 // each, with up to 8 waiting. One that has waited 10 s is dropped.
+//
+// So at full size on 2 cores, liars hold up a calm JSON report for under 0.5 s, and one of a storm on every line for about 6 s.
+//
+// The other limits, with the answer beyond each:
+//
+//   - A binary report has 64 bytes, plus 4 a line. One in JSON has 4 KiB, plus each line's name and 40 bytes, plus 256 bytes a reason (413).
+//   - Its body has 10 s to arrive (408), and its window may start 2 s ahead (425).
+//   - 16 requests at once, of which one may be a report of over 8 KiB (429).
+//   - 4 large or 64 small requests a window, in bursts of four times that (429). An assignment is large. A large report
+//     counts as small if it is new or overdue. Those that wait behind a missed window's list are free.
+//   - Reports on windows that are past their deadlines may hold 256 KiB, or 16 reports if that is more, or the
+//     collector's share of 32 MiB if that is less (429). The oldest window always gets in.
+//   - A fifth connection closes the oldest, and a connection that is silent for 2 minutes is closed.
 package ingest
 
 import (

@@ -4,6 +4,10 @@
 // windows into chapters of spells, an hour or less each, and commits them (keep.go). A report adds up
 // the chapters of its period (count.go, tally.go). Where none is stored, as for the newest windows,
 // it writes one for itself in the same way. So the answer does not depend on which are stored.
+//
+// A report has the lines that were in the inventory at some time of its period, or those of the next window if none of the
+// period's is on record. The time before a line was added counts at its first place, and the time after it was retired at
+// its last. Both are unmeasured, as are expired windows and the future. No silence counts before the oldest window that is kept.
 package spells
 
 import (

@@ -99,7 +99,7 @@ func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
 }
 
 // resolve ends the doubts that a view settles. Only a clear fault's e-value makes a late alert:
-// such lines pass in any number, and leave the set passing. docs/statistics.md has the proof.
+// such lines pass in any number, and leave the set passing. internal/model/fdr/doc.go has the proof.
 func (t *tally) resolve(committee int, v *view) {
 	c, clear, candidates := &t.committees[committee], t.activeEpoch.Merger.Clear().LogE(), t.candidates(committee, v)
 	next, undecided := 0, v.undecided

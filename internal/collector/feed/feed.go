@@ -1,5 +1,12 @@
 // Package feed turns what pollers push or stream, in Influx line protocol, Prometheus
 // remote write, OTLP or gnmic's events, into samples of a line's metric.
+//
+// Each format has its bounds:
+//
+//   - An Influx point may have 4,096 fields. Its tags, counted once for each field, may come to 16 MiB, and those of a write to 1 GiB.
+//   - An OTLP point may have 256 labels, nested 16 deep. JSON may have a million objects and commas.
+//     What is not taken is counted in a partial success.
+//   - Remote write 2.0 gets 400 for histograms, exemplars, and samples of lines that the collector does not test.
 package feed
 
 import (

@@ -11,6 +11,15 @@
 // from the start of the first. Minute, end and checksum take 4 bytes, and size is a varint. A block has names only
 // if it is the file's first, or the shelf's series have changed. Its points then start afresh: see pen.
 // Names are a list of the series' distinct names, and then each line with its series' places in that list.
+//
+// Files are kept for up to 30 hours. While a metric is calm, a point takes one sample from each window, and otherwise all.
+// It is rounded to an eighth of the distance from the baseline to the healthy band's edge, or far outside the band to a
+// thirty-second of its distance from the baseline.
+//
+// For 3,500 lines of 5 noisy metrics, on a busy AMD EPYC machine, that writes 24 MB a day and takes 0.45 MiB of memory and
+// 10 ms a minute. Reading a line's day takes 14 ms:
+//
+//	go test ./internal/collector/graph -run '^$' -bench Minute -benchtime 1440x
 package graph
 
 import (

@@ -10,6 +10,13 @@
 //
 // brokers.go makes the requests through franz-go, and batches.go reads the answers. That library's own consumer is not used:
 // it does not say when a partition has been read to its end, and it decodes every record, though most are for other collectors.
+//
+// The first places to look are those of the hashes of Java, Sarama and librdkafka. A sweep reads one poll's worth of every
+// partition. There are at most four in a row, and then one an hour, unless the nodes or the number of partitions change.
+//
+// A line is behind if its partition was last read to its end over half a window ago, plus the lag, and at least 2 s ago.
+// It is also behind after a jump, until it has a fresh sample. A state that is sent only on change may be among the records
+// that were jumped over. So a collector that tests such states reads them too, and its lines stay behind until it has.
 package kafka
 
 import (

@@ -27,6 +27,11 @@
 // A volley checks a limit, with about 25 pings within half a second, or up to 312 if few are answered. A faulty line
 // answers its usual share of them, and a modem that has run out of answers cannot. Each train ends in one. A new address
 // gets one, and so does a stated limit. A line with a limit under 12.5 gets none.
+//
+// After a slow answer a member probes every 3 s, to see whether a queue empties. It sends at most 2,000 extra probes a second
+// in all. The least delay rises once probes under 10 s apart have all been slower for 90 s. Rarer probes need five times as
+// long, and at least 8 of them. So five swells in a row can alert on a strict modem, if a member misses every rest between them
+// and the largest minority lies. On any line a rest of under 10 s may be missed, and then two swells are enough.
 package probe
 
 import (

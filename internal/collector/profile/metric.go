@@ -2,6 +2,10 @@
 //
 // Three things can say so, and the first that speaks wins, key by key: the operator's config (config.go),
 // a shipped profile (shipped.go, and the YAML in shipped/), and a guess from the name (guess.go).
+//
+// Some pollers convert a value and keep its name. So a loss that should run to 1 is read as a percentage once any line gives
+// more. A level in parts of a decibel is read as whole decibels while it is too small on every line. A counter that falls as
+// often as it rises is read as a count for each poll.
 package profile
 
 import (

@@ -3,6 +3,10 @@
 // A collector that first meets a line during a fault would learn the fault as normal. So the log holds an
 // anchor for each series: its healthy level, as most of its committee measured it.
 // aggregator/anchors agrees on them, and collector/memory checks new lines against them.
+//
+// For a link or a probe, an anchor says whether that has ever worked. During a fault, it also says whether the fault is in
+// this series. It takes under 16 bytes. Traffic that stands still in over a quarter of its polls has no level to store.
+// A retired line's anchors are kept for 30 days in case it comes back, or for as long as it has an active fault.
 package anchor
 
 import (

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// This file restates docs/statistics.md as plainly as it can: dense tables,
+// This file restates doc.go as plainly as it can: dense tables,
 // full sorts and exact fractions, with none of the real code's shortcuts.
 
 // verdict is what one collector says about one line.

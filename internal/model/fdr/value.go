@@ -1,11 +1,3 @@
-// Package fdr turns collectors' p-values into alerts, with the false
-// discovery rate under control while a minority of each line's collectors lie.
-//
-// A [Rule] calibrates each p-value to an e-value, merges a line's e-values so
-// that a minority cannot raise the result ([Rule.Merge]), and ranks all lines
-// at once ([Rule.Rank]). All three steps use integers only, so every machine,
-// sharding and arrival order gives the same bits. docs/statistics.md has the
-// proof.
 package fdr
 
 import (

@@ -3,6 +3,13 @@
 //
 // docs/incidents.md has the rules. These are their finer thresholds, for windows of 10 s and pages at ten lines.
 //
+// # Opening and grouping
+//
+// The network is made of regions as a region is of nodes. For 5 minutes after its page, an incident takes whatever else
+// fails in its place. After that, a place within it that fails gets its own. New lines do not count as blind while their
+// collectors are learning them, for up to 30 more polls. Late alerts that are over a minute old are "found afterwards",
+// unless their lines are still undecided.
+//
 // # Lines that fail slowly (slow.go)
 //
 // Lines that fail over 5 minutes apart look like modems that are switched off. Their place pages once ten are down,
@@ -16,6 +23,8 @@
 // of its lines that ever had one.
 //
 // A line is asleep if it was down about this hour on two earlier days, or weekends, and came back (nights.go). Its place gets only a ticket.
+// It still pages if a quarter is down, with three that are usually up, or 5% of a node. A line counts again if it goes off
+// 4 to 5 hours later than usual, or comes back 1 to 2 hours late. Nights are remembered for a week, and weekends for three.
 //
 // # Scattered lines (scatter.go)
 //
@@ -31,6 +40,8 @@
 //
 // # Lines that are left or moved (remnant.go, rewire.go)
 //
+// An incident follows its lines if their place is renamed, or many are moved. When too few lines to page are left of a
+// critical node or region, it ends, and those get warnings.
 // A port or node that is under 5% of a regional outage gets its own page if it is left. A larger one keeps the outage
 // open. A few lines that are moved to a far healthier place leave it. If ten of them are down, their new place pages.
 package incident

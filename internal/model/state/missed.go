@@ -86,7 +86,7 @@ func (m *Miss) apply(c *change) ([]byte, error) {
 }
 
 // RankLate ends the list of a window that was deferred without a set. Its alerts are those of the window's
-// only ranking, so unlike other late alerts they may be weak. docs/statistics.md says why they must come in one command.
+// only ranking, so unlike other late alerts they may be weak. internal/model/fdr/doc.go says why they must come in one command.
 type RankLate struct{ Late }
 
 // NewRankLate returns the command for alerts that ascend by line id. Set its NowMS.
