@@ -43,6 +43,15 @@ The drills have windows of 200 ms in real time, and fail if they are starved. `n
 `TestARunningClusterIsGivenRegionsAndLosesNoFault` failed in a run that took 900 s, where the one before took 740 s. At about a move's activation, one committee was blind for one window of 200 ms, whose set took 522 ms.
 Four of its five reports were made within 43 ms of the close, and the fifth after 2 s. The two faults that the set lacked came as late alerts.
 
-The cause is not known. A stalled owner would explain it, and the drill excuses only late collectors. Reading found no wait for the disk on a report's way out. Ten further runs, on a quieter machine, had no late window at all. The test is unchanged.
+| guess | trial | result |
+| --- | --- | --- |
+| An owner stalled | 61 pauses of a random aggregator, of 0.25 to 0.5 s, in three runs | No window was late |
+| The disk stalled | The file system was frozen four times for 2 s, in three runs | No window was late |
+| A write hung in the middle of a collector's save | A pipe in place of the file | The save held the lock that reports need |
+
+A frozen file system stops a save when it opens its file, before it takes the lock. A kernel that throttles writers stops it later.
+The failure came at about the time of the drill's sixth save, and a report takes the lock once more after the drill has timed it. So the third guess fits, though it is not proven to be what happened.
+
+A save now copies under the lock and writes without it (`TestASaveThatHangsInAWriteHoldsUpNoReport`). That costs the compressed file's size in memory, for a moment. The drill is unchanged.
 
 The whole now takes over 12 minutes. Its longest parts are `internal/collector` under the race detector, and the integration tests of `aggregator/anchors`, at over 10 minutes each.

@@ -31,6 +31,8 @@ though not while it is synced. Saves fall between closes, so only a disk that bl
 plain writes for a quarter of a window delays a report. At 35,000 lines the peak fell
 from 280 to 181 MiB. No run was longer than 12 minutes.
 
+That price proved [too high](ci.md#a-drill-that-failed-once). The file, which is compressed by now, is again built in memory.
+
 ## Finding slack
 
 Forecasts and a later settling took the process to 40.4 MiB. And every run above had set `GOMAXPROCS=2`, which users will not.

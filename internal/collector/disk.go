@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -55,14 +54,10 @@ func (d disk) readJSON(name string, newest int, value any) error {
 	return nil
 }
 
+// write replaces a file, so that a reader or a crash finds the old content or the new.
 func (d disk) write(name string, data []byte) error {
-	return d.replace(name, durable.Bytes(data))
-}
-
-// replace has fill write a file anew, so that a reader or a crash finds the old content or the new.
-func (d disk) replace(name string, fill func(io.Writer) error) error {
 	if d == "" {
 		return nil
 	}
-	return durable.Replace(d.path(name), 0o666, fill)
+	return durable.Replace(d.path(name), 0o666, durable.Bytes(data))
 }

@@ -1,12 +1,12 @@
 package collector
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -107,40 +107,46 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 	}
 }
 
-// save streams the baselines, since a copy in memory would be a quarter of the
-// process. It holds the lock while it fills the page cache, but not for the sync.
-//
-// The doubts are in place before the baselines, and hold those of the old baselines too.
+// A snapshot has the contents of the files of one save. doubtsPair adds to doubts those that are on the disk.
+type snapshot struct {
+	baselines, memo, doubts, doubtsPair []byte
+	sum                                 uint32 // of the baselines
+}
+
+// snapshot works in memory, since it holds the lock that reports need, and even a write to the page cache can hang.
+func (c *Collector) snapshot() (s snapshot, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	write := c.detector.Save
+	if c.stopped.Load() {
+		write = c.detector.SaveLast
+	}
+	var baselines bytes.Buffer
+	saveErr := write(&baselines)
+	s.baselines, s.sum = baselines.Bytes(), crc32.Checksum(baselines.Bytes(), castagnoli)
+	saved := c.memory.Save(s.sum)
+	var memoErr, doubtsErr, pairErr error
+	s.memo, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators})
+	s.doubts, doubtsErr = json.Marshal(saved)
+	saved.Before = c.onDisk
+	s.doubtsPair, pairErr = json.Marshal(saved)
+	return s, errors.Join(saveErr, memoErr, doubtsErr, pairErr)
+}
+
+// save puts the doubts in place before the baselines, and they hold those of the old baselines too.
 // So a crash between the files leaves a pair that belongs together.
 func (c *Collector) save() error {
 	writePlace := c.kafkaPlace()
-	var known, doubts, file []byte
-	sum := crc32.New(castagnoli)
-	snapshot := func(w io.Writer) error {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		write := c.detector.Save
-		if c.stopped.Load() {
-			write = c.detector.SaveLast
-		}
-		saveErr := write(io.MultiWriter(w, sum))
-		saved := c.memory.Save(sum.Sum32())
-		var memoErr, doubtsErr, fileErr error
-		known, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators})
-		doubts, doubtsErr = json.Marshal(saved)
-		saved.Before = c.onDisk
-		file, fileErr = json.Marshal(saved)
-		return errors.Join(saveErr, memoErr, doubtsErr, fileErr)
-	}
-	err := c.disk.replace(baselinesFile, func(w io.Writer) error {
-		if err := snapshot(w); err != nil {
-			return err
-		}
-		return c.disk.write(doubtsFile, file)
-	})
+	s, err := c.snapshot()
 	if err != nil {
 		return err
 	}
-	c.onDisk, c.unsaved = doubts, unsaved{Baselines: sum.Sum32()}
-	return errors.Join(c.disk.write(memoFile, known), writePlace())
+	if err := c.disk.write(doubtsFile, s.doubtsPair); err != nil {
+		return err
+	}
+	if err := c.disk.write(baselinesFile, s.baselines); err != nil {
+		return err
+	}
+	c.onDisk, c.unsaved = s.doubts, unsaved{Baselines: s.sum}
+	return errors.Join(c.disk.write(memoFile, s.memo), writePlace())
 }
