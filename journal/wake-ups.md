@@ -52,3 +52,9 @@ most of the rest for garbage and the store. It lasts some minutes. The cost afte
 - Reviewing a committee for suspects only at its first owner would save 3%. Its scores would die with that owner, and a liar could lie in its copies unseen.
 - Reading neighbouring lines' anchors in one scan. A committee's ids need not be consecutive, so it could become a scan for each line, and the package's tests timed out.
 - Setting the slack on every thread by `syscall.AllThreadsSyscall`. That fails in any build with cgo, so the aggregator runs itself again.
+
+## Running again undid a debugger's work
+
+An outside test gives each aggregator a later clock, by patching the process under ptrace before it starts. Running again threw that patch away.
+The test's reporters then lived 150 days ahead of the cluster, no report counted, and it looked as if catching up on the outage took over 200 s. The aggregators' logs showed the real date.
+So an aggregator that may, such as root's, now sets the slack of its threads through `/proc`, and runs only once. In that test, run once, a fault after 3,600 hours then opened its incident within a second of its alert.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,16 +17,33 @@ const (
 
 // While any goroutine runs, Go's monitor thread naps for 20 µs at a time, which takes a fifth of an aggregator's
 // processor time. More slack makes the naps longer. A thread inherits its slack when it starts, and the monitor
-// starts before any of the program does, so an aggregator sets it and then runs itself again.
+// starts before any of the program does. Only a privileged process may set another thread's, so any other sets
+// its own and runs itself again. That is the last resort, since it undoes what a debugger has set up in the process.
 //
 // This is in init, which runs on the main thread: only that one holds the signal for its parent's death.
 func init() {
-	if len(os.Args) < 2 || os.Args[1] != "aggregator" || timerSlack() != kernelSlack {
+	if len(os.Args) < 2 || os.Args[1] != "aggregator" || timerSlack() != kernelSlack || slackenThreads() {
 		return
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(aggregatorSlack), 0, 0, 0) // The next line sees if it failed.
 	if program, err := os.Executable(); err == nil && timerSlack() == aggregatorSlack {
 		_ = unix.Exec(program, os.Args, os.Environ()) // If it fails, the aggregator only costs more.
+	}
+}
+
+// slackenThreads reports whether it has given every thread an aggregator's slack.
+func slackenThreads() bool {
+	done := map[string]bool{}
+	for { // A thread may start another meanwhile.
+		threads, err := os.ReadDir("/proc/self/task")
+		i := slices.IndexFunc(threads, func(thread os.DirEntry) bool { return !done[thread.Name()] })
+		if i < 0 {
+			return err == nil
+		}
+		id := threads[i].Name()
+		if done[id] = true; os.WriteFile("/proc/"+id+"/timerslack_ns", fmt.Append(nil, aggregatorSlack.Nanoseconds()), 0) != nil {
+			return false
+		}
 	}
 }
 
