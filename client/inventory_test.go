@@ -2,11 +2,39 @@ package client_test
 
 import (
 	"encoding/json"
+	"net/http"
 	"reflect"
+	"sync"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
+
+func TestAnOvertakenEditNamesItsFirstPosition(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var positions, firsts []string
+	c := intercepted(t, 1, func(c *apitest.Cluster, r *http.Request) (int, string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Method != http.MethodPatch {
+			return 0, ""
+		}
+		positions, firsts = append(positions, r.Header.Get(client.PositionHeader)), append(firsts, r.Header.Get(client.FirstPositionHeader))
+		if c.Decide(nil, nil); len(positions) < 3 {
+			return http.StatusPreconditionFailed, "overtaken"
+		}
+		return 0, ""
+	})
+	_, err := c.Client(identity.Editor).EditInventory(t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: "line-1"}}})
+	mu.Lock()
+	defer mu.Unlock()
+	if err != nil || positions[0] == positions[1] || !reflect.DeepEqual(firsts, []string{"", positions[0], positions[0]}) {
+		t.Errorf("got %v, after tries at %q that named %q", err, positions, firsts)
+	}
+}
 
 func FuzzLinePut(f *testing.F) {
 	f.Add(`{"line":"L7","address":null,"ping_limit":"5","card":3,"labels":{"cable":"c1"}}`)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -11,6 +12,10 @@ import (
 // PositionHeader carries a position in the cluster's log. Answers about the present
 // have one. A change that has one is refused with 412 if a newer change has overtaken it.
 const PositionHeader = "Quorvet-Position"
+
+// FirstPositionHeader carries, when a change is sent again after a 412, the position of its first try.
+// An edit of the inventory then leaves alone what newer edits have set, so that it is not overtaken for ever.
+const FirstPositionHeader = "Quorvet-First-Position"
 
 // KeyHeader carries any text that is unique to one note or silence. However often a request with
 // that key is sent, it takes effect once. The same words under another key are another request.
@@ -37,6 +42,7 @@ func (c *Client) change(ctx context.Context, r request) ([]byte, error) {
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != http.StatusPreconditionFailed || overtakes == mostOvertakes {
 			return body, err
 		}
+		r.firstPosition = cmp.Or(r.firstPosition, r.position)
 		select {
 		case <-ctx.Done():
 		case <-time.After(rand.N(retryAfter)):

@@ -34,6 +34,8 @@ type request struct {
 	body         []byte
 	// position is what the sender of a change had seen of the log, or empty.
 	position string
+	// firstPosition is for FirstPositionHeader, or empty.
+	firstPosition string
 	// key is for KeyHeader, or empty.
 	key string
 	// wait is how long a healthy server may rightly take, beyond the client's timeout.
@@ -73,6 +75,9 @@ func (c *Client) open(ctx context.Context, address string, r request) (*response
 	out.Header.Set("Accept-Encoding", "zstd")
 	if r.position != "" {
 		out.Header.Set(PositionHeader, r.position)
+	}
+	if r.firstPosition != "" {
+		out.Header.Set(FirstPositionHeader, r.firstPosition)
 	}
 	if r.key != "" {
 		out.Header.Set(KeyHeader, r.key)

@@ -34,4 +34,4 @@ Swapped and displaced addresses, roles, and wrong rows did what the manual says.
 - A line that is accepted, retired within its warm-up and added again is blind until it is accepted again. I first blamed the line's new id. In fact it comes back with an active fault and no anchors, which is a known issue.
 - With collectors of 0.4.0, a faulty line that returns to another committee is blind until its repair, or their upgrade.
 - A file for `apply` that empties every place counted as no risk, for fear of stopping scripts whose files have only names. Refusing those did stop this repository's own drills. So a missing column now leaves the places alone, and only emptied cells are a risk. A port saved as `1.0` is another port than `1`.
-- A put of a whole export, addresses included, keeps being overtaken while leases change. With 200,000 lines it was still trying after two minutes. It is a known issue. Letting it through would bring back old addresses.
+- A put of a whole export, addresses included, keeps being overtaken while leases change. With 200,000 lines it was still trying after two minutes. Letting it through would bring back old addresses. It has [since been fixed](overtaken-edits.md).

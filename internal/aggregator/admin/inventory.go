@@ -22,8 +22,9 @@ import (
 type patch struct {
 	put       []placement.Row
 	retire    []string
-	keys      state.LineKeys
 	knownOnly bool
+	// keys is filled in by plan.
+	keys state.LineKeys
 }
 
 // Patch puts and retires lines, all or none.
@@ -43,9 +44,6 @@ func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark 
 		return result, state.Refusal(strings.Join(result.Risks, "; "))
 	}
 	describePatch(ctx, result)
-	for _, line := range lines.LinesAdded { // Adding a line sets even what its put leaves out.
-		p.keys = p.keys.Add(lines.after.Name(line), state.AllAspects)
-	}
 	ctx, lines.why.By = state.WithEdited(ctx, p.keys), mark.By
 	if lines.Empty() && len(lines.facts) == 0 { // Asking for things as they are overtakes an older request too.
 		_, err = o.cluster.Submit(ctx, &state.Touch{Topic: new(state.Amend).Kind()})
@@ -59,7 +57,7 @@ func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark 
 }
 
 // plan returns what the patch changes of a head.
-func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryResult, err error) {
+func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryResult, err error) {
 	before := head.Newest().Inventory
 	// Most patches change only facts, and need no other inventory.
 	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
@@ -71,7 +69,7 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 		if known = known && before.Active(id); known {
 			was = before.Place(id)
 		} else if p.knownOnly {
-			unknown = append(unknown, row.Line)
+			unknown, p.keys = append(unknown, row.Line), p.keys.Add(row.Line, state.LineClaim{Sets: aspectsOf(row)})
 			continue
 		} else { // Its id may have been that of a line which 0.4.0 staged, and which was cancelled.
 			row.Address = cmp.Or(row.Address, new(facts.Address))
@@ -82,6 +80,11 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 				return lines, result, putError(i, row.Line, err)
 			}
 		}
+		claim := state.WholeLine // Adding a line sets even what its put leaves out.
+		if known {
+			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(head.Facts.Differs(id, facts.Patch{Labels: row.Labels}), state.LabelsAspect)}
+		}
+		p.keys = p.keys.Add(row.Line, claim)
 		differs := head.Facts.Differs(id, row.Patch)
 		if differs {
 			edits = append(edits, facts.Edit{Line: id, Patch: row.Patch})
@@ -94,6 +97,7 @@ func (p patch) plan(head *state.Head) (lines lineEdit, result client.InventoryRe
 		if _, known := before.Lookup(name); !known {
 			return lines, result, fmt.Errorf("retire %d: there is no line %.200q", i+1, name)
 		}
+		p.keys = p.keys.Add(name, state.WholeLine)
 		if id, active, twice := editor().Retire(name); active && twice == nil {
 			edits = append(edits, facts.Edit{Line: id, Retire: true})
 		}
@@ -149,14 +153,14 @@ func readPatch(request client.InventoryEdit) (p patch, _ error) {
 		if err != nil {
 			return p, putError(i, put.Line, err)
 		}
-		p.put, p.keys, first[row.Line] = append(p.put, row), p.keys.Add(row.Line, aspectsOf(row)), i
+		p.put, first[row.Line] = append(p.put, row), i
 	}
 	for _, name := range request.Retire {
 		name = table.Tidy(name)
 		if i, both := first[name]; both {
 			return p, putError(i, name, errors.New("the same edit retires it"))
 		}
-		p.retire, p.keys = append(p.retire, name), p.keys.Add(name, state.AllAspects)
+		p.retire = append(p.retire, name)
 	}
 	return p, nil
 }
@@ -181,15 +185,14 @@ func readPut(put client.LinePut) (placement.Row, error) {
 	return placement.NewRow(put.Line, cells)
 }
 
-func aspectsOf(row placement.Row) (all state.Aspects) {
-	add := func(aspect state.Aspects, set bool) {
-		if set {
-			all |= aspect
-		}
+func aspectsOf(row placement.Row) state.Aspects {
+	set := when(row.Address != nil, state.AddressAspect) | when(row.PingLimit != nil, state.PingLimitAspect) | when(row.Labels != nil, state.LabelsAspect)
+	return set | when(set == 0 || cmp.Or(row.Region, row.Node, row.Port) != nil, state.PlaceAspect)
+}
+
+func when(set bool, aspect state.Aspects) state.Aspects {
+	if set {
+		return aspect
 	}
-	add(state.AddressAspect, row.Address != nil)
-	add(state.PingLimitAspect, row.PingLimit != nil)
-	add(state.LabelsAspect, row.Labels != nil)
-	add(state.PlaceAspect, all == 0 || cmp.Or(row.Region, row.Node, row.Port) != nil)
-	return all
+	return 0
 }

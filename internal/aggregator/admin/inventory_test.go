@@ -1,14 +1,15 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -79,24 +80,86 @@ func TestAFileWithoutTheColumnsOfPlacesKeepsThem(t *testing.T) {
 	}
 }
 
-// A large put is slow enough for a lease to change during each try, and it sets every line's address.
-func TestKnownIssueAPutOfAWholeExportIsOvertakenWhileAddressesChange(t *testing.T) {
+func (d *desk) now() context.Context { return state.WithPosition(d.t.Context(), d.store.Position()) }
+
+func (d *desk) putAt(ctx context.Context, rows ...client.LinePut) error {
+	_, err := d.Patch(ctx, client.InventoryEdit{Put: rows}, state.Mark{})
+	return err
+}
+
+// differing names the lines that are not as some rows have them.
+func (d *desk) differing(rows []client.LinePut) []string {
+	result := must.Get(d.Patch(d.t.Context(), client.InventoryEdit{Put: rows, DryRun: true}, state.Mark{}))
+	return append(result.Changed.First, result.Added.First...)
+}
+
+// A large put is slow enough for leases to change during each try, and it sets every line's address.
+func TestAPutOfAWholeExportGoesThroughWhileAddressesChange(t *testing.T) {
 	t.Parallel()
-	d := newDesk(t, 14, 7)
-	export := d.addressed()
-	d.cluster = guardedDesk{d}
-	export[0].Labels = map[string]string{"cable": "c12"}
-	const tries = 50 // as the client makes
-	overtaken := 0
-	for try := range tries {
-		ctx := state.WithPosition(t.Context(), d.store.Position())
-		lease := client.LinePut{Line: export[1+try].Line, Address: new(fmt.Sprint("192.0.2.", 1+try))}
-		must.Get(d.Patch(ctx, client.InventoryEdit{Put: []client.LinePut{lease}}, state.Mark{}))
-		if _, err := d.Patch(ctx, client.InventoryEdit{Put: export}, state.Mark{}); !errors.Is(err, state.ErrOvertaken) {
-			must.Do(err)
-			break
+	for name, c := range map[string]struct {
+		rows   int
+		change func(int, *client.LinePut)
+	}{
+		"nothing":       {0, nil},
+		"a label":       {1, func(_ int, row *client.LinePut) { row.Labels = map[string]string{"cable": "c12"} }},
+		"a new line":    {1, func(_ int, row *client.LinePut) { row.Line = "new" }},
+		"every label":   {280, func(_ int, row *client.LinePut) { row.Labels = map[string]string{"cable": "c12"} }},
+		"every port":    {280, func(_ int, row *client.LinePut) { row.Port = new("x" + *row.Port) }},
+		"every address": {280, func(i int, row *client.LinePut) { row.Address = new(fmt.Sprint("2001:db8:1::", 1+i)) }},
+	} {
+		d := newDesk(t, 14, 7)
+		export := d.addressed()
+		d.cluster = guardedDesk{d}
+		for i := range c.rows {
+			c.change(i, &export[i])
 		}
-		overtaken++
+		want, leases, first := slices.Clone(export), 0, d.store.Position()
+		try := func(ctx context.Context) error {
+			for range 3 {
+				leases++
+				lease := client.LinePut{Line: export[leases].Line, Address: new(fmt.Sprint("192.0.2.", leases))}
+				if must.Do(d.putAt(d.now(), lease)); leases > 1 { // The first may have been sent before the put.
+					want[leases].Address = lease.Address
+				}
+			}
+			return d.putAt(ctx, export...)
+		}
+		if err := try(d.now()); !errors.Is(err, state.ErrOvertaken) {
+			t.Errorf("%s changed: the first try gave %v", name, err)
+		}
+		if err := try(state.WithFirstTry(d.now(), first)); err != nil || len(d.differing(want)) > 0 {
+			t.Errorf("%s changed: the second try gave %v, and these lines are wrong: %v", name, err, d.differing(want))
+		}
 	}
-	knownbug.Shows(t, overtaken == tries, "an export with one new label was overtaken in %d tries of %d", overtaken, tries)
+}
+
+func TestARepeatGivesWayOnlyToANewerEditThatReplacesIt(t *testing.T) {
+	t.Parallel()
+	label := func(name string) client.LinePut {
+		return client.LinePut{Line: "line-0", Labels: map[string]string{name: "x"}}
+	}
+	address := func(a string) client.LinePut { return client.LinePut{Line: "line-0", Address: &a} }
+	for name, c := range map[string]struct {
+		repeat, other client.LinePut
+		heldUp        bool
+	}{
+		"an older edit that was held up": {address("192.0.2.1"), address("192.0.2.2"), true},
+		"another label":                  {label("cable"), label("card"), false},
+		"another part of the place":      {client.LinePut{Line: "line-0", Node: new("n")}, client.LinePut{Line: "line-0", Port: new("p")}, false},
+	} {
+		d := newDesk(t, 14, 7)
+		d.cluster = guardedDesk{d}
+		first, other := d.store.Position(), d.now()
+		if must.Do(d.putAt(d.now(), client.LinePut{Line: "line-1"})); !c.heldUp {
+			other = d.now()
+		}
+		repeat := state.WithFirstTry(d.now(), first)
+		must.Do(d.putAt(other, c.other))
+		if err := d.putAt(repeat, c.repeat); !errors.Is(err, state.ErrOvertaken) {
+			t.Errorf("%s: a repeat that had not seen it gave %v", name, err)
+		}
+		if err := d.putAt(state.WithFirstTry(d.now(), first), c.repeat); err != nil || len(d.differing([]client.LinePut{c.repeat})) > 0 {
+			t.Errorf("%s: a repeat that had seen it gave %v, or was left out", name, err)
+		}
+	}
 }

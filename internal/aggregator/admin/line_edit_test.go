@@ -12,7 +12,7 @@ import (
 )
 
 func planPuts(head *state.Head, puts ...client.LinePut) (lineEdit, error) {
-	lines, _, err := must.Get(readPatch(client.InventoryEdit{Put: puts})).plan(head)
+	lines, _, err := new(must.Get(readPatch(client.InventoryEdit{Put: puts}))).plan(head)
 	return lines, err
 }
 

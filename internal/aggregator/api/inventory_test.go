@@ -79,6 +79,23 @@ func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
 	}
 }
 
+func TestARepeatedEditLeavesNewerAddressesAlone(t *testing.T) {
+	t.Parallel()
+	c := start(t, apitest.Options{})
+	ana := newCaller(t, c, 0, identity.Editor)
+	position := func() string { return strings.Split(ana.get(200, "/v1/position"), `"`)[3] }
+	first := position()
+	ana.put(200, `{"line":"line-2","address":"192.0.2.2"}`)
+	second := position()
+	ana.put(200, `{"line":"line-1","address":"192.0.2.1"}`)
+	const row = `{"line":"line-1","address":"192.0.2.99","cable":"c12"}`
+	ana.with(client.PositionHeader, second).with(client.FirstPositionHeader, "1.2").put(400, row)
+	ana.with(client.PositionHeader, second).with(client.FirstPositionHeader, first).put(200, row)
+	if got := ana.get(200, "/v1/inventory?line=line-1"); !strings.Contains(got, `"192.0.2.1"`) || !strings.Contains(got, "c12") {
+		t.Errorf("got %s, want the newer address and the repeat's label", got)
+	}
+}
+
 func TestAStreamOfEditsMakesAnEventEveryTenMinutes(t *testing.T) {
 	t.Parallel()
 	c := start(t, apitest.Options{})

@@ -44,18 +44,31 @@ func (s *server) runChange(r route, c *call) (any, error) {
 		}
 		return r.handle(c)
 	}
-	text := c.Header.Get(client.PositionHeader)
-	if text == "" {
+	if c.Header.Get(client.PositionHeader) == "" {
 		return s.runUnplaced(r, c)
 	}
-	seen, ok := state.ParsePosition(text)
-	if !ok {
-		return nil, refuse(http.StatusBadRequest, "%s must be what /v1/position gave, not %.80q", client.PositionHeader, text)
+	seen, err := c.positionIn(client.PositionHeader)
+	if err == nil && c.Header.Get(client.FirstPositionHeader) != "" {
+		var first state.Position
+		first, err = c.positionIn(client.FirstPositionHeader)
+		c.Request = c.WithContext(state.WithFirstTry(c.Context(), first))
 	}
-	if err := s.admit(r, c); err != nil {
+	if err == nil {
+		err = s.admit(r, c)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return s.runAt(seen, r, c)
+}
+
+func (c *call) positionIn(header string) (state.Position, error) {
+	text := c.Header.Get(header)
+	position, ok := state.ParsePosition(text)
+	if !ok {
+		return position, refuse(http.StatusBadRequest, "%s must be what /v1/position gave, not %.80q", header, text)
+	}
+	return position, nil
 }
 
 // runUnplaced serves a sender that names no position. Its request dates from its last

@@ -42,6 +42,7 @@ type change struct {
 	owners *facts.Index
 	// guarded says that the command has passed the guard against late attempts.
 	guarded bool
+	newer   newerEdits
 }
 
 // commands makes an empty command of each kind.

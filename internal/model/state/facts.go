@@ -46,9 +46,12 @@ func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit f
 	if err = cmp.Or(err, c.head.Facts.Admits(edits)); err != nil {
 		return nil, Refusal(err.Error())
 	}
-	for _, edit := range edits {
+	for i, edit := range edits {
 		if !edit.Retire && !lines.Active(edit.Line) {
 			return nil, ErrOvertaken // It was retired after the edit was planned.
+		}
+		if !edit.Retire && len(c.newer) > 0 {
+			c.newer.trim(lines.Name(edit.Line), &edits[i].Patch)
 		}
 	}
 	return func() error { return c.amend(edits) }, nil

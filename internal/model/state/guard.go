@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,18 +124,24 @@ func Guard(ctx context.Context, command Command) (Command, error) {
 		return command, nil
 	}
 	encoded, err := Encode(command)
-	if _, idle := command.(*Touch); idle || err != nil {
-		return &guarded{Seen: seen, Lines: editedBy(ctx), command: encoded}, err
+	g := &guarded{Seen: seen, Lines: editedBy(ctx), command: encoded}
+	if len(g.Lines) > 0 {
+		g.FirstTry = firstTryOf(ctx)
 	}
-	return recorded(ctx, &guarded{Seen: seen, Lines: editedBy(ctx), command: encoded})
+	if _, idle := command.(*Touch); idle || err != nil {
+		return g, err
+	}
+	return recorded(ctx, g)
 }
 
 // guarded applies another command, unless that was overtaken.
 type guarded struct {
 	Seen Position `json:"seen"`
 	// Lines is set for an edit of the inventory.
-	Lines   LineKeys `json:"lines,omitempty"`
-	command []byte
+	Lines LineKeys `json:"lines,omitempty"`
+	// FirstTry is set if that edit is a repeat. It is the Command of the position that it was first sent with.
+	FirstTry *uint64 `json:"first_try,omitempty"`
+	command  []byte
 }
 
 func (*guarded) Kind() Kind { return 608 }
@@ -161,8 +166,8 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 		return nil, ErrOvertaken
 	}
 	if len(g.Lines) > 0 {
-		if edited, err := c.editedSince(g.Seen, g.Lines); edited || err != nil {
-			return nil, cmp.Or(err, error(ErrOvertaken))
+		if c.newer, err = c.orderEdit(g); err != nil {
+			return nil, err
 		}
 	}
 	c.guarded = true
@@ -177,7 +182,7 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	if o.Count++; len(g.Lines) > 0 {
-		c.noteEdited(&o, g.Lines)
+		c.noteEdited(&o, g)
 	}
 	for _, topic := range takes {
 		o.Latest[topic] = o.Count

@@ -1,22 +1,29 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // Programs edit the inventory many times a second, so these requests have a guard and a record of their own.
 // One overtakes another only if both set the same aspect of a line. And an operator's edits make one event in tallyPeriod.
+//
+// A large edit is slow enough to be overtaken on every try. So a repeat also names the position of its first try, and
+// takes effect as if it had come before the edits that were sent after that: it leaves alone what they have set.
 
-// streamEdited has, by the count of operators' commands, the LineKeys of each edit that a position can still precede.
+// streamEdited has, by the count of operators' commands, each edit that a position can still precede:
+// the count that its sender had seen, in 8 bytes, and its LineKeys.
 const streamEdited raftlog.Stream = 32
 
 var keyTallies = []byte("tallies")
@@ -35,28 +42,52 @@ const (
 	AllAspects Aspects = 1<<iota - 1
 )
 
-// LineKeys has lineKeySize bytes for each line of an edit: the hash of its name, with its Aspects in the lowest bits.
-// Should two names share a hash, an edit may be refused as overtaken when it was not, and its sender asks again.
+// LineKeys has lineKeySize bytes for each line of an edit: two sets of Aspects in the first, and then the hash of its name.
+// The hash is long because a repeat would leave out the change of a line that shared it with a newer edit's.
 type LineKeys []byte
 
-const lineKeySize = 5
+const lineKeySize = 8
 
-type lineHash [lineKeySize]byte
+type lineHash uint64
 
-// Add returns the keys with one more.
-func (k LineKeys) Add(name string, aspects Aspects) LineKeys {
+func hashLine(name string) lineHash {
 	sum := sha256.Sum256([]byte(name))
-	sum[0] = sum[0]&^byte(AllAspects) | byte(aspects)
-	return append(k, sum[:lineKeySize]...)
+	return lineHash(binary.LittleEndian.Uint64(sum[:]) >> 8)
 }
 
-func (k LineKeys) all(yield func(lineHash, Aspects) bool) {
-	for key := range slices.Chunk(k, lineKeySize) {
-		hash := lineHash(key)
-		if hash[0] &^= byte(AllAspects); !yield(hash, Aspects(key[0])&AllAspects) {
+// A LineClaim is what an edit asks of a line.
+type LineClaim struct {
+	Sets Aspects
+	// Firm are those of them that it cannot leave out. A newer edit of one label, say, does not replace a change of another.
+	Firm Aspects
+}
+
+// WholeLine is the claim of an edit that adds or retires the line.
+var WholeLine = LineClaim{Sets: AllAspects, Firm: AllAspects}
+
+// Add returns the keys with one more.
+func (k LineKeys) Add(name string, claim LineClaim) LineKeys {
+	return binary.LittleEndian.AppendUint64(k, uint64(hashLine(name))<<8|uint64(claim.Firm<<4|claim.Sets))
+}
+
+func (k LineKeys) all(yield func(lineHash, LineClaim) bool) {
+	for ; len(k) >= lineKeySize; k = k[lineKeySize:] {
+		if !yield(lineHash(binary.LittleEndian.Uint64(k)>>8), LineClaim{Sets: Aspects(k[0]) & AllAspects, Firm: Aspects(k[0]) >> 4}) {
 			return
 		}
 	}
+}
+
+type firstTryKey struct{}
+
+// WithFirstTry returns the context of a request that is sent again, and had a position when it was first sent.
+func WithFirstTry(ctx context.Context, first Position) context.Context {
+	return context.WithValue(ctx, firstTryKey{}, &first.Command)
+}
+
+func firstTryOf(ctx context.Context) *uint64 {
+	first, _ := ctx.Value(firstTryKey{}).(*uint64)
+	return first
 }
 
 type editedKey struct{}
@@ -71,24 +102,56 @@ func editedBy(ctx context.Context) LineKeys {
 	return lines
 }
 
-// editedSince reports whether an edit after a position has set any of the same.
-func (c *change) editedSince(seen Position, lines LineKeys) (edited bool, _ error) {
-	named := make(map[lineHash]Aspects, len(lines)/lineKeySize)
-	for line, aspects := range lines.all {
-		named[line] |= aspects
+// newerEdits has, by line, the aspects that the command at hand must leave alone.
+type newerEdits map[lineHash]Aspects
+
+// orderEdit compares an edit with those that its sender had not seen. It fails with ErrOvertaken unless it can go before them.
+//
+// It can go before only those whose senders had seen more than its first try. Any other may be an older
+// request of the same sender that was held up, and must not win.
+func (c *change) orderEdit(g *guarded) (newerEdits, error) {
+	from := g.Seen.Command
+	if g.FirstTry != nil {
+		from = min(from, *g.FirstTry)
 	}
-	err := c.tx.Items(streamEdited, seen.Command+1, math.MaxUint64, false, func(_ uint64, others []byte) bool {
-		for line, aspects := range LineKeys(others).all {
-			edited = edited || named[line]&aspects != 0
+	claims, newer, overtaken := make(map[lineHash]LineClaim, len(g.Lines)/lineKeySize), newerEdits{}, false
+	maps.Insert(claims, g.Lines.all)
+	err := c.tx.Items(streamEdited, from+1, math.MaxUint64, false, func(count uint64, edit []byte) bool {
+		yields, unseen := g.FirstTry != nil && binary.BigEndian.Uint64(edit) > from, count > g.Seen.Command
+		for line, other := range LineKeys(edit[8:]).all {
+			own := claims[line]
+			both := own.Sets & other.Sets
+			if yields && both&^own.Firm != 0 {
+				newer[line] |= both &^ own.Firm
+				both &= own.Firm
+			}
+			overtaken = overtaken || unseen && both != 0
 		}
-		return !edited
+		return !overtaken
 	})
-	return edited, err
+	if overtaken {
+		err = cmp.Or(err, error(ErrOvertaken))
+	}
+	return newer, err
+}
+
+// trim takes out of a line's patch what newer edits have set.
+func (n newerEdits) trim(line string, patch *facts.Patch) {
+	set := n[hashLine(line)]
+	if set&AddressAspect != 0 {
+		patch.Address = nil
+	}
+	if set&PingLimitAspect != 0 {
+		patch.PingLimit = nil
+	}
+	if set&LabelsAspect != 0 {
+		patch.Labels = nil
+	}
 }
 
 // noteEdited keeps the lines of the latest command, and drops those that no position in use can precede.
-func (c *change) noteEdited(o *order, lines LineKeys) {
-	c.tx.Append(streamEdited, o.Count, lines)
+func (c *change) noteEdited(o *order, g *guarded) {
+	c.tx.Append(streamEdited, o.Count, append(binary.BigEndian.AppendUint64(nil, g.Seen.Command), g.Lines...))
 	if c.head.outlived(o.Edited) {
 		c.tx.Trim(streamEdited, o.Edited.Command)
 		o.Edited = Position{Command: o.Count, Window: c.head.Last}
