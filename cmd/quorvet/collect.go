@@ -71,7 +71,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	seldom := rate.Sometimes{Interval: 100 * time.Second}
 	running, err := collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), First: self.First, Logger: logger.With("collector", self.Name)},
-		Window: self.Schedule.Window, Test: test, Data: data,
+		Window: self.Schedule.Window, Test: test, LocalTest: c.Config != "", Version: version(), Data: data,
 		OnIdle: func() { seldom.Do(debug.FreeOSMemory) },
 	})
 	if err != nil {

@@ -32,6 +32,7 @@ type onCallCommands struct {
 
 type operatorCommands struct {
 	Accept     acceptCommand     `cmd:"" help:"Make a lasting, harmless change in some lines their new normal."`
+	Collectors collectorsCommand `cmd:"" help:"List the collectors, the most troubled first."`
 	Suspects   suspectsCommand   `cmd:"" help:"Rank the collectors that depart from their committees."`
 	Quarantine quarantineCommand `cmd:"" help:"Make collectors' reports count as missing."`
 	Release    releaseCommand    `cmd:"" help:"End the quarantine of collectors."`

@@ -87,6 +87,7 @@ func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config)
 	healthCall.Serve(s.mesh, s.health)
 	readinessCall.Serve(s.mesh, s.readiness)
 	s.wireScorers()
+	s.wireCensus()
 	s.chores = append(s.chores, s.windows.Run, s.sweep, s.askIfRemoved, s.watchCredentials, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushFacts(ctx, s.store) })
 }

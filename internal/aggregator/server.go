@@ -48,6 +48,7 @@ type Server struct {
 	readerWhys *rate.Limiter
 	// unrecorded has the operators' acts that wait for a majority.
 	unrecorded chan state.Act
+	lastCensus lastCensus
 	// duties run while it leads and has an epoch. One that returns an error is run again.
 	duties []duty
 }

@@ -26,6 +26,10 @@ type Config struct {
 	// Window is the cluster's window length.
 	Window time.Duration
 	Test   detect.Config
+	// LocalTest says that Test is from a file of the collector's own.
+	LocalTest bool
+	// Version names this build in the list of the fleet.
+	Version string
 	// Data is the folder for what should survive a restart. If empty, nothing does.
 	Data string
 	// Poll, if set, is a feed within the process. It is called once for each
@@ -74,6 +78,8 @@ type Collector struct {
 	lagWarning   rate.Sometimes
 	saveFailures uint64
 	saveFailing  bool // the last save failed
+	about        wire.About
+	aboutPace    *rate.Limiter
 }
 
 // New returns a collector with the baselines that config.Data holds.
@@ -87,6 +93,9 @@ func New(config Config) (*Collector, error) {
 		minutes:  make(chan wire.Span),
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
+
+		about:     wire.About{Version: config.Version, Config: wire.DefaultConfig},
+		aboutPace: newAboutPace(),
 
 		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
 		lagWarning:   rate.Sometimes{Interval: explainEvery},
@@ -115,6 +124,10 @@ func New(config Config) (*Collector, error) {
 		config.Uplink.Graph = c.disk.graphs().Read
 	}
 	c.uplink = uplink.New(config.Uplink)
+	if config.LocalTest {
+		c.about.Config = wire.LocalConfig
+	}
+	c.uplink.SetAbout(c.about)
 	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now
 	return c, nil
 }

@@ -132,6 +132,7 @@ func (c *Collector) learn(window int64) {
 	c.noteWarming()
 	c.mu.Unlock()
 	c.noteMinute(window)
+	c.describeSelf()
 	if c.config.OnIdle != nil {
 		c.config.OnIdle()
 	}

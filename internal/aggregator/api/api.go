@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/console"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -57,6 +58,8 @@ type Cluster interface {
 	Graph(ctx context.Context, line string, query wire.GraphQuery, committees [][]uint32) (client.Graph, error)
 	// Suspects returns the collectors that depart from their committees, worst first.
 	Suspects(ctx context.Context) ([]suspects.Finding, error)
+	// Census lists the collectors, as all the aggregators that answer have seen them.
+	Census(ctx context.Context) (*census.List, error)
 	// Vouch declares that the voters which answer this node hold all that was committed.
 	Vouch() error
 	// SaveRevocations returns once most voters hold this replica's revocations where a restore finds them.

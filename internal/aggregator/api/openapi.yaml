@@ -536,6 +536,30 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Evidence'}}}
         '410': {description: "The reports are no longer held, and no reason is kept.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/collectors:
+    get:
+      operationId: collectors
+      tags: [operator]
+      summary: The enrolled collectors, the most troubled first, with counts by state and version.
+      description: "With `format=csv` or `Accept: text/csv`, all come in one stream, and a header `Quorvet-Unasked` names each aggregator that did not answer."
+      parameters:
+        - {name: state, in: query, schema: {$ref: '#/components/schemas/CollectorState'}}
+        - {name: region, in: query, schema: {type: string}}
+        - {name: version, in: query, schema: {type: string}}
+        - {name: config, in: query, schema: {type: string}}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a name, in any case."}
+        - {name: all, in: query, schema: {type: boolean}, description: "Give all in one answer, with no pages."}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Fleet'}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/suspects:
     get:
       operationId: suspects
@@ -1224,6 +1248,50 @@ components:
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
         next: {type: string}
+    CollectorState: {type: string, enum: [silent, unseen, unknown, revoked, quarantined, late, blind, expiring, spare, ok]}
+    Collector:
+      type: object
+      description: "Its version, config and reasons are its own word, and may be lies. Each has at most 200 bytes, and no control character."
+      required: [name, states, lag_ms, lines, blind_lines, version]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        states: {type: array, items: {$ref: '#/components/schemas/CollectorState'}, description: "Worst first."}
+        last_report: {type: string, format: date-time}
+        lag_ms: {type: integer, format: int64, description: "How long after its window's close that report came."}
+        lines: {type: integer, format: int64}
+        blind_lines: {type: integer, format: int64, description: "Those with no verdict in that report."}
+        certificate_expires: {type: string, format: date-time}
+        version: {type: string, description: "`pre-0.5` for an earlier release, `json` for a program that reports in JSON, or `unknown`."}
+        why_blind:
+          type: array
+          description: The three commonest reasons.
+          items: {$ref: '#/components/schemas/BlindReason'}
+        config: {type: string, description: "The metric config in use: `default` or `local`."}
+    BlindReason:
+      type: object
+      required: [lines, why]
+      properties:
+        lines: {type: integer, format: int64}
+        why: {type: string}
+    Unasked:
+      type: object
+      required: [index, address]
+      properties:
+        index: {type: integer, format: int64}
+        address: {type: string}
+        merger: {type: boolean}
+    Fleet:
+      type: object
+      required: [items, at, total, states, versions, unasked]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Collector'}}
+        next: {type: string}
+        at: {type: string, format: date-time}
+        total: {type: integer, format: int64, description: "All that the filters admit. The counts are of those."}
+        states: {type: object, additionalProperties: {type: integer, format: int64}, description: "A collector counts under each of its states."}
+        versions: {type: object, additionalProperties: {type: integer, format: int64}, description: "The 20 commonest, and `others`."}
+        unasked: {type: array, items: {$ref: '#/components/schemas/Unasked'}, description: "The aggregators that did not answer. The list lacks what only they have seen."}
     Suspect:
       type: object
       required: [collector, committee, behaviour, stance, score, windows, lines, last_window, committee_suspects, committee_seats, near_half, quarantined]

@@ -33,6 +33,7 @@ var doors = map[string][]string{
 	},
 	"editor operator": {"PATCH /v1/inventory"},
 	"operator": {
+		"GET /v1/collectors",
 		"GET /v1/suspects", "GET /v1/quarantine", "POST /v1/quarantine", "POST /v1/release", "POST /v1/vouch", "POST /v1/accept",
 		"GET /v1/changes", "POST /v1/changes", "GET /v1/changes/{epoch}", "GET /v1/committees", "POST /v1/revocations", "POST /v1/renewals", "POST /v1/aggregators",
 		"GET /v1/retention", "POST /v1/retention", "GET /v1/backup",

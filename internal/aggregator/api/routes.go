@@ -83,6 +83,7 @@ func (s *server) routes() []route {
 		{get, "/v1/history", readers, fresh, s.lineHistory},
 		{get, "/v1/graph", readers, fresh, s.graph},
 		{get, "/v1/evidence", readers, fresh, s.evidence},
+		{get, "/v1/collectors", operators, fresh, s.collectors},
 		{get, "/v1/suspects", operators, fresh, s.suspects},
 		{get, "/v1/quarantine", operators, fresh, s.quarantined},
 		{post, "/v1/quarantine", operators, fresh, s.quarantine},

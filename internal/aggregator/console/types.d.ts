@@ -42,6 +42,16 @@ interface Testimony { collector?: string; verdict: string; p?: number }
 interface Evidence extends Reason { line: string; window: number; reason_window?: number; testimonies: Testimony[] }
 interface Quarantined extends Stamp { collector: string; reason?: string }
 
+interface Collector {
+  name: string; region?: string; states: string[]; last_report?: string; lag_ms: number; lines: number; blind_lines: number;
+  certificate_expires?: string; version: string; why_blind?: { lines: number; why: string }[]; config?: string;
+}
+
+interface Fleet extends Page<Collector> {
+  at: string; total: number; states: Record<string, number>; versions: Record<string, number>;
+  unasked: { index: number; address: string; merger?: boolean }[];
+}
+
 interface Suspect {
   collector: string; committee: number; behaviour: string; stance: string; score: number; windows: number;
   committee_suspects: number; committee_seats: number; near_half: boolean; quarantined: boolean;

@@ -30,6 +30,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -74,6 +75,9 @@ type Config struct {
 // Server is safe for concurrent use.
 type Server struct {
 	Config
+	// Census has what this aggregator has seen of each collector.
+	Census census.Book
+
 	links       atomic.Int64
 	meters      sync.Map // collector name to *meter
 	assignments assignments

@@ -75,8 +75,10 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 		return nil, wire.Refuse(0, http.StatusBadRequest, "bad report: %v", err)
 	}
 	key := reports.Key{Window: *report.Window, Epoch: *report.Epoch}
+	in.Census.Told(c.id, in.Now(), jsonReporter)
 	active, committee, _, refusal := in.Reports.Admit(c.id, key)
 	if refusal != nil {
+		in.noteReport(c, key.Window, nil, refusal)
 		return nil, refusal
 	}
 	// A program may fetch its assignment only when it is told to, and would then never learn of a new line.
@@ -96,7 +98,9 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	}
 	in.polling(c, report.PollWindows)
 	taken := &receipt{Window: key.Window, Decided: c.head.Final, Revision: c.head.RevisionsOf(c.id).Latest()}
-	if refusal := in.Reports.TakePosted(c.id, key, findings); refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
+	refusal = in.Reports.TakePosted(c.id, key, findings)
+	in.noteReport(c, key.Window, findings, refusal)
+	if refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
 		return taken, refusal
 	}
 	if reasons, err := parseReasons(report.Why, positionsIn(names, active.Committees[committee].Lines)); err != nil {

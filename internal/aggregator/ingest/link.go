@@ -39,6 +39,9 @@ type link struct {
 	facts   toldFacts
 	// tipping says that a frame of tips is being written.
 	tipping atomic.Bool
+	// describes says that the collector wants a KindWelcome, and welcomed that it has had one.
+	describes atomic.Bool
+	welcomed  bool
 }
 
 // idler is a connection that needs no goroutine while it waits. See the listener's frames.
@@ -59,6 +62,7 @@ func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
 	in.Reports.Hear(c.id)
 	in.polling(c, 0)
 	hinted, ok := conn.(interface{ Prefaced() bool })
+	l.noteLink(c, ok && hinted.Prefaced())
 	l.writeStatus(ok && hinted.Prefaced())
 	l.limit, l.unlist = wire.MaxReportSize(c.mostLines()), in.directory.add(c.id, l)
 	_ = l.expect() // If it fails, so will the read.
@@ -133,7 +137,7 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors {
+	if kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	if kind == wire.KindReport || kind == wire.KindCopy || kind == wire.KindSparePing {
@@ -174,6 +178,9 @@ func (l *link) serveFrame() error {
 		}
 	case wire.KindTip:
 		acknowledge, price, err = false, 1, l.takeTips(c, body)
+	case wire.KindAbout:
+		acknowledge, price = false, 1
+		l.Census.Told(c.id, l.Now(), wire.DecodeAbout(body))
 	case wire.KindSparePing:
 	case wire.KindPing:
 		l.Reports.Hear(c.id)
@@ -182,6 +189,7 @@ func (l *link) serveFrame() error {
 			if l.polling(c, windows); len(body) > n && body[n]&wire.WarmsUp != 0 && l.WarmupReports != nil {
 				l.WarmupReports.Expect(c.id)
 			}
+			l.describes.Store(len(body) > n && body[n]&wire.Describes != 0)
 			answersPulls := len(body) > n && body[n]&wire.AnswersPulls != 0
 			if l.Reports.SetAnswersPulls(c.id, answersPulls); answersPulls {
 				l.pulls.understand()
@@ -219,6 +227,7 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 		take = l.Reports.TakeCopy
 	}
 	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
+	l.noteReport(c, window, findings, refusal)
 	schedule := c.head.Schedule
 	lately := window > schedule.LastClosed(l.Now())-2*schedule.Horizon() && (window > c.head.Final || c.meter.final.Allow())
 	// A report for which there is no room is pulled when there is. A refusal would have it sent again at once.

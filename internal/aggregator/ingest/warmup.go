@@ -16,6 +16,7 @@ type WarmupReports interface {
 }
 
 func (in *Server) seen(c caller) {
+	in.Census.Heard(c.id, in.Now())
 	if in.WarmupReports != nil {
 		in.WarmupReports.Seen(c.id)
 	}

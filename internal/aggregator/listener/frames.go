@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"syscall"
@@ -24,6 +25,7 @@ type frames struct {
 	net.Conn
 	meter    *meter
 	prefaced bool
+	expires  time.Time
 	// background and its account pay for Background.
 	background *budget
 	account    *account
@@ -37,6 +39,9 @@ type frames struct {
 
 // Prefaced reports whether the collector offered wire.PrefaceHint.
 func (f *frames) Prefaced() bool { return f.prefaced }
+
+// Expires returns when the collector's certificate does.
+func (f *frames) Expires() time.Time { return f.expires }
 
 func (f *frames) Read(b []byte) (int, error) {
 	if err := f.meter.spend(frameReadCost); err != nil {
@@ -79,6 +84,9 @@ func (f *frames) Idle(resume func()) bool {
 // frames hands a collector's socket to the poller, if it is a real one, and returns its link.
 func (d *server) frames(c *conn, secure net.Conn) *frames {
 	f := &frames{Conn: secure, meter: &c.meter, prefaced: c.prefaced, background: d.background, account: d.connections.backgroundOf(c.who)}
+	if conn, ok := secure.(*tls.Conn); ok {
+		f.expires = conn.ConnectionState().PeerCertificates[0].NotAfter
+	}
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		poller := d.poller()
 		d.connections.mu.Lock() // Whoever closes c has taken it first.

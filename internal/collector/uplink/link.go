@@ -61,6 +61,9 @@ type link struct {
 
 	resumed time.Time // when its aggregator last said that an outage had ended
 	pulled  int64     // the window of a pull that waits for a held report, or 0
+
+	welcomed bool        // its aggregator takes an About
+	told     *wire.About // the last that it has carried
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.

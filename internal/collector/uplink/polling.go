@@ -25,6 +25,9 @@ func (u *Uplink) pollingPing() []byte {
 	if u.config.WarmsUp {
 		flags |= wire.WarmsUp
 	}
+	if u.about != nil {
+		flags |= wire.Describes
+	}
 	body := append(binary.AppendUvarint(nil, uint64(u.polling)), flags)
 	return wire.Frame(wire.KindPing, body)
 }

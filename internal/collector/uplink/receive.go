@@ -45,6 +45,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		return u.tipping.onTips(body)
 	case wire.KindSeat:
 		return u.onSeat(body)
+	case wire.KindWelcome:
+		u.onWelcome(l)
 	case wire.KindRequest:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()
@@ -114,6 +116,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	}
 	if l == u.preferred() {
 		u.pingSpares(l)
+		u.describe(l)
 	}
 	l.revision = status.Revision
 	l.answers++

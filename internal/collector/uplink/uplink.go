@@ -85,6 +85,8 @@ type Uplink struct {
 	heard  time.Time // the cluster's time in the last Status
 	outage Outage
 	hold   *hold // or nil
+
+	about *wire.About // or nil; it is replaced when it changes
 }
 
 type pending struct {

@@ -74,6 +74,27 @@ func Decode(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, er
 	return ids, data, nil
 }
 
+// Skip returns the size of one set and the bytes that follow it, or nothing if it is cut short.
+func Skip(data []byte) (size int, rest []byte) {
+	next := func() (number uint64, ok bool) {
+		number, n := binary.Uvarint(data)
+		data = data[max(n, 0):]
+		return number, n > 0 && number < 1<<30
+	}
+	total, ok := next()
+	for skipped := uint64(0); ok && skipped < total; skipped++ {
+		var head, extra uint64
+		if head, ok = next(); ok && head&1 == 1 {
+			extra, ok = next()
+			skipped += extra + 1
+		}
+	}
+	if !ok {
+		return 0, nil
+	}
+	return int(total), data
+}
+
 func countFrom(ids []uint32, id uint32) {
 	for ; len(ids) >= 8; ids, id = ids[8:], id+8 {
 		ids[0], ids[1], ids[2], ids[3], ids[4], ids[5], ids[6], ids[7] = id, id+1, id+2, id+3, id+4, id+5, id+6, id+7

@@ -124,6 +124,8 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 		limit = max(limit, MaxAnchorsSize)
 	case KindWhy:
 		limit = max(limit, maxWhySize)
+	case KindAbout:
+		limit = max(limit, maxAboutSize)
 	case KindGraph:
 		limit = max(limit, maxGraphSize)
 	}

@@ -91,6 +91,13 @@ func (f Findings) Decode(r *fdr.Report, lines int) error {
 	return nil
 }
 
+// Blind counts the lines without data, and checks nothing.
+func (f Findings) Blind() int {
+	tested, rest := lineset.Skip(f)
+	blind, _ := lineset.Skip(rest[min(2*tested, len(rest)):])
+	return blind
+}
+
 // Relisted turns findings on one list of line ids into findings on another. Both are ascending.
 // A line that only the second has gets no data.
 func (f Findings) Relisted(from, to []uint32) (Findings, error) {

@@ -150,6 +150,7 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 	}
 	link.Why = func(window int64, line string) []wire.Reason { return f.why(id, window, line) }
 	m.uplink = uplink.New(link)
+	m.uplink.SetAbout(wire.About{Version: "simulated"})
 	m.run = func(ctx context.Context) error {
 		m.uplink.Run(ctx)
 		return nil

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -46,6 +47,9 @@ type Cluster struct {
 	Dir      string
 	Replicas []*Replica
 	Tokens   *folder.Keyring
+	// Book has what the aggregators have seen of the collectors, and Unasked the id of one that does not say.
+	Book    census.Book
+	Unasked atomic.Uint64
 
 	t       testing.TB
 	tracker *incident.Tracker

@@ -3,6 +3,7 @@
 import { get, Refusal, refused, replica, session } from "./api.js";
 import { watchClicks } from "./clicks.js";
 import { clusterView } from "./cluster.js";
+import { collectorsView } from "./collectors.js";
 import { draw, find, h } from "./dom.js";
 import { sentence } from "./format.js";
 import { heard, loading, missed, notAnswering, showFreshness } from "./freshness.js";
@@ -19,12 +20,12 @@ import { windowsView, windowView } from "./windows.js";
 const refreshMS = 2000;
 /** Why the last session ended, kept across the reload that ends it. */
 const farewellKey = "quorvet-signed-out";
-const sections = { incidents: "Incidents", windows: "Windows", line: "Lines", silences: "Silences", suspects: "Suspects", cluster: "Cluster", network: "Network", report: "Report" };
+const sections = { incidents: "Incidents", windows: "Windows", line: "Lines", silences: "Silences", suspects: "Suspects", cluster: "Cluster", network: "Network", report: "Report", collectors: "Collectors" };
 
 /** @type {Map<string, (context: Context) => View>} */
 const views = new Map(Object.entries({
   incidents: incidentsView, incident: incidentView, windows: windowsView, window: windowView,
-  line: lineView, silences: silencesView, suspects: suspectsView, cluster: clusterView, network: networkView, report: reportView,
+  line: lineView, silences: silencesView, suspects: suspectsView, cluster: clusterView, network: networkView, report: reportView, collectors: collectorsView,
 }));
 
 /**

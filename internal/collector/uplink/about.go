@@ -1,0 +1,30 @@
+package uplink
+
+import "github.com/quorvet/quorvet/internal/model/wire"
+
+// SetAbout says what the collector is, for the list of the fleet. It never blocks.
+func (u *Uplink) SetAbout(about wire.About) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.about == nil || *u.about != about {
+		u.about = &about
+	}
+	if l := u.preferred(); l != nil {
+		u.describe(l)
+	}
+}
+
+func (u *Uplink) onWelcome(l *link) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	l.welcomed = true
+	u.describe(l)
+}
+
+// describe sends the About on a link that lacks it. The caller holds the lock.
+func (u *Uplink) describe(l *link) {
+	if l.welcomed && l.told != u.about {
+		l.told = u.about
+		l.enqueue(u.about.Frame())
+	}
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+const (
+	// KindWelcome, from an aggregator, comes before a Status once the collector has said Describes.
+	// An earlier release sends none, and would hang up on a KindAbout.
+	KindWelcome Kind = 41
+	// KindAbout, from a collector, has an About. It follows each KindWelcome, and is sent again on the first link when it changes.
+	KindAbout Kind = 42
+)
+
+// Describes is the flag of a KindPing that says that the collector would send a KindAbout.
+const Describes = 4
+
+// The bounds of an About. Those of texts are in bytes.
+const (
+	MaxBlindReasons = 3
+	maxWord         = 40
+	maxSentence     = 200
+	maxAboutSize    = 1024
+)
+
+// What About.Config may be.
+const (
+	DefaultConfig = "default"
+	LocalConfig   = "local"
+)
+
+// About is what a collector says of itself. It is only ever shown, since any of it may be a lie.
+type About struct {
+	Version string
+	// Config names the metric config in use.
+	Config string
+	// Blind has the commonest reasons for which lines have no verdict. Unused places are zero.
+	Blind [MaxBlindReasons]BlindReason
+}
+
+// BlindReason says why so many lines have no verdict.
+type BlindReason struct {
+	Lines uint32
+	Why   string
+}
+
+// Frame returns a whole KindAbout frame. Its body has one field on each line of text.
+func (a About) Frame() []byte {
+	body := fmt.Appendf(nil, "%s\n%s", tame(a.Version, maxWord), tame(a.Config, maxWord))
+	for _, reason := range a.Blind {
+		body = fmt.Appendf(body, "\n%d\n%s", reason.Lines, tame(reason.Why, maxSentence))
+	}
+	return Frame(KindAbout, body)
+}
+
+// DecodeAbout takes any bytes, and returns bounded text that is safe to print. Later versions may append fields.
+func DecodeAbout(body []byte) (a About) {
+	rest := string(body)
+	next := func(most int) (field string) {
+		field, rest, _ = strings.Cut(rest, "\n")
+		return tame(field, most)
+	}
+	a.Version, a.Config = next(maxWord), next(maxWord)
+	for i := range a.Blind {
+		lines, _ := strconv.ParseUint(next(maxWord), 10, 31) // What is no number counts as 0.
+		a.Blind[i] = BlindReason{uint32(lines), next(maxSentence)}
+	}
+	return a
+}
+
+// tame cuts text to a length. It replaces whatever could move a cursor, or turn the direction of writing.
+func tame(text string, most int) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return '?'
+		}
+		return r
+	}, strings.ToValidUTF8(text[:min(len(text), most)], "?"))
+}
