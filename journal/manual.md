@@ -47,3 +47,47 @@ Of the 10,500 words that left it, about 9,600 were moved, and only 900 were cut:
 
 We expected rewording to save more. But what is left is mostly reference: settings, formats, steps, promises and limits.
 Moving that out too would meet the figure, and send an operator to the source. The manual will next get shorter when the product has fewer rules.
+
+## The third cut
+
+With mergers, Kafka, graphs and reports, the manual was back at 30,600 words. Many of its sentences could be understood only by somebody who knew the code.
+
+The second cut concluded that what was left was reference, and could not go. That was wrong. We had asked of each sentence whether it was true.
+This time we asked whether an operator would do anything differently for it. About 9,000 words failed that test: mostly thresholds that cannot be set, and steps that the product takes by itself.
+
+| option | why not, or why |
+| --- | --- |
+| Shorten the sentences | They were too terse already. |
+| One page for all limits | A limit is looked for beside the feature that it limits. |
+| Keep what an operator acts on, and put the rest beside its code | Chosen. The cost is that the Debian package, which has only `docs/`, lacks the proof and the digests' format. |
+
+| from | to |
+| --- | --- |
+| `statistics.md` | `internal/model/fdr/doc.go`. Its conditions and its figure are in `guarantees.md`. |
+| `architecture.md` | [internal/README.md](../internal/README.md) |
+| `simulation.md`, `audit.md` | The READMEs of the [simulator](../internal/sim/README.md) and the [audit](../audit/README.md) |
+| `regions.md` | `placement.md` |
+| `graphs.md`, `reports.md` | `console.md`. Rounding, the median and costs went to the packages `graph`, `reason` and `spells`. |
+| `log.md`, too few voters, restores and clocks | `recovery.md`. The formats are in the changelog. |
+| The digests and the compact set | `client/doc.go` |
+| The finer limits on clients, repeats and feeds | The packages `ingest`, `api` and `feed` |
+| Finer thresholds | The packages `detect`, `probe`, `stream`, `profile`, `kafka`, `anchor`, `placement`, `incident` and `raftlog` |
+| Tables of measurements | The READMEs of `lab/detectors`, `lab/kafka`, `lab/placement` and `lab/probing` |
+
+The promises, their conditions and the table of failures in `guarantees.md` keep their meaning. The cut changed no command of `operations.md`.
+The changelog no longer lists each fixed bug, since the journal has those.
+
+Each `TestLimit...` has a sentence in one of these places:
+
+| tests about | section |
+| --- | --- |
+| Late labels, failing leaders, starved aggregators, silent fleets, unreachable mergers, passes | [Guarantees](../docs/guarantees.md#limits), with its tables of failures and of clients |
+| Restarts with a voter down, snapshots, restores by 0.3.0 | [Recovery](../docs/recovery.md) |
+| The collector's test: warm-ups, steps, errors, outages, caches, traffic | [Detection](../docs/detection.md#where-it-fails), from "Counters" on |
+| Probes, floods, swells, lost paths | [Probing](../docs/probing.md#limits) |
+| Standbys, swapped interfaces, unused probes; idle delta sums | [Metrics](../docs/metrics.md#limits); [Collectors](../docs/collectors.md#opentelemetry) |
+| Anchors | [Moves](../docs/moves.md#limits) |
+| Late addresses | [The inventory](../docs/inventory.md#addresses) |
+| Incidents, suspects; Alertmanager's restart | [Incidents](../docs/incidents.md#limits); [Paging](../docs/paging.md#when-something-fails) |
+| The order of changes; what a removed aggregator knows | [Placement](../docs/placement.md); [Operations](../docs/operations.md#rotate-the-placement-key) |
+| Baselines of version 5, faults that 0.3.0 retired | [The upgrade steps](../CHANGELOG.md#upgrade-steps) |
