@@ -34,7 +34,7 @@
 //
 // Each alert must also have E ≥ 1/α and E ≥ m/(2αR). This is a form of closed e-BH (Xu and Ramdas,
 // https://arxiv.org/abs/2504.11759), which extends e-BH
-// (Wang and Ramdas, https://arxiv.org/abs/2009.02824). All steps use integers, so every machine gets the same result.
+// (Wang and Ramdas, https://arxiv.org/abs/2009.02824).
 //
 // # The proof
 //
