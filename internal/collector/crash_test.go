@@ -1,21 +1,23 @@
 package collector
 
 import (
+	"cmp"
 	"math"
 	"os"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A crash comes after a save, some windows with samples and then some without. The collector is then down for some more.
 type crash struct {
 	fed, unfed, down int
-	silentAfter      int // if set, so many windows come first, and then only another line has samples
+	silentAfter      int    // if set, so many windows come first, and then only another series has samples
+	beside           string // a sample of that series
+	back             int    // windows for which the gauge then comes back, before the crash
+	backAt           float64
 }
 
 // storyAfterACrash lets a gauge rise slowly by half. Then the collector crashes.
@@ -28,7 +30,7 @@ func storyAfterACrash(t *testing.T, c crash) (got string) {
 		b := newBench(t, string(data), a)
 		send := func(windows int, level float64) {
 			for range windows {
-				if b.write("dsl,line=L1 quality=100"); !silent {
+				if b.write("%s", cmp.Or(c.beside, "dsl,line=L1 quality=100")); !silent {
 					b.write("dsl,line=L0 quality=%g", level+2*b.random.NormFloat64())
 				}
 				time.Sleep(window)
@@ -47,6 +49,8 @@ func storyAfterACrash(t *testing.T, c crash) (got string) {
 			silent = true
 		}
 		send(c.fed, 150)
+		silent = false
+		send(c.back, c.backAt)
 		wantLetters(t, story(b.sent(), 0), `[^A]+`)
 		time.Sleep(time.Duration(c.unfed) * window)
 		must.Do(os.CopyFS(left, os.DirFS(string(data))))
@@ -85,9 +89,20 @@ func TestACrashDoesNotHideARealSilence(t *testing.T) {
 	}
 }
 
-// The disk does not say which lines had samples since the save. So this one leaves the same files as one that had, and then fell.
-func TestKnownIssueALineThatAloneFellSilentBeforeACrashAlertsAtAnotherLevel(t *testing.T) {
+func TestALineThatAloneFellSilentBeforeACrashIsHealthyAtAnotherLevel(t *testing.T) {
 	t.Parallel()
-	story := storyAfterACrash(t, crash{silentAfter: 1, fed: 25, down: 10})
-	knownbug.Shows(t, strings.HasSuffix(story, "A"), "a healthy line's windows are %s", story)
+	for name, c := range map[string]crash{
+		"all of it":                 {silentAfter: 1, fed: 25, down: 10},
+		"one of its metrics":        {silentAfter: 1, fed: 25, down: 10, beside: "dsl,line=L0 depth=100"},
+		"and had already come back": {silentAfter: 1, fed: 25, back: 2, backAt: 105, down: 2},
+	} {
+		t.Run(name, func(t *testing.T) { wantLetters(t, storyAfterACrash(t, c), `[^A]*\.`) })
+	}
+}
+
+func TestAShortSilenceBeforeACrashHidesNoFault(t *testing.T) {
+	t.Parallel()
+	for _, c := range []crash{{silentAfter: 20, fed: 8, down: 10}, {silentAfter: 1, fed: 8, back: 18, backAt: 150, down: 10}} {
+		wantLetters(t, storyAfterACrash(t, c), `\.{0,6}A+`)
+	}
 }

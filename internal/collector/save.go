@@ -111,12 +111,14 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 type snapshot struct {
 	baselines, memo, doubts, doubtsPair []byte
 	sum                                 uint32 // of the baselines
+	unsaved                             detect.Unsaved
 }
 
 // snapshot works in memory, since it holds the lock that reports need, and even a write to the page cache can hang.
 func (c *Collector) snapshot() (s snapshot, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	s.unsaved = c.detector.Saved()
 	write := c.detector.Save
 	if c.stopped.Load() {
 		write = c.detector.SaveLast
@@ -147,6 +149,6 @@ func (c *Collector) save() error {
 	if err := c.disk.write(baselinesFile, s.baselines); err != nil {
 		return err
 	}
-	c.onDisk, c.unsaved = s.doubts, unsaved{Baselines: s.sum}
+	c.onDisk, c.unsaved = s.doubts, unsaved{s.sum, s.unsaved}
 	return errors.Join(c.disk.write(memoFile, s.memo), writePlace())
 }

@@ -165,25 +165,6 @@ func (d *Detector) Load(data []byte) error {
 	return nil
 }
 
-// NoteLostWindows says that samples went on coming for so many windows after the baselines just loaded were saved.
-// Those are no part of a silence, after which a fault could pass for drift. A series that was silent at the save is taken to have stayed so.
-func (d *Detector) NoteLostWindows(windows uint16) {
-	d.beforeChange()
-	var newest int64
-	for _, m := range d.metrics {
-		for _, s := range m.series.all {
-			newest = max(newest, s.Reader.LastTime)
-		}
-	}
-	for _, m := range d.metrics {
-		for _, s := range m.series.edit {
-			if s.Until >= newest {
-				s.lostWindows = windows
-			}
-		}
-	}
-}
-
 func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error) {
 	const start = len(saveMagic) + 1
 	end := len(data) - crc32.Size

@@ -93,7 +93,7 @@ type series struct {
 	unplaced bool
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
-	// lostWindows is how much of the gap after its last sample was no silence: see NoteLostWindows.
+	// lostWindows is how much of the gap after its last sample was no silence: see unsaved.go.
 	lostWindows uint16
 }
 
