@@ -41,3 +41,33 @@ Each collector now asks for every partition's end once in a poll. What that cost
 Taking every sample up to a minute late would page, after lag, for a fault that is over. But the ages in a backlog fall as it is read, and those of a slow pipeline do not.
 So a line's delay is allowed for once it has held for 10 s. At 25 to 55 s late, the verdicts then equal those of direct writes.
 `TestAStreamThatIsAlwaysLateNeverReadsHealthy` went from 40 to 75 s late, where a direct write is refused too.
+
+## A state that is sent once, during a move
+
+Under an unknown hash, a node is found about four polls after it has moved, and a look read only the last. So a link that was down read healthy for good.
+Of the 12 cases of `TestAStateSentBeforeNewPartitionsAreNoticedIsNotLost`, 5 failed.
+
+| option | result |
+| --- | --- |
+| Every sweep looks back to when the node was last heard | Not built. A dead node would cost four times as much, and most sweeps are for those. |
+| A partition that is found is read from 15 minutes before | Chosen. It cannot find a key that carries only states, since no later record gives that away. |
+| After a move, sweep from before it until growth is counted again | Chosen too, only for collectors that test states and have keys that no hash explains. By its length, it costs about seven sweeps. |
+
+A producer may take up new partitions minutes late. If only a collector's keys of states then move, nothing tells it so but growth. That is part of the known issue below.
+
+## A partition that gets no busier
+
+One stream ends in a partition as another begins. Its count of records is the same, so only reading it can tell. Reading every partition in each poll is 250 times the needed bytes, and the aim is ten.
+
+| option | result |
+| --- | --- |
+| The patrol gets half the own bytes, and what the looks at growth leave | Chosen. With 4 nodes of 128, three such streams were found after 11, 34 and 36 windows, where they took 102, 273 and 289. Steady reading rose from 6.0 to 7.5 times the needed bytes. |
+| The same, with what was saved while nothing was heard | 12.4 times in the second minute. |
+| A floor of some kilobytes a second | Not built. It would pass the small test, and do nothing for a real plant. |
+| The partition's own collectors tell the node's, through the cluster | Not built. It needs a new message, and a ration against liars. It is the one way that could end the issue. |
+
+So it stays a known issue. The manual's round of 250 polls is scaled up from these.
+
+## Real programs
+
+Debian and conda-forge were asked again for Kafka, Telegraf, gnmic and the OpenTelemetry Collector, and had none. The sample configs have still not been run.

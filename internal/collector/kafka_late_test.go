@@ -85,22 +85,38 @@ func TestANodeThatStartsLateIsFoundUnderAnyHash(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASecondPartitionThatGetsNoBusierIsFoundLate(t *testing.T) {
+// replaced has node 1 gain a stream in the partition of another node, just as that one falls silent. Its line 2 is down there.
+func replaced(t *testing.T, partition, windows int, judge func(t *testing.T, story string)) {
 	inPlant(t, func(p *plant) {
 		p.nodes, p.partitions, p.pollEvery = 128, 128, window
 		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int {
 			node, err := strconv.Atoi(string(key[len("olt-"):]))
 			if err != nil {
-				return 100
+				return partition
 			}
 			return node
 		})
 	}, func(p *plant) {
 		p.warm()
-		p.dead[100] = true
-		got := story(p.streamAlso(9, secondKey, 1), 2)
-		knownbug.Shows(p.t, got == ".........", "a line that is down reads %s", got)
+		p.dead[partition] = true
+		judge(p.t, story(p.streamAlso(windows, secondKey, 1), 2))
 	})
+}
+
+func TestKnownIssueASecondPartitionThatGetsNoBusierIsFoundLate(t *testing.T) {
+	replaced(t, 100, 9, func(t *testing.T, got string) {
+		knownbug.Shows(t, got == ".........", "a line that is down reads %s", got)
+	})
+}
+
+// The topic is 32 times the collector's share.
+func TestThePatrolFindsAPartitionThatGetsNoBusier(t *testing.T) {
+	t.Parallel()
+	for _, partition := range []int{5, 60, 127} {
+		t.Run(strconv.Itoa(partition), func(t *testing.T) {
+			replaced(t, partition, 50, func(t *testing.T, got string) { wantLetters(t, got, `\.{0,45}A+`) })
+		})
+	}
 }
 
 func TestAPipelineThatIsSteadilyLateIsTestedLikeDirectWrites(t *testing.T) {
@@ -183,20 +199,34 @@ func TestAPipelineThatCatchesUpSlowlyDoesNotPageForAFaultThatIsOver(t *testing.T
 }
 
 func TestAStateSentBeforeNewPartitionsAreNoticedIsNotLost(t *testing.T) {
-	inPlant(t, nil, func(p *plant) {
-		setAll := func(state string) {
-			for line := range 8 {
-				p.say(line/2, "interface,line=L%d oper-status=%q", line, state)
+	t.Parallel()
+	for _, name := range []string{"a common hash", "a strange hash", "opaque keys"} {
+		for _, suffix := range []string{"", ":states"} { // Under a key of its own, no later record shows where the state went.
+			for _, heardAfter := range []time.Duration{0, 3 * time.Minute} {
+				t.Run(fmt.Sprintf("%s%s after %v", name, suffix, heardAfter), func(t *testing.T) {
+					inPlant(t, producers[name], func(p *plant) {
+						setAll := func(state string) {
+							for line := range 8 {
+								p.say(line/2, "interface,line=L%d oper-status=%q", line, state)
+								p.queued[line].Key = append(p.keyOf(line/2), suffix...)
+							}
+						}
+						for range 5 {
+							setAll("UP")
+							p.stream(window)
+						}
+						p.wantLast(nil, nil)
+						p.stream(12 * time.Second) // The collector has just asked for the partitions.
+						request := kmsg.NewPtrCreatePartitionsRequest()
+						request.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: topic, Count: 99}}
+						must.Get(request.RequestWith(p.t.Context(), p.producer))
+						p.stream(heardAfter)
+						p.startProducer()
+						setAll("DOWN")
+						p.wantStories(p.stream(9*window), pick(name == "a common hash", `[.?]{0,3}A+`, `([.?]{0,4}|A\?{1,3})A+`), nil)
+					})
+				})
 			}
 		}
-		setAll("UP")
-		p.warm()
-		p.stream(12 * time.Second) // The collector has just asked for the partitions.
-		request := kmsg.NewPtrCreatePartitionsRequest()
-		request.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: topic, Count: 99}}
-		must.Get(request.RequestWith(p.t.Context(), p.producer))
-		p.startProducer()
-		setAll("DOWN")
-		p.wantStories(p.stream(6*window), `[.?]{0,3}A+`, nil)
-	})
+	}
 }

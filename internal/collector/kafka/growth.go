@@ -61,7 +61,9 @@ func (s *search) measure(ctx context.Context, now time.Time) {
 	if s.measuredAt = at; first { // The poll is already under way.
 		return
 	}
-	s.growthCredit -= max(0, s.growthCredit) / paceMemory
+	lapsed, own := max(0, s.growthCredit)/paceMemory, s.ownBytes.Load()
+	s.growthCredit -= lapsed
+	s.leftOver, s.measuredOwn = min(lapsed, int64(growthShare*float64(own-s.measuredOwn))), own
 	byLeader := map[int32][]int32{}
 	for number, leader := range s.layout.leaders {
 		byLeader[leader] = append(byLeader[leader], int32(number))

@@ -13,7 +13,8 @@ type look struct {
 	purpose purpose
 	stage   stage
 	offset  int64
-	to      int64 // where a look at growth ends
+	to      int64     // where a look at growth ends
+	since   time.Time // where a look after a move begins
 	// From reading on, it ends when the records' times pass until, or else when the clock passes closes. A pipeline may be late.
 	until, closes time.Time
 	// forward says that it starts at the end, since the records' times do not show where the last poll begins.
@@ -30,6 +31,7 @@ const (
 	forPatrol
 	forGrowth
 	forSweep
+	forMove // it reads every record from since until it closes
 )
 
 type stage int
@@ -85,13 +87,17 @@ func (s *search) seekLooks(ctx context.Context, leader int32, numbers []int32) (
 	if s.relaid { // The producers may have heard of it first.
 		back += layoutEvery
 	}
-	for forward, since := range map[bool]time.Time{false: s.host.Now().Add(-back), true: {}} {
-		var unplaced []int32
-		for _, number := range numbers {
-			if k := s.looks[number]; k.stage == seeking && k.forward == forward {
-				unplaced = append(unplaced, number)
+	usual, byStart := s.host.Now().Add(-back), map[time.Time][]int32{}
+	for _, number := range numbers {
+		if k := s.looks[number]; k.stage == seeking {
+			since := cmp.Or(k.since, usual)
+			if k.forward {
+				since = time.Time{}
 			}
+			byStart[since] = append(byStart[since], number)
 		}
+	}
+	for since, unplaced := range byStart {
 		offsets, failure := s.searching.seek(ctx, leader, unplaced, since)
 		for _, number := range unplaced {
 			if offset, known := offsets[number]; known {
@@ -117,7 +123,7 @@ func (s *search) readLooks(ctx context.Context, leader int32, numbers []int32) (
 			k.stage, err = seeking, cmp.Or(err, got.err)
 			continue
 		}
-		if s.examine(number, k, got) {
+		if s.examine(ctx, number, k, got) {
 			delete(s.looks, number)
 		} else if k.offset >= got.end {
 			k.askedAt = time.Now()
@@ -128,7 +134,7 @@ func (s *search) readLooks(ctx context.Context, leader int32, numbers []int32) (
 }
 
 // examine reads what a look has fetched, and reports whether the look is over.
-func (s *search) examine(number int32, k *look, got chunk) (over bool) {
+func (s *search) examine(ctx context.Context, number int32, k *look, got chunk) (over bool) {
 	s.mu.Lock()
 	followed := s.partitions[number] != nil
 	over = followed && s.partitions[number].Unnamed
@@ -144,10 +150,10 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 			s.credit -= r.size()
 		case forGrowth:
 			s.growthCredit -= r.size()
-		case forHint, forSweep:
+		case forHint, forSweep, forMove:
 		}
 		t := r.time()
-		if k.stage == empty {
+		if k.stage == empty && k.purpose != forMove {
 			k.stage, k.until, k.closes = reading, t.Add(s.span), now.Add(s.span)
 			if age := now.Sub(t); age < 0 || age > 2*s.span { // Its time is no guide to those of the others.
 				k.until = k.closes
@@ -160,16 +166,19 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 		case over:
 		case named && !followed:
 			over = true
-			s.found(number, r.offset, r.key)
+			s.found(ctx, number, r.offset, r.key)
 		case !named && k.purpose != forHint && !spotter.spotted:
 			_ = reader.Read(r.value, t) // A bad record is for its own collectors to count.
 		}
 	}, func(int64, error) {})
 	if reader.Flush(); spotter.spotted || k.anyway {
-		s.found(number, from, nil)
+		s.found(ctx, number, from, nil)
 		return true
 	}
 	switch {
+	case k.purpose == forMove && !over && k.offset >= got.end && !now.Before(k.closes):
+		k.purpose = forHint
+		return !s.hints[number]
 	case over || k.stage != reading:
 		return over
 	case k.purpose == forGrowth:
@@ -184,10 +193,11 @@ func (s *search) examine(number int32, k *look, got chunk) (over bool) {
 }
 
 // found has a partition followed from an offset on. The key is nil if it names none of the nodes.
-func (s *search) found(number int32, offset int64, key []byte) {
+func (s *search) found(ctx context.Context, number int32, offset int64, key []byte) {
+	now := s.host.Now()
+	offset = s.foundLate(ctx, number, offset, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := s.host.Now()
 	if p := s.follow(number, place{offset, now}); key == nil {
 		p.Unnamed = true
 	} else {

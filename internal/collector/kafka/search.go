@@ -13,11 +13,9 @@ import (
 )
 
 const (
-	// The patrol may read so many bytes for each of the collector's own, while something is missing and while nothing is.
-	missingShare, idleShare = 0.5, 0.25
-	// growthShare is the same for the looks at growth.
-	growthShare = 1.5
-	// blindRate is its bytes a second while nothing at all is heard.
+	// The looks at growth may read growthShare bytes for each of the collector's own. The patrol gets what they leave, and patrolShare more.
+	growthShare, patrolShare = 1.5, 0.5
+	// blindRate is the patrol's bytes a second while nothing at all is heard.
 	blindRate = 256 << 10
 	// A sweep costs as much as an hour of a collector's own bytes, in a plant of 1,000 nodes. So there may be few.
 	sweepEvery, sweepBurst = time.Hour, 4
@@ -30,6 +28,7 @@ const (
 //   - The patrol goes round all partitions for ever, within a budget. It finds what the others miss.
 //   - A sweep looks into all partitions at once, when something has newly been missing for a poll, or many have grown.
 //
+// moves.go adds what a state that is sent only once needs.
 // What can be missing is a node, if the keys name nodes, and otherwise a line.
 type search struct {
 	*Consumer
@@ -44,7 +43,9 @@ type search struct {
 
 	paces        []pace // of each partition
 	measuredAt   time.Time
+	measuredOwn  int64 // the own bytes then
 	growthCredit int64 // bytes that the looks at growth may read
+	leftOver     int64 // bytes of a poll's share that they have not needed, for the patrol
 
 	missing map[string]*absence
 	sweeps  *rate.Limiter
@@ -55,6 +56,9 @@ type search struct {
 	forGrowth bool
 	// surveyed says that one such sweep has begun, in this run or an earlier one. Until then, keys that were found by luck may not be all.
 	surveyed bool
+
+	// nodesSince is when it got its nodes, or zero if that was before a restart. movedAt is when a key last changed partitions, until that is acted on.
+	nodesSince, movedAt time.Time
 
 	patrolAt int32
 	credit   int64 // bytes that the patrol may read
@@ -78,7 +82,11 @@ type census struct {
 	intervals []time.Duration
 	suffixes  map[string]bool // what keys have after a node's name
 	hashes    map[int]bool    // those that explain a key's partition
+	unhinted  bool            // some key's partition is explained by none
 }
+
+// severalKeys reports whether a node may have more than one key.
+func (c *census) severalKeys() bool { return c.byLine || len(c.suffixes) > 1 || !c.suffixes[""] }
 
 func newSearch(c *Consumer) *search {
 	return &search{
@@ -108,6 +116,12 @@ func (s *search) plan(now time.Time) {
 		clear(s.missing)
 		s.sweeps, s.paces = nil, make([]pace, len(l.leaders))
 	}
+	if s.relaid {
+		s.movedAt = now
+	}
+	if s.layout == nil && !s.surveyed || s.layout != nil && !maps.Equal(duty.Nodes, s.duty.Nodes) {
+		s.nodesSince = now
+	}
 	if s.sweeps == nil || !maps.Equal(duty.Nodes, s.duty.Nodes) {
 		s.sweeps = rate.NewLimiter(rate.Every(sweepEvery), sweepBurst)
 	}
@@ -121,6 +135,7 @@ func (s *search) plan(now time.Time) {
 	s.noteMissing(&found, now)
 	s.hint(&found)
 	s.sweep(&found, now)
+	s.sweepAfterMove(&found, now)
 	s.pay(&found)
 	s.lookAtGrowth()
 	s.patrol()
@@ -143,7 +158,7 @@ func (s *search) takeCensus(now time.Time) census {
 	}
 	found := census{heard: map[string]bool{}, byLine: len(s.duty.Nodes) == 0, suffixes: map[string]bool{}, hashes: map[int]bool{}}
 	for _, p := range s.partitions {
-		found.byLine = found.byLine || p.Unnamed
+		found.byLine, found.unhinted = found.byLine || p.Unnamed, found.unhinted || p.Unnamed
 	}
 	for number, p := range s.partitions {
 		count := func(name string, h *hearing) {
@@ -153,10 +168,13 @@ func (s *search) takeCensus(now time.Time) census {
 		for key, h := range p.Keys {
 			node := string(s.duty.nodeOf([]byte(key)))
 			found.suffixes[key[len(node):]] = true
+			explained := false
 			for i, hash := range hashes {
-				found.hashes[i] = found.hashes[i] || hash([]byte(key), max(1, p.Among)) == int(number)
+				if hash([]byte(key), max(1, p.Among)) == int(number) {
+					found.hashes[i], explained = true, true
+				}
 			}
-			if !found.byLine {
+			if found.unhinted = found.unhinted || !explained; !found.byLine {
 				count(node, h)
 			}
 		}
@@ -207,8 +225,7 @@ func (s *search) hint(found *census) {
 }
 
 func (s *search) sweep(found *census, now time.Time) {
-	severalKeys := found.byLine || len(found.suffixes) > 1 || !found.suffixes[""]
-	grown := s.manyGrown()
+	severalKeys, grown := found.severalKeys(), s.manyGrown()
 	due := grown || severalKeys && len(found.heard) > 0 && !s.surveyed
 	for _, a := range s.missing {
 		// A sweep is worth repeating if polls have turned out to be slower than it allowed for.
@@ -221,7 +238,9 @@ func (s *search) sweep(found *census, now time.Time) {
 			clear(s.paces)
 		}
 		for number := range int32(len(s.layout.leaders)) {
-			s.looks[number] = &look{purpose: forSweep} // One that is open may have passed over records without parsing them.
+			if s.open(number).purpose != forMove {
+				s.looks[number] = &look{purpose: forSweep} // One that is open may have passed over records without parsing them.
+			}
 		}
 	}
 	sought := false
@@ -239,15 +258,13 @@ func (s *search) sweep(found *census, now time.Time) {
 // pay gives the budgets their shares of what has been read since it was last called.
 func (s *search) pay(found *census) {
 	own := s.ownBytes.Load()
-	earned, share := float64(own-s.paidFor), missingShare
-	if len(s.missing) == 0 {
-		share = idleShare
-	} else if !slices.Contains(slices.Collect(maps.Values(found.heard)), true) {
+	earned, share := float64(own-s.paidFor), patrolShare
+	if len(s.missing) > 0 && !slices.Contains(slices.Collect(maps.Values(found.heard)), true) {
 		earned, share = blindRate*time.Since(s.paidAt).Seconds(), 1
 	}
 	if s.paidFor, s.paidAt = own, time.Now(); earned > 0 {
-		s.credit = min(s.credit, 0) + int64(share*earned)
-		s.growthCredit += int64(growthShare * earned)
+		s.credit = min(s.credit, 0) + int64(share*earned) + s.leftOver
+		s.growthCredit, s.leftOver = s.growthCredit+int64(growthShare*earned), 0
 	}
 }
 

@@ -121,6 +121,19 @@ func TestAChanceLossOnALimitedModemIsSoonCleared(t *testing.T) {
 	}
 }
 
+// The aim is under 1%. A shorter doubt would let the same liars hide real loss for longer.
+func TestKnownIssueLiarsBlindHealthyLinesWithLimitedModems(t *testing.T) {
+	t.Parallel()
+	lines := access.New(5*len(access.Modems), access.Mix{}, 129)
+	for i := range lines {
+		lines[i].Modem = access.Modems[i%len(access.Modems)]
+	}
+	_, run := score(Config{Lines: lines, Seats: 21, Seed: 129, Liars: Liars{Frame: true}}, 0, trained)
+	verdicts := tally(run, 30*time.Minute)
+	blind := access.Usual.Limited * float64(verdicts[Blind]) / float64(verdicts[Healthy]+verdicts[Blind])
+	knownbug.Shows(t, blind > 0.01, "these lines alone leave %.1f%% of a usual network blind", 100*blind)
+}
+
 // The queue empties for a second in every minute, which some member's probes miss. It sees what a lasting delay shows.
 func TestLimitSwellsWhoseRestsFallBetweenProbesAlertBesideLiars(t *testing.T) {
 	t.Parallel()
