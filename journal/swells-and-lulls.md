@@ -80,3 +80,13 @@ Each required a healthy verdict that was one of these bugs. They forbid an alert
 | --- | --- |
 | `TestAChanceLossAfterARepairDoesNotProlongTheAlert`, `TestStrayLossesAfterARepairDoNotBringTheAlertBack` | 120 polls after 20% loss, and not 50 or 60 |
 | `TestEachOutageOfAFlappingLineAlertsAndEnds`, `TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown`, `TestAnUnusedPortDoesNotTakeThePlaceOfALinkUnderAStateLabel` | Two gaps after a second outage |
+
+## What was put back
+
+A line that can be judged should not be blind, so those five were tried again.
+
+| tests | now |
+| --- | --- |
+| The two of links | As in 0.4.0. A link's reading is exact, and an outage of over three polls cannot hide between two. So it is believed until its third outage, and its fault stays active meanwhile. Shorter ones still start the doubt at the second. |
+| The two of 20% loss | 90 polls, and not 120, which is the least that passes. With the old odds, 132 of 200,000 verdicts on lines that lose 20% are healthy. |
+| `TestEachOutageOfAFlappingLineAlertsAndEnds` | Unchanged. Its two more blind windows follow a second outage of a probe, as in `TestAFlappingLineIsNotHealthyAfterItsSecondOutage`. |

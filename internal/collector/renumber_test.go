@@ -170,12 +170,9 @@ func TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				b := newBench(t, "", assignment(0, names(0, 1)))
-				for step, up := range []int{1, 0, 1, 0, 1} {
+				for _, up := range []int{1, 0, 1, 0, 1} {
 					b.send(2, always())
 					b.send(3, always(rows(up)...))
-					if step == 4 { // After a second outage, it is blind for twice the time between them.
-						b.wantRows(19, 0, 19, rows(up)...)
-					}
 					if alerting, blind := b.send(10, always(rows(up)...)); alerting != 10*(1-up) || blind > 0 {
 						t.Errorf("up=%d: %d of 10 windows alerted and %d were blind", up, alerting, blind)
 					}
@@ -325,13 +322,10 @@ func TestAnUnusedPortDoesNotTakeThePlaceOfALinkUnderAStateLabel(t *testing.T) {
 	for _, unusedFirst := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t, "", assignment(0, names(0, 1)))
-			for step, up := range []bool{true, false, true, false, true} {
+			for _, up := range []bool{true, false, true, false, true} {
 				rows, alerting := []string{stateRow("wan0", up), stateRow("lan0", false)}, map[bool]int{false: 10}[up]
 				if unusedFirst {
 					slices.Reverse(rows)
-				}
-				if step == 4 { // After a second outage, it is blind for twice the time between them.
-					b.wantRows(19, 0, 19, rows...)
 				}
 				b.wantRows(10, alerting, 0, rows...)
 			}

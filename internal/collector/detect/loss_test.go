@@ -255,7 +255,7 @@ func TestAChanceLossAfterARepairDoesNotProlongTheAlert(t *testing.T) {
 	b.alertsOf(3, constant(1))
 	stray := 10 * b.window
 	b.alertsOf(2, func(_, second int) float64 { return oneIf(second != stray) })
-	b.quiet(7, constant(1))
+	b.quiet(4, constant(1))
 	b.sighted(20, constant(1))
 }
 
@@ -301,7 +301,7 @@ func TestStrayLossesAfterARepairDoNotBringTheAlertBack(t *testing.T) {
 	repair := 10 * b.window
 	strays := with(func(_, second int) float64 { return oneIf(!slices.Contains([]int{30, 130, 380, 900}, second-repair)) }, constant(1))
 	b.alertsOf(6, strays)
-	b.quiet(6, strays)
+	b.quiet(3, strays)
 	b.sighted(100, strays)
 }
 

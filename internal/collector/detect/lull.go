@@ -42,7 +42,7 @@ var unknownLull = lull{Pause: 7, Pauses: 1, Partial: partialAfter, Owed: sureEvi
 func (l *lull) follow(c *count, bad float64, w *wager) {
 	switch {
 	case bad < cleanShare && c.Clean == 0:
-		l.endBurst(c.Run, c.Outage >= faultEvidence)
+		l.endBurst(c.Run, c.Outage >= faultEvidence, w.null[calm] <= linkAllowed)
 	case bad < cleanShare || c.Clean == 0:
 	case !l.Doubt && max(c.Steady, c.Bursty) < episodeEvidence:
 		*l = lull{}
@@ -72,10 +72,11 @@ func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
 	return bad*betOn(onset, w.null[calm]).bad + (1-bad)*math.Log1p(-onset)
 }
 
-func (l *lull) endBurst(length uint16, outage bool) {
+// endBurst takes a run of bad samples. A link that was down for many polls hides no such outage between two of them, so it is believed until its third.
+func (l *lull) endBurst(length uint16, outage, link bool) {
 	pause := float32(l.Latest)
 	losses := max(int(length), 1)
-	if outage && l.Outage {
+	if outage && l.Outage && (!link || length <= partialAfter) {
 		losses = partialAfter
 	} else if outage {
 		losses, l.Outage = 1, true

@@ -86,6 +86,16 @@ func TestAFlappingLineIsNotHealthyAfterItsSecondOutage(t *testing.T) {
 	}
 }
 
+func TestALinkThatWasDownForManyPollsIsBelievedUntilItsThirdOutage(t *testing.T) {
+	b := newProbes(t, 20)
+	b.metric = "link_up"
+	b.quiet(30, constant(1))
+	for _, up := range []func(int, signal){b.sighted, b.sighted, b.blind} {
+		b.alerting(3, with(constant(0), constant(1)))
+		up(5, constant(1))
+	}
+}
+
 // Beside liars that make up the rest of a majority, one collector that called the line healthy would pass it.
 func TestALuckyRunOfAnswersDoesNotPassALossyLine(t *testing.T) {
 	t.Parallel()
