@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,8 +86,8 @@ func TestANodeThatStartsLateIsFoundUnderAnyHash(t *testing.T) {
 	}
 }
 
-// replaced has node 1 gain a stream in the partition of another node, just as that one falls silent. Its line 2 is down there.
-func replaced(t *testing.T, partition, windows int, judge func(t *testing.T, story string)) {
+// replacing runs a test in which node 1's second key goes to the partition of another node, which has just fallen silent.
+func replacing(t *testing.T, partition int, test func(*plant)) {
 	inPlant(t, func(p *plant) {
 		p.nodes, p.partitions, p.pollEvery = 128, 128, window
 		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int {
@@ -99,13 +100,14 @@ func replaced(t *testing.T, partition, windows int, judge func(t *testing.T, sto
 	}, func(p *plant) {
 		p.warm()
 		p.dead[partition] = true
-		judge(p.t, story(p.streamAlso(windows, secondKey, 1), 2))
+		test(p)
 	})
 }
 
 func TestKnownIssueASecondPartitionThatGetsNoBusierIsFoundLate(t *testing.T) {
-	replaced(t, 100, 9, func(t *testing.T, got string) {
-		knownbug.Shows(t, got == ".........", "a line that is down reads %s", got)
+	replacing(t, 100, func(p *plant) {
+		got := story(p.streamAlso(9, secondKey, 1), 2)
+		knownbug.Shows(p.t, got == ".........", "a line that is down reads %s", got)
 	})
 }
 
@@ -114,9 +116,25 @@ func TestThePatrolFindsAPartitionThatGetsNoBusier(t *testing.T) {
 	t.Parallel()
 	for _, partition := range []int{5, 60, 127} {
 		t.Run(strconv.Itoa(partition), func(t *testing.T) {
-			replaced(t, partition, 50, func(t *testing.T, got string) { wantLetters(t, got, `\.{0,45}A+`) })
+			replacing(t, partition, func(p *plant) { wantStory(p.t, p.streamAlso(50, secondKey, 1), 2, `\.{0,45}A+`) })
 		})
 	}
+}
+
+// Its past takes several fetches to read.
+func TestAPartitionThatIsFoundLateGivesOnlyItsLastStates(t *testing.T) {
+	replacing(t, 80, func(p *plant) {
+		p.say(1, "interface,line=L2 oper-status=\"UP\"\ninterface,line=L3 oper-status=\"UP\"")
+		padding := "# " + strings.Repeat("x", 900<<10)
+		records := []string{`interface,line=L2 oper-status="DOWN"`, `interface,line=L3 oper-status="DOWN"`, padding, padding, padding, `interface,line=L2 oper-status="UP"`, 44: ""}
+		var reports []wire.Report
+		for _, record := range records {
+			p.say(1, "%s", record)
+			p.queued[len(p.queued)-1].Key = []byte(secondKey(1))
+			reports = append(reports, p.stream(window)...)
+		}
+		p.wantStories(reports, `\.+`, map[uint32]string{3: `\.+A+`})
+	})
 }
 
 func TestAPipelineThatIsSteadilyLateIsTestedLikeDirectWrites(t *testing.T) {

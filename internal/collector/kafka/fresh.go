@@ -163,7 +163,7 @@ func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
 	if p.hasBacklog() {
 		return false
 	}
-	late := p.lateBy(duty, c.host.Now()) > 0
+	late := p.lateBy(duty, c.host.Now()) > 0 || !p.at.ReadAt.After(p.foundAt) // It may have been followed from far back.
 	for name, s := range p.waiting {
 		if !late && p.lineBehind(hearingOf(c.lines, name.line), duty) == 0 {
 			c.host.Take([]feed.Sample{s}, false, new(feed.Receipt))
