@@ -121,3 +121,17 @@ The three seeds then passed 4 runs each, where 5 runs in 9 had failed. `lab/dete
 Of 140 random runs, 139 passed. **Not fixed:** in the other (seed 6484320875007014146, 2 replays in 6), a line was dead for over 450 windows, and its spare baseline was never renewed.
 Its level drifted about 0.1 dB with no tolerance, so its heirs alerted on it after the repair. A refresh covers only 16 of a committee's faults, drawn at random every 384 windows.
 [Renewing them in order, and more often](bugs/stale-spare-baseline-alerts.md), came later.
+
+## A line that alone fell silent
+
+After a silence of over 24 windows, a level that a series has had before is drift, and no fault. The file `unsaved` had one count for all series.
+So one that fell silent after the last save was taken to have had samples until the crash, and alerted for good at another normal level.
+
+| option | result |
+| --- | --- |
+| Save when a series falls silent | Not built. With flapping lines, that is a save in every window. |
+| A bit for each line | Not built. One metric of a line may stop alone, and positions change with the inventory. |
+| **List the series that have stopped, by a hash of their names, with their last times** | Chosen. It is 17 bytes for each, and none while all have samples. |
+
+A long silence stays listed if the series comes back before the crash, since the saved baseline is still from before it.
+All three cases of `TestALineThatAloneFellSilentBeforeACrashIsHealthyAtAnotherLevel` alerted before. `TestAShortSilenceBeforeACrashHidesNoFault` holds the other side.

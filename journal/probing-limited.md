@@ -107,3 +107,15 @@ With a stated limit and a tenfold flood, false alerts fell from 1,381 to 22. Wit
 | `ALimitedModemThatFlapsFastAlertsMinutesLate` | `TestALimitedModemThatFlapsFastAlertsWithinTwoMinutes` |
 | `AVeryStrictModemThatIsBelievedUnlimitedCanLookDead` | `TestAVeryStrictModemWhoseLimitIsOverstatedDoesNotLookDead`, and a known issue for the swap |
 | `AFloodOfPingsMakesALimitedModemLookDead` | `TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing`, and still a known issue |
+
+## Three that stay known issues
+
+Each cure that is left would make another answer wrong, so none was built. These are arguments, and not runs.
+
+| issue | cure | why not |
+| --- | --- | --- |
+| A modem turns very strict | Wait longer before a silence alerts | At one answer a second, 11 members need 11 s after the burst. Every dead line would wait as long. |
+| A flood | A longer or faster check | It moves the flood that is needed, and a liar chooses that. A longer one also misses short outages. |
+| Liars blind healthy lines | A member in doubt probes the strictest modem twice a turn | The turns use 82% of its answers, so five such members would cause the loss that they look into. |
+
+`simulate --seed 9701 --lines 1500 --faults 0 --liars frame` left 2.1% of healthy lines blind. `TestKnownIssueLiarsBlindHealthyLinesWithLimitedModems` gets 1.9% from the limited modems alone.
