@@ -112,6 +112,7 @@ func newTransport(config Config, roots *x509.CertPool) http.RoundTripper {
 		MaxConnsPerHost: 32,
 		TLSClientConfig: &tls.Config{
 			MinVersion: tls.VersionTLS13,
+			NextProtos: []string{"h2", "http/1.1", identity.ClientHint},
 			// The host name is not checked, so that an aggregator may be reached
 			// through a tunnel or by another name. verifyAggregator does the rest.
 			InsecureSkipVerify: true,

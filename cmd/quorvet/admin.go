@@ -43,6 +43,7 @@ type adminCommand struct {
 	Renew       renewCommand       `cmd:"" group:"Credentials and history" help:"Write new certificates into nodes' folders."`
 	Token       tokenCommand       `cmd:"" group:"Credentials and history" help:"Issue a named token."`
 	RevokeToken revokeTokenCommand `cmd:"" group:"Credentials and history" help:"Refuse a named token, for good."`
+	Sessions    sessionsCommand    `cmd:"" group:"Credentials and history" help:"List or end the sessions of people who have signed on."`
 	Rekey       rekeyCommand       `cmd:"" group:"Credentials and history" help:"Change the key that signs tokens, and issue them all again."`
 	Retain      retainCommand      `cmd:"" group:"Credentials and history" help:"Set how long windows are kept."`
 }

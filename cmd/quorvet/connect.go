@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
@@ -30,31 +31,60 @@ type remoteFlags struct {
 // connect returns a client. Flags and the environment override what DIR holds;
 // role only chooses which of its tokens is read.
 func (f clusterFlags) connect(role identity.Role, logger *slog.Logger) (*client.Client, error) {
-	config := client.Config{Addresses: f.Aggregators, Logger: logger}
+	f = f.withDir()
+	config, err := f.locate(logger)
+	if err != nil {
+		return nil, err
+	}
+	if config.Token, err = f.credential(role, config.CA); err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+// withDir takes the current folder if it is a cluster's, and none was named.
+func (f clusterFlags) withDir() clusterFlags {
 	if _, err := folder.LoadCluster("."); f.Dir == "" && err == nil {
 		f.Dir = "."
 	}
+	return f
+}
+
+// locate returns all of a client's configuration but its token.
+func (f clusterFlags) locate(logger *slog.Logger) (config client.Config, err error) {
+	config = client.Config{Addresses: f.Aggregators, Logger: logger}
 	if f.Dir == "" && (len(f.Aggregators) == 0 || f.CA == "") {
-		return nil, errors.New("name the cluster's folder (or set QUORVET_DIR), or give --aggregators, --ca and --token-file")
+		return config, errors.New("name the cluster's folder (or set QUORVET_DIR), or give --aggregators, --ca and --token-file")
 	}
 	if len(config.Addresses) == 0 {
 		cluster, err := folder.LoadCluster(f.Dir)
 		if _, missing := os.Stat(f.Dir); err != nil && missing != nil {
-			return nil, fmt.Errorf("there is no folder %q: the cluster's folder comes last, after the command's own arguments", f.Dir)
+			return config, fmt.Errorf("there is no folder %q: the cluster's folder comes last, after the command's own arguments", f.Dir)
 		}
 		if err != nil {
-			return nil, err
+			return config, err
 		}
 		config.Addresses = cluster.ReplicaAddresses()
 	}
-	var err error
-	if config.CA, err = folder.ReadText(cmp.Or(f.CA, filepath.Join(f.Dir, identity.CAFile))); err != nil {
-		return nil, err
+	config.CA, err = folder.ReadText(cmp.Or(f.CA, filepath.Join(f.Dir, identity.CAFile)))
+	return config, err
+}
+
+// credential prefers a token that was given, then the session that login saved, then DIR's tokens.
+func (f clusterFlags) credential(role identity.Role, ca []byte) (string, error) {
+	session := savedSession(ca)
+	if session == "" || f.TokenFile != "" || os.Getenv("QUORVET_TOKEN") != "" {
+		return f.token(role)
 	}
-	if config.Token, err = f.token(role); err != nil {
-		return nil, err
+	if identity.CheckExpiry(session, time.Now()) == nil {
+		return session, nil
 	}
-	return client.New(config)
+	token, err := f.token(role)
+	if err != nil {
+		return "", errors.New("your session has expired: run `quorvet login`")
+	}
+	fmt.Fprintln(os.Stderr, "Your session has expired, so the folder's token is used. `quorvet login` or `quorvet logout` ends this notice.")
+	return token, nil
 }
 
 func (f clusterFlags) token(role identity.Role) (string, error) {
@@ -62,11 +92,11 @@ func (f clusterFlags) token(role identity.Role) (string, error) {
 		return strings.TrimSpace(token), nil
 	}
 	if f.TokenFile == "" && f.Dir == "" {
-		return "", errors.New("give --token-file, or set QUORVET_TOKEN")
+		return "", errors.New("give --token-file, or set QUORVET_TOKEN, or run `quorvet login`")
 	}
 	token, err := folder.ReadToken(cmp.Or(f.TokenFile, f.tokenPath(role)))
 	if errors.Is(err, fs.ErrNotExist) && f.TokenFile == "" {
-		return "", fmt.Errorf("%s has no %s.token: give --token-file, or set QUORVET_TOKEN", f.Dir, role)
+		return "", fmt.Errorf("%s has no %s.token: give --token-file, or set QUORVET_TOKEN, or run `quorvet login`", f.Dir, role)
 	}
 	return token, err
 }

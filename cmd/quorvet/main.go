@@ -16,13 +16,14 @@ import (
 // commands is the whole command line. A command's Run method may ask for a
 // context.Context, which ends on SIGINT or SIGTERM, and a *slog.Logger.
 type commands struct {
-	Common commonFlags   `embed:""`
-	Try    tryCommands   `embed:"" group:"Try it, with no cluster"`
-	Setup  runCommands   `embed:"" group:"Set up and run"`
-	Read   readCommands  `embed:""`
-	Admin  adminCommands `embed:""`
-	Sim    simCommands   `embed:"" group:"Test a cluster with a simulated fleet"`
-	About  aboutCommands `embed:"" group:"This program"`
+	Common commonFlags    `embed:""`
+	Try    tryCommands    `embed:"" group:"Try it, with no cluster"`
+	Setup  runCommands    `embed:"" group:"Set up and run"`
+	SignOn signOnCommands `embed:"" group:"Single sign-on"`
+	Read   readCommands   `embed:""`
+	Admin  adminCommands  `embed:""`
+	Sim    simCommands    `embed:"" group:"Test a cluster with a simulated fleet"`
+	About  aboutCommands  `embed:"" group:"This program"`
 }
 
 type tryCommands struct {

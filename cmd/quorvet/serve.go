@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -21,6 +24,9 @@ type aggregatorCommand struct {
 	Data         string          `placeholder:"PATH" type:"path" help:"Where to keep the log. The default is data/ in the folder."`
 	Alertmanager []notify.Target `placeholder:"URL" env:"QUORVET_ALERTMANAGER" help:"Send incidents to this Alertmanager. Name every peer, and the same on every aggregator."`
 	PageLines    uint            `placeholder:"N" default:"10" help:"An incident of this many lines is critical (default: ${default}). Give every aggregator the same."`
+	SignOn       string          `placeholder:"FILE" type:"path" help:"Let people sign in through the OpenID Connect provider that this file describes. Give every aggregator the same."`
+	ConsoleCert  string          `placeholder:"FILE" type:"path" and:"console" help:"Your own certificate for the console, with a DNS name that is not the aggregator's address. A renewal needs no restart."`
+	ConsoleKey   string          `placeholder:"FILE" type:"path" and:"console" help:"Its key."`
 }
 
 func (aggregatorCommand) Help() string {
@@ -48,12 +54,22 @@ func (c aggregatorCommand) serve(ctx context.Context, logger *slog.Logger) error
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cmp.Or(c.Listen, home.ListenAddress(net.LookupIP)))
-	if err != nil {
+	config := aggregator.Config{
+		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")),
+		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
+	}
+	if c.SignOn != "" {
+		if config.SignOn, err = signon.Load(c.SignOn); err != nil {
+			return err
+		}
+	}
+	if c.ConsoleCert != "" {
+		if config.ConsoleCertificate, err = identity.LoadRenewable(c.ConsoleCert, c.ConsoleKey); err != nil {
+			return fmt.Errorf("the console's certificate %s and key %s: %w", c.ConsoleCert, c.ConsoleKey, err)
+		}
+	}
+	if config.Listener, err = net.Listen("tcp", cmp.Or(c.Listen, home.ListenAddress(net.LookupIP))); err != nil {
 		return err
 	}
-	return aggregator.Run(ctx, aggregator.Config{
-		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), Listener: listener,
-		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
-	})
+	return aggregator.Run(ctx, config)
 }

@@ -29,18 +29,24 @@ func (f formatFlags) format() display.Format {
 
 // confirm asks a question on the terminal. Anything but a yes is an error.
 func confirm(ctx context.Context, question string) error {
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	if answer := strings.ToLower(prompt(ctx, question+" [y/N] ")); answer == "y" || answer == "yes" {
+		return nil
+	}
+	return errors.New("not confirmed, so nothing was changed (--yes confirms without asking)")
+}
+
+// prompt returns a line from the terminal, or "" if there is no input or ctx ends.
+func prompt(ctx context.Context, text string) string {
+	fmt.Fprint(os.Stderr, text)
 	answers := make(chan string, 1)
 	go func() {
-		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // No input is no.
-		answers <- strings.ToLower(strings.TrimSpace(answer))
+		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- strings.TrimSpace(answer)
 	}()
 	select {
 	case answer := <-answers:
-		if answer == "y" || answer == "yes" {
-			return nil
-		}
+		return answer
 	case <-ctx.Done():
+		return ""
 	}
-	return errors.New("not confirmed, so nothing was changed (--yes confirms without asking)")
 }

@@ -27,7 +27,7 @@ const (
 const dialTimeout = 3 * time.Second
 
 func (s *Server) serve(ctx context.Context) {
-	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, InContact: s.contact.within, Yield: s.yield, Started: time.Now(), Logger: s.Logger})
+	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, Started: time.Now(), Logger: s.Logger})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }
@@ -52,7 +52,7 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 	}
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
-		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering,
+		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering, Instead: s.consoleTLS,
 		Routes: append([]listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
@@ -82,7 +82,7 @@ func (s *node) publicHandler(readers http.Handler) http.Handler {
 func (s *node) hasToken(r *http.Request) bool {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	token = strings.TrimSpace(token)
-	_, err := s.Verify(token)
+	_, err := api.Holder(token, s.store.Head(), s)
 	return err == nil && identity.CheckExpiry(token, s.Now()) == nil
 }
 

@@ -12,9 +12,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/aggregator/window"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -29,6 +31,10 @@ type Config struct {
 	Alertmanagers []notify.Target
 	// PageLines is the size at which an incident is critical, or 0 for the default.
 	PageLines int
+	// SignOn, if set, lets people sign in through an identity provider.
+	SignOn *signon.Provider
+	// ConsoleCertificate, if set, is the operator's own, for browsers.
+	ConsoleCertificate *identity.Renewable
 	// PaceGarbage lets the aggregator set the garbage collector, for the whole process.
 	PaceGarbage bool
 	// Version names this build in the cluster's status.
@@ -61,6 +67,9 @@ type duty struct {
 // Run serves until ctx ends, or until the log cannot go on.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
+	if err := config.checkConsoleCertificate(); err != nil {
+		return err
+	}
 	if config.Folder.IsMerger() {
 		return runMerger(ctx, config)
 	}

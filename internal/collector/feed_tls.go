@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync/atomic"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/durable"
@@ -40,23 +39,13 @@ func (c *Collector) secure(listener net.Listener, address string, feeds Feeds) (
 			return nil, fmt.Errorf("make a certificate for the feeds: %w", err)
 		}
 	}
-	var latest atomic.Pointer[tls.Certificate]
-	load := func() error {
-		cert, err := tls.LoadX509KeyPair(feeds.CertFile, feeds.KeyFile)
-		if err == nil {
-			latest.Store(&cert)
-		}
-		return err
-	}
-	if err := load(); err != nil {
+	own, err := identity.LoadRenewable(feeds.CertFile, feeds.KeyFile)
+	if err != nil {
 		return nil, fmt.Errorf("the feeds' certificate %s and key %s: %w", feeds.CertFile, feeds.KeyFile, err)
 	}
 	return secureListener{tls.NewListener(listener, &tls.Config{
-		MinVersion: tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			_ = load() // A renewal needs no restart, and files that are half copied leave the old one in use.
-			return latest.Load(), nil
-		},
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return own.Certificate(), nil },
 	})}, nil
 }
 

@@ -42,7 +42,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 	for route, tag := range api.Routes() {
 		method, path, _ := strings.Cut(regexp.MustCompile(`\{.*?\}`).ReplaceAllString(route, "1"), " ")
 		if tag == "public" {
-			strangers[0].expect(200, method, path, "")
+			strangers[0].expect(map[string]int{http.MethodGet: 200, http.MethodPost: 400}[method], method, path, "") // A POST lacks its body.
 			continue
 		}
 		for _, stranger := range strangers {

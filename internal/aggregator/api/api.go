@@ -20,10 +20,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/console"
+	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -72,12 +74,22 @@ type Verifier interface {
 	Verify(token string) (identity.Identity, error)
 }
 
+// Holder says whose a token is: a session's by the state, and any other by its signature. It does not check the expiry.
+func Holder(token string, head *state.Head, signed Verifier) (identity.Identity, error) {
+	if identity.IsSession(token) {
+		return head.SessionHolder(token)
+	}
+	return signed.Verify(token)
+}
+
 // Config joins the API to an aggregator.
 type Config struct {
 	Store   *state.Store
 	Cluster Cluster
 	Admin   Admin
 	Tokens  Verifier
+	// SignOn is nil if people cannot sign in here. Sessions from other aggregators work all the same.
+	SignOn *signon.Provider
 	// InContact reports whether this replica has lacked nothing committed at some
 	// moment within a limit. If nil, it is taken to.
 	InContact func(limit time.Duration) bool
@@ -99,6 +111,8 @@ type server struct {
 	reporting chan struct{}
 	graphs    *graphQueue
 	probes    singleflight.Group
+	// signInFailures paces their lines in the log.
+	signInFailures rate.Sometimes
 }
 
 // New returns the handler of the API and the console. Long polls end when
@@ -111,7 +125,7 @@ func New(config Config) http.Handler {
 		config.Yield = context.Context.Err
 	}
 	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
-	s.graphs = newGraphQueue()
+	s.graphs, s.signInFailures.Interval = newGraphQueue(), time.Minute
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, r := range s.routes() {

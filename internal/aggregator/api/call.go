@@ -36,6 +36,8 @@ type call struct {
 	token   string
 	who     identity.Identity
 	invalid error
+	// public says that the route needs no token.
+	public bool
 	// content is a POST's body, and received is when it was read, before its barrier.
 	content  []byte
 	received time.Time
@@ -129,6 +131,9 @@ func (c *call) receive() error {
 	}
 	if c.URL.Path == changesPath && c.ContentLength <= maxFileBytes {
 		limit = max(limit, c.ContentLength)
+	}
+	if c.public {
+		limit = maxSignInBytes
 	}
 	control := http.NewResponseController(c.writer)
 	_ = control.SetReadDeadline(time.Now().Add(timeout))

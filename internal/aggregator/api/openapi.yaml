@@ -760,6 +760,70 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Identity'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/sign-on:
+    get:
+      operationId: beginSignIn
+      tags: [public]
+      summary: Whether sign-on is set up, and where to sign in.
+      security: []
+      parameters:
+        - {name: challenge, in: query, schema: {type: string}, description: "The S256 challenge of a new verifier, as in RFC 7636."}
+        - {name: console, in: query, schema: {type: string}, description: "Where the provider sends the browser back. By default this aggregator's, or else the first."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/SignOn'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: signIn
+      tags: [public]
+      summary: Open a session with the provider's code. A 403 says why not.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SignIn'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Session'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/sign-out:
+    post:
+      operationId: signOut
+      tags: [reader]
+      summary: End the caller's own session.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/sessions:
+    get:
+      operationId: sessions
+      tags: [operator]
+      summary: The open sessions, newest first.
+      parameters:
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/SessionPage'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/sessions/end:
+    post:
+      operationId: endSessions
+      tags: [operator]
+      summary: End one person's sessions, or everybody's.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SessionsEnd'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/vouch:
     post:
       operationId: vouch
@@ -1386,6 +1450,42 @@ components:
         links: {type: integer, format: int64}
         clock_offset_ms: {type: integer, format: int64}
         version: {type: string}
+    SignOn:
+      type: object
+      required: [consoles]
+      properties:
+        consoles: {type: array, items: {type: string}, description: "Empty if sign-on is not set up."}
+        url: {type: string}
+        console: {type: string}
+    SignIn:
+      type: object
+      required: [console, code, state, verifier]
+      properties:
+        console: {type: string}
+        code: {type: string}
+        state: {type: string}
+        verifier: {type: string}
+    Session:
+      type: object
+      required: [name, role, began, expires]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [reader, responder, editor, operator]}
+        began: {type: string, format: date-time}
+        expires: {type: string, format: date-time}
+        token: {type: string, description: "Given only to whoever signed in."}
+    SessionPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Session'}}
+        next: {type: string}
+    SessionsEnd:
+      type: object
+      properties:
+        name: {type: string}
+        everybody: {type: boolean}
+        reason: {type: string}
     Identity:
       type: object
       required: [name, role]

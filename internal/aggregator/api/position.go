@@ -35,11 +35,11 @@ func (s *server) position(c *call) (any, error) {
 
 // runChange runs a POST under the state machine's guard against late attempts.
 func (s *server) runChange(r route, c *call) (any, error) {
-	if r.need == running { // It commits nothing, and a replica that is recovering has no position.
+	if r.need == running || r.need == direct { // The first commits nothing, and a replica that is recovering has no position.
 		if err := s.admit(r, c); err != nil {
 			return nil, err
 		}
-		if time.Since(s.lastSighting(c).at) > vouchLife {
+		if r.need == running && time.Since(s.lastSighting(c).at) > vouchLife {
 			return nil, c.heldUp()
 		}
 		return r.handle(c)
@@ -106,7 +106,7 @@ func (s *server) admit(r route, c *call) error {
 		return err
 	}
 	c.received = s.Cluster.Now()
-	if r.need == fresh {
+	if r.need == fresh || r.need == direct {
 		return s.freshen(c)
 	}
 	return c.stillWanted()

@@ -20,13 +20,14 @@ import (
 
 // doors has every route, under the roles that may use it. It is kept by hand, so that a new route needs a decision.
 var doors = map[string][]string{
-	"nobody reader responder editor operator": {"GET /v1/openapi.yaml"},
+	"nobody reader responder editor operator": {"GET /v1/openapi.yaml", "GET /v1/sign-on", "POST /v1/sign-on"},
 	"reader responder editor operator": {
 		"GET /v1/windows", "GET /v1/windows/latest", "GET /v1/windows/{number}", "GET /v1/windows/{number}/set", "GET /v1/windows/{number}/summary",
 		"GET /v1/windows/{number}/undecided", "GET /v1/windows/{number}/late", "GET /v1/windows/{number}/late/so-far", "GET /v1/windows/{number}/blind",
 		"GET /v1/windows/{number}/alerts", "GET /v1/windows/{number}/lines", "GET /v1/names/{page}", "GET /v1/chain",
 		"GET /v1/network", "GET /v1/report", "GET /v1/incidents", "GET /v1/incidents/{id}", "GET /v1/incidents/{id}/lines", "GET /v1/incidents/{id}/places", "GET /v1/incidents/{id}/events", "GET /v1/incidents/{id}/evidence",
 		"GET /v1/events", "GET /v1/activity", "GET /v1/silences", "GET /v1/inventory", "GET /v1/history", "GET /v1/graph", "GET /v1/evidence", "GET /v1/status", "GET /v1/me",
+		"POST /v1/sign-out",
 	},
 	"responder editor operator": {
 		"POST /v1/incidents/{id}/acknowledge", "POST /v1/incidents/{id}/notes", "POST /v1/silences", "POST /v1/silences/{id}/lift", "GET /v1/position",
@@ -34,6 +35,7 @@ var doors = map[string][]string{
 	"editor operator": {"PATCH /v1/inventory"},
 	"operator": {
 		"GET /v1/collectors",
+		"GET /v1/sessions", "POST /v1/sessions/end",
 		"GET /v1/suspects", "GET /v1/quarantine", "POST /v1/quarantine", "POST /v1/release", "POST /v1/vouch", "POST /v1/accept",
 		"GET /v1/changes", "POST /v1/changes", "GET /v1/changes/{epoch}", "GET /v1/committees", "POST /v1/revocations", "POST /v1/renewals", "POST /v1/aggregators",
 		"GET /v1/retention", "POST /v1/retention", "GET /v1/backup",

@@ -34,6 +34,8 @@ const (
 	recovered
 	// running routes answer during recovery too.
 	running
+	// direct routes are changes that run once, after a barrier, and need no position from their sender.
+	direct
 )
 
 // route is one operation of openapi.yaml; a test holds the two together. What
@@ -95,13 +97,19 @@ func (s *server) routes() []route {
 		{post, "/v1/vouch", operators, running, s.vouch},
 		{post, "/v1/accept", operators, fresh, s.accept},
 		{get, "/v1/openapi.yaml", anyone, running, openAPI},
+
+		{get, "/v1/sign-on", anyone, running, s.beginSignIn},
+		{post, "/v1/sign-on", anyone, direct, s.signIn},
+		{post, "/v1/sign-out", readers, direct, s.signOut},
+		{get, "/v1/sessions", operators, fresh, s.sessions},
+		{post, "/v1/sessions/end", operators, fresh, s.endSessions},
 	}, s.adminRoutes())
 }
 
 // handler checks who is asking and that this replica may answer, then runs the route.
 func (s *server) handler(r route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		c := &call{Request: request, writer: w, query: request.URL.Query()}
+		c := &call{Request: request, writer: w, query: request.URL.Query(), public: r.access == anyone}
 		answer, err := s.run(r, c)
 		if err != nil {
 			answer = s.refusal(c, err)
@@ -202,7 +210,7 @@ func (s *server) authenticate(c *call, allowed access) error {
 		return refuse(http.StatusUnauthorized, "send a token as Authorization: Bearer TOKEN")
 	}
 	c.token = strings.TrimSpace(token)
-	if err := s.unrevoked(c); err != nil {
+	if err := cmp.Or(s.awaitSession(c), s.unrevoked(c)); err != nil {
 		return err
 	}
 	switch {
@@ -216,7 +224,10 @@ func (s *server) authenticate(c *call, allowed access) error {
 
 // unrevoked checks the caller's token against the present keys, revocations and time.
 func (s *server) unrevoked(c *call) (err error) {
-	c.who, err = s.Tokens.Verify(c.token)
+	if c.public {
+		return nil
+	}
+	c.who, err = Holder(c.token, s.Store.Head(), s.Tokens)
 	if errors.Is(err, identity.ErrKeyUnreadable) && c.who.Role != "" && c.Pattern == "GET /v1/status" {
 		err = nil // It changes nothing, and is how an operator learns of this.
 	}

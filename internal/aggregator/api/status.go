@@ -32,7 +32,7 @@ func (s *server) mayDescribe(c *call, status client.Status) error {
 	if s.InContact == nil || s.InContact(RevocationBound) || time.Since(s.Started) < RevocationBound {
 		return nil
 	}
-	failed := s.Cluster.SaveRevocations(c.Context()) != nil
+	failed := s.Cluster.SaveRevocations(c.Context()) != nil || identity.IsSession(c.token) // Only the log tells of a session's end.
 	if err := s.unrevoked(c); err != nil || !failed {
 		return err
 	}
@@ -79,6 +79,9 @@ func me(c *call) (any, error) {
 }
 
 func (s *server) vouch(c *call) (any, error) {
+	if identity.IsSession(c.token) {
+		return nil, refuse(http.StatusForbidden, "a recovering aggregator cannot know whether a session has ended: use an operator's token, with --token-file")
+	}
 	// Most voters have each revocation, and a vouch needs most voters. So either this brings the news, or the vouch is refused.
 	_ = s.Cluster.SaveRevocations(c.Context())
 	if err := cmp.Or(s.unrevoked(c), c.stillWanted()); err != nil {

@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -70,6 +71,9 @@ func (d *server) greet(c *conn) {
 			spent = time.Since(began) < time.Second
 			if greet := d.Routes[c.route].Greet; greet != nil {
 				c.greeting = greet()
+			}
+			if d.Instead != nil && d.Routes[c.route].Role == "" {
+				return cmp.Or(d.Instead(hello), d.servers[c.route]), nil
 			}
 			return d.servers[c.route], nil
 		},

@@ -48,6 +48,8 @@ type Route struct {
 type Config struct {
 	Credentials *identity.Credentials
 	Routes      []Route
+	// Instead, if set, may return a configuration to use in place of the cluster's, on a route that carries HTTP.
+	Instead func(*tls.ClientHelloInfo) *tls.Config
 	// Window is the cluster's. A collector may connect a few times in each.
 	Window time.Duration
 	// Lag is how long after its end a window closes.

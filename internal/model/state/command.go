@@ -59,6 +59,7 @@ var commands = byKind(
 	guardCommands,
 	outboxCommands,
 	actCommands,
+	sessionCommands,
 	factCommands,
 	historyCommands,
 	retiredCommands,

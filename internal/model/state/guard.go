@@ -161,6 +161,9 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 	if len(g.Lines) > 0 { // Any change may have been of the whole list of lines.
 		follows, takes = []Kind{new(Stage).Kind()}, nil
 	}
+	if _, opens := command.(*OpenSession); opens { // Only an end can undo it, so people who sign in together need not take turns.
+		follows, takes = topics(new(EndSessions)), nil
+	}
 	overtaken := func(topic Kind) bool { return g.Seen.Command < max(o.Floor, o.Latest[topic]) }
 	if slices.ContainsFunc(follows, overtaken) || g.Seen.Command > o.Count || c.head.outlived(g.Seen) {
 		return nil, ErrOvertaken

@@ -29,6 +29,8 @@ type Head struct {
 	// revised has each committee's own revisions, and lastRevised the greatest.
 	revised     paged.List[Revisions]
 	lastRevised uint64
+	// Sessions has the people who have signed on.
+	Sessions Sessions
 	// tallies is by operator.
 	tallies map[string]tally
 	// Renewals has the nodes whose renewal was finished.

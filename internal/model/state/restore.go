@@ -31,6 +31,7 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 	if err := c.loseUnfinished(); err != nil {
 		return nil, err
 	}
+	c.dropSessions(c.head.Sessions.Of("")) // Any of them may have been ended since the backup.
 	h := c.head
 	h.Restored, h.Lineage, h.Retention, h.KeptRemovals = true, r.Lineage, 0, true
 	h.Removals = maps.Clone(h.Removals) // One that is still a member was refused, and the restore may now leave it out.

@@ -101,6 +101,9 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if head.Renewals, err = loadRenewals(r); err != nil {
 		return err
 	}
+	if head.Sessions, err = loadSessions(r); err != nil {
+		return err
+	}
 	faults, err := loadFaults(r)
 	if head.Faults = faults; err != nil {
 		return err

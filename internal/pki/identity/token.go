@@ -116,7 +116,7 @@ func (k TokenKey) claim(id Identity, expires time.Time) string {
 // Expiry returns when a token says that it ends, or zero if it never does. Only Verify shows that to be true.
 func Expiry(token string) time.Time {
 	parts := strings.SplitN(token, ".", 5)
-	if len(parts) < 5 || parts[0] != expiringToken {
+	if len(parts) < 5 || parts[0] != expiringToken && parts[0] != sessionToken {
 		return time.Time{}
 	}
 	seconds, _ := strconv.ParseInt(parts[3], 10, 64) // Verify refuses any other spelling.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/census"
+	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -37,6 +38,8 @@ type Options struct {
 	Inventory *placement.Inventory
 	// Replicas is 3 by default.
 	Replicas int
+	// SignOn, if set, gives each replica its identity provider.
+	SignOn func(addresses []string) *signon.Provider
 	// Wrap, if set, goes around each replica's handler.
 	Wrap func(http.Handler) http.Handler
 }
@@ -87,6 +90,9 @@ func New(t testing.TB, options Options) *Cluster {
 	for i, listener := range listeners {
 		node := must.Get(folder.LoadAggregator(folder.AggregatorDir(c.Dir, i)))
 		c.Replicas = append(c.Replicas, newReplica(c, i))
+		if options.SignOn != nil {
+			c.Replicas[i].signOn = options.SignOn(addresses)
+		}
 		c.Replicas[i].serve(listener, node, options.Wrap)
 	}
 	c.found()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/aggregator/signon"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -54,6 +55,7 @@ type Replica struct {
 	cluster   *Cluster
 	index     int
 	server    *http.Server
+	signOn    *signon.Provider
 	condition atomic.Int32
 	applied   int // under the cluster's lock
 
@@ -73,7 +75,7 @@ func newReplica(c *Cluster, index int) *Replica {
 }
 
 func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, wrap func(http.Handler) http.Handler) {
-	handler := api.New(api.Config{Store: r.store, Cluster: r, Admin: editor{Replica: r}, Tokens: node.Tokens, InContact: func(limit time.Duration) bool {
+	handler := api.New(api.Config{Store: r.store, Cluster: r, Admin: editor{Replica: r}, Tokens: node.Tokens, SignOn: r.signOn, InContact: func(limit time.Duration) bool {
 		return r.DeclaredAlone.Load() || limit > 0 && !r.LongAlone.Load()
 	}})
 	if wrap != nil {

@@ -16,6 +16,8 @@ export const session = {
   token: () => sessionStorage.getItem(tokenKey),
   /** @param {string} token */
   begin: (token) => sessionStorage.setItem(tokenKey, token.trim()),
+  /** Says whether the token came from single sign-on. */
+  isSignOn: () => Boolean(sessionStorage.getItem(tokenKey)?.startsWith("qvs")),
   end: () => sessionStorage.removeItem(tokenKey),
 };
 

@@ -1,6 +1,6 @@
 // @ts-check
 // Signing in, choosing the view, and keeping it current.
-import { get, Refusal, refused, replica, session } from "./api.js";
+import { get, post, Refusal, refused, replica, session } from "./api.js";
 import { watchClicks } from "./clicks.js";
 import { clusterView } from "./cluster.js";
 import { collectorsView } from "./collectors.js";
@@ -12,9 +12,10 @@ import { onKey } from "./keys.js";
 import { lineView } from "./line.js";
 import { networkView } from "./network.js";
 import { reportView } from "./report.js";
+import { askOpener, finish, signOnOffer, takeAnswer } from "./signon.js";
 import { silencesView } from "./silences.js";
 import { suspectsView } from "./suspects.js";
-import { address, card, form, labelled, quiet } from "./widgets.js";
+import { address, ask, card, form, labelled, quiet } from "./widgets.js";
 import { windowsView, windowView } from "./windows.js";
 
 const refreshMS = 2000;
@@ -112,13 +113,23 @@ function signOut(reason) {
   location.reload();
 }
 
+/** Ends a session on every aggregator, and not only in this tab. */
+async function leave() {
+  try {
+    if (session.isSignOn()) await post("sign-out");
+  } catch (error) {
+    if (!refused(error, 401) && !(await ask(`${sentence(error)} Any copy of your session works until it expires.`, "Sign out of this tab"))) return;
+  }
+  signOut();
+}
+
 /** @param {string} token */
 async function signIn(token) {
   if (!/^[!-~]+$/.test(token.trim())) throw new Error("that is not a token");
   session.begin(token);
   /** @type {Me} */
   const me = await get("me");
-  draw(find("#who"), me.name, me.name !== me.role && quiet(me.role), h("button", { onclick: () => signOut() }, "Sign out"));
+  draw(find("#who"), me.name, me.name !== me.role && quiet(me.role), h("button", { onclick: leave }, "Sign out"));
   addEventListener("hashchange", () => (linkedToken() ? location.reload() : route(me)));
   addEventListener("keydown", onKey);
   watchClicks();
@@ -131,18 +142,32 @@ async function signIn(token) {
 function askForToken(reason) {
   session.end();
   const input = h("input", { name: "token", type: "password", required: true, autocomplete: "current-password" });
-  const entry = form("stack", "Signing in", ({ token }) => () => signIn(token), h("h1", {}, "Sign in"),
+  const entry = form("stack", "Signing in", ({ token }) => () => signIn(token),
     h("p", {}, quiet("Paste your token. It carries your name, and is kept until this tab closes.")),
     labelled("Token", input), h("button", { class: "primary" }, "Sign in"));
   draw(/** @type {Element} */ (entry.lastChild), reason);
-  find("main").replaceChildren(h("div", { class: "sign-in" }, card("", entry)));
+  showAlone(card("", h("div", { class: "stack" }, h("h1", {}, "Sign in"), entry)));
   input.focus();
+  void signOnOffer().then((offer) => entry.before(offer));
 }
+
+/** @param {Element} page */
+const showAlone = (page) => find("main").replaceChildren(h("div", { class: "sign-in" }, page));
 
 /** A link may carry a token after the "#", which browsers do not send. */
 const linkedToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
 
-const token = linkedToken() ?? session.token();
+/** @param {string} token */
+const resume = (token) => signIn(token).catch((error) => {
+  askForToken(sentence(error));
+  if (refused(error, 503)) session.begin(token); // A reload tries it again.
+});
+
+const answer = takeAnswer(), token = linkedToken() ?? session.token();
 if (linkedToken()) history.replaceState(null, "", address("incidents"));
-if (token) signIn(token).catch((error) => askForToken(sentence(error)));
-else askForToken(sessionStorage.getItem(farewellKey) ?? "");
+if (answer) void finish(answer, { enter: signIn, refuse: askForToken, show: showAlone });
+else if (token) void resume(token);
+else {
+  askForToken(sessionStorage.getItem(farewellKey) ?? "");
+  askOpener(resume);
+}

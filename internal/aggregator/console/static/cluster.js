@@ -2,11 +2,12 @@
 import { refused } from "./api.js";
 import { draw, h } from "./dom.js";
 import { count, percent, plural } from "./format.js";
+import { handOver } from "./signon.js";
 import { collectorsFigure } from "./timeline.js";
 import { card, figure, link, pagedList, quiet, table, tag, when } from "./widgets.js";
 
 /** @param {Aggregator} a */
-export const consoleOf = (a) => h("a", { href: `https://${a.address}/${location.hash}` }, a.address);
+export const consoleOf = (a) => h("a", { href: `https://${a.address}/${location.hash}`, onclick: handOver }, a.address);
 
 /** @param {Aggregator} a */
 const health = (a) => [
