@@ -259,6 +259,8 @@ type Renewal struct {
 	Certificates []string `json:"certificates"`
 	// DryRun only checks that it would not be refused.
 	DryRun bool `json:"dry_run,omitempty"`
+	// SkipJoined passes over collectors that have joined with a token, whose keys no renewal ends. Without it, they are refused.
+	SkipJoined bool `json:"skip_joined,omitempty"`
 }
 
 // MaxRenewals is how many nodes one Renewal may have. They all connect again at once.

@@ -24,10 +24,12 @@ type changingCommands struct {
 }
 
 type adminCommand struct {
-	Enrol   enrolCommand   `cmd:"" group:"Collectors" aliases:"enroll" help:"Add a collector, and make its folder."`
-	Replace replaceCommand `cmd:"" group:"Collectors" help:"Give a collector's seat to a new one, and make its folder."`
-	Remove  removeCommand  `cmd:"" group:"Collectors" help:"Retire a collector once another has warmed up in its seat."`
-	Revoke  revokeCommand  `cmd:"" group:"Collectors" help:"Refuse a collector's certificates at once, for good."`
+	Enrol      enrolCommand      `cmd:"" group:"Collectors" aliases:"enroll" help:"Add a collector, and make its folder."`
+	JoinToken  joinTokenCommand  `cmd:"" group:"Collectors" help:"Make a token with which one machine becomes a collector."`
+	JoinTokens joinTokensCommand `cmd:"" group:"Collectors" help:"Make such a token for each collector in a file."`
+	Replace    replaceCommand    `cmd:"" group:"Collectors" help:"Give a collector's seat to a new one, and make its folder."`
+	Remove     removeCommand     `cmd:"" group:"Collectors" help:"Retire a collector once another has warmed up in its seat."`
+	Revoke     revokeCommand     `cmd:"" group:"Collectors" help:"Refuse a collector's certificates at once, for good."`
 
 	Committees committeesCommand `cmd:"" group:"Committees" help:"List who sits on each committee."`
 	Rotate     rotateCommand     `cmd:"" group:"Committees" help:"Draw every seat again under a new placement key."`

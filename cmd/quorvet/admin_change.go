@@ -65,7 +65,7 @@ func (f changeFlags) submit(ctx context.Context, logger *slog.Logger, request cl
 		return err
 	}
 	if len(plan.Enrolled) > 0 {
-		fmt.Fprintf(os.Stderr, "Start each new collector now, with its feed: quorvet collector %s\n", folder.CollectorDir(home.Dir, plan.Enrolled[0]))
+		fmt.Fprintf(os.Stderr, "Start each new collector now, with its feed: %s\n", howToStart(home.Dir, plan.Enrolled[0], home.MakesCollectorKeys()))
 	}
 	if !f.Wait {
 		return nil

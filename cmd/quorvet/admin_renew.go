@@ -56,13 +56,17 @@ func (c renewCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		members = append(members, member)
 	}
 	for _, name := range c.Collector {
+		if home.Joins(name) {
+			return errRenewsItself(name)
+		}
 		if err := c.checkCollector(ctx, name, logger); err != nil {
 			return err
 		}
 	}
 	if c.All || c.Finish && len(members)+len(c.Collector) == 0 {
-		members = home.Aggregators
+		c.All, members = true, home.Aggregators
 		c.Collector, err = home.CollectorNames()
+		c.Collector = slices.DeleteFunc(c.Collector, home.Joins)
 	} else if len(members)+len(c.Collector) == 0 {
 		err = errors.New("give --all, --aggregator or --collector")
 	}
@@ -85,6 +89,10 @@ func (c renewCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	fmt.Printf("Renewed %d certificates, for %s. Copy key.pem and cert.pem to each node, and then run this again with --finish.\n",
 		len(members)+len(c.Collector), formatDuration(c.ValidFor))
 	return nil
+}
+
+func errRenewsItself(collector string) error {
+	return fmt.Errorf("collector %q joins with a token, and renews its own certificate: to replace its key, run `quorvet admin join-token`", collector)
 }
 
 // checkCollector refuses a mistyped name, which would get a certificate that nobody asked for, while the real one ran out.
@@ -137,7 +145,7 @@ func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members
 			renewed[members[i].Index] = identity.Issued(cert)
 		}
 	}
-	if err := finishInTurn(ctx, cluster, certificates[:len(members)], certificates[len(members):], min(home.Schedule.Window, 10*time.Second)); err != nil {
+	if err := c.finishInTurn(ctx, cluster, certificates[:len(members)], certificates[len(members):], min(home.Schedule.Window, 10*time.Second)); err != nil {
 		return err
 	}
 	fmt.Printf("Ended the older certificates of %d nodes. One that lacks its new key.pem and cert.pem is refused until it has them.\n", len(dirs))
@@ -155,26 +163,26 @@ func (c renewCommand) finish(ctx context.Context, home *folder.Operator, members
 const batchPause = 300 * time.Millisecond
 
 // finishInTurn ends few links at a time. The aggregators come last, when the collectors' new links already have their new certificates.
-func finishInTurn(ctx context.Context, cluster *client.Client, aggregators, collectors []string, window time.Duration) error {
+func (c renewCommand) finishInTurn(ctx context.Context, cluster *client.Client, aggregators, collectors []string, window time.Duration) error {
 	for _, certificate := range aggregators { // If one has not got its files, the collectors have hardly got theirs.
 		if err := cluster.FinishRenewal(ctx, client.Renewal{Certificates: []string{certificate}, DryRun: true}); err != nil {
 			return err
 		}
 	}
-	if err := finishInBatches(ctx, cluster, collectors, client.MaxRenewals, batchPause); err != nil {
+	if err := c.finishInBatches(ctx, cluster, collectors, client.MaxRenewals, batchPause); err != nil {
 		return err
 	}
-	return finishInBatches(ctx, cluster, aggregators, 1, window)
+	return c.finishInBatches(ctx, cluster, aggregators, 1, window)
 }
 
-func finishInBatches(ctx context.Context, cluster *client.Client, certificates []string, size int, pause time.Duration) error {
+func (c renewCommand) finishInBatches(ctx context.Context, cluster *client.Client, certificates []string, size int, pause time.Duration) error {
 	for batch := range slices.Chunk(certificates, size) {
 		// An aggregator drops the connections that it made with its old certificate, and one may carry the answer.
 		for attempt := 1; ; attempt++ {
 			if err := clock.Sleep(ctx, pause); err != nil {
 				return err
 			}
-			err := cluster.FinishRenewal(ctx, client.Renewal{Certificates: batch})
+			err := cluster.FinishRenewal(ctx, client.Renewal{Certificates: batch, SkipJoined: c.All})
 			if err == nil {
 				break
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -22,10 +23,11 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/join"
 )
 
 type collectorCommand struct {
-	Dir         string        `arg:"" help:"The collector's folder: DIR/collectors/NAME, or a copy of it."`
+	Dir         string        `arg:"" help:"The collector's folder: DIR/collectors/NAME, a copy of it, or a new one to join in."`
 	Probe       string        `placeholder:"icmp|tcp" help:"Ping the lines, or connect to them, at the inventory's addresses."`
 	ProbeEvery  time.Duration `placeholder:"TIME" help:"Probe each line this often, whatever its other collectors do. By default they share about one probe a second."`
 	Listen      string        `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
@@ -37,6 +39,7 @@ type collectorCommand struct {
 	TLSKey      string        `name:"tls-key" placeholder:"FILE" and:"pair" help:"Its private key."`
 	NoTLS       bool          `name:"no-tls" xor:"tls" help:"Take feeds unencrypted beyond loopback too, as behind a proxy that ends TLS."`
 	Data        string        `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
+	Joining     joinFlags     `embed:""`
 	Kafka       kafkaFlags    `embed:""`
 }
 
@@ -46,13 +49,18 @@ func (collectorCommand) Help() string {
 Examples:
 
 	quorvet collector fleet/collectors/collector-0 --probe icmp
+	quorvet collector edge-7 --join-file edge-7.token --probe icmp
 	quorvet collector fleet/collectors/collector-0 --line-label node,port --config dsl.yaml
 	quorvet collector fleet/collectors/collector-0 --kafka kafka-1:9092,kafka-2:9092 --kafka-topic telemetry
 	curl -d 'dsl,line=line-7 snr=31.5' "http://$(cat fleet/collectors/collector-0/data/address)/write"`
 }
 
 func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	self, err := folder.LoadCollector(c.Dir)
+	joiner := join.Client{Dir: c.Dir, Logger: logger, Dial: new(net.Dialer).DialContext}
+	if c.Joining.JoinOnly {
+		return c.Joining.joinAndExit(ctx, joiner)
+	}
+	self, err := c.Joining.load(ctx, joiner)
 	if err != nil {
 		return err
 	}
@@ -96,6 +104,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	group.Go(func() error { return consume(ctx) })
 	group.Go(func() error { return running.Serve(ctx, listener, feeds) })
 	group.Go(func() error { return running.Run(ctx) })
+	group.Go(func() error { joiner.KeepRenewed(ctx, self.Credentials, running.Uplink()); return nil })
 	group.Go(func() error {
 		running.Uplink().FollowSeeds(ctx, func() ([]string, error) {
 			listed, err := folder.LoadCluster(c.Dir)

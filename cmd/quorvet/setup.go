@@ -30,6 +30,8 @@ type initCommand struct {
 	PerLine     int           `placeholder:"K" help:"Collectors that test each line. By default, the smallest safe number."`
 	Compromised share         `default:"0.1" help:"The share of collectors, or of hosts, that may be taken over."`
 	Alpha       share         `default:"0.05" help:"The bound on the false discovery rate."`
+
+	NoCollectorKeys bool `help:"Make no folders for collectors, now or later. Each makes its own key, and joins with a token."`
 }
 
 func (initCommand) Help() string {
@@ -47,7 +49,7 @@ func (c initCommand) Run() error {
 	}
 	options := folder.Options{
 		Aggregators: c.Aggregators, Mergers: c.Mergers, Voters: *cmp.Or(c.Voters, new(0)), Window: c.Window, Lag: c.Lag,
-		PerLine: c.PerLine, Alpha: float64(c.Alpha), Compromised: float64(c.Compromised),
+		PerLine: c.PerLine, Alpha: float64(c.Alpha), Compromised: float64(c.Compromised), NoCollectorKeys: c.NoCollectorKeys,
 	}
 	layout, err := folder.NewLayout(options.Aggregators, options.Voters, options.Mergers...)
 	if err != nil {
@@ -75,8 +77,8 @@ func (c initCommand) Run() error {
 		}
 		fmt.Println(describeExposure(exposure))
 	}
-	fmt.Printf("Start each node from its folder:\n  quorvet aggregator %s\n  quorvet collector %s\n",
-		folder.AggregatorDir(c.Dir, 0), folder.CollectorDir(c.Dir, options.Collectors[0].Name))
+	fmt.Printf("Start each node from its folder:\n  quorvet aggregator %s\n  %s\n",
+		folder.AggregatorDir(c.Dir, 0), howToStart(c.Dir, options.Collectors[0].Name, !c.NoCollectorKeys))
 	if size.Capture > placement.SafeCapture {
 		fmt.Fprintf(os.Stderr, "warning: --per-line %d is not safe for this fleet; see `quorvet plan`\n", c.PerLine)
 	}
@@ -88,6 +90,14 @@ func (c initCommand) Run() error {
 	}
 	warnOfWeakness(layout)
 	return nil
+}
+
+// howToStart returns the command that starts a new collector, given the operator's folder.
+func howToStart(dir, collector string, hasFolder bool) string {
+	if hasFolder {
+		return "quorvet collector " + folder.CollectorDir(dir, collector)
+	}
+	return fmt.Sprintf(`quorvet collector %s --join "$(quorvet admin join-token %[1]s %s)"`, collector, dir)
 }
 
 // describeLayout says who votes, and what the cluster survives.

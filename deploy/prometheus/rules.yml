@@ -109,10 +109,10 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from the cluster's."
       - alert: QuorvetCertificateExpiring
-        expr: (quorvet_certificate_expiry_timestamp_seconds or quorvet_collector_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        expr: (quorvet_certificate_expiry_timestamp_seconds or quorvet_collector_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
         labels: {severity: warning}
         annotations:
-          summary: 'The certificate of {{ $labels.instance }} expires within 30 days.'
+          summary: 'The certificate of {{ $labels.instance }} expires within 7 days.'
 
   - name: quorvet-collector
     rules:

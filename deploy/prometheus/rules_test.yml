@@ -22,7 +22,7 @@ tests:
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.001x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '0.01x40'}
-      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '9e7x40'}
+      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '7e5x40'}
       - {series: 'quorvet_collector_aggregator_links{instance="c",job="quorvet-collector"}', values: '3x40'}
       - {series: 'quorvet_collector_lines{instance="c",job="quorvet-collector"}', values: '100x40'}
       - {series: 'quorvet_collector_no_data_lines{instance="c",job="quorvet-collector"}', values: '1x40'}
@@ -55,7 +55,7 @@ tests:
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.03x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x5 1 0x34'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '-5x40'}
-      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '9e5x40'}
+      - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '6e5x40'}
       - {series: 'quorvet_collector_aggregator_links{instance="c",job="quorvet-collector"}', values: '0x40'}
       - {series: 'quorvet_collector_lines{instance="c",job="quorvet-collector"}', values: '100x40'}
       - {series: 'quorvet_collector_no_data_lines{instance="c",job="quorvet-collector"}', values: '90x40'}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -57,6 +58,7 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
 			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.ingest.Gathering, Resume: true, Serve: s.ingest.ServeLink},
+			{Protocol: join.Protocol, Open: s.ready, Serve: func(conn net.Conn, _ identity.Identity) { s.serveJoin(ctx, conn) }},
 			{Protocol: revokedProtocol, Role: identity.Aggregator, Serve: s.serveSwap},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {
 				private.Admit(conn, identity.Identity{})

@@ -44,6 +44,8 @@ type node struct {
 	// revoked and renewed may have more than the state, until this aggregator serves.
 	revoked *revocationFile
 	renewed *renewalFile
+	// pin returns once an application's key is pinned, or with the reason why not. A merger has none.
+	pin func(context.Context, application) error
 	// outdated and ended pace the complaints about others' certificates.
 	outdated, ended rate.Sometimes
 	// chores run for as long as the node.
@@ -64,6 +66,7 @@ func (s *node) openFolder(config Config, store *state.Store) (err error) {
 	s.clock, s.sockets, s.mesh = clock.New(config.Host.Wall), listener.NewSockets(), peer.NewMesh(s.id, s.dialPeer)
 	s.outdated.Interval, s.ended.Interval = complainEvery, complainEvery
 	s.clock.Logged, s.contact.aloneFile, s.Folder.Credentials.Ended = s.logged, s.Folder.AlonePath, s.isEnded
+	s.Folder.Credentials.Pinned = s.pinned
 	if s.revoked, err = openRevocations(s.Folder); err != nil {
 		return err
 	}

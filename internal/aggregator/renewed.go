@@ -25,21 +25,36 @@ import (
 
 // A finished renewal ends a node's older certificates. Like a revocation, it is in the log,
 // and in a file outside the data, so that no restore brings the old key back: see revoked.go.
+// That file also has the pins of the collectors that have joined.
 
 const renewedVersion = 1
 
 // storedRenewals is the form of renewed.json.
 type storedRenewals struct {
-	Version  int            `json:"version"`
-	Cluster  string         `json:"cluster"`
-	Renewals state.Renewals `json:"renewals"`
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	validKeys
 }
 
-// renewalFile is an aggregator's copy of the finished renewals.
+// validKeys says which of each node's keys count. Its maps are never modified.
+type validKeys struct {
+	Renewals state.Renewals `json:"renewals"`
+	Pins     state.Pins     `json:"pins,omitempty"`
+}
+
+func validKeysOf(head *state.Head) validKeys { return validKeys{head.Renewals, head.Pins} }
+
+func (k validKeys) beyond(others validKeys) validKeys {
+	return validKeys{k.Renewals.Beyond(others.Renewals), k.Pins.Beyond(others.Pins)}
+}
+
+func (k validKeys) count() int { return len(k.Renewals) + len(k.Pins) }
+
+// renewalFile is an aggregator's copy of the finished renewals and the pins.
 type renewalFile struct {
 	path, cluster string
 	// held includes what could not be written yet. It is replaced, never modified.
-	held atomic.Pointer[state.Renewals]
+	held atomic.Pointer[validKeys]
 
 	mu      sync.Mutex
 	unsaved bool
@@ -58,43 +73,50 @@ func openRenewals(home *folder.Aggregator) (*renewalFile, error) {
 		return nil, fmt.Errorf("reading %s: %w; copy it from another aggregator's folder, or remove it", home.RenewedPath, err)
 	}
 	if stored.Cluster != home.ID { // Names recur, so a file that an earlier cluster left behind must not count.
-		stored.Renewals = nil
+		stored.validKeys = validKeys{}
 	}
 	f := &renewalFile{path: home.RenewedPath, cluster: home.ID}
-	f.held.Store(&stored.Renewals)
+	f.held.Store(&stored.validKeys)
 	return f, nil
 }
 
-func (f *renewalFile) all() state.Renewals { return *f.held.Load() }
+func (f *renewalFile) all() validKeys { return *f.held.Load() }
 
 // add returns once the entries are on the disk.
-func (f *renewalFile) add(more state.Renewals) error {
+func (f *renewalFile) add(more validKeys) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if later := more.Beyond(f.all()); len(later) > 0 {
-		f.held.Store(new(f.all().With(later)))
-		f.unsaved = true
+	held := f.all()
+	later := more.beyond(held)
+	if held.Pins = held.Pins.With(more.Pins); len(later.Renewals) > 0 {
+		held.Renewals = held.Renewals.With(later.Renewals)
 	}
+	f.held.Store(&held)
+	f.unsaved = f.unsaved || later.count() > 0
 	if !f.unsaved {
 		return nil
 	}
-	text, _ := json.MarshalIndent(storedRenewals{renewedVersion, f.cluster, f.all()}, "", "  ") // This type always encodes.
+	text, _ := json.Marshal(storedRenewals{renewedVersion, f.cluster, f.all()}) // This type always encodes.
 	err := durable.Replace(f.path, 0o600, durable.Bytes(text))
 	f.unsaved = err != nil
 	return err
 }
 
-// missingFrom returns the command that gives a state the entries that it lacks, or nil.
-func (f *renewalFile) missingFrom(head *state.Head) *state.FinishRenewals {
-	if missing := f.all().Beyond(head.Renewals); len(missing) > 0 {
-		return &state.FinishRenewals{Renewals: missing, Mark: state.Mark{By: "renewed.json"}}
+// missingFrom returns the commands that give a state the entries that it lacks.
+func (f *renewalFile) missingFrom(head *state.Head) (commands []state.Command) {
+	missing := f.all().beyond(validKeysOf(head))
+	if len(missing.Renewals) > 0 {
+		commands = append(commands, &state.FinishRenewals{Renewals: missing.Renewals, Mark: state.Mark{By: "renewed.json"}})
 	}
-	return nil
+	if len(missing.Pins) > 0 {
+		commands = append(commands, &state.PinKeys{Pins: missing.Pins})
+	}
+	return commands
 }
 
 // isEnded goes by the folder as well as the state, so it knows of renewals that an old or restored disk does not.
 func (s *node) isEnded(who identity.Identity, issued int64) bool {
-	if !s.store.Head().Renewals.Ended(who, issued) && !s.renewed.all().Ended(who, issued) {
+	if !s.store.Head().Renewals.Ended(who, issued) && !s.renewed.all().Renewals.Ended(who, issued) {
 		return false
 	}
 	s.ended.Do(func() {
@@ -110,6 +132,9 @@ func (a *administration) FinishRenewals(ctx context.Context, request client.Rene
 		who, issued, err := s.Folder.Credentials.Inspect([]byte(text))
 		if err != nil {
 			return state.Refusal(fmt.Sprintf("certificate %d, of %v: %v", i+1, who, err))
+		}
+		if who.Role == identity.Collector && s.pinned(who.Name).Serial != 0 && !request.SkipJoined {
+			return state.Refusal(fmt.Sprintf("collector %q has joined with a token, so only `quorvet admin join-token` replaces its key", who.Name))
 		}
 		key := state.RevocationKey(who)
 		finish.Renewals[key] = max(finish.Renewals[key], issued)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -28,7 +27,8 @@ import (
 //   - before a restored cluster resumes, so that it knows what any member knows;
 //   - when one does not serve, since a restore may have left it out, with the only file.
 //
-// The finished renewals travel with them. Any aggregator that is not revoked may swap: it could write to the log anyway.
+// The finished renewals travel with them, and in the last two cases the pins.
+// Any aggregator that is not revoked may swap: it could write to the log anyway.
 
 const (
 	// swapTimeout leaves an operator's request time for its answer, though a member hangs.
@@ -41,21 +41,32 @@ const (
 
 // entries are those of an aggregator's two files.
 type entries struct {
-	Revoked revocations    `json:"revoked"`
-	Renewed state.Renewals `json:"renewed"`
+	Revoked revocations `json:"revoked"`
+	validKeys
+	// Whole says that it has the pins, and asks for them in return. A fleet's take megabytes.
+	Whole bool `json:"whole,omitempty"`
 }
 
-func (s *node) entries() entries { return entries{s.revoked.all(), s.renewed.all()} }
+// The scopes of a swap.
+const withoutPins, withPins = false, true
+
+func (s *node) entries(whole bool) entries {
+	all := entries{s.revoked.all(), s.renewed.all(), whole}
+	if !whole {
+		all.Pins = nil
+	}
+	return all
+}
 
 // addEntries returns once they are on the disk.
 func (s *node) addEntries(e entries) error {
-	return errors.Join(s.revoked.add(e.Revoked, s.store.Head()), s.renewed.add(e.Renewed))
+	return errors.Join(s.revoked.add(e.Revoked, s.store.Head()), s.renewed.add(e.validKeys))
 }
 
 // addCommitted is addEntries for those of the state.
 func (s *node) addCommitted() error {
 	head := s.store.Head()
-	return errors.Join(s.revoked.addCommitted(head), s.renewed.add(head.Renewals))
+	return errors.Join(s.revoked.addCommitted(head), s.renewed.add(validKeysOf(head)))
 }
 
 // swapAnswer has the entries of the aggregator that was dialled. Saved says that its disk has the dialler's.
@@ -68,6 +79,7 @@ type swapAnswer struct {
 
 func (s *Server) wireRevocations() {
 	s.chores = append(s.chores, s.keepRevocations, s.offerRevocations)
+	s.wirePins()
 }
 
 // Verify implements api.Verifier.
@@ -97,11 +109,11 @@ func (s *node) serveSwap(conn net.Conn, who identity.Identity) {
 		return
 	}
 	saved := s.addEntries(theirs) == nil // keepRevocations tries again, and says why it fails.
-	_ = json.NewEncoder(conn).Encode(swapAnswer{Held: s.entries(), Saved: saved})
+	_ = json.NewEncoder(conn).Encode(swapAnswer{Held: s.entries(theirs.Whole), Saved: saved})
 }
 
 // swap reports whether an aggregator's disk now has what this one holds.
-func (s *node) swap(ctx context.Context, m raftlog.Member) bool {
+func (s *node) swap(ctx context.Context, m raftlog.Member, whole bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
 	defer cancel()
 	if s.isRevoked(peerIdentity(m.ID)) {
@@ -113,7 +125,7 @@ func (s *node) swap(ctx context.Context, m raftlog.Member) bool {
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	var answer swapAnswer
-	if json.NewEncoder(conn).Encode(s.entries()) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
+	if json.NewEncoder(conn).Encode(s.entries(whole)) != nil || json.NewDecoder(io.LimitReader(conn, maxSwapBytes)).Decode(&answer) != nil {
 		return false
 	}
 	if answer.Removed && !s.contact.removed.Swap(true) {
@@ -124,11 +136,16 @@ func (s *node) swap(ctx context.Context, m raftlog.Member) bool {
 }
 
 // swapAll returns those of the other aggregators that did not save.
-func (s *node) swapAll(ctx context.Context, members []raftlog.Member) (failed []raftlog.Member) {
+func (s *node) swapAll(ctx context.Context, members []raftlog.Member, whole bool) []raftlog.Member {
+	return failing(members, func(m raftlog.Member) bool { return m.ID == s.id || s.swap(ctx, m, whole) })
+}
+
+// failing has all the members save at once, and returns those that did not.
+func failing(members []raftlog.Member, save func(raftlog.Member) bool) (failed []raftlog.Member) {
 	var swaps sync.WaitGroup
 	saved := make([]bool, len(members))
 	for i, m := range members {
-		swaps.Go(func() { saved[i] = m.ID == s.id || s.swap(ctx, m) })
+		swaps.Go(func() { saved[i] = save(m) })
 	}
 	swaps.Wait()
 	for i, m := range members {
@@ -141,19 +158,31 @@ func (s *node) swapAll(ctx context.Context, members []raftlog.Member) (failed []
 
 // SaveRevocations implements api.Cluster.
 func (s *Server) SaveRevocations(ctx context.Context) error {
-	own, members := s.addCommitted(), s.raftLog.Status().Members
-	failed, margin := s.swapAll(ctx, members), 0
+	own := s.addCommitted()
+	err := s.saveAtMajority(func(m raftlog.Member) bool {
+		return m.ID == s.id && own == nil || m.ID != s.id && s.swap(ctx, m, withoutPins)
+	})
+	if err != nil {
+		return errors.Join(err, own)
+	}
+	return nil
+}
+
+// saveAtMajority has every member save, and fails unless most voters did.
+func (s *Server) saveAtMajority(save func(raftlog.Member) bool) error {
+	members := s.raftLog.Status().Members
+	failed, margin := failing(members, save), 0
 	for _, m := range members {
 		switch {
 		case !m.Voter:
-		case slices.Contains(failed, m) || m.ID == s.id && own != nil:
+		case slices.Contains(failed, m):
 			margin--
 		default:
 			margin++
 		}
 	}
 	if margin <= 0 {
-		return errors.Join(errors.New("it is in force, but most voters have not saved it in their folders, so a restore could undo it"), own)
+		return errors.New("it is in force, but most voters have not saved it in their folders, so a restore could undo it")
 	}
 	return nil
 }
@@ -161,8 +190,8 @@ func (s *Server) SaveRevocations(ctx context.Context) error {
 // offerRevocations gives this aggregator's file to each that its folder lists, for as long as it does not serve.
 func (s *Server) offerRevocations(ctx context.Context) {
 	left := logMembers(s.Folder)
-	for pause := pulse / 20; len(s.revoked.all())+len(s.renewed.all()) > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
-		if left = s.swapAll(ctx, left); clock.Sleep(ctx, pause) != nil {
+	for pause := pulse / 20; len(s.revoked.all())+s.renewed.all().count() > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
+		if left = s.swapAll(ctx, left, withPins); clock.Sleep(ctx, pause) != nil {
 			return
 		}
 	}
@@ -176,7 +205,7 @@ func (s *node) askIfRemoved(ctx context.Context) {
 			if len(members) == 0 {
 				members = logMembers(s.Folder)
 			}
-			s.swapAll(ctx, members)
+			s.swapAll(ctx, members, withoutPins)
 		}
 	}
 }
@@ -184,7 +213,7 @@ func (s *node) askIfRemoved(ctx context.Context) {
 // gatherRevocations commits what any member's file has, and the restored state lacks.
 // One that does not answer adds its own when it starts.
 func (s *Server) gatherRevocations(ctx context.Context) error {
-	s.swapAll(ctx, s.raftLog.Status().Members)
+	s.swapAll(ctx, s.raftLog.Status().Members, withPins)
 	return s.revokeAgain(ctx)
 }
 
@@ -197,8 +226,9 @@ func (s *Server) revokeAgain(ctx context.Context) error {
 		return err
 	}
 	var failed error
-	if finish := s.renewed.missingFrom(s.store.Head()); finish != nil {
-		_, failed = s.Submit(ctx, finish)
+	for _, command := range s.renewed.missingFrom(s.store.Head()) {
+		_, err := s.Submit(ctx, command)
+		failed = errors.Join(failed, err)
 	}
 	for _, revoke := range s.revoked.missingFrom(s.store.Head()) {
 		s.Logger.Warn("revoking again what a restore had undone", "role", revoke.Role, "name", revoke.Name)

@@ -1738,6 +1738,7 @@ components:
       properties:
         certificates: {type: array, minItems: 1, maxItems: 64, items: {type: string, description: "A node's cert.pem."}}
         dry_run: {type: boolean}
+        skip_joined: {type: boolean, description: "Pass over collectors that have joined with a token, whose keys no renewal ends. Without it, they are refused."}
     Membership:
       type: object
       required: [action, index]

@@ -29,7 +29,7 @@ import (
 // Route is where the connections of one ALPN protocol go.
 type Route struct {
 	Protocol string
-	// Role, if set, is the only role of certificate that may enter. A route without one carries HTTP.
+	// Role, if set, is the only role of certificate that may enter. A route without one is charged as HTTP.
 	Role identity.Role
 	// Open, if set, keeps handshakes waiting while it is false. Waiting costs
 	// nothing, whereas a fleet that is turned away comes back, again and again.

@@ -135,6 +135,7 @@ func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 	links.Go(func() {
 		defer hangUp()
 		err := u.connect(ctx, r, spare)
+		u.noteRejection(err)
 		if u.ended(ctx, r, err) {
 			u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", err)
 		}

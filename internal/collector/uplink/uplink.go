@@ -64,6 +64,7 @@ type Uplink struct {
 	received   atomic.Uint64 // frames other than requests and refusals, on all links
 	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed
+	rejected   chan struct{} // see Rejected
 
 	mu           sync.Mutex // guards what follows, and every route and link; never held during I/O
 	routes       []*route   // in order of preference
@@ -112,7 +113,7 @@ func New(config Config) *Uplink {
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.
 	}
-	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1)}
+	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1), rejected: make(chan struct{})}
 	u.clock.origin = time.Now()
 	for _, i := range rand.Perm(len(config.Seeds)) {
 		at := len(u.routes)

@@ -12,7 +12,7 @@ import (
 
 // A merger has no log. Its Head is an excerpt of a replica's, which a Teller (teller.go) keeps up to date.
 //
-// An excerpt has the Setup, the Chain, the renewals, the revisions, and the outline of each epoch that takes reports.
+// An excerpt has the Setup, the Chain, the renewals, the pins, the revisions, and the outline of each epoch that takes reports.
 // It has no Inventory, Facts, Faults or acceptances. In their place it has a Bulletin for each committee that reports to it.
 
 // ErrExcerpt is the error of any read of a merger's Store.
@@ -33,6 +33,7 @@ type News struct {
 	// Decided comes with Chain.
 	Decided  int64
 	Renewals Renewals
+	Pins     Pins
 	Outlines []placement.Outline
 	Revised  map[int]Revisions
 	// Bulletins is by committee. Dropped lists the committees that get no more, and Afresh drops all that it does not have.
@@ -63,6 +64,7 @@ func (s *Store) Take(news *News) error {
 	if len(news.Renewals) > 0 {
 		head.Renewals = head.Renewals.With(news.Renewals)
 	}
+	head.Pins = head.Pins.With(news.Pins)
 	head.revised = head.revised.Fork()
 	for committee, r := range news.Revised {
 		head.revised.Set(uint32(committee), r)

@@ -35,6 +35,8 @@ type Head struct {
 	tallies map[string]tally
 	// Renewals has the nodes whose renewal was finished.
 	Renewals Renewals
+	// Pins has the collectors that have joined with a token.
+	Pins Pins
 	// earlier holds the epochs before Current that have a window after Final, oldest first.
 	earlier []*ActiveEpoch
 	// coming holds the edits after Current, and recent some epochs that are over. Both are oldest first. See timeline.go.

@@ -12,6 +12,7 @@ import (
 
 var renewalCommands = []func() Command{
 	func() Command { return new(FinishRenewals) },
+	func() Command { return new(PinKeys) },
 }
 
 // renewalPrefix begins one key for each entry of Head.Renewals, since a fleet's would be too large to save with every change of the Setup.

@@ -104,6 +104,9 @@ func (s *Store) Load(r raftlog.Reader) error {
 	if head.Sessions, err = loadSessions(r); err != nil {
 		return err
 	}
+	if head.Pins, err = loadPins(r); err != nil {
+		return err
+	}
 	faults, err := loadFaults(r)
 	if head.Faults = faults; err != nil {
 		return err

@@ -50,12 +50,15 @@ func (t *Teller) Tell(head *Head, wanted []bool, now time.Time) *News {
 	if !reflect.DeepEqual(head.Renewals, t.told.Renewals) { // Unlike maps.Equal, this is quick if they are one map.
 		news.Renewals = head.Renewals.Beyond(t.told.Renewals)
 	}
+	if later := head.Pins.Beyond(t.told.Pins); len(later) > 0 {
+		news.Pins = later
+	}
 	for committee := range head.revised.Unlike(&t.told.revised) {
 		put(&news.Revised, int(committee), head.revised.At(committee))
 	}
 	t.tellEpochs(head, news)
 	t.tellBulletins(head, wanted, news)
-	t.told = Head{Setup: setup, Chain: head.Chain, Renewals: head.Renewals, revised: head.revised, Current: head.Current}
+	t.told = Head{Setup: setup, Chain: head.Chain, Renewals: head.Renewals, Pins: head.Pins, revised: head.revised, Current: head.Current}
 	if reflect.DeepEqual(news, &News{}) {
 		return nil
 	}

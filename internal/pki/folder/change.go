@@ -91,6 +91,9 @@ func (o *Operator) readToken(name string) (holder identity.Identity, expires tim
 // CollectorNames lists the collectors that have folders.
 func (o *Operator) CollectorNames() (names []string, err error) {
 	entries, err := os.ReadDir(CollectorDir(o.Dir, ""))
+	if errors.Is(err, fs.ErrNotExist) && !o.MakesCollectorKeys() {
+		return nil, nil
+	}
 	for _, entry := range entries {
 		if entry.IsDir() {
 			names = append(names, entry.Name())
@@ -121,7 +124,7 @@ func (o *Operator) Distrust(index int) error { return o.List(identity.NewDistrus
 
 // List adds distrusted certificates to ca.pem: here, in the aggregators' folders that are here, and in every folder that is made or renewed from now on.
 func (o *Operator) List(distrust identity.Distrust) error {
-	return o.exclusively(func() error {
+	return exclusively(o.Dir, func() error {
 		ca, err := os.ReadFile(filepath.Join(o.Dir, identity.CAFile))
 		if err != nil {
 			return err
@@ -141,7 +144,7 @@ func (o *Operator) List(distrust identity.Distrust) error {
 
 // RefreshAggregators is SetAggregators with what ask returns. Of two commands, the one that asks later also writes later.
 func (o *Operator) RefreshAggregators(ask func() ([]Member, error)) error {
-	return o.exclusively(func() error {
+	return exclusively(o.Dir, func() error {
 		members, err := ask()
 		if err != nil {
 			return err
@@ -150,9 +153,9 @@ func (o *Operator) RefreshAggregators(ask func() ([]Member, error)) error {
 	})
 }
 
-// exclusively holds off other commands' work on the folder, on any file system that has locks.
-func (o *Operator) exclusively(work func() error) error {
-	dir, err := os.Open(o.Dir)
+// exclusively holds off other commands' work on a folder, on any file system that has locks.
+func exclusively(path string, work func() error) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@
 //	aggregators/I/    cluster.json, ca.pem, cert.pem, key.pem, token.key, and for a founding
 //	                  member create.token and first.epoch, which holds the placement key
 //	collectors/NAME/  cluster.json, ca.pem, cert.pem, key.pem
+//
+// A collector that joins with a token makes the same four files for itself: see join.go.
 package folder
 
 import (

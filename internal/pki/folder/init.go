@@ -33,6 +33,8 @@ type Options struct {
 	Alpha       float64        // default placement.DefaultAlpha
 	Compromised float64        // the share of liars to size for; default placement.DefaultCompromised
 	Key         *placement.Key // default random; set it only to repeat a simulation
+	// NoCollectorKeys makes no folders for collectors, now or later. They all join with tokens.
+	NoCollectorKeys bool
 	// Scatter deals each line by itself, for a test that needs equal committees from a few ports.
 	Scatter bool
 	// SharedKey makes the token key as earlier releases did, for a test of that.
@@ -105,7 +107,7 @@ func Init(dir string, options Options) error {
 	if err := claim(dir); err != nil {
 		return err
 	}
-	if err := o.found(epoch); err != nil {
+	if err := o.found(epoch, options.NoCollectorKeys); err != nil {
 		return errors.Join(err, empty(dir))
 	}
 	return nil
@@ -152,12 +154,16 @@ func (c Cluster) firstOwners(epoch *placement.Epoch) map[string]string {
 
 // found writes everything. cluster.json comes last, so an interrupted run
 // leaves nothing that passes for an operator's folder.
-func (o *Operator) found(epoch *placement.Epoch) error {
+func (o *Operator) found(epoch *placement.Epoch, keyless bool) error {
 	encoded, err := epoch.MarshalBinary()
 	if err != nil {
 		return err
 	}
-	if err := replaceFiles(o.Tokens.dir, keyFile(o.Tokens.keys), file{caKeyFile, o.authority.Key, secret}); err != nil {
+	private := []file{keyFile(o.Tokens.keys), {caKeyFile, o.authority.Key, secret}}
+	if keyless {
+		private = append(private, file{keylessFile, nil, secret})
+	}
+	if err := replaceFiles(o.Tokens.dir, private...); err != nil {
 		return err
 	}
 	founding := []file{{createTokenFile, []byte(o.ID + "\n"), secret}, {firstEpochFile, encoded, secret}}

@@ -158,8 +158,11 @@ func (o *Operator) PrepareCollectors(names []string) (undo func() error, err err
 	}, o.writeCollectors(names, func(string) []file { return o.publicFiles() })
 }
 
-// writeCollectors gives each one credentials, and the files for its name.
+// writeCollectors gives each one credentials, and the files for its name, unless all collectors join.
 func (o *Operator) writeCollectors(names []string, files func(name string) []file) error {
+	if !o.MakesCollectorKeys() {
+		return nil
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range names {

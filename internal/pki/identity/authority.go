@@ -77,16 +77,7 @@ func ParseCertificate(text []byte) (*x509.Certificate, error) {
 
 // Renew is Issue for a node that may have a certificate, in PEM. The new one is later than that, whatever the clock says.
 func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
-	template := &x509.Certificate{
-		Subject: pkix.Name{
-			Organization:       a.parsed.Leaf.Subject.Organization,
-			OrganizationalUnit: []string{string(id.Role)},
-			CommonName:         id.Name,
-		},
-		BasicConstraintsValid: true,
-		KeyUsage:              x509.KeyUsageDigitalSignature,
-		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
+	template := nodeTemplate(a.parsed.Leaf, id)
 	if cert, err := ParseCertificate(previous); err == nil && slices.Equal(cert.Subject.Organization, template.Subject.Organization) {
 		template.NotBefore = cert.NotBefore.Add(time.Second)
 	}
@@ -99,6 +90,15 @@ func (a *Authority) Renew(previous []byte, id Identity, validity time.Duration, 
 		pair.Key, err = a.addPass(pair.Key, id)
 	}
 	return pair, err
+}
+
+func nodeTemplate(root *x509.Certificate, id Identity) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               pkix.Name{Organization: root.Subject.Organization, OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
+		BasicConstraintsValid: true,
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
 }
 
 // SelfSigned makes a server's certificate that belongs to no cluster, and can sign no other.
@@ -124,7 +124,7 @@ func addHosts(template *x509.Certificate, hosts []string) {
 
 // sign certifies a fresh key, by the issuer or else by itself.
 func sign(template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) (KeyPair, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, keyText, err := newPrivateKey()
 	if err != nil {
 		return KeyPair{}, err
 	}
@@ -139,12 +139,19 @@ func sign(template *x509.Certificate, validity time.Duration, issuer *tls.Certif
 	if err != nil {
 		return KeyPair{}, err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	return KeyPair{Cert: certificatePEM(certDER), Key: keyText}, nil
+}
+
+// newPrivateKey returns a fresh key, and the same in PEM.
+func newPrivateKey() (*ecdsa.PrivateKey, []byte, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return KeyPair{}, err
+		return nil, nil, err
 	}
-	return KeyPair{
-		Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}),
-		Key:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
-	}, nil
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+}
+
+func certificatePEM(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }

@@ -24,11 +24,13 @@ const (
 type Credentials struct {
 	// Ended, if set, reports whether a peer's certificate is from before a finished renewal. Set it before the first handshake.
 	Ended func(who Identity, issued int64) bool
+	// Pinned, if set, returns the pin of a collector. Set it before the first handshake.
+	Pinned func(collector string) Pin
 
 	id       Identity
+	root     *x509.Certificate
 	roots    *x509.CertPool
 	distrust Distrust
-	founded  time.Time
 	dir      string // empty if they are held only in memory
 
 	// told is what its holder has heard to distrust, beyond ca.pem.
@@ -47,12 +49,9 @@ type toldDistrust struct {
 
 // New returns credentials that have no files behind them.
 func New(pair KeyPair, ca []byte) (*Credentials, error) {
-	c := &Credentials{roots: x509.NewCertPool()}
-	if !c.roots.AppendCertsFromPEM(ca) {
-		return nil, errors.New(CAFile + " holds no certificate")
-	}
-	if authority, err := ParseCertificate(ca); err == nil {
-		c.founded = time.Unix(Issued(authority), 0)
+	c, err := trusting(ca)
+	if err != nil {
+		return nil, err
 	}
 	cert, err := tls.X509KeyPair(pair.Cert, pair.Key)
 	if err != nil {
@@ -62,7 +61,17 @@ func New(pair KeyPair, ca []byte) (*Credentials, error) {
 	if !ok {
 		return nil, errors.New(CertFile + " is not the certificate of a collector or aggregator")
 	}
-	c.id, c.current, c.distrust, c.pass = id, &cert, DistrustIn(ca), passIn(pair.Key)
+	c.id, c.current, c.pass = id, &cert, passIn(pair.Key)
+	return c, nil
+}
+
+// trusting returns credentials that can check an aggregator, and have nothing to show yet.
+func trusting(ca []byte) (*Credentials, error) {
+	root, err := ParseCertificate(ca)
+	c := &Credentials{root: root, roots: x509.NewCertPool(), distrust: DistrustIn(ca)}
+	if err != nil || !c.roots.AppendCertsFromPEM(ca) {
+		return nil, errors.New(CAFile + " holds no certificate")
+	}
 	return c, nil
 }
 
@@ -91,7 +100,7 @@ func Load(dir string) (*Credentials, error) {
 func (c *Credentials) Identity() Identity { return c.id }
 
 // Founded returns when the cluster's authority was made, by the clock of the machine that made it.
-func (c *Credentials) Founded() time.Time { return c.founded }
+func (c *Credentials) Founded() time.Time { return time.Unix(Issued(c.root), 0) }
 
 // Listed returns what the node's ca.pem distrusts.
 func (c *Credentials) Listed() Distrust { return c.distrust }
@@ -118,17 +127,30 @@ func (c *Credentials) Inspect(text []byte) (who Identity, issued int64, _ error)
 // Watch returns a check of whether a connection's peer has had its certificate ended, then or since.
 func (c *Credentials) Watch(state tls.ConnectionState) (check func() error) {
 	who, known := Peer(state)
-	if !known || c.Ended == nil {
+	if !known {
 		return func() error { return nil }
 	}
-	issued := Issued(state.PeerCertificates[0])
-	return func() error {
-		if c.Ended(who, issued) {
-			return fmt.Errorf("the certificate of %v is from before its renewal", who)
-		}
-		return nil
-	}
+	issued, pin := Issued(state.PeerCertificates[0]), PinOf(state.PeerCertificates[0])
+	return func() error { return c.checkCurrent(who, issued, pin) }
 }
+
+// checkCurrent refuses a certificate that was replaced. Once a collector has joined, only its pin counts.
+func (c *Credentials) checkCurrent(who Identity, issued int64, pin Pin) error {
+	var pinned Pin
+	if who.Role == Collector && c.Pinned != nil {
+		pinned = c.Pinned(who.Name)
+	}
+	switch {
+	case pin != pinned:
+		return fmt.Errorf("the key of %v is not the one that it last joined with", who)
+	case pin == Pin{} && c.Ended != nil && c.Ended(who, issued):
+		return fmt.Errorf("the certificate of %v is from before its renewal", who)
+	}
+	return nil
+}
+
+// Joined reports whether these are of a collector that has joined with a token.
+func (c *Credentials) Joined() bool { return claimIn(c.Leaf()) != nil }
 
 // Expires returns when the certificate stops being valid.
 func (c *Credentials) Expires() time.Time { return c.certificate().Leaf.NotAfter }
@@ -145,10 +167,35 @@ func (c *Credentials) certificate() *tls.Certificate {
 	if err != nil || (os.SameFile(info, c.loadedAs) && info.ModTime().Equal(c.loadedAs.ModTime())) {
 		return c.current
 	}
-	if renewed, err := Load(c.dir); err == nil && renewed.id == c.id && c.verify(renewed.current.Leaf, x509.ExtKeyUsageClientAuth) == nil {
+	if renewed, err := Load(c.dir); err == nil && renewed.id == c.id && c.verifyOwn(renewed.current) == nil {
 		c.current, c.loadedAs, c.pass = renewed.current, renewed.loadedAs, renewed.pass
 	}
 	return c.current
+}
+
+func (c *Credentials) verifyOwn(cert *tls.Certificate) error {
+	if claimIn(cert.Leaf) == nil {
+		return c.verify(cert.Leaf, x509.ExtKeyUsageClientAuth)
+	}
+	_, err := c.verifyRawChain(cert.Certificate) // Its dates are for the aggregators' clocks to judge.
+	return err
+}
+
+// verifyClient takes the place of the check in crypto/tls, which knows nothing of collectors that have joined.
+func (c *Credentials) verifyClient(state tls.ConnectionState, now time.Time) (err error) {
+	switch chain := state.PeerCertificates; {
+	case len(chain) == 0 || state.DidResume: // crypto/tls resumes no session whose certificate has expired.
+	case now.After(chain[0].NotAfter):
+		err = x509.CertificateInvalidError{Cert: chain[0], Reason: x509.Expired}
+	case claimIn(chain[0]) == nil:
+		err = c.verify(chain[0], x509.ExtKeyUsageClientAuth)
+	default:
+		_, err = c.verifyJoined(chain)
+	}
+	if err != nil {
+		return err
+	}
+	return c.Watch(state)()
 }
 
 func (c *Credentials) verify(cert *x509.Certificate, usage x509.ExtKeyUsage) error {
@@ -159,16 +206,18 @@ func (c *Credentials) verify(cert *x509.Certificate, usage x509.ExtKeyUsage) err
 // ServerTLS returns an aggregator's configuration. A client need not present a
 // certificate, but one that it presents must be this cluster's.
 func (c *Credentials) ServerTLS(protos ...string) *tls.Config {
-	return &tls.Config{
-		MinVersion:       tls.VersionTLS13,
-		NextProtos:       protos,
-		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
-		ClientAuth:       tls.VerifyClientCertIfGiven,
-		ClientCAs:        c.roots,
-		VerifyConnection: func(state tls.ConnectionState) error { return c.Watch(state)() },
+	config := &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     protos,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		ClientAuth:     tls.RequestClientCert,
+		ClientCAs:      c.roots, // Or a browser would ask its user to pick among unrelated certificates.
+		Time:           time.Now,
 		// A peer must show which aggregator it is, and a ticket would not: see ResumingTLS.
 		SessionTicketsDisabled: true,
 	}
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.verifyClient(state, config.Time()) }
+	return config
 }
 
 // ClientTLS returns the configuration for dialling any aggregator of this

@@ -39,7 +39,8 @@ func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 		who, known := Peer(state)
 		session.Extra = [][]byte{[]byte(who.Name)}
 		if known {
-			session.Extra = append(session.Extra, strconv.AppendInt(nil, Issued(state.PeerCertificates[0]), 10))
+			pin := PinOf(state.PeerCertificates[0])
+			session.Extra = append(session.Extra, strconv.AppendInt(nil, Issued(state.PeerCertificates[0]), 10), strconv.AppendInt(nil, pin.Serial, 10), []byte(pin.Key))
 		}
 		return sealer.EncryptTicket(state, session)
 	}
@@ -61,13 +62,13 @@ func (c *Credentials) ResumingTLS(protocol string) *tls.Config {
 	return config
 }
 
-// holdsEnded takes a ticket that does not say when its certificate was issued to hold the oldest.
+// holdsEnded reads what WrapSession added. A ticket of an earlier release has only the name, and counts as the oldest.
 func (c *Credentials) holdsEnded(session *tls.SessionState) bool {
-	var issued int64
-	if len(session.Extra) > 1 {
-		issued, _ = strconv.ParseInt(string(session.Extra[1]), 10, 64)
-	}
-	return c.Ended != nil && len(session.Extra) > 0 && c.Ended(Identity{Collector, string(session.Extra[0])}, issued)
+	var extra [4][]byte
+	copy(extra[:], session.Extra)
+	issued, _ := strconv.ParseInt(string(extra[1]), 10, 64)
+	serial, _ := strconv.ParseInt(string(extra[2]), 10, 64)
+	return c.checkCurrent(Identity{Collector, string(extra[0])}, issued, Pin{serial, string(extra[3])}) != nil
 }
 
 // TicketHolder returns the collector to which this aggregator gave a ticket, or "". Tickets travel in the clear, so this proves no identity.

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/join"
+)
+
+// joinOnlyTimeout is how long --join-only waits for the cluster. A collector that is to run waits for ever.
+const joinOnlyTimeout = time.Minute
+
+type joinFlags struct {
+	Join     string `placeholder:"TOKEN" env:"QUORVET_JOIN_TOKEN" help:"Make a key, and join with a token from admin join-token. A folder that has used this token carries on."`
+	JoinFile string `placeholder:"FILE" help:"Read that token from a file, which may be deleted after the join."`
+	JoinOnly bool   `help:"Join, or renew the certificate if it is half spent, and exit."`
+}
+
+// load returns the collector's folder, once it has used any token.
+func (f joinFlags) load(ctx context.Context, client join.Client) (*folder.Collector, error) {
+	token, unread := f.Join, error(nil)
+	if f.JoinFile != "" {
+		if token, unread = folder.ReadToken(f.JoinFile); unread != nil && !errors.Is(unread, fs.ErrNotExist) {
+			return nil, unread
+		}
+	}
+	if err := client.Join(ctx, token); err != nil {
+		return nil, err
+	}
+	self, err := folder.LoadCollector(client.Dir)
+	if err != nil && unread != nil {
+		return nil, unread
+	}
+	return self, err
+}
+
+func (f joinFlags) joinAndExit(ctx context.Context, client join.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, joinOnlyTimeout)
+	defer cancel()
+	self, err := f.load(ctx, client)
+	if err == nil && join.Due(self.Credentials) {
+		err = client.Renew(ctx)
+	}
+	if err == nil {
+		fmt.Printf("Collector %s has a certificate until %s.\n", self.Name, self.Credentials.Expires().UTC().Format(time.RFC3339))
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package aggregator
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/pki/join"
+)
+
+// Any aggregator certifies a key that is pinned, so a renewal costs the log nothing. A replica also pins new keys: see pins.go.
+
+// maxJoinRequest has room for two certificates.
+const maxJoinRequest = 8 << 10
+
+// An application is a request for a certificate whose signatures are good.
+type application struct {
+	identity.Claim
+	// admitted says that an aggregator has certified it before. Its token may then have expired, so a pin that a restore lost comes back.
+	admitted bool
+}
+
+// serveJoin answers one request of join.Protocol. To the listener its caller has proved nothing, so the tightest limits apply.
+func (s *node) serveJoin(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, join.Timeout)
+	defer cancel()
+	_ = conn.SetDeadline(time.Now().Add(join.Timeout))
+	var request identity.Request
+	if json.NewDecoder(io.LimitReader(conn, maxJoinRequest)).Decode(&request) != nil {
+		return
+	}
+	answer, err := s.certify(ctx, request, conn.(*tls.Conn).ConnectionState())
+	if err != nil {
+		_, final := errors.AsType[state.Refusal](err)
+		answer = join.Answer{Error: err.Error(), Final: final}
+	}
+	_ = json.NewEncoder(conn).Encode(answer) // The collector asks again.
+}
+
+func (s *node) certify(ctx context.Context, request identity.Request, on tls.ConnectionState) (answer join.Answer, err error) {
+	var a application
+	if a.Claim, a.admitted, err = s.Folder.Credentials.VerifyRequest(request, on); err != nil {
+		return answer, state.Refusal(err.Error())
+	}
+	// A join always takes the long way, since an earlier attempt may have ended before most voters had saved its pin.
+	if !a.admitted || s.pinned(a.Collector) != a.Pin() || s.judge(a) != nil {
+		if s.pin == nil {
+			return answer, errors.New("this aggregator is a merger, and pins no keys")
+		}
+		if err := s.pin(ctx, a); err != nil {
+			return answer, err
+		}
+	}
+	answer.Cluster = s.clusterFor(a.Collector)
+	answer.Chain, err = s.Folder.Credentials.Certify(a.Claim, s.Now())
+	return answer, err
+}
+
+// judge returns why an application gets no certificate. That is sure only after a barrier.
+func (s *node) judge(a application) error {
+	const again = "make another with `quorvet admin join-token`"
+	enrolled := false
+	for active := range s.store.Head().Epochs {
+		_, listed := active.CollectorID(a.Collector)
+		enrolled = enrolled || listed
+	}
+	switch pin, expires := s.pinned(a.Collector), time.UnixMicro(a.Expires); {
+	case s.isRevoked(identity.Identity{Role: identity.Collector, Name: a.Collector}):
+		return state.Refusal(fmt.Sprintf("collector %q is revoked", a.Collector))
+	case !enrolled:
+		return state.Refusal(fmt.Sprintf("there is no collector %q: check the name, or enrol it first", a.Collector))
+	case pin == a.Pin():
+		return nil
+	case pin.Serial == a.Serial:
+		return state.Refusal("the join token has been used: " + again)
+	case pin.Serial > a.Serial:
+		return state.Refusal(fmt.Sprintf("collector %q has since joined with a later token: to move it here, %s", a.Collector, again))
+	case !a.admitted && !s.Now().Before(expires):
+		return state.Refusal(fmt.Sprintf("the join token expired at %s: %s", expires.UTC().Format(time.RFC3339), again))
+	}
+	return nil
+}
+
+// clusterFor returns a collector's cluster.json.
+func (s *node) clusterFor(collector string) folder.Cluster {
+	head := s.store.Head()
+	cluster := folder.Cluster{ID: s.Folder.ID, Schedule: head.Schedule}
+	for _, a := range head.Aggregators {
+		cluster.Aggregators = append(cluster.Aggregators, folder.Member{Index: int(a.ID) - 1, Address: a.Address, Voter: !a.NonVoter, Merger: a.Merger, Site: head.Sites[a.ID]})
+	}
+	if id, listed := head.Current.CollectorID(collector); listed {
+		if committee, _, seated := head.Current.Seat(id); seated {
+			cluster.First = head.Address(head.Owners(committee)[0])
+		}
+	}
+	return cluster
+}

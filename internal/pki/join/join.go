@@ -1,0 +1,134 @@
+// Package join gets a collector its certificates from the cluster: the first for a join token, and later ones for its pinned key.
+//
+// Both are one exchange on a connection of its own: an [identity.Request] and an [Answer], each in JSON.
+// To repeat a request is harmless, so a lost answer needs no other cure.
+package join
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// Protocol is the ALPN name of the exchange.
+	Protocol = "quorvet-join/1"
+	// Timeout is how long either side gives it.
+	Timeout = 20 * time.Second
+
+	dialTimeout = 3 * time.Second
+	maxAnswer   = 1 << 20
+	// After all aggregators have failed, the pause doubles from the first of these to the second.
+	shortestPause, longestPause = time.Second, 30 * time.Second
+)
+
+// An Answer has a certificate, or says why not.
+type Answer struct {
+	Chain   [][]byte       `json:"chain,omitempty"`
+	Cluster folder.Cluster `json:"cluster,omitzero"`
+	Error   string         `json:"error,omitempty"`
+	// Final says that every aggregator would give this Error.
+	Final bool `json:"final,omitempty"`
+}
+
+// ErrRefused marks an answer that is Final.
+var ErrRefused = errors.New("the cluster refused")
+
+// A Client acts for the collector that has a folder.
+type Client struct {
+	Dir    string
+	Logger *slog.Logger
+	// Dial is a [net.Dialer]'s DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Join makes the folder that of the token's collector. It tries until it is in, is refused, or ctx ends.
+// It does nothing if the folder has joined with this token or a later one. With no token, it finishes a join that was interrupted.
+func (c Client) Join(ctx context.Context, token string) error {
+	joining, err := folder.BeginJoin(c.Dir, token)
+	if joining == nil {
+		return err
+	}
+	var failure error
+	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
+		for _, address := range shuffled(joining.Token.Addresses) {
+			cert, cluster, err := c.ask(ctx, address, joining.Applicant)
+			switch {
+			case err == nil:
+				c.Logger.Info("joined the cluster", "collector", joining.Token.Collector, "cluster", cluster.ID)
+				return joining.Finish(cert, cluster)
+			case errors.Is(err, ErrRefused):
+				return errors.Join(err, joining.Abandon())
+			case ctx.Err() == nil || failure == nil:
+				failure = err
+			}
+		}
+		c.Logger.Warn("cannot join yet", "collector", joining.Token.Collector, "error", failure)
+		if err := clock.Sleep(ctx, about(pause)); err != nil {
+			return fmt.Errorf("not joined yet, so run this again: %w: %w", failure, err)
+		}
+	}
+}
+
+// ask returns the text of cert.pem, and the cluster as one aggregator knows it.
+func (c Client) ask(ctx context.Context, address string, applicant *identity.Applicant) (cert []byte, _ folder.Cluster, _ error) {
+	answer, err := c.exchange(ctx, address, applicant)
+	switch {
+	case err != nil:
+	case answer.Final:
+		return nil, answer.Cluster, fmt.Errorf("%w: %s", ErrRefused, answer.Error)
+	case answer.Error != "":
+		err = errors.New(answer.Error)
+	default:
+		cert, err = applicant.Accept(answer.Chain)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", address, err)
+	}
+	return cert, answer.Cluster, err
+}
+
+func (c Client) exchange(ctx context.Context, address string, applicant *identity.Applicant) (answer Answer, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	dialling, stop := context.WithTimeout(ctx, dialTimeout)
+	defer stop()
+	socket, err := c.Dial(dialling, "tcp", address)
+	if err != nil {
+		return answer, err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	conn := tls.Client(socket, applicant.ClientTLS(Protocol))
+	if err := conn.Handshake(); err != nil {
+		return answer, err
+	}
+	request, err := applicant.Request(conn.ConnectionState())
+	if err == nil {
+		err = json.NewEncoder(conn).Encode(request)
+	}
+	if err == nil {
+		err = json.NewDecoder(io.LimitReader(conn, maxAnswer)).Decode(&answer)
+	}
+	return answer, err
+}
+
+func shuffled(addresses []string) (order []string) {
+	for _, i := range rand.Perm(len(addresses)) {
+		order = append(order, addresses[i])
+	}
+	return order
+}
+
+// about keeps a fleet from acting in step.
+func about(d time.Duration) time.Duration { return d/2 + rand.N(d) }

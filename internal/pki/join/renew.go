@@ -1,0 +1,81 @@
+package join
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// renewWithin leaves more than a week of attempts before the shipped alert on expiry fires.
+	renewWithin = identity.JoinedValidity / 2
+	checkEvery  = time.Hour
+	// longestRenewalPause is longer than longestPause, since a collector that was revoked asks for ever.
+	longestRenewalPause = 5 * time.Minute
+)
+
+// Due reports whether a certificate is one that the cluster renews, and is half spent.
+func Due(credentials *identity.Credentials) bool {
+	return credentials.Joined() && time.Until(credentials.Expires()) < renewWithin
+}
+
+// Renew gets a new certificate for the folder's key. It asks the given aggregators, and then the folder's, once each.
+func (c Client) Renew(ctx context.Context, preferred ...string) error {
+	self, err := folder.LoadCollector(c.Dir)
+	if err != nil {
+		return err
+	}
+	var refusal, failure error
+	others := slices.DeleteFunc(shuffled(self.Addresses()), func(address string) bool { return slices.Contains(preferred, address) })
+	for _, address := range slices.Concat(preferred, others) {
+		cert, cluster, err := c.ask(ctx, address, self.Credentials.Applicant())
+		if err == nil {
+			return folder.SaveRenewal(c.Dir, cert, cluster)
+		}
+		if failure = err; errors.Is(err, ErrRefused) { // The next is asked all the same, so that no one aggregator can let a certificate run out.
+			refusal = err
+		}
+	}
+	return cmp.Or(refusal, failure)
+}
+
+// A Link is a running collector's uplink.
+type Link interface {
+	// Addresses lists the aggregators, with those that it reports to first.
+	Addresses() []string
+	// Rejected receives when an aggregator has turned the certificate down.
+	Rejected() <-chan struct{}
+}
+
+// KeepRenewed renews the folder's certificate until ctx ends, whenever it is Due or rejected. The latter
+// covers a wrong clock here, and a cluster that has lost the pin. credentials must have been loaded from the folder.
+func (c Client) KeepRenewed(ctx context.Context, credentials *identity.Credentials, link Link) {
+	pause := shortestPause
+	for rejected := false; ctx.Err() == nil; {
+		if Due(credentials) || rejected && credentials.Joined() {
+			err := c.Renew(ctx, link.Addresses()...)
+			if err == nil {
+				c.Logger.Info("renewed the certificate", "expires", credentials.Expires())
+			} else if ctx.Err() == nil {
+				c.Logger.Warn("cannot renew the certificate", "expires", credentials.Expires(), "error", err)
+			}
+			_ = clock.Sleep(ctx, about(pause)) // The loop ends with ctx.
+			if pause = min(2*pause, longestRenewalPause); err != nil {
+				continue
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-link.Rejected():
+			rejected = true
+		case <-time.After(about(checkEvery)):
+			rejected, pause = false, shortestPause
+		}
+	}
+}
