@@ -111,6 +111,9 @@ func (c Client) exchange(ctx context.Context, address string, applicant *identit
 	context.AfterFunc(ctx, func() { socket.Close() })
 	conn := tls.Client(socket, applicant.ClientTLS(Protocol))
 	if err := conn.Handshake(); err != nil {
+		if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
+			err = fmt.Errorf("turned away, as happens while the cluster starts, is busy or has no leader: %w", err)
+		}
 		return answer, err
 	}
 	request, err := applicant.Request(conn.ConnectionState())
