@@ -40,7 +40,7 @@ func main() {
 	defer stop()
 	must.Do(c.StartAll())
 	must.Get(c.Ready(ctx))
-	command := c.Command("fleet", c.Dir)
+	command := c.Command("fleet", c.Dir, "--source=p-values", "--liars=0", "--by-committee")
 	output := must.Get(command.StdoutPipe())
 	must.Get(c.Launch("fleet", command))
 	log.Print(must.Get(bufio.NewReader(output).ReadString('\n')))
