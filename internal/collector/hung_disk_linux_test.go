@@ -25,8 +25,8 @@ func TestASaveThatHangsInAWriteHoldsUpNoReport(t *testing.T) {
 		defer pipe.Close()
 		room := must.Get(unix.FcntlInt(pipe.Fd(), unix.F_GETPIPE_SZ, 0))
 		must.Get(pipe.Read(make([]byte, 1)))
-		if b.Collector.mu.TryLock() {
-			b.Collector.mu.Unlock()
+		if b.mu.TryLock() {
+			b.mu.Unlock()
 		} else {
 			t.Error("the save holds the lock that a report needs")
 		}
