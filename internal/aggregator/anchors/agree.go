@@ -84,7 +84,7 @@ func (b *ballot) series(old anchor.Anchor, offers []*anchor.Anchor) anchor.Ancho
 	for _, kind := range []anchor.Kind{anchor.NoLevel, anchor.Gauge, anchor.Counter} {
 		alike := slices.DeleteFunc(append(make([]*anchor.Anchor, 0, mostSeats), offers...), func(a *anchor.Anchor) bool { return a.Has(unusable) || a.Kind != kind })
 		if len(alike) >= b.majority {
-			if level, ok := b.level(alike); ok {
+			if level, ok := b.level(&old, alike); ok {
 				fresh = level
 			}
 		}
@@ -102,7 +102,7 @@ func (b *ballot) series(old anchor.Anchor, offers []*anchor.Anchor) anchor.Ancho
 }
 
 // level returns the middle of some offers of one kind, if the liars among them cannot have taken that far from an honest member's.
-func (b *ballot) level(offers []*anchor.Anchor) (a anchor.Anchor, agreed bool) {
+func (b *ballot) level(old *anchor.Anchor, offers []*anchor.Anchor) (a anchor.Anchor, agreed bool) {
 	a = anchor.Anchor{Key: offers[0].Key, Kind: offers[0].Kind}
 	if a.Kind == anchor.NoLevel {
 		return a, true
@@ -123,6 +123,11 @@ func (b *ballot) level(offers []*anchor.Anchor) (a anchor.Anchor, agreed bool) {
 	}
 	if most[anchor.Rate] > 1.5*a.Sizes[anchor.Rate] {
 		a.Sizes[anchor.Rate] = 0
+	}
+	for _, which := range []int{anchor.Rate, anchor.Span} { // Only a majority can say that one of these no longer holds.
+		if most[which] > 1.5*a.Sizes[which] && old.Kind == a.Kind && old.Sizes[which] > 0 && !old.Has(anchor.Distrusted) {
+			a.Sizes[which] = old.Sizes[which]
+		}
 	}
 	// Members in different places differ on a delay, and its range covers most of them.
 	_, spread := b.bounds(offers, func(o *anchor.Anchor) float32 { return float32(math.Abs(float64(o.Level - a.Level))) })

@@ -107,3 +107,27 @@ func TestAnUncheckedLevelIsStoredOnlyIfEveryMemberAnswersAndNoneKnowsOfAFault(t 
 		}
 	}
 }
+
+// One honest member is away. The liars give the true level, but not what a new collector needs beside it to see a rise of errors.
+func TestLiarsCannotThinOutAnAnchor(t *testing.T) {
+	for name, which := range map[string]int{"rate": anchor.Rate, "span": anchor.Span} {
+		saying := func(size float32, marks anchor.Marks) []anchor.Anchor {
+			offer := says(1, 0.2, marks)
+			offer[0].Sizes[which] = size
+			return offer
+		}
+		stored, truth, none, wild := saying(30, 0), saying(30, anchor.Blamed), saying(0, 0), saying(1e6, 0)
+		for story, c := range map[string]struct {
+			got  []anchor.Anchor
+			want float32
+		}{
+			"two leave it out":     {ofFive(stored, truth, truth, none, none), 30},
+			"two give a wild one":  {ofFive(stored, truth, truth, wild, wild), 30},
+			"a majority have none": {ofFive(stored, truth, saying(0, anchor.Blamed), none, none), 0},
+		} {
+			if got := c.got[0]; got.Sizes[which] != c.want || got.Marks != anchor.Blamed {
+				t.Errorf("the %s, if %s: they agree on %+v", name, story, got)
+			}
+		}
+	}
+}
