@@ -31,6 +31,10 @@ type check struct {
 	place *place
 	// near says that it is among those of the collectors who measured the anchor.
 	near bool
+	// leeway is how much further it may then be all the same, unless its own committee measured the anchor.
+	leeway float32
+	// vote is its part in places.misfits.
+	vote int
 	// unlisted says that the cluster has no anchors for the line, so the collector has made this one up.
 	unlisted bool
 	// series is the name under which its samples have come, if any have.
@@ -114,6 +118,9 @@ func (c *check) adjusted(l *line) anchor.Anchor {
 	// A place is known after a poll of the other lines, if at all.
 	a.Mark(anchor.Near, !l.moved && (c.near || c.place == nil && c.watched.polls < 2))
 	c.place.move(&a)
+	if a.Has(anchor.Near) && !a.Has(anchor.Blamed) && l.past&anchor.Familiar == 0 {
+		a.Sizes[anchor.Above] += c.leeway
+	}
 	return a
 }
 
@@ -206,18 +213,19 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 	}
 	vouched = vouched && !a.Has(anchor.Stopped) // The others pass the line without this series.
 	c.outvoted = (c.outvoted + 1) * oneIf(!within && vouched)
+	foreign := !own && m.places.foreign(c, s, fit) && !within && !blamed
 
 	switch {
 	case own:
 		c.done = !onTrial || l.clear && s.Alerting() || polled && c.proven(l, s)
-	case c.anchored && c.outvoted > calmWindows: // The anchor does not fit what this collector is sent.
+	case c.anchored && (c.outvoted > calmWindows || foreign): // The anchor does not fit what this collector is sent.
 		s.Forget()
-		*c = check{told: c.told, outvoted: 1}
+		*c = check{told: c.told, outvoted: 1, vote: c.vote}
 	case c.anchored:
 		if c.done = !s.Alerting() && (within || c.witnessed) && c.proven(l, s); c.done && !blamed {
 			s.Remember(a)
 		}
-	case s.Alerts(a, c.place != nil || l.past&anchor.Familiar != 0 && !s.Probes()) && c.needsAnchor(l, s, a, fit, vouched):
+	case !foreign && s.Alerts(a, c.place != nil || l.past&anchor.Familiar != 0 && !s.Probes()) && c.needsAnchor(l, s, a, fit, vouched):
 		s.Inherit(a, fit == detect.Within && !blamed)
 		c.anchored, c.calm, c.watched = true, spell{}, spell{}
 	case fit == detect.Outside && !vouched && c.knownFault(l, s) > 0:

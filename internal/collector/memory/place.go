@@ -16,6 +16,8 @@ const (
 	fewestPlaced = 4
 	// One line in oddLines at either end is left out of a place.
 	oddLines = 10
+	// Others who have passed a line for outvotedWindows are not just slow to find a clear fault.
+	outvotedWindows = 8
 	// mostOf a fault's size counts as all of it.
 	mostOf = 0.75
 )
@@ -29,16 +31,18 @@ type place struct {
 	single bool
 }
 
-// places holds them by metric. Only known is saved.
+// places holds them by metric. The offsets are not saved.
 type places struct {
 	known map[string]*place
 	// offsets has each line's, or NaN if it is not well.
 	offsets map[string]map[string]float32
+	// misfits counts the series that were outside their anchors while others saw them well, less those that were within.
+	misfits map[string]int
 	stale   map[string]bool
 }
 
 func newPlaces() places {
-	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]bool{}}
+	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]int{}, map[string]bool{}}
 }
 
 // note takes a series that is being checked. Vouched says that others see its line well, so any level is a healthy one.
@@ -62,6 +66,19 @@ func (ps places) note(name string, s detect.Series, told *anchor.Anchor, vouched
 		ps.offsets[told.Metric] = map[string]float32{}
 	}
 	ps.offsets[told.Metric][name], ps.stale[told.Metric] = offset, true
+}
+
+// foreign counts a check, and reports whether this collector is sent its metric in other units, or the like.
+// Most healthy lines then do not fit their anchors, so one more that does not is no sign of a fault.
+func (ps places) foreign(c *check, s detect.Series, fit detect.Fit) bool {
+	if s.Placed() || s.Probes() || c.told.Kind == anchor.NoLevel {
+		return false
+	}
+	// Until the check is done, its vote is taken back if the others stop passing the line.
+	vote := oneIf(fit == detect.Outside && c.outvoted >= outvotedWindows || c.vote > 0 && c.outvoted > 0) - oneIf(fit == detect.Within)
+	ps.misfits[c.told.Metric] += vote - c.vote
+	c.vote = vote
+	return ps.misfits[c.told.Metric] >= fewestPlaced
 }
 
 func (ps places) forget(name string) {
@@ -94,7 +111,8 @@ func (ps places) update(lines int) {
 // A repair just as a line moves is rare, so the fault is then taken to have been in the first level that was measured here.
 // That says where this one line is. It holds while the line is at that level, or under it by about the size of the fault.
 func (c *check) locate(l *line, s detect.Series, common *place) {
-	c.place, c.near = common, common.near(s, &c.told)
+	c.leeway = s.Allowance(&c.told) / 10
+	c.place, c.near = common, common.near(s, &c.told, c.leeway)
 	offset, measured := s.Offset(&c.told)
 	size := c.told.Sizes[anchor.Fault]
 	if common == nil || !measured || size == 0 || s.Own() || c.told.Has(anchor.Distrusted) {
@@ -125,9 +143,9 @@ func (p *place) move(a *anchor.Anchor) {
 	}
 }
 
-// near reports whether a place is within an anchor's range, give or take a tenth of the allowance.
-func (p *place) near(s detect.Series, a *anchor.Anchor) bool {
-	return p != nil && s.Placed() && max(p.Most-a.Sizes[anchor.Above], -p.Least-a.Sizes[anchor.Below]) <= s.Allowance(a)/10
+// near reports whether a place is within an anchor's range, give or take some leeway.
+func (p *place) near(s detect.Series, a *anchor.Anchor, leeway float32) bool {
+	return p != nil && s.Placed() && max(p.Most-a.Sizes[anchor.Above], -p.Least-a.Sizes[anchor.Below]) <= leeway
 }
 
 // fault returns how much of a series' offset this place does not explain, if that is surely a fault, or else 0.

@@ -25,6 +25,7 @@ type Saved struct {
 	Pending   map[string]*acceptance `json:"pending,omitempty"`
 	Absent    map[string]*absence    `json:"absences,omitempty"`
 	Places    map[string]*place      `json:"places,omitempty"`
+	Misfits   map[string]int         `json:"misfits,omitempty"`
 	// Seen is by line, and then by series.
 	Seen map[string]map[string]sighting `json:"seen,omitempty"`
 	oldDoubts
@@ -54,7 +55,13 @@ func (o oldDoubts) contested() []string {
 // Save returns what goes with a file of baselines. It shares memory with m.
 func (m *Memory) Save(baselines uint32) Saved {
 	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent, Places: m.places.known, Seen: map[string]map[string]sighting{}}
+	s.Misfits = maps.Clone(m.places.misfits)
 	for name, l := range m.lines {
+		for _, c := range l.checks {
+			if c.vote != 0 && !c.done { // It votes again after a restart.
+				s.Misfits[c.told.Metric] -= c.vote
+			}
+		}
 		if !l.restarted {
 			s.Unchecked = append(s.Unchecked, name)
 		}
@@ -98,6 +105,7 @@ func (m *Memory) Restore(s *Saved) {
 	}
 	m.accepted = s.Accepted
 	maps.Copy(m.places.known, s.Places)
+	maps.Copy(m.places.misfits, s.Misfits)
 	for name, a := range s.Absent {
 		if a != nil {
 			m.absent[name] = a
