@@ -39,3 +39,7 @@ For the same reason, the first majority does not end the wait: the rest get 30 m
 
 The figures are arithmetic. The budget is a choice, and leaves most lines of a large storm without a reason of their own.
 I first asked at once. A page's own question then sometimes queued behind these, so they now wait a second.
+
+**Storms are a known issue.** `TestKnownIssueMostLinesOfALargeStormKeepNoReasonOfTheirOwn` shows it. A larger budget only moves the edge.
+At full size, one storm's reasons take 42 million answers and 70 MB of log, and a storm that comes and goes takes that again each time. Collectors hold only its last few windows, and JSON reporters give 256 lines each.
+Giving a line its neighbour's reason would be cheap, but would state as measured what was not. None of these was built.

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -24,8 +25,8 @@ type keeping struct {
 	asked atomic.Int64
 }
 
-func newKeeping(t *testing.T) *keeping {
-	return &keeping{t: t, Replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(300, 3, 3, placement.Key{})), firstWindow)}
+func newKeeping(t *testing.T, lines int) *keeping {
+	return &keeping{t: t, Replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(lines, 3, 3, placement.Key{})), firstWindow)}
 }
 
 func (c *keeping) lead() (stop func()) {
@@ -72,7 +73,7 @@ func (c *keeping) expect(line uint32, window, of int64) {
 func TestEachSpellKeepsItsOwnReason(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newKeeping(t)
+		c := newKeeping(t, 300)
 		defer c.lead()()
 		c.decide(alerts(7, 299))
 		c.decide(alerts(7, 299))
@@ -93,7 +94,7 @@ func TestEachSpellKeepsItsOwnReason(t *testing.T) {
 func TestAStormIsAskedAboutWithinABudgetAfterNewerFaultsAndAcrossLeaders(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newKeeping(t)
+		c := newKeeping(t, 300)
 		stop, storm := c.lead(), c.Head().Current.Inventory.ActiveIDs()[:200]
 		c.decide(alerts(storm...))
 		c.decide(alerts(250))
@@ -116,7 +117,7 @@ func TestAStormIsAskedAboutWithinABudgetAfterNewerFaultsAndAcrossLeaders(t *test
 func TestALateListThatStaysOpenCostsLaterAlertsNoReason(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newKeeping(t)
+		c := newKeeping(t, 300)
 		defer c.lead()()
 		c.decide(nil, 8)
 		c.decide(alerts(7))
@@ -126,5 +127,21 @@ func TestALateListThatStaysOpenCostsLaterAlertsNoReason(t *testing.T) {
 		c.Must(t, state.NewLate(firstWindow, nil, false, false))
 		c.decide(nil)
 		c.expect(7, 1, 1)
+	})
+}
+
+// These collectors forget nothing. Real ones hold only the last few windows of a storm, so even fewer lines get a reason.
+func TestKnownIssueMostLinesOfALargeStormKeepNoReasonOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const lines = 50_000
+		c, kept := newKeeping(t, lines), 0
+		defer c.lead()()
+		c.decide(alerts(c.Head().Current.Inventory.ActiveIDs()...))
+		for range wire.EvidenceWindows {
+			c.decide(nil)
+		}
+		must.Do(c.Store.ReasonsAround(firstWindow, func(state.KeptReason) { kept++ }))
+		knownbug.Shows(t, kept < lines, "%d of %d lines keep their reasons", kept, lines)
 	})
 }
