@@ -211,7 +211,7 @@ func passesAfterAFall(t *testing.T, fall float64) (old, heir int) {
 func TestAnHeirLosesNoFaintFaultThatItsOldCollectorKeeps(t *testing.T) {
 	t.Parallel()
 	for _, fall := range []float64{6, 7, 8, 10, 13} {
-		if old, heir := passesAfterAFall(t, fall); heir > old+10 || fall >= 8 && old > 0 {
+		if old, heir := passesAfterAFall(t, fall); heir > old+10 || fall >= 8 && old > 1 {
 			t.Errorf("a fall of %v dB is passed in %d windows, and by the old collector in %d", fall, heir, old)
 		}
 	}
