@@ -18,5 +18,7 @@ With 2,000,000 rows and 1,000 leases, the chance of one is 3% at 36 bits, and 3 
 
 **Measured.** One real aggregator on a busy machine had 200,000 lines and about 20 leases a second. Its export was put back with a new label.
 Before, the put was still trying after 40 s. Now it took 14, 15 and 16 s. Of about 300 leases it undid 22 to 25, which is about a second's worth.
+With 1,500,000 lines and three aggregators of two busy cores, one run took 279 s, much of it in collecting the request's garbage. It undid 184 of 3,737 leases, and two of the feed's requests found no majority.
+A replica takes about 1.1 s to apply a million changed rows, and applies nothing else meanwhile.
 
 **Left.** A lease from before the first try loses to the file, as it would to a small one. Nothing in a file says how old it is.
