@@ -11,7 +11,7 @@ import (
 )
 
 // CollectorStates lists the states that a collector can be in, worst first. docs/fleet.md explains them.
-var CollectorStates = []string{"silent", "unseen", "unknown", "revoked", "quarantined", "late", "blind", "expiring", "spare", "ok"}
+var CollectorStates = []string{"silent", "unseen", "unknown", "revoked", "quarantined", "late", "blind", "expiring", "outdated", "spare", "ok"}
 
 // Collector is one of the fleet.
 type Collector struct {
@@ -31,8 +31,10 @@ type Collector struct {
 	// The rest is the collector's own word, which may be a lie. It is short, and has no control characters.
 	Version  string        `json:"version"`
 	WhyBlind []BlindReason `json:"why_blind,omitempty"`
-	// Config is the metric config in use: "default" or "local". It is empty if the collector has not said.
+	// Config is the metric config in use: "default", "local", or a MetricConfig's ID. It is empty if the collector has not said.
 	Config string `json:"config,omitempty"`
+	// ConfigError says why it could not read or save the cluster's.
+	ConfigError string `json:"config_error,omitempty"`
 }
 
 // BlindReason says why some of a collector's lines have no verdict.
@@ -54,6 +56,9 @@ func (c Collector) Cells() []string {
 		expires = c.CertificateExpires.UTC().Format(time.DateOnly)
 	}
 	var why []string
+	if c.ConfigError != "" {
+		why = append(why, c.ConfigError)
+	}
 	for _, reason := range c.WhyBlind {
 		why = append(why, fmt.Sprintf("%d blind: %s", reason.Lines, reason.Why))
 	}

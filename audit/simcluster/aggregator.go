@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -69,7 +70,8 @@ func (a *Aggregator) Start() {
 	var alertmanager notify.Target
 	must.Do(alertmanager.UnmarshalText([]byte("http://" + AlertmanagerAddress)))
 	config := aggregator.Config{
-		Folder: a.folder(), Data: dataDir, Listener: p.sockets.Listen(a.Address), Alertmanagers: []notify.Target{alertmanager},
+		CheckMetricConfig: profile.Check,
+		Folder:            a.folder(), Data: dataDir, Listener: p.sockets.Listen(a.Address), Alertmanagers: []notify.Target{alertmanager},
 		Logger: slog.New(muted{c.logger.Handler(), &p.killed}).With("aggregator", a.Index),
 		Host: aggregator.Host{
 			Dial: p.sockets.Dial,

@@ -17,6 +17,7 @@ type adminCommands struct {
 type changingCommands struct {
 	Apply     applyCommand     `cmd:"" help:"Apply a new inventory of lines or collectors."`
 	Inventory inventoryCommand `cmd:"" help:"Put, retire, list or export lines, or sync them from NetBox. An editor's token will do."`
+	Config    configCommand    `cmd:"" help:"Set or show the metric config of the fleet, or of a region."`
 	Changes   changesCommand   `cmd:"" help:"Show, await, force or cancel the changes under way."`
 	Admin     adminCommand     `cmd:"" help:"Manage collectors, committees, aggregators, credentials and retention."`
 	Backup    backupCommand    `cmd:"" help:"Save the cluster's whole state to a file while it runs."`

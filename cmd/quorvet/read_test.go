@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -22,7 +23,7 @@ type terminal struct {
 }
 
 func newTerminal(t *testing.T) terminal {
-	c := terminal{apitest.New(t, apitest.Options{}), t}
+	c := terminal{apitest.New(t, apitest.Options{CheckMetricConfig: profile.Check}), t}
 	c.Decide(apitest.Lines(0, 48), []uint32{900})
 	c.Track()
 	t.Setenv("QUORVET_DIR", c.Dir)

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -55,7 +56,7 @@ func (c aggregatorCommand) serve(ctx context.Context, logger *slog.Logger) error
 		return err
 	}
 	config := aggregator.Config{
-		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")),
+		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), CheckMetricConfig: profile.Check,
 		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
 	}
 	if c.SignOn != "" {

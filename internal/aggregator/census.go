@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // censusCall has no use for its request.
@@ -15,8 +16,10 @@ const censusCall peer.Method[bool, census.Page] = "census"
 
 const (
 	censusTimeout = 2 * time.Second
-	// A list is served again for so long for each collector in it: 6 s for 120,000. That bounds its share of the processor.
-	censusKeptEach = 50 * time.Microsecond
+	// censusWorkEach is about the time that listing one collector takes.
+	censusWorkEach = 10 * time.Microsecond
+	// A list is served again for censusKept times its work, which is 6 s for 120,000 collectors. That bounds its share of the processor.
+	censusKept = 5
 )
 
 // lastCensus is used by one flight at a time.
@@ -30,16 +33,19 @@ func (s *node) wireCensus() {
 	censusCall.Serve(s.mesh, func(context.Context, bool) (census.Page, error) { return s.ingest.Census.Page(), nil })
 }
 
-// Census implements api.Cluster. It waits for a window that is being gathered.
+// Census implements api.Cluster. It waits for a window that is being gathered, or would be before the work is done.
 func (s *Server) Census(ctx context.Context) (*census.List, error) {
-	if err := s.yield(ctx); err != nil {
-		return nil, err
+	work := time.Duration(len(s.store.Head().Current.Collectors)) * censusWorkEach
+	for ahead := min(work, s.Folder.Schedule.Lull()); s.ingest.Gathering() || s.store.Head().Gathering(s.Now().Add(ahead)); {
+		if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return nil, err
+		}
 	}
 	last := &s.lastCensus
 	list, _, _ := last.flights.Do("", func() (any, error) {
 		if !time.Now().Before(last.until) {
 			last.list = s.takeCensus(context.WithoutCancel(ctx)) // Others may be waiting for it.
-			last.until = time.Now().Add(time.Duration(len(s.store.Head().Current.Collectors)) * censusKeptEach)
+			last.until = time.Now().Add(censusKept * work)
 		}
 		return last.list, nil
 	})

@@ -28,7 +28,7 @@ const (
 const dialTimeout = 3 * time.Second
 
 func (s *Server) serve(ctx context.Context) {
-	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, Started: time.Now(), Logger: s.Logger})
+	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }

@@ -37,6 +37,8 @@ type Config struct {
 	ConsoleCertificate *identity.Renewable
 	// PaceGarbage lets the aggregator set the garbage collector, for the whole process.
 	PaceGarbage bool
+	// CheckMetricConfig says what is wrong with a config for the collectors, of whose code an aggregator imports none.
+	CheckMetricConfig func(text []byte) error
 	// Version names this build in the cluster's status.
 	Version string
 	Logger  *slog.Logger

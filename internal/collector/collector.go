@@ -26,7 +26,7 @@ type Config struct {
 	// Window is the cluster's window length.
 	Window time.Duration
 	Test   detect.Config
-	// LocalTest says that Test is from a file of the collector's own.
+	// LocalTest says that Test is from a file of the collector's own. Otherwise a metric config of the cluster's replaces it.
 	LocalTest bool
 	// Version names this build in the list of the fleet.
 	Version string
@@ -64,6 +64,7 @@ type Collector struct {
 	now      func() time.Time                  // likewise
 	kafka    atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
 	stopped  atomic.Bool                       // the last save has begun
+	probing  atomic.Pointer[detect.Probing]
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
@@ -72,7 +73,8 @@ type Collector struct {
 	running      time.Time // since when, by the cluster's time
 	readings     []reading
 	skew         skew
-	generation   int32 // grows whenever the lines change
+	generation   int32 // grows whenever the lines or the metric config change
+	configured   int32 // the generation that began with this metric config
 	stats        stats
 	unfedWarning rate.Sometimes
 	lagWarning   rate.Sometimes
@@ -84,6 +86,10 @@ type Collector struct {
 
 // New returns a collector with the baselines that config.Data holds.
 func New(config Config) (*Collector, error) {
+	config, inUse, err := withSavedMetricConfig(config)
+	if err != nil {
+		return nil, err
+	}
 	c := &Collector{
 		config:   config,
 		logger:   config.Uplink.Logger,
@@ -94,7 +100,7 @@ func New(config Config) (*Collector, error) {
 		detector: detect.New(config.Test, config.Window),
 		started:  time.Now(),
 
-		about:     wire.About{Version: config.Version, Config: wire.DefaultConfig},
+		about:     wire.About{Version: config.Version, Config: inUse},
 		aboutPace: newAboutPace(),
 
 		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
@@ -107,7 +113,6 @@ func New(config Config) (*Collector, error) {
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err
 	}
-	var err error
 	if c.distrust, err = loadDistrust(c.disk, config.Uplink.Credentials); err != nil {
 		return nil, err
 	}
@@ -124,9 +129,7 @@ func New(config Config) (*Collector, error) {
 		config.Uplink.Graph = c.disk.graphs().Read
 	}
 	c.uplink = uplink.New(config.Uplink)
-	if config.LocalTest {
-		c.about.Config = wire.LocalConfig
-	}
+	c.probing.Store(new(detect.ProbingOf(config.Test)))
 	c.uplink.SetAbout(c.about)
 	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now
 	return c, nil
@@ -143,6 +146,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { c.uplink.Run(ctx) })
 	background.Go(func() { c.keepDistrust(ctx) })
+	background.Go(func() { c.followMetricConfigs(ctx) })
 
 	if err := c.adoptNext(ctx, nil); err != nil || ctx.Err() != nil {
 		return err

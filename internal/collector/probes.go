@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 )
@@ -23,7 +22,8 @@ const askOthersAfter = 200 * time.Millisecond
 func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(ctx context.Context), _ error) {
 	host := &probeHost{Collector: c, dial: new(net.Dialer).DialContext}
 	host.limits.load(c)
-	prober, err := probe.New(probe.Config{Method: method, Every: every, Probing: detect.ProbingOf(c.config.Test), Host: host, Logger: c.logger})
+	prober, err := probe.New(probe.Config{Method: method, Every: every, Probing: *c.probing.Load(), Host: host, Logger: c.logger})
+	host.prober = prober
 	return func(ctx context.Context) {
 		var saving sync.WaitGroup
 		defer saving.Wait()
@@ -35,6 +35,7 @@ func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(c
 // A probeHost is a [probe.Host].
 type probeHost struct {
 	*Collector
+	prober  *probe.Prober // or nil
 	told    lineTable
 	series  map[string]*probeSeries // by line
 	samples []feed.Sample
@@ -53,7 +54,11 @@ func newProbeSeries(line string) *probeSeries {
 	return &probeSeries{feed.Series{Subject: subject, Name: &successName}, feed.Series{Subject: subject, Name: &durationName}}
 }
 
+// Targets begins each round, in the prober's own goroutine. So it also hands over what a new metric config says of probes.
 func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
+	if h.prober != nil {
+		h.prober.Probing = *h.probing.Load()
+	}
 	r := h.currentLineTable()
 	if r.assignment == h.told.assignment {
 		return nil, false

@@ -13,6 +13,13 @@ import (
 
 var collectors = Table[client.Collector]{Columns: client.CollectorColumns, Row: client.Collector.Cells, Empty: "No collector matches."}
 
+// MetricConfigs is the table of those that are set.
+var MetricConfigs = Table[client.MetricConfig]{
+	Columns: []string{"config", "region", "since", "by"},
+	Row:     func(c client.MetricConfig) []string { return []string{c.ID, c.Region, when(c.At), c.By} },
+	Empty:   "No metric config is set.",
+}
+
 // Fleet prints a list of collectors. Text begins with the counts, and CSV has none.
 func Fleet(w io.Writer, format Format, fleet client.Fleet) error {
 	if format == JSON {

@@ -95,6 +95,8 @@ type Config struct {
 	InContact func(limit time.Duration) bool
 	// Yield waits while a window needs the processor. It may be nil.
 	Yield func(context.Context) error
+	// CheckMetricConfig says what is wrong with a config for the collectors.
+	CheckMetricConfig func(text []byte) error
 	// Started is when the aggregator did.
 	Started time.Time
 	Logger  *slog.Logger

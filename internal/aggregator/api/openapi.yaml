@@ -560,6 +560,30 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/Fleet'}}
             text/csv: {schema: {type: string}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/metric-configs:
+    get:
+      operationId: metricConfigs
+      tags: [operator]
+      summary: The metric configs that are set, the fleet's first.
+      parameters:
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/MetricConfigs'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: setMetricConfig
+      tags: [operator]
+      summary: Replace the metric config of the fleet, or of a region's lines.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/MetricConfigRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/MetricConfig'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/suspects:
     get:
       operationId: suspects
@@ -1312,7 +1336,7 @@ components:
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
         next: {type: string}
-    CollectorState: {type: string, enum: [silent, unseen, unknown, revoked, quarantined, late, blind, expiring, spare, ok]}
+    CollectorState: {type: string, enum: [silent, unseen, unknown, revoked, quarantined, late, blind, expiring, outdated, spare, ok]}
     Collector:
       type: object
       description: "Its version, config and reasons are its own word, and may be lies. Each has at most 200 bytes, and no control character."
@@ -1331,7 +1355,8 @@ components:
           type: array
           description: The three commonest reasons.
           items: {$ref: '#/components/schemas/BlindReason'}
-        config: {type: string, description: "The metric config in use: `default` or `local`."}
+        config: {type: string, description: "The metric config in use: `default`, `local`, or the id of the cluster's."}
+        config_error: {type: string, description: "Why it could not read or save the cluster's."}
     BlindReason:
       type: object
       required: [lines, why]
@@ -1356,6 +1381,26 @@ components:
         states: {type: object, additionalProperties: {type: integer, format: int64}, description: "A collector counts under each of its states."}
         versions: {type: object, additionalProperties: {type: integer, format: int64}, description: "The 20 commonest, and `others`."}
         unasked: {type: array, items: {$ref: '#/components/schemas/Unasked'}, description: "The aggregators that did not answer. The list lacks what only they have seen."}
+    MetricConfigRequest:
+      type: object
+      required: [text]
+      properties:
+        region: {type: string, description: "Leave it out for the fleet."}
+        text: {type: string, description: "Up to 64 KiB of YAML. The empty text removes the config."}
+    MetricConfig:
+      type: object
+      required: [id, text, by, at]
+      properties:
+        region: {type: string}
+        id: {type: string, description: "The first 12 digits of the text's SHA-256, or `default` for none."}
+        text: {type: string}
+        by: {type: string}
+        at: {type: string, format: date-time}
+    MetricConfigs:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/MetricConfig'}}
     Suspect:
       type: object
       required: [collector, committee, behaviour, stance, score, windows, lines, last_window, committee_suspects, committee_seats, near_half, quarantined]

@@ -26,6 +26,7 @@ func TestARequiredFieldHasNoDefault(t *testing.T) {
 		"/v1/revocations":          `{"role": "reader", "name": "x"}`,
 		"/v1/renewals":             `{"certificates": ["x"]}`,
 		"/v1/aggregators":          `{"action": "remove", "index": 4, "address": "a:1"}`,
+		"/v1/metric-configs":       `{"text": ""}`,
 		"/v1/retention":            `{"windows": 1000}`,
 		"/v1/accept":               `{"lines": ["line-1"]}`,
 	}

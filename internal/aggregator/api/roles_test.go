@@ -34,7 +34,7 @@ var doors = map[string][]string{
 	},
 	"editor operator": {"PATCH /v1/inventory"},
 	"operator": {
-		"GET /v1/collectors",
+		"GET /v1/collectors", "GET /v1/metric-configs", "POST /v1/metric-configs",
 		"GET /v1/sessions", "POST /v1/sessions/end",
 		"GET /v1/suspects", "GET /v1/quarantine", "POST /v1/quarantine", "POST /v1/release", "POST /v1/vouch", "POST /v1/accept",
 		"GET /v1/changes", "POST /v1/changes", "GET /v1/changes/{epoch}", "GET /v1/committees", "POST /v1/revocations", "POST /v1/renewals", "POST /v1/aggregators",

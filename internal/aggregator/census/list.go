@@ -155,7 +155,7 @@ func (l *List) Public(r *Row) client.Collector {
 	enrolled, said := &l.enrolled[r.Collector], r.said()
 	c := client.Collector{
 		Name: enrolled.Name, Region: enrolled.Region, States: slices.Collect(r.states.names),
-		Version: r.version(), Config: said.Config, Lines: r.lines, BlindLines: r.Blind,
+		Version: r.version(), Config: said.Config, ConfigError: said.ConfigError, Lines: r.lines, BlindLines: r.Blind,
 	}
 	if r.ReportedMS != 0 {
 		c.LastReport, c.LagMS = time.UnixMilli(r.ReportedMS).UTC(), l.lag(r).Milliseconds()

@@ -3,6 +3,7 @@ package census
 import (
 	"bytes"
 	"encoding/gob"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -129,6 +130,15 @@ func BenchmarkALargeFleet(b *testing.B) {
 		}
 	})
 	list := NewList(head, closed, pagesOf(books))
+	b.Run("list all in JSON", func(b *testing.B) {
+		for b.Loop() {
+			all := make([]client.Collector, len(list.rows))
+			for i, row := range list.rows {
+				all[i] = list.Public(row)
+			}
+			b.ReportMetric(float64(len(must.Get(json.Marshal(all))))/1e6, "MB")
+		}
+	})
 	b.Run("search and count", func(b *testing.B) {
 		for b.Loop() {
 			list.Summary(list.Select(client.FleetQuery{Search: "collector"}))

@@ -33,6 +33,7 @@ const (
 	late
 	blind
 	expiring
+	outdated
 	spare
 	ok
 )
@@ -68,7 +69,7 @@ func (l *List) statesOf(r *Row) states {
 	s := quarantined.when(held) | spare.when(r.lines == 0) | expiring.when(r.ExpiresMS != 0 && -l.since(r.ExpiresMS) < expiringWithin)
 	switch {
 	case l.working(r):
-		s |= late.when(r.lines > 0 && l.lag(r) > lateAfter) | blind.when(blindShare*r.Blind > r.lines)
+		s |= late.when(r.lines > 0 && l.lag(r) > lateAfter) | blind.when(blindShare*r.Blind > r.lines) | outdated.when(l.outdated(r))
 	case l.hidden(r):
 		s |= unknown
 	case r.HeardMS == 0:
@@ -85,6 +86,12 @@ func (l *List) working(r *Row) bool {
 		return l.since(r.HeardMS) < wire.IdleTimeout
 	}
 	return l.since(r.ReportedMS) < 2*l.head.Schedule.Window+lateAfter
+}
+
+// outdated reports whether a collector lacks the config that the cluster has for it. One that cannot take any names none.
+func (l *List) outdated(r *Row) bool {
+	inUse := r.said().Config
+	return inUse != "" && inUse != wire.LocalConfig && inUse != l.head.MetricConfigOf(r.Collector).ID
 }
 
 // hidden reports whether all the aggregators that would get a collector's reports went unasked.

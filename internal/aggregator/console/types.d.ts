@@ -44,7 +44,7 @@ interface Quarantined extends Stamp { collector: string; reason?: string }
 
 interface Collector {
   name: string; region?: string; states: string[]; last_report?: string; lag_ms: number; lines: number; blind_lines: number;
-  certificate_expires?: string; version: string; why_blind?: { lines: number; why: string }[]; config?: string;
+  certificate_expires?: string; version: string; why_blind?: { lines: number; why: string }[]; config?: string; config_error?: string;
 }
 
 interface Fleet extends Page<Collector> {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -31,10 +32,11 @@ func (in *Server) noteReport(c caller, window int64, findings wire.Findings, ref
 }
 
 // welcome returns the KindWelcome that must come before a Status, if any. The caller holds l.facts.mu.
-func (l *link) welcome() []byte {
-	if !l.describes.Load() || l.welcomed {
+func (l *link) welcome(head *state.Head) []byte {
+	config := head.MetricConfigOf(l.id.Load()).ID
+	if !l.describes.Load() || l.welcomed == config {
 		return nil
 	}
-	l.welcomed = true
-	return wire.Frame(wire.KindWelcome, nil)
+	l.welcomed = config
+	return wire.Frame(wire.KindWelcome, []byte(config))
 }

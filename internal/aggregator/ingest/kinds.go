@@ -35,6 +35,7 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindSparePing:    {},
 	wire.KindTip:          {},
 	wire.KindGraph:        {},
+	wire.KindConfig:       {},
 	wire.KindAbout:        {},
 	wire.KindHandover:     {},
 	wire.KindAnchors:      {serve: (*link).takeAnchors, cost: questionCost},

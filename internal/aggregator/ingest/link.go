@@ -39,9 +39,9 @@ type link struct {
 	facts   toldFacts
 	// tipping says that a frame of tips is being written.
 	tipping atomic.Bool
-	// describes says that the collector wants a KindWelcome, and welcomed that it has had one.
+	// describes says that the collector wants a KindWelcome, and welcomed is the config that the last one named.
 	describes atomic.Bool
-	welcomed  bool
+	welcomed  string
 }
 
 // idler is a connection that needs no goroutine while it waits. See the listener's frames.
@@ -137,7 +137,7 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout {
+	if kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout && kind != wire.KindConfig {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	if kind == wire.KindReport || kind == wire.KindCopy || kind == wire.KindSparePing {
@@ -181,6 +181,9 @@ func (l *link) serveFrame() error {
 	case wire.KindAbout:
 		acknowledge, price = false, 1
 		l.Census.Told(c.id, l.Now(), wire.DecodeAbout(body))
+	case wire.KindConfig:
+		acknowledge, price = false, largest
+		l.send(wire.Frame(wire.KindConfig, []byte(c.head.MetricConfigOf(c.id).Text)))
 	case wire.KindSparePing:
 	case wire.KindPing:
 		l.Reports.Hear(c.id)

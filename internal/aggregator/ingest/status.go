@@ -96,6 +96,6 @@ func (l *link) writeStatus(prefaced bool) {
 	if prefaced {
 		resumed = l.resumed()
 	}
-	l.send(slices.Concat(l.welcome(), resumed, facts, frames, l.question(head, l.facts.revision)))
+	l.send(slices.Concat(l.welcome(head), resumed, facts, frames, l.question(head, l.facts.revision)))
 	l.facts.revision = status.Revision
 }

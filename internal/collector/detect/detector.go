@@ -89,7 +89,8 @@ type Detector struct {
 	claims        map[ref]*claim
 	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
 
-	paces map[string]paces // by line: see NotePace
+	paces   map[string]paces // by line: see NotePace
+	shelves []shelf          // by metric
 
 	verdicts verdicts
 	forecast forecast
@@ -137,7 +138,7 @@ func (d *Detector) AddLine(name string) int {
 // for a metric that the config ignores, and for one beyond MaxMetrics.
 func (d *Detector) Metric(name string) (MetricID, bool) {
 	if id, ok := d.ids[name]; ok {
-		return id, true
+		return id, !d.metrics[id].config.Ignore
 	}
 	config := d.meaning(name)
 	if config.Ignore || config.Key != name && config.Profile == "" && d.places.full() || len(d.metrics) >= mostMetrics {

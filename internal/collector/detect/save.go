@@ -150,15 +150,12 @@ func (d *Detector) Load(data []byte) error {
 		if m.config.Ignore {
 			continue
 		}
-		for _, s := range m.series.edit {
-			if m.config.Stated.Kind == Gauge && s.Reader.Counter || m.config.Stated.Kind == Counter && !s.Reader.Counter {
-				s.forget()
-			}
-		}
+		m.conform()
 		m.advance()
 		d.register(m)
 	}
 	d.reindex()
+	d.relabel()
 	d.countPlaces()
 	d.restoreWaiting(h.waiting)
 	d.restorePaces(h.Paces)

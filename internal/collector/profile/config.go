@@ -40,6 +40,12 @@ func Parse(data []byte) (Config, error) {
 	return parse(data, func(c Config, name string) Direction { return c.Of(name, 0).Bad })
 }
 
+// Check says what Parse would refuse.
+func Check(data []byte) error {
+	_, err := Parse(data)
+	return err
+}
+
 // parse takes a function that gives the bad direction of a metric whose entry states none.
 func parse(data []byte, implied func(Config, string) Direction) (Config, error) {
 	var c Config
@@ -47,10 +53,14 @@ func parse(data []byte, implied func(Config, string) Direction) (Config, error) 
 	decoder.KnownFields(true)
 	err := decoder.Decode(&c)
 	if err == nil || errors.Is(err, io.EOF) {
-		err = c.expand()
+		err = refuseMore(decoder)
+	}
+	lines := keyLines{data, map[string]string{}}
+	if err == nil {
+		err = c.expand(lines)
 	}
 	if err == nil {
-		err = c.check(implied)
+		err = c.check(implied, lines)
 	}
 	if err != nil {
 		return Config{}, fmt.Errorf("metrics config: %w", err)
@@ -65,7 +75,7 @@ const mostNames = 100_000
 var choices = regexp.MustCompile(`\{[^{}=]*,[^{}=]*\}`)
 
 // expand gives each name that a key stands for an entry of its own, unless it has one.
-func (c Config) expand() error {
+func (c Config) expand(lines keyLines) error {
 	keys := slices.Sorted(maps.Keys(c.Metrics))
 	for i := 0; i < len(keys); i++ {
 		key, at := keys[i], choices.FindStringIndex(keys[i])
@@ -76,41 +86,43 @@ func (c Config) expand() error {
 			name := key[:at[0]] + strings.TrimSpace(choice) + key[at[1]:]
 			if _, has := c.Metrics[name]; !has {
 				c.Metrics[name], keys = c.Metrics[key], append(keys, name)
+				lines.written[name] = cmp.Or(lines.written[key], key)
 			}
 		}
 		if delete(c.Metrics, key); len(keys) > mostNames {
-			return fmt.Errorf("the keys stand for over %d names", mostNames)
+			return fmt.Errorf("line %d: the keys stand for over %d names", lines.ofMetric(key), mostNames)
 		}
 	}
 	return nil
 }
 
-func (c Config) check(implied func(Config, string) Direction) error {
+func (c Config) check(implied func(Config, string) Direction, lines keyLines) error {
 	if c.Version != 0 && c.Version != configVersion {
-		return fmt.Errorf("version %d is unknown: this program reads version %d", c.Version, configVersion)
+		return fmt.Errorf("line %d: version %d is unknown: this program reads version %d", lines.of("version"), c.Version, configVersion)
 	}
 	if c.AcceptAfter < 0 {
-		return errors.New("accept_after is negative")
+		return fmt.Errorf("line %d: accept_after is negative", lines.of("accept_after"))
 	}
 	if !(c.PingLimit == 0 || c.PingLimit >= 0.01 && c.PingLimit <= 1e9) {
-		return fmt.Errorf("ping_limit is %g: use the pings a second that the modems answer, from 0.01 up", c.PingLimit)
+		return fmt.Errorf("line %d: ping_limit is %g: use the pings a second that the modems answer, from 0.01 up", lines.of("ping_limit"), c.PingLimit)
 	}
-	for name, metric := range c.Metrics {
+	for _, name := range slices.Sorted(maps.Keys(c.Metrics)) {
+		metric := c.Metrics[name]
 		_, badPattern := path.Match(name, "")
 		if metric.Limit != nil && metric.Bad == "" && !strings.ContainsAny(name, "*?") {
 			metric.Bad = implied(c, name)
 		}
 		if err := cmp.Or(metric.check(), badPattern); err != nil {
-			return fmt.Errorf("metric %q: %w", name, err)
+			return fmt.Errorf("line %d: metric %q: %w", lines.ofMetric(name), name, err)
 		}
 	}
 	for _, pattern := range c.Replicas {
 		if _, err := path.Match(pattern, ""); err != nil {
-			return fmt.Errorf("replicas: %q: %w", pattern, err)
+			return fmt.Errorf("line %d: replicas: %q: %w", lines.of("replicas"), pattern, err)
 		}
 	}
 	if err := c.Others.check(); err != nil {
-		return fmt.Errorf("others: %w", err)
+		return fmt.Errorf("line %d: others: %w", lines.of("others"), err)
 	}
 	return nil
 }

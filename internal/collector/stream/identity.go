@@ -56,6 +56,16 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 	return id
 }
 
+// Under returns the identity with the labels that another config names in its Part. Those of its poller are not kept, and so cannot move.
+func (id Identity) Under(config profile.Config, m profile.Meaning) Identity {
+	all := Join(strings.FieldsFunc(string(id.Part+","+id.Rest), func(r rune) bool { return r == ',' }))
+	id.Part, id.Rest = Identify(all, true, config, m).Part, all
+	for name := range id.Part.All() {
+		id.Rest = id.Rest.Without(name)
+	}
+	return id
+}
+
 // AsTarget returns the identity that a stream has if its host is what is measured.
 func (id Identity) AsTarget() Identity {
 	pairs := strings.FieldsFunc(string(id.Rest+","+id.Host), func(r rune) bool { return r == ',' })

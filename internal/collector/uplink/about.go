@@ -14,10 +14,10 @@ func (u *Uplink) SetAbout(about wire.About) {
 	}
 }
 
-func (u *Uplink) onWelcome(l *link) {
+func (u *Uplink) onWelcome(l *link, configID string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	l.welcomed = true
+	l.welcomed, l.configID = true, configID
 	u.describe(l)
 }
 

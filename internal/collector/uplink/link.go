@@ -62,8 +62,10 @@ type link struct {
 	resumed time.Time // when its aggregator last said that an outage had ended
 	pulled  int64     // the window of a pull that waits for a held report, or 0
 
-	welcomed bool        // its aggregator takes an About
-	told     *wire.About // the last that it has carried
+	welcomed    bool        // its aggregator takes an About
+	told        *wire.About // the last that it has carried
+	configID    string      // of the metric config that its aggregator has for this collector
+	configAsked bool
 }
 
 // connect runs one link from its dial to its end, and returns why it ended.

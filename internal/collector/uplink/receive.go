@@ -46,7 +46,9 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	case wire.KindSeat:
 		return u.onSeat(body)
 	case wire.KindWelcome:
-		u.onWelcome(l)
+		u.onWelcome(l, string(body))
+	case wire.KindConfig:
+		u.onConfig(l, string(body))
 	case wire.KindRequest:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()
@@ -117,6 +119,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	if l == u.preferred() {
 		u.pingSpares(l)
 		u.describe(l)
+		u.askForConfig(l)
 	}
 	l.revision = status.Revision
 	l.answers++

@@ -7,6 +7,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -43,6 +44,8 @@ type Config struct {
 	Why func(window int64, line string) []wire.Reason
 	// Graph, if set, returns what the collector has measured on a line. It may wait for a disk.
 	Graph func(line string, query wire.GraphQuery) wire.Graph
+	// ConfigID names the cluster's metric config that the collector has already, if any.
+	ConfigID string
 	// WarmsUp says that the collector sends warm-up reports, so that a change waits for them however slow the first is.
 	WarmsUp bool
 	// NoFacts says that the collector has no use for changes to its lines' addresses and ping limits. A simulated
@@ -87,7 +90,9 @@ type Uplink struct {
 	outage Outage
 	hold   *hold // or nil
 
-	about *wire.About // or nil; it is replaced when it changes
+	about         *wire.About // or nil; it is replaced when it changes
+	configID      string      // of the last metric config that came
+	metricConfigs chan string
 }
 
 type pending struct {
@@ -114,6 +119,7 @@ func New(config Config) *Uplink {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.
 	}
 	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1), rejected: make(chan struct{})}
+	u.configID, u.metricConfigs = cmp.Or(config.ConfigID, wire.DefaultConfig), make(chan string, 1)
 	u.clock.origin = time.Now()
 	for _, i := range rand.Perm(len(config.Seeds)) {
 		at := len(u.routes)

@@ -61,6 +61,7 @@ var commands = byKind(
 	actCommands,
 	sessionCommands,
 	factCommands,
+	metricConfigCommands,
 	historyCommands,
 	retiredCommands,
 )

@@ -12,7 +12,7 @@ import (
 
 // A merger has no log. Its Head is an excerpt of a replica's, which a Teller (teller.go) keeps up to date.
 //
-// An excerpt has the Setup, the Chain, the renewals, the pins, the revisions, and the outline of each epoch that takes reports.
+// An excerpt has the Setup, the Chain, the renewals, the pins, the metric configs, the revisions, and the outline of each epoch that takes reports.
 // It has no Inventory, Facts, Faults or acceptances. In their place it has a Bulletin for each committee that reports to it.
 
 // ErrExcerpt is the error of any read of a merger's Store.
@@ -36,6 +36,9 @@ type News struct {
 	Pins     Pins
 	Outlines []placement.Outline
 	Revised  map[int]Revisions
+	// MetricConfigs has all of them if Reconfigured is set, since gob makes nil of an empty map.
+	MetricConfigs MetricConfigs
+	Reconfigured  bool
 	// Bulletins is by committee. Dropped lists the committees that get no more, and Afresh drops all that it does not have.
 	Bulletins map[int]Bulletin
 	Dropped   []int
@@ -65,6 +68,9 @@ func (s *Store) Take(news *News) error {
 		head.Renewals = head.Renewals.With(news.Renewals)
 	}
 	head.Pins = head.Pins.With(news.Pins)
+	if news.Reconfigured {
+		head.MetricConfigs = news.MetricConfigs
+	}
 	head.revised = head.revised.Fork()
 	for committee, r := range news.Revised {
 		head.revised.Set(uint32(committee), r)

@@ -31,6 +31,8 @@ type Head struct {
 	lastRevised uint64
 	// Sessions has the people who have signed on.
 	Sessions Sessions
+	// MetricConfigs has those that operators have set.
+	MetricConfigs MetricConfigs
 	// tallies is by operator.
 	tallies map[string]tally
 	// Renewals has the nodes whose renewal was finished.

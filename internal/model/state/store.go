@@ -78,7 +78,7 @@ func NewStore(read func(func(raftlog.Reader) error) error) *Store {
 // Load implements raftlog.Machine.
 func (s *Store) Load(r raftlog.Reader) error {
 	var head Head
-	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain)); err != nil {
+	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain), load(r, keyMetricConfigs, &head.MetricConfigs)); err != nil {
 		return err
 	}
 	if err := head.recoverLateChain(r); err != nil {

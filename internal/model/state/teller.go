@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -20,8 +21,9 @@ const (
 // A Teller works out the News for one merger. It remembers what it has told, and is not safe for concurrent use.
 type Teller struct {
 	// told has the fields that News carries, and epochs the numbers of the merger's outlines.
-	told   Head
-	epochs []uint64
+	told    Head
+	epochs  []uint64
+	configs MetricConfigs
 	// bulletins is nil before the first News.
 	bulletins map[int]Bulletin
 	// past has the revisions as they were at pastAt, and before that at least retargetsKept earlier.
@@ -55,6 +57,9 @@ func (t *Teller) Tell(head *Head, wanted []bool, now time.Time) *News {
 	}
 	for committee := range head.revised.Unlike(&t.told.revised) {
 		put(&news.Revised, int(committee), head.revised.At(committee))
+	}
+	if news.Afresh || !maps.Equal(head.MetricConfigs, t.configs) {
+		news.Reconfigured, news.MetricConfigs, t.configs = true, head.MetricConfigs, head.MetricConfigs
 	}
 	t.tellEpochs(head, news)
 	t.tellBulletins(head, wanted, news)

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// KindWelcome, from an aggregator, comes before a Status once the collector has said Describes.
-	// An earlier release sends none, and would hang up on a KindAbout.
+	// KindWelcome, from an aggregator, comes before a Status once the collector has said Describes. It has the ConfigID
+	// that the collector should use, and comes again when that changes. An earlier release sends none, and would hang up on a KindAbout.
 	KindWelcome Kind = 41
 	// KindAbout, from a collector, has an About. It follows each KindWelcome, and is sent again on the first link when it changes.
 	KindAbout Kind = 42
@@ -23,10 +23,10 @@ const (
 	MaxBlindReasons = 3
 	maxWord         = 40
 	maxSentence     = 200
-	maxAboutSize    = 1024
+	maxAboutSize    = 1536
 )
 
-// What About.Config may be.
+// What About.Config may be, besides a ConfigID.
 const (
 	DefaultConfig = "default"
 	LocalConfig   = "local"
@@ -35,8 +35,8 @@ const (
 // About is what a collector says of itself. It is only ever shown, since any of it may be a lie.
 type About struct {
 	Version string
-	// Config names the metric config in use.
-	Config string
+	// Config names the metric config in use. ConfigError says why the cluster's last could not be read or saved.
+	Config, ConfigError string
 	// Blind has the commonest reasons for which lines have no verdict. Unused places are zero.
 	Blind [MaxBlindReasons]BlindReason
 }
@@ -49,7 +49,7 @@ type BlindReason struct {
 
 // Frame returns a whole KindAbout frame. Its body has one field on each line of text.
 func (a About) Frame() []byte {
-	body := fmt.Appendf(nil, "%s\n%s", tame(a.Version, maxWord), tame(a.Config, maxWord))
+	body := fmt.Appendf(nil, "%s\n%s\n%s", tame(a.Version, maxWord), tame(a.Config, maxWord), tame(a.ConfigError, maxSentence))
 	for _, reason := range a.Blind {
 		body = fmt.Appendf(body, "\n%d\n%s", reason.Lines, tame(reason.Why, maxSentence))
 	}
@@ -63,7 +63,7 @@ func DecodeAbout(body []byte) (a About) {
 		field, rest, _ = strings.Cut(rest, "\n")
 		return tame(field, most)
 	}
-	a.Version, a.Config = next(maxWord), next(maxWord)
+	a.Version, a.Config, a.ConfigError = next(maxWord), next(maxWord), next(maxSentence)
 	for i := range a.Blind {
 		lines, _ := strconv.ParseUint(next(maxWord), 10, 31) // What is no number counts as 0.
 		a.Blind[i] = BlindReason{uint32(lines), next(maxSentence)}

@@ -16,7 +16,7 @@ func FuzzAbout(f *testing.F) {
 	f.Add([]byte(strings.Repeat("x"+long+"\n", 20)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		a := DecodeAbout(body)
-		for _, text := range []string{a.Version, a.Config, a.Blind[0].Why, a.Blind[1].Why, a.Blind[2].Why} {
+		for _, text := range []string{a.Version, a.Config, a.ConfigError, a.Blind[0].Why, a.Blind[1].Why, a.Blind[2].Why} {
 			if len(text) > maxSentence || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
 				t.Errorf("it says %q", text)
 			}

@@ -40,6 +40,8 @@ type Options struct {
 	Replicas int
 	// SignOn, if set, gives each replica its identity provider.
 	SignOn func(addresses []string) *signon.Provider
+	// CheckMetricConfig is needed only by a test that sets one.
+	CheckMetricConfig func(text []byte) error
 	// Wrap, if set, goes around each replica's handler.
 	Wrap func(http.Handler) http.Handler
 }
@@ -93,7 +95,7 @@ func New(t testing.TB, options Options) *Cluster {
 		if options.SignOn != nil {
 			c.Replicas[i].signOn = options.SignOn(addresses)
 		}
-		c.Replicas[i].serve(listener, node, options.Wrap)
+		c.Replicas[i].serve(listener, node, options)
 	}
 	c.found()
 	return c

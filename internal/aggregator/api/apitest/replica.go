@@ -74,12 +74,12 @@ func newReplica(c *Cluster, index int) *Replica {
 	return r
 }
 
-func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, wrap func(http.Handler) http.Handler) {
+func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, options Options) {
 	handler := api.New(api.Config{Store: r.store, Cluster: r, Admin: editor{Replica: r}, Tokens: node.Tokens, SignOn: r.signOn, InContact: func(limit time.Duration) bool {
 		return r.DeclaredAlone.Load() || limit > 0 && !r.LongAlone.Load()
-	}})
-	if wrap != nil {
-		handler = wrap(handler)
+	}, CheckMetricConfig: options.CheckMetricConfig})
+	if options.Wrap != nil {
+		handler = options.Wrap(handler)
 	}
 	r.Address = node.Address()
 	r.server = &http.Server{

@@ -8,7 +8,8 @@ import { button, card, filters, link, pagedList, quiet, searchBox, select, table
 
 /** @type {Record<string, "bad" | "warn" | "good" | "blind" | "plain">} by state, worst first */
 const tones = {
-  silent: "bad", unseen: "bad", unknown: "warn", revoked: "warn", quarantined: "warn", late: "warn", blind: "blind", expiring: "warn", spare: "plain", ok: "good",
+  silent: "bad", unseen: "bad", unknown: "warn", revoked: "warn", quarantined: "warn", late: "warn",
+  blind: "blind", expiring: "warn", outdated: "warn", spare: "plain", ok: "good",
 };
 
 /**
@@ -42,6 +43,7 @@ function rows(items, now) {
       h("div", { class: "narrow" }, quiet(c.region && `${c.region} · `, "version ", h("bdi", {}, c.version), c.config && [" · config ", h("bdi", {}, c.config)])),
       c.last_report && h("div", { class: "narrow" }, quiet(`reported ${reported(c)} · lag ${latency(c.lag_ms)}`)),
       expires(c) && h("div", { class: "narrow" }, quiet(`certificate until ${expires(c)}`)),
+      c.config_error && h("div", { class: "said" }, quiet(h("bdi", {}, c.config_error))),
       (c.why_blind ?? []).map(({ lines, why }) => h("div", { class: "said" }, quiet(`${count(lines)} blind: `, h("bdi", {}, why)))),
     ],
     "Region:wide:said": (c) => c.region,
