@@ -19,16 +19,16 @@ An earlier aggregator hangs up on a frame that it does not know. So a collector 
 
 `go test ./internal/aggregator/census -bench .` has 120,000 collectors, each seen by three aggregators. On a busy virtual machine with four threads:
 
-| step | time, in three runs |
+| step | time, in six runs |
 | --- | --- |
-| Noting a report | 59 to 93 ns |
-| Copying, encoding, decoding and joining all notes, 29 MB | 0.38 to 0.68 s |
-| Filtering and counting a list | 13 to 16 ms |
-| All of it as JSON, 31 MB | 0.26 to 0.33 s |
+| Noting a report | 59 to 177 ns |
+| Copying, encoding, decoding and joining all notes, 29 MB | 0.37 to 0.68 s |
+| Filtering and counting a list | 13 to 17 ms |
+| All of it as JSON, 31 MB | 0.25 to 0.33 s |
 
 So at that size a list is served again for 6 s, and no request starts from 1.2 s before a close until the window is decided. That size has not been listed over a real network.
 
-With real processes, `demo --lines 2000000 --collectors 12000 --window 10s --source p-values` ran on seven cores. `collectors --csv` was called in a loop for 30 s, three times, with 30 s of rest before each. Its 169 calls took a median of 0.2 s, and at most 0.83 s. The nine windows with it were published after a median of 282 ms, and at most 314 ms. Those without took 284 and 305 ms.
+With real processes, `demo --lines 2000000 --collectors 12000 --window 10s --source p-values` ran on seven cores of a busy machine. `collectors --csv` was called in a loop for 30 s, three times, with 30 s of rest before each. Its 169 calls took a median of 0.2 s, and at most 0.83 s. The nine windows with it were published after a median of 282 ms, and at most 314 ms. Those without took 284 and 305 ms.
 
 ## How the config travels
 

@@ -55,7 +55,7 @@ func TestTheFleetShowsTheTroubledFirstAndTheirWordsAsTextAtAnyWidth(t *testing.T
 	b.until(fmt.Sprintf(listed, "8970612345"))
 	b.fill("search", "OR-7")
 	b.until(fmt.Sprintf(listed, "7"))
-	if file := b.export("Export CSV"); strings.Count(file, "\n") != 2 || !strings.Contains(file, `collector-7,,blind,"'=cmd|`) {
+	if file := b.export("Export CSV"); strings.Count(file, "\n") != 2 || !strings.Contains(file, `collector-7,,blind outdated,"'=cmd|`) {
 		t.Errorf("the file is %q", file)
 	}
 }
