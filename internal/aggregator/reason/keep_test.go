@@ -141,7 +141,7 @@ func TestKnownIssueMostLinesOfALargeStormKeepNoReasonOfTheirOwn(t *testing.T) {
 		for range wire.EvidenceWindows {
 			c.decide(nil)
 		}
-		must.Do(c.Store.ReasonsAround(firstWindow, func(state.KeptReason) { kept++ }))
+		must.Do(c.ReasonsAround(firstWindow, func(state.KeptReason) { kept++ }))
 		knownbug.Shows(t, kept < lines, "%d of %d lines keep their reasons", kept, lines)
 	})
 }
