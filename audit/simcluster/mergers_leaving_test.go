@@ -1,7 +1,6 @@
 package simcluster_test
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"testing"
@@ -34,29 +33,25 @@ func TestRemovingAllMergersLosesNoFault(t *testing.T) {
 	})
 }
 
+// addGoneMergers also gives the collectors time to move to them.
+func addGoneMergers(t *testing.T, c *simcluster.Cluster) {
+	for range goneMergers {
+		added, home := c.NewAggregator(), must.Get(folder.LoadOperator(c.Dir))
+		added.Merger = true
+		must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "add", Index: added.Index, Address: added.Address, Merger: true}))
+		member := folder.Member{Index: added.Index, Address: added.Address, Merger: true}
+		must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
+		added.Start()
+	}
+	time.Sleep(20 * time.Second)
+}
+
 func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)
-		var backup bytes.Buffer
-		must.Get(c.Operator().Backup(t.Context(), &backup, false))
-		for range goneMergers {
-			added, home := c.NewAggregator(), must.Get(folder.LoadOperator(c.Dir))
-			added.Merger = true
-			must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "add", Index: added.Index, Address: added.Address, Merger: true}))
-			member := folder.Member{Index: added.Index, Address: added.Address, Merger: true}
-			must.Do(errors.Join(home.SetAggregators(append(home.Aggregators, member)), home.WriteAggregator(member)))
-			added.Start()
-		}
-		time.Sleep(20 * time.Second)
-		for _, voter := range c.Aggregators[:firstMerger] {
-			voter.PowerOff()
-			voter.Disk = simcluster.NewDisk()
-		}
-		must.Do(c.Aggregators[0].Restore(backup.Bytes()))
-		for _, voter := range c.Aggregators[:firstMerger] {
-			voter.Start()
-		}
-		c.Leader()
+		restore := backUp(t, c)
+		addGoneMergers(t, c)
+		restore()
 		first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1 // A restore skips the windows that are under way.
 		time.Sleep(time.Minute)
 		expectRecovery(t, c, first, time.Now(), mergedLines)

@@ -76,14 +76,9 @@ func (s *Store) SetAnswersPulls(collector uint32, answers bool) {
 
 // Behind returns the seats whose collectors are alive, and have yet to get as far as a window.
 // They send their oldest reports first, and may not go on until earlier lists are final.
-func (s *Store) Behind(key Key, active *state.ActiveEpoch) (behind []Pick) {
+func (s *Store) Behind(key Key, active *state.ActiveEpoch) []Pick {
 	lags := func(a *account) bool { return !a.answersPulls && s.finals[0] < a.newest && a.newest < key.Window }
-	for committee, seats := range s.heardWhere(active, lags) {
-		if seats != 0 {
-			behind = append(behind, Pick{committee, seats})
-		}
-	}
-	return behind
+	return picks(s.heardWhere(active, lags))
 }
 
 // Shed drops the reports of the backlog that are over the budget, newest window first.

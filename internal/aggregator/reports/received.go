@@ -1,6 +1,8 @@
 package reports
 
 import (
+	"time"
+
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -12,7 +14,7 @@ func (s *Store) Hear(collector uint32) {
 	defer s.mu.Unlock()
 	a := s.account(collector)
 	if a.heardMS == 0 {
-		s.callers = append(s.callers, collector)
+		s.callers, a.metMS = append(s.callers, collector), now
 	}
 	a.heardMS = now
 }
@@ -20,6 +22,21 @@ func (s *Store) Hear(collector uint32) {
 // Heard returns, for each committee, the seats that have shown life in the last window or so.
 func (s *Store) Heard(active *state.ActiveEpoch) []uint64 {
 	return s.heardWhere(active, func(*account) bool { return true })
+}
+
+// Met returns those of the Heard seats whose collectors first came here between two times.
+func (s *Store) Met(active *state.ActiveEpoch, from, to time.Time) []Pick {
+	return picks(s.heardWhere(active, func(a *account) bool { return from.UnixMilli() < a.metMS && a.metMS < to.UnixMilli() }))
+}
+
+// picks leaves out the committees that have no seats.
+func picks(seats []uint64) (some []Pick) {
+	for committee := range seats {
+		if seats[committee] != 0 {
+			some = append(some, Pick{committee, seats[committee]})
+		}
+	}
+	return some
 }
 
 // heardWhere is Heard for the collectors whose accounts pass a test. It holds s.mu for that.

@@ -21,11 +21,9 @@ const (
 
 // backlog is the leader's knowledge of how the fleet is coming back, which all missed windows share.
 type backlog struct {
-	// since is when the last outage ended, or this node began to lead if that was later.
-	since time.Time
-	// turnout is the largest share of the seats that one window has had since then. It last grew by a hundredth at grewAt.
-	turnout float64
-	grewAt  time.Time
+	comeback
+	// beganAt is when this leader took over, or the last outage ended if that was later. earlierNews is the NewsAt of then.
+	beganAt, earlierNews time.Time
 	// openAt is the last time that a missed window's list was open.
 	openAt time.Time
 	// news has when each committee last brought a new report on a missed window, and alive when most of it last reported on a live one.
@@ -34,8 +32,8 @@ type backlog struct {
 	found map[int]time.Time
 }
 
-func (b *backlog) restart(since time.Time) {
-	*b = backlog{since: since, grewAt: since, openAt: b.openAt, found: b.found, news: map[int]time.Time{}, alive: map[int]time.Time{}}
+func (b *backlog) begin(at time.Time, from comeback) {
+	*b = backlog{comeback: from, beganAt: at, earlierNews: from.NewsAt, openAt: b.openAt, found: b.found, news: map[int]time.Time{}, alive: map[int]time.Time{}}
 }
 
 func (b *backlog) noteTurnout(t *tally, now time.Time) {
@@ -47,17 +45,9 @@ func (b *backlog) noteTurnout(t *tally, now time.Time) {
 			b.alive[i] = now
 		}
 	}
-	if share := float64(reported) / float64(max(1, seats)); share >= b.turnout+0.01 {
-		b.turnout, b.grewAt = share, now
+	if share := float64(reported) / float64(max(1, seats)); share >= b.Turnout+0.01 {
+		b.Turnout, b.GrewAt = share, now
 	}
-}
-
-// returnedAt returns when the fleet is as far back as it will get: most of it reports, and a cutoff has brought no more.
-func (b *backlog) returnedAt() time.Time {
-	if b.turnout <= 0.5 {
-		return later(b.grewAt.Add(wire.Cutoff), b.since.Add(backlogPatience))
-	}
-	return b.grewAt.Add(wire.Cutoff)
 }
 
 // misses reports whether a live list should stay open as a missed window's. Either an outage came
@@ -76,30 +66,33 @@ func (b *backlog) misses(t *tally, m moment) bool {
 	if schedule := t.head.Schedule; m.now.Sub(m.resumed) > time.Duration(schedule.Horizon())*schedule.Window {
 		least = t.activeEpoch.Merger.Need()
 	}
-	returning := b.turnout < 0.9 && b.returnedAt().After(m.closed.Add(wire.Cutoff))
+	returning := b.Turnout < 0.9 && b.returnedAt().After(m.closed.Add(wire.Cutoff))
 	return returning || t.behind(least)
 }
+
+// soonestEnd returns when a list may first give up. A new leader leaves collectors a cutoff in which to replace their links to the last one.
+func (b *backlog) soonestEnd() time.Time { return later(b.returnedAt(), b.beganAt.Add(wire.Cutoff)) }
 
 // endsAt returns from when a turn that leaves something lacking is a missed window's last.
 //
 // While a committee lives, a line in doubt waits for any of its seats that may have the report, and so until the horizon. A window
 // that was only delayed does not. Its list would delay later windows in turn, and collectors that send oldest first would never catch up.
 func (b *backlog) endsAt(t *tally) time.Time {
-	ends := b.returnedAt()
+	ends := b.soonestEnd()
 	for i := range t.committees {
-		c := &t.committees[i]
+		c, news := &t.committees[i], later(b.news[i], b.earlierNews)
 		if len(c.doubts) == 0 {
 			if t.needs(i) { // Weak faults wait for as long as the committee is working through its backlog. Turns come within a cutoff.
-				ends = later(ends, b.news[i].Add(2*wire.Cutoff))
+				ends = later(ends, news.Add(2*wire.Cutoff))
 			}
 			continue
 		}
-		hope := later(b.since, b.news[i])
+		hope := later(b.Since, news)
 		if !t.delayed {
-			hope = later(hope, t.missedAt)
+			hope = later(hope, t.head.Schedule.Close(t.key.Window).Add(wire.Cutoff))
 		}
 		if !t.delayed && c.counted&^(c.known|c.merged|c.none) != 0 {
-			hope = later(hope, b.alive[i])
+			hope = later(hope, later(b.alive[i], t.missedAt)) // A new leader cannot tell how long the committee has been silent.
 		}
 		ends = later(ends, hope.Add(backlogPatience))
 	}

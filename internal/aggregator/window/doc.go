@@ -94,7 +94,7 @@
 // Later turns ask only for the seats that were missing, and for the rest if one of those has come. The leader itself
 // merges reports that are split between owners. A list ends when nothing is needed. Without doubts, it ends once the
 // fleet's turnout has not grown for 10 s, and no committee that lacks reports has brought one for 20 s. With doubts, it
-// waits as long as docs/guarantees.md says.
+// waits as long as docs/guarantees.md says. A new leader goes on from what the last one knew of the fleet: see [comeback].
 //
 // Collectors of 0.4.0 and JSON reporters send their whole backlog unasked, oldest first. An aggregator keeps what fits
 // its budget, and has the rest sent again later. Such a collector is behind on the windows that it has not reached. A

@@ -148,7 +148,7 @@ func (all *holders) step(head *state.Head) time.Duration {
 			continue
 		}
 		m, before := at(key.Window), h.phase
-		all.do(head, key, h, h.step(m, h.reveal(all.Reports.HeldAndCopies(key, h.activeEpoch))))
+		all.do(head, key, h, m, h.step(m, h.reveal(all.Reports.HeldAndCopies(key, h.activeEpoch))))
 		if before == collecting && h.phase != collecting {
 			ms := func(t time.Time) int64 { return max(0, t.Sub(m.start).Milliseconds()) }
 			all.Logger.Debug("reports in", "window", key.Window, "reports", h.arrivals.total(), "tenth_ms", ms(h.arrivals.reached(0.1)),
@@ -161,11 +161,11 @@ func (all *holders) step(head *state.Head) time.Duration {
 	return min(pause, all.stepPullers(head, now))
 }
 
-func (all *holders) do(head *state.Head, key reports.Key, h *holder, todo chores) {
+func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, todo chores) {
 	all.ask(key, h.activeEpoch, todo.ask)
 	last := &delivery{Key: key, Over: todo.over, Deserted: h.toldDeserted}
 	if !todo.answers.IsZero() {
-		last.Behind = all.Reports.Behind(key, h.activeEpoch)
+		last.Behind, last.Met = all.Reports.Behind(key, h.activeEpoch), all.met(h.activeEpoch, m)
 	}
 	all.deliver(head, all.leader, last, todo, func(pick reports.Pick) (view packedView, err error) {
 		c := &h.committees[pick.Committee]

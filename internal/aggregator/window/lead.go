@@ -57,7 +57,9 @@ func (n *Node) lead(ctx context.Context) {
 			return
 		case all.leadership = <-n.leading:
 			all.reign++
-			all.backlog.restart(n.Clock.Now())
+			now := n.Clock.Now()
+			all.backlog.begin(now, n.takeOver(now))
+			n.broadcast(head, note{}) // By the next heartbeat, the others might take the election for an outage.
 		case d := <-n.deliveries:
 			all.take(d)
 		case done := <-all.committed:
@@ -99,8 +101,8 @@ func (all *tallies) take(d delivered) {
 func (all *tallies) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
 	members, voters, pause := state.IDs(head.Aggregators), all.Voters(), untilNextClose(head.Schedule, now)
-	if resumed := at(head.Schedule.LastClosed(now) + 1).resumed; resumed.Sub(all.backlog.since) > Outage/2 {
-		all.backlog.restart(resumed)
+	if resumed := at(head.Schedule.LastClosed(now) + 1).resumed; resumed.Sub(all.backlog.Since) > Outage/2 {
+		all.backlog.begin(resumed, comeback{Term: all.backlog.Term, Since: resumed, GrewAt: resumed, FoundAt: all.backlog.FoundAt})
 	}
 	advance := func(t *tally) moment {
 		m := at(t.key.Window)
@@ -137,6 +139,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
 		pause = min(pause, 10*tallyTick)
 	}
+	all.tellComeback(all.backlog.comeback)
 	return pause
 }
 

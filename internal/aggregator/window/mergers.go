@@ -113,7 +113,7 @@ func (t *tally) orphaned(b *backlog, committee int, m moment, at time.Time) bool
 	if len(c.doubts) == 0 || c.known|c.merged == c.counted {
 		return false
 	}
-	if t.phase != open && b.searches(committee, m, at) && !majority(c.known|c.merged, c.counted) { // A new leader must ask first.
+	if t.phase != open && b.searches(committee, m, at) && !c.found() { // A new leader must ask first.
 		return true
 	}
 	owners := t.head.Owners(committee)

@@ -76,9 +76,11 @@ type Node struct {
 	announced map[uint64]time.Time
 	// announcedLate is the latest of those that came after its epoch's first close.
 	announcedLate time.Time
-	// mergers is how many there were at the last beat, and mergerLeftAt when that last fell.
-	mergers      int
-	mergerLeftAt time.Time
+	// mergers are those of the last beat, and departures has when others have lately left. mergersLeftAt is when those last were enough to start a search.
+	mergers       []uint64
+	departures    []time.Time
+	mergersLeftAt time.Time
+	comeback      comeback
 }
 
 type sender interface {
@@ -195,7 +197,6 @@ func lags(head *state.Head, leader note) bool {
 
 // receive never blocks: what there is no room for is asked for again.
 func (n *Node) receive(from uint64, note note) {
-	leader, _ := n.Leader()
 	head, _ := n.Store.Watch()
 	n.mu.Lock()
 	now, last := n.Clock.Now(), n.peers[from]
@@ -203,11 +204,14 @@ func (n *Node) receive(from uint64, note note) {
 		last.mutualAt = now
 	}
 	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, note.BackAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
-	if from == leader && !note.Unheard && !lags(head, note) {
+	n.hearComeback(note)
+	n.mu.Unlock()
+	if leader, _ := n.Leader(); from == leader && !note.Unheard && !lags(head, note) { // A merger may know that only from this note.
+		n.mu.Lock()
 		n.noteAbsence(now)
 		n.leaderless, n.ledAt = 0, now
+		n.mu.Unlock()
 	}
-	n.mu.Unlock()
 	if note.Request != nil {
 		offer(n.requests, delivered{from, note})
 	}
@@ -243,6 +247,9 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 	now, last := n.Clock.Now(), n.peers[to]
 	n.noteAbsence(now)
 	note.BackAt = n.backAt
+	if note.Delivery == nil && note.Request == nil && to != n.self && !head.IsMerger(n.self) && !head.IsMerger(to) {
+		note.Comeback = new(n.comeback)
+	}
 	note.Unheard = to != n.self && (!last.fresh(now) || last.missed(head, head.Decided()+1, now))
 	if !n.lost(head, leader, now) {
 		note.Leader = leader
@@ -350,7 +357,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			}
 		}
 		return moment{
-			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt, backAt: backAt, relistedAt: later(n.mergerLeftAt, restoredAt(head)),
+			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt, backAt: backAt, relistedAt: later(n.mergersLeftAt, restoredAt(head)),
 			decided: decided, silent: func(id uint64) bool { return slices.Contains(silent, id) },
 		}
 	}

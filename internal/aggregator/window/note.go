@@ -29,8 +29,10 @@ type note struct {
 	// Leader is the one that the sender is in touch with, or 0.
 	Leader uint64
 	// Leads is the sender's term if it is the leader, and Absent has the mergers that it finds silent. Only mergers need these.
-	Leads    uint64
-	Absent   []absence
+	Leads  uint64
+	Absent []absence
+	// Comeback goes with the heartbeats between replicas.
+	Comeback *comeback
 	Delivery *delivery
 	Request  *request
 }
@@ -49,6 +51,8 @@ type delivery struct {
 	Answers time.Time
 	// Behind comes with an answer. It has the seats whose collectors send oldest first, and have yet to reach this window.
 	Behind []reports.Pick
+	// Met comes with an answer, while collectors may be searching. It has the seats that had found the holder by the close.
+	Met []reports.Pick
 	// None comes with the answer to a pull. It has the seats whose collectors have said that they have no report.
 	None []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.

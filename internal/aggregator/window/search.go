@@ -1,9 +1,12 @@
 package window
 
 import (
+	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A collector hears of a change of aggregators only over a link. If all the mergers that it was linked to have left, it
@@ -12,14 +15,34 @@ import (
 // searching is how long a collector may take to try every merger of an outdated list, and so reach a voter.
 const searching = 3 * time.Minute
 
-// noteMergers needs n.mu.
+// noteMergers notes when so many have left that some committee may have lost all its owners. It needs n.mu.
 func (n *Node) noteMergers(head *state.Head, now time.Time) {
-	mergers := len(head.Mergers())
-	if mergers < n.mergers {
-		n.mergerLeftAt = now
+	mergers := state.IDs(head.Mergers())
+	for _, id := range n.mergers {
+		if slices.Contains(mergers, id) {
+			continue
+		}
+		n.departures = append(slices.DeleteFunc(n.departures, func(at time.Time) bool { return now.Sub(at) >= searching }), now)
+		if len(n.departures) >= wire.Owners {
+			n.mergersLeftAt = now
+		}
 	}
 	n.mergers = mergers
 }
+
+// met returns the seats whose search had led here by a close. A restore restarts every aggregator, so all that it has met came since.
+func (n *Node) met(active *state.ActiveEpoch, m moment) []reports.Pick {
+	if m.closed.Sub(m.relistedAt) >= searching {
+		return nil
+	}
+	n.mu.Lock()
+	since := n.mergersLeftAt
+	n.mu.Unlock()
+	return n.Reports.Met(active, since, m.closed)
+}
+
+// found reports whether most of a committee's collectors have reached an aggregator.
+func (c *committee) found() bool { return majority(c.known|c.merged|c.met&c.counted, c.counted) }
 
 // restoredAt returns when the cluster last resumed from a backup, which leaves out the mergers that were added since.
 func restoredAt(head *state.Head) time.Time {
@@ -29,23 +52,31 @@ func restoredAt(head *state.Head) time.Time {
 	return head.Schedule.Close(head.Lost[len(head.Lost)-1].Through)
 }
 
-// noteFound notes the committees of which most have reported since mergers left.
+// noteFound notes the committees that have been found since mergers left.
 func (b *backlog) noteFound(t *tally, m moment) {
 	if since := m.closed.Sub(m.relistedAt); since <= 0 || since >= searching {
 		return
 	}
+	if b.found == nil {
+		b.found = map[int]time.Time{}
+	}
+	sought, found := 0, 0
 	for i := range t.committees {
-		if c := &t.committees[i]; majority(c.known|c.merged, c.counted) && b.searches(i, m, m.closed) {
-			if b.found == nil {
-				b.found = map[int]time.Time{}
-			}
-			b.found[i] = m.closed
+		c := &t.committees[i]
+		if c.counted == 0 || !b.searches(i, m, m.closed) {
+			continue
 		}
+		if sought++; c.found() {
+			b.found[i], found = m.closed, found+1
+		}
+	}
+	if sought > 0 && found == sought {
+		b.FoundAt = m.closed
 	}
 }
 
 // searches reports whether a committee may have been looking for those mergers at some time.
 func (b *backlog) searches(committee int, m moment, at time.Time) bool {
-	found := b.found[committee]
-	return at.Sub(m.relistedAt) < searching && (!found.After(m.relistedAt) || found.After(at))
+	byThen := func(found time.Time) bool { return found.After(m.relistedAt) && !found.After(at) }
+	return at.Sub(m.relistedAt) < searching && !byThen(b.found[committee]) && !byThen(b.FoundAt)
 }

@@ -110,8 +110,8 @@ type committee struct {
 	doubts []uint32
 	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
 	awaited uint64
-	// arrived are the seats that holders have named ahead of their views.
-	arrived uint64
+	// arrived are the seats that holders have named ahead of their views, and met those that are known to have ended their search.
+	arrived, met uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
 	// recounted says that its holders must be told which seats count now.
@@ -191,6 +191,9 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, pick := range d.Arrived {
 		t.committees[pick.Committee].arrived |= pick.Seats
+	}
+	for _, pick := range d.Met {
+		t.committees[pick.Committee].met |= pick.Seats
 	}
 	for _, pick := range d.None {
 		t.committees[pick.Committee].none |= pick.Seats

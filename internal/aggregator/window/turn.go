@@ -66,7 +66,7 @@ func (t *tally) behind(least int) bool {
 }
 
 func (t *tally) beginTurn(m moment, b *backlog) *request {
-	t.phase, t.byOwners = pulling, !t.turnAt.After(b.grewAt)
+	t.phase, t.byOwners = pulling, !t.turnAt.After(b.GrewAt)
 	t.turnAt, t.calledAt = m.now, m.now
 	for _, a := range t.holders {
 		clear(a.held)
@@ -131,7 +131,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 			held |= a.held[i]
 		}
 		if (c.known|c.merged)&^c.noted != 0 && t.turned { // What the first turn finds may have been there all along.
-			b.news[i] = m.now
+			b.news[i], b.NewsAt = m.now, m.now
 		}
 		if t.orphaned(b, i, m, m.now) { // Its silence says nothing of its collectors.
 			b.alive[i] = m.now
@@ -144,7 +144,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 	schedule, endsAt, hopeful := t.head.Schedule, b.endsAt(t), t.behind(1)
 	expired := t.key.Window < schedule.LastClosed(m.now)-schedule.Horizon()
 	if expired { // Collectors have dropped its reports.
-		endsAt, hopeful = b.returnedAt(), false
+		endsAt, hopeful = b.soonestEnd(), false
 	}
 	t.ending = t.neededLines() == 0 || !t.turnAt.Before(endsAt) && !hopeful
 	t.phase, t.dueAt, t.turned = resting, m.now, true

@@ -1,0 +1,113 @@
+package simcluster_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// backUp returns what loses the voters' disks, and starts them on that backup.
+func backUp(t *testing.T, c *simcluster.Cluster) (restore func()) {
+	var backup bytes.Buffer
+	must.Get(c.Operator().Backup(t.Context(), &backup, false))
+	return func() {
+		for _, voter := range c.Aggregators[:firstMerger] {
+			voter.PowerOff()
+			voter.Disk = simcluster.NewDisk()
+		}
+		must.Do(c.Aggregators[0].Restore(backup.Bytes()))
+		for _, voter := range c.Aggregators[:firstMerger] {
+			voter.Start()
+		}
+		c.Leader()
+	}
+}
+
+// expectLateStatus wants the late list of the next window to end with some label.
+func expectLateStatus(t *testing.T, c *simcluster.Cluster, want client.WindowStatus) {
+	t.Helper()
+	window := c.Schedule.At(time.Now())
+	for got, err := range c.Operator().FollowLate(t.Context(), window) {
+		if must.Do(err); got.Number != window {
+			continue
+		} else if got.Status != want {
+			t.Errorf("the late list is %+v", got)
+		}
+		return
+	}
+}
+
+func TestACommitteeThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing.T) {
+	for name, election := range map[string]bool{"before its first report": false, "along with the leader": true} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				collectors, dying := c.StartCollectors(storm), committees(t, c)[0]
+				time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())).Add(time.Second)))
+				backUp(t, c)()
+				// A restore skips the window that is under way.
+				if time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now()) + 1).Add(-time.Second))); election {
+					time.Sleep(15 * time.Second)
+					c.Aggregators[c.Leader()].Kill()
+				}
+				for _, name := range dying {
+					collectors[name].Stop()
+				}
+				expectLateStatus(t, c, client.Published)
+			})
+		})
+	}
+}
+
+func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
+	config := simcluster.Config{Aggregators: firstMerger, Mergers: 3, Lines: mergedLines, Log: io.Discard}
+	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+		collectors := c.StartCollectors(storm)
+		for _, name := range committees(t, c)[0] {
+			collectors[name].Stop()
+		}
+		time.Sleep(40 * time.Second)
+		must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: firstMerger}))
+		time.Sleep(10 * time.Second)
+		expectLateStatus(t, c, client.Published)
+	})
+}
+
+// Mergers are added after the backup. At the restore, all collectors are started afresh but those of one committee, which are either
+// dead or trying those mergers. Until they arrive, the voters get the same input from both. Giving up on the second would lose faults.
+func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing.T) {
+	for name, dead := range map[string]bool{"dead": true, "searching": false} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				collectors, seated, restore := c.StartCollectors(storm), committees(t, c), backUp(t, c)
+				addGoneMergers(t, c)
+				for _, merger := range c.Aggregators[firstMerger:] {
+					merger.PowerOff()
+				}
+				restore()
+				for i, members := range seated {
+					for _, name := range members {
+						if i > 0 || dead {
+							collectors[name].Stop()
+						}
+						if i > 0 {
+							c.StartCollector(name, storm)
+						}
+					}
+				}
+				first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1
+				if time.Sleep(time.Until(c.Schedule.Start(first))); dead {
+					expectLateStatus(t, c, client.Deferred)
+					expectLateStatus(t, c, client.Published)
+					return
+				}
+				expectLateStatus(t, c, client.Deferred)
+				expectAlerts(t, c, first, first+3, mergedLines)
+			})
+		})
+	}
+}
