@@ -83,7 +83,8 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	}
 	// A program may fetch its assignment only when it is told to, and would then never learn of a new line.
 	// But it could not have heard of an edit during an outage, and the list of a past window may no longer be served.
-	live := key.Window > max(c.head.Decided(), c.head.Schedule.LastOverdue(in.Now()))
+	_, missed := c.head.FindMissed(key.Window)
+	live := !missed && !c.head.Schedule.Overdue(key.Window, in.Now())
 	if edits, _ := active.EditsSince(committee, key.Epoch); live && len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
 		return nil, reports.Outdated(key, active.Revision(committee))
 	}
