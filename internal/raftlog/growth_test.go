@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
 
 // startSmall starts a cluster that is going to grow. Its list of members, which each node starts from, stays as it is.
@@ -142,6 +144,30 @@ func TestAConfirmedRemovalOutlastsTheLeadersDisk(t *testing.T) {
 		}
 	}
 	c.agree()
+}
+
+// The operator has had no answer, so the member that was to leave still runs.
+func TestARemovalThatIsCutShortOutlastsTheLeadersDisk(t *testing.T) {
+	for name, all := range map[string]bool{"in a power cut of all": true, "while the others run": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startSmall(t, 4, true)
+			gone := c.follower()
+			check(t, c.onLeader(func(ctx context.Context, l *Log) error {
+				return l.commitChange(ctx, func(n *core.Node, proposal uint64) error { return n.Remove(proposal, gone.id) })
+			}))
+			leader := c.leader()
+			if all {
+				c.cutPower(c.running()...)
+			} else {
+				c.cutPower(leader)
+			}
+			leader.wipe()
+			c.startAll()
+			check(t, c.onLeader(func(ctx context.Context, l *Log) error { return l.RemoveMember(ctx, gone.id) }))
+			gone.stop()
+			c.agree()
+		})
+	}
 }
 
 func TestMembersThatLeftAreNotWaitedFor(t *testing.T) {
