@@ -7,7 +7,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 
 | subject | entries |
 | --- | --- |
-| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [their return in a storm](storm-return.md), [the waits](window-waits.md) |
+| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [their return in a storm](storm-return.md), [the waits](window-waits.md), [elections that looked like outages](elections-and-outages.md) |
 | The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
 | Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [regions and whole nodes](placement-regions.md), [sites](sites.md), [edits](inventory-edits.md), [a large one beside leases](overtaken-edits.md), [addresses and labels](facts.md), [active faults](active-faults.md), [anchors](anchors.md), [a test of them](anchors-from-outside.md), [five wrong answers](moves-known-issues.md) |
 | The collector | [the fleet's list and config](fleet.md), [probing](probing.md), [one budget of probes](probing-budget.md), [its test from outside](probing-tested.md), [volleys](probing-volleys.md), [their test](probing-volleys-tested.md), [swells, lulls and first bursts](swells-and-lulls.md), [limited modems](probing-limited.md), [feeds](feeds.md), [OTLP](otlp.md), [Kafka](kafka.md), and [its test](kafka-test.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [its whole cost](collector-cost.md), [calm series](calm-series.md), [a test of those savings](collector-cost-tested.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |
@@ -17,7 +17,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | The log | [recovery](log-recovery.md), [storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [latency](log-latency.md), [slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [clocks](shared-clock-errors.md) |
 | Connections | [a collector's links](collector-links.md), [an aggregator's](links.md), [reconnection](reconnection.md), [pacing by load](pacing-by-load.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [a place in it](budget-places.md), [ending certificates](ending-certificates.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md), [roles and the record](roles-and-record.md), [sign-on](sign-on.md) |
 | Cost and size | [a calm window](idle-cost.md), [its wake-ups](wake-ups.md), [memory](aggregator-memory.md), [starts and more lines](starts.md), [mergers](mergers.md) |
-| Testing | [CI](ci.md), [the race detector](race-detector.md), [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [their last breaks](simulator-breaks.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [its excuses](audit-excuses.md), [its regions, sites and edits](audit-regions-sites-edits.md), [on separate machines](audit-machines.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md), [drills and late reports](late-drills.md), [missed windows](missed-windows-tested.md), [regions and storage](placement-and-storage-tested.md), [metrics](metrics-tested.md), [edits](edits-tested.md), [the fixes of known issues](fixes-tested.md), [mergers](mergers-tested.md) |
+| Testing | [CI](ci.md), [the race detector](race-detector.md), [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [their last breaks](simulator-breaks.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [its excuses](audit-excuses.md), [a second reading of its rules](audit-second-reading.md), [its regions, sites and edits](audit-regions-sites-edits.md), [on separate machines](audit-machines.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md), [drills and late reports](late-drills.md), [missed windows](missed-windows-tested.md), [regions and storage](placement-and-storage-tested.md), [metrics](metrics-tested.md), [edits](edits-tested.md), [the fixes of known issues](fixes-tested.md), [mergers](mergers-tested.md) |
 | The project | [the first baseline](baseline.md), [the published figures](figures.md), [past runs](past-runs.md), [folders and names](layout.md), [the manual](manual.md), [its caveats](caveats.md), [the promises that were weakened](weakened-promises.md) |
 
 ## Replaced by later entries

@@ -75,3 +75,6 @@ The failure itself did not come back in those runs, so this is its likely cause 
 
 The recorder now reads the digests of the earlier lists at its end, and a further list may follow only one of those. The test keeps its record when it fails.
 A second reader found that the first version allowed any earlier digest, and so a fork. Only those that no other earlier list follows now count.
+
+A later failure, whose record was kept, had [another cause](elections-and-outages.md) that fits this one at least as well. A new leader wrongly took windows among the record's first dozen as missed.
+Such a list ends minutes later, and follows one from after the record's last window, which the checker may never have read. The allowance above is still needed: that record had a missed list from before it.

@@ -26,6 +26,8 @@ After the fixes, 20 simulated hours on new seeds broke rules twice. Seven of tho
 - In seed 3195012, with `--each 15m`, a region went dark just after a restore. Its lists waited as the guarantees now say, and the checker does not allow for that.
 - In seed 3196014, with `--each 10m --with mergers,sites`, one committee was blind for one window. Four of its seven reported in JSON. Its first owner was down, and the leader had failed 2 s before the close. The cause was not found.
 
+[Both were traced later](elections-and-outages.md).
+
 ## Changes to the checker
 
 It has the new rule `no-election`, and `safe-to-stop` covers mergers. Only in clusters with mergers, it allows two things that the guarantees state:

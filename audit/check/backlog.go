@@ -14,6 +14,8 @@ const (
 	deferring = 5 * time.Second
 	// lingering is how long a list may stay open while nothing fails: a minute for the fleet to return, and one for silent committees.
 	lingering = 2 * time.Minute
+	// searching is how long after a restore collectors may be looking for mergers that the backup lacks.
+	searching = 3 * time.Minute
 )
 
 // unranked reports whether a window was deferred with no set.
@@ -37,11 +39,32 @@ func (c *checker) orphaned(number int64, reports []record.Report) bool {
 	})
 }
 
-// findMissed notes the windows that may have been missed. Apart from those that were interrupted or orphaned, a window's reports must have
+// unfound reports whether a window closed soon after a restore, with half of a committee silent, and before any window had shown the whole fleet to be back.
+func (c *checker) unfound(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report) bool {
+	closed := c.Close(number)
+	whole := func(number int64) bool {
+		w, closed := c.windows[number], c.Close(number)
+		return w != nil && epochs[w.Epoch] != nil && c.timeline.working(closed.Add(-relinking), closed.Add(cutoff)) && !c.halfSilent(w, epochs[w.Epoch], reports[number])
+	}
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		// A restore skips the window that is under way, and the search counts from its close.
+		if f.Effect != record.Undone || closed < f.End || closed > c.Close(c.LastClosed(f.End.Add(deferring))+1).Add(searching) {
+			return false
+		}
+		for since := c.LastClosed(f.End) + 1; since < number; since++ {
+			if whole(since) && c.undisturbed(c.windows[since], c.Close(since).Add(cutoff)) { // Or its leader may have failed before it told another.
+				return false
+			}
+		}
+		return !whole(number)
+	})
+}
+
+// findMissed notes the windows that may have been missed. Apart from those that were interrupted, orphaned or unfound, a window's reports must have
 // been held up by the backlog of one that was: collectors were kept away, or may have been returning.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
 	// A minority can be behind for as long as it likes, so that counts only within a horizon of the outage.
-	var openUntil, behindUntil record.Time
+	openUntil, behindUntil := c.EarlierOpenUntil, c.Close(c.First).Add(c.horizon())
 	newest := c.Last
 	for number := range c.sightings {
 		newest = max(newest, number)
@@ -50,15 +73,15 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		w, closed := c.windows[number], c.Close(number)
 		// Readers do not wait for the lists after the record's last, and a restore takes those that are open.
 		unread, gone := w == nil || w.late == nil, c.sighting(number, lateStage).gone
-		interrupted := c.interrupted(number) || c.orphaned(number, reports[number])
+		interrupted := c.interrupted(number) || c.orphaned(number, reports[number]) || c.unfound(number, epochs, reports)
 		if interrupted {
 			behindUntil = closed.Add(c.horizon())
 		}
 		switch {
-		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0:
+		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0, !unread && w.late.Status != "deferred":
 			continue
 		case interrupted:
-		case unread && number <= c.Last && gone == 0, !unread && w.late.Status != "deferred", min(openUntil, behindUntil) < closed.Add(-c.slack):
+		case unread && number <= c.Last && gone == 0, min(openUntil, behindUntil) < closed.Add(-c.slack):
 			continue
 		case w != nil && c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
 			continue

@@ -53,7 +53,7 @@ func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) 
 		for _, report := range reports[member.Collector] {
 			sent = append(sent, p.relist(report))
 		}
-		c.hearMember(w, member, sent, !c.mayBeAbsent(member.Collector, w), lines)
+		c.hearMember(w, member, sent, !c.mayBeAbsent(member.Collector, w, sent...), lines)
 	}
 	return lines
 }

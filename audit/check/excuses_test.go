@@ -219,3 +219,28 @@ func TestASeatThatWasNeverToldOfItsEpochRefutesNoFault(t *testing.T) {
 		t.Errorf("got %v", found)
 	}
 }
+
+func TestALeaderThatIsCutFromTheMergersExcusesOnlyItsHandOver(t *testing.T) {
+	r := story(func(int64, *told) {})
+	r.Mergers = 7
+	around(60, "cut 0/3,4,5,6,7,8,9 leader")(r)
+	for after, want := range map[int64]bool{5: true, 15: false} {
+		if at := r.Close(victim + after); newTimeline(r).split(at, at) != want {
+			t.Errorf("after %d s, want it to count as a split: %v", after, want)
+		}
+	}
+}
+
+func TestARegionThatGoesDarkExcusesNoReportThatHadArrived(t *testing.T) {
+	for after, want := range map[int64]bool{0: false, 3: true} {
+		r := story(func(window int64, told *told) {
+			if window == victim {
+				inDoubt(told)
+			}
+		})
+		r.Faults = append(r.Faults, record.Fault{Effect: record.Dark, Start: r.Close(victim + after), End: r.Close(victim + 5)})
+		if result := Check(r, 100*time.Millisecond); result.Broke(NotHidden) != want {
+			t.Errorf("dark after %d s: %v", after, result.Violations)
+		}
+	}
+}

@@ -50,10 +50,13 @@ func (c *checker) checkLateLabel(w *window, e *epoch, reports []record.Report) {
 // looksMarooned reports whether an aggregator was down while half of some committee was silent.
 // The leader cannot tell that from collectors that are cut off along with that aggregator.
 func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bool {
+	closed := c.Close(w.Number)
+	return e != nil && c.timeline.stood(record.Down, closed, closed) && c.halfSilent(w, e, reports)
+}
+
+// halfSilent reports whether half of some committee sent no report that must have counted by the cutoff.
+func (c *checker) halfSilent(w *window, e *epoch, reports []record.Report) bool {
 	closed, sent := c.Close(w.Number), map[string]bool{}
-	if e == nil || !c.timeline.stood(record.Down, closed, closed) {
-		return false
-	}
 	for _, r := range reports {
 		if r.Sent < closed.Add(cutoff-time.Second) && e.takes(w, r) && !mayBeRefused(e.duties[r.Collector]) && !c.mayBeAbsent(r.Collector, w) {
 			sent[r.Collector] = true

@@ -9,11 +9,15 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// mayBeDark reports whether a collector's region was lost while its report on a window was needed, or just before.
-func (c *checker) mayBeDark(collector string, w *window) bool {
+// mayBeDark reports whether a collector's region was lost while its report on a window was needed, or just before. sent has its reports, if they are known.
+func (c *checker) mayBeDark(collector string, w *window, sent ...record.Report) bool {
 	closed := c.Close(w.Number)
+	needed := max(w.final, closed.Add(cutoff))
+	if len(sent) == 1 && c.timeline.stood(record.Dark, closed, needed) && !c.missed[w.Number] && c.undisturbed(w, needed) && c.timeline.calm(closed, needed) { // Nobody had cause to ask for it again.
+		needed = sent[0].Sent.Add(transit)
+	}
 	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		return f.Effect == record.Dark && f.Name == c.Vantages[collector].Region && f.Start <= max(w.final, closed.Add(cutoff)) && f.End >= closed.Add(-relinking)
+		return f.Effect == record.Dark && f.Name == c.Vantages[collector].Region && f.Start <= needed && f.End >= closed.Add(-relinking)
 	})
 }
 
@@ -28,8 +32,8 @@ func (c *checker) darkDuring(collector string, epoch uint64) bool {
 }
 
 // mayBeAbsent reports whether the cluster need not have had a collector's report on a window, even if it was sent.
-func (c *checker) mayBeAbsent(collector string, w *window) bool {
-	return c.mayBeBanned(collector, w) || c.mayBeDark(collector, w)
+func (c *checker) mayBeAbsent(collector string, w *window, sent ...record.Report) bool {
+	return c.mayBeBanned(collector, w) || c.mayBeDark(collector, w, sent...)
 }
 
 // straying is how long some of a port's lines may take to join the others: two steps of a move, with their warm-ups.

@@ -178,6 +178,9 @@ func (t timeline) marooned(from, to record.Time) bool {
 	})
 }
 
+// givingWay is how long a leader that is cut from a committee's mergers may take to hand over.
+const givingWay = cutoff
+
 // troubled reports whether, at some moment, a fault slowed a replica, or parted it from most voters or from a leader that kept them.
 func (t timeline) troubled(replica int, from, to record.Time) bool {
 	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
@@ -194,7 +197,8 @@ func (t timeline) troubled(replica int, from, to record.Time) bool {
 			}
 		}
 		far := (maskOf(f.Nodes) | maskOf(f.Others)) &^ maskOf(f.Victims())
-		return t.holdsMost(parted, f.Start) || f.Leader && far>>replica&1 == 1 && !t.holdsMost(far, f.Start)
+		stillLeads := f.Leader && (replica < t.Aggregators || from <= f.Start.Add(givingWay))
+		return t.holdsMost(parted, f.Start) || stillLeads && far>>replica&1 == 1 && !t.holdsMost(far, f.Start)
 	})
 }
 

@@ -85,6 +85,8 @@ type Span struct {
 	Last  int64 `json:"last"`
 	// EarlierLists has the digests of the late lists before First that no other of those follows. A missed one can end during the record, and be followed by any.
 	EarlierLists []string `json:",omitempty"`
+	// EarlierOpenUntil is when the last such missed list was seen to end, or 0 if none was open.
+	EarlierOpenUntil Time `json:",omitempty"`
 }
 
 // Duty is what a collector was assigned from an epoch on.

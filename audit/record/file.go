@@ -167,7 +167,8 @@ func (r *Record) add(e Event) error {
 	case e.Header != nil:
 		r.Header = *e.Header
 	case e.Span != nil:
-		r.Span = Span{First: max(r.First, e.Span.First), Last: min(r.Last, e.Span.Last), EarlierLists: append(r.EarlierLists, e.Span.EarlierLists...)}
+		r.First, r.Last = max(r.First, e.Span.First), min(r.Last, e.Span.Last)
+		r.EarlierLists, r.EarlierOpenUntil = append(r.EarlierLists, e.Span.EarlierLists...), max(r.EarlierOpenUntil, e.Span.EarlierOpenUntil)
 	case e.Duty != nil:
 		if r.Duties = append(r.Duties, *e.Duty); r.Vantages != nil {
 			r.Vantages[e.Duty.Collector] = e.Duty.Vantage // It may have been enrolled since.

@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -226,43 +225,6 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 		})
 	}
 	group.Wait()
-}
-
-// A lateLink is a late list's place in its chain. An empty list repeats the digest before it.
-type lateLink struct{ Previous, Digest string }
-
-// earlierLists reads the late lists that may have been open when the record began.
-func (r *readers) earlierLists(ctx context.Context) (links []lateLink) {
-	const mostOpen = 120 // More than the horizon.
-	replica := 0
-	for window := r.first - 1; window >= r.first-mostOpen && replica < len(r.access.Addresses); {
-		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
-		code, body := r.get(asking, replica, pathOf(record.Read{Ask: record.AskLate, Window: window}))
-		cancel()
-		var link lateLink
-		switch {
-		case code == http.StatusGone:
-			return links
-		case code == http.StatusOK && json.Unmarshal(body, &link) == nil:
-			links, window = append(links, link), window-1
-		case code == http.StatusNotFound:
-			window--
-		default:
-			replica++
-		}
-	}
-	return links
-}
-
-// tips returns the digests that none of the links follows. To follow any other would fork the chain.
-func tips(links []lateLink) (digests []string) {
-	for _, link := range links {
-		follows := func(next lateLink) bool { return next.Previous == link.Digest && next.Digest != link.Digest }
-		if !slices.ContainsFunc(links, follows) && !slices.Contains(digests, link.Digest) {
-			digests = append(digests, link.Digest)
-		}
-	}
-	return digests
 }
 
 func (r *readers) readParts(ctx context.Context, replica int, window int64) bool {

@@ -136,6 +136,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	}
 	if c.hosts(0) {
 		reading.Go(func() { readers.run(finishing) })
+		reading.Go(func() { span.EarlierOpenUntil = readers.watchEarlierLists(finishing) })
 	}
 	if c.hosts(0) && c.KeepUp {
 		reading.Go(func() { readers.keepUp(finishing) })
