@@ -81,7 +81,7 @@ func TestAMetricConfigReachesTheFleetAndOutlastsRestartsAndARestore(t *testing.T
 		// expect takes the configs of the east and the west, and the lines that alert.
 		expect := func(east, west string, alerting ...string) {
 			t.Helper()
-			time.Sleep(3 * time.Minute)
+			time.Sleep(100 * time.Second)
 			for _, one := range must.Get(operator.Fleet(ctx, client.FleetQuery{})).Items {
 				want := wire.ConfigID(map[string]string{"east": east, "west": west}[one.Region])
 				if one.Name == "east-0" {
@@ -99,7 +99,7 @@ func TestAMetricConfigReachesTheFleetAndOutlastsRestartsAndARestore(t *testing.T
 				t.Fatalf("the alerts are %v, and not %v", lines, alerting)
 			}
 		}
-		time.Sleep(5 * time.Minute)
+		time.Sleep(4 * time.Minute)
 		faulty.Store(true)
 		expect("", "", "east-line-2")
 		began := must.Get(operator.Latest(ctx)).Number
