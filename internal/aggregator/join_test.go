@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
@@ -286,6 +287,22 @@ func TestACertificateRenewsItselfEvenAfterItHasExpired(t *testing.T) {
 			if got := time.Until(must.Get(identity.Load(m.Dir)).Expires()).Round(day); got != want {
 				t.Errorf("a certificate that had %v left now has %v", left, got)
 			}
+		}
+	})
+}
+
+// If the link lasted until its next report, every collector that had joined in a window would dial at its close.
+func TestALinkEndsAsSoonAsItsKeyIsReplaced(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		m := r.inPlace("collector-0")
+		r.awaitServed(m.Dir)
+		link := tls.Client(must.Get(m.Dial(t.Context(), "tcp", r.Aggregators[0].Address)), steal(t, m.Dir).ClientTLS(wire.ReportProtocol))
+		defer link.Close()
+		must.Get(link.Read(make([]byte, 1)))
+		must.Do(m.Join(t.Context(), r.token("collector-0", time.Hour)))
+		must.Do(link.SetReadDeadline(time.Now().Add(time.Second)))
+		if _, err := io.Copy(io.Discard, link); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("a second later, the old key's link is open")
 		}
 	})
 }

@@ -53,7 +53,7 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 	}
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
-		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering, Instead: s.consoleTLS,
+		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering, KeysReplaced: s.renewed.grown, Instead: s.consoleTLS,
 		Routes: append([]listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},

@@ -55,6 +55,8 @@ type renewalFile struct {
 	path, cluster string
 	// held includes what could not be written yet. It is replaced, never modified.
 	held atomic.Pointer[validKeys]
+	// grown holds a signal once there are new entries.
+	grown chan struct{}
 
 	mu      sync.Mutex
 	unsaved bool
@@ -75,7 +77,7 @@ func openRenewals(home *folder.Aggregator) (*renewalFile, error) {
 	if stored.Cluster != home.ID { // Names recur, so a file that an earlier cluster left behind must not count.
 		stored.validKeys = validKeys{}
 	}
-	f := &renewalFile{path: home.RenewedPath, cluster: home.ID}
+	f := &renewalFile{path: home.RenewedPath, cluster: home.ID, grown: make(chan struct{}, 1)}
 	f.held.Store(&stored.validKeys)
 	return f, nil
 }
@@ -92,7 +94,13 @@ func (f *renewalFile) add(more validKeys) error {
 		held.Renewals = held.Renewals.With(later.Renewals)
 	}
 	f.held.Store(&held)
-	f.unsaved = f.unsaved || later.count() > 0
+	if later.count() > 0 {
+		f.unsaved = true
+		select {
+		case f.grown <- struct{}{}:
+		default:
+		}
+	}
 	if !f.unsaved {
 		return nil
 	}

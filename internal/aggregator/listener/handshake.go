@@ -86,6 +86,7 @@ func (d *server) greet(c *conn) {
 	spent, c.handshake = spent || c.handshake.answered, nil
 
 	who, known := identity.Peer(secure.ConnectionState())
+	c.valid = d.Credentials.Watch(secure.ConnectionState())
 	reason, _ := errors.AsType[refusal](err)
 	switch role := d.Routes[c.route].Role; {
 	case reason != "":
@@ -108,7 +109,6 @@ func (d *server) greet(c *conn) {
 		return
 	}
 	_ = c.SetDeadline(time.Time{})
-	c.valid = d.Credentials.Watch(secure.ConnectionState())
 	var served net.Conn = secure
 	if d.Routes[c.route].Role == identity.Collector {
 		served = d.frames(c, secure)

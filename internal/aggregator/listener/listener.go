@@ -58,6 +58,8 @@ type Config struct {
 	LargestReport func() int
 	// Busy, if set, says that a window needs the processor. Handshakes then wait for the shared budget.
 	Busy func() bool
+	// KeysReplaced, if set, receives when some collectors' keys have stopped being valid.
+	KeysReplaced <-chan struct{}
 	// Sockets, if set, is shared with what this process dials.
 	Sockets *Sockets
 	// Refused is told of each connection that is turned away, with a short fixed reason.
@@ -93,6 +95,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 		}
 		d.lanes, d.servers = append(d.lanes, newLane()), append(d.servers, server)
 	}
+	go d.closeReplaced(ctx)
 	defer d.connections.closeAll()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for ctx.Err() == nil {
