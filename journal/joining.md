@@ -42,6 +42,22 @@ A join is confirmed once most voters have the pin in `renewed.json`. That file i
 An expired collector may come back with its key, so the 30 days do not limit a stolen key. A new token or a revocation ends that.
 A certificate also shows that its token was used in time. So if a restore loses a pin, the collector is rejected, asks to renew, and is pinned again.
 
+## A whole fleet at once
+
+`go run ./lab/joining` has 12,000 simulated collectors, none lying, report on 2,000,000 lines to five aggregators of two cores each. They join 200 at a time, and then renew 200 at a time.
+Each join replaces a key from `init`, so it also costs two full handshakes. Everything ran on one shared machine, on loopback, with a load of 23 to 38. Each row is one run.
+
+| run | cores | calm windows | joining | its slowest window | most degraded lines | renewing | its slowest window |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A replaced key's link ends at its next read | 25, shared with other work | 0.25 s | 55 s | 1.12 s | 184,322 | 20 s | 0.46 s |
+| The same | 7 of its own | 0.25 s | 62 s | 2.08 s | 102,081 | 18 s | 0.42 s |
+| It ends as soon as the pin is saved (chosen) | 7 of its own | 0.28 s | 55 s | 0.57 s | 1 | 18 s | 0.42 s |
+
+## Wrong guesses
+
+- The log and the file were expected to be the cost of joining. The cost was that a link's next read is its report, so a window's joiners all dialled at its close.
+- `--join-only` at first renewed only a certificate that was half spent. It then told a reporter whose key was replaced, or whose pin was lost, that all was well.
+
 ## What stays
 
 `admin renew` stays for aggregators, and for collectors of 0.4.0, which cannot join. Aggregators' certificates are still long, since an online signer of those would be the thief's prize. So a reader with an old `ca.pem` still trusts a removed aggregator.

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/pki/folder"
@@ -17,23 +19,25 @@ const joinOnlyTimeout = time.Minute
 type joinFlags struct {
 	Join     string `placeholder:"TOKEN" env:"QUORVET_JOIN_TOKEN" help:"Make a key, and join with a token from admin join-token. A folder that has used this token carries on."`
 	JoinFile string `placeholder:"FILE" help:"Read that token from a file, which may be deleted after the join."`
-	JoinOnly bool   `help:"Join, or renew the certificate if it is half spent, and exit."`
+	JoinOnly bool   `help:"Join or renew the certificate, and exit."`
 }
 
 // load returns the collector's folder, once it has used any token.
 func (f joinFlags) load(ctx context.Context, client join.Client) (*folder.Collector, error) {
-	token, unread := f.Join, error(nil)
+	token, unread := f.Join, errors.New("no join token was given")
 	if f.JoinFile != "" {
-		if token, unread = folder.ReadToken(f.JoinFile); unread != nil && !errors.Is(unread, fs.ErrNotExist) {
-			return nil, unread
+		text, err := folder.ReadText(f.JoinFile)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
+		token, unread = cmp.Or(string(text), token), cmp.Or(err, unread)
 	}
 	if err := client.Join(ctx, token); err != nil {
 		return nil, err
 	}
 	self, err := folder.LoadCollector(client.Dir)
-	if err != nil && unread != nil {
-		return nil, unread
+	if files, _ := os.ReadDir(client.Dir); err != nil && len(files) == 0 {
+		err = fmt.Errorf("%w, and %w", unread, err)
 	}
 	return self, err
 }
@@ -42,7 +46,7 @@ func (f joinFlags) joinAndExit(ctx context.Context, client join.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, joinOnlyTimeout)
 	defer cancel()
 	self, err := f.load(ctx, client)
-	if err == nil && join.Due(self.Credentials) {
+	if err == nil && self.Credentials.Joined() { // Only the cluster can say whether the key still counts.
 		err = client.Renew(ctx)
 	}
 	if err == nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -303,6 +304,20 @@ func TestALinkEndsAsSoonAsItsKeyIsReplaced(t *testing.T) {
 		must.Do(link.SetReadDeadline(time.Now().Add(time.Second)))
 		if _, err := io.Copy(io.Discard, link); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Error("a second later, the old key's link is open")
+		}
+	})
+}
+
+func TestACollectorRenewsAtNoAggregatorThatItKnowsWasRemoved(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		m := r.joined(r.token("collector-0", time.Hour))
+		r.age(m.Dir, time.Hour)
+		credentials := must.Get(identity.Load(m.Dir))
+		credentials.AlsoDistrust(identity.NewDistrust(r.Indexes(), nil), "the assignment")
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if m.KeepRenewed(ctx, credentials, uplink.New(uplink.Config{})); time.Until(credentials.Expires()) > time.Hour {
+			t.Error("it took a certificate, and a list of aggregators, from one")
 		}
 	})
 }

@@ -159,7 +159,12 @@ func SaveRenewal(dir string, cert []byte, cluster Cluster) error {
 		if err != nil {
 			return err
 		}
-		return saveCertificate(dir, cert, cluster)
+		own, err := LoadCluster(dir)
+		if err != nil {
+			return err
+		}
+		own.Aggregators, own.First = cluster.Aggregators, cluster.First
+		return saveCertificate(dir, cert, own)
 	})
 }
 

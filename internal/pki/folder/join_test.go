@@ -34,7 +34,7 @@ func TestAJoinKeepsItsKeyForOneToken(t *testing.T) {
 	must.Do(os.WriteFile(filepath.Join(home.Tokens.dir, serialFile), []byte("9000000000000000\n"), secret)) // The clock was once far ahead.
 	token := must.Get(home.JoinTokens(time.Hour, "collector-0"))[0]
 	first := must.Get(BeginJoin(dir, token))
-	for _, again := range []string{"", " " + token + "\r\n", token[:80] + "\n" + token[80:]} {
+	for _, again := range []string{"", " " + token + "\r\n", token[:80] + "\n  " + token[80:], "\ufeff" + token} {
 		if !bytes.Equal(must.Get(BeginJoin(dir, again)).key, first.key) {
 			t.Errorf("resuming with %.20q made another key", again)
 		}

@@ -95,7 +95,8 @@ func (t *JoinToken) String() string { return t.text }
 
 // ParseJoinToken reads what Authority.JoinToken made.
 func ParseJoinToken(text string) (*JoinToken, error) {
-	text, found := strings.CutPrefix(strings.TrimSpace(text), joinTokenPrefix)
+	text = strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), "") // So long a line is often wrapped.
+	text, found := strings.CutPrefix(text, joinTokenPrefix)
 	if !found {
 		return nil, errors.New("that is no join token: those begin with " + joinTokenPrefix + " and come from `quorvet admin join-token`")
 	}

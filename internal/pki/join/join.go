@@ -7,6 +7,7 @@ package join
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -113,6 +114,8 @@ func (c Client) exchange(ctx context.Context, address string, applicant *identit
 	if err := conn.Handshake(); err != nil {
 		if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 			err = fmt.Errorf("turned away, as happens while the cluster starts, is busy or has no leader: %w", err)
+		} else if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+			err = fmt.Errorf("another cluster answers there, as happens if init was run again: %w", err)
 		}
 		return answer, err
 	}

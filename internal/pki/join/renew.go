@@ -20,21 +20,30 @@ const (
 	longestRenewalPause = 5 * time.Minute
 )
 
-// Due reports whether a certificate is one that the cluster renews, and is half spent.
-func Due(credentials *identity.Credentials) bool {
+// due reports whether a certificate is one that the cluster renews, and is half spent.
+func due(credentials *identity.Credentials) bool {
 	return credentials.Joined() && time.Until(credentials.Expires()) < renewWithin
 }
 
-// Renew gets a new certificate for the folder's key. It asks the given aggregators, and then the folder's, once each.
-func (c Client) Renew(ctx context.Context, preferred ...string) error {
-	self, err := folder.LoadCollector(c.Dir)
+// Renew gets a new certificate for the folder's key.
+func (c Client) Renew(ctx context.Context) error {
+	credentials, err := identity.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	return c.renew(ctx, credentials, nil)
+}
+
+// renew asks the preferred aggregators, and then the folder's, once each. A running collector's credentials know which were removed.
+func (c Client) renew(ctx context.Context, credentials *identity.Credentials, preferred []string) error {
+	listed, err := folder.LoadCluster(c.Dir)
 	if err != nil {
 		return err
 	}
 	var refusal, failure error
-	others := slices.DeleteFunc(shuffled(self.Addresses()), func(address string) bool { return slices.Contains(preferred, address) })
+	others := slices.DeleteFunc(shuffled(listed.Addresses()), func(address string) bool { return slices.Contains(preferred, address) })
 	for _, address := range slices.Concat(preferred, others) {
-		cert, cluster, err := c.ask(ctx, address, self.Credentials.Applicant())
+		cert, cluster, err := c.ask(ctx, address, credentials.Applicant())
 		if err == nil {
 			return folder.SaveRenewal(c.Dir, cert, cluster)
 		}
@@ -53,13 +62,13 @@ type Link interface {
 	Rejected() <-chan struct{}
 }
 
-// KeepRenewed renews the folder's certificate until ctx ends, whenever it is Due or rejected. The latter
+// KeepRenewed renews the folder's certificate until ctx ends, whenever it is due or rejected. The latter
 // covers a wrong clock here, and a cluster that has lost the pin. credentials must have been loaded from the folder.
 func (c Client) KeepRenewed(ctx context.Context, credentials *identity.Credentials, link Link) {
 	pause := shortestPause
 	for rejected := false; ctx.Err() == nil; {
-		if Due(credentials) || rejected && credentials.Joined() {
-			err := c.Renew(ctx, link.Addresses()...)
+		if due(credentials) || rejected && credentials.Joined() {
+			err := c.renew(ctx, credentials, link.Addresses())
 			if err == nil {
 				c.Logger.Info("renewed the certificate", "expires", credentials.Expires())
 			} else if ctx.Err() == nil {
