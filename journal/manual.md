@@ -77,6 +77,10 @@ This time we asked whether an operator would do anything differently for it. Abo
 The promises, their conditions and the table of failures in `guarantees.md` keep their meaning. The cut changed no command of `operations.md`.
 The changelog no longer lists each fixed bug, since the journal has those.
 
+The cut left about 21,000 words, and the pages on joining, the fleet and sign-on brought that to about 22,800.
+The guide's collectors now join with tokens. Its commands ran on one machine with windows of 1 s, and stand-ins for `ssh`, `sudo`, `dpkg` and systemd.
+The change of regions took about 3.5 minutes a step, and we stopped it in the third of four. A second run did not wait for it, and reached the guide's end.
+
 Each `TestLimit...` has a sentence in one of these places:
 
 | tests about | section |
