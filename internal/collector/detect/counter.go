@@ -32,7 +32,7 @@ type reader struct {
 	Troubled     []int64 // see stragglers.go
 	TroubledFrom int64   // the time from which that list is whole
 	LastValue    float64
-	FirstValue   float64 // the least of its warm-up
+	FirstValue   float64 // the least of its warm-up, or the last that a state had of several healthy codes
 	RoseFrom     float64 // a counter's total before its last rise. A fall to that would be only the end of a spike in a gauge.
 	Interval     float32 // usual time between samples, in nanoseconds
 	Spacing      float32 // the same, in the last window alone

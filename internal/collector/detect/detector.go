@@ -54,6 +54,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
 const (
@@ -91,6 +92,8 @@ type Detector struct {
 
 	paces   map[string]paces // by line: see NotePace
 	shelves []shelf          // by metric
+	// relabelled has each series' key before and after a change of config.
+	relabelled map[[2]anchor.Key]bool
 
 	verdicts verdicts
 	forecast forecast
@@ -100,7 +103,7 @@ type Detector struct {
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, generation: 1, identity: unlabelled, sealed: unopened, settled: unopened, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, relabelled: map[[2]anchor.Key]bool{}, generation: 1, identity: unlabelled, sealed: unopened, settled: unopened, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.

@@ -41,7 +41,9 @@ func (s *series) testLimit(m *metric, before float64, values []float64, baseline
 	works := s.Reach >= justReached || m.role == noRole
 	for _, v := range values {
 		bad := m.pastLimit(v)
-		works = works || bad < 1
+		if works = works || bad < 1; bad == 0 && len(m.config.Healthy) > 1 {
+			s.Reader.FirstValue = v
+		}
 		if m.role == lossRatio || m.role == lossPercent {
 			bad, before = s.weighLoss(bad, m.pastLimit(before)), v
 			if bad >= burstShare && s.Reader.Interval < float32(m.burst()) { // A burst may go on more often than such a share, so only its length tells.
@@ -76,6 +78,8 @@ func (s *series) testLimit(m *metric, before float64, values []float64, baseline
 		s.Value, s.Expected = sum/weight, m.working()
 		if m.role == noRole {
 			s.Expected = *m.config.Limit
+		} else if len(m.config.Healthy) > 1 && m.failure(s.Reader.FirstValue) == 0 {
+			s.Expected = s.Reader.FirstValue
 		}
 	}
 	return p

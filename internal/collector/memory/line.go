@@ -96,6 +96,10 @@ func (l *line) pair(all []detect.Series) pairing {
 	}
 	for _, c := range slices.Backward(l.checks) { // Those with labels come first.
 		i, found := exact[c.told.Key]
+		if !found {
+			i = slices.IndexFunc(all, func(s detect.Series) bool { return s.Was(c.told.Key) })
+			found = i >= 0
+		}
 		if !found && c.told.Labels == 0 {
 			i, found = sole[c.told.Metric]
 		}
