@@ -210,11 +210,22 @@ func passesAfterAFall(t *testing.T, fall float64) (old, heir int) {
 // The heir needs some windows to gather evidence of its own. The old collector learns the two smallest falls too.
 func TestAnHeirLosesNoFaintFaultThatItsOldCollectorKeeps(t *testing.T) {
 	t.Parallel()
-	for _, fall := range []float64{6, 7, 8, 10, 13} {
-		if old, heir := passesAfterAFall(t, fall); heir > old+10 || fall >= 8 && old > 1 {
+	for _, fall := range []float64{6, 7, 8, 10, 13, 15} {
+		if old, heir := passesAfterAFall(t, fall); heir > old+10 || fall >= 8 && old > 1 || fall >= 15 && heir > 0 {
 			t.Errorf("a fall of %v dB is passed in %d windows, and by the old collector in %d", fall, heir, old)
 		}
 	}
+}
+
+// The old collectors' noise was 8 dB, so only the fault's size shows that a fall of 13 dB is still there.
+func TestAnHeirNeverPassesABlamedFaultThatIsWithinItsAnchorsNoise(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchOn(t, "", nil)
+		b.tell(troubleOf(l3, l3))
+		b.answering(blamed(gauge("snr_margin_db", 28.5, 8), 13))
+		wantStory(t, b.feedLevels(150, margin(30.5), margin(15.5)), 3, `[^.]+`)
+	})
 }
 
 // It could as well be a level of the line's own that has fallen, with nobody left to judge it.
