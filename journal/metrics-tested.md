@@ -61,3 +61,6 @@ This compares the expected stories of tests that kept their names, in `collector
 | `TestAnInterfaceOfAnotherNameNeverTakesOver`, `TestOneOfAHostsDevicesNeverTakesOverFromAnother`, `TestANewInterfaceDoesNotTakeTheHistoryOfOneThatWasRemoved` | Healthy | Blind |
 
 Some have been [tightened again since](moves-known-issues.md#tests).
+
+A trial's calm also left out the window that was closing, so each ended one window late. `TestTheEndOfErrorsThatVariedIsARepair` is back at 60, and `TestALineThatWasRepairedDuringACrashIsSoonHealthy` is at 6.
+Polling for a line's anchors just after its acceptance was tried, and left its 33 windows as they were. An acceptance forgets the baseline, so there is no level to store for 20 windows.

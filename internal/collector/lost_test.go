@@ -215,7 +215,7 @@ func TestTheEndOfErrorsThatVariedIsARepair(t *testing.T) {
 		b.answering(evacuated(counter("ifInErrors", 0, 0), gauge("snr_margin_db", 20.5, 0.02))...)
 		wantStory(t, b.feedModel(400, model), 3, `[?A]+`)
 		mean = 0
-		wantStory(t, b.feedModel(100, model), 3, `.{61}\.+`)
+		wantStory(t, b.feedModel(100, model), 3, `.{60}\.+`)
 	})
 }
 

@@ -107,7 +107,7 @@ func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 1)
-		wantStory(t, b.ping(10, 0), 3, `\?{5,7}\.+`)
+		wantStory(t, b.ping(10, 0), 3, `\?{5,6}\.+`)
 	})
 }
 

@@ -57,6 +57,8 @@ type check struct {
 	calm     spell         // in a row
 	watched  spell         // with samples
 	missing  time.Duration // without any
+
+	countedTo time.Time // the last sample that the spells have taken
 }
 
 // A sighting is what the collector has seen of a fault in one series. It outlasts a restart, as a check does not.
@@ -138,7 +140,7 @@ func (c *check) awaited(l *line) bool {
 }
 
 // reason returns why a series that has had samples keeps its line from being called healthy, if it does.
-func (c *check) reason(l *line, s detect.Series, started time.Time) Reason {
+func (c *check) reason(l *line, s detect.Series, started time.Time, window time.Duration) Reason {
 	a, own := c.anchor(l), s.Own()
 	switch fit := s.Fit(a); {
 	case own && !c.onTrial(l, s), c.witnessed, fit == detect.Void:
@@ -153,7 +155,11 @@ func (c *check) reason(l *line, s detect.Series, started time.Time) Reason {
 	case fit == detect.Undecided:
 		return Recovering
 	}
-	if c.onTrial(l, s) && !c.proven(l, s) {
+	now := *c
+	if s.Last.After(c.countedTo) { // The window that is closing counts too.
+		now.calm = c.calm.after(window, s)
+	}
+	if c.onTrial(l, s) && !now.proven(l, s) {
 		return Recovering
 	}
 	return ""
@@ -185,7 +191,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 	fit, blamed, onTrial := s.Fit(a), a.Has(anchor.Blamed), c.onTrial(l, s)
 	own, polled := s.Own(), !s.Last.Before(m.started)
 	within := own || fit == detect.Within
-	if s.Current() && polled {
+	if c.countedTo = s.Last; s.Current() && polled {
 		if c.calm, c.watched = c.calm.after(m.window, s), c.watched.after(m.window, s); !within || !s.Calm() {
 			c.calm = spell{}
 		}

@@ -162,7 +162,7 @@ func (m *Memory) doubt(window int64, position int, l *line, news *News) (worst D
 		if c == nil || c.done {
 			continue
 		}
-		if reason := c.reason(l, p.all[i], m.started); slices.Index(lasting, reason) > slices.Index(lasting, worst.Reason) {
+		if reason := c.reason(l, p.all[i], m.started, m.window); slices.Index(lasting, reason) > slices.Index(lasting, worst.Reason) {
 			worst = Doubt{reason, c.told.Metric}
 		}
 	}
