@@ -61,7 +61,7 @@ func (s *node) certify(ctx context.Context, request identity.Request, on tls.Con
 		}
 	}
 	if id, listed := s.store.Head().Current.CollectorID(a.Collector); listed && a.admitted { // Its open links still show the old certificate.
-		s.ingest.Census.Presented(id, s.Now(), s.Now().Add(identity.JoinedValidity))
+		s.ingest.Census.Presented(id, s.Now(), s.Now(), s.Now().Add(identity.JoinedValidity))
 	}
 	answer.Cluster = s.clusterFor(a.Collector)
 	answer.Chain, err = s.Folder.Credentials.Certify(a.Claim, s.Now())

@@ -23,7 +23,7 @@ func TestPagesOfTheFleetHaveEachCollectorOnceWhileRanksChange(t *testing.T) {
 	names := paged(t, c, "/v1/collectors?limit=3", func(one client.Collector) string { return strings.TrimPrefix(one.Name, "collector-") }, func(int) {
 		for _, id := range []uint32{0, 4} {
 			c.Book.Told(id, c.Now(), wire.About{Config: "x", ConfigError: "y", Blind: [3]wire.BlindReason{{Lines: 1, Why: "z"}}})
-			c.Book.Presented(id, c.Now(), c.Now().Add(time.Hour))
+			c.Book.Presented(id, c.Now(), c.Now(), c.Now().Add(time.Hour))
 			c.Book.Reported(id, c.Now(), apitest.First, 1)
 		}
 	})

@@ -21,8 +21,8 @@ type Sighting struct {
 	// Window is the newest that it has reported, and ReportedMS when that report first came. Blind lines had no verdict in it.
 	Window, ReportedMS int64
 	Blind              int
-	// ExpiresMS is the end of the certificate that it presented at PresentedMS.
-	ExpiresMS, PresentedMS int64
+	// ExpiresMS is the end of its newest certificate, and ValidFromMS the start.
+	ExpiresMS, ValidFromMS int64
 	// ToldMS is when it last said what it is.
 	ToldMS int64
 }
@@ -59,9 +59,13 @@ func (b *Book) note(collector uint32, now time.Time, change func(*entry)) {
 // Heard notes that a collector is running.
 func (b *Book) Heard(collector uint32, now time.Time) { b.note(collector, now, func(*entry) {}) }
 
-// Presented notes when its certificate expires.
-func (b *Book) Presented(collector uint32, now, expires time.Time) {
-	b.note(collector, now, func(e *entry) { e.ExpiresMS, e.PresentedMS = expires.UnixMilli(), e.HeardMS })
+// Presented notes a certificate's dates. The newest holds, since a link that resumes, or that began as the collector renewed, shows an older one.
+func (b *Book) Presented(collector uint32, now, validFrom, expires time.Time) {
+	b.note(collector, now, func(e *entry) {
+		if validFrom.UnixMilli() >= e.ValidFromMS {
+			e.ExpiresMS, e.ValidFromMS = expires.UnixMilli(), validFrom.UnixMilli()
+		}
+	})
 }
 
 // Reported notes a report. One that is a repeat, or from a backlog, is only a sign of life.

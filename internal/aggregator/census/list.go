@@ -41,8 +41,8 @@ func (r *Row) merge(s *Sighting, about *wire.About) {
 	if s.Window > r.Window || s.Window == r.Window && s.ReportedMS < r.ReportedMS {
 		r.Window, r.ReportedMS, r.Blind = s.Window, s.ReportedMS, s.Blind
 	}
-	if s.PresentedMS > r.PresentedMS {
-		r.ExpiresMS, r.PresentedMS = s.ExpiresMS, s.PresentedMS
+	if s.ValidFromMS > r.ValidFromMS {
+		r.ExpiresMS, r.ValidFromMS = s.ExpiresMS, s.ValidFromMS
 	}
 	if s.ToldMS > r.ToldMS {
 		r.about, r.ToldMS = about, s.ToldMS

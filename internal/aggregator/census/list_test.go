@@ -45,11 +45,13 @@ func TestTheTroubledComeFirstWithEachOfTheirStates(t *testing.T) {
 	books[0].Reported(0, now, last, 0) // Its copy came in time.
 	books[1].Reported(0, closed.Add(time.Second), last, 0)
 	books[1].Reported(0, now, last-7, 100)
-	books[0].Presented(0, closed, now.Add(time.Hour)) // It has renewed this.
-	books[1].Presented(0, now, now.Add(30*24*time.Hour))
+	books[1].Presented(0, closed, closed, now.Add(30*24*time.Hour))
+	for i := range 2 { // It has renewed this, but a resumed link still shows it.
+		books[i].Presented(0, now, closed.Add(-time.Hour), now.Add(time.Hour))
+	}
 	books[0].Reported(1, closed, last, 10)
 	books[0].Reported(2, closed, last, 11)
-	books[0].Presented(2, closed, now.Add(time.Hour))
+	books[0].Presented(2, closed, closed, now.Add(time.Hour))
 	books[0].Reported(3, closed, last, 1<<20)
 	books[0].Reported(4, now, last, 0)
 	books[0].Reported(5, closed.Add(-10*time.Second), last-1, 0)
@@ -110,7 +112,7 @@ func BenchmarkALargeFleet(b *testing.B) {
 		for link := range uint32(3) {
 			book := &books[(id+link)%5]
 			book.Told(id, closed, about)
-			book.Presented(id, closed, closed.Add(500*time.Hour))
+			book.Presented(id, closed, closed, closed.Add(500*time.Hour))
 			book.Reported(id, closed, last, int(id%20))
 		}
 	}

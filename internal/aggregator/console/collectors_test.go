@@ -27,7 +27,7 @@ func TestTheFleetShowsTheTroubledFirstAndTheirWordsAsTextAtAnyWidth(t *testing.T
 		Blind: [3]wire.BlindReason{{Lines: 400, Why: "<img src=x onerror=alert(1)>" + strings.Repeat("W", 170)}, {Lines: 80, Why: "Z" + strings.Repeat("\u0301", 99)}}}
 	for id := range uint32(9) {
 		c.Book.Told(id, now, honest)
-		c.Book.Presented(id, now, now.Add(time.Duration(5+3*id)*24*time.Hour))
+		c.Book.Presented(id, now, now, now.Add(time.Duration(5+3*id)*24*time.Hour))
 	}
 	c.Book.Told(7, now, hostile)
 	c.Book.Reported(8, now.Add(-time.Hour), window-360, 0)

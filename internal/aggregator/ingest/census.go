@@ -16,8 +16,11 @@ var (
 
 // noteLink enters a new link in the census. No earlier release asks for a preface.
 func (l *link) noteLink(c caller, prefaced bool) {
-	if certified, ok := l.conn.(interface{ Expires() time.Time }); ok {
-		l.Census.Presented(c.id, l.Now(), certified.Expires())
+	if certified, ok := l.conn.(interface {
+		Validity() (from, until time.Time)
+	}); ok {
+		from, until := certified.Validity()
+		l.Census.Presented(c.id, l.Now(), from, until)
 	}
 	if !prefaced {
 		l.Census.Told(c.id, l.Now(), earlierRelease)

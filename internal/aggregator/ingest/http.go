@@ -79,7 +79,7 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		if c.meter.inFlight.Add(1) > maxInFlight {
 			return wire.Refuse(0, http.StatusTooManyRequests, "send at most %d requests at a time", maxInFlight)
 		}
-		in.Census.Presented(c.id, in.Now(), r.TLS.PeerCertificates[0].NotAfter)
+		in.Census.Presented(c.id, in.Now(), r.TLS.PeerCertificates[0].NotBefore, r.TLS.PeerCertificates[0].NotAfter)
 		return handle(w, r, c)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {

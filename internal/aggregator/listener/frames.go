@@ -25,7 +25,7 @@ type frames struct {
 	net.Conn
 	meter    *meter
 	prefaced bool
-	expires  time.Time
+	validity [2]time.Time
 	// background and its account pay for Background.
 	background *budget
 	account    *account
@@ -40,8 +40,8 @@ type frames struct {
 // Prefaced reports whether the collector offered wire.PrefaceHint.
 func (f *frames) Prefaced() bool { return f.prefaced }
 
-// Expires returns when the collector's certificate does.
-func (f *frames) Expires() time.Time { return f.expires }
+// Validity returns the dates of the collector's certificate.
+func (f *frames) Validity() (from, until time.Time) { return f.validity[0], f.validity[1] }
 
 func (f *frames) Read(b []byte) (int, error) {
 	if err := f.meter.spend(frameReadCost); err != nil {
@@ -85,7 +85,8 @@ func (f *frames) Idle(resume func()) bool {
 func (d *server) frames(c *conn, secure net.Conn) *frames {
 	f := &frames{Conn: secure, meter: &c.meter, prefaced: c.prefaced, background: d.background, account: d.connections.backgroundOf(c.who)}
 	if conn, ok := secure.(*tls.Conn); ok {
-		f.expires = conn.ConnectionState().PeerCertificates[0].NotAfter
+		leaf := conn.ConnectionState().PeerCertificates[0]
+		f.validity = [2]time.Time{leaf.NotBefore, leaf.NotAfter}
 	}
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		poller := d.poller()
