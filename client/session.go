@@ -51,13 +51,21 @@ func (c *Client) BeginSignIn(ctx context.Context, challenge string) (SignOn, err
 // SignIn opens a session. It needs no token.
 func (c *Client) SignIn(ctx context.Context, proof SignIn) (Session, error) {
 	body, _ := json.Marshal(proof) // This type always encodes.
-	return decode[Session](c.write(ctx, request{method: http.MethodPost, path: "/v1/sign-on", body: body}))
+	return decode[Session](c.postOnce(ctx, "/v1/sign-on", body))
 }
 
 // SignOut ends the session whose token the client holds.
 func (c *Client) SignOut(ctx context.Context) error {
-	_, err := c.write(ctx, request{method: http.MethodPost, path: "/v1/sign-out"})
+	_, err := c.postOnce(ctx, "/v1/sign-out", nil)
 	return err
+}
+
+// postOnce sends a change that needs no position. It reads first all the same, since only a read looks past a silent replica.
+func (c *Client) postOnce(ctx context.Context, path string, body []byte) ([]byte, error) {
+	if _, err := c.read(ctx, "/v1/sign-on", 0); err != nil {
+		return nil, err
+	}
+	return c.write(ctx, request{method: http.MethodPost, path: path, body: body})
 }
 
 // Sessions yields the open sessions, newest first.
