@@ -77,6 +77,16 @@ func TestARevokedNameLosesItsSessionsAndGetsNoMore(t *testing.T) {
 	r.refused(errOf(r.signIn(bo(nil))), 403, "revoked")
 }
 
+// Directories keep an address as it was first typed, and operators type it in lower case.
+func TestANameIsRevokedWhateverItsCapitals(t *testing.T) {
+	r, capitals := newRig(t, ownCA), bo(claims{"email": "Bo@Example.com"})
+	token := must.Get(r.signIn(capitals)).Token
+	r.Commit(&state.Revoke{Role: identity.Reader, Name: "bo@example.com"})
+	r.refused(r.use(0, token), 401, "revoked")
+	r.refused(errOf(r.signIn(capitals)), 403, "revoked")
+	must.Get(r.signIn(cy))
+}
+
 func TestASessionHasATokensLeaseOnAReplicaThatIsCutOff(t *testing.T) {
 	r := newRig(t, ownCA)
 	operator, ctx := r.at(2, must.Get(r.signIn(cy)).Token), t.Context()

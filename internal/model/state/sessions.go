@@ -56,9 +56,12 @@ func (h *Head) SessionHolder(token string) (identity.Identity, error) {
 }
 
 // CheckName refuses a name that is revoked in any role, since a person's role follows their groups.
+// Capitals do not matter, since a provider may spell an address otherwise than the operator did.
 func (h *Head) CheckName(name string) error {
-	if slices.ContainsFunc(identity.TokenRoles, func(role identity.Role) bool { return h.IsRevoked(identity.Identity{Role: role, Name: name}) }) {
-		return Refusal(fmt.Sprintf("the name %q is revoked", name))
+	for key := range h.Revoked {
+		if role, revoked, _ := strings.Cut(key, "/"); strings.EqualFold(revoked, name) && slices.Contains(identity.TokenRoles, identity.Role(role)) {
+			return Refusal(fmt.Sprintf("the name %q is revoked", name))
+		}
 	}
 	return nil
 }
