@@ -7,10 +7,10 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/zitadel/oidc/v3/example/server/exampleop"
@@ -40,12 +40,19 @@ func (s groupStorage) SetUserinfoFromToken(ctx context.Context, info *oidc.UserI
 }
 
 // startProvider runs zitadel's OpenID provider under a private authority, and returns the file for --sign-on.
-func startProvider(t *testing.T, consoles ...string) (server *httptest.Server, settings string) {
+// It tells asked of each sign-in's prompt parameter.
+func startProvider(t *testing.T, console string, asked func(prompt string)) (server *httptest.Server, settings string) {
 	people := directory{"bo": "noc", "cy": "admins", "di": "sales"}
-	clients := map[string]*storage.Client{"quorvet": storage.WebClient("quorvet", "hush", consoles...)}
+	clients := map[string]*storage.Client{"quorvet": storage.WebClient("quorvet", "hush", console)}
 	server = httptest.NewUnstartedServer(nil)
-	server.Config.Handler = exampleop.SetupServer("https://"+server.Listener.Addr().String(),
+	provider := exampleop.SetupServer("https://"+server.Listener.Addr().String(),
 		groupStorage{storage.NewStorageWithClients(people, clients), people}, slog.New(slog.DiscardHandler), false)
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if query := r.URL.Query(); query.Has("code_challenge") {
+			asked(query.Get("prompt"))
+		}
+		provider.ServeHTTP(w, r)
+	})
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	dir := t.TempDir()
@@ -57,6 +64,6 @@ client_id: quorvet
 client_secret: hush
 consoles: [%s]
 roles: {responder: [noc], operator: [admins]}
-`, server.URL, strings.Join(consoles, ", ")), 0o600))
+`, server.URL, console), 0o600))
 	return server, settings
 }

@@ -49,9 +49,10 @@ func (b browser) text(expression string) string {
 func TestSigningOnInTheConsole(t *testing.T) {
 	var settings string
 	var stopProvider func()
+	prompts := make(chan string, 100)
 	c := apitest.New(t, apitest.Options{SignOn: func(addresses []string) *signon.Provider {
 		if settings == "" {
-			provider, path := startProvider(t, "https://"+addresses[0]+"/")
+			provider, path := startProvider(t, "https://"+addresses[0]+"/", func(prompt string) { prompts <- prompt })
 			settings, stopProvider = path, provider.Close
 		}
 		return must.Get(signon.Load(settings))
@@ -70,8 +71,17 @@ func TestSigningOnInTheConsole(t *testing.T) {
 	b.activate("Acknowledge") // The link to the incident has survived.
 	b.sees("bo@example.com", "responder", "acknowledged")
 	b.until(`location.search === ""`)
-	b.activate("Sign out")
-	b.sees("Use single sign-on")
+	tab, closeSecond := chromedp.NewContext(b.ctx)
+	defer closeSecond()
+	second := browser{t, tab}
+	second.desktop()
+	second.do(chromedp.Navigate(console))
+	second.signOn("bo")
+	second.sees("bo@example.com")
+	second.activate("Sign out")
+	second.sees("Use single sign-on")
+	closeSecond()
+	b.sees("Use single sign-on") // The next person at this desk finds no tab signed in.
 	if left := c.Head().Sessions; len(left) > 0 {
 		t.Errorf("after signing out: %v", left)
 	}
@@ -91,6 +101,12 @@ func TestSigningOnInTheConsole(t *testing.T) {
 	b.activate("Sign in to the console instead")
 	b.signOn("cy")
 	b.sees("cy@example.com", "operator")
+	// A provider remembers the last person, so it must be told to ask again after a refusal or a sign-out.
+	for i, want := range []string{"", "login", "", "login", "", "login"} {
+		if got := <-prompts; got != want {
+			t.Errorf("visit %d to the provider had the prompt %q, want %q", i, got, want)
+		}
+	}
 	stopProvider()
 	b.visit("cluster")
 	opened := chromedp.WaitNewTarget(b.ctx, func(tab *target.Info) bool { return strings.Contains(tab.URL, c.Replicas[2].Address) })
@@ -158,7 +174,7 @@ func TestOneSignOnOutlivesTheLeaderAndTheProvider(t *testing.T) {
 	const ownName = "console.localhost"
 	addresses, files := must.Get(cluster.FreeAddresses(3)), t.TempDir()
 	console := strings.Replace(addresses[0], "127.0.0.1", ownName, 1)
-	provider, settings := startProvider(t, "https://"+console+"/")
+	provider, settings := startProvider(t, "https://"+console+"/", func(string) {})
 	cert, key := filepath.Join(files, "own.pem"), filepath.Join(files, "own.key")
 	first, renewed := must.Get(identity.SelfSigned("first", ownName, "localhost")), must.Get(identity.SelfSigned("renewed", ownName))
 	must.Do(errors.Join(os.WriteFile(cert, first.Cert, 0o600), os.WriteFile(key, first.Key, 0o600)))

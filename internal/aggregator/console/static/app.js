@@ -12,7 +12,7 @@ import { onKey } from "./keys.js";
 import { lineView } from "./line.js";
 import { networkView } from "./network.js";
 import { reportView } from "./report.js";
-import { askOpener, finish, signOnOffer, takeAnswer } from "./signon.js";
+import { askOpener, finish, forgetPerson, signOnOffer, takeAnswer } from "./signon.js";
 import { silencesView } from "./silences.js";
 import { suspectsView } from "./suspects.js";
 import { address, ask, card, form, labelled, quiet } from "./widgets.js";
@@ -84,7 +84,7 @@ async function load(view, failure) {
     await view.refresh(/** @type {Status} */ (status));
     draw(failure);
   } catch (error) {
-    if (refused(error, 401)) return signOut(sentence(error));
+    if (refused(error, 401)) return leaving || signOut(sentence(error));
     if (!failure.isConnected) return;
     if (error instanceof RangeError) draw(failure, "The address is not valid.");
     else if (refused(error, 400, 403, 404, 410)) draw(failure, sentence(error));
@@ -105,6 +105,12 @@ function route(me) {
   scrollTo(0, 0);
 }
 
+/** Each tab has a session of its own, so one that signs out tells the others. */
+const tabs = new BroadcastChannel("quorvet-sign-out");
+tabs.onmessage = () => session.isSignOn() && !leaving && leave();
+/** While a tab signs out, a refusal of its session is no news. */
+let leaving = false;
+
 /** @param {string} [reason] */
 function signOut(reason) {
   session.end();
@@ -113,13 +119,18 @@ function signOut(reason) {
   location.reload();
 }
 
-/** Ends a session on every aggregator, and not only in this tab. */
+/** Ends a session on every aggregator, and those of this console's other tabs. */
 async function leave() {
+  if (!session.isSignOn()) return signOut();
+  leaving = true;
   try {
-    if (session.isSignOn()) await post("sign-out");
+    await post("sign-out");
   } catch (error) {
-    if (!refused(error, 401) && !(await ask(`${sentence(error)} Any copy of your session works until it expires.`, "Sign out of this tab"))) return;
+    leaving = refused(error, 401) || await ask(`${sentence(error)} Any copy of your session works until it expires.`, "Sign out of this tab");
+    if (!leaving) return;
   }
+  forgetPerson();
+  tabs.postMessage("");
   signOut();
 }
 

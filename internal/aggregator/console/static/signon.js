@@ -8,6 +8,10 @@ import { button, card, form, labelled, quiet } from "./widgets.js";
 /** The sign-in that this tab has begun, kept while it is away at the provider. */
 const pendingKey = "quorvet-signing-in";
 
+/** A provider remembers its last person, and would sign the next one at this desk in under that name. While this is set, it must ask. */
+const askAgainKey = "quorvet-ask-who";
+export const forgetPerson = () => localStorage.setItem(askAgainKey, "yes");
+
 /** @param {Uint8Array} bytes */
 const base64 = (bytes) => btoa(String.fromCharCode(...bytes)).replace(/\+/g, "-").replace(/\//g, "_").replace(/=/g, "");
 
@@ -17,7 +21,7 @@ async function begin(here) {
   const challenge = base64(new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(verifier))));
   const { url } = await get("sign-on", { console: here, challenge });
   sessionStorage.setItem(pendingKey, JSON.stringify({ here, verifier, state: new URL(url).searchParams.get("state"), view: location.hash }));
-  location.assign(url);
+  location.assign(url + (localStorage.getItem(askAgainKey) ? "&prompt=login" : ""));
 }
 
 /** Returns the way to sign on, or "" if that is not set up. */
@@ -56,7 +60,9 @@ export async function finish({ proof, refusal, pending }, next) {
     }
     next.show(h("p", { class: "empty", role: "status" }, "Signing in…"));
     await next.enter(await redeem({ ...proof, console: pending.here, verifier: pending.verifier }));
+    localStorage.removeItem(askAgainKey);
   } catch (error) {
+    if (refused(error, 403)) forgetPerson(); // They may have another account.
     next.refuse(sentence(error));
   }
 }
