@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
@@ -28,6 +30,7 @@ type aggregatorCommand struct {
 	SignOn       string          `placeholder:"FILE" type:"path" help:"Let people sign in through the OpenID Connect provider that this file describes. Give every aggregator the same."`
 	ConsoleCert  string          `placeholder:"FILE" type:"path" and:"console" help:"Your own certificate for the console, with a DNS name that is not the aggregator's address. A renewal needs no restart."`
 	ConsoleKey   string          `placeholder:"FILE" type:"path" and:"console" help:"Its key."`
+	ConsoleURL   string          `placeholder:"URL" help:"Where the links in pages lead. The default is a console in the sign-on file, or else this aggregator."`
 }
 
 func (aggregatorCommand) Help() string {
@@ -55,9 +58,12 @@ func (c aggregatorCommand) serve(ctx context.Context, logger *slog.Logger) error
 	if err != nil {
 		return err
 	}
+	if link, err := url.Parse(c.ConsoleURL); c.ConsoleURL != "" && (err != nil || link.Scheme != "https" || link.Host == "" || strings.ContainsAny(c.ConsoleURL, "?# ")) {
+		return fmt.Errorf("--console-url must look like https://quorvet.example.com:7400/, not %q", c.ConsoleURL) // Alertmanager refuses a page with a bad link.
+	}
 	config := aggregator.Config{
 		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), CheckMetricConfig: profile.Check,
-		Alertmanagers: c.Alertmanager, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
+		Alertmanagers: c.Alertmanager, ConsoleURL: c.ConsoleURL, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
 	}
 	if c.SignOn != "" {
 		if config.SignOn, err = signon.Load(c.SignOn); err != nil {

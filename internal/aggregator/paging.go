@@ -1,10 +1,12 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,10 +31,19 @@ type paging struct {
 	Dropping map[string]string
 }
 
+// linkedConsole returns the console to which an incident's page leads.
+func (c *Config) linkedConsole() string {
+	console := "https://" + c.Folder.Address()
+	if c.SignOn != nil {
+		console = c.SignOn.ConsoleFor(c.Folder.Address())
+	}
+	return strings.TrimSuffix(cmp.Or(c.ConsoleURL, console), "/")
+}
+
 // wireAlertmanagers is needed without any Alertmanager too, since a peer may have one.
 func (s *Server) wireAlertmanagers(holds *incidents.Holds) {
 	notifier := &notify.Notifier{
-		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(),
+		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(), Link: s.linkedConsole(),
 		Schedule: s.Folder.Schedule, Store: s.store, Holds: holds, Barrier: s.Barrier, Commit: s.commit, Peers: pagingPeers{s},
 		Apart: func() bool { return s.raftLog.Status().Apart || s.contact.removed.Load() }, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	SignOn *signon.Provider
 	// ConsoleCertificate, if set, is the operator's own, for browsers.
 	ConsoleCertificate *identity.Renewable
+	// ConsoleURL, if set, is where the links in incidents' pages lead.
+	ConsoleURL string
 	// PaceGarbage lets the aggregator set the garbage collector, for the whole process.
 	PaceGarbage bool
 	// CheckMetricConfig says what is wrong with a config for the collectors, of whose code an aggregator imports none.

@@ -39,8 +39,7 @@ func (s *server) beginSignIn(c *call) (any, error) {
 		return nil, refuse(http.StatusBadRequest, "challenge must be a SHA-256 digest, in URL-safe base64 with no padding")
 	}
 	var err error
-	here := slices.Index(answer.Consoles, "https://"+c.Host+"/") // This one is known to be up.
-	answer.Console = cmp.Or(c.query.Get("console"), answer.Consoles[max(here, 0)])
+	answer.Console = cmp.Or(c.query.Get("console"), s.SignOn.ConsoleFor(c.Host))
 	if answer.URL, err = s.SignOn.Begin(c.Context(), answer.Console, challenge); err != nil {
 		return nil, s.refuseSignIn(err)
 	}

@@ -72,7 +72,7 @@ func noticeLabels(cluster string, id incident.ID, n state.Notice) labels {
 func (n *Notifier) alert(i *incident.Incident, notice state.Notice) alert {
 	return alert{
 		Labels: noticeLabels(n.Cluster, i.ID, notice), Annotations: annotations(i), StartsAt: notice.From, EndsAt: notice.Until,
-		GeneratorURL: fmt.Sprintf("%s/#/incident?id=%d", n.Console, i.ID),
+		GeneratorURL: fmt.Sprintf("%s/#/incident?id=%d", n.Link, i.ID),
 	}
 }
 

@@ -5,8 +5,12 @@ package notify_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +21,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/sim/cluster"
 	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Three aggregators send to three Alertmanagers, of which one is dead and one starts late.
@@ -27,6 +32,8 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	check(t, err)
 	managers, err := cluster.FreeAddresses(3)
 	check(t, err)
+	signOn := filepath.Join(t.TempDir(), "sign-on.yaml")
+	check(t, os.WriteFile(signOn, []byte("{issuer: https://id.test, client_id: q, consoles: [https://console.test/], roles: {reader: [noc]}}"), 0o600))
 	c, err := cluster.Create(cluster.Config{
 		Binary: binary, Aggregators: 3,
 		Options: folder.Options{
@@ -37,7 +44,7 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 			for _, address := range managers {
 				flags = append(flags, "--alertmanager=http://"+address)
 			}
-			return flags
+			return append(flags, "--sign-on", signOn)
 		},
 	})
 	check(t, err)
@@ -74,6 +81,12 @@ func TestRealAlertmanagersThroughFailoversAndAnOutage(t *testing.T) {
 	old := leader()
 	cut(0)
 	expect(first, "firing QuorvetFault critical 1")
+	alerts, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+managers[1]+"/api/v2/alerts", nil)))
+	check(t, err)
+	defer alerts.Body.Close()
+	if held := string(must.Get(io.ReadAll(alerts.Body))); !strings.Contains(held, `"https://console.test/#/incident?id=1"`) {
+		t.Fatalf("the page does not lead to where people can sign on: %s", held)
+	}
 	access, err := c.Access(identity.Operator)
 	check(t, err)
 	operator, err := client.New(access)

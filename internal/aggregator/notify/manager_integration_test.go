@@ -36,7 +36,7 @@ type desk struct {
 func newDesk(t *testing.T, address string, repeat time.Duration) *desk {
 	d := &desk{Cluster: incidentstest.New(t), realManager: startManager(t, address, repeat), t: t, resign: func() {}}
 	d.notifier = &notify.Notifier{
-		Cluster: "test", Console: "https://[::1]:7400", Schedule: incidentstest.Schedule, Store: d.Store, Now: time.Now, Barrier: context.Cause, Commit: d.Runner.Commit,
+		Cluster: "test", Console: "https://[::1]:7400", Link: "https://[::1]:7400", Schedule: incidentstest.Schedule, Store: d.Store, Now: time.Now, Barrier: context.Cause, Commit: d.Runner.Commit,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Targets: make([]notify.Target, 1),
 	}
 	check(t, d.notifier.Targets[0].UnmarshalText([]byte("http://"+address)))

@@ -22,10 +22,10 @@ import (
 // Notifier sends one aggregator's alerts to every Alertmanager.
 type Notifier struct {
 	Targets []Target
-	// Cluster is the cluster's id, and Console this aggregator's own URL.
-	Cluster, Console string
-	Schedule         wire.Schedule
-	Store            *state.Store
+	// Cluster is the cluster's id, Console this aggregator's own URL, and Link that of the console to which incidents lead.
+	Cluster, Console, Link string
+	Schedule               wire.Schedule
+	Store                  *state.Store
 	// Holds has the incidents that are not to be sent yet.
 	Holds *incidents.Holds
 	// Barrier returns once the Store shows all that a majority has committed. By

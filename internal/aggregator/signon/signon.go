@@ -68,6 +68,12 @@ func (p *Provider) ValidFor() time.Duration { return p.config.ValidFor }
 // Consoles returns the addresses to which the provider sends people back.
 func (p *Provider) Consoles() []string { return p.config.Consoles }
 
+// ConsoleFor returns an aggregator's own console if people can sign on there, since that one is known to be up. Otherwise it returns the first.
+func (p *Provider) ConsoleFor(address string) string {
+	own := slices.IndexFunc(p.config.Consoles, func(console string) bool { return strings.TrimSuffix(console, "/") == "https://"+address })
+	return p.config.Consoles[max(own, 0)]
+}
+
 func stateOf(challenge string) string { return oauth2.S256ChallengeFromVerifier("state " + challenge) }
 func nonceOf(challenge string) string { return oauth2.S256ChallengeFromVerifier("nonce " + challenge) }
 
