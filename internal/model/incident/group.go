@@ -239,6 +239,8 @@ func (g *grouping) judge(b *branch) {
 		if b.parent != nil && b.parent.site.tier == b.site.tier+1 {
 			b.parent.wholes++
 		}
+	} else if b.whole && b.dense() {
+		b.largest = [2]int{b.lines, b.lines} // It may be a cut whose alerts are still weak.
 	}
 	if b.parent != nil {
 		b.parent.add(b.heap)

@@ -1,10 +1,13 @@
 package incident_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // alerting plays a window for each character: lines alert weakly at an x, besides the background.
@@ -132,4 +135,23 @@ func TestLimitNoiseThatAPortSharesForFourWindowsPages(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.alerting("xxxx", span(0, 12), seen{})
 	s.expect("fault open critical port region-0/node-0/port-0 12")
+}
+
+// A dead place's first alerts can be too weak to open anything. They are still in one place, and not spread thinly.
+func TestOneStrayLineDoesNotWidenACutWhoseFirstAlertsAreWeak(t *testing.T) {
+	t.Parallel()
+	builder := placement.NewBuilder(nil)
+	for line := range 1280 {
+		must.Get(builder.Add(fmt.Sprint("L", line), placement.Place{Region: fmt.Sprint("r", line/256), Node: fmt.Sprint("n", line/32), Port: fmt.Sprint(line / 8)}))
+	}
+	play := func(inventory *placement.Inventory, cut []uint32, want string) {
+		s := newScene(t, inventory.Count())
+		s.epoch = epochOf(t, inventory)
+		s.play(10, seen{clear: []uint32{0}})
+		s.play(1, seen{clear: []uint32{0}, weak: cut})
+		s.play(2, seen{clear: append(cut, 0)})
+		s.expect(fmt.Sprintf("fault open warning %s 1", s.saved[0].Scope), want)
+	}
+	play(builder.Build(), span(160, 32), "fault open critical node r0/n5 32")
+	play(placement.SyntheticInventory(10*node), span(port, port), "fault open critical port region-0/node-0/port-1 48")
 }
