@@ -28,6 +28,8 @@ Each of these has a test in `audit/check`.
 
 - A window may be missed soon after a restore, while a committee has yet to come back. That is [a limit](elections-and-outages.md#lists-that-waited-three-minutes-after-a-restore).
 - The earlier open list behind which a window is missed may be from before the record.
+- `addressed` owes nothing while all mergers are down. It took aggregators that had been down for 20 s as no failure, even if collectors had no link at all.
+- A committee that sent no report counts as having the owners of the window before. It had none, so the failure of its mergers went unseen.
 
 ## Tests outside the audit
 

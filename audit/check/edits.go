@@ -130,7 +130,7 @@ func (c *checker) checkAddresses(epochs map[uint64]*epoch) {
 			from, due := e.confirmed.Add(-patience), e.confirmed.Add(addressing+c.slack)
 			w := c.windows[c.LastClosed(e.confirmed)]
 			returns := i > 0 && edits[i-1].row(line).Line == "" // Its former collectors have no more use for an address.
-			if w == nil || due > c.Close(c.Last) || e.row(line).Address == "" || returns || !c.timeline.calm(from, due) {
+			if w == nil || due > c.Close(c.Last) || e.row(line).Address == "" || returns || !c.timeline.calm(from, due) || c.timeline.split(from, due) {
 				continue
 			}
 			later := testers(epochs, c.windows[c.LastClosed(due)+1], line)

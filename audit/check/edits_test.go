@@ -79,6 +79,13 @@ func TestAnEditIsKeptAndAtomic(t *testing.T) {
 func TestANewAddressReachesTheCollectorsWithinTwoSeconds(t *testing.T) {
 	expect(t, edited(t, 2*time.Second, put("x", 1100, 200, "ok")))
 	expect(t, edited(t, 3*time.Second, put("x", 1100, 200, "ok")), Addressed)
+	for down, broken := range map[string]bool{"3,4,5,6,7,8": true, "3,4,5,6,7,8,9": false} {
+		r := edited(t, 3*time.Second, put("x", victim+30, 200, "ok"))
+		r.Mergers = 7
+		if around(60, "down "+down)(r); Check(r, 100*time.Millisecond).Broke(Addressed) != broken {
+			t.Errorf("with the mergers %s long down, want it broken: %v", down, broken)
+		}
+	}
 }
 
 func TestAnEditIsInForceWithinThreeWindows(t *testing.T) {
