@@ -113,6 +113,9 @@ type Epoch struct {
 
 	linesOnce sync.Once
 	homeOf    paged.List[uint32] // see homeIndex
+
+	captureOnce sync.Once
+	capture     float64
 }
 
 // slot is a seat in a committee.

@@ -157,8 +157,11 @@ func seatableLiars(hosts []int, liars, committees int) (total int) {
 // lines. It counts as lies every vacant seat, and as many doubtful members as
 // have ever departed.
 func (e *Epoch) Capture() float64 {
-	t := e.seating(e.Departed)
-	return t.capture(t.threat(e.Compromised))
+	e.captureOnce.Do(func() { // It visits the whole fleet, and every status has it.
+		t := e.seating(e.Departed)
+		e.capture = t.capture(t.threat(e.Compromised))
+	})
+	return e.capture
 }
 
 // seating describes the committees that have lines, with up to so many doubtful members as liars.
