@@ -61,6 +61,7 @@ type store struct {
 	damaged atomic.Bool
 	// oldest has the first item of each stream that has not expired.
 	oldest [256]atomic.Uint64
+	large  largeKeys
 	// order is held from numbering a batch until its place is fixed, and guards nextLink.
 	// It may be held across a sync, and waiting for a sync.Mutex would stop simulated time.
 	order    chan struct{}
@@ -99,15 +100,18 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 // endOfTable says where a table that begins with a key must end.
 //
 // Each stream has tables of its own. A search reads the block after the place where its key would be, and another stream's item there can be tens of megabytes.
+// For the same reason the machine's keys are kept apart from the log, and from their own large values.
 //
-// So have a stream's expired items. A table that held both their deletion and new items would span
+// So are a stream's expired items. A table that held both their deletion and new items would span
 // all those in between, and every search for one of them would depend on its first block.
 func (s *store) endOfTable(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	from, to := span(spaceItems)
 	switch {
 	case first[0] < spaceItems:
 		end = from
+	case first[0] >= spaceLog:
 	case first[0] > spaceItems:
+		end = s.large.cut(first, []byte{spaceLog})
 	case len(first) > 1 && bytes.Compare(first, s.oldestKey(Stream(first[1]))) < 0:
 		end = s.oldestKey(Stream(first[1]))
 	case len(first) > 1 && first[1] < math.MaxUint8:

@@ -121,8 +121,15 @@ func (s *store) begin() *tx {
 	return &tx{view: view{store: s, source: batch, ofMachine: true}, batch: batch}
 }
 
-func (t *tx) Set(key, value []byte) { _ = t.batch.Set(t.machineKey(key), value, nil) }
-func (t *tx) Delete(key []byte)     { _ = t.batch.Delete(t.machineKey(key), nil) }
+func (t *tx) Set(key, value []byte) {
+	key = t.machineKey(key)
+	if len(value) >= largeValue {
+		t.store.large.note(key)
+	}
+	_ = t.batch.Set(key, value, nil)
+}
+
+func (t *tx) Delete(key []byte) { _ = t.batch.Delete(t.machineKey(key), nil) }
 
 func (t *tx) Append(s Stream, seq uint64, value []byte) {
 	b, _ := t.bounds(s)
