@@ -101,7 +101,7 @@ func (x *Exchange) Question(head *state.Head, collector uint32) *wire.Anchors {
 func (x *Exchange) pollOf(head *state.Head, collector uint32) (*poll, int) {
 	if head.Current != nil {
 		c, seat, seated := head.Current.Seat(collector)
-		if p := x.polls[c]; seated && p != nil && p.head.Revision == head.Revision && p.answers[seat] == nil {
+		if p := x.polls[c]; seated && p != nil && p.revision == head.Revision && p.answers[seat] == nil {
 			return p, seat
 		}
 	}

@@ -37,7 +37,9 @@ const batchSize = 4 * pollLines
 // A poll is a question to a committee, and its answers so far.
 type poll struct {
 	question *wire.Anchors
-	head     *state.Head // as it was asked
+	// revision and epoch are as it was asked. The whole head would keep that window's active faults in memory.
+	revision uint64
+	epoch    *state.ActiveEpoch
 	closes   time.Time
 	inPass   bool
 	answers  []*wire.Anchors // by seat
@@ -67,7 +69,7 @@ func (x *Exchange) openPolls(head *state.Head) {
 		if x.turns[c] == nil {
 			x.turns[c] = new(turn)
 		}
-		t, p := x.turns[c], &poll{head: head, closes: time.Now().Add(answerWindows*head.Schedule.Window + wire.StatusDelay)}
+		t, p := x.turns[c], &poll{revision: head.Revision, epoch: head.Current, closes: time.Now().Add(answerWindows*head.Schedule.Window + wire.StatusDelay)}
 		if x.polls[c] != nil || head.Evacuating(c) || len(committees[c].Lines) == 0 { // Only Run writes the map.
 			continue
 		}
@@ -136,7 +138,7 @@ func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
 	over := map[int]*poll{}
 	x.mu.Lock()
 	for c, p := range x.polls {
-		if p.head.Revision != head.Revision || !time.Now().Before(p.closes) || !slices.Contains(p.answers, nil) {
+		if p.revision != head.Revision || !time.Now().Before(p.closes) || !slices.Contains(p.answers, nil) {
 			over[c] = p
 			delete(x.polls, c)
 		}
@@ -144,14 +146,14 @@ func (x *Exchange) closePolls(ctx context.Context, head *state.Head) {
 	x.mu.Unlock()
 	agreed := map[int64]*batch{} // by the window after which they were asked
 	for c, p := range over {
-		if p.head.Revision != head.Revision {
-			x.makeDue(linesAt(p.head.Current.Committees[c].Lines, p.question.Asked)) // Those who have answered will not mention them again.
+		if p.revision != head.Revision {
+			x.makeDue(linesAt(p.epoch.Committees[c].Lines, p.question.Asked)) // Those who have answered will not mention them again.
 			x.turns[c].pollAt = 0
 		} else if len(p.question.Asked) == 0 || x.Yield(ctx) == nil {
-			b := cmp.Or(agreed[p.head.Last], new(batch))
-			if agreed[p.head.Last] = b; b.add(x.settle(head, c, p)) >= batchSize {
-				x.keep(ctx, head, p.head.Last, b.lines)
-				delete(agreed, p.head.Last)
+			b := cmp.Or(agreed[p.question.Window], new(batch))
+			if agreed[p.question.Window] = b; b.add(x.settle(head, c, p)) >= batchSize {
+				x.keep(ctx, head, p.question.Window, b.lines)
+				delete(agreed, p.question.Window)
 			}
 		}
 	}
@@ -190,7 +192,7 @@ func (x *Exchange) keep(ctx context.Context, head *state.Head, asked int64, line
 
 // settle returns the lines whose anchors a poll has changed, and notes which lines are due.
 func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Line) {
-	t, lines, majority := x.turns[c], p.head.Current.Committees[c].Lines, head.Current.Merger.Need()
+	t, lines, majority := x.turns[c], p.epoch.Committees[c].Lines, head.Current.Merger.Need()
 	excluded := head.Excluded(head.Current, c)
 	moved, heard := make([]uint8, len(lines)), 0
 	x.offers.reset()
@@ -214,7 +216,7 @@ func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Li
 	if review {
 		t.reviewAt = head.Last + reviewWindows
 	}
-	measurers := p.head.Current.Measurers(c)
+	measurers := p.epoch.Measurers(c)
 	if t.measurers != 0 && t.measurers != measurers {
 		t.reviewAt = head.Last + reseatedWindows
 	}

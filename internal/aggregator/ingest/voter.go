@@ -195,7 +195,7 @@ func onceItWorks[T any](build func() (T, error)) func() (T, error) {
 			}
 			value, err := build()
 			if err == nil {
-				built = &value
+				built, build = &value, nil // It may hold a whole head of the state.
 			}
 			return value, err
 		})
