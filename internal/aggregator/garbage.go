@@ -27,7 +27,7 @@ var (
 	working = headroom{32 << 20, 80}
 	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take
 	// outside the runtime, and what a storm allocates while a collection is under way.
-	allowed = headroom{255 << 20, 120}
+	allowed, allowedWithFacts = headroom{255 << 20, 120}, headroom{255 << 20, 200}
 )
 
 // mostGarbage bounds any headroom. With tens of millions of lines, more would save next to no collections.
@@ -105,6 +105,10 @@ func (s *node) allowGarbage(busy bool) {
 	}
 	// A collection visits every link, so with many links a fixed headroom would take a third of a rush's processor time.
 	debug.SetGCPercent(1 + 100*min(max(room.bytes(lines), live/2), mostGarbage)/max(1<<24, live))
+	limit := allowed
+	if !head.Facts.Empty() {
+		limit = allowedWithFacts
+	}
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
-	debug.SetMemoryLimit(min(operatorsLimit, int64(max(allowed.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))
+	debug.SetMemoryLimit(min(operatorsLimit, int64(max(limit.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))
 }
