@@ -30,6 +30,7 @@ Each of these has a test in `audit/check`.
 - The earlier open list behind which a window is missed may be from before the record.
 - `addressed` owes nothing while all mergers are down. It took aggregators that had been down for 20 s as no failure, even if collectors had no link at all.
 - A committee that sent no report counts as having the owners of the window before. It had none, so the failure of its mergers went unseen.
+- A dark collector that never heard of a move counts as silent. It was not counted at all, so half of a committee could be silent unseen.
 
 ## Tests outside the audit
 

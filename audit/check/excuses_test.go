@@ -244,3 +244,14 @@ func TestARegionThatGoesDarkExcusesNoReportThatHadArrived(t *testing.T) {
 		}
 	}
 }
+
+func TestASeatThatNeverHeardOfAMoveIsSilent(t *testing.T) {
+	c, w := &checker{Record: story(func(int64, *told) {})}, &window{document: document{Number: victim, Epoch: 1}}
+	e := &epoch{perLine: 3, duties: map[string]*record.Duty{}}
+	e.add(&c.Duties[0])
+	e.add(&c.Duties[1])
+	reports := []record.Report{{Collector: "a", Epoch: 1}, {Collector: "b", Epoch: 1}}
+	if c.halfSilent(w, e, reports) || !c.halfSilent(w, e, reports[:1]) {
+		t.Error("of three seats, two must report")
+	}
+}

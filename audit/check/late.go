@@ -64,7 +64,8 @@ func (c *checker) halfSilent(w *window, e *epoch, reports []record.Report) bool 
 	}
 	return slices.ContainsFunc(e.panels, func(p *panel) bool {
 		silent := slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return sent[d.Collector] })
-		return 2*len(silent) >= e.perLine
+		untold := one(!c.probed()) * max(0, e.perLine-len(p.members)) // A seat that never heard of this move is on no panel.
+		return 2*(len(silent)+untold) >= e.perLine
 	})
 }
 
