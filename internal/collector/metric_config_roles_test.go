@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -43,6 +46,8 @@ func TestAFaultOutlastsTheConfigThatSaidWhatIsHealthy(t *testing.T) {
 		"the second":     {"onu_state=6", "onu_state=2", "healthy: [5, 6]", ""},
 		"a code of 0":    {"thing=0", "thing=1", "healthy: [0]", ""},
 		"a word":         {`onu_state="O5"`, `onu_state="O2"`, "healthy: [5]", ""},
+		"own words":      {`onu_state="fine"`, `onu_state="sick"`, "healthy: [5], states: {fine: 5, sick: 2}", ""},
+		"coded words":    {`onu_state="fine"`, `onu_state="sick"`, "", "measures: code, states: {fine: 5, sick: 2}"},
 		"a link":         {"thing=1", "thing=0", "measures: state", ""},
 		"a link as code": {"link_up=1", "link_up=0", "", "measures: code"},
 		"a probe":        {"thing=1", "thing=0", "measures: success", ""},
@@ -103,5 +108,41 @@ func TestAFaultEndsWithItsRepairAfterAConfigHasRelabelledItsSeries(t *testing.T)
 		b.takeMetricConfig(c.to)
 		wantStory(t, b.feedFields(40, well, faulty), 3, `A+`)
 		wantStory(t, b.feedFields(60, well, well), 3, `\?*\.+`)
+	})
+}
+
+// The shelf, which keeps such a fault's baseline, is not saved.
+func TestKnownIssueAFaultThatAConfigHidesAcrossARestartIsLearntAsNormal(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		const well, faulty = " snr=30.5,link_up=1", " snr=10.5,link_up=1"
+		b := newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil)
+		b.feedFields(60, well, well)
+		b.feedFields(10, well, faulty)
+		b.wantLast(l3, nil)
+		b.takeMetricConfig("metrics: {m_snr: {ignore: true}}")
+		b.feedFields(10, well, faulty)
+		b.stop()
+		b = newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil)
+		b.takeMetricConfig("")
+		last := b.feedFields(60, well, faulty)[59]
+		knownbug.Shows(t, !slices.Contains(last.Lines, 3), "after the undo, the last report is %+v", last)
+	})
+}
+
+// A poller's labels are kept only as a hash, so the series begin again, and the cluster goes on blaming the old ones.
+func TestKnownIssueNamingAPollersLabelLeavesARepairedLineBlind(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const well, faulty = ",agent=j snr=30.5", ",agent=j snr=10.5"
+		b := newMixedFeed(t)
+		b.feedFields(60, well, well)
+		b.feedFields(10, well, faulty)
+		b.blameL3()
+		b.takeMetricConfig("labels: [agent]")
+		wantStory(t, b.feedFields(40, well, faulty), 3, `[A?]+A`)
+		last := b.feedFields(60, well, well)[59]
+		knownbug.Shows(t, slices.Contains(last.NoData, 3), "after the repair, the last report is %+v", last)
 	})
 }

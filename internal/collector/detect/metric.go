@@ -47,6 +47,7 @@ type metric struct {
 	quantity            quantity
 	liveness            liveness
 	revised             bool // see revise
+	worded              bool // it has come as words since the collector started
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
 	result              bool // it is a probe's result code
 	volume              bool // its name is that of traffic

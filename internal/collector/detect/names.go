@@ -41,6 +41,7 @@ func (d *Detector) redefine(id MetricID, revised bool) {
 	m := d.metrics[id]
 	fresh := d.defineMetric(m.name, revised)
 	fresh.series, fresh.bindings, fresh.several, fresh.tails, fresh.scaled = m.series, m.bindings, m.several, m.tails, m.scaled
+	fresh.worded = m.worded
 	*m = *fresh
 	m.takeRole()
 	m.advance()

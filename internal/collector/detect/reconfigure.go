@@ -1,9 +1,11 @@
 package detect
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 )
@@ -23,9 +25,9 @@ func (d *Detector) Reconfigure(config Config) {
 		if !reflect.DeepEqual(m.config, d.defineMetric(m.name, m.revised).config) {
 			d.unshelve(MetricID(id), d.shelves[id])
 			d.shelves[id] = d.shelve(m)
-			hadRole := m.role != noRole
+			was := m.config
 			d.redefine(MetricID(id), m.revised)
-			m.conform(hadRole)
+			m.conform(was)
 		}
 	}
 	d.regroup(func(m *metric, _ *series, o *binding) int {
@@ -38,11 +40,40 @@ func (d *Detector) Reconfigure(config Config) {
 	d.countPlaces()
 }
 
-// leaveRole gives a baseline to a failing state or probe whose metric no longer says what is healthy. It would otherwise learn its fault, and alert at its repair.
-func (s *series) leaveRole(m *metric) {
+// unknownConfig stands for the one that saved baselines were learnt under. It may have given no word a code.
+var unknownConfig = profile.Meaning{Metric: profile.Metric{Measures: profile.Code}}
+
+// recoded returns the new code of each word that has had another, by that. A number that is sent as one stays what it is.
+func (m *metric) recoded(was profile.Meaning) map[float64]float64 {
+	codes := map[float64]float64{}
+	for _, word := range slices.Concat(slices.Sorted(maps.Keys(was.States)), slices.Sorted(maps.Keys(m.config.States))) {
+		from, listed := was.CodeOf(word)
+		if to, _ := m.config.CodeOf(word); m.status && to != from && (m.worded || !listed) {
+			codes[from] = to
+		}
+	}
+	return codes
+}
+
+// rebase is for a series whose healthy value is not in its baseline: its word has a new code, or it is failing and only its old config said what is healthy.
+// It would otherwise alert when it is well.
+func (s *series) rebase(m *metric, hadRole bool, recoded map[float64]float64) {
 	held, own := s.HeldSince, s.Own
-	if s.take(m, Baseline{Usual: s.Expected, Now: s.Reader.LastValue, Strays: m.allowed(), Alerting: true, Reading: asGauge}) {
-		s.HeldSince, s.Own = held, own
+	l := Baseline{Usual: s.Baseline.Level, Now: s.Reader.LastValue, Strays: m.allowed(), Alerting: held != 0, Reading: asGauge}
+	if l.Alerting {
+		l.Usual = s.Expected
+	}
+	hadRole = hadRole || s.Baseline.Age == 0 && !noReading(l.Now) // Nothing else alerts with no baseline.
+	needed := hadRole && l.Alerting && s.Reach >= justReached
+	for _, level := range []*float64{&l.Usual, &l.Now} {
+		if code, moved := recoded[*level]; moved {
+			*level, needed = code, true
+		}
+	}
+	if needed && !l.Alerting && s.Baseline.Age < seeds {
+		s.forget() // It has no level yet.
+	} else if needed && s.take(m, l) {
+		s.HeldSince, s.Own, s.Expected = held, own, l.Usual
 	}
 }
 
@@ -86,14 +117,14 @@ func (s Series) Was(key anchor.Key) bool { return s.d.relabelled[[2]anchor.Key{k
 
 // conform drops what the series have learnt under another config and cannot use: all of it if their kind was another,
 // and the evidence of each test that no longer runs. Nothing would end that, and the line would stay blind after its repair.
-// Saved baselines do not say if the metric had a role, but only then can a series alert with no baseline.
-func (m *metric) conform(hadRole bool) {
+func (m *metric) conform(was profile.Meaning) {
+	recoded := m.recoded(was)
 	for _, s := range m.series.edit {
 		if m.config.Stated.Kind == Gauge && s.Reader.Counter || m.config.Stated.Kind == Counter && !s.Reader.Counter {
 			s.forget()
 		}
-		if m.role == noRole && s.HeldSince != 0 && s.Reach >= justReached && (hadRole || s.Baseline.Age == 0 && !noReading(s.Reader.LastValue)) {
-			s.leaveRole(m)
+		if m.role == noRole {
+			s.rebase(m, roleOf(was) != noRole, recoded)
 		}
 		if !m.testsRate() {
 			s.Baseline.Rate = errorRate{}

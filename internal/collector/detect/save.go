@@ -150,7 +150,7 @@ func (d *Detector) Load(data []byte) error {
 		if m.config.Ignore {
 			continue
 		}
-		m.conform(false)
+		m.conform(unknownConfig)
 		m.advance()
 		d.register(m)
 	}

@@ -2,6 +2,8 @@ package detect
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
@@ -19,6 +21,7 @@ func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool
 	var meaning profile.Meaning
 	if id, known := d.ids[st.Metric]; known {
 		meaning = d.metrics[id].config
+		d.metrics[id].noteWord(word)
 	} else {
 		meaning = d.meaning(st.Metric)
 	}
@@ -26,6 +29,11 @@ func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool
 		st.oddities().wordless = true
 	}
 	return d.codeOf(st.Metric, meaning, word)
+}
+
+// noteWord takes a state's text, which may also be a number, or have one in brackets.
+func (m *metric) noteWord(text string) {
+	m.worded = m.worded || strings.ContainsFunc(text, unicode.IsLetter) && !strings.HasSuffix(text, ")")
 }
 
 // CodeOf returns the value that a word stands for in a metric, if that is a state.
@@ -50,6 +58,7 @@ type stateLabel struct {
 }
 
 func newStateLabel(m *metric, word string) *stateLabel {
+	m.noteWord(word)
 	code, _ := m.config.CodeOf(word)
 	return &stateLabel{code, m.role == linkState && m.failure(code) == 0}
 }
