@@ -56,9 +56,10 @@ Examples:
 }
 
 func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	joiner := join.Client{Dir: c.Dir, Logger: logger, Dial: new(net.Dialer).DialContext}
 	if c.Joining.JoinOnly {
-		return c.Joining.joinAndExit(ctx, joiner)
+		return c.Joining.joinAndExit(ctx, joiner, data)
 	}
 	self, err := c.Joining.load(ctx, joiner)
 	if err != nil {
@@ -74,7 +75,6 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	saveMemory()
 	c.Kafka.makeRoom()
-	data := cmp.Or(c.Data, filepath.Join(c.Dir, "data"))
 	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too, and delays no report.
 	seldom := rate.Sometimes{Interval: 100 * time.Second}
 	running, err := collector.New(collector.Config{

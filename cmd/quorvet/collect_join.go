@@ -9,7 +9,9 @@ import (
 	"os"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
 )
 
@@ -42,7 +44,8 @@ func (f joinFlags) load(ctx context.Context, client join.Client) (*folder.Collec
 	return self, err
 }
 
-func (f joinFlags) joinAndExit(ctx context.Context, client join.Client) error {
+func (f joinFlags) joinAndExit(ctx context.Context, client join.Client, data string) error {
+	client.Recall = func(credentials *identity.Credentials) error { return collector.RecallDistrust(data, credentials) }
 	ctx, cancel := context.WithTimeout(ctx, joinOnlyTimeout)
 	defer cancel()
 	self, err := f.load(ctx, client)

@@ -243,6 +243,24 @@ func TestARestoreBringsBackNoJoinTokenOrReplacedKey(t *testing.T) {
 	}
 }
 
+// The cluster then has just what it would have if the collector had never joined, or had yet to use its token.
+func TestLimitWithEveryPinLostAReplacedKeyWorksUntilItsCollectorIsBack(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		var owner join.Client
+		fromInit := r.served(folder.CollectorDir(r.Dir, "collector-0"))
+		restoreBefore(t, r.Cluster, false, func() { owner = r.joined(r.token("collector-0", time.Hour)) })
+		for _, index := range r.Indexes() {
+			must.Do(os.Remove(filepath.Join(folder.AggregatorDir(r.Dir, index), "renewed.json")))
+		}
+		start(r.Aggregators)
+		r.Await("the key from init to be served", func() bool { time.Sleep(3 * time.Second); return fromInit() > 0 })
+		r.Await("a renewal", func() bool { return owner.Renew(t.Context()) == nil })
+		if r.awaitServed(owner.Dir); fromInit() > 0 {
+			t.Error("it still is, with the collector back")
+		}
+	})
+}
+
 // run starts a collector that renews its certificate, and returns once it has a link.
 func (r joinRig) run(m join.Client, name string) (stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())

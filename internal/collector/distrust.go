@@ -49,6 +49,12 @@ func loadDistrust(d disk, given uplink.Credentials) (*distrustKeeper, error) {
 	return k, err
 }
 
+// RecallDistrust has credentials refuse the aggregators that a collector with this data folder was told to. It is for when none runs.
+func RecallDistrust(data string, credentials *identity.Credentials) error {
+	_, err := loadDistrust(disk(data), credentials)
+	return err
+}
+
 // tell never waits for the disk.
 func (k *distrustKeeper) tell(a *wire.Assignment) {
 	told := identity.NewDistrust(a.Removed, a.Renewed)

@@ -18,7 +18,7 @@ import (
 // change: a command that must behave differently is a new kind.
 type Kind uint16
 
-// KnownCommandLevel numbers the releases that added commands. Each level has 256 kinds, so level 7 has 1536 to 1791.
+// KnownCommandLevel numbers the releases that added commands. Level 7 has every kind from 1536 on.
 // No command waits for a level: a build of another level can neither open a data folder nor join the log.
 const KnownCommandLevel = 7
 

@@ -52,6 +52,8 @@ type Client struct {
 	Logger *slog.Logger
 	// Dial is a [net.Dialer]'s DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Recall, if set, tells the credentials that Renew loads which aggregators were removed since ca.pem was written.
+	Recall func(*identity.Credentials) error
 }
 
 // Join makes the folder that of the token's collector. It tries until it is in, is refused, or ctx ends.

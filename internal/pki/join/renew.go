@@ -28,6 +28,9 @@ func due(credentials *identity.Credentials) bool {
 // Renew gets a new certificate for the folder's key.
 func (c Client) Renew(ctx context.Context) error {
 	credentials, err := identity.Load(c.Dir)
+	if err == nil && c.Recall != nil {
+		err = c.Recall(credentials)
+	}
 	if err != nil {
 		return err
 	}
