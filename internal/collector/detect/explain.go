@@ -124,6 +124,8 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return "it may be faulty, and it is too early to say", 5
 	case current && (m.result && s.Reader.LastValue != 0 || m.setup && s.Reader.LastValue == 0):
 		return "the poller could not probe", 5
+	case s.Reader.LastTime == 0 && !s.Retired:
+		return "none of its samples has been tested yet", 1
 	case !current && !s.Retired:
 		return "it has stopped", 1 + 3*int(oneIf(m.liveness != showsNothing))
 	case current && s.Baseline.Age >= seeds && s.neverLive(m):
