@@ -159,10 +159,11 @@ func (p fleetPlan) print(out io.Writer) error {
 	if err := columns.Flush(); err != nil || p.PerLine == 0 {
 		return err
 	}
-	fmt.Fprintf(out, "\n%s\n", describeSizing(p.Sizing, p.Compromised))
+	fmt.Fprintln(out)
 	if p.Pollers > 0 {
 		fmt.Fprintf(out, "A node has %d pollers, and at most %d.\n", p.Pollers, p.MostPollers)
 	}
+	fmt.Fprintln(out, describeSizing(p.Sizing, p.Compromised))
 	if !slices.ContainsFunc(p.Regions, func(r placement.RegionPlan) bool { return r.Region != "" }) {
 		return nil
 	}

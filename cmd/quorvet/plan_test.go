@@ -25,7 +25,7 @@ func TestPlanSaysWhatDependsOnEachRegion(t *testing.T) {
 	must.Do(plan.examine(fleet, lists))
 	var out strings.Builder
 	must.Do(plan.print(&out))
-	for _, want := range []string{"A node has 3 pollers", "and 2 if the attacker picks", "north 2 3 1 2 3 of 3 100% 2 in north"} {
+	for _, want := range []string{"A node has 3 pollers", "%. That is for the same share", "and 2 if the attacker picks", "north 2 3 1 2 3 of 3 100% 2 in north"} {
 		if !strings.Contains(strings.Join(strings.Fields(out.String()), " "), want) {
 			t.Errorf("no %q in\n%s", want, out.String())
 		}
