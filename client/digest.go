@@ -8,7 +8,7 @@ import (
 )
 
 // Sum recomputes the window's digest from what the API served, given
-// Status.Cluster and the window's blind lines. The package's comment defines it.
+// Status.Cluster and the window's blind lines. docs/api.md defines it.
 func (w *Window) Sum(cluster string, blind BlindLines) string {
 	hash := sha256.New()
 	text := bufio.NewWriter(hash)

@@ -58,7 +58,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {$ref: '#/components/schemas/Set'}}, application/vnd.quorvet.set: {schema: {type: string, format: binary}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Set'}}, application/vnd.quorvet.set: {schema: {$ref: '#/components/schemas/CompactSet'}}}
         '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -367,7 +367,7 @@ paths:
     post:
       operationId: addNote
       tags: [responder]
-      summary: Add a note.
+      summary: Add a note. Without a key, it is a repeat if its author's last note on the incident has the same words, and is under 5 minutes old.
       parameters:
         - {$ref: '#/components/parameters/key'}
         - {$ref: '#/components/parameters/id'}
@@ -430,6 +430,7 @@ paths:
       operationId: addSilence
       tags: [responder]
       summary: Start or schedule a silence. Without a key, the same request gets the same silence until that is over, and may prolong it.
+      description: A repeat with `seconds` and no `from` prolongs it, if that moves its end by over 5 minutes or a twentieth of its length.
       parameters:
         - {$ref: '#/components/parameters/key'}
       requestBody:
@@ -652,6 +653,7 @@ paths:
       operationId: change
       tags: [operator]
       summary: Plan a change to lines, collectors or placement, and start it unless it is a dry run.
+      description: "The body may be 256 MiB, or 1 GiB if it has a `Content-Length`. Its files may each be 2 GiB once unzipped."
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ChangeRequest'}}}
@@ -905,6 +907,15 @@ paths:
       operationId: report
       tags: [collector]
       summary: Report on one window. The first report stands.
+      description: |
+        Each collector has these limits on each aggregator:
+
+        - A report may be 4 KiB, plus each line's name and 40 bytes, plus 256 bytes a reason (413).
+        - Its body has 10 s to arrive (408). Its window may start 2 s ahead (425).
+        - 16 requests at once, of which one may be a report of over 8 KiB (429).
+        - 4 large or 64 small requests a window, in bursts of four times that (429). An assignment is large. A large report counts as small if it is new or overdue.
+        - Its reports on windows that are past their deadlines may hold 256 KiB, or 16 reports if that is more, or its share of 32 MiB if that is less (429). The oldest window always gets in.
+        - A fifth connection closes the oldest. One that is silent for 2 minutes is closed.
       security: []
       requestBody:
         required: true
@@ -990,6 +1001,24 @@ components:
         undecided_lines: {type: integer, format: int64}
         degraded_lines: {type: integer, format: int64}
         alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+    CompactSet:
+      type: string
+      format: binary
+      description: |
+        The body starts with one line of JSON. That has a Set's fields but `alerts`, and the `bytes` and `crc32` (IEEE) of the rest.
+        If you asked for parts and the rest is shorter than `bytes`, join the rests of all parts in order.
+        The rest is the lines' numbers in ascending order, and then a byte of strength for each.
+
+        The numbers start with a tag byte and their count. Counts, lengths and runs are unsigned LEB128 varints.
+        A gap is how many numbers are skipped, from 0 at first. Bits are read from each byte's lowest.
+
+        - Tag 0: runs of consecutive numbers follow. A run of one is `2 * gap`. A longer one is `2 * gap + 1`, and then its length less 2.
+        - Tag 255: a length in bytes follows, and a bitmap of that length with a bit for each number.
+        - Any other tag is k + 1: a length in bytes follows, and a code of that length. Each number is `gap >> k` zeros, a one, and the gap's low k bits, lowest first.
+
+        A strength s stands for `e = 4 * s` if it is under 8, and otherwise for `e = 4 * (8 + s % 8) * 2^(floor(s / 8) - 1)`.
+
+        `/v1/names/0`, `/v1/names/1` and so on turn numbers into names. Keep those while their `version` equals the set's header `Quorvet-Names`.
     Late:
       type: object
       required: [window, start, end, status, complete, alert_count, previous, digest, alerts]
@@ -1336,7 +1365,7 @@ components:
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
         next: {type: string}
-    CollectorState: {type: string, enum: [silent, unseen, unknown, revoked, quarantined, late, blind, expiring, outdated, spare, ok]}
+    CollectorState: {type: string, enum: [silent, unseen, unknown, revoked, quarantined, late, blind, expiring, outdated, learning, spare, ok]}
     Collector:
       type: object
       description: "Its version, config and reasons are its own word, and may be lies. Each has at most 200 bytes, and no control character."
