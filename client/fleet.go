@@ -11,7 +11,7 @@ import (
 )
 
 // CollectorStates lists the states that a collector can be in, worst first. docs/fleet.md explains them.
-var CollectorStates = []string{"silent", "unseen", "unknown", "revoked", "quarantined", "late", "blind", "expiring", "outdated", "spare", "ok"}
+var CollectorStates = []string{"silent", "unseen", "unknown", "revoked", "quarantined", "late", "blind", "expiring", "outdated", "learning", "spare", "ok"}
 
 // Collector is one of the fleet.
 type Collector struct {

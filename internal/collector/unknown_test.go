@@ -3,6 +3,7 @@ package collector
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -264,5 +265,26 @@ func TestALevelThatWasLearntWithNoAnchorIsOfferedOnlyIfItsLineHadNoFault(t *test
 		if got := b.offered(3); len(got) != 1 || got[0].Marks != anchor.Unchecked {
 			t.Errorf("of any other it offers %+v", got)
 		}
+	})
+}
+
+// In a new cluster, that is every collector that starts after most of its committee. An acceptance would only start all of them afresh.
+func TestALatecomerAsksForNoAcceptanceOfLinesThatTheOthersSeeWell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchWith(t, "", assignment(0, nil), nil), levels{"link_up": 1, "snr_margin_db": 20.5}
+		reasons := func() [wire.MaxBlindReasons]wire.BlindReason {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			return b.about.Blind
+		}
+		b.cluster.judged = true
+		b.assign(assignment(0, names(0, 20)))
+		b.tell(troubleOf(nil, l3))
+		b.feedLevels(5, healthy, healthy)
+		if got := reasons(); got[0] != (wire.BlindReason{Lines: 19, Why: wire.Learning}) || got[1].Lines != 1 || !strings.Contains(got[1].Why, "accept the line") {
+			t.Errorf("only L3 is blind to the others, and the reasons are %v", got)
+		}
+		b.feedLevels(2*detect.WarmUp, healthy, healthy)
+		b.wantLast(nil, l3)
 	})
 }

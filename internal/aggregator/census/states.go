@@ -34,6 +34,7 @@ const (
 	blind
 	expiring
 	outdated
+	learning
 	spare
 	ok
 )
@@ -69,7 +70,7 @@ func (l *List) statesOf(r *Row) states {
 	s := quarantined.when(held) | spare.when(r.lines == 0) | expiring.when(r.ExpiresMS != 0 && -l.since(r.ExpiresMS) < expiringWithin)
 	switch {
 	case l.working(r):
-		s |= late.when(r.lines > 0 && l.lag(r) > lateAfter) | blind.when(blindShare*r.Blind > r.lines) | outdated.when(l.outdated(r))
+		s |= late.when(r.lines > 0 && l.lag(r) > lateAfter) | r.sight() | outdated.when(l.outdated(r))
 	case l.hidden(r):
 		s |= unknown
 	case r.HeardMS == 0:
@@ -78,6 +79,20 @@ func (l *List) statesOf(r *Row) states {
 		s |= silent
 	}
 	return s | ok.when(s == 0)
+}
+
+// sight tells a collector that only needs time from one that needs an operator. That goes by its own word, so neither is ok.
+func (r *Row) sight() states {
+	unexplained := r.Blind
+	for _, reason := range r.said().Blind {
+		if reason.Why == wire.Learning {
+			unexplained -= int(reason.Lines)
+		}
+	}
+	if blindShare*unexplained > r.lines {
+		return blind
+	}
+	return learning.when(blindShare*r.Blind > r.lines)
 }
 
 // working allows for one lost report. A collector with no lines sends none, so it need only keep its link.

@@ -42,6 +42,7 @@ type line struct {
 	doubt    Doubt // why it is not called healthy
 	clear    bool  // the test found a clear fault
 	alerts   bool  // and that was reported
+	well     bool  // most of its committee called it healthy
 	passedIn int64 // the last window in which it was called healthy
 }
 
@@ -173,6 +174,7 @@ func (m *Memory) doubt(window int64, position int, l *line, news *News) (worst D
 func (m *Memory) advance(window int64, position int, l *line, news *News) (over bool) {
 	l.since, l.reported = cmp.Or(l.since, window), news.Reported.Has(uint32(position))
 	l.moved = l.moved || !l.reported
+	l.well = news.Well(position)
 	faulty, blind := news.Faulty.Has(uint32(position)), news.Blind.Has(uint32(position))
 	covered := news.Told && news.Window >= l.since-1
 	if l.restarted && (l.clear || covered && news.Well(position)) {

@@ -47,6 +47,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -286,6 +287,8 @@ func (m *Memory) Why(name string) string {
 	switch l := m.lines[name]; {
 	case l == nil || l.doubt.Reason == "" || l.alerts:
 		return ""
+	case l.doubt.Reason == NoAnchor && l.well: // That ends by itself, with its warm-up.
+		return wire.Learning
 	case l.doubt.Metric == "":
 		return advice[l.doubt.Reason]
 	default:

@@ -47,6 +47,9 @@ type BlindReason struct {
 	Why   string
 }
 
+// Learning is the Why of a line that needs nothing done. The list of collectors knows it by these words.
+const Learning = "the others see it well, and this collector is still learning it"
+
 // Frame returns a whole KindAbout frame. Its body has one field on each line of text.
 func (a About) Frame() []byte {
 	body := fmt.Appendf(nil, "%s\n%s\n%s", tame(a.Version, maxWord), tame(a.Config, maxWord), tame(a.ConfigError, maxSentence))

@@ -9,7 +9,7 @@ import { button, card, filters, link, pagedList, quiet, searchBox, select, table
 /** @type {Record<string, "bad" | "warn" | "good" | "blind" | "plain">} by state, worst first */
 const tones = {
   silent: "bad", unseen: "bad", unknown: "warn", revoked: "warn", quarantined: "warn", late: "warn",
-  blind: "blind", expiring: "warn", outdated: "warn", spare: "plain", ok: "good",
+  blind: "blind", expiring: "warn", outdated: "warn", learning: "plain", spare: "plain", ok: "good",
 };
 
 /**
