@@ -128,6 +128,7 @@ func (d *Detector) SetLines(names []string) {
 		moved[i] = to
 	}
 	d.lines = slices.Clone(names)
+	d.verdicts.moveLines(moved, len(names))
 	d.regroup(func(_ *metric, _ *series, o *binding) int { return moved[o.Line] })
 }
 

@@ -163,6 +163,7 @@ func (d *Detector) reindex() {
 
 // regroup gives each series the line that a function names, and drops those for which that is -1.
 func (d *Detector) regroup(lineOf func(*metric, *series, *binding) int) {
+	slots := make([][]int, len(d.metrics))
 	for id, m := range d.metrics {
 		moved, kept := make([]int, m.series.len()), 0
 		rows := m.series.rows
@@ -178,7 +179,9 @@ func (d *Detector) regroup(lineOf func(*metric, *series, *binding) int) {
 			m.series.rows, m.bindings = slices.Clone(m.series.rows), slices.Clone(m.bindings)
 		}
 		d.buffer.move(MetricID(id), moved)
+		slots[id] = moved
 	}
+	d.verdicts.moveSeries(slots)
 	d.reindex()
 }
 

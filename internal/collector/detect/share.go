@@ -97,6 +97,9 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		slices.SortStableFunc(causes, func(a, b cause) int { return cmp.Compare(a.p, b.p) })
 	}
 	for _, c := range causes {
+		if c.series.slot < 0 { // It has been dropped since.
+			continue
+		}
 		m, now := d.metrics[c.series.metric], min(max(c.value, -MaxValue), MaxValue)
 		if math.IsNaN(now) {
 			now = MaxValue

@@ -50,6 +50,39 @@ func (v *verdicts) resize(lines int) {
 	v.lines = slices.Grow(v.lines[:0], lines)[:lines]
 }
 
+// moveLines follows a change to so many lines. moved has each old line's new position, or -1. A new line has no verdict.
+func (v *verdicts) moveLines(moved []int, lines int) {
+	was := *v
+	if len(was.p) == 0 {
+		return
+	}
+	*v = verdicts{p: slices.Repeat([]float64{math.NaN()}, lines), lines: make([]verdict, lines), others: map[int][]cause{}}
+	for from, p := range was.p {
+		if to := moved[from]; to >= 0 {
+			if v.p[to], v.lines[to] = p, was.lines[from]; v.lines[to].several {
+				v.others[to] = was.others[from]
+			}
+		}
+	}
+}
+
+// moveSeries follows a change of slots. moved is by metric and old slot, and is -1 for a series that is gone.
+func (v *verdicts) moveSeries(moved [][]int) {
+	move := func(c *cause) {
+		if c.p < 1 && c.series.slot >= 0 {
+			c.series.slot = int32(moved[c.series.metric][c.series.slot])
+		}
+	}
+	for line := range v.lines {
+		if v.lines[line].tests > 0 {
+			move(&v.lines[line].cause)
+		}
+		for i := 0; v.lines[line].several && i < len(v.others[line]); i++ {
+			move(&v.others[line][i])
+		}
+	}
+}
+
 func (v *verdicts) reset(line int, crowded bool) {
 	if v.lines[line].several {
 		delete(v.others, line)
