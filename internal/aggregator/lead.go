@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // lead does the leader's duties whenever this aggregator leads.
@@ -40,7 +41,7 @@ func (s *Server) decideWindows(ctx context.Context) {
 // to end holds up only its own next run.
 func (s *Server) serveTerms(next func() (leading context.Context, err error)) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer unwind.Wait(&running)
 	turns := make([]chan struct{}, len(s.duties))
 	for i := range turns {
 		turns[i] = make(chan struct{}, 1)

@@ -42,3 +42,28 @@ func TestASlowDutyDelaysNoOtherInTheNextTerm(t *testing.T) {
 		}
 	})
 }
+
+// A program that crashes says why, and is restarted. One that waits in mid-panic does neither, and passes for alive.
+func TestAPanicWaitsForNoDuty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, terms := time.Now(), 0
+		s := &Server{duties: []duty{{"stuck", func(context.Context) error {
+			time.Sleep(time.Hour)
+			return nil
+		}}}}
+		defer func() {
+			if cause := recover(); cause != "a bug" || time.Since(began) != time.Second {
+				t.Errorf("the panic came out as %v, after %v", cause, time.Since(began))
+			}
+			time.Sleep(time.Hour)
+		}()
+		s.serveTerms(func() (context.Context, error) {
+			if terms++; terms > 1 {
+				panic("a bug")
+			}
+			leading, resign := context.WithTimeout(t.Context(), time.Second)
+			t.Cleanup(resign)
+			return leading, nil
+		})
+	})
+}

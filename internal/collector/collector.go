@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // Config describes a collector.
@@ -141,7 +142,7 @@ func (c *Collector) Uplink() *uplink.Uplink { return c.uplink }
 // Run reports each window that closes until ctx ends, and then saves the baselines.
 func (c *Collector) Run(ctx context.Context) error {
 	var background sync.WaitGroup
-	defer background.Wait()
+	defer unwind.Wait(&background)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { c.uplink.Run(ctx) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // askOthersAfter is how long a check of the network waits for a bare majority of the aggregators.
@@ -26,7 +27,7 @@ func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(c
 	host.prober = prober
 	return func(ctx context.Context) {
 		var saving sync.WaitGroup
-		defer saving.Wait()
+		defer unwind.Wait(&saving)
 		saving.Go(func() { host.limits.keep(ctx, c) })
 		prober.Run(ctx)
 	}, err

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 const (
@@ -53,7 +54,7 @@ type Runner struct {
 // committed, so a change is neither lost nor made twice.
 func (r *Runner) Run(ctx context.Context) error {
 	var fetches sync.WaitGroup
-	defer fetches.Wait()
+	defer unwind.Wait(&fetches)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p := pass{Runner: r, fetches: &fetches, waits: map[string]wait{}}

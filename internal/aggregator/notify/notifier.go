@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // Notifier sends one aggregator's alerts to every Alertmanager.
@@ -84,7 +85,7 @@ func (n *Notifier) Lead(ctx context.Context) {
 	d := n.connect(ctx, n.Barrier)
 	n.leading.Store(d)
 	defer n.leading.CompareAndSwap(d, nil)
-	defer d.running.Wait()
+	defer unwind.Wait(&d.running)
 	if n.Peers != nil {
 		d.running.Go(func() { d.borrow(ctx) })
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // Only the leader sends incidents. But every aggregator keeps testing its own paths to
@@ -62,7 +63,7 @@ func (n *Notifier) Paths() []Path {
 // Probe tests each path at intervals, until ctx ends.
 func (n *Notifier) Probe(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer unwind.Wait(&running)
 	for _, target := range n.Targets {
 		running.Go(func() {
 			for m := n.direct(target); ; {

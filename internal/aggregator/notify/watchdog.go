@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // It is timed by the monotonic clock, as the cluster's time needs a majority.
 func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64) {
 	d := n.connect(ctx, nil)
-	defer d.running.Wait()
+	defer unwind.Wait(&d.running)
 	stuck := stall{since: time.Now()}
 	patience := n.Schedule.Window + wire.Deadline
 	last, overdue := int64(0), time.Now().Add(patience+startup)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // tallyTick is the least time between steps that only time calls for. An old window is stepped less often.
@@ -34,7 +35,7 @@ type tallies struct {
 
 func (n *Node) lead(ctx context.Context) {
 	all := tallies{Node: n, windows: map[reports.Key]*tally{}, committed: make(chan func(), 3), outcomes: map[int64]*Outcome{}}
-	defer all.commits.Wait()
+	defer unwind.Wait(&all.commits)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {

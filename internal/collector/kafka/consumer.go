@@ -31,6 +31,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 const (
@@ -125,7 +126,7 @@ func (c *Consumer) Run(ctx context.Context) error {
 		defer b.client.Close()
 	}
 	var jobs sync.WaitGroup
-	defer jobs.Wait()
+	defer unwind.Wait(&jobs)
 	jobs.Go(func() { newSearch(c).run(ctx) })
 	var asked time.Time
 	for known := map[int32]bool{noLeader: true}; ctx.Err() == nil; _ = clock.Sleep(ctx, 2*tick) {

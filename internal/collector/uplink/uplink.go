@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
 // Credentials prove who the collector is, and check that a server is one of its aggregators.
@@ -134,7 +135,7 @@ func New(config Config) *Uplink {
 // Run keeps the links up until ctx ends, and returns once they are closed.
 func (u *Uplink) Run(ctx context.Context) {
 	var links sync.WaitGroup
-	defer links.Wait()
+	defer unwind.Wait(&links)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 
