@@ -142,7 +142,7 @@ func (d *Detector) Load(data []byte) error {
 		return fmt.Errorf("load baselines: they are for windows of %v, not %v", h.Window, window)
 	}
 	d.beforeChange()
-	d.lines, d.buffer = h.Lines, newBuffer(h.Window)
+	d.lines, d.buffer, d.verdicts = h.Lines, newBuffer(h.Window), verdicts{}
 	for id, m := range d.metrics {
 		d.metrics[id] = d.newMetric(m.name)
 	}
