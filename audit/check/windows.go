@@ -77,7 +77,7 @@ func (c *checker) collectWindows(first map[resource]record.Read) {
 	}
 }
 
-// digest hashes a heading, alerts and lines, as client/doc.go defines it.
+// digest hashes a heading, alerts and lines, as docs/api.md defines it.
 func digest(heading string, alerts []alert, lines []string) string {
 	text := []byte(heading)
 	for _, a := range alerts {
