@@ -29,6 +29,7 @@ type options struct {
 	Simulate simulate `cmd:"" help:"Run a committee on a made-up access network, in simulated time."`
 	Tails    tails    `cmd:"" help:"Count strong evidence against healthy lines, while liars time their tips to harmless bursts."`
 	Young    young    `cmd:"" help:"Time how soon an added line is judged, and a newcomer is warm, in simulated time."`
+	Modems   modems   `cmd:"" help:"Time the verdicts on modems that limit pings, in simulated time."`
 	Live     live     `cmd:"" help:"Run real collectors on that network, through a TUN device."`
 	Onset    onset    `cmd:"" help:"Time faults from their onset to Alertmanager."`
 	Cost     cost     `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
@@ -41,7 +42,7 @@ type options struct {
 func main() {
 	var o options
 	parsed := kong.Parse(&o, kong.Name("probing"))
-	if slices.Contains([]string{"simulate", "tails", "young"}, parsed.Command()) {
+	if slices.Contains([]string{"simulate", "tails", "young", "modems"}, parsed.Command()) {
 		parsed.FatalIfErrorf(parsed.Run())
 		return
 	}
