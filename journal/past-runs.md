@@ -186,6 +186,15 @@ This was measured on 0.2.0, and not since. `CGO_ENABLED=0 go run ./lab/history` 
 | An emptied replica catches up, 1.2 GB | 6.7 s |
 | `verify`, five replicas | 1.8 s |
 
+## Single figures
+
+These left the manual because they were not measured again.
+
+- After an outage in a storm, a starved aggregator needed [a seventh more memory](storm-return.md#full-size) than the manual allows.
+- A corrupt block held [about 300 calm windows](corrupt-blocks.md).
+- Where many lines have glitches, a large fault was clear after four to ten polls.
+- A flood of [4 to 15 times its limit](probing-limited.md#floods) made a modem look dead.
+
 ## The log
 
 These are from `go test ./internal/raftlog -run '^$' -bench 'Window|Year'`, on 4 cores of a busy virtual machine:
