@@ -31,6 +31,7 @@ Each of these has a test in `audit/check`.
 - `addressed` owes nothing while all mergers are down. It took aggregators that had been down for 20 s as no failure, even if collectors had no link at all.
 - A committee that sent no report counts as having the owners of the window before. It had none, so the failure of its mergers went unseen.
 - A dark collector that never heard of a move counts as silent. It was not counted at all, so half of a committee could be silent unseen.
+- A line that is given another region has 20 minutes to move, and one more step if it has alerted meanwhile. A step leaves out a faulty line that has no anchors yet, since moving it would lose its fault.
 
 ## Tests outside the audit
 

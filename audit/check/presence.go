@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
@@ -98,7 +99,7 @@ func (c *checker) placesAt(at record.Time) map[string]record.Place {
 		for _, e := range edits {
 			switch row := e.row(line); {
 			case row.Line == "" || e.Began > at:
-			case !known || connected && e.confirmed < at.Add(-taskLimit):
+			case !known || connected && e.confirmed < at.Add(-taskLimit) && (row.Place == place || !c.mayBePinned(line, e.confirmed, at)):
 				place, known, settled = row.Place, true, true
 			case row.Place != place:
 				settled = false
@@ -109,4 +110,18 @@ func (c *checker) placesAt(at record.Time) map[string]record.Place {
 		}
 	}
 	return places
+}
+
+// mayBePinned reports whether a line may still be one step behind an edit. A step leaves out a faulty line whose anchors are not yet stored.
+func (c *checker) mayBePinned(line string, edited, at record.Time) bool {
+	const stepWindows = 45
+	if at.Sub(edited) > taskLimit+stepWindows*time.Duration(c.WindowMS)*time.Millisecond {
+		return false
+	}
+	for number := c.LastClosed(edited); number <= c.LastClosed(at); number++ {
+		if w := c.windows[number]; w != nil && (w.alerts(line) || w.late.alerts(line)) {
+			return true
+		}
+	}
+	return false
 }

@@ -65,3 +65,15 @@ func TestADarkRegionExcusesOnlyItsOwnCollectors(t *testing.T) {
 		"that, and long ago over": {faults: []string{"1050 1080 east dark"}, after: inRegions},
 	})
 }
+
+func TestOnlyALineThatHasAlertedMayTakeOneMoreStepToReachItsRegion(t *testing.T) {
+	r := tellOfVictim(t, nil)
+	c := &checker{Record: r, windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}}
+	c.collectWindows(c.checkBytes())
+	pinned := func(line string, windows int64) bool {
+		return c.mayBePinned(line, r.Close(first), r.Close(first+windows).Add(taskLimit))
+	}
+	if !pinned("bad", 45) || pinned("bad", 46) || pinned("ok", 1) {
+		t.Error(pinned("bad", 45), pinned("bad", 46), pinned("ok", 1))
+	}
+}
