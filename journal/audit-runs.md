@@ -1,6 +1,28 @@
-# Real-time audits of the release
+# Runs of the audit
 
-These were run before windows had sets and late lists, under the rules of that time.
+## In simulated time
+
+All are of `audit simulate`, on five cores of a crowded machine. Each but the last has `--with regions,sites,edits,mergers`.
+
+| arguments | build | finished | broke a rule |
+| --- | --- | --- | --- |
+| `--seed 4100001 --hours 20` | Before [the fixes for elections](elections-and-outages.md) | 3 seeds. It was stopped for the next build. | None |
+| `--seed 4101001 --hours 20` | With them | 9 seeds, and stopped likewise | None |
+| `--seed 4102001 --hours 20` | With the [tighter excuses](audit-second-reading.md) too | 40 seeds, 22.1 hours, 1,972 faults | Six seeds |
+| `--seed 4103001 --hours 2 --each 6m --acts restore,region,chase,majority --work incidents --with regions,edits` | With the corrections below | 20 seeds, 4.1 hours, 201 faults, 29 restores | None |
+
+The long run took 172 minutes of processor time. It lost none of its 359,005 clear faults, or of the 4,534 weak ones that were owed. The mean FDP was 0.25%.
+
+| seed | rule | what had happened |
+| --- | --- | --- |
+| 4102016 | `in-order`, `chain`, `not-deferred` | A committee's three mergers had failed, which lets a window be missed. It sent no report in that window, so the checker did not know its owners. |
+| 4102022, 4102024, 4102037 | `addressed` | All 21 mergers had been down for over 20 s, so collectors had no link. The checker took that for a time in which nothing fails. |
+| 4102029 | `not-hidden` | Two lists said that they were incomplete, with a voter down and half of a committee silent. The checker had not counted the dark seats that missed a move. |
+| 4102033 | `reached` | A line took 21 minutes to reach its new region. It waited for a step that was under way, and the next left it out because it had just become faulty. |
+
+We put all six down to the checker, and [loosened it](audit-second-reading.md#loosened-since) for each cause. Their records then passed. No run of 20 hours on further seeds has been made with that checker.
+
+The runs below were in real time. They were made before windows had sets and late lists, under the rules of that time.
 
 ## On one machine
 
