@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -111,38 +110,124 @@ func TestAFaultEndsWithItsRepairAfterAConfigHasRelabelledItsSeries(t *testing.T)
 	})
 }
 
-// The shelf, which keeps such a fault's baseline, is not saved.
-func TestKnownIssueAFaultThatAConfigHidesAcrossARestartIsLearntAsNormal(t *testing.T) {
-	t.Parallel()
-	data := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
+// restartUnder stops the collector, and starts it with a config that it has not run under, as an edit of --config does.
+func (b *bench) restartUnder(data, config string) *bench {
+	b.stop()
+	must.Do(os.WriteFile(filepath.Join(data, metricConfigFile), []byte(config), 0o600))
+	return newBenchWith(b.t, data, assignment(0, names(0, mixedLines)), nil)
+}
+
+func TestAFaultThatAConfigHidesAcrossARestartAlertsAgain(t *testing.T) {
+	type mistake struct {
+		config                  string
+		setLive, undoLive, ends bool
+	}
+	cases := map[string]mistake{}
+	for _, entry := range []string{"ignore: true", "tolerance: 25", "bad: high", "kind: counter, bad: high"} {
+		for i := range 8 {
+			c := mistake{"metrics: {m_snr: {" + entry + "}}", i&1 != 0, i&2 != 0, i&4 != 0}
+			cases[fmt.Sprint(c)] = c
+		}
+	}
+	eachCase(t, cases, func(t *testing.T, data string, c mistake) {
 		const well, faulty = " snr=30.5,link_up=1", " snr=10.5,link_up=1"
 		b := newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil)
 		b.feedFields(60, well, well)
 		b.feedFields(10, well, faulty)
 		b.wantLast(l3, nil)
-		b.takeMetricConfig("metrics: {m_snr: {ignore: true}}")
-		b.feedFields(10, well, faulty)
-		b.stop()
-		b = newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil)
-		b.takeMetricConfig("")
-		last := b.feedFields(60, well, faulty)[59]
-		knownbug.Shows(t, !slices.Contains(last.Lines, 3), "after the undo, the last report is %+v", last)
+		if c.setLive {
+			b.takeMetricConfig(c.config)
+			b.feedFields(10, well, faulty)
+		}
+		b = b.restartUnder(data, c.config)
+		b.feedFields(40, well, faulty)
+		own, want := faulty, `\??A+`
+		if c.ends {
+			own, want = well, `\?*\.+`
+		}
+		b.feedFields(10, well, own)
+		if c.undoLive {
+			b = b.restartUnder(data, c.config)
+			b.takeMetricConfig("")
+		} else {
+			b = b.restartUnder(data, "")
+		}
+		reports := b.feedFields(60, well, own)
+		wantStory(t, reports, 3, want)
+		wantStory(t, reports, 4, `\?*\.+`)
+		wantStory(t, b.feedFields(60, well, well), 3, `\?*\.+`)
 	})
 }
 
-// A poller's labels are kept only as a hash, so the series begin again, and the cluster goes on blaming the old ones.
-func TestKnownIssueNamingAPollersLabelLeavesARepairedLineBlind(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const well, faulty = ",agent=j snr=30.5", ",agent=j snr=10.5"
-		b := newMixedFeed(t)
+func TestARestartThatGivesWordsOtherCodesRaisesNoAlertAndLosesNone(t *testing.T) {
+	const none, some, others = "", ", states: {fine: 5, sick: 2}", ", states: {fine: 2, sick: 5}"
+	type change struct{ well, faulty, from, to string }
+	eachCase(t, map[string]change{
+		"removed":         {`"fine"`, `"sick"`, some, none},
+		"added":           {`"fine"`, `"sick"`, none, some},
+		"swapped":         {`"fine"`, `"sick"`, some, others},
+		"sent as numbers": {"5", "2", some, none},
+	}, func(t *testing.T, data string, c change) {
+		const config = "metrics: {m_onu_state: {measures: code%s}}"
+		b, well, faulty := newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil), " onu_state="+c.well, " onu_state="+c.faulty
+		b.takeMetricConfig(fmt.Sprintf(config, c.from))
+		b.feedFields(60, well, well)
+		b.feedFields(10, well, faulty)
+		stored := b.offered(3)
+		b = b.restartUnder(data, fmt.Sprintf(config, c.to))
+		b.answering(stored...)
+		b.tell(troubleOf(l3, nil))
+		reports := b.feedFields(40, well, faulty)
+		wantStory(t, reports, 3, `\??A+`)
+		wantStory(t, reports, 4, `\??\.+`)
+		wantStory(t, b.feedFields(60, well, well), 3, `\?*\.+`)
+	})
+}
+
+func TestAFaultEndsWithItsRepairAfterAConfigHasNamedAPollersLabel(t *testing.T) {
+	type change struct{ tags, restart string }
+	cases := map[string]change{}
+	for _, tags := range []string{",agent=j", ",agent=j,job=k,ifName=dsl0,card=a"} {
+		for _, restart := range []string{"never", "at the change", "later"} {
+			cases[tags+" "+restart] = change{tags, restart}
+		}
+	}
+	eachCase(t, cases, func(t *testing.T, data string, c change) {
+		const config = "labels: [agent]"
+		b, well, faulty := newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil), c.tags+" snr=30.5", c.tags+" snr=10.5"
 		b.feedFields(60, well, well)
 		b.feedFields(10, well, faulty)
 		b.blameL3()
+		stored := b.offered(3)
+		if c.restart != "at the change" {
+			b.takeMetricConfig(config)
+			wantStory(t, b.feedFields(5, well, faulty), 3, `A+`)
+		}
+		if c.restart != "never" {
+			b = b.restartUnder(data, config)
+			b.answering(stored...)
+			b.tell(troubleOf(l3, nil))
+		}
+		reports := b.feedFields(40, well, faulty)
+		wantStory(t, reports, 3, `\??A+`)
+		wantStory(t, reports, 4, `\??\.+`)
+		wantStory(t, b.feedFields(60, well, well), 3, `\?*\.+`)
+	})
+}
+
+// The series stays with the poller that fed it. The other's is new, and learns the fault as its level.
+func TestKnownIssuePartingTwoPollersDuringAFaultMakesItsRepairAlert(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const well, faulty = ",agent=j heat=40.5", ",agent=j heat=90.5\nm,line=L3,agent=k heat=90.5"
+		const repaired = well + "\nm,line=L3,agent=k heat=40.5"
+		b := newMixedFeed(t)
+		b.feedFields(60, well, repaired)
+		b.feedFields(10, well, faulty)
+		b.blameL3()
 		b.takeMetricConfig("labels: [agent]")
-		wantStory(t, b.feedFields(40, well, faulty), 3, `[A?]+A`)
-		last := b.feedFields(60, well, well)[59]
-		knownbug.Shows(t, slices.Contains(last.NoData, 3), "after the repair, the last report is %+v", last)
+		wantStory(t, b.feedFields(40, well, faulty), 3, `A+`)
+		after := story(b.feedFields(60, well, repaired), 3)
+		knownbug.Shows(t, strings.HasSuffix(after, "A"), "after the repair, the line reads %s", after)
 	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -88,20 +87,14 @@ func TestANewMetricConfigKeepsEveryFaultAndRaisesNone(t *testing.T) {
 						t.Fatal(f.about.ConfigError)
 					}
 					for i, r := range f.run(40) {
-						steady := slices.Equal(r.Lines, mixedFaults) && slices.Min(r.P) >= fdr.Strong && len(r.NoData) == 0
-						// Its series begin again, so lines may be blind for a while. None may read wrong.
-						safe := name == "a poller's label" && lineset.Within(r.Lines, mixedFaults) && lineset.Within(mixedFaults, lineset.Xor(r.Lines, r.NoData))
-						if !steady && !safe {
+						if !slices.Equal(r.Lines, mixedFaults) || slices.Min(r.P) < fdr.Strong || len(r.NoData) > 0 {
 							t.Fatalf("report %d after the change is %+v", i, r)
 						}
 					}
 					f.wantLast(mixedFaults, nil)
 					f.faulty = false
-					if f.run(10); texts[1] == "labels: [agent]" { // The cluster still blames series that no longer come.
-						f.wantLast(nil, mixedFaults)
-					} else {
-						f.wantLast(nil, nil)
-					}
+					f.run(10)
+					f.wantLast(nil, nil)
 				})
 			})
 		}
@@ -144,15 +137,18 @@ func TestAFaultThatANewMetricConfigAllowsEndsUntilThatIsUndone(t *testing.T) {
 func TestUndoingAMetricConfigBringsBackNoFaultThatHasEnded(t *testing.T) {
 	t.Parallel()
 	repair := func(f *mixedFeed) { f.faulty = false }
+	accept := func(f *mixedFeed) {
+		accepted := assignment(0, f.polled)
+		accepted.Accepted = []wire.Acceptance{{Serial: 5, Lines: names(3, 7)}}
+		f.assign(accepted)
+	}
 	for config, end := range map[string]func(*mixedFeed){
 		"others: {tolerance: 10000}":                              repair,
 		"metrics: {'m_{snr,crc_errors,link_up}': {ignore: true}}": repair,
 		"metrics: {m_crc_errors: {kind: gauge, bad: low}}":        repair,
-		"others: {tolerance: 20%}": func(f *mixedFeed) {
-			accepted := assignment(0, f.polled)
-			accepted.Accepted = []wire.Acceptance{{Serial: 5, Lines: names(3, 7)}}
-			f.assign(accepted)
-		},
+		"others: {tolerance: 20%}":                                accept,
+		"metrics: {m_snr: {ignore: true}}":                        accept,
+		"metrics: {m_crc_errors: {kind: gauge}}":                  accept,
 	} {
 		t.Run(config, func(t *testing.T) {
 			t.Parallel()

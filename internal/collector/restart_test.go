@@ -8,8 +8,9 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
+func TestANewConfigPassesNoFaultWhateverTheLastWindowShowed(t *testing.T) {
 	t.Parallel()
+	const unseen = "the last save is older than the fault"
 	a := assignment(0, names(0, 20))
 	for name, stop := range map[string]func(b *bench, data string){
 		"the poller stops first": func(b *bench, _ string) {
@@ -23,7 +24,7 @@ func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
 			b.stop()
 			newBenchFor(b.t, data, a, detect.Low).stop()
 		},
-		"the last save is older than the fault": func(b *bench, _ string) { b.stop() },
+		unseen: func(b *bench, _ string) { b.stop() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()
@@ -32,7 +33,11 @@ func TestANewConfigRaisesADoubtWhateverTheLastWindowShowed(t *testing.T) {
 				b.poll(warmUp)
 				stop(b, data)
 				newBenchFor(t, data, a, unheard).stop()
-				meetFaulty(t, data, detect.Both)
+				if name == unseen {
+					meetFaulty(t, data, detect.Both)
+				} else {
+					meetShelved(t, data)
+				}
 			})
 		})
 	}

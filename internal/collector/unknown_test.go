@@ -24,6 +24,15 @@ func meetFaulty(t *testing.T, data string, bad detect.Direction) *bench {
 	return b
 }
 
+// meetShelved is meetFaulty for a collector that had found the fault itself, before it ignored the metric.
+func meetShelved(t *testing.T, data string) {
+	b := newBenchFor(t, data, assignment(0, names(0, 20)), detect.Both)
+	b.tell(troubleOf(l3, l3))
+	b.cluster.judged = true
+	b.neverPasses(warmUp/window, -15)
+	b.wantLast(l3, nil)
+}
+
 // neverPasses polls with L3 shifted, and checks that no report calls it healthy.
 func (b *bench) neverPasses(windows time.Duration, shift float64) {
 	b.t.Helper()
@@ -155,7 +164,7 @@ func TestARestartKeepsADoubtAndAWarmUp(t *testing.T) {
 	}
 }
 
-func TestANewConfigThatDropsAFaultsBaselineRaisesADoubt(t *testing.T) {
+func TestARunThatIgnoresAFaultsMetricKeepsItsBaseline(t *testing.T) {
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -166,7 +175,7 @@ func TestANewConfigThatDropsAFaultsBaselineRaisesADoubt(t *testing.T) {
 		b.wantLast(l3, nil)
 		b.stop()
 		newBenchFor(t, data, assignment(0, names(0, 20)), unheard).stop()
-		meetFaulty(t, data, detect.Both)
+		meetShelved(t, data)
 	})
 }
 

@@ -90,8 +90,7 @@ type Detector struct {
 	claims        map[ref]*claim
 	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
 
-	paces   map[string]paces // by line: see NotePace
-	shelves []shelf          // by metric
+	paces map[string]paces // by line: see NotePace
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
 
@@ -124,6 +123,7 @@ func (d *Detector) SetLines(names []string) {
 		to, stays := position[name]
 		if !stays {
 			to = -1
+			d.clearShelves(name)
 		}
 		moved[i] = to
 	}

@@ -184,7 +184,7 @@ func (d *Detector) locate(line int, st *Stream) Outcome {
 	found := true
 	if group := d.group(line, id, st.id.Part); d.match(st, group) {
 		d.retireUnclaimed(line, st)
-	} else if !d.matchUnclaimed(line, st) && !d.matchRival(st, group) {
+	} else if !d.matchUnclaimed(line, st) && !d.matchRival(st, group) && !d.matchRelabelled(line, st) {
 		st.ref, found = d.open(line, id, st.id)
 	}
 	if !found {

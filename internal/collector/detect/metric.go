@@ -47,7 +47,7 @@ type metric struct {
 	quantity            quantity
 	liveness            liveness
 	revised             bool // see revise
-	worded              bool // it has come as words since the collector started
+	worded              bool // it has come as words
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
 	result              bool // it is a probe's result code
 	volume              bool // its name is that of traffic
@@ -59,6 +59,9 @@ type metric struct {
 	bindings []binding
 	rank     int  // only while baselines of version 6 are read: see joinRanks
 	several  bool // some line has more than one
+
+	shelf      shelf
+	savedUnder *terms // only while baselines are read, from version 8 on
 
 	tails  [2]tails
 	scaled [2]tails // see scale.go

@@ -43,7 +43,7 @@ func (d *Detector) idle(m *metric) bool {
 // worthSaving returns the metrics that are, in the order of their ids.
 func (d *Detector) worthSaving() []*metric {
 	return slices.DeleteFunc(slices.Clone(d.metrics), func(m *metric) bool {
-		return d.places.kept > MaxMetrics && !m.named && d.places.latest-m.latest > int64(keptFor) &&
+		return d.places.kept > MaxMetrics && !m.named && len(m.shelf) == 0 && d.places.latest-m.latest > int64(keptFor) &&
 			!m.series.any(func(p packed) bool { return peek(p, &layout.HeldSince) != 0 })
 	})
 }

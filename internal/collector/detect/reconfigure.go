@@ -1,9 +1,11 @@
 package detect
 
 import (
+	"fmt"
 	"maps"
-	"reflect"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
@@ -20,16 +22,44 @@ func (d *Detector) Reconfigure(config Config) {
 	d.config = config
 	clear(d.labelMeanings)
 	clear(d.untested)
-	d.shelves = append(d.shelves, make([]shelf, len(d.metrics)-len(d.shelves))...)
 	for id, m := range d.metrics {
-		if !reflect.DeepEqual(m.config, d.defineMetric(m.name, m.revised).config) {
-			d.unshelve(MetricID(id), d.shelves[id])
-			d.shelves[id] = d.shelve(m)
-			was := m.config
-			d.redefine(MetricID(id), m.revised)
-			m.conform(was)
+		if was := termsOf(m.config); was.Sum != termsOf(d.defineMetric(m.name, m.revised).config).Sum {
+			d.convert(MetricID(id), was)
 		}
 	}
+	d.rearrange()
+}
+
+// terms say under which meaning a metric's series were learnt. They are saved with those,
+// so that a config which changes across a restart does just what it would have done without one.
+type terms struct {
+	Sum      uint64 // of the whole meaning
+	Ignore   bool
+	Measures profile.Measure
+	States   map[string]float64
+	Healthy  []float64
+}
+
+func termsOf(m profile.Meaning) terms {
+	var limit any
+	if m.Limit != nil { // It would print as an address.
+		limit = *m.Limit
+	}
+	m.Limit, m.Stated.Limit = nil, nil
+	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.Measures, m.States, m.Healthy}
+}
+
+// convert brings a metric's series from earlier terms to those of the present config.
+func (d *Detector) convert(id MetricID, was terms) {
+	m := d.metrics[id]
+	d.unshelve(id, was.Ignore)
+	m.shelf = d.shelve(m)
+	d.redefine(id, m.revised)
+	m.conform(profile.Meaning{Metric: profile.Metric{Measures: was.Measures, States: was.States, Healthy: was.Healthy}})
+}
+
+// rearrange drops the series that the config ignores, and gives the others the labels that it names.
+func (d *Detector) rearrange() {
 	d.regroup(func(m *metric, _ *series, o *binding) int {
 		if m.config.Ignore {
 			return -1
@@ -40,7 +70,7 @@ func (d *Detector) Reconfigure(config Config) {
 	d.countPlaces()
 }
 
-// unknownConfig stands for the one that saved baselines were learnt under. It may have given no word a code.
+// unknownConfig stands for the one that baselines up to version 7 were learnt under. It may have given no word a code.
 var unknownConfig = profile.Meaning{Metric: profile.Metric{Measures: profile.Code}}
 
 // recoded returns the new code of each word that has had another, by that. A number that is sent as one stays what it is.
@@ -102,6 +132,27 @@ func (d *Detector) relabel() {
 			d.relabelled[[2]anchor.Key{before[slot], key}] = true
 		}
 	}
+}
+
+// matchRelabelled finds the series that a stream fed until the config named one of its poller's labels.
+// Those are kept only as a hash, so relabel has to leave them until the stream comes.
+func (d *Detector) matchRelabelled(line int, st *Stream) bool {
+	siblings, _ := d.siblings(line, MetricID(st.ref.metric))
+	for _, r := range siblings {
+		if _, o := d.bound(r); !st.id.Was(*o.Source.Identity, st.Labels, d.config) {
+			continue
+		}
+		d.beforeChange()
+		m, s, o := d.view(r)
+		before := anchor.KeyOf(s.name(m))
+		st.ref, o.Source.Identity = r, st.id
+		d.rename(line, MetricID(r.metric), st.id.Part)
+		_, s, _ = d.view(r)
+		d.relabelled[[2]anchor.Key{before, anchor.KeyOf(s.name(m))}] = true
+		d.generation++ // A replica that lacks the label is one no longer.
+		return true
+	}
+	return false
 }
 
 // keys is by slot.

@@ -10,20 +10,23 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/flate"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
 // Saved baselines are the magic, a version byte, a gob stream, and a CRC-32 of
 // all that. The stream is a heading, and then each metric without its series,
 // followed by those and their bindings in batches, and last any waiting samples. gob buffers a
 // whole value, so batches keep a save from needing memory in proportion to the lines.
-// From version 7 on, the stream is deflated.
+// From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see reconfigure.go.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 7
+	saveVersion = 8
 	saveBatch   = 128
 )
 
@@ -39,6 +42,8 @@ type heading struct {
 	Series []int       // how many each metric has
 	Paces  []savedPace // of the waiting samples
 
+	Relabelled map[[2]anchor.Key]bool
+
 	waiting []savedSamples // from the end of the stream
 }
 
@@ -49,6 +54,9 @@ type savedMetric struct {
 	Revised  bool
 	OfLabels int // see NoteLabels
 	Scaled   [2]tails
+	Terms    *terms
+	Worded   bool
+	Shelf    shelf
 }
 
 // Save writes the lines, their baselines and the tails, but no waiting samples.
@@ -85,7 +93,7 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 }
 
 func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
-	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines}
+	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Relabelled: d.relabelled}
 	if waiting {
 		h.Paces = d.waitingPaces()
 	}
@@ -97,7 +105,11 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 		return err
 	}
 	for _, m := range metrics {
-		if err := encoder.Encode(&savedMetric{Name: m.name, Tails: m.tails, Revised: m.revised, OfLabels: d.ofLabels[m.name], Scaled: m.scaled}); err != nil {
+		saved := savedMetric{
+			Name: m.name, Tails: m.tails, Revised: m.revised, OfLabels: d.ofLabels[m.name], Scaled: m.scaled,
+			Terms: new(termsOf(m.config)), Worded: m.worded, Shelf: m.shelf,
+		}
+		if err := encoder.Encode(&saved); err != nil {
 			return err
 		}
 		if err := cmp.Or(encodeSeries(encoder, &m.series), encodeBatches(encoder, m.bindings)); err != nil {
@@ -147,16 +159,23 @@ func (d *Detector) Load(data []byte) error {
 		d.metrics[id] = d.newMetric(m.name)
 	}
 	for _, m := range metrics {
-		if m.config.Ignore {
+		if m.config.Ignore && (m.savedUnder == nil || m.series.len()+len(m.shelf) == 0) {
 			continue
 		}
-		m.conform(unknownConfig)
+		if m.savedUnder == nil {
+			m.conform(unknownConfig)
+		}
 		m.advance()
 		d.register(m)
 	}
 	d.reindex()
-	d.relabel()
-	d.countPlaces()
+	for id, m := range d.metrics {
+		if was := m.savedUnder; was != nil && was.Sum != termsOf(m.config).Sum {
+			d.convert(MetricID(id), *was)
+		}
+	}
+	maps.Copy(d.relabelled, h.Relabelled)
+	d.rearrange()
 	d.restoreWaiting(h.waiting)
 	d.restorePaces(h.Paces)
 	return nil
@@ -204,7 +223,7 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 		if count > len(h.Lines) && m.bindings == nil || slices.ContainsFunc(m.bindings, func(o binding) bool { return uint(o.Line) >= uint(len(h.Lines)) }) {
 			return h, nil, errors.New("a baseline is of no line")
 		}
-		if data[start-1] >= 4 { // Its name may have been given a role since.
+		if data[start-1] >= 4 && m.savedUnder == nil { // Its name may have been given a role since.
 			m.takeRole()
 		}
 		if data[start-1] == 4 || data[start-1] == 5 {
@@ -229,6 +248,7 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 	}
 	m := d.defineMetric(saved.Name, saved.Revised)
 	m.tails, m.scaled, m.rank = saved.Tails, saved.Scaled, saved.Rank
+	m.savedUnder, m.worded, m.shelf = saved.Terms, saved.Worded, saved.Shelf
 	m.series.rows = make([]row, 0, count)
 	return m, decodeBatches(decoder, count, m.series.add)
 }

@@ -91,8 +91,8 @@ type series struct {
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.
 	unplaced bool
-	// shelved says that a copy of it is on the shelf, and that no acceptance has made it learn afresh since: see shelf.go.
-	shelved bool
+	// Shelved says that a copy of it is on the shelf, and that no acceptance has made it learn afresh since: see shelf.go.
+	Shelved bool
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
 	// lostWindows is how much of the gap after its last sample was no silence: see unsaved.go.

@@ -174,6 +174,7 @@ func (s *series) lifeless(m *metric) bool {
 // Each of its metrics that is alerting, however weakly, starts afresh. It reports whether any was.
 func (d *Detector) Accept(line int) (alerting bool) {
 	d.beforeChange()
+	d.clearShelves(d.lines[line])
 	for m, s := range d.seriesOf(line) {
 		if s.HeldSince != 0 || s.suspect() || s.faulty() {
 			s.accept(m)

@@ -51,12 +51,12 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 		}
 	}
 	if id.Part, id.Rest = Join(part), Join(rest); poller != nil {
-		id.Poller = uint32(xxhash.Sum64String(string(Join(poller))))
+		id.Poller = fingerprint(poller)
 	}
 	return id
 }
 
-// Under returns the identity with the labels that another config names in its Part. Those of its poller are not kept, and so cannot move.
+// Under returns the identity with the labels that another config names in its Part. Those of its poller are not kept: see Was.
 func (id Identity) Under(config profile.Config, m profile.Meaning) Identity {
 	all := Join(strings.FieldsFunc(string(id.Part+","+id.Rest), func(r rune) bool { return r == ',' }))
 	id.Part, id.Rest = Identify(all, true, config, m).Part, all
@@ -65,6 +65,30 @@ func (id Identity) Under(config profile.Config, m profile.Meaning) Identity {
 	}
 	return id
 }
+
+// Was reports whether a stream, whose labels give this identity, had another under a config that took more of them for its poller's.
+func (id Identity) Was(old Identity, ls Labels, config profile.Config) bool {
+	if old.Poller == 0 {
+		return false
+	}
+	for _, kept := range []Labels{old.Part, old.Rest} {
+		for name, value := range kept.All() {
+			if ls.Get(name) != value {
+				return false
+			}
+			ls = ls.Without(name)
+		}
+	}
+	var poller []string
+	for name, value := range ls.All() {
+		if id.Part.Get(name) != "" || id.Rest.Get(name) != "" || config.NamesPoller(name) {
+			poller = append(poller, name+"="+value)
+		}
+	}
+	return fingerprint(poller) == old.Poller
+}
+
+func fingerprint(pairs []string) uint32 { return uint32(xxhash.Sum64String(string(Join(pairs)))) }
 
 // AsTarget returns the identity that a stream has if its host is what is measured.
 func (id Identity) AsTarget() Identity {
