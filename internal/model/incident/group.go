@@ -240,7 +240,9 @@ func (g *grouping) judge(b *branch) {
 			b.parent.wholes++
 		}
 	} else if b.whole && b.dense() {
-		b.largest = [2]int{b.lines, b.lines} // It may be a cut whose alerts are still weak.
+		// It may be a cut whose alerts are still weak, or only noise, so it counts neither for a thin spread nor against one.
+		// A region takes off twice its largest small piece.
+		b.largest = [2]int{b.lines, (b.lines + 1) / 2}
 	}
 	if b.parent != nil {
 		b.parent.add(b.heap)

@@ -155,3 +155,25 @@ func TestOneStrayLineDoesNotWidenACutWhoseFirstAlertsAreWeak(t *testing.T) {
 	play(builder.Build(), span(160, 32), "fault open critical node r0/n5 32")
 	play(placement.SyntheticInventory(10*node), span(port, port), "fault open critical port region-0/node-0/port-1 48")
 }
+
+func TestABurstOfWeakAlertsInOnePlaceDoesNotHideARegionsThinFault(t *testing.T) {
+	t.Parallel()
+	builder := placement.NewBuilder(nil)
+	for line := range 1280 {
+		must.Get(builder.Add(fmt.Sprint("L", line), placement.Place{Region: fmt.Sprint("r", line/256), Node: fmt.Sprint("n", line/32), Port: fmt.Sprint(line / 8)}))
+	}
+	inventory := builder.Build()
+	var thin []uint32
+	for line := range uint32(14) {
+		thin = append(thin, 16*line)
+	}
+	for _, burst := range [][]uint32{nil, span(224, 3), span(224, 8), span(224, 32)} {
+		t.Run(fmt.Sprint(len(burst)), func(t *testing.T) {
+			s := newScene(t, inventory.Count())
+			s.epoch = epochOf(t, inventory)
+			s.play(1, seen{clear: thin, weak: burst})
+			s.play(40, seen{clear: thin})
+			s.expect("fault open critical region r0 14")
+		})
+	}
+}
