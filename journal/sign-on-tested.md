@@ -39,5 +39,16 @@ Now a dense place counts as the largest piece, sure or not. The same story then 
 | Pages | 2,720 | 2,713 |
 | Paged 1 to 3 windows later, but within the 40 s that weak faults take | | 19 |
 
-**A node that was repaired 40 s before its silence ended paged,** since its incident was still open. This is a known issue.
-To hold it back while the latest window shows all its lines well passed the notifier's tests. But the audit wants every open incident that no silence covers to fire within 45 s, and that rule was kept.
+That change could lose a page. With 14 faulty lines spread over a region of 256, three weak alerts in one port counted against the spread, and the region never paged.
+A dense place that is not sure now counts neither way (`TestABurstOfWeakAlertsInOnePlaceDoesNotHideARegionsThinFault`).
+In the race with `--weak` on the unused seed 9277, each of 1,368 outages paged in the same window as without this correction, or was missed by both (7). Both sent 2,550 pages.
+
+**A node that was repaired 40 s before its silence ended paged,** since its incident was still open.
+A first draft held it back whenever the latest window showed its lines well. That would hold a flapping fault, miss a window that no leader looked at, and wait for good if windows stopped.
+
+Now it is held for six windows at most, and only while every window since the silence's last shows all its lines well.
+It pages at the silence's end if a line has come and gone in 32 windows, or if its place has an open incident of the other kind, for which its page may stand. An overdue window ends the hold too.
+A fault that first returns after the silence looks like a repair until then, and pages with its first alert.
+`TestOnlyWorkThatIsSeenFinishedOutlastsItsSilenceWithoutAPage` has these stories, and the known issue's.
+
+The audit wanted every open incident that no silence covers to fire within 45 s. Those 45 s now start up to three windows after a lift, but only while the record shows that none of the incident's lines has alerted or been blind since.

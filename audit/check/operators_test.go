@@ -135,3 +135,30 @@ func TestOnlyAQuietIncidentFromBeforeARestoreMayGoUnpaged(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnIncidentThatIsWellSinceItsSilenceMayPageLater(t *testing.T) {
+	for name, c := range map[string]struct {
+		lines         []string
+		lifted, until int64
+		want          []Rule
+	}{
+		"well":              {[]string{"ok"}, victim - 2, victim + 45, nil},
+		"one alerted":       {[]string{"ok", "bad"}, victim - 2, victim + 45, []Rule{Paged}},
+		"one was blind":     {[]string{"ok", "off"}, victim - 2, victim + 45, []Rule{Paged}},
+		"no lines known":    {nil, victim - 2, victim + 45, []Rule{Paged}},
+		"lifted earlier":    {[]string{"ok"}, victim - 4, victim + 45, []Rule{Paged}},
+		"lifted afterwards": {[]string{"ok"}, victim + 46, victim + 45, []Rule{Paged}},
+		"it stays open":     {[]string{"ok"}, victim - 2, victim + 47, []Rule{Paged}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tellOfVictim(t, nil)
+			r.Changes = []record.Change{attempt(record.Lift, "work", c.lifted, 0)}
+			for _, at := range []int64{victim, victim + 2, c.until} {
+				r.Pagers = append(r.Pagers, record.Pager{
+					At: second(at), Live: []record.Page{{Incident: 1, Severity: "warning"}}, QuietLines: map[uint64][]string{1: c.lines},
+				})
+			}
+			expect(t, r, c.want...)
+		})
+	}
+}

@@ -42,6 +42,29 @@ func (c *checker) unconfirmed(incident uint64, pager record.Pager) bool {
 	})
 }
 
+// repaired reports whether a silence has just been lifted, and every window since has shown all of an incident's lines well.
+// It then goes on to recover without a page. That takes up to six windows, and pageLimit leaves time for the last three.
+func (c *checker) repaired(incident uint64, pager record.Pager) bool {
+	lines, last := pager.QuietLines[incident], c.LastClosed(pager.At)
+	return len(lines) > 0 && slices.ContainsFunc(c.Changes, func(lift record.Change) bool {
+		return lift.Kind == record.Lift && !lift.Refused() && lift.Began <= pager.At && last <= c.LastClosed(lift.Ended)+3 &&
+			c.seenWell(lines, c.LastClosed(lift.Began)+1, last)
+	})
+}
+
+// seenWell reports whether the record has all of some windows, and none of some lines alerts or is blind in them.
+func (c *checker) seenWell(lines []string, from, through int64) bool {
+	for number := from; number <= through; number++ {
+		w := c.windows[number]
+		if w == nil || w.blind == nil || w.blind.All || slices.ContainsFunc(lines, func(line string) bool {
+			return w.alerts(line) || w.late.alerts(line) || slices.Contains(w.blind.Lines, line)
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *checker) discrepancies(pager record.Pager) (amiss []string) {
 	for _, line := range pager.Unattended {
 		amiss = append(amiss, line+" was a clear fault in no live incident")
@@ -49,7 +72,7 @@ func (c *checker) discrepancies(pager record.Pager) (amiss []string) {
 	var due []record.Page
 	for _, live := range pager.Live {
 		for _, alert := range alertsOf(live) {
-			if due = append(due, alert); !live.Excused && !slices.Contains(pager.Firing, alert) && !c.unconfirmed(live.Incident, pager) {
+			if due = append(due, alert); !live.Excused && !slices.Contains(pager.Firing, alert) && !c.unconfirmed(live.Incident, pager) && !c.repaired(live.Incident, pager) {
 				amiss = append(amiss, fmt.Sprintf("Alertmanager lacked %+v", alert))
 			}
 		}

@@ -192,6 +192,8 @@ type Pager struct {
 	Unattended []string `json:"unattended,omitempty"`
 	// Quiet has when each incident opened that is live, is not firing, and has no line that alerts.
 	Quiet map[uint64]Time `json:"quiet,omitempty"`
+	// QuietLines has all the lines that those incidents have had.
+	QuietLines map[uint64][]string `json:"quiet_lines,omitempty"`
 	// Covered are the lines that the firing incidents affect. They are noted only beside real collectors.
 	Covered []string `json:"covered,omitempty"`
 }

@@ -117,7 +117,7 @@ func (r *readers) addUnattended(ctx context.Context, replica int, pager *record.
 
 // addQuiet looks at the lines of the live incidents that Alertmanager lacks.
 func (r *readers) addQuiet(ctx context.Context, replica int, w latest, pager *record.Pager) (known bool) {
-	pager.Quiet = map[uint64]record.Time{}
+	pager.Quiet, pager.QuietLines = map[uint64]record.Time{}, map[uint64][]string{}
 	for _, live := range pager.Live {
 		if live.Excused || slices.ContainsFunc(pager.Firing, func(p record.Page) bool { return p.Incident == live.Incident }) {
 			continue
@@ -130,6 +130,9 @@ func (r *readers) addQuiet(ctx context.Context, replica int, w latest, pager *re
 		}
 		if !slices.ContainsFunc(lines.Items, func(item struct{ Line string }) bool { return slices.Contains(w.Alerts, item) }) {
 			pager.Quiet[live.Incident] = record.At(incident.Opened)
+			for _, item := range lines.Items {
+				pager.QuietLines[live.Incident] = append(pager.QuietLines[live.Incident], item.Line)
+			}
 		}
 	}
 	return true

@@ -45,6 +45,7 @@ type Notifier struct {
 
 	probes     troubles // by URL
 	unreadable atomic.Bool
+	graced     atomic.Bool // some incident is held back only because it looks repaired
 	leading    atomic.Pointer[dispatch]
 	doubted    sync.Map // the least doubt so far, by restored
 }
@@ -119,14 +120,21 @@ type version struct {
 	tracked int64
 	// Just after a restore, any window may confirm an incident.
 	latest int64
+	// Just after a silence, any window or late alert may show that a repair has not held.
+	last int64
+	late uint64
 }
 
 func (n *Notifier) version() (v version, err error) {
-	if head := n.Store.Head(); confirming(head, head.Last) {
+	head, graced := n.Store.Head(), n.graced.Load()
+	if confirming(head, head.Last) {
 		v.latest = head.Latest
 	}
+	if graced {
+		v.last, v.late = head.Last, head.LateSeq
+	}
 	silences, err := n.Store.Silences()
-	if err == nil && len(incident.InForce(silences, n.Now())) > 0 {
+	if err == nil && (graced || len(incident.InForce(silences, n.Now())) > 0) {
 		v.tracked, err = n.Store.Tracked()
 	}
 	if err == nil {

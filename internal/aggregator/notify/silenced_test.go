@@ -14,7 +14,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -161,17 +160,5 @@ func TestASilenceForAPortWithNoNodeSparesThatPortOfANode(t *testing.T) {
 		m.expect(t, nil)
 		c.Play(2, append(incidentstest.Lines(0, 48, 1), incidentstest.Lines(480, 48, 1)...)...)
 		m.expect(t, []string{"QuorvetFault critical 2"}, "QuorvetFault critical 2")
-	})
-}
-
-func TestKnownIssueWorkThatEndsInASilencesLastMinutePages(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Must(t, silence(2*time.Minute, incident.Place{Node: "node-0"}))
-		c.Play(8, port...)
-		m.expect(t, nil)
-		c.Play(30)
-		m.with(func() {
-			knownbug.Shows(t, len(m.pages) > 0, "a port that was repaired 40 s before its silence ended sent %q", m.pages)
-		})
 	})
 }

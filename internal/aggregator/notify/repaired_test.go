@@ -1,0 +1,87 @@
+package notify_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
+
+// Each character is a window: the port is faulty at an x, one of its lines at a 1, and one is blind at a b.
+// The silence ends at the bar, halfway between two windows. The page is due at the !, and not before.
+func TestOnlyWorkThatIsSeenFinishedOutlastsItsSilenceWithoutAPage(t *testing.T) {
+	for name, story := range map[string]string{
+		"repaired 40 s before": "xxxxxxxx....|..........................",
+		"repaired just before": "xxxxxxxxxxx.|..........................",
+		"not repaired":         "xxxxxxxxxxxx|!",
+		"one line is left":     "xxxxxxxx1111|!",
+		"one line is blind":    "xxxxxxxxbbbb|!",
+		"it comes and goes":    "xxxxx..xxx..|!",
+		"one line does":        "xxxxxxxx.1..|!",
+		"it relapses":          "xxxxxxxxxx..|..x!",
+		"one line relapses":    "xxxxxxxxxx..|1!....",
+		"it goes blind":        "xxxxxxxxxx..|.b!",
+		"it relapses later":    "xxxxxxxxxx..|.......x!",
+	} {
+		t.Run(name, func(t *testing.T) {
+			delivering(t, func(t *testing.T, c *site, m *manager) {
+				c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
+				var want, tickets []string
+				for at, step := range story {
+					switch step {
+					case 'x':
+						c.Play(1, port...)
+					case '1':
+						c.Play(1, port[0])
+					case 'b':
+						c.Decide(nil, port[:1], nil)
+					case '.':
+						c.Play(1)
+					case '|':
+						time.Sleep(5 * time.Second)
+						synctest.Wait()
+					case '!':
+						want, tickets = []string{critical}, []string{"QuorvetFault warning 1"}
+					}
+					if at+1 == len(story) || at > 11 && story[at+1] != '!' {
+						m.expect(t, want, want...)
+					}
+				}
+				c.Play(40)
+				m.expect(t, nil, want...)
+				m.expectTickets(t, nil, tickets...)
+			})
+		})
+	}
+}
+
+func TestARepairThatNoNewWindowConfirmsPages(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(10, port...)
+		c.Play(2)
+		time.Sleep(45 * time.Second)
+		m.with(func() {
+			if !slices.Contains(m.pages, critical) {
+				t.Errorf("the pages are %q", m.pages)
+			}
+		})
+	})
+}
+
+// The fault's page stands for the port's blind lines too.
+func TestARepairThatLeavesTheRestOfItsPlaceBlindPages(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(2)
+		for range 8 {
+			c.Decide(port[:24], port[24:], nil)
+		}
+		for range 3 {
+			c.Decide(nil, port[24:], nil)
+		}
+		m.expect(t, []string{critical}, critical)
+	})
+}
