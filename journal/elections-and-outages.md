@@ -35,7 +35,7 @@ After a restore, collectors may be trying mergers that the backup lacks. So list
 | --- | --- |
 | The committee had linked again, and died before its first report. This was seed 3195012. | Aggregators tell the leader whom they have met. |
 | The whole fleet had been back, and then the leader changed | That is passed on with the rest. |
-| One or two mergers were removed | No list waits. Each collector still has an owner that tells it. |
+| One or two mergers were removed | No list waits, unless [others are down](last-audit.md#a-second-reading). Each collector still has an owner that tells it. |
 
 **What is left is a limit.** Take a backup, add mergers, and restore it. Start all collectors afresh but those of one committee.
 If they are dead, the lists should end on time. If they are working through the lost mergers, the lists must wait, or their clear faults are lost.

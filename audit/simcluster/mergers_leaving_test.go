@@ -17,7 +17,16 @@ import (
 const goneMergers = 9
 
 func TestRemovingAllMergersLosesNoFault(t *testing.T) {
-	config := simcluster.Config{Aggregators: firstMerger, Mergers: goneMergers, Lines: mergedLines, Log: io.Discard}
+	loseAllMergersAndRemove(t, goneMergers, simcluster.Config{Mergers: goneMergers})
+}
+
+// That makes a voter an owner of the only committee, and no merger runs that could tell its collectors.
+func TestRemovingTwoOfManyDeadMergersLosesNoFault(t *testing.T) {
+	loseAllMergersAndRemove(t, 2, simcluster.Config{Mergers: 8, Collectors: 3})
+}
+
+func loseAllMergersAndRemove(t *testing.T, removed int, config simcluster.Config) {
+	config.Aggregators, config.Lines, config.Log = firstMerger, mergedLines, io.Discard
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)
 		time.Sleep(20 * time.Second)
@@ -25,7 +34,7 @@ func TestRemovingAllMergersLosesNoFault(t *testing.T) {
 		for _, merger := range c.Aggregators[firstMerger:] {
 			merger.PowerOff()
 		}
-		for _, merger := range c.Aggregators[firstMerger:] {
+		for _, merger := range c.Aggregators[firstMerger:][:removed] {
 			must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: merger.Index}))
 		}
 		time.Sleep(time.Minute)

@@ -15,7 +15,8 @@ import (
 // searching is how long a collector may take to try every merger of an outdated list, and so reach a voter.
 const searching = 3 * time.Minute
 
-// noteMergers notes when so many have left that some committee may have lost all its owners. It needs n.mu.
+// noteMergers notes when a merger has left, and so many are gone or silent that some committee may have no owner to tell it.
+// A merger hears no other, so it always assumes that. It needs n.mu.
 func (n *Node) noteMergers(head *state.Head, now time.Time) {
 	mergers := state.IDs(head.Mergers())
 	for _, id := range n.mergers {
@@ -23,11 +24,19 @@ func (n *Node) noteMergers(head *state.Head, now time.Time) {
 			continue
 		}
 		n.departures = append(slices.DeleteFunc(n.departures, func(at time.Time) bool { return now.Sub(at) >= searching }), now)
-		if len(n.departures) >= wire.Owners {
-			n.mergersLeftAt = now
+	}
+	if n.mergers = mergers; len(n.departures) == 0 {
+		return
+	}
+	left, gone := n.departures[len(n.departures)-1], len(n.departures)
+	for _, id := range mergers {
+		if last := n.peers[id]; !last.fresh(now) && !last.at.After(left) {
+			gone++
 		}
 	}
-	n.mergers = mergers
+	if gone >= wire.Owners {
+		n.mergersLeftAt = left
+	}
 }
 
 // met returns the seats whose search had led here by a close. A restore restarts every aggregator, so all that it has met came since.
