@@ -95,3 +95,35 @@ Each `TestLimit...` has a sentence in one of these places:
 | Incidents, suspects; Alertmanager's restart | [Incidents](../docs/incidents.md#limits); [Paging](../docs/paging.md#when-something-fails) |
 | The order of changes; what a removed aggregator knows | [Placement](../docs/placement.md); [Operations](../docs/operations.md#rotate-the-placement-key) |
 | Baselines of version 5, faults that 0.3.0 retired | [The upgrade steps](../CHANGELOG.md#upgrade-steps) |
+
+## A newcomer's run
+
+We followed the README, `install.md` and the guide from a fresh clone, with windows of 10 s. Each of the guide's 33 hosts was a network namespace and an overlay of the root,
+with the real package and `dpkg`. `ssh`, `scp`, `sudo`, `sysctl` and systemd were stand-ins. The program was the one from before the fixes below.
+
+The guide ran to its end. Its change of regions took 29 minutes in four steps. From that change's second minute on, all 180 lines read healthy throughout, and no incident opened.
+A restore of the nine voters then worked, once the user `quorvet` could read the backup. `scripts/check-install` passed.
+A second pilot, whose collectors started 12 s apart, got a fault and the tasks of an engineer on call.
+
+| what we met | cause | now |
+| --- | --- | --- |
+| A collector fell silent for good, when a line was retired during a fault. | The last window's verdicts kept their old lines and slots. `Why` gave a neighbour's causes, or panicked. A config that ignores a faulty metric also made it panic. | The verdicts move with their lines and series. Dropping them would have lost the causes that an acceptance needs. |
+| Its log said nothing, and `/healthz` said `ok`. We first blamed a later restore. | A deferred `Wait` held the panic, for goroutines that needed a lock which it had left held. | `unwind.Wait` lets a panic through, at all ten such places in the two programs. |
+| Late starters were `blind`, and advised accepting healthy lines. | A line that has been judged has no anchor in its first minutes. The doubt is right, and ends by itself. | They are `learning`, if the others see the line well. No verdict changed. A liar can claim it too, so it is not `ok`. |
+| A starting collector said that a series "has stopped". | Its first sample was in a window that was still open. | It says that none has been tested yet. |
+| `plan` said "That is for the same share" after its line on pollers. | The order of its lines. | The pollers come first. |
+
+One wrong hint is left. A retired line that is added again can get "start its poller, or accept the line" for one window, before its first probe.
+
+### What the third cut took too far
+
+| went back to | what |
+| --- | --- |
+| `api.md` | Both digests, and that a reporter's p-values must be valid |
+| `openapi.yaml` | The compact set, in full for the first time; the limits on reports and changes; what counts as a repeat |
+| `guarantees.md`, `detection.md` | What the 5% covers, and the exact meaning of healthy |
+| `placement.md` | The columns of the file of collectors |
+| The changelog | Steps for aggregators that never vote, `--probe-every` and responders; what old collectors lack |
+| Their own pages | About a dozen single limits, such as that a report counts the future as unmeasured |
+
+A Python script that follows those formats matched 55 windows' digests, 5 late lists' and 55 compact sets from real clusters. None of the sets was a bitmap.
