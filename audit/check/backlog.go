@@ -31,9 +31,16 @@ func (c *checker) interrupted(number int64) bool {
 
 // orphaned reports whether some committee's owners were all mergers that failed by a window's deadline, and after the half minute before its close.
 // Only reports name owners, so those of the window before stand in for a committee that sent none.
-func (c *checker) orphaned(number int64, reports map[int64][]record.Report) bool {
-	closed := c.Close(number)
-	return slices.ContainsFunc(slices.Concat(reports[number-1], reports[number]), func(r record.Report) bool {
+func (c *checker) orphaned(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report) bool {
+	closed, named := c.Close(number), slices.Clone(reports[number])
+	if before := c.windows[number-1]; before != nil && epochs[before.Epoch] != nil {
+		for _, p := range epochs[before.Epoch].panels {
+			if !slices.ContainsFunc(reports[number], func(r record.Report) bool { return p.seats(r.Collector) }) {
+				named = append(named, slices.DeleteFunc(slices.Clone(reports[number-1]), func(r record.Report) bool { return !p.seats(r.Collector) })...)
+			}
+		}
+	}
+	return slices.ContainsFunc(named, func(r record.Report) bool {
 		return r.Owners != nil && !slices.ContainsFunc(r.Owners, func(owner int) bool {
 			return owner < c.Aggregators || !c.timeline.troubled(owner, closed.Add(-c.slack-3*cutoff), closed.Add(deadline))
 		})
@@ -74,7 +81,7 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		w, closed := c.windows[number], c.Close(number)
 		// Readers do not wait for the lists after the record's last, and a restore takes those that are open.
 		unread, gone := w == nil || w.late == nil, c.sighting(number, lateStage).gone
-		interrupted := c.interrupted(number) || c.orphaned(number, reports) || c.unfound(number, epochs, reports)
+		interrupted := c.interrupted(number) || c.orphaned(number, epochs, reports) || c.unfound(number, epochs, reports)
 		if interrupted {
 			behindUntil = closed.Add(c.horizon())
 		}

@@ -130,8 +130,14 @@ func (c *checker) checkAddresses(epochs map[uint64]*epoch) {
 			from, due := e.confirmed.Add(-patience), e.confirmed.Add(addressing+c.slack)
 			w := c.windows[c.LastClosed(e.confirmed)]
 			returns := i > 0 && edits[i-1].row(line).Line == "" // Its former collectors have no more use for an address.
-			if w == nil || due > c.Close(c.Last) || e.row(line).Address == "" || returns || !c.timeline.calm(from, due) || c.timeline.split(from, due) {
+			if w == nil || due > c.Close(c.Last) || e.row(line).Address == "" || returns || !c.timeline.calm(from, due) {
 				continue
+			}
+			if c.timeline.split(from, due) {
+				due = c.relinked(due)
+				if due > c.Close(c.Last) || slices.ContainsFunc(edits[i:], func(e *edit) bool { return e.Began < due && e.row(line).Address == "" }) {
+					continue
+				}
 			}
 			later := testers(epochs, c.windows[c.LastClosed(due)+1], line)
 			for _, member := range testers(epochs, w, line) {
@@ -148,6 +154,21 @@ func (c *checker) checkAddresses(epochs map[uint64]*epoch) {
 			}
 		}
 	}
+}
+
+// relinked takes a time at which all mergers are down. It returns by when collectors must have caught up, or Never if another fault intervenes.
+func (c *checker) relinked(at record.Time) record.Time {
+	back := c.Close(c.Last)
+	for _, f := range c.timeline.active(at) {
+		if f.Effect == record.Down && f.End < back && !c.timeline.split(f.End+1, f.End+1) {
+			back = f.End
+		}
+	}
+	due := back.Add(relinking + addressing + c.slack)
+	if !c.timeline.calm(at, back-1) || !c.timeline.calm(back+1, due) || c.timeline.stood(record.Dark, back, due) {
+		return record.Never
+	}
+	return due
 }
 
 // testers returns a line's collectors in a window.

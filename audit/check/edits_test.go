@@ -86,6 +86,13 @@ func TestANewAddressReachesTheCollectorsWithinTwoSeconds(t *testing.T) {
 			t.Errorf("with the mergers %s long down, want it broken: %v", down, broken)
 		}
 	}
+	for hearing, broken := range map[time.Duration]bool{42 * time.Second: false, 43 * time.Second: true} {
+		r := edited(t, hearing, put("x", victim+30, 200, "ok"))
+		r.Mergers = 7
+		if around(60, "down 3,4,5,6,7,8,9")(r); Check(r, 100*time.Millisecond).Broke(Addressed) != broken {
+			t.Errorf("heard after %v, with the mergers back after 30.5 s, want it broken: %v", hearing, broken)
+		}
+	}
 }
 
 func TestAnEditIsInForceWithinThreeWindows(t *testing.T) {

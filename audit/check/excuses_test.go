@@ -255,3 +255,17 @@ func TestASeatThatNeverHeardOfAMoveIsSilent(t *testing.T) {
 		t.Error("of three seats, two must report")
 	}
 }
+
+func TestOnlyASeatThatIsDarkMayNeverHearOfAMove(t *testing.T) {
+	untold := func(r *record.Record) {
+		inRegions(r)
+		r.Tables = []record.Table{{Epoch: 1, PerLine: 3, Lines: 3, Committees: [][]string{{"a", "b", "c"}}}}
+		r.Duties, r.Reports = r.Duties[:2], slices.DeleteFunc(r.Reports, func(r record.Report) bool { return r.Collector == "c" })
+	}
+	tryExcuses(t, Seated, nil, map[string]excuse{
+		"it was running":    {after: untold},
+		"it was dark":       {faults: []string{"900 never west dark"}, after: untold, holds: true},
+		"another one was":   {faults: []string{"900 never east dark"}, after: untold},
+		"it came back soon": {faults: []string{"900 1100 west dark"}, after: untold},
+	})
+}

@@ -88,7 +88,7 @@ func (c *checker) checkInForce(w *window, e *epoch, reports []record.Report) {
 }
 
 // placesAt returns the place of each line that began there, or has been there for long enough to have moved to its committee.
-func (c *checker) placesAt(at record.Time) map[string]record.Place {
+func (c *checker) placesAt(epochs map[uint64]*epoch, at record.Time) map[string]record.Place {
 	places, connected := map[string]record.Place{}, c.timeline.healthy(at.Add(-taskLimit), at)
 	for line, row := range c.founded {
 		places[line] = row.Place
@@ -99,7 +99,7 @@ func (c *checker) placesAt(at record.Time) map[string]record.Place {
 		for _, e := range edits {
 			switch row := e.row(line); {
 			case row.Line == "" || e.Began > at:
-			case !known || connected && e.confirmed < at.Add(-taskLimit) && (row.Place == place || !c.mayBePinned(line, e.confirmed, at)):
+			case !known || connected && e.confirmed < at.Add(-taskLimit) && (row.Place == place || !c.mayBePinned(epochs, line, e.confirmed, at)):
 				place, known, settled = row.Place, true, true
 			case row.Place != place:
 				settled = false
@@ -112,14 +112,26 @@ func (c *checker) placesAt(at record.Time) map[string]record.Place {
 	return places
 }
 
-// mayBePinned reports whether a line may still be one step behind an edit. A step leaves out a faulty line whose anchors are not yet stored.
-func (c *checker) mayBePinned(line string, edited, at record.Time) bool {
-	const stepWindows = 45
+// mayBePinned reports whether a line may still be one step behind an edit, because its fault was new when the latest step was planned or took effect.
+// A step leaves such a line out until the cluster has stored what is wrong with it. An older fault is no excuse, since no move waits for a repair.
+func (c *checker) mayBePinned(epochs map[uint64]*epoch, line string, edited, at record.Time) bool {
+	const stepWindows, newWindows = 45, 10
 	if at.Sub(edited) > taskLimit+stepWindows*time.Duration(c.WindowMS)*time.Millisecond {
 		return false
 	}
-	for number := c.LastClosed(edited); number <= c.LastClosed(at); number++ {
-		if w := c.windows[number]; w != nil && (w.alerts(line) || w.late.alerts(line)) {
+	// A step is prepared from when the one before it takes effect.
+	prepared, latest := c.LastClosed(edited), c.LastClosed(edited)
+	for number := latest; number <= c.LastClosed(at); number++ {
+		if w := c.windows[number]; w != nil && epochs[w.Epoch] != nil && epochs[w.Epoch].moved > latest {
+			prepared, latest = latest, epochs[w.Epoch].moved
+		}
+	}
+	alerts := func(number int64) bool {
+		w := c.windows[number]
+		return w != nil && (w.alerts(line) || w.late.alerts(line))
+	}
+	for number := prepared - newWindows; number < latest && prepared < latest; number++ {
+		if min(number-prepared, latest-number) <= newWindows && alerts(number) && !alerts(number-1) {
 			return true
 		}
 	}

@@ -47,7 +47,7 @@ func (c *checker) checkRegions(epochs map[uint64]*epoch) {
 		if w == nil || epochs[w.Epoch] == nil {
 			continue
 		}
-		e, places := epochs[w.Epoch], c.placesAt(closed)
+		e, places := epochs[w.Epoch], c.placesAt(epochs, closed)
 		panelOf, split := map[record.Place]*panel{}, map[record.Place]record.Time{}
 		for _, p := range e.panels {
 			regions := map[string]bool{}

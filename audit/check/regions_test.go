@@ -66,14 +66,46 @@ func TestADarkRegionExcusesOnlyItsOwnCollectors(t *testing.T) {
 	})
 }
 
-func TestOnlyALineThatHasAlertedMayTakeOneMoreStepToReachItsRegion(t *testing.T) {
-	r := tellOfVictim(t, nil)
-	c := &checker{Record: r, windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}}
-	c.collectWindows(c.checkBytes())
-	pinned := func(line string, windows int64) bool {
-		return c.mayBePinned(line, r.Close(first), r.Close(first+windows).Add(taskLimit))
-	}
-	if !pinned("bad", 45) || pinned("bad", 46) || pinned("ok", 1) {
-		t.Error(pinned("bad", 45), pinned("bad", 46), pinned("ok", 1))
+func TestOnlyALineWithANewFaultMayTakeOneMoreStepToReachItsRegion(t *testing.T) {
+	// Windows take 10 s. The line gets its region in window 100, so it is due in window 220.
+	for name, test := range map[string]struct {
+		faulty [2]int64
+		steps  []int64
+		stays  int64
+		broken bool
+	}{
+		"healthy, for 20 minutes":              {steps: []int64{140, 183}, stays: 220},
+		"healthy, for longer":                  {steps: []int64{140, 183}, stays: 221, broken: true},
+		"newly faulty as a step was planned":   {faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226},
+		"newly faulty as it took effect":       {faulty: [2]int64{179, 190}, steps: []int64{140, 183}, stays: 226},
+		"faulty only in between":               {faulty: [2]int64{160, 162}, steps: []int64{140, 183}, stays: 226, broken: true},
+		"faulty since long before that":        {faulty: [2]int64{110, 227}, steps: []int64{140, 183}, stays: 226, broken: true},
+		"faulty only after it was left out":    {faulty: [2]int64{190, 227}, steps: []int64{140, 183}, stays: 226, broken: true},
+		"left out of the next step too":        {faulty: [2]int64{138, 153}, steps: []int64{140, 183, 226}, stays: 226, broken: true},
+		"with no step at all":                  {faulty: [2]int64{138, 153}, stays: 226, broken: true},
+		"with a next step that is just timely": {faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 265},
+		"with a next step that never comes":    {faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 266, broken: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := &record.Record{Header: record.Header{WindowMS: 10_000, Aggregators: 3, Voters: 3}, Span: record.Span{First: 1, Last: test.stays}}
+			r.Duties = []record.Duty{{Lines: []string{"moved", "ok"}}}
+			inRegions(r)
+			r.Edits = []record.Edit{put("x", 1010, 200, "moved")}
+			r.Edits[0].Put[0].Region = "east"
+			c, epochs := &checker{Record: r, timeline: newTimeline(r), windows: map[int64]*window{}}, map[uint64]*epoch{}
+			for number := r.First; number <= r.Last; number++ {
+				if number == r.First || slices.Contains(test.steps, number) {
+					epochs[uint64(len(epochs)+1)] = &epoch{moved: number, panels: []*panel{{lines: r.Duties[0].Lines}}}
+				}
+				c.windows[number] = &window{document: document{Number: number, Epoch: uint64(len(epochs))}}
+				if test.faulty[0] <= number && number < test.faulty[1] {
+					c.windows[number].Alerts = []alert{{Line: "moved"}}
+				}
+			}
+			c.collectEdits()
+			if c.checkRegions(epochs); c.result.Broke(Reached) != test.broken {
+				t.Errorf("want it broken: %v, got %v", test.broken, c.result.Violations)
+			}
+		})
 	}
 }
