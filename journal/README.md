@@ -16,7 +16,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | Suspects | [framing](suspects-framing.md), [polling](suspects-polling.md), [hindsight](suspects-hindsight.md), [vantage](suspects-vantage.md) |
 | The log | [recovery](log-recovery.md), [storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [latency](log-latency.md), [slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [clocks](shared-clock-errors.md) |
 | Connections | [a collector's links](collector-links.md), [an aggregator's](links.md), [reconnection](reconnection.md), [pacing by load](pacing-by-load.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [a place in it](budget-places.md), [ending certificates](ending-certificates.md), [joining](joining.md), [its test and the fleet's](joining-tested.md), [changes of config](config-changes.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md), [roles and the record](roles-and-record.md), [sign-on](sign-on.md) and [its test](sign-on-tested.md) |
-| Cost and size | [a calm window](idle-cost.md), [its wake-ups](wake-ups.md), [memory](aggregator-memory.md), [starts and more lines](starts.md), [mergers](mergers.md) |
+| Cost and size | [a calm window](idle-cost.md), [its wake-ups](wake-ups.md), [memory](aggregator-memory.md), [starts and more lines](starts.md), [mergers](mergers.md), [the large size on separate machines](large-size-on-machines.md) |
 | Testing | [CI](ci.md), [the race detector](race-detector.md), [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [their last breaks](simulator-breaks.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [its excuses](audit-excuses.md), [a second reading of its rules](audit-second-reading.md), [its regions, sites and edits](audit-regions-sites-edits.md), [on separate machines](audit-machines.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md), [drills and late reports](late-drills.md), [missed windows](missed-windows-tested.md), [regions and storage](placement-and-storage-tested.md), [metrics](metrics-tested.md), [edits](edits-tested.md), [the fixes of known issues](fixes-tested.md), [mergers](mergers-tested.md), [the last audit](last-audit.md) |
 | The project | [the first baseline](baseline.md), [the published figures](figures.md), [past runs](past-runs.md), [folders and names](layout.md), [the manual](manual.md), [its caveats](caveats.md), [the promises that were weakened](weakened-promises.md) |
 

@@ -48,7 +48,7 @@ Aggregators with a log and no vote still work. A voter must pass through that st
 
 ## The large size on one machine
 
-The first run that finished had the machine nearly to itself. It came before [the links were made cheaper](wake-ups.md), and [Performance](../docs/performance.md#the-large-size) has a run after that.
+The first run that finished had the machine nearly to itself. It came before [the links were made cheaper](wake-ups.md), and [Past runs](past-runs.md#the-large-size) has a run after that.
 
     quorvet demo --lines 20000000 --collectors 120000 --regions 100 --sites 3 --voters 9 --window 10s \
       --source p-values --aggregator-cores 2 --address-changes 250 --windows 10

@@ -261,3 +261,72 @@ An idle virtual machine of 32 cores ran a build between 0.4.0 and [that work](wa
 | 3 | 120 ms | 289 ms | 6.0 | 405 MiB |
 
 0.4.0 ran in turn with these. It was as quick, and cost less: 4.9 to 5.9 core-seconds, and about 350 MiB.
+
+## After the links were made cheaper
+
+This section and the three after it are of builds shortly before [the runs on separate machines](large-size-on-machines.md).
+An idle virtual machine of 32 cores ran such a build and 0.4.0 in turn, three times each:
+
+    quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values --readers 40 --aggregator-cores 2 --pin \
+      --attack flood --windows 6 --seed 80341
+
+| | that build | 0.4.0 |
+| --- | --- | --- |
+| p50, ms | 124, 113, 114 | 126, 132, 125 |
+| p99, ms | 170, 119, 117 | 168, 150, 153 |
+| All aggregators' core-seconds a window | 2.8, 2.5, 2.5 | 5.5, 5.1, 4.9 |
+| An aggregator's most memory, MiB | 376, 376, 356 | 362, 360, 362 |
+
+Under systemd the gain is about 1 core-second less, since 0.4.0's unit already [saved that](wake-ups.md).
+These collectors have no baselines. Agreeing on five levels a line took 12 core-seconds a window in a cluster's first minutes, and was not measured after them.
+
+## While the inventory changes
+
+This ran three times on the same machine, with ten times the lines:
+
+    quorvet demo --lines 20000000 --collectors 12000 --regions 25 --window 5s --source p-values --readers 40 --aggregator-cores 3 --pin \
+      --windows 7 --seed 71203 --address-changes 250 --new-lines 10000
+
+The runs' slowest windows took 138, 179 and 164 ms. The slowest edits took about 3 s.
+
+## The large size
+
+This is one run on a virtual machine of 32 cores, of which about five had other work. It took 55 GiB in all. `demo` chose 24 mergers, since a process could open 20,000 files.
+
+    quorvet demo --lines 20000000 --collectors 120000 --regions 100 --sites 3 --voters 9 --window 10s \
+      --source p-values --aggregator-cores 2 --readers 40 --windows 14 --seed 80117
+
+| | |
+| --- | --- |
+| Clear faults found | All 190,398 |
+| Mean FDP | 0.12% |
+| p50, and p99 | 0.75 s, 0.96 s |
+| Core-seconds a window: the mergers, and the voters | 29, 7 |
+| Most memory of a merger, and of a voter | 585 MiB, 2.4 GiB |
+| From the command until all collectors were linked, 12,000 at a time | About 3.5 minutes |
+
+One more run, on an idle machine, had storms on a million lines and lost the leader's site. It had 33 mergers, so that two sites could hold all links.
+It added `--attack flood --storm-every 6 --storm-share 0.05 --kill site --kill-every 6`, with `--windows 9 --seed 80231`.
+
+| windows | latency |
+| --- | --- |
+| Calm | 0.47 to 0.60 s |
+| The leader's site is lost | 1.1 s |
+| A storm, and one just after that loss | 0.9 s, 1.4 s |
+| The window after that | 2.3 s |
+
+The next leader also restarted while the site was down. All 2,158,171 clear faults were found. The run had 17 elections, and 2,240 blind lines a window on average.
+
+The start needs most of the machine. With 20 cores or fewer to spare, [it did not finish](mergers.md#the-large-size-on-one-machine).
+
+## Commands
+
+One aggregator of 2 cores had 20,000,000 lines with IPv6 addresses, and no collectors, on a busy machine. [The journal](interface-timings.md) times the other commands.
+
+| | time | the aggregator's most memory |
+| --- | --- | --- |
+| `init` | 66 s | |
+| The first start | 14 s | 3.9 GiB |
+| A restart | 10 to 13 s | 2.6 GiB |
+| `apply` of the whole file | 45 s | 3.5 GiB |
+| `backup`, or `restore` | 13 s | |
