@@ -10,7 +10,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [their return in a storm](storm-return.md), [the waits](window-waits.md), [elections that looked like outages](elections-and-outages.md) |
 | The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
 | Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [regions and whole nodes](placement-regions.md), [sites](sites.md), [edits](inventory-edits.md), [a large one beside leases](overtaken-edits.md), [addresses and labels](facts.md), [active faults](active-faults.md), [anchors](anchors.md), [a test of them](anchors-from-outside.md), [five wrong answers](moves-known-issues.md) |
-| The collector | [the fleet's list and config](fleet.md), [probing](probing.md), [one budget of probes](probing-budget.md), [its test from outside](probing-tested.md), [volleys](probing-volleys.md), [their test](probing-volleys-tested.md), [swells, lulls and first bursts](swells-and-lulls.md), [limited modems](probing-limited.md), [feeds](feeds.md), [OTLP](otlp.md), [Kafka](kafka.md), and [its test](kafka-test.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [its whole cost](collector-cost.md), [calm series](calm-series.md), [a test of those savings](collector-cost-tested.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |
+| The collector | [the fleet's list and config](fleet.md), [probing](probing.md), [one budget of probes](probing-budget.md), [its test from outside](probing-tested.md), [volleys](probing-volleys.md), [their test](probing-volleys-tested.md), [swells, lulls and first bursts](swells-and-lulls.md), [spikes after a repair](spikes-after-a-repair.md), [limited modems](probing-limited.md), [feeds](feeds.md), [OTLP](otlp.md), [Kafka](kafka.md), and [its test](kafka-test.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [its whole cost](collector-cost.md), [calm series](calm-series.md), [a test of those savings](collector-cost-tested.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |
 | The collector's test | [a stated null](detection-stated-null.md), [counts and counters](detection-counts-and-counters.md), [spells and tails](detection-spells-and-tails.md), [spans](detection-spans.md), [beats, places and renames](beats-places-and-renames.md), [their test](metrics-tested.md), [caches and renumbering](caches-and-renumbering.md) |
 | Incidents | [places](incidents-places.md), [slow deaths and moved lines](incidents-slow-deaths.md), [the network at a glance, and labels](glance-and-labels.md), [a test of those two](pages-tested.md), [nights, warm-ups and edits](pages-too-many.md), [opening](incidents-opening.md), [late alerts](incidents-late-alerts.md), [paging](paging-outbox.md), [their test from outside](on-call-test.md), [reasons](reasons.md), [graphs](graphs.md), [reports](reports.md), [every interface, timed](interface-timings.md), [a test of habits and reports](habits-and-reports-tested.md) |
 | Suspects | [framing](suspects-framing.md), [polling](suspects-polling.md), [hindsight](suspects-hindsight.md), [vantage](suspects-vantage.md) |

@@ -205,6 +205,9 @@ func (t *sideTest) test(side int) float64 {
 	back := !t.events && !t.m.errors() && 2*len(t.buffers.sorted) > len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2
 	if back && s.Departed { // The level shows a repair. A spike at the window's start must not continue the fault.
 		s.Sides[side].Recent, c.Outage = recent{}, 0
+		if !s.Fault.Unsteady && signs[side]*(t.previous-t.anchor) > t.bound { // Its bad samples were the level's, and are no evidence of spikes.
+			c.withdraw()
+		}
 	}
 	t.rare = t.events && s.Baseline.Rate.steady(t.m)
 	t.grade()
