@@ -54,4 +54,7 @@ The failure came at about the time of the drill's sixth save, and a report takes
 
 A save now copies under the lock and writes without it (`TestASaveThatHangsInAWriteHoldsUpNoReport`). That costs the compressed file's size in memory, for a moment. The drill is unchanged.
 
-The whole now takes over 12 minutes. Its longest parts are `internal/collector` under the race detector, and the integration tests of `aggregator/anchors`, at over 10 minutes each.
+## Its length
+
+The whole had grown to over 12 minutes. Its longest parts were `internal/collector` under the race detector, and the integration tests of `aggregator/anchors`, at over 10 minutes each.
+The first is now dealt to several processes, and ends after 8 minutes. The second got a higher priority, which gained nothing that could be seen: the next run took 787 s, beside other work.

@@ -66,3 +66,19 @@ Waiting after every removal would have done too, but defers lists beside a dead 
 A cluster that never had mergers pays for it too, since a backup cannot say what was added after it.
 
 Each [rule of the audit that was loosened](audit-second-reading.md#loosened-since) matches a case that the guarantees state.
+
+## The closing runs
+
+These were of the final code, but for [one fix to the collector's test](spikes-after-a-repair.md). They shared one machine of 32 cores.
+
+| run | result |
+| --- | --- |
+| The record check above, on a new seed | No promise broke. The mean FDP was 1.3%, with 3,011 clear faults and 753 confirmed writes. |
+| The full size for 205 windows, with liars, edits and 41 kills of the leader | None was deferred, and all 260,429 clear faults were found. The mean FDP was 0.18%, 1,025 copies agreed, and the p99 was 0.56 s. `demo` counted 161 elections. |
+| `audit simulate --seed 4104001 --hours 20 --with regions,sites,edits,mergers` | 39 seeds broke no rule in 21.5 hours, with 318,595 clear faults. The fortieth did not finish. |
+| The README's two commands in a fresh clone, on two cores with an empty build cache | Both passed, in 161 s and 1,086 s. |
+
+    quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values --readers 40 --aggregator-cores 2 --pin \
+      --attack mixed --kill leader --kill-every 5 --address-changes 25 --regions 25 --windows 205 --seed 90533
+
+Seed 4104039 has 30 aggregators. It reached the audit's limit of 15 minutes of real time in the middle of a planned outage of 16 simulated minutes, which breaks `process-lives`.

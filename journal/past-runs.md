@@ -330,3 +330,16 @@ One aggregator of 2 cores had 20,000,000 lines with IPv6 addresses, and no colle
 | A restart | 10 to 13 s | 2.6 GiB |
 | `apply` of the whole file | 45 s | 3.5 GiB |
 | `backup`, or `restore` | 13 s | |
+
+## The full size beside 0.4.0, once joining had landed
+
+An idle machine of 32 cores ran both builds in turn:
+
+    quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values --readers 40 --aggregator-cores 2 --pin \
+      --attack flood --windows 6 --seed 90417
+
+| | that build | 0.4.0 |
+| --- | --- | --- |
+| All aggregators' core-seconds a window | 2.5, 2.5, 2.8 | 4.9, 4.2, 5.3 |
+| p99, ms | 148, 137, 151 | 153, 161, 143 |
+| An aggregator's most memory, MiB | 370, 362, 371 | 343, 356, 358 |
