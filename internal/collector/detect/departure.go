@@ -205,7 +205,8 @@ func (t *sideTest) test(side int) float64 {
 	back := !t.events && !t.m.errors() && 2*len(t.buffers.sorted) > len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2
 	if back && s.Departed { // The level shows a repair. A spike at the window's start must not continue the fault.
 		s.Sides[side].Recent, c.Outage = recent{}, 0
-		if !s.Fault.Unsteady && signs[side]*(t.previous-t.anchor) > t.bound { // Its bad samples were the level's, and are no evidence of spikes.
+		// Bad samples with no gaps were the level's, and are no evidence of spikes. A few good ones may only be the first gap.
+		if !s.Fault.Unsteady && c.Gap == 0 && len(t.values) >= backAfter && signs[side]*(t.previous-t.anchor) > t.bound {
 			c.withdraw()
 		}
 	}

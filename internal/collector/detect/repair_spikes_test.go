@@ -17,3 +17,20 @@ func TestSpikesJustAfterARepairDoNotContinueTheFault(t *testing.T) {
 		b.quiet(3, b.noisy)
 	}
 }
+
+func TestOneGoodPollDropsNoEvidenceOfAFaultThatBeginsToFlap(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 3, Config{})
+	faulty := polled(with(plus(b.noisy, 30), b.noisy))
+	b.quiet(180, polled(b.noisy))
+	old, lines := b.Baselines(0)[0], b.Lines()
+	b.Detector = New(Config{}, testWindow)
+	b.SetLines(lines)
+	b.quiet(WarmUp+2, faulty)
+	b.Inherit(0, old)
+	b.healthyOf(20, faulty)
+	flapping := polled(with(func(line, second int) float64 { return b.noisy(line, second) + 30*oneIf(second%20 == 0) }, b.noisy))
+	if healthy := b.healthyOf(60, flapping); healthy > 1 {
+		t.Errorf("%d of 60 windows read healthy", healthy)
+	}
+}
