@@ -81,4 +81,4 @@ These were of the final code, but for [one fix to the collector's test](spikes-a
     quorvet demo --lines 2000000 --collectors 12000 --window 10s --source p-values --readers 40 --aggregator-cores 2 --pin \
       --attack mixed --kill leader --kill-every 5 --address-changes 25 --regions 25 --windows 205 --seed 90533
 
-Seed 4104039 has 30 aggregators. It reached the audit's limit of 15 minutes of real time in the middle of a planned outage of 16 simulated minutes, which breaks `process-lives`.
+Seed 4104039 has 30 aggregators. It reached the audit's limit of 15 minutes of real time in the middle of a planned outage of 16 simulated minutes, which breaks `process-lives`. Its simulated clock was still advancing.

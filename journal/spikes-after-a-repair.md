@@ -13,14 +13,15 @@ So two harmless spikes at one collector continued the fault, with a p-value of 1
 | option | outcome |
 | --- | --- |
 | Score more windows, or forgive those just after a repair | Rejected. The bound is promised for every window. |
-| Drop that evidence too, when a level that was away comes back for the first time | Chosen. A line that has relapsed keeps it. |
+| Drop that evidence too, when a level that was away comes back for the first time | Tried first. A second reader found that at slow polls one good sample then ended a fault. A line that began to flap read healthy in 182 windows of 480, against 37. |
+| The same, but only after five samples in a window, and if the fault had no gaps | Chosen. Slow polls are as before. At one poll a second, 13 patterns of flapping read healthy in 2,637 windows, against 2,588. |
 
-| windows with no fault, but an alert | before | after |
-| --- | --- | --- |
-| The 420 in which the cause was found | 28 | 11 |
-| 840 others | 83, or 9.9% | 20, or 2.4% |
-| Of those 420 runs, with two such windows | 8 | 0 |
+| windows with no fault, but an alert | before | first try | chosen |
+| --- | --- | --- | --- |
+| The 420 in which the cause was found | 28 | 11 | not run |
+| 840 others, in 420 runs | 83, or 9.9% | 20, or 2.4% | 28, or 3.3% |
+| Those runs with two such windows | 8 | 0 | 1 |
 
-A fifth of the runs have one or two more such windows than is counted here, so both shares are a little too high. `lab/detectors drills --all --lines 40 --seed 90871` prints the same before and after.
+A fifth of the runs have one or two more such windows than is counted here, so the shares are a little too high. `lab/detectors drills --all --lines 40 --seed 90871` printed the same before and after the first try, so the drills miss both the bug and that cost.
 
-`TestSpikesJustAfterARepairDoNotContinueTheFault` failed before. `TestEndToEnd` is unchanged. Its faults follow the clock, so it can still fail by chance. We estimate one run in a thousand.
+`TestSpikesJustAfterARepairDoNotContinueTheFault` failed before. `TestEndToEnd` is unchanged. Its faults follow the clock, so it can still fail by chance. The replay, which assumes the worst attack, suggests one run in several hundred.
