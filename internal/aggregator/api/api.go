@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -104,8 +105,10 @@ type Config struct {
 
 type server struct {
 	Config
-	bodies   bodyCache
-	surveyed lastSurvey
+	bodies       bodyCache
+	room         *room
+	largeChanges *semaphore.Weighted
+	surveyed     lastSurvey
 	// history lets one walk through old windows run at a time, so that such
 	// walks leave the other cores to the window being decided.
 	history chan struct{}
@@ -128,6 +131,7 @@ func New(config Config) http.Handler {
 	}
 	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
 	s.graphs, s.signInFailures.Interval = newGraphQueue(), time.Minute
+	s.room, s.largeChanges = newRoom(answerRoom), semaphore.NewWeighted(largeChangeRoom)
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, r := range s.routes() {

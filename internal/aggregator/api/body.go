@@ -161,8 +161,8 @@ func (d document) renderGzip() *body {
 	return b
 }
 
-// send writes the body. A reader that stalls is cut off, so that it cannot pin a storm in memory.
-func (b *body) send(w http.ResponseWriter) {
+// announce sets the headers of the body.
+func (b *body) announce(w http.ResponseWriter) {
 	header := w.Header()
 	header.Set("Content-Type", cmp.Or(b.mediaType, jsonType))
 	header.Set("Content-Length", strconv.Itoa(b.size))
@@ -171,9 +171,13 @@ func (b *body) send(w http.ResponseWriter) {
 		header.Set("Content-Encoding", string(b.encoding))
 		header.Set(client.LengthHeader, strconv.Itoa(b.plainSize))
 	}
+}
+
+// send writes the body. A reader that stalls is cut off.
+func (b *body) send(w http.ResponseWriter) {
+	b.announce(w)
 	for _, part := range b.parts {
-		allow(w, partTimeout)
-		if _, err := w.Write(part); err != nil {
+		if _, err := (patientWriter{w}).Write(part); err != nil {
 			return
 		}
 	}

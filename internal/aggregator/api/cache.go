@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -75,4 +76,49 @@ func (s *server) oldBody(ctx context.Context, key bodyKey, render func() (*body,
 		return b, nil
 	}
 	return readingHistory(ctx, s, func() (*body, error) { return s.bodies.get(key, render) })
+}
+
+// borrowedBody is one reader's use of a body in the cache. It needs no room, and so waits for no other
+// reader, while the cache holds that body. A reader that is slower than that must find room for it.
+type borrowedBody struct {
+	body  *body
+	call  *call
+	cache *bodyCache
+	key   bodyKey
+	// fetch gives the same bytes again.
+	fetch func() (*body, error)
+}
+
+func (b *borrowedBody) send(w http.ResponseWriter) {
+	b.body.announce(w)
+	size := b.body.size
+	for i := range len(b.body.parts) {
+		part, err := b.part(i, size)
+		if err != nil {
+			panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
+		}
+		if _, err := (patientWriter{w}).Write(part); err != nil {
+			return
+		}
+	}
+}
+
+// part returns one part, and keeps hold of the others only if they have room.
+func (b *borrowedBody) part(i, size int) (_ []byte, err error) {
+	if cached, ok := b.cache.find(b.key); ok && b.call.claim.held == 0 {
+		b.body = nil
+		return cached.parts[i], nil
+	}
+	if c := b.call; !c.claim.fits(c.who, size) {
+		b.body = nil
+		allow(c.writer, adminTimeout)
+		err = c.claim.await(c.Context(), size)
+	}
+	if err == nil && b.body == nil {
+		b.body, err = b.fetch()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b.body.parts[i], nil
 }

@@ -1,18 +1,12 @@
 package api
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
 	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -22,9 +16,6 @@ const (
 	defaultPage = 100
 	maxPage     = 10_000
 	maxWait     = time.Minute
-	// maxChangeBytes bounds the JSON of a POST.
-	maxChangeBytes = 1 << 20
-	changeTimeout  = 10 * time.Second
 )
 
 // call is a request, and who sent it. The methods that read a parameter return
@@ -41,6 +32,9 @@ type call struct {
 	// content is a POST's body, and received is when it was read, before its barrier.
 	content  []byte
 	received time.Time
+	// bodyRoom is what the body holds of server.largeChanges, and claim what the answer holds of server.room.
+	bodyRoom int64
+	claim    claim
 }
 
 // changes reports whether the request asks for a change.
@@ -123,69 +117,8 @@ func (c *call) wait() time.Duration {
 	return wait
 }
 
-// receive reads a POST's body. Only then does the server notice if the sender has gone.
-func (c *call) receive() error {
-	limit, timeout := int64(maxChangeBytes), changeTimeout
-	if c.URL.Path == changesPath || c.URL.Path == inventoryPath {
-		limit, timeout = maxInventoryBytes, adminTimeout
-	}
-	if c.URL.Path == changesPath && c.ContentLength <= maxFileBytes {
-		limit = max(limit, c.ContentLength)
-	}
-	if c.public {
-		limit = maxSignInBytes
-	}
-	control := http.NewResponseController(c.writer)
-	_ = control.SetReadDeadline(time.Now().Add(timeout))
-	content := bytes.NewBuffer(make([]byte, 0, min(c.ContentLength, limit)+bytes.MinRead))
-	_, err := content.ReadFrom(http.MaxBytesReader(c.writer, c.Body, limit))
-	c.content = content.Bytes()
-	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		return refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
-	}
-	if err != nil {
-		return refuse(http.StatusBadRequest, "the body cannot be read: %v", err)
-	}
-	_ = control.SetReadDeadline(time.Time{})
-	return nil
-}
-
-// decode reads a POST's JSON. An unknown member is refused: it may be a misspelt limit.
-// Go would read a required member that is absent, or a null in a list, as zero, so those are refused too.
-func (c *call) decode(change any, required ...string) {
-	var members map[string]stated
-	if err := cmp.Or(decodeStrictly(c.content, change), decodeStrictly(c.content, &members)); err != nil {
-		c.reject("the body is not the JSON that this path takes: %v", err)
-	}
-	for _, name := range required {
-		if !members[name] {
-			c.reject("the body needs %q", name)
-		}
-	}
-}
-
-// stated says that a JSON value is not null.
-type stated bool
-
-func (s *stated) UnmarshalJSON(value []byte) error {
-	*s = value[0] != 'n'
-	if value[0] != '[' {
-		return nil
-	}
-	var items []stated
-	if err := decodeStrictly(value, &items); err != nil || !slices.Contains(items, false) {
-		return err
-	}
-	return errors.New("a list holds null")
-}
-
 // key is the sender's own name for a request, if it gave one.
 func (c *call) key() string { return c.Header.Get(client.KeyHeader) }
-
-// decodeStrictly reads as encoding/json does, but in place: a change may be a gigabyte.
-func decodeStrictly(text []byte, value any) error {
-	return json.Unmarshal(text, value, jsonv1.DefaultOptionsV1(), json.RejectUnknownMembers(true))
-}
 
 // period reads the optional times from and to.
 func (c *call) period() (from, to time.Time) {

@@ -2,10 +2,13 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"io"
 	"net/http"
 	"strings"
+
+	"github.com/klauspost/compress/flate"
 )
 
 func (c *call) wantsCSV() bool {
@@ -22,6 +25,25 @@ func sendCSV(w http.ResponseWriter, write func(io.Writer) error) {
 	if cmp.Or(write(out), out.Flush()) != nil {
 		panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
 	}
+}
+
+// packedCSV is a whole file, compressed while it waits for its reader.
+type packedCSV []byte
+
+func packCSV(write func(io.Writer) error) (packedCSV, error) {
+	var packed bytes.Buffer
+	stream, _ := flate.NewWriter(&packed, flate.BestSpeed) // The level is valid.
+	err := cmp.Or(write(stream), stream.Close())
+	return bytes.Clone(packed.Bytes()), err
+}
+
+func (p packedCSV) held() int { return len(p) }
+
+func (p packedCSV) send(w http.ResponseWriter) {
+	sendCSV(w, func(out io.Writer) error {
+		_, err := io.Copy(out, flate.NewReader(bytes.NewReader(p)))
+		return err
+	})
 }
 
 // A patientWriter gives each part of a long answer its own deadline.

@@ -102,7 +102,7 @@ func (s *server) runUnplaced(r route, c *call) (any, error) {
 
 // admit reads a change, and brings this replica up to date for it.
 func (s *server) admit(r route, c *call) error {
-	if err := c.receive(); err != nil {
+	if err := s.receive(c); err != nil {
 		return err
 	}
 	c.received = s.Cluster.Now()

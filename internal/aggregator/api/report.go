@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -18,18 +20,23 @@ func (s *server) report(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	counted, err := inTurn(c.Context(), s.reporting, func() (*spells.Report, error) {
-		return spells.Ledger{Store: s.Store, Yield: s.Yield}.Count(c.Context(),
+	// The count takes 50 bytes a line, so nothing of it outlasts the turn.
+	return inTurn(c.Context(), s.reporting, func() (any, error) {
+		counted, err := spells.Ledger{Store: s.Store, Yield: s.Yield}.Count(c.Context(),
 			spells.Query{From: q.From, To: q.To, By: spells.Level(q.Level()), Within: incident.Place(q.Within)})
+		switch {
+		case errors.Is(err, spells.ErrTooLong):
+			return nil, refuse(http.StatusBadRequest, "%v", err)
+		case err != nil:
+			return nil, err
+		case asCSV:
+			return packCSV(func(out io.Writer) error { return s.writeReport(c.Context(), out, q, counted) })
+		}
+		return topOfReport(q, counted, limit), nil
 	})
-	switch {
-	case errors.Is(err, spells.ErrTooLong):
-		return nil, refuse(http.StatusBadRequest, "%v", err)
-	case err != nil:
-		return nil, err
-	case asCSV:
-		return reportFile{q, counted}, nil
-	}
+}
+
+func topOfReport(q client.ReportQuery, counted *spells.Report, limit int) client.ReportTop {
 	top := client.ReportTop{
 		From: q.From, To: q.To, By: q.Level(), Rows: counted.Len(),
 		Whole: publicRow(incident.Place(q.Within), counted.Whole), Items: make([]client.ReportRow, min(limit, counted.Len())),
@@ -37,7 +44,7 @@ func (s *server) report(c *call) (any, error) {
 	for i := range top.Items {
 		top.Items[i] = publicRow(counted.Row(i))
 	}
-	return top, nil
+	return top
 }
 
 func (s *server) reportQuery(c *call) client.ReportQuery {
@@ -72,18 +79,13 @@ func publicRow(place incident.Place, t spells.Times) client.ReportRow {
 	}
 }
 
-type reportFile struct {
-	query client.ReportQuery
-	*spells.Report
-}
-
-func (f reportFile) send(w http.ResponseWriter) {
-	sendCSV(w, func(out io.Writer) error {
-		rows := table.NewWriter(out)
-		err := rows.Write(f.query.Columns()...)
-		for i := 0; i < f.Len() && err == nil; i++ {
-			err = rows.Write(f.query.Cells(publicRow(f.Row(i)))...)
+func (s *server) writeReport(ctx context.Context, out io.Writer, q client.ReportQuery, counted *spells.Report) error {
+	rows := table.NewWriter(out)
+	err := rows.Write(q.Columns()...)
+	for i := 0; i < counted.Len() && err == nil; i++ {
+		if err = rows.Write(q.Cells(publicRow(counted.Row(i)))...); err == nil && i%itemsPerPart == 0 {
+			err = s.Yield(ctx)
 		}
-		return rows.Flush()
-	})
+	}
+	return cmp.Or(err, rows.Flush())
 }

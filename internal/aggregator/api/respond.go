@@ -58,29 +58,45 @@ func respond(w http.ResponseWriter, answer any) {
 	header := w.Header()
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
+	encodeAnswer(answer).send(w)
+}
+
+// encodeAnswer makes JSON of anything but a sender.
+func encodeAnswer(answer any) sender {
 	if s, ok := answer.(sender); ok {
-		s.send(w)
-		return
+		return s
 	}
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(answer); err != nil {
-		respond(w, refuse(http.StatusInternalServerError, "the answer cannot be written as JSON: %v", err))
-		return
+		return encodeAnswer(refuse(http.StatusInternalServerError, "the answer cannot be written as JSON: %v", err))
 	}
+	if refusal, ok := answer.(*client.Error); ok {
+		return jsonAnswer{refusal.Code, text.Bytes()}
+	}
+	return jsonAnswer{http.StatusOK, text.Bytes()}
+}
+
+type jsonAnswer struct {
+	code int
+	text []byte
+}
+
+func (a jsonAnswer) held() int { return len(a.text) }
+
+func (a jsonAnswer) send(w http.ResponseWriter) {
+	header := w.Header()
 	header.Set("Content-Type", jsonType)
 	allow(w, partTimeout)
-	if refusal, ok := answer.(*client.Error); ok {
-		switch refusal.Code {
-		case http.StatusUnauthorized:
-			header.Set("WWW-Authenticate", `Bearer realm="quorvet"`)
-		case http.StatusServiceUnavailable:
-			header.Set("Retry-After", "1")
-		}
-		w.WriteHeader(refusal.Code)
+	switch a.code {
+	case http.StatusUnauthorized:
+		header.Set("WWW-Authenticate", `Bearer realm="quorvet"`)
+	case http.StatusServiceUnavailable:
+		header.Set("Retry-After", "1")
 	}
-	_, _ = text.WriteTo(w) // It fails only if the caller has gone.
+	w.WriteHeader(a.code)
+	_, _ = w.Write(a.text) // It fails only if the caller has gone.
 }
 
 func noSuchPath(w http.ResponseWriter, _ *http.Request) {

@@ -111,11 +111,16 @@ func (s *server) routes() []route {
 // handler checks who is asking and that this replica may answer, then runs the route.
 func (s *server) handler(r route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		c := &call{Request: request, writer: w, query: request.URL.Query(), public: r.access == anyone}
-		answer, err := s.run(r, c)
-		if err != nil {
-			answer = s.refusal(c, err)
-		}
+		c := &call{Request: request, writer: w, query: request.URL.Query(), public: r.access == anyone, claim: claim{room: s.room}}
+		defer c.claim.release()
+		answer := c.answerWithRoom(func() sender {
+			defer func() { s.largeChanges.Release(c.bodyRoom) }()
+			answer, err := s.run(r, c)
+			if c.content = nil; err != nil {
+				answer = s.refusal(c, err)
+			}
+			return encodeAnswer(answer)
+		})
 		if c.who.Role.Includes(responders) {
 			s.sightAgain(c)
 		}

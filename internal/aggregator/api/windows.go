@@ -169,14 +169,18 @@ func (s *server) windowDocument(c *call, resource string, absent absence, read f
 	return s.windowBody(c, bodyKey{resource, number, negotiate(c.Request)}, func() (document, error) { return read(number) })
 }
 
-func (s *server) windowBody(c *call, key bodyKey, read func() (document, error)) (*body, error) {
-	return s.sharedBody(c, key, func() (*body, error) {
-		d, err := read()
-		if err != nil {
-			return nil, err
-		}
-		return d.render(key.encoding), nil
-	})
+func (s *server) windowBody(c *call, key bodyKey, read func() (document, error)) (sender, error) {
+	fetch := func() (*body, error) {
+		return s.sharedBody(c, key, func() (*body, error) {
+			d, err := read()
+			if err != nil {
+				return nil, err
+			}
+			return d.render(key.encoding), nil
+		})
+	}
+	b, err := fetch()
+	return &borrowedBody{body: b, call: c, cache: &s.bodies, key: key, fetch: fetch}, err
 }
 
 // sharedBody returns the rendering that all the readers of a window's list share.
