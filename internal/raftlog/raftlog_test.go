@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -226,5 +227,5 @@ func TestRefusesAnotherFolder(t *testing.T) {
 	other.Cluster = "other"
 	refused(other, `belongs to cluster "test-cluster"`)
 	check(t, (&folder{fs: n.disk, dir: n.dir}).writeLabel(label{formatVersion + 1, testCluster}))
-	refused(n.config(), "format is version 6")
+	refused(n.config(), fmt.Sprint("format is version ", formatVersion+1))
 }
