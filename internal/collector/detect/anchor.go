@@ -59,7 +59,7 @@ func (s Series) Fit(a *anchor.Anchor) Fit {
 		return Outside
 	}
 	switch {
-	case !own.Reader.Counter && noReading(own.Reader.LastValue):
+	case !own.Reader.Counter && (noReading(own.Reader.LastValue) || own.Reader.LastValue == 0 && b.Noise == 0 && m.zeroIsBlank(float64(a.Level))):
 		return Outside
 	case b.Age == 0 || own.awaitsRate(m):
 		return Undecided

@@ -287,7 +287,7 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 		odd.rival.Hold(one, arrived)
 		return d.feedHeld(st)
 	}
-	move := o.Source.Offer(*st.id, &odd.rival, one, arrived, interval)
+	move := d.rowMove(st, one.Value, o.Source.Offer(*st.id, &odd.rival, one, arrived, interval))
 	own, source := one.Value, o.Source.Newest.Value
 	switch counter := s.Reader.Counter; {
 	case !replica:

@@ -25,9 +25,6 @@ const (
 	heavyLoss = 0.3
 	// Past grossLoss, its size counts too. That is the default tolerance of a loss ratio.
 	grossLoss = 0.4
-
-	// noLight is the least power that an optical module can report, in dBm.
-	noLight = -40
 )
 
 // testLimit counts the samples past the limit, the first of which follows before. It returns 0 for a probe
@@ -122,7 +119,7 @@ func (e *episode) add(v, bad float64) {
 
 // dark reports whether a signal has had no light in any sample. Its line is then unreachable, like one that has never answered.
 func (s *series) dark(m *metric, values []float64) bool {
-	lit := func(v float64) bool { return v != noLight && !math.IsInf(v, -1) }
+	lit := func(v float64) bool { return !m.unlit(v) && !math.IsInf(v, -1) }
 	switch {
 	case m.quantity == decibels && m.config.Bad == Low && s.Baseline.Age == 0 && !slices.ContainsFunc(values, lit):
 		s.Reach = unreached

@@ -51,6 +51,7 @@ type metric struct {
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
 	result              bool // it is a probe's result code
 	volume              bool // its name is that of traffic
+	aimsAtZero          bool // 0 is a good level, as it is for a cable's power in dBmV
 	probeTime           bool // it is the time that a probe took
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
@@ -79,6 +80,7 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	m := &metric{name: fullName, config: config, named: config.Key == fullName || config.Profile != "", role: roleOf(config)}
 	m.companion, m.setup = companionOf(fullName, config.Stem), strings.Contains(config.Stem, probeSetup)
 	m.probeTime, m.volume = strings.Contains(fullName, probeDuration), volumeName.MatchString(fullName)
+	m.aimsAtZero = config.Signed || config.Bad == Low && strings.Contains(profile.Fold(fullName), "dbmv")
 	m.revised, m.openScale = revised, !revised && config.Measures == profile.Loss && config.Stated.Scale == 0
 	m.counterName, m.likelyGauge, m.physical = config.LikelyCounter, config.LikelyGauge, config.Physical
 	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code

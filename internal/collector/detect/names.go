@@ -1,11 +1,6 @@
 package detect
 
-import (
-	"math"
-	"slices"
-
-	"github.com/quorvet/quorvet/internal/collector/profile"
-)
+import "github.com/quorvet/quorvet/internal/collector/profile"
 
 // meaning returns what the config, the profiles and the guesses say of a metric.
 func (d *Detector) meaning(name string) profile.Meaning { return d.config.Of(name, d.ofLabels[name]) }
@@ -53,14 +48,6 @@ func (d *Detector) noteScale(id MetricID, v float64) {
 	if m := d.metrics[id]; v > 1 && m.openScale && v <= 100 {
 		d.revise(id)
 	}
-}
-
-// reading returns the value to test for a sample, if there is one. A signal with no reading is a fault, but a delay with none is a lost probe's.
-func (m *metric) reading(v float64) (_ float64, counts bool) {
-	if len(m.config.NoReading) == 0 || !slices.Contains(m.config.NoReading, v) {
-		return v, true
-	}
-	return math.MaxInt32, m.quantity != delay
 }
 
 // contradicted says how a series' last sample contradicts the guess of what its metric is, or returns nothing.

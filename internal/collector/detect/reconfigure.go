@@ -177,6 +177,9 @@ func (m *metric) conform(was profile.Meaning) {
 		if m.role == noRole {
 			s.rebase(m, roleOf(was) != noRole, recoded)
 		}
+		if !m.mayHaveSessions() {
+			s.Baseline.Sessions = sessions{}
+		}
 		if !m.testsRate() {
 			s.Baseline.Rate = errorRate{}
 		}

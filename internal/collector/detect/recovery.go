@@ -79,7 +79,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 
 	switch {
 	case told <= alertAt:
-		if outside && f.Under != (distance < 0) { // It has swung through its baseline, so this is another departure.
+		if outside && !t.unread() && f.Under != (distance < 0) { // It has swung through its baseline, so this is another departure.
 			s.endDeparture()
 			f.Under = !f.Under
 		}
@@ -243,7 +243,7 @@ func (s *series) overdue(m *metric, at moment) bool {
 		return false
 	}
 	b, reading := &s.Baseline, s.Reader.LastValue
-	dead := b.Last == 0 && b.Level > 0 && !m.signed || !s.Reader.Counter && (noReading(reading) || m.quantity == decibels && reading == noLight)
+	dead := b.Last == 0 && b.Level > 0 && !m.signed || !s.Reader.Counter && (noReading(reading) || m.unlit(reading))
 	return !dead && !(m.limited() && m.pastLimit(b.Last) > 0)
 }
 

@@ -99,12 +99,6 @@ type series struct {
 	lostWindows uint16
 }
 
-// noReading reports whether a value is one that agents give when they have none, as for the dBm of no light.
-func noReading(v float64) bool {
-	size := math.Abs(v)
-	return size >= math.MaxUint16 && (size > MaxValue || size == math.MaxUint16 || size == math.MaxInt32 || size == 1<<31 || size == math.MaxUint32)
-}
-
 // test tests samples that are newer than the series' last, and learns from them.
 func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) {
 	if samples = s.unvoided(m, samples, at); len(samples) == 0 {
@@ -155,6 +149,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		return
 	}
 	s.Before, s.P, s.Told, s.Skipped = s.P, 0, false, 0
+	if !r.Counter {
+		s.blankZeros(m, values)
+	}
 	s.trace.add(values, s.Before >= 1, r.Counter)
 
 	if !m.limited() && s.dark(m, values) {

@@ -82,9 +82,14 @@ func (s *series) use(m *metric) use {
 	return s.Baseline.Sessions.Use
 }
 
+// mayHaveSessions reports whether a metric is traffic of which nothing more is stated.
+func (m *metric) mayHaveSessions() bool {
+	return m.config.Measures == profile.Traffic && m.config.Bad == "" && !m.stated()
+}
+
 // noteSession takes a window's level. It needs the one before too, since one rate of a counter may be wrong.
 func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration, dead bool) {
-	if m.config.Measures != profile.Traffic || m.config.Bad != "" || m.stated() || dead {
+	if !m.mayHaveSessions() || dead {
 		return
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions

@@ -5,6 +5,7 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -35,9 +36,7 @@ type declaration struct {
 	Metric
 	profile string
 	name    string // folded; empty for a pattern
-	// A pattern matches the names that go on from these words. The last need only begin a word, and may be empty.
-	words    []string
-	anchored bool // nothing may come before them
+	pattern
 }
 
 // An index holds all the shipped profiles.
@@ -55,8 +54,7 @@ var shipped = sync.OnceValue(func() *index {
 		}
 	}
 	slices.SortFunc(all.patterns, func(a, b declaration) int {
-		first, second := strings.Join(a.words, "_"), strings.Join(b.words, "_")
-		return cmp.Or(len(second)-len(first), strings.Compare(first, second))
+		return cmp.Or(len(b.folded)-len(a.folded), strings.Compare(a.folded, b.folded))
 	})
 	return all
 })
@@ -67,10 +65,8 @@ func (all *index) load(profile string) error {
 	all.labels, all.replicas = append(all.labels, config.Labels...), append(all.replicas, config.Replicas...)
 	for name, metric := range config.Metrics {
 		d := declaration{Metric: metric, profile: profile}
-		if start, isPattern := strings.CutSuffix(name, "*"); isPattern {
-			if d.words, d.anchored = wordsOf(start), start[0] == '^'; strings.HasSuffix(start, "_") {
-				d.words = append(d.words, "")
-			}
+		if strings.HasSuffix(name, "*") {
+			d.pattern = patternOf(name)
 			all.patterns = append(all.patterns, d)
 			continue
 		}
@@ -102,7 +98,7 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 		for to := from; to < len(words); to++ {
 			run += words[to]
 			d, declared := all.byName[run]
-			if known = known || declared; !declared || len(run) <= longest {
+			if known = known || declared && !d.Ignore; !declared || len(run) <= longest {
 				continue
 			}
 			if after := words[min(to+1, ownWords):ownWords]; d.mayEndIn(after) {
@@ -111,22 +107,16 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 			}
 		}
 	}
-	if known {
+	if known || found {
 		return best, found
 	}
-	for _, d := range all.patterns {
-		for from := range ownWords {
-			if d.begins(words[from:]) && (from == 0 || !d.anchored) {
-				return d, true
-			}
+	spelt, ownBytes := spellingOf(words), len(strings.Join(words[:ownWords], ""))
+	for i := range all.patterns {
+		if all.patterns[i].matches(spelt, ownBytes) {
+			return all.patterns[i], true
 		}
 	}
 	return best, false
-}
-
-func (d declaration) begins(words []string) bool {
-	last := len(d.words) - 1
-	return last < len(words) && slices.Equal(words[:last], d.words[:last]) && strings.HasPrefix(words[last], d.words[last])
 }
 
 // mayEndIn reports whether some words after a declared name leave its meaning as it is.
@@ -135,8 +125,9 @@ func (d declaration) mayEndIn(words []string) bool {
 		_, isUnit := units[d.Measures][word]
 		switch {
 		case isUnit, word == "value", word == "gauge", word == "untyped", labelLike.MatchString("_"+word) && !strings.HasPrefix(word, "rate"):
-		case (d.Kind == Counter || d.Ignore) && slices.Contains([]string{"total", "counter", "count"}, word):
-		case (d.Measures == State || d.Ignore) && word == "info":
+		case d.Ignore && derived.MatchString(word):
+		case d.Kind == Counter && slices.Contains([]string{"total", "counter", "count"}, word):
+		case d.Measures == State && word == "info":
 		case d.Kind != Counter && d.Measures != State && slices.Contains([]string{"avg", "mean", "instant", "bps", "kbps", "mbps"}, word):
 		default:
 			return false
@@ -144,6 +135,10 @@ func (d declaration) mayEndIn(words []string) bool {
 	}
 	return true
 }
+
+// derived is of units, and of what is worked out from a metric. A metric that says nothing of a line says no more in them.
+var derived = regexp.MustCompile(`^([mn]?s|[mun]?sec|(milli|micro|nano)?seconds?|minutes?|[kmg]?hz|db|dbmv?|bits|bytes|[kmg]?[bp]ps|ratio|percent|pct|per|info|` +
+	`total|count|counter|sum|bucket|min|max|median|delta|diff|derivative|(i?rate|increase)([0-9]+[smh])?|[0-9]+[smh]|created)$`)
 
 // units gives the scale that a word at the end of a name stands for.
 var units = map[Measure]map[string]float64{

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -97,6 +98,35 @@ func TestAnEntryForADeclaredNameCoversItsSpellings(t *testing.T) {
 	} {
 		if got := c.Of(name, 0).String(); !strings.Contains(got, want) {
 			t.Errorf("%s is %s, want %s", name, got, want)
+		}
+	}
+}
+
+// The names are as the MIBs, the YANG models and the exporters' sources have them.
+func TestRealNamesMeanTheSameInAnySpelling(t *testing.T) {
+	t.Parallel()
+	hump := regexp.MustCompile(`([a-z0-9])([A-Z])`)
+	for want, names := range map[string]string{
+		"ignore: true": `docsIfDownChannelFrequency docsIf31CmDsOfdmChanPlcFreq docsIf31CmDsOfdmChanChannelId docsIf3RccStatusValidityCode
+			docsIf31CmDsOfdmProfileStatsCorrectedCodewords docsIfCmtsCmStatusValueLastUpdate adsl2LInvSelfTestResult xdsl2ChStatusActDelay
+			dot3InPauseFrames ifTestStatus ifOutDiscards_rate ifOutDiscards_per_second ping_rtt_std_deviation_seconds ping_rtt_std_deviation_ms
+			node_network_iface_id node_network_mtu_bytes node_network_carrier_up_changes_total state_input_power_min_time statistics_out_discarded_packets`,
+		"measures: errors": `docsIf31CmDsOfdmProfileStatsUncorrectableCodewords docsIf31CmtsCmUsOfdmaProfileUnreliableCodewords rxErrorPackets
+			interface_statistics_in_error_packets in_fcs_error_packets etherStatsUndersizePkts rx_packets_errored crc_err_pkts_total`,
+		"measures: failures":                    "in_discarded_packets portRxDropPkts node_network_carrier_changes_total docsIf31CmStatusOfdmaUsT3Timeouts",
+		"measures: traffic":                     "unerroredPackets in_unicast_packets transferred_bytes",
+		"healthy: [4, 5]":                       "docsIf31CmStatusOfdmaUsRangingStatus docsIf31CmtsCmUsOfdmaChannelRangingStatus",
+		"bad: low, scale: 0.01, tolerance: 250": "docsIf31CmtsCmUsOfdmaChannelMeanRxMer",
+		"bad: both, scale: 0.1, tolerance: 25":  "docsIf31CmtsCmUsOfdmaChannelRxPower",
+		"kind: gauge, bad: low":                 "node_network_speed_bytes transceiver_input_power_latest_value",
+	} {
+		for name := range strings.FieldsSeq(names) {
+			snake := hump.ReplaceAllString(name, "${1}_$2")
+			for _, spelt := range []string{name, "snmp_" + name, strings.ToLower(snake), strings.ToUpper(snake), strings.ReplaceAll(snake, "_", "-")} {
+				if got := (Config{}).Of(spelt, 0).String(); !strings.Contains(got, want) {
+					t.Errorf("%s is %s, want %s", spelt, got, want)
+				}
+			}
 		}
 	}
 }

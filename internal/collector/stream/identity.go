@@ -125,6 +125,16 @@ func (id Identity) Renumbers(other Identity) bool {
 	return id.Part != other.Part && id.Part.Without("ifIndex") == other.Part.Without("ifIndex") && id.Rest == other.Rest
 }
 
+// Row returns the number of an interface that has a name, or nothing.
+func (id Identity) Row() string { return id.Rest.Get("ifIndex") }
+
+// IsAnotherRow reports whether two streams differ only in the number of an interface that has a name, and in how that is described.
+func (id Identity) IsAnotherRow(other Identity) bool {
+	number, its := id.Row(), other.Row()
+	rest := func(ls Labels) Labels { return ls.Without("ifIndex").Without("ifDescr").Without("ifAlias") }
+	return number != its && number != "" && its != "" && id.Part == other.Part && id.Poller == other.Poller && rest(id.Rest) == rest(other.Rest)
+}
+
 // Selector returns what follows the metric's name in a series' key, such as "{ifName=dsl0}", or nothing.
 // It has the declared labels, and those others that tell the series from one with the same.
 func (id Identity) Selector(telling []string) string {

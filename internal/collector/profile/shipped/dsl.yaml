@@ -4,7 +4,7 @@ labels:
   - xdsl2LineBand
   - xdsl2ChStatusUnit|xdsl2PMLCurrUnit|xdsl2PMChCurrUnit|adsl2ChStatusUnit|adsl2PMLCurrUnit|adsl2PMChCurrUnit|vdslPhysSide
 metrics:
-  # Levels are in tenths of a decibel. The two large codes stand for "out of range" and "not available".
+  # Levels are in tenths of a decibel. The two large codes stand for "not available" and "out of range".
   "adsl{Atuc,Atur}CurrSnrMgn": &margin {measures: decibels, scale: 0.1, tolerance: 25, bad: low, no_reading: [2147483646, 2147483647]}
   "{xdsl2LineBandStatusSnrMargin, adsl2LineStatusSnrMarginDs, adsl2LineStatusSnrMarginUs}": *margin
   "adsl{Atuc,Atur}CurrAtn": &attenuation {<<: *margin, bad: high}
@@ -18,7 +18,7 @@ metrics:
   "{x,a}dsl2{ChStatusActDataRate,LineStatusAttainableRateDs,LineStatusAttainableRateUs}": *rate
   "vdsl{PhysCurrAttainableRate,PhysCurrLineRate,ChanCurrTxRate}": *rate
 
-  # L1 and L2 save power on a line that works. In L3 it is silent.
+  # L1 and L2 save power on a line that works, and its data rate stays that of L0. In L3 it is silent.
   "{x,a}dsl2LineStatusPwrMngState": {measures: state, states: {l0: 1, l1: 2, l2: 3, l3: 4}, healthy: [1, 2, 3]}
 
   # Running totals.
@@ -53,6 +53,10 @@ metrics:
   "adsl{Atuc,Atur}PerfCurr1Day{Lofs,Loss,Lols,Lprs,ESs,SesL,UasL}": *failuresDay
   "vdslPerfDataCurr1Day{Lofs,Loss,Lols,Lprs,ESs,SESs,UASs}": *failuresDay
 
-  # The rest is settings, what a retrain has chosen, or the past.
-  "{adslAtu*, adslLine*, adslConf*, adslAlarm*, adsl2Line*, adsl2Ch*, adsl2PM*, adsl2SC*, adsl2LConf*}": &ignored {ignore: true}
-  "{xdsl2Line*, xdsl2Ch*, xdsl2PM*, xdsl2SC*, xdsl2LConf*, xdsl2LInv*, vdslLine*, vdslPhys*, vdslChan*, vdslPerf*}": *ignored
+  # The rest is settings, what a retrain has chosen, or the past. No pattern is so short as to take a user's adsl_line_attenuation.
+  "adslAtu{c,r}{Conf,CurrOutput,CurrStatus,InitFailure,Interval,Inv,Perf,Thresh}*": &ignored {ignore: true}
+  "adslAtu{c,r}Chan{Conf,CrcBlock,Interleave,Interval,Perf,Prev,ReceivedBlks,TransmittedBlks}*": *ignored
+  "{a,v}dslLine{AlarmConf,Coding,Conf,Glite,Specific,TransAtuc,Type}*": *ignored
+  "{adslConfProfile, adslAlarmConf}*": *ignored
+  "{x,a}dsl2{Line{AlarmCnfg,AlarmConf,Band,Cmnd,Cnfg,Conf,Segment,Status},Ch{AlarmConf,Conf,Status},PM,Scalar,SCStatus,LAlarmConf,LConf,LInv}*": *ignored
+  "vdsl{Phys{Curr,Inv,Side},Perf{1Day,Data,Interval},Chan{1Day,CrcBlock,Curr{1,Tx},Interleave,Interval,Invalid,Valid}}*": *ignored

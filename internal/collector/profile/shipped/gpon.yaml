@@ -20,4 +20,4 @@ metrics:
     healthy: [4]
 
   # Nokia passes on the ONT's own reading, which ITU-T G.988 gives in steps of 0.002 dB.
-  "gponOntAniOpInfo{Rx,Tx}OpticalSignalLevel": {measures: decibels, scale: 0.002, tolerance: 1000, bad: low, no_reading: [32768]}
+  "gponOntAniOpInfo{Rx,Tx}OpticalSignalLevel": {measures: decibels, scale: 0.002, tolerance: 1000, bad: low, no_reading: [32768, -32768]}

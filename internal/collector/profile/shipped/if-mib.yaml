@@ -5,7 +5,9 @@ metrics:
     measures: state
     states: {up: 1, down: 2, testing: 3, unknown: 4, dormant: 5, notPresent: 6, lowerLayerDown: 7}
     healthy: [1]
-  "{ifSpeed, ifHighSpeed, net.if.speed}": {kind: gauge, bad: low}
+  # ifSpeed stays at 4294967295 on any faster link.
+  "{ifSpeed, net.if.speed}": {kind: gauge, bad: low, no_reading: []}
+  ifHighSpeed: {kind: gauge, bad: low}
 
   "if{In,Out}Errors": &errors {measures: errors, kind: counter}
   "dot3{,HC}Stats{Alignment,FCS,Symbol,InternalMacTransmit,InternalMacReceive}Errors": *errors
@@ -21,7 +23,10 @@ metrics:
 
   "node_network_{up,carrier}": {measures: state, healthy: [1], labels: [device]}
   "node_network_{receive,transmit}_errs": {<<: *errors, labels: [device]}
-  node_network_receive_drop: {<<: *failures, labels: [device]}
+  node_network_receive_frame: {<<: *errors, labels: [device]}
+  "node_network_{receive_drop,receive_fifo,transmit_fifo,transmit_carrier,carrier_changes,carrier_down_changes}": {<<: *failures, labels: [device]}
+  # Linux gives -1 Mbit/s for a speed that it does not know.
+  node_network_speed_bytes: {kind: gauge, bad: low, no_reading: [-125000], labels: [device]}
   "node_network_{receive,transmit}_{bytes,packets}": {<<: *traffic, labels: [device]}
 
   # Settings, descriptions, clocks, and traffic that says nothing of the line.
@@ -30,4 +35,6 @@ metrics:
   # A shaper drops what it cannot send whenever a subscriber fills the line.
   "{ifOutDiscards, net.if.out.discards, node_network_transmit_drop}": *ignored
   "if{,HC}{In,Out}{NUcast,Multicast,Broadcast}Pkts": *ignored
-  "{dot3Stats*, dot3HCStats*, net.if.type}": *ignored
+  "{dot3{,HC}{Stats,Control,InPause,OutPause}*, dot3Coll*, dot3Pause*, ifTest{Id,Status,Type,Result,Code,Owner}, net.if.type}": *ignored
+  "node_network_{{address,name}_assign_type,device_id,dormant,flags,iface_*,info,address_info,mtu,net_dev_group,protocol_type,carrier_up_changes}": *ignored
+  "node_network_{receive_{compressed,multicast,nohandler},transmit_{colls,compressed,dropped,queue_length}}": *ignored

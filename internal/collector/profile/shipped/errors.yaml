@@ -1,0 +1,14 @@
+# Counts of packets or bytes that went wrong, under any maker's name. By their unit they would be taken for traffic.
+version: 1
+metrics:
+  "*{err,errs,error,errors,errored,crc,fcs,bad,corrupt,corrupted,uncorrected,uncorrectable}_{packets,pkts,octets,bytes}*":
+    &errors {measures: errors, kind: auto}
+  "*{runt,jabber,undersize,oversize,malformed,invalid}_{packets,pkts}*": *errors
+  "*{packets,pkts,octets,bytes}_{,in_,out_,rx_,tx_,with_,received_,sent_}{err,crc,fcs,bad,corrupt}*": *errors
+  "*{drop,dropped,discard,discarded,lost,missed,failed,retransmit,retransmitted}_{packets,pkts,octets,bytes}*":
+    &failures {measures: failures, kind: auto}
+  "*{packets,pkts,octets,bytes}_{,in_,rx_,received_}{drop,discard,lost,missed,failed,retransmit}*": *failures
+  "*corrected_{packets,pkts,octets,bytes}*": {measures: corrections, kind: auto}
+
+  # These went well.
+  "*{unerrored,no_error,non_error,non_errored}_{packets,pkts,octets,bytes}*": {measures: traffic, kind: auto}
