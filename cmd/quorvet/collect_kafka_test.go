@@ -28,7 +28,8 @@ type firstNews chan string
 
 func (firstNews) Ready() bool                    { return true }
 func (firstNews) Now() time.Time                 { return time.Now() }
-func (firstNews) OnChange(string) bool           { return false }
+func (firstNews) OnChange(*feed.Series) bool     { return false }
+func (firstNews) ForgetStates([]string)          {}
 func (firstNews) Drop(feed.Problem, int, string) {}
 
 func (firstNews) Duty() kafka.Duty {

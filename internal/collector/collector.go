@@ -52,6 +52,7 @@ type Collector struct {
 	uplink   *uplink.Uplink
 	distrust *distrustKeeper
 	disk     disk
+	stateLog *stateLog
 	assigned chan struct{}  // signals a new assignment
 	adopted  chan struct{}  // and that it has been taken in
 	minutes  chan wire.Span // those that have ended, for the graphs
@@ -76,6 +77,8 @@ type Collector struct {
 	skew         skew
 	generation   int32 // grows whenever the lines or the metric config change
 	configured   int32 // the generation that began with this metric config
+	tookState    bool  // the samples in hand include a state that is sent on change
+	lack         stateLack
 	stats        stats
 	unfedWarning rate.Sometimes
 	lagWarning   rate.Sometimes
@@ -95,6 +98,7 @@ func New(config Config) (*Collector, error) {
 		config:   config,
 		logger:   config.Uplink.Logger,
 		disk:     disk(config.Data),
+		stateLog: openStateLog(disk(config.Data)),
 		assigned: make(chan struct{}, 1),
 		adopted:  make(chan struct{}, 1),
 		minutes:  make(chan wire.Span),
@@ -110,6 +114,7 @@ func New(config Config) (*Collector, error) {
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
+	c.detector.WatchStates(c.noteState)
 	c.memory = memory.New(c.detector, config.Window)
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err

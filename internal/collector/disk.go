@@ -20,6 +20,7 @@ const (
 	graphsFolder  = "graphs"
 	linesFile     = "lines.txt"
 	memoFile      = "memo.json"
+	statesFile    = "states"
 	unsavedFile   = "unsaved"
 	addressFile   = "address"
 )
@@ -60,4 +61,14 @@ func (d disk) write(name string, data []byte) error {
 		return nil
 	}
 	return durable.Replace(d.path(name), 0o666, durable.Bytes(data))
+}
+
+// writeInPlace opens a file with some further flags, writes to it and syncs it. That is cheaper than to replace it, but a crash may leave a part.
+func (d disk) writeInPlace(name string, flags int, data []byte) error {
+	file, err := os.OpenFile(d.path(name), os.O_WRONLY|flags, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
 }

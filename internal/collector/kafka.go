@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/collector/memory"
 )
@@ -35,20 +37,53 @@ type kafkaHost struct{ *Collector }
 
 func (c kafkaHost) Now() time.Time { return c.now() }
 
-func (c kafkaHost) OnChange(metric string) bool {
+func (c kafkaHost) OnChange(s *feed.Series) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.detector.OnChange(metric)
+	return c.detector.OnChange(&detect.Stream{Metric: s.Metric, OfLabels: int(s.OfLabels), Labels: s.Labels})
+}
+
+func (c kafkaHost) ForgetStates(lines []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range lines {
+		if line, tested := c.lineTable.index[name]; tested {
+			c.detector.ForgetStates(line)
+		}
+	}
 }
 
 func (c kafkaHost) Duty() kafka.Duty {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	duty := kafka.Duty{Lines: c.lineTable.index, Nodes: c.lineTable.nodes, Window: c.config.Window, OnChange: c.detector.OnChangeMetrics()}
+	duty := kafka.Duty{Lines: c.lineTable.index, Nodes: c.lineTable.nodes, Generation: c.generation, Window: c.config.Window}
+	duty.OnChange = append(c.detector.OnChangeMetrics(), c.lack.awaited...)
+	duty.LacksStates = c.lack.some || len(c.lack.awaited) > 0
 	if a := c.lineTable.assignment; a != nil {
 		duty.Lag = a.Schedule().Lag
 	}
 	return duty
+}
+
+// A stateLack is what the topic's past could still tell of states that are sent on change.
+type stateLack struct {
+	some    bool     // such states are in use, and a line lacks one
+	awaited []string // those that lines' earlier collectors were sent, and this one has not been
+}
+
+// noteStateLack looks at every line, so it is done once a window. The caller holds the lock.
+func (c *Collector) noteStateLack() {
+	if c.lack = (stateLack{}); c.kafka.Load() == nil {
+		return
+	}
+	inUse := len(c.detector.OnChangeMetrics()) > 0
+	for line, name := range c.lineTable.lines {
+		c.lack.some = c.lack.some || inUse && c.detector.LacksStates(line)
+		doubt := c.memory.Doubt(name)
+		if doubt.Reason == memory.NoSamples && !slices.Contains(c.lack.awaited, doubt.Metric) && c.detector.OnChange(&detect.Stream{Metric: doubt.Metric}) {
+			c.lack.awaited = append(c.lack.awaited, doubt.Metric)
+		}
+	}
 }
 
 // lags says by how much the stream of each line is behind, for those whose is.

@@ -42,6 +42,7 @@ type plant struct {
 
 	nodes, linesEach, partitions int
 	pollEvery                    time.Duration
+	format                       feed.Format
 	partitioner                  kgo.Partitioner
 	keyOf                        func(node int) []byte
 	stamp                        func() time.Time // of a record
@@ -74,9 +75,7 @@ func inPlant(t *testing.T, setUp func(*plant), test func(*plant)) {
 		}
 		p.brokers = kfake.MustCluster(kfake.ListenFn(p.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(int32(p.partitions), topic))
 		defer p.brokers.Close()
-		for partition := range int32(p.partitions) {
-			must.Do(p.brokers.MoveTopicPartition(topic, partition, partition%3))
-		}
+		p.placeLeaders()
 		p.startProducer()
 		defer func() { p.producer.Close() }()
 		p.start(t, p.duty(0, 1, 2, 3))
@@ -105,7 +104,7 @@ func (p *plant) duty(nodes ...int) *wire.Assignment {
 
 func (p *plant) start(t *testing.T, a *wire.Assignment) {
 	b := newBench(t, p.data, a)
-	run := must.Get(b.Consumer(kafka.Config{Brokers: p.brokers.ListenAddrs(), Topic: topic, Format: feed.Influx, Naming: feed.DefaultNaming(), Dial: p.dial}))
+	run := must.Get(b.Consumer(kafka.Config{Brokers: p.brokers.ListenAddrs(), Topic: topic, Format: cmp.Or(p.format, feed.Influx), Naming: feed.DefaultNaming(), Dial: p.dial}))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { must.Do(run(ctx)) })
@@ -208,3 +207,24 @@ func (p *plant) wantText(path, pattern string) {
 }
 
 func (p *plant) read() kafka.Stats { return p.kafka.Load().Stats() }
+
+// expire removes every record so far.
+func (p *plant) expire() {
+	for _, partition := range p.brokers.PartitionInfos(topic) {
+		must.Do(p.brokers.DeleteRecords(topic, partition.Partition, partition.HighWatermark))
+	}
+}
+
+func (p *plant) remakeTopic() {
+	must.Do(p.brokers.DeleteTopic(topic))
+	must.Do(p.brokers.CreateTopic(topic, int32(p.partitions), nil))
+	p.placeLeaders()
+	p.startProducer()
+}
+
+// placeLeaders keeps the brokers from choosing at random.
+func (p *plant) placeLeaders() {
+	for partition := range int32(p.partitions) {
+		must.Do(p.brokers.MoveTopicPartition(topic, partition, partition%3))
+	}
+}

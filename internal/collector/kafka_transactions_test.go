@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -57,9 +58,23 @@ func TestATransactionThatStaysOpenCountsAsLag(t *testing.T) {
 		x := p.transactor()
 		defer x.Close()
 		x.begin("dsl,line=L0 link_up=0")
-		wantStory(p.t, p.stream(9*window), 1, `\.{5,7}\?+`)
+		wantStory(p.t, p.stream(9*window), 1, `\?+`)
 		p.wantText("/explain", `L1 is blind: its samples from Kafka are`)
 		x.end(kgo.TryAbort)
 		p.wantStories(p.stream(15*window), `\?*\.+`, nil)
+	})
+}
+
+func TestAProducerThatAlwaysHasATransactionOpenBlindsNothing(t *testing.T) {
+	inPlant(t, func(p *plant) { p.nodes = 4 }, func(p *plant) {
+		x := p.transactor()
+		defer x.Close()
+		var reports []wire.Report
+		for range 20 {
+			x.begin("port,line=L0 link_up=1")
+			reports = append(reports, p.stream(9*time.Second)...)
+			x.end(kgo.TryCommit)
+		}
+		p.wantStories(reports[4:], `\.+`, nil)
 	})
 }

@@ -82,6 +82,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	if starting {
 		c.running = c.now()
 		c.detector.Open(a.Schedule().LastClosed(c.running)+1, a.Schedule().Lag)
+		c.restoreStates()
 	}
 	last := a.Schedule().LastClosed(c.now())
 	c.memory.Accept(a, r.index, kept, slices.MaxFunc([]time.Time{a.Schedule().Start(last), c.running}, time.Time.Compare))

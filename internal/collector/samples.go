@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // Ready reports whether the collector knows its lines, and will test or save the samples that it has taken.
@@ -23,9 +24,18 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 	for i := range samples {
 		s := &samples[i]
 		result := c.observe(s, clusterTime(s.Time, now, skew, local), uptime)
+		if s.Freshness == stream.ReadBack { // It may be read many times.
+			continue
+		}
+		if result == late && s.Freshness == stream.Stale {
+			result = stale
+		}
 		if counts[result]++; first[result] == nil {
 			first[result] = s
 		}
+	}
+	if c.tookState {
+		receipt.Keep, c.tookState = c.stateLog.keep, false
 	}
 	c.mu.Unlock()
 
@@ -86,7 +96,7 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 	if !known || r.generation != c.generation {
 		return unassigned
 	}
-	return detectorOutcomes[c.detector.Take(int(r.line), &r.stream, detect.Sample{Time: t, Value: s.Value, Word: s.Word, Arrived: uptime})]
+	return detectorOutcomes[c.detector.Take(int(r.line), &r.stream, detect.Sample{Time: t, Value: s.Value, Word: s.Word, Arrived: uptime, Freshness: s.Freshness})]
 }
 
 // Drop accounts for samples that a parser passed over.

@@ -112,13 +112,14 @@ type snapshot struct {
 	baselines, memo, doubts, doubtsPair []byte
 	sum                                 uint32 // of the baselines
 	unsaved                             detect.Unsaved
+	changes                             int // rows of the state log that the baselines reflect
 }
 
 // snapshot works in memory, since it holds the lock that reports need, and even a write to the page cache can hang.
 func (c *Collector) snapshot() (s snapshot, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.unsaved = c.detector.Saved()
+	s.unsaved, s.changes = c.detector.Saved(), len(c.stateLog.all())
 	write := c.detector.Save
 	if c.stopped.Load() {
 		write = c.detector.SaveLast
@@ -150,5 +151,5 @@ func (c *Collector) save() error {
 		return err
 	}
 	c.onDisk, c.unsaved = s.doubts, unsaved{s.sum, s.unsaved}
-	return errors.Join(c.disk.write(memoFile, s.memo), writePlace())
+	return errors.Join(c.disk.write(memoFile, s.memo), writePlace(), c.stateLog.trim(s.changes))
 }

@@ -130,6 +130,7 @@ func (c *Collector) learn(window int64) {
 	c.askForAnchors(window, news)
 	c.reportWarmup(news)
 	c.noteWarming()
+	c.noteStateLack()
 	c.mu.Unlock()
 	c.noteMinute(window)
 	c.describeSelf()

@@ -7,6 +7,7 @@
 // A sample passes through these steps:
 //
 //   - intake.go finds its series, in the index that index.go keeps. state.go reads a state from a word or a label.
+//   - on_change.go holds a state that is sent only when it changes. dropped.go marks the line of a sample that cannot be tested.
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
 //   - dead.go keeps a dead line's zeros from being learnt.
@@ -90,6 +91,9 @@ type Detector struct {
 	claims        map[ref]*claim
 	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
 
+	marks       map[string][]mark // by line: see dropped.go
+	watchStates func(*StateChange)
+
 	paces map[string]paces // by line: see NotePace
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
@@ -102,7 +106,7 @@ type Detector struct {
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
 func New(config Config, window time.Duration) *Detector {
-	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, labelMeanings: map[string]*profile.Meaning{}, relabelled: map[[2]anchor.Key]bool{}, generation: 1, identity: unlabelled, sealed: unopened, settled: unopened, buffer: newBuffer(window)}
+	return &Detector{config: config, ids: map[string]MetricID{}, ofLabels: map[string]int{}, untested: map[string]bool{}, marks: map[string][]mark{}, labelMeanings: map[string]*profile.Meaning{}, relabelled: map[[2]anchor.Key]bool{}, generation: 1, identity: unlabelled, sealed: unopened, settled: unopened, buffer: newBuffer(window)}
 }
 
 // Lines returns the lines' names by position. The caller must not change them.

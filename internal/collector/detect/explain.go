@@ -85,8 +85,8 @@ func (d *Detector) Guesses(yield func(metric, takenFor string) bool) {
 func (d *Detector) WhyBlind(line int) string {
 	d.Learn()
 	end := (d.buffer.closed + 1) * d.buffer.length
-	if end <= d.index[line].crowdedUntil {
-		return "it has more metrics or series than can be tested: ignore some"
+	if k := d.markOf(line, end); k != nil {
+		return printable(k.Metric) + ": " + whyDropped[k.Why]
 	}
 	why, best := "no sample has come, or only ignored ones", 0
 	for _, r := range d.index[line].refs {
@@ -102,6 +102,8 @@ func (d *Detector) WhyBlind(line int) string {
 func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weight int) {
 	current := s.current(o, end)
 	switch {
+	case o.rare().Unknown && !s.Retired:
+		return "a change of it may have been lost: have its device send it again, or accept the line", 9
 	case !current && s.HeldSince != 0:
 		return "it stopped while it was faulty: bring it back, or accept the line", 9
 	case !current && end <= o.rare().untestedUntil && o.Unlike >= unlikeFrom:

@@ -40,7 +40,7 @@ func (d *Detector) try(b *batch, told bool) {
 	}
 	for line, stale := range f.stale {
 		if stale {
-			f.reset(line, end <= d.index[line].crowdedUntil)
+			f.reset(line, d.markOf(line, end) != nil)
 		}
 	}
 	dead := d.deadLines(b)
@@ -208,6 +208,7 @@ func (d *Detector) conclude(window int64) {
 	d.commit()
 	d.countPlaces()
 	d.expirePaces(window)
+	d.removeMarks(func(k mark) bool { return k.Until < (window+1)*d.buffer.length })
 	for line := range d.verdicts.lines {
 		if d.verdicts.lines[line].waking {
 			for m, s := range d.seriesOf(line) {

@@ -25,8 +25,6 @@ type ref struct{ metric, slot int32 }
 // A lineIndex lists a line's series, in the order of their metrics.
 type lineIndex struct {
 	refs []ref
-	// crowdedUntil is when a stream that found no room is no longer taken to be coming.
-	crowdedUntil int64
 }
 
 // A binding says whose a series is, and what feeds it. Unlike the series itself, it is touched by every sample. Exported fields are saved.
@@ -45,10 +43,12 @@ type binding struct {
 
 // rarities is what a binding needs only for a state, a rival or a sibling that has stopped.
 type rarities struct {
-	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see state.go.
+	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see on_change.go.
 	Repeats uint8
 	Form    stream.Form
 	Gap     int64
+	// Unknown says that a change of the state may have been lost.
+	Unknown bool
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.

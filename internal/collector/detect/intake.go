@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math"
 	"reflect"
 	"slices"
@@ -39,7 +40,7 @@ type oddities struct {
 	carried   []Stream // the states that are its labels
 	rival     stream.Rival
 	refusedIn int64 // the window of its refusal
-	last      int64 // the time of its last sample that found no room
+	droppedAt int64 // when a sample of it was last dropped
 
 	// These are its value and the source's when it last contended, if it has.
 	own, source float64
@@ -64,42 +65,62 @@ type Sample struct {
 	Value float64
 	Word  string
 	// Arrived is when it did, by any steady clock.
-	Arrived time.Duration
+	Arrived   time.Duration
+	Freshness stream.Freshness
 }
 
 // Take is Observe for a sample with labels. It decides which of the line's series the sample is of, as package stream describes.
 func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
-	if uint(line) >= uint(len(d.lines)) || !valid(s.Value) {
+	if uint(line) >= uint(len(d.lines)) {
 		return Invalid
 	}
-	at, refusal := nanoseconds(s.Time)
-	if refusal != Taken {
-		return refusal
-	}
 	if !st.begun {
-		if carried := d.carriedStates(st); carried != nil {
-			st.oddities().carried = carried
-		}
-		st.begun = true
+		d.begin(st)
 	}
-	result := d.takeOwn(line, st, stream.Sample{Time: at, Value: s.Value}, s.Word, s.Arrived)
+	result := d.takeOwn(line, st, s)
 	if st.odd == nil {
 		return result
 	}
+	s.Value, s.Word = 1, ""
 	for i := range st.odd.carried {
-		if carried := d.takeOwn(line, &st.odd.carried[i], stream.Sample{Time: at, Value: 1}, "", s.Arrived); result == Ignored {
+		if carried := d.takeOwn(line, &st.odd.carried[i], s); result == Ignored {
 			result = carried
 		}
 	}
 	return result
 }
 
+func (d *Detector) begin(st *Stream) {
+	if carried := d.carriedStates(st); carried != nil {
+		st.oddities().carried = carried
+	}
+	st.begun = true
+}
+
 func valid(v float64) bool { return math.Abs(v) <= MaxValue || math.IsInf(v, 0) }
 
-func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string, arrived time.Duration) Outcome {
-	if word != "" {
+// takeOwn takes a sample into its stream's own series.
+func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
+	at, refusal := nanoseconds(s.Time)
+	if !valid(s.Value) {
+		refusal = Invalid
+	}
+	if s.Freshness == stream.ReadBack && !d.givesOnChange(st.Metric, st.Labels) {
+		d.noteSkipped(line, st, at)
+		return Late
+	}
+	result := d.admit(line, st, stream.Sample{Time: at, Value: s.Value}, s, refusal)
+	if s.Freshness != stream.ReadBack {
+		d.noteOutcome(line, st, at, result)
+	}
+	return result
+}
+
+// admit finds a sample's series, and reads its value. One that is already refused gets only as far as its series.
+func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refusal Outcome) Outcome {
+	if s.Word != "" {
 		var isState bool
-		if one.Value, isState = d.readWord(st, word); !isState {
+		if one.Value, isState = d.readWord(st, s.Word); !isState {
 			return Ignored
 		}
 	}
@@ -109,13 +130,16 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 			st.oddities().refusedIn = d.buffer.closed
 		}
 	}
-	if st.refusal == Crowded {
-		d.noteCrowded(line, st, one.Time)
-	}
-	if st.refusal != Taken {
-		return st.refusal
+	if refusal = cmp.Or(st.refusal, refusal); refusal != Taken {
+		return refusal
 	}
 	m, o := d.bound(st.ref)
+	if s.Freshness != stream.Fresh && !m.config.OnChange {
+		if _, own, _ := d.view(st.ref); own.Reach == untried && (st.odd == nil || st.odd.state == nil) {
+			d.noteWorked(st.ref, one)
+		}
+		return Late
+	}
 	if st.Sum != nil {
 		one.Value += d.baseOf(st, one)
 	}
@@ -129,10 +153,21 @@ func (d *Detector) takeOwn(line int, st *Stream, one stream.Sample, word string,
 	switch {
 	case !counts:
 		return Ignored
+	case m.config.OnChange:
+		return d.takeState(line, st, one, s)
+	}
+	return d.deliver(st, one, s)
+}
+
+// deliver takes the reading of a sample whose stream has a series.
+func (d *Detector) deliver(st *Stream, one stream.Sample, s Sample) Outcome {
+	switch m, o := d.bound(st.ref); {
 	case !o.Claimed:
-		return d.claim(st, one, arrived)
+		return d.claim(st, one, s.Arrived)
 	case !o.fedBy(st):
-		return d.contend(st, one, arrived)
+		return d.contend(st, one, s.Arrived)
+	case m.config.OnChange:
+		return d.feedState(st.ref, one, s.Freshness)
 	}
 	return d.feed(st.ref, one)
 }
@@ -155,17 +190,21 @@ func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
 // feed puts a sample of a series' source in its window.
 func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	m := d.metrics[r.metric]
-	o, at := &m.bindings[r.slot], s.Time
 	if d.noteScale(MetricID(r.metric), s.Value); m.config.OnChange {
-		at = d.noteChange(o, s)
+		return d.feedState(r, s, stream.Fresh)
 	}
-	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), at, s.Value)
-	if (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
-		if o.Source.Note(s); o.Began == 0 {
-			o.Began = at
-		}
+	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), s.Time, s.Value)
+	if o := &m.bindings[r.slot]; (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
+		o.note(s, s.Time)
 	}
 	return result
+}
+
+// note takes the newest sample of a series' source, which counts at some time.
+func (o *binding) note(s stream.Sample, at int64) {
+	if o.Source.Note(s); o.Began == 0 {
+		o.Began = at
+	}
 }
 
 // locate finds the series that a stream feeds or contends for, or says why it has none.
@@ -387,16 +426,4 @@ func (d *Detector) feedHeld(st *Stream) (result Outcome) {
 	}
 	odd.rival.Held = odd.rival.Held[:0]
 	return result
-}
-
-// noteCrowded keeps a line from being called healthy while some of its samples cannot be tested.
-func (d *Detector) noteCrowded(line int, st *Stream, at int64) {
-	odd := st.oddities()
-	if d.buffer.closed != unopened && d.buffer.early(at/d.buffer.length) {
-		return
-	}
-	gap := min(at-odd.last, int64(longestGuess)) * int64(oneIf(odd.last != 0))
-	of := &d.index[line]
-	of.crowdedUntil, odd.last = max(of.crowdedUntil, at+2*max(gap, d.buffer.length)), at
-	d.forecast.void(line)
 }

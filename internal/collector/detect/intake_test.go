@@ -36,7 +36,7 @@ func FuzzTake(f *testing.F) {
 					streams[step[0]] = &Stream{Metric: metrics[what%6], Labels: sets[step[0]>>4%8]}
 				}
 				now = now.Add(100 * time.Millisecond)
-				d.Take(int(what/6), streams[step[0]], Sample{now, float64(value % 3), []string{"", word}[value/3%2], now.Sub(timeOf(0))})
+				d.Take(int(what/6), streams[step[0]], Sample{Time: now, Value: float64(value % 3), Word: []string{"", word}[value/3%2], Arrived: now.Sub(timeOf(0))})
 			}
 		}
 		must.Do(d.Explain(io.Discard, nil))

@@ -1,19 +1,214 @@
 package detect
 
-// OnChange reports whether a metric is a state that may be sent only when it changes. Its newest sample then holds, however old.
-func (d *Detector) OnChange(name string) bool {
-	if id, known := d.ids[name]; known {
-		return d.metrics[id].config.OnChange
-	}
-	return d.meaning(name).OnChange
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// The newest sample of a state that is sent only on change is true of the present, however old, provided that no later one
+// has been missed. So such a state is in one of two conditions:
+//
+//   - Held. Its newest value is tested again in each window in which its line is heard from.
+//   - Unknown. A change may have been lost. Its line is not healthy until a sample at least as new as the last has come.
+
+// OnChange reports whether a stream gives a state that may be sent only when it changes, in its values or in a label. The test need not have met it.
+func (d *Detector) OnChange(st *Stream) bool {
+	d.NoteLabels(st.Metric, st.OfLabels)
+	return slices.ContainsFunc(append(d.carriedStates(st), *st), func(one Stream) bool { return d.givesOnChange(one.Metric, one.Labels) })
 }
 
-// OnChangeMetrics returns those of them that have been sent.
+func (d *Detector) givesOnChange(metric string, labels stream.Labels) bool {
+	var meaning *profile.Meaning
+	if id, known := d.ids[metric]; known {
+		meaning = &d.metrics[id].config
+	} else if meaning = d.stateMeaning(metric); meaning == nil {
+		return false
+	}
+	onChange := meaning.OnChange
+	if meaning.Measures == profile.State {
+		for name, value := range labels.All() {
+			onChange = onChange || profile.ShowsGNMI(name, value)
+		}
+	}
+	return onChange && !meaning.Ignore
+}
+
+// OnChangeMetrics returns such states that have been sent, and the config's names for any others.
 func (d *Detector) OnChangeMetrics() (names []string) {
 	for _, m := range d.metrics {
 		if m.config.OnChange {
 			names = append(names, m.name)
 		}
 	}
+	for name, m := range d.config.Metrics {
+		if m.OnChange && !d.knows(name) {
+			names = append(names, name)
+		}
+	}
 	return names
+}
+
+// LacksStates reports whether a line's past could add to what is known of its states: it has none, or one is unknown or has never worked.
+func (d *Detector) LacksStates(line int) bool {
+	none := true
+	for _, r := range d.index[line].refs {
+		if !d.metrics[r.metric].config.OnChange {
+			continue
+		}
+		if _, s, o := d.view(r); !s.Retired && (o.rare().Unknown || s.Reach == unreached) {
+			return true
+		}
+		none = false
+	}
+	return none
+}
+
+// ForgetStates says that changes of a line's states may have been lost.
+func (d *Detector) ForgetStates(line int) {
+	for _, r := range d.index[line].refs {
+		if m, o := d.bound(r); m.config.OnChange {
+			o.editRare().Unknown = true
+		}
+	}
+	d.forecast.void(line)
+}
+
+// A StateChange is a sample that gave a state a new value. Nobody will send it again, so it must outlast a crash.
+type StateChange struct {
+	Line, Metric      string
+	OfLabels          int
+	Labels            stream.Labels
+	Targeted, Revised bool
+	stream.Sample     // with the state's code
+}
+
+// WatchStates has a function called for each sample of a state that is sent on change. It gets nil if the sample changed nothing.
+func (d *Detector) WatchStates(watch func(*StateChange)) { d.watchStates = watch }
+
+// takeState is deliver for such a state.
+func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample) Outcome {
+	_, o := d.bound(st.ref)
+	before, known := o.Source.Newest, o.Source.Newest.Time != 0 && !o.rare().Unknown
+	result := d.deliver(st, one, s)
+	m, o := d.bound(st.ref)
+	var change *StateChange
+	switch {
+	case known && one.Value == before.Value:
+	case result == Early || result == Full:
+		o.editRare().Unknown = true
+		fallthrough
+	case o.Source.Newest == one:
+		change = &StateChange{d.lines[line], st.Metric, st.OfLabels, st.Labels, st.Targeted, m.revised, one}
+	}
+	if d.watchStates != nil {
+		d.watchStates(change)
+	}
+	return result
+}
+
+// RestoreState takes a change that an earlier run was sent, unless the saved baselines have it already.
+func (d *Detector) RestoreState(line int, change StateChange) {
+	st := &Stream{Metric: change.Metric, OfLabels: change.OfLabels, Labels: change.Labels, Targeted: change.Targeted}
+	d.NoteLabels(st.Metric, st.OfLabels)
+	if id, tested := d.Metric(st.Metric); tested && change.Revised {
+		d.revise(id)
+	}
+	if d.begin(st); d.locate(line, st) != Taken {
+		return
+	}
+	if m, o := d.bound(st.ref); m.config.OnChange && o.Source.Newest != change.Sample && d.deliver(st, change.Sample, Sample{Freshness: stream.Stale}) == Early {
+		o.editRare().Unknown = true
+	}
+}
+
+// A state that may be sent only on change is polled after all once it has come pollRepeats times unchanged.
+// It has then stopped if it misses stoppedPolls.
+const pollRepeats, stoppedPolls = 8, 3
+
+// onChange reports whether a series' streams may each send a change only once. None can then wait to take over.
+func (o *binding) onChange(m *metric) bool {
+	return m.config.OnChange && o.rare().Repeats < pollRepeats
+}
+
+// feedState is feed for such a state. A device stamps it with the time of its last change, so the newest counts however old it is.
+// An old one that has been superseded shows only whether the link has ever worked.
+func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness) Outcome {
+	m, o := d.bound(r)
+	last, own, at := o.Source.Newest, o.editRare(), s.Time
+	open := (d.buffer.closed + 1) * d.buffer.length
+	if old := freshness != stream.Fresh || s.Time < open-int64(MaxDelay); old && d.buffer.closed != unopened {
+		if s.Time < last.Time || s.Time == last.Time && freshness == stream.ReadBack && !own.Unknown {
+			d.noteWorked(r, s)
+			return Late
+		}
+		d.noteWorked(r, last)
+		at = max(at, open)
+	}
+	result := Taken
+	if freshness != stream.ReadBack || m.role == linkState && m.failure(s.Value) > 0 { // That a link was once up does not show that its device is alive.
+		result = d.buffer.add(uint32(r.slot), MetricID(r.metric), at, s.Value)
+	}
+	if result != Taken && result != Delayed || s.Time < last.Time {
+		return result
+	}
+	if gap := s.Time - last.Time; gap > int64(longestGuess) {
+		own.Repeats = 0
+	} else if s.Value == last.Value && gap > 0 {
+		own.Repeats, own.Gap = min(own.Repeats+1, pollRepeats), max(gap, own.Gap-own.Gap/8)
+	}
+	own.Unknown = false
+	o.note(s, at)
+	d.forecast.void(int(o.Line))
+	return result
+}
+
+// noteWorked takes a state's sample that may never be tested. A link that it shows up is no unused port, so it alerts when it is down.
+func (d *Detector) noteWorked(r ref, past stream.Sample) {
+	if m, s, _ := d.view(r); s.Reach < justReached && m.role == linkState && past.Time != 0 && m.failure(past.Value) == 0 {
+		_, s, _ = d.at(r)
+		s.Reach = reached
+	}
+}
+
+// withHeldStates returns a batch's samples of a state that is sent on change. A series with no new one gets its last again,
+// if its line's equipment was heard from. A probe does not show that, since another poller may send it.
+func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sample {
+	heard := append(d.scratch.newest[:0], make([]uint32, len(d.lines))...)
+	d.scratch.newest = heard
+	for other, theirs := range b.samples {
+		if m := d.metrics[other]; m.liveness != proves && m.quantity != delay {
+			for _, s := range theirs {
+				line := m.bindings[s.slot].Line
+				heard[line] = max(heard[line], s.offset)
+			}
+		}
+	}
+	m, at := d.metrics[id], d.moment(b)
+	sent := make([]uint32, m.series.len()) // the offset of each series' newest
+	samples = slices.Clone(samples)
+	for i, s := range samples {
+		// Old samples all count at the window's start, where the newest speaks for them.
+		if newest := m.bindings[s.slot].Source.Newest; newest.Time < b.start && b.origin+int64(s.offset) == b.start>>at.shift {
+			samples[i].value = newest.Value
+		}
+		sent[s.slot] = max(sent[s.slot], s.offset)
+	}
+	for slot, s := range m.series.all {
+		o, r := &m.bindings[slot], &s.Reader
+		again, known := sample{uint32(slot), heard[o.Line], r.LastValue}, r.LastTime != 0
+		if newest := o.Source.Newest; newest.Time != 0 && newest.Time < b.start+at.length { // A change may arrive after a repeat that is dated later.
+			again.value, known = newest.Value, true
+		}
+		isNew := func(offset uint32) bool { return offset != 0 && at.timeOf(sample{offset: offset}) > r.LastTime }
+		if again.offset != 0 && !isNew(again.offset) && o.onChange(m) { // The line's other metrics come later than its states do.
+			again.offset = uint32(b.start>>at.shift-b.origin) + 1
+		}
+		stopped := o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
+		if known && !o.rare().Unknown && !isNew(sent[slot]) && isNew(again.offset) && !stopped {
+			samples = append(samples, again)
+		}
+	}
+	return samples
 }

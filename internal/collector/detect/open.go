@@ -15,6 +15,7 @@ func (d *Detector) Open(window int64, lag time.Duration) {
 	b := &d.buffer
 	if b.closed >= window {
 		*b = newBuffer(time.Duration(b.length))
+		clear(d.marks)
 	}
 	b.closed, b.latest, b.behind = window-1, nil, (int64(lag)+b.length-1)/b.length
 	for _, m := range d.metrics {

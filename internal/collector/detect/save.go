@@ -43,6 +43,7 @@ type heading struct {
 	Paces  []savedPace // of the waiting samples
 
 	Relabelled map[[2]anchor.Key]bool
+	Marks      map[string][]mark
 
 	waiting []savedSamples // from the end of the stream
 }
@@ -93,7 +94,7 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 }
 
 func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
-	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Relabelled: d.relabelled}
+	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Relabelled: d.relabelled, Marks: d.marks}
 	if waiting {
 		h.Paces = d.waitingPaces()
 	}
@@ -175,6 +176,7 @@ func (d *Detector) Load(data []byte) error {
 		}
 	}
 	maps.Copy(d.relabelled, h.Relabelled)
+	maps.Copy(d.marks, h.Marks)
 	d.rearrange()
 	d.restoreWaiting(h.waiting)
 	d.restorePaces(h.Paces)

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"slices"
 	"strings"
 	"unicode"
 
@@ -77,14 +76,8 @@ func (l *stateLabel) read(m *metric, o *binding, s stream.Sample) (code float64,
 // carriedStates returns a stream for each of another's labels that is a state, as in ifInErrors{ifOperStatus="down"}.
 func (d *Detector) carriedStates(st *Stream) (carried []Stream) {
 	for name, value := range st.Labels.All() {
-		m, cached := d.labelMeanings[name]
-		if !cached && len(d.labelMeanings) < mostLabelled {
-			if meaning := d.meaning(name); meaning.Measures == profile.State && !meaning.Ignore {
-				m = &meaning
-			}
-			d.labelMeanings[name] = m
-		}
-		if m == nil || d.meaning(st.Metric).GivesState(name, value) {
+		m := d.stateMeaning(name)
+		if m == nil || m.Measures != profile.State || d.meaning(st.Metric).GivesState(name, value) {
 			continue
 		}
 		if _, known := m.CodeOf(value); known || m.Declared() {
@@ -94,61 +87,14 @@ func (d *Detector) carriedStates(st *Stream) (carried []Stream) {
 	return carried
 }
 
-// A state that may be sent only on change is polled after all once it has come pollRepeats times unchanged.
-// It has then stopped if it misses stoppedPolls.
-const pollRepeats, stoppedPolls = 8, 3
-
-// onChange reports whether a series' streams may each send a change only once. None can then wait to take over.
-func (o *binding) onChange(m *metric) bool {
-	return m.config.OnChange && o.rare().Repeats < pollRepeats
-}
-
-// noteChange takes a sample of such a state, and returns the time at which it counts. A device stamps it with that of its last change.
-func (d *Detector) noteChange(o *binding, s stream.Sample) (at int64) {
-	last, own := o.Source.Newest, o.editRare()
-	if s.Time < last.Time {
-		return s.Time
-	}
-	if gap := s.Time - last.Time; gap > int64(longestGuess) {
-		own.Repeats = 0
-	} else if s.Value == last.Value && gap > 0 {
-		own.Repeats, own.Gap = min(own.Repeats+1, pollRepeats), max(gap, own.Gap-own.Gap/8)
-	}
-	if open := (d.buffer.closed + 1) * d.buffer.length; d.buffer.closed != unopened && s.Time < open-int64(MaxDelay) {
-		return open
-	}
-	return s.Time
-}
-
-// withHeldStates returns a batch's samples of a state that is sent on change. A series with none gets its last again,
-// if its line's equipment was heard from. A probe does not show that, since another poller may send it.
-func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sample {
-	heard := append(d.scratch.newest[:0], make([]uint32, len(d.lines))...)
-	d.scratch.newest = heard
-	for other, theirs := range b.samples {
-		if m := d.metrics[other]; m.liveness != proves && m.quantity != delay {
-			for _, s := range theirs {
-				line := m.bindings[s.slot].Line
-				heard[line] = max(heard[line], s.offset)
-			}
+// stateMeaning returns that of a label's or a metric's name if it is a state, and otherwise nil.
+func (d *Detector) stateMeaning(name string) *profile.Meaning {
+	m, cached := d.labelMeanings[name]
+	if !cached && len(d.labelMeanings) < mostLabelled {
+		if meaning := d.meaning(name); (meaning.Measures == profile.State || meaning.OnChange) && !meaning.Ignore {
+			m = &meaning
 		}
+		d.labelMeanings[name] = m
 	}
-	m, at := d.metrics[id], d.moment(b)
-	sent := make([]bool, m.series.len())
-	for _, s := range samples {
-		sent[s.slot] = true
-	}
-	samples = slices.Clip(samples)
-	for slot, s := range m.series.all {
-		o, r := &m.bindings[slot], &s.Reader
-		again := sample{uint32(slot), heard[o.Line], r.LastValue}
-		if newest := o.Source.Newest; newest.Time != 0 && newest.Time <= r.LastTime { // A change may arrive after a repeat that is dated later.
-			again.value = newest.Value
-		}
-		stopped := o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
-		if !sent[slot] && again.offset != 0 && r.LastTime != 0 && at.timeOf(again) > r.LastTime && !stopped {
-			samples = append(samples, again)
-		}
-	}
-	return samples
+	return m
 }

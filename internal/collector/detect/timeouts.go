@@ -59,7 +59,7 @@ func (d *Detector) followsCompanion(st *Stream) bool {
 // measured returns a metric's samples in a batch, less those that are void and those that wait.
 func (d *Detector) measured(b *batch, id MetricID, dead []bool) (tested, waiting []sample) {
 	m := d.metrics[id]
-	if m.config.OnChange && m.role == linkState {
+	if m.config.OnChange && (m.role == linkState || m.status) {
 		return d.withHeldStates(b, id, b.samples[id]), nil
 	}
 	other, paired := d.ids[m.companion]

@@ -99,6 +99,10 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.unused = to.unused || current
 		return
 	}
+	if o.rare().Unknown {
+		to.unknown = to.unknown || !s.Retired
+		return
+	}
 	to.noteLiveness(m, s, current, end)
 	if s.late.end == end && current {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})

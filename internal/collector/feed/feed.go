@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A Sample is one reading.
@@ -24,7 +26,8 @@ type Sample struct {
 	Time  time.Time
 	Value float64
 	// Word is the start of a field that holds text, which may be a state. Value is then 0.
-	Word string
+	Word      string
+	Freshness stream.Freshness
 }
 
 // A Receipt counts the samples of a write that a sink did not keep.
@@ -34,6 +37,8 @@ type Receipt struct {
 	// Lost samples were wanted, and could not be used. Why describes the first.
 	Lost int
 	Why  string
+	// Keep, if set, saves what the sender will not send again. The write is confirmed only if it succeeds.
+	Keep func() error
 }
 
 // A Problem is why part of a write yielded no sample.

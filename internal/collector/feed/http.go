@@ -105,17 +105,28 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 	if err != nil {
 		return Receipt{}, rc.refuseWhole(err)
 	}
-	sender.parsing.Lock()
-	defer sender.parsing.Unlock()
-	rc.parsing.Lock()
-	defer rc.parsing.Unlock()
-	rc.batch.local = from.IsLoopback()
-	parse(body, &rc.batch)
-	receipt, err := rc.batch.finish()
+	receipt, err := rc.parseInTurn(sender, func(b *batch) {
+		b.local = from.IsLoopback()
+		parse(body, b)
+	})
+	if receipt.Keep != nil {
+		if failure := receipt.Keep(); failure != nil {
+			return receipt, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("cannot save a change of state (%v): retry", failure)}
+		}
+	}
 	if !rc.sink.Ready() {
 		return receipt, errNotReady
 	}
 	return receipt, err
+}
+
+func (rc *receiver) parseInTurn(sender *sender, parse func(*batch)) (Receipt, error) {
+	sender.parsing.Lock()
+	defer sender.parsing.Unlock()
+	rc.parsing.Lock()
+	defer rc.parsing.Unlock()
+	parse(&rc.batch)
+	return rc.batch.finish()
 }
 
 // refuseWhole counts a write that could not be read at all as one malformed sample.

@@ -26,8 +26,9 @@ const (
 
 // A layout has the broker that leads each of a topic's partitions.
 type layout struct {
-	id      [16]byte
-	leaders []int32
+	id        [16]byte
+	leaders   []int32
+	addresses map[int32]string // by broker
 }
 
 func (l *layout) leader(partition int32) int32 {
@@ -72,7 +73,10 @@ func (b *brokers) layout(ctx context.Context) (*layout, error) {
 		return nil, errors.New("the broker did not describe the topic")
 	}
 	topic := answer.Topics[0]
-	l := &layout{id: topic.TopicID, leaders: make([]int32, len(topic.Partitions))}
+	l := &layout{id: topic.TopicID, leaders: make([]int32, len(topic.Partitions)), addresses: map[int32]string{}}
+	for _, broker := range answer.Brokers {
+		l.addresses[broker.NodeID] = fmt.Sprint(broker.Host, " ", broker.Port)
+	}
 	for _, p := range topic.Partitions {
 		if uint(p.Partition) < uint(len(l.leaders)) {
 			l.leaders[p.Partition] = p.Leader
@@ -136,7 +140,7 @@ type chunk struct {
 	batches []byte
 	aborted aborted
 	end     int64 // of what may be read
-	held    bool  // more waits behind an open transaction
+	written int64 // the end of all records, which is further if some wait behind an open transaction
 	err     error
 }
 
@@ -171,7 +175,7 @@ func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets ma
 				if p.LastStableOffset >= 0 {
 					end = p.LastStableOffset
 				}
-				chunks[p.Partition] = chunk{p.RecordBatches, p.AbortedTransactions, end, end < p.HighWatermark, partitionError(p.Partition, p.ErrorCode)}
+				chunks[p.Partition] = chunk{p.RecordBatches, p.AbortedTransactions, end, p.HighWatermark, partitionError(p.Partition, p.ErrorCode)}
 			}
 		}
 	}

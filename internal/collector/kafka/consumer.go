@@ -15,14 +15,20 @@
 // partition. There are at most four in a row, and then one an hour, unless the nodes or the number of partitions change.
 //
 // A line is behind if its partition was last read to its end over half a window ago, plus the lag, and at least 2 s ago.
-// It is also behind after a jump, until it has a fresh sample. A state that is sent only on change may be among the records
-// that were jumped over. So a collector that tests such states reads them too, and its lines stay behind until it has.
+// It is also behind after a jump, until it has a fresh sample, and while hold.go finds its partition held up by a transaction.
+//
+// A state that is sent only on change is known only if every record since has been read. So nothing is passed over for good:
+//
+//   - What a jump skips is the partition's backlog, and is read next. If any such state is in use, its lines stay behind until then.
+//   - past.go reads back from where a partition was first followed, and dig.go finds partitions that have only old states.
+//   - states.go holds old states until the later records are read. If some cannot be, the host is told to forget the states.
 package kafka
 
 import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,8 +53,10 @@ type Host interface {
 	Duty() Duty
 	// Now is the cluster's time.
 	Now() time.Time
-	// OnChange reports whether a metric is a state that may be sent only when it changes.
-	OnChange(metric string) bool
+	// OnChange reports whether a series gives a state that may be sent only when it changes.
+	OnChange(*feed.Series) bool
+	// ForgetStates says that changes of such states may have been lost.
+	ForgetStates(lines []string)
 }
 
 // A Duty is what a collector needs at present. It never changes once made.
@@ -56,8 +64,11 @@ type Duty struct {
 	Lines       map[string]int // only the keys count
 	Nodes       map[string]bool
 	Window, Lag time.Duration
-	// OnChange has the metrics so far for which [Host.OnChange] holds.
-	OnChange []string
+	// Generation is never 0, and changes with the lines and with what their metrics mean.
+	Generation int32
+	// OnChange has the metrics known so far for which [Host.OnChange] holds. LacksStates says that the past could tell more of those.
+	OnChange    []string
+	LacksStates bool
 }
 
 func (d *Duty) hasLine(name string) bool {
@@ -67,8 +78,9 @@ func (d *Duty) hasLine(name string) bool {
 
 // nodeOf returns the part of a record's key that names one of the nodes, or nil. gnmic adds a port and a subscription after a colon.
 func (d *Duty) nodeOf(key []byte) []byte {
+	const longestName = 4096 // Without a bound, a key of colons would cost the square of its length.
 	for ; len(key) > 0; key = key[:max(0, bytes.LastIndexByte(key, ':'))] {
-		if d.Nodes[string(key)] {
+		if len(key) <= longestName && d.Nodes[string(key)] {
 			return key
 		}
 	}
@@ -83,20 +95,25 @@ type Consumer struct {
 	// The search has connections of its own, so that it never holds up the samples.
 	following, searching *brokers
 
-	layout                     atomic.Pointer[layout]
-	failed                     atomic.Bool // since the layout was last asked for
-	ownBytes, badRecords       atomic.Int64
-	failureLog, badLog, keyLog rate.Sometimes
+	layout                              atomic.Pointer[layout]
+	failed                              atomic.Bool // since the layout was last asked for
+	ownBytes, badRecords                atomic.Int64
+	failureLog, badLog, keyLog, lossLog rate.Sometimes
+	pastPace                            *rate.Limiter
 
-	parsing sync.Mutex // guards the next two, and is taken before mu
+	parsing sync.Mutex // guards the next four, and is taken before mu
 	reader  *feed.RecordReader
-	filter  freshFilter
+	// backReader is for records out of their order, which would spoil the other's sums of deltas. It is dropped when it has been idle for a while.
+	backReader *feed.RecordReader
+	readBackAt time.Time
+	filter     freshFilter
 
-	mu         sync.Mutex // guards what follows, and the partitions themselves
-	topicID    [16]byte   // of the topic that the offsets are in
-	partitions map[int32]*partition
-	lines      map[string]*hearing
-	keylessAt  time.Time // when one of the lines last came in a record with no key
+	mu          sync.Mutex // guards what follows, and the partitions themselves
+	topicID     [16]byte   // of the topic that the offsets are in
+	partitions  map[int32]*partition
+	lines       map[string]*hearing
+	knownStates knownStates
+	keylessAt   time.Time // when one of the lines last came in a record with no key
 }
 
 // New returns a consumer that goes on from what an earlier one saved, which may be nothing.
@@ -108,8 +125,9 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 	c := &Consumer{
 		config: config, host: host, logger: logger.With("topic", config.Topic), partitions: map[int32]*partition{}, lines: map[string]*hearing{},
 		following: &brokers{options: options, topic: config.Topic}, searching: &brokers{options: options, topic: config.Topic},
+		pastPace: rate.NewLimiter(pastRate, fetchBytes),
 	}
-	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog} {
+	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog} {
 		log.Interval = time.Minute
 	}
 	c.reader = feed.NewRecordReader(config.Format, config.Naming, &c.filter)
@@ -129,11 +147,17 @@ func (c *Consumer) Run(ctx context.Context) error {
 	defer unwind.Wait(&jobs)
 	jobs.Go(func() { newSearch(c).run(ctx) })
 	var asked time.Time
+	var addresses map[int32]string // as the following connections know them
 	for known := map[int32]bool{noLeader: true}; ctx.Err() == nil; _ = clock.Sleep(ctx, 2*tick) {
-		if !c.failed.Swap(false) && time.Since(asked) < layoutEvery {
+		if !c.host.Ready() || !c.failed.Swap(false) && time.Since(asked) < layoutEvery {
 			continue
 		}
 		l, err := c.searching.layout(ctx)
+		if err == nil && !maps.Equal(l.addresses, addresses) { // Each set of connections learns the addresses only from its own answers.
+			if l, err = c.following.layout(ctx); err == nil {
+				addresses = l.addresses
+			}
+		}
 		if asked = time.Now(); err != nil {
 			c.fail(ctx, err)
 			continue
@@ -153,8 +177,10 @@ func (c *Consumer) Run(ctx context.Context) error {
 func (c *Consumer) adopt(l *layout) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for number := range c.partitions {
+	c.pruneStreams(c.host.Now())
+	for number, p := range c.partitions {
 		if l.id != c.topicID || int(number) >= len(l.leaders) {
+			c.loseRecords(number, p)
 			delete(c.partitions, number)
 		}
 	}

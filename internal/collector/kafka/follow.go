@@ -4,18 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // gather is the pause after a fetch that reached the end, in which a trickle of records gathers into one answer.
 const gather = 50 * time.Millisecond
-
-// longestHold is how long an open transaction may hold a partition up before that counts as lag. A direct write may be as late.
-const longestHold = time.Minute
 
 // followLeader reads the followed partitions that one broker leads, so that a broker that fails holds up no other.
 func (c *Consumer) followLeader(ctx context.Context, leader int32) {
@@ -29,7 +28,7 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 			continue
 		}
 		r := round{Consumer: c, layout: l, leader: leader, claimed: claimed, duty: c.host.Duty()}
-		err := cmp.Or(r.jump(ctx), r.readPresent(ctx), r.readBacklog(ctx))
+		err := cmp.Or(r.jump(ctx), r.readPresent(ctx), r.readBacklog(ctx), r.readPast(ctx))
 		c.release(claimed, &r.duty)
 		switch {
 		case err != nil:
@@ -50,6 +49,7 @@ func (c *Consumer) claim(l *layout, leader int32) map[int32]*partition {
 	for number, p := range c.partitions {
 		if l.leader(number) == leader && !p.busy {
 			claimed[number], p.busy = p, true
+			p.takeUpUnparsed()
 		}
 	}
 	return claimed
@@ -58,8 +58,8 @@ func (c *Consumer) claim(l *layout, leader int32) map[int32]*partition {
 func (c *Consumer) release(claimed map[int32]*partition, duty *Duty) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, p := range claimed {
-		if p.busy = false; c.deliverStates(p, duty) && c.host.Ready() {
+	for number, p := range claimed {
+		if p.busy = false; c.partitions[number] == p && c.deliverStates(p, duty) && c.host.Ready() {
 			p.Resume = p.at
 		}
 	}
@@ -90,7 +90,7 @@ func (r *round) jump(ctx context.Context) error {
 		default:
 			first = append(first, number)
 			for _, here := range p.Lines {
-				slowest = max(slowest, here.line.Interval)
+				slowest = max(slowest, here.line.slowest())
 			}
 		}
 	}
@@ -112,12 +112,7 @@ func (r *round) jumpTo(ctx context.Context, numbers []int32, since time.Time) er
 		if !known || offset <= p.at.Offset {
 			continue
 		}
-		if len(r.duty.OnChange) > 0 {
-			if !p.hasBacklog() {
-				p.backlog.from = p.at.Offset
-			}
-			p.backlog.to = offset
-		}
+		p.addBacklog(p.at.Offset, offset)
 		p.skipTo(offset, now)
 	}
 	return err
@@ -150,13 +145,10 @@ func (r *round) readPresent(ctx context.Context) error {
 		if err = cmp.Or(err, got.err); got.err != nil {
 			continue
 		}
-		next := r.take(number, p, got, p.at)
+		next := r.take(number, p, got, span{thePresent, p.at.Offset, math.MaxInt64, p.at.ReadAt})
 		r.more = r.more || p.at.Offset < next && next < got.end
 		r.mu.Lock()
-		if !got.held || next > p.at.Offset {
-			p.movedAt = asked
-		}
-		if p.at.Offset = next; next >= got.end && asked.Sub(p.movedAt) <= longestHold {
+		if p.at.Offset = next; p.hold.excuses(got, asked) && next >= got.end {
 			p.at.ReadAt = asked
 		}
 		r.mu.Unlock()
@@ -168,10 +160,24 @@ func (r *round) readPresent(ctx context.Context) error {
 func (r *round) restart(ctx context.Context, number int32, p *partition) error {
 	now := r.host.Now()
 	offsets, err := r.following.seek(ctx, r.leader, []int32{number}, now.Add(-r.duty.freshFor(0)))
-	if offset, known := offsets[number]; known {
+	offset, known := offsets[number]
+	if !known {
+		return err
+	}
+	return r.readBackAfterLoss(ctx, number, p, offset)
+}
+
+// readBackAfterLoss goes on from an offset, and reads what is left before it as if the partition had just been found.
+func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partition, offset int64) error {
+	now := r.host.Now()
+	recent, err := r.following.seek(ctx, r.leader, []int32{number}, now.Add(-longestPoll))
+	if from, known := recent[number]; known {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		p.skipTo(offset, now)
+		if r.loseRecords(number, p); offset != p.at.Offset {
+			p.skipTo(offset, now)
+		}
+		p.backlog.from, p.backlog.to, p.past = from, offset, pastBefore(min(from, offset))
 	}
 	return err
 }
@@ -185,79 +191,130 @@ func (r *round) readBacklog(ctx context.Context) error {
 	}
 	chunks, err := r.following.fetch(ctx, r.layout, r.leader, offsets, 0)
 	for number, got := range chunks {
-		p := r.claimed[number]
-		next := p.backlog.from
-		switch {
-		case got.err == nil && next < got.end:
-			next = r.take(number, p, got, place{next, p.Resume.ReadAt})
-		case got.err != nil && !errors.Is(got.err, kerr.OffsetOutOfRange):
+		switch p := r.claimed[number]; {
+		case got.err == nil && p.backlog.from < got.written:
+			next := r.take(number, p, got, span{theBacklog, p.backlog.from, p.backlog.to, p.Resume.ReadAt})
+			r.more = r.more || next > p.backlog.from
+			r.mu.Lock()
+			p.backlog.from = next
+			r.mu.Unlock()
+		case got.err == nil || errors.Is(got.err, kerr.OffsetOutOfRange):
+			err = cmp.Or(err, r.readBackAfterLoss(ctx, number, p, p.at.Offset))
+		default:
 			err = cmp.Or(err, got.err)
-		default: // Read what is left of it, if anything is.
-			starts, failure := r.following.offsets(ctx, r.leader, []int32{number}, theStart)
-			if err = cmp.Or(err, failure); starts[number] > next {
-				next = starts[number]
-			} else if failure == nil {
-				next = p.backlog.to
-			}
 		}
-		r.more = r.more || next > p.backlog.from
-		r.mu.Lock()
-		p.backlog.from = next
-		r.mu.Unlock()
 	}
 	return err
 }
 
-// take parses the records that may be the collector's, and returns the offset to fetch next.
-func (r *round) take(number int32, p *partition, got chunk, from place) (next int64) {
+// A part is one of the three places at which a partition is read.
+type part int
+
+const (
+	thePresent part = iota
+	theBacklog
+	thePast
+)
+
+// A span is the offsets [from, to) of some part. None of its records was written before since, which is zero if that is not known.
+type span struct {
+	part     part
+	from, to int64
+	since    time.Time
+}
+
+// readerOf returns the reader for a part. The caller holds the parsing lock.
+func (c *Consumer) readerOf(part part) *feed.RecordReader {
+	if part == thePresent {
+		if time.Since(c.readBackAt) > layoutEvery {
+			c.backReader = nil
+		}
+		return c.reader
+	}
+	if c.readBackAt = time.Now(); c.backReader == nil {
+		c.backReader = feed.NewRecordReader(c.config.Format, c.config.Naming, &c.filter)
+	}
+	return c.backReader
+}
+
+// take parses the records of a span that may be the collector's, and returns the offset to fetch next.
+func (r *round) take(number int32, p *partition, got chunk, within span) (next int64) {
 	if len(got.batches) == 0 {
-		return from.Offset
+		return within.from
 	}
 	r.parsing.Lock()
 	defer r.parsing.Unlock()
 	r.mu.Lock()
 	unnamed := p.Unnamed
 	r.mu.Unlock()
-	r.filter = freshFilter{Consumer: r.Consumer, partition: p, duty: &r.duty, asked: map[string]bool{}}
-	bad := func(offset int64, err error) {
-		r.badRecords.Add(1)
-		r.badLog.Do(func() {
-			r.logger.Warn("passed over a bad Kafka record", "partition", number, "offset", offset, "why", err)
-		})
-	}
+	r.filter = freshFilter{Consumer: r.Consumer, partition: p, part: within.part, duty: &r.duty}
+	reader := r.readerOf(within.part)
 	// Most records have the key and the second of the one before.
 	var key []byte
 	var named bool
 	var second, bytes int64
-	next = r.following.eachRecord(got, from.Offset, func(one *record) {
-		if one.millis <= 0 { // It has no time, so it gets the earliest at which it can have been written.
-			one.millis = from.ReadAt.UnixMilli()
+	next = r.following.eachRecord(got, within.from, func(one *record) {
+		if one.millis <= 0 { // It has no time, so it gets the earliest at which it can have been written. Failing that, its offset keeps the order.
+			one.millis = max(within.since.UnixMilli(), one.offset+1)
 		}
 		if string(one.key) != string(key) {
 			key, named, second = append(key[:0], one.key...), r.duty.nodeOf(one.key) != nil, -1
 		}
-		if !named && !unnamed {
+		if !named && !unnamed || one.offset >= within.to {
 			return
 		}
-		if named && one.millis/1000 != second {
+		if named && one.millis/1000 != second && within.part != thePast {
 			second = one.millis / 1000
 			r.mu.Lock()
 			p.hearKey(one.key, &r.duty).note(one.time(), r.host.Now(), r.duty.Window)
 			r.mu.Unlock()
 		}
 		if keyless := len(one.key) == 0; keyless != r.filter.keyless {
-			r.reader.Flush()
+			reader.Flush()
 			r.filter.keyless = keyless
 		}
 		bytes += one.size()
-		if err := r.reader.Read(one.value, one.time()); err != nil {
-			bad(one.offset, err)
+		if err := reader.Read(one.value, one.time()); err != nil && within.part == thePresent {
+			r.countBad(number, one.offset, err)
 		}
-	}, bad)
-	r.reader.Flush()
+	}, func(offset int64, err error) {
+		if offset < within.to {
+			reader.Flush()
+			r.countBad(number, offset, err)
+			r.loseBatch(number, p, within.part, offset)
+		}
+	})
+	reader.Flush()
 	if unnamed {
 		bytes = bytes * r.filter.own / max(1, r.filter.all)
 	}
-	r.ownBytes.Add(bytes)
-	return next
+	if within.part == thePresent {
+		r.ownBytes.Add(bytes)
+	}
+	return min(next, within.to)
+}
+
+func (c *Consumer) countBad(number int32, offset int64, err error) {
+	c.badRecords.Add(1)
+	c.badLog.Do(func() {
+		c.logger.Warn("passed over a bad Kafka record", "partition", number, "offset", offset, "why", err)
+	})
+}
+
+// loseBatch takes one that cannot be read. No state from before it can be trusted, and those after it must be read again.
+func (r *round) loseBatch(number int32, p *partition, in part, offset int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch in {
+	case thePast:
+		clear(p.past.states)
+		p.past.start = max(offset, p.past.from)
+		return
+	case theBacklog:
+		p.backlog.to = p.at.Offset
+	case thePresent:
+		p.backlog.from = p.backlog.to
+	}
+	r.loseRecords(number, p)
+	p.past = past{}
 }

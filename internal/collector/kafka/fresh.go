@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
@@ -18,7 +16,7 @@ func (d *Duty) freshFor(interval time.Duration) time.Duration {
 	return d.Lag + max(batching, d.Window, min(interval, time.Minute))
 }
 
-// A delay is how late a line's samples come. A pipeline that is always late has nothing newer to give, unlike one that is catching up.
+// A delay is how late the samples of a line or a series come. A pipeline that is always late has nothing newer to give, unlike one that is catching up.
 type delay struct {
 	Usual time.Duration `json:"usual_delay,omitempty"`
 
@@ -27,7 +25,7 @@ type delay struct {
 	checkedAt     time.Time
 }
 
-// arrive takes the age of a line's newest sample. A backlog cannot raise the usual delay, since its ages fall as it is read.
+// arrive takes the age of the newest sample. A backlog cannot raise the usual delay, since its ages fall as it is read.
 func (d *delay) arrive(age time.Duration, now time.Time) {
 	if since := now.Sub(d.checkedAt).Abs(); since >= batching/2 {
 		catchingUp := d.checked-age > since/4
@@ -39,136 +37,124 @@ func (d *delay) arrive(age time.Duration, now time.Time) {
 	d.last = age
 }
 
-// stale reports whether a sample is too old to test. A line's usual delay is allowed for, as far as the test takes late samples.
-func (d *Duty) stale(age time.Duration, h *hearing) bool {
-	return age > min(d.freshFor(h.Interval)+max(0, h.Usual-d.Lag), d.freshFor(time.Minute))
+// stale reports whether a sample is too old to test. Its series' usual delay is allowed for, as far as the test takes late samples.
+func (d *Duty) stale(age, interval, usual time.Duration) bool {
+	return age > min(d.freshFor(interval)+max(0, usual-d.Lag), d.freshFor(time.Minute))
 }
 
-// A freshFilter is the sink of the followed partitions. It passes on only fresh samples of the collector's lines.
+// A freshFilter is the sink of the followed partitions. It passes on the samples of the collector's lines, and says which are not fresh.
 // An old one could end a fault that has come back, or page for one that is over.
 type freshFilter struct {
 	*Consumer
 	// These are of the records being parsed.
-	partition *partition
-	duty      *Duty
-	keyless   bool
-	own, all  int64           // samples
-	asked     map[string]bool // the host's answers to OnChange
-}
-
-type seriesName struct {
-	line, metric string
-	labels       stream.Labels
+	partition  *partition
+	part       part
+	duty       *Duty
+	keyless    bool
+	own, all   int64 // samples
+	superseded int   // stale states that newer ones have displaced
 }
 
 func (f *freshFilter) Ready() bool { return f.host.Ready() }
 
+// Drop counts only the present, since the rest may be read many times.
 func (f *freshFilter) Drop(problem feed.Problem, n int, detail string) {
-	f.host.Drop(problem, n, detail)
+	if f.part == thePresent {
+		f.host.Drop(problem, n, detail)
+	}
 }
 
 func (f *freshFilter) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt) {
 	f.mu.Lock()
-	fresh, old, example := f.sift(samples, f.host.Now().Round(0))
+	samples = f.sift(samples, f.host.Now().Round(0))
 	f.mu.Unlock()
-	if f.host.Take(fresh, false, receipt); old > 0 {
-		f.host.Drop(feed.Stale, old, example)
+	if f.host.Take(samples, false, receipt); f.superseded > 0 {
+		f.Drop(feed.Stale, f.superseded, "a state had changed again by the time that it was read")
 	}
 }
 
-// sift returns the samples to test now, in the same memory, and counts those that are too old.
-func (f *freshFilter) sift(samples []feed.Sample, now time.Time) (fresh []feed.Sample, old int, example string) {
+// sift gives each sample its freshness, and returns those that the host should have now, in the same memory.
+func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
 	var line string
 	var t time.Time
-	var ours, stale bool
-	fresh, f.all = samples[:0], f.all+int64(len(samples))
+	var h *hearing
+	var newest bool
+	due := samples[:0]
+	f.all, f.superseded = f.all+int64(len(samples)), 0
 	for i := range samples {
 		s := &samples[i]
 		if s.Line != line || !s.Time.Equal(t) { // The fields of a point share the answer.
 			line, t = s.Line, s.Time
-			ours, stale = f.hear(line, t, now)
+			h, newest = f.hear(line, t, now)
 		}
-		if !ours {
+		if h == nil {
 			continue
 		}
-		f.own++
-		switch isState := slices.Contains(f.duty.OnChange, s.Metric) || stale && f.onChange(s.Metric); {
-		case isState && f.partition.keepState(s, stale, now):
-		case !stale:
-			fresh = append(fresh, *s)
-		default:
-			if old++; old == 1 {
-				example = fmt.Sprintf("line %.80q, metric %.80q, %v old", line, s.Metric, now.Sub(t).Round(time.Second))
-			}
+		if f.own++; f.part == thePresent && f.siftPresent(s, h, newest, now) || f.part != thePresent && f.siftOld(s, h, now) {
+			due = append(due, *s)
 		}
 	}
-	return fresh, old, example
+	return due
 }
 
-// onChange also knows the metrics that the test has not met.
-func (f *freshFilter) onChange(metric string) bool {
-	answer, known := f.asked[metric]
-	if !known {
-		answer = f.host.OnChange(metric)
-		f.asked[metric] = answer
-	}
-	return answer
-}
-
-// hear notes that a line has a sample of some time.
-func (f *freshFilter) hear(line string, t, now time.Time) (ours, stale bool) {
+// hear notes that a line has a sample of some time, and reports whether that is its newest. The hearing is nil for another collector's line.
+func (f *freshFilter) hear(line string, t, now time.Time) (h *hearing, newest bool) {
 	here := f.partition.Lines[line]
-	if here == nil {
-		if !f.duty.hasLine(line) {
-			return false, false
-		}
+	switch {
+	case here == nil && !f.duty.hasLine(line):
+		return nil, false
+	case f.part != thePresent:
+		return hearingOf(f.lines, line), false
+	case here == nil:
 		here = f.carry(f.partition, line, now)
 	}
-	h := here.line
 	if here.lastAt = now; f.keyless {
 		f.keylessAt = now
 	}
-	newest, age := h.note(t, now, f.duty.Window), now.Sub(t)
+	if newest = here.line.note(t, now, f.duty.Window); newest {
+		here.line.arrive(now.Sub(t), now)
+	}
+	return here.line, newest
+}
+
+// siftPresent reports whether a sample is for the host now. Each series has a pace and a delay of its own, since each may have its own pipeline.
+func (f *freshFilter) siftPresent(s *feed.Sample, line *hearing, newest bool, now time.Time) (due bool) {
+	own, age, isState := line.streamOf(s.Series), now.Sub(s.Time), f.isState(s.Series, f.duty)
+	if own.note(s.Time, now, f.duty.Window) {
+		own.arrive(age, now)
+	}
+	interval, usual := own.Interval, own.Usual
+	if isState { // The time between its changes is no pace.
+		interval, usual = line.Interval, max(usual, line.Usual)
+		f.carry(f.partition, s.Line, now).States = true
+	}
 	if newest {
-		h.arrive(age, now)
+		line.Behind = 0
 	}
-	if stale = f.duty.stale(age, h); newest && stale {
-		h.Behind = age
-	} else if newest {
-		h.Behind = 0
+	if !f.duty.stale(age, interval, usual) {
+		return true
 	}
-	return true, stale
+	if s.Freshness = stream.Stale; newest {
+		line.Behind = age
+	}
+	return !isState || !f.keep(f.partition.waiting, s)
 }
 
-// keepState takes a sample of a state that is sent only on change, and reports whether it now waits.
-// The newest such sample is true of the present, however old. So an old one is tested once the stream has caught up, unless a newer has come.
-func (p *partition) keepState(s *feed.Sample, stale bool, now time.Time) (waits bool) {
-	name := seriesName{s.Line, s.Metric, s.Labels}
-	if s.Time.Before(p.newest[name]) {
-		return false
+// siftOld is siftPresent for the backlog and the past. Of other metrics than states, the host needs only to know that it has missed the latest.
+func (f *freshFilter) siftOld(s *feed.Sample, line *hearing, now time.Time) (due bool) {
+	if s.Freshness = stream.ReadBack; !f.isState(s.Series, f.duty) {
+		own := line.streams[streamName{s.Metric, s.Labels}]
+		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest))
 	}
-	if len(p.newest) >= mostStates {
-		clear(p.newest)
+	if f.carry(f.partition, s.Line, now).States = true; f.part == thePast {
+		return !f.keep(f.partition.past.states, s)
 	}
-	if p.newest[name] = slices.MinFunc([]time.Time{s.Time, now}, time.Time.Compare); stale {
-		p.waiting[name] = *s
-	} else {
-		delete(p.waiting, name)
-	}
-	return stale
+	return !f.keep(f.partition.waiting, s)
 }
 
-// deliverStates passes on the waiting states of lines that have caught up. It reports whether nothing is left to do. The caller holds the lock.
-func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
-	if p.hasBacklog() {
-		return false
-	}
-	late := p.lateBy(duty, c.host.Now()) > 0 || !p.at.ReadAt.After(p.foundAt) // It may have been followed from far back.
-	for name, s := range p.waiting {
-		if !late && p.lineBehind(hearingOf(c.lines, name.line), duty) == 0 {
-			c.host.Take([]feed.Sample{s}, false, new(feed.Receipt))
-			delete(p.waiting, name)
-		}
-	}
-	return len(p.waiting) == 0
+// keep reports whether an old state now waits. With no room it goes to the host at once, which takes none that is older than one that it has.
+func (f *freshFilter) keep(states oldStates, s *feed.Sample) bool {
+	added, displaced := states.add(*s)
+	f.superseded += displaced
+	return added
 }

@@ -64,11 +64,11 @@ func (s *search) measure(ctx context.Context, now time.Time) {
 	lapsed, own := max(0, s.growthCredit)/paceMemory, s.ownBytes.Load()
 	s.growthCredit -= lapsed
 	s.leftOver, s.measuredOwn = min(lapsed, int64(growthShare*float64(own-s.measuredOwn))), own
-	byLeader := map[int32][]int32{}
-	for number, leader := range s.layout.leaders {
-		byLeader[leader] = append(byLeader[leader], int32(number))
+	all := make([]int32, len(s.layout.leaders))
+	for number := range all {
+		all[number] = int32(number)
 	}
-	s.ask(ctx, byLeader, func(leader int32, numbers []int32) error {
+	s.ask(ctx, all, func(leader int32, numbers []int32) error {
 		ends, err := s.searching.offsets(ctx, leader, numbers, theEnd)
 		for _, number := range numbers {
 			if end, known := ends[number]; known {

@@ -51,15 +51,13 @@ func (s *search) open(number int32) *look {
 
 // read takes the open looks one step on, and reports whether any has more to read at once.
 func (s *search) read(ctx context.Context) (more bool) {
-	byLeader := map[int32][]int32{}
+	var due []int32
 	for number, k := range s.looks {
-		leader := s.layout.leader(number)
-		idle := k.stage == empty && !s.hints[number] && time.Since(k.askedAt) < s.span/4
-		if !idle {
-			byLeader[leader] = append(byLeader[leader], number)
+		if idle := k.stage == empty && !s.hints[number] && time.Since(k.askedAt) < s.span/4; !idle {
+			due = append(due, number)
 		}
 	}
-	s.ask(ctx, byLeader, func(leader int32, numbers []int32) error {
+	s.ask(ctx, due, func(leader int32, numbers []int32) error {
 		unsought := s.seekLooks(ctx, leader, numbers)
 		unread, err := s.readLooks(ctx, leader, numbers)
 		more = more || unread
@@ -68,13 +66,21 @@ func (s *search) read(ctx context.Context) (more bool) {
 	return more
 }
 
-// ask gives each broker a turn with its partitions, unless it has just failed.
-func (s *search) ask(ctx context.Context, byLeader map[int32][]int32, turn func(leader int32, numbers []int32) error) {
+// mayAsk reports whether a broker is there, and has not just failed.
+func (s *search) mayAsk(leader int32) bool {
+	return leader != noLeader && time.Now().After(s.shunned[leader])
+}
+
+// ask gives each such broker a turn with those of some partitions that it leads.
+func (s *search) ask(ctx context.Context, partitions []int32, turn func(leader int32, numbers []int32) error) {
+	byLeader := map[int32][]int32{}
+	for _, number := range partitions {
+		if leader := s.layout.leader(number); s.mayAsk(leader) {
+			byLeader[leader] = append(byLeader[leader], number)
+		}
+	}
 	for leader, numbers := range byLeader {
 		began := time.Now()
-		if leader == noLeader || !began.After(s.shunned[leader]) {
-			continue
-		}
 		if err := turn(leader, numbers); err != nil {
 			s.fail(ctx, err)
 			s.shunned[leader] = time.Now().Add(tick + 3*time.Since(began)) // One that hangs gets a quarter of the time.
@@ -139,7 +145,7 @@ func (s *search) examine(ctx context.Context, number int32, k *look, got chunk) 
 	followed := s.partitions[number] != nil
 	over = followed && s.partitions[number].Unnamed
 	s.mu.Unlock()
-	spotter := lineSpotter{duty: &s.duty}
+	spotter := lineSpotter{wanted: func(series *feed.Series) bool { return s.duty.hasLine(series.Line) }}
 	reader := feed.NewRecordReader(s.config.Format, s.config.Naming, &spotter)
 	now, from := s.host.Now(), k.offset
 	var newest time.Time
@@ -192,22 +198,45 @@ func (s *search) examine(ctx context.Context, number int32, k *look, got chunk) 
 	return false
 }
 
-// found has a partition followed from an offset on. The key is nil if it names none of the nodes.
+// found has a partition followed from an offset on. A state comes only once, so the records of the last longestPoll are its backlog.
 func (s *search) found(ctx context.Context, number int32, offset int64, key []byte) {
 	now := s.host.Now()
-	offset = s.foundLate(ctx, number, offset, now)
+	s.noteFind(number, now)
+	recent, err := s.searching.seek(ctx, s.layout.leader(number), []int32{number}, now.Add(-longestPoll))
+	if err != nil {
+		s.fail(ctx, err)
+	}
+	from, known := recent[number]
+	if !known { // They are read with the rest of its past.
+		from = offset
+	}
+	s.followFrom(number, min(from, offset), offset, key)
+}
+
+// followFrom has a partition followed from an offset on, with a backlog from another. Its lines were found under some key.
+func (s *search) followFrom(number int32, backlog, offset int64, key []byte) *partition {
+	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p := s.follow(number, place{offset, now}); key == nil {
+	p := s.partitions[number]
+	if p == nil {
+		p = s.follow(number, place{backlog, now.Add(-longestPoll)})
+		p.at = place{offset, now}
+		p.addBacklog(backlog, offset)
+	} else if !p.Unnamed {
+		p.unparsed.from, p.unparsed.to = backlog, offset+1
+	}
+	if s.duty.nodeOf(key) == nil {
 		p.Unnamed = true
 	} else {
 		p.hearKey(key, &s.duty).heardAt = now
 	}
+	return p
 }
 
-// A lineSpotter is a sink that only notes whether it was given a sample of one of the lines.
+// A lineSpotter is a sink that only notes whether it was given a sample of a series that is wanted.
 type lineSpotter struct {
-	duty    *Duty
+	wanted  func(*feed.Series) bool
 	spotted bool
 }
 
@@ -216,6 +245,6 @@ func (l *lineSpotter) Drop(feed.Problem, int, string) {}
 
 func (l *lineSpotter) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
 	for i := range samples {
-		l.spotted = l.spotted || l.duty.hasLine(samples[i].Line)
+		l.spotted = l.spotted || l.wanted(samples[i].Series)
 	}
 }

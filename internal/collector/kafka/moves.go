@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"context"
 	"time"
 )
 
@@ -11,23 +10,11 @@ import (
 // A move is found within noticedWithin spans: two polls are missed, a sweep waits for one more, and it takes one.
 const noticedWithin = 5
 
-// foundLate takes a partition that has just been found at an offset, and returns the offset to follow it from.
-func (s *search) foundLate(ctx context.Context, number int32, offset int64, now time.Time) int64 {
-	k, unread := s.looks[number], min(now.Sub(s.nodesSince), longestPoll)
-	if len(s.duty.OnChange) == 0 || k.purpose == forMove {
-		return offset
-	}
-	if unread > noticedWithin*s.span || unread == longestPoll { // The first search for its nodes is over, so a key has moved or is new.
+// noteFind takes a partition that has just been found. Once the first search for the nodes is over, that means that a key has moved or is new.
+func (s *search) noteFind(number int32, now time.Time) {
+	if s.looks[number].purpose != forMove && now.Sub(s.nodesSince) > min(noticedWithin*s.span, longestPoll) {
 		s.movedAt = now
 	}
-	earlier, err := s.searching.seek(ctx, s.layout.leader(number), []int32{number}, now.Add(-unread))
-	if err != nil {
-		s.fail(ctx, err)
-	}
-	if from, known := earlier[number]; known {
-		return min(offset, from)
-	}
-	return offset
 }
 
 // sweepAfterMove reads all partitions from before a move until their growth is being counted again.

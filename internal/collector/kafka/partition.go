@@ -11,8 +11,8 @@ import (
 const (
 	// longestPoll bounds the time between a line's polls, as far as the search is concerned.
 	longestPoll = 15 * time.Minute
-	// These bound what is remembered of one partition.
-	mostKeys, mostStates = 256, 1 << 16
+	// These bound the keys that are remembered of one partition, and the series of one line.
+	mostKeys, mostStreams = 256, 2048
 )
 
 // A place is how far a partition has been read.
@@ -36,30 +36,53 @@ type partition struct {
 	at       place
 	foundAt  time.Time
 	jumpedAt time.Time
-	movedAt  time.Time // when no open transaction last held it up
-	busy     bool      // a fetch is under way
-	// The backlog is what a jump passed over, and is still to be read for its states. There is none if from >= to.
-	backlog struct{ from, to int64 }
-	// Of each state that is sent only on change, these have the time of the newest sample, and that sample if it is old and untested.
-	newest  map[seriesName]time.Time
-	waiting map[seriesName]feed.Sample
+	hold     hold
+	busy     bool // a fetch is under way
+	// The backlog is what was passed over, and is still to be read. There is none if from >= to.
+	// unparsed is what the search has added to it while a fetch may have been under way.
+	backlog, unparsed struct{ from, to int64 }
+	waiting           oldStates // of the present and the backlog
+	past              past
+	generation        int32 // of the duty that the past is read for
 }
 
 func (p *partition) hasBacklog() bool { return p.backlog.from < p.backlog.to }
 
+func (p *partition) addBacklog(from, to int64) {
+	if p.hasBacklog() {
+		from = min(from, p.backlog.from)
+	}
+	p.backlog.from, p.backlog.to, p.Resume.Offset = from, to, min(p.Resume.Offset, from)
+}
+
+// takeUpUnparsed has a partition read again, if the search has found the lines under keys that were passed over.
+func (p *partition) takeUpUnparsed() {
+	if u := &p.unparsed; u.from < u.to {
+		p.addBacklog(u.from, p.at.Offset)
+		p.past, u.to = pastBefore(min(u.from, p.at.Offset)), 0
+	}
+}
+
 // carried is a line in one partition. All of a line's partitions share its hearing, since any one of them may seldom carry it.
 type carried struct {
+	// States says that the partition has had a state of the line that is sent only on change.
+	States bool `json:"states,omitempty"`
+
 	line   *hearing
 	lastAt time.Time
 }
 
 // carry notes that a partition has a line. The caller holds the lock.
 func (c *Consumer) carry(p *partition, line string, now time.Time) *carried {
-	p.Lines[line] = &carried{hearingOf(c.lines, line), now}
-	return p.Lines[line]
+	here := p.Lines[line]
+	if here == nil {
+		here = &carried{line: hearingOf(c.lines, line), lastAt: now}
+		p.Lines[line] = here
+	}
+	return here
 }
 
-// A hearing is what has come of one key or line.
+// A hearing is what has come of one key, line or series.
 type hearing struct {
 	// Interval is the time between its polls, in whole windows, or 0 if that is not known yet.
 	Interval time.Duration `json:"interval,omitempty"`
@@ -68,8 +91,39 @@ type hearing struct {
 	delay
 
 	heardAt time.Time
-	newest  time.Time     // of its samples
-	gap     time.Duration // before that sample's window
+	newest  time.Time               // of its samples
+	gap     time.Duration           // before that sample's window
+	streams map[streamName]*hearing // of a line
+}
+
+// streamOf returns the hearing of one of a line's series. It starts with the line's pace and delay, which outlast a restart.
+func (h *hearing) streamOf(s *feed.Series) *hearing {
+	name := streamName{s.Metric, s.Labels}
+	own := h.streams[name]
+	if own == nil {
+		if h.streams == nil || len(h.streams) >= mostStreams {
+			h.streams = map[streamName]*hearing{}
+		}
+		own = &hearing{Interval: h.Interval, delay: delay{Usual: h.Usual}}
+		h.streams[name] = own
+	}
+	return own
+}
+
+// slowest returns the longest time between the polls of any of a line's series.
+func (h *hearing) slowest() time.Duration {
+	interval := h.Interval
+	for _, own := range h.streams {
+		interval = max(interval, own.Interval)
+	}
+	return interval
+}
+
+// pruneStreams forgets the series that have stopped. The caller holds the lock.
+func (c *Consumer) pruneStreams(now time.Time) {
+	for _, line := range c.lines {
+		maps.DeleteFunc(line.streams, func(_ streamName, own *hearing) bool { return now.Sub(own.heardAt) > 2*longestPoll })
+	}
 }
 
 func hearingOf(hearings map[string]*hearing, name string) *hearing {
@@ -123,8 +177,8 @@ func (p *partition) hearAll(now time.Time) {
 func (c *Consumer) follow(number int32, from place) *partition {
 	p := c.partitions[number]
 	if p == nil {
-		p = &partition{Resume: from, at: from, movedAt: from.ReadAt, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
-		p.newest, p.waiting = map[seriesName]time.Time{}, map[seriesName]feed.Sample{}
+		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
+		p.waiting, p.past = oldStates{}, pastBefore(from.Offset)
 		if l := c.layout.Load(); l != nil {
 			p.Among = len(l.leaders)
 		}
@@ -139,8 +193,7 @@ func (c *Consumer) prune(duty *Duty, now time.Time) {
 	for number, p := range c.partitions {
 		maps.DeleteFunc(p.Keys, func(key string, _ *hearing) bool { return duty.nodeOf([]byte(key)) == nil })
 		maps.DeleteFunc(p.Lines, func(line string, _ *carried) bool { return !duty.hasLine(line) })
-		maps.DeleteFunc(p.newest, func(name seriesName, _ time.Time) bool { return !duty.hasLine(name.line) })
-		empty := len(p.Keys)+len(p.Lines) == 0 && p.at.ReadAt.After(p.foundAt)
+		empty := len(p.Keys)+len(p.Lines) == 0 && p.at.ReadAt.After(p.foundAt) && !p.hasBacklog()
 		// A partition that carries states may be silent for as long as none changes.
 		if (empty || len(duty.OnChange) == 0 && p.deserted()) && !c.keyless(now) {
 			delete(c.partitions, number)

@@ -28,7 +28,7 @@ const (
 //   - The patrol goes round all partitions for ever, within a budget. It finds what the others miss.
 //   - A sweep looks into all partitions at once, when something has newly been missing for a poll, or many have grown.
 //
-// moves.go adds what a state that is sent only once needs.
+// moves.go and dig.go add what a state that is sent only once needs.
 // What can be missing is a node, if the keys name nodes, and otherwise a line.
 type search struct {
 	*Consumer
@@ -46,6 +46,8 @@ type search struct {
 	measuredOwn  int64 // the own bytes then
 	growthCredit int64 // bytes that the looks at growth may read
 	leftOver     int64 // bytes of a poll's share that they have not needed, for the patrol
+
+	dig dig
 
 	missing map[string]*absence
 	sweeps  *rate.Limiter
@@ -104,6 +106,7 @@ func (s *search) run(ctx context.Context) {
 			s.plan(s.host.Now())
 			s.measure(ctx, s.host.Now())
 			more = s.read(ctx)
+			more = s.digOn(ctx) || more
 		}
 	}
 }
@@ -122,10 +125,14 @@ func (s *search) plan(now time.Time) {
 	if s.layout == nil && !s.surveyed || s.layout != nil && !maps.Equal(duty.Nodes, s.duty.Nodes) {
 		s.nodesSince = now
 	}
-	if s.sweeps == nil || !maps.Equal(duty.Nodes, s.duty.Nodes) {
+	afresh := s.sweeps == nil || !maps.Equal(duty.Nodes, s.duty.Nodes)
+	if afresh {
 		s.sweeps = rate.NewLimiter(rate.Every(sweepEvery), sweepBurst)
 	}
-	s.duty, s.layout = duty, l
+	newStates := duty.Generation != s.duty.Generation && len(duty.OnChange) > 0
+	if s.duty, s.layout = duty, l; afresh || newStates {
+		s.beginDig()
+	}
 	found := s.takeCensus(now)
 	s.poll = max(duty.Window, time.Second)
 	if slices.Sort(found.intervals); len(found.intervals) > 0 {

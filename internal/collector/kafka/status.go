@@ -29,8 +29,14 @@ func (c *Consumer) Behind() map[string]time.Duration {
 	defer c.mu.Unlock()
 	for _, p := range c.partitions {
 		whole := p.lateBy(&duty, now)
-		if p.hasBacklog() {
-			whole = now.Sub(p.Resume.ReadAt)
+		unread := max(1, now.Sub(p.Resume.ReadAt))
+		if p.hasBacklog() && len(duty.OnChange) > 0 {
+			whole = unread
+		}
+		for name := range p.waiting {
+			if duty.hasLine(name.line) {
+				behind[name.line] = max(behind[name.line], unread)
+			}
 		}
 		for line, here := range p.Lines {
 			if by := max(whole, p.lineBehind(here.line, &duty)); by > 0 && duty.hasLine(line) {
@@ -56,8 +62,8 @@ func (c *Consumer) Stats() Stats {
 	return Stats{len(c.partitions), c.following.bytes.Load(), c.searching.bytes.Load(), c.ownBytes.Load(), c.badRecords.Load()}
 }
 
-// Version is the format of Saved.
-const Version = 1
+// Version is the format of Saved. Version 1 does not say which lines have states in a partition, so any may.
+const Version = 2
 
 // Saved is where a consumer stopped.
 type Saved struct {
@@ -76,17 +82,20 @@ func (c *Consumer) Save() ([]byte, error) {
 }
 
 func (c *Consumer) restore(saved Saved) {
-	c.topicID = saved.TopicID
+	if c.topicID = saved.TopicID; saved.Topic != c.config.Topic {
+		c.topicID = [16]byte{15: 1} // Kafka gives no topic of ours this id, so the partitions count as lost.
+	}
 	maps.Copy(c.lines, saved.Lines)
+	maps.DeleteFunc(c.lines, func(_ string, h *hearing) bool { return h == nil })
 	for number, was := range saved.Partitions {
-		if was == nil || saved.Topic != c.config.Topic {
+		if was == nil {
 			continue
 		}
 		p := c.follow(number, was.Resume)
 		p.Unnamed, p.Among = was.Unnamed, was.Among
 		maps.Copy(p.Keys, was.Keys)
-		for line := range was.Lines {
-			c.carry(p, line, c.host.Now())
+		for line, here := range was.Lines {
+			c.carry(p, line, c.host.Now()).States = saved.Version == 1 || here == nil || here.States
 		}
 		p.hearAll(c.host.Now())
 	}

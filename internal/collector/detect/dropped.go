@@ -1,0 +1,126 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// A sample that could not be tested may have shown a fault. So it leaves a mark, and a line with a mark is not called healthy.
+// The mark goes when a sample of the same stream is tested, or once the stream has missed two polls and counts as stopped.
+type mark struct {
+	Metric string
+	Labels stream.Labels
+	Why    Outcome
+	Until  int64
+}
+
+// mostMarks bounds those of a line. Any further streams share the last, which then goes only with time.
+const mostMarks = 32
+
+// sharedMark stands for the labels of those streams. No stream has them.
+const sharedMark stream.Labels = "..."
+
+var whyDropped = map[Outcome]string{
+	Late:    "its samples come too late to be tested: check its poller's clock and backlog, or ignore it",
+	Early:   "its samples are dated in the future: check its poller's clock and precision",
+	Invalid: "its values are too large to be readings",
+	Full:    "there was no room for its samples",
+	Crowded: "the line has more metrics or series than can be tested: ignore some",
+}
+
+// noteOutcome sets or clears the mark of a stream, given what became of its sample of some time.
+func (d *Detector) noteOutcome(line int, st *Stream, at int64, result Outcome) {
+	switch result {
+	case Taken, Delayed, Standby, Untrusted:
+		if len(d.marks) > 0 {
+			d.unmark(line, st)
+		}
+	case Crowded:
+		d.mark(line, st, result, d.missedBy(st, at, 0))
+	case Late, Early, Invalid, Full:
+		m, s, o := d.view(st.ref)
+		replica, superseded := !o.fedBy(st) && st.id.Rest == o.Source.Rest, o.fedBy(st) && at <= o.Source.Newest.Time
+		switch until := d.missedBy(st, at, s.Reader.Interval); {
+		case superseded && o.onChange(m):
+		case replica || superseded: // It matters only if the series gets no others.
+			o.editRare().untestedUntil = max(o.rare().untestedUntil, until)
+			d.forecast.void(line)
+		default:
+			d.mark(line, st, result, until)
+		}
+	case Ignored:
+	}
+}
+
+// missedBy takes a stream's dropped sample, and returns when two more will be overdue. Its series is polled at some interval, or 0.
+func (d *Detector) missedBy(st *Stream, at int64, interval float32) int64 {
+	odd, now := st.oddities(), at
+	if d.buffer.closed != unopened {
+		now = (d.buffer.closed + 1 + d.buffer.behind) * d.buffer.length
+	}
+	gap := int64(min(interval, float32(longestPeriod)))
+	if odd.droppedAt != 0 {
+		gap = max(gap, min(now-odd.droppedAt, int64(longestGuess)))
+	}
+	odd.droppedAt = now
+	return now + 2*max(gap, d.buffer.length)
+}
+
+// noteSkipped takes a sample that its feed passed over, and has read only since. It leaves a mark if it would still be its series' news.
+func (d *Detector) noteSkipped(line int, st *Stream, at int64) {
+	id, known := d.ids[st.Metric]
+	if st.generation != d.generation {
+		if st.ref.metric = int32(id); !known || d.metrics[id].config.Ignore || !d.identify(line, st) || !d.match(st, d.group(line, id, st.id.Part)) {
+			return
+		}
+		st.generation, st.refusal = d.generation, Taken
+	}
+	if st.refusal != Taken {
+		return
+	}
+	if _, s, o := d.view(st.ref); at > o.Source.Newest.Time && o.fedBy(st) {
+		d.mark(line, st, Late, at+2*int64(min(s.Reader.Interval, float32(longestPeriod))))
+	}
+}
+
+func (st *Stream) left(k mark) bool { return k.Metric == st.Metric && k.Labels == st.Labels }
+
+func (d *Detector) mark(line int, st *Stream, why Outcome, until int64) {
+	marks := d.marks[d.lines[line]]
+	switch i := slices.IndexFunc(marks, st.left); {
+	case i >= 0:
+		marks[i].Why, marks[i].Until = why, max(marks[i].Until, until)
+	case len(marks) < mostMarks:
+		d.marks[d.lines[line]] = append(marks, mark{st.Metric, st.Labels, why, until})
+	default:
+		marks[mostMarks-1] = mark{st.Metric, sharedMark, why, max(marks[mostMarks-1].Until, until)}
+	}
+	d.forecast.void(line)
+}
+
+func (d *Detector) unmark(line int, st *Stream) {
+	marks := d.marks[d.lines[line]]
+	if i := slices.IndexFunc(marks, st.left); i >= 0 {
+		d.marks[d.lines[line]] = slices.Delete(marks, i, i+1)
+		d.forecast.void(line)
+	}
+}
+
+// markOf returns one that a line has in a window with some end, or nil.
+func (d *Detector) markOf(line int, end int64) *mark {
+	marks := d.marks[d.lines[line]]
+	if i := slices.IndexFunc(marks, func(k mark) bool { return end <= k.Until }); i >= 0 {
+		return &marks[i]
+	}
+	return nil
+}
+
+// removeMarks removes those for which a function holds.
+func (d *Detector) removeMarks(void func(mark) bool) {
+	for line, marks := range d.marks {
+		if d.marks[line] = slices.DeleteFunc(marks, void); len(d.marks[line]) == 0 {
+			delete(d.marks, line)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// These bound the old states that wait in one partition: their series, and the values of each.
+const mostStates, mostValues = 1 << 16, 4
+
+// A streamName is that of a series within its line.
+type streamName struct {
+	metric string
+	labels stream.Labels
+}
+
+type seriesName struct {
+	line string
+	streamName
+}
+
+// oldStates holds samples of states that are sent only on change, until all later records have been read.
+// Given to the test one by one, they would page for faults that are over. It has each series' last sample of each value, newest first.
+type oldStates map[seriesName][]feed.Sample
+
+// add reports whether there was room for a sample, and how many others it has displaced.
+func (o oldStates) add(s feed.Sample) (added bool, displaced int) {
+	name := seriesName{s.Line, streamName{s.Metric, s.Labels}}
+	before := o[name]
+	if before == nil && len(o) >= mostStates {
+		return false, 0
+	}
+	all := slices.Insert(before, 0, s)
+	slices.SortStableFunc(all, func(a, b feed.Sample) int { return b.Time.Compare(a.Time) })
+	kept := all[:0]
+	for _, one := range all {
+		if len(kept) < mostValues && !slices.ContainsFunc(kept, func(k feed.Sample) bool { return k.Value == one.Value && k.Word == one.Word }) {
+			kept = append(kept, one)
+		}
+	}
+	o[name] = kept
+	return true, len(all) - len(kept)
+}
+
+// deliver gives the host the states of the lines for which a function holds. The earlier values only show whether a link has ever worked.
+func (o oldStates) deliver(host Host, due func(line string) bool) {
+	for name, samples := range o {
+		if due(name.line) {
+			for i := range samples[1:] {
+				samples[1+i].Freshness = stream.ReadBack
+			}
+			host.Take(samples, false, new(feed.Receipt))
+			delete(o, name)
+		}
+	}
+}
+
+// deliverStates passes on the waiting states of lines that have caught up. It reports whether nothing is left to do. The caller holds the lock.
+func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
+	if p.hasBacklog() {
+		return false
+	}
+	if p.lateBy(duty, c.host.Now()) == 0 && p.at.ReadAt.After(p.foundAt) {
+		p.waiting.deliver(c.host, func(line string) bool { return p.lineBehind(hearingOf(c.lines, line), duty) == 0 })
+	}
+	return len(p.waiting) == 0
+}
+
+// loseRecords says that some of a partition's records will never be read. Any state that it carries may have changed in them. The caller holds the lock.
+func (c *Consumer) loseRecords(number int32, p *partition) {
+	var lines []string
+	for line, here := range p.Lines {
+		if here.States {
+			lines = append(lines, line)
+		}
+	}
+	clear(p.waiting)
+	if c.host.ForgetStates(lines); len(lines) > 0 {
+		c.lossLog.Do(func() {
+			c.logger.Warn("Kafka records were lost unread, so states that are sent on change are unknown until they come again", "partition", number, "lines", len(lines))
+		})
+	}
+}
+
+// knownStates has the host's answers to OnChange, which are slow to get.
+type knownStates struct {
+	generation int32
+	metrics    int
+	answers    map[streamName]bool
+}
+
+// isState reports whether a series gives a state that may be sent only on change. The caller holds the lock.
+func (c *Consumer) isState(s *feed.Series, duty *Duty) bool {
+	k, name := &c.knownStates, streamName{s.Metric, s.Labels}
+	if k.answers == nil || k.generation != duty.Generation || k.metrics != len(duty.OnChange) || len(k.answers) >= mostStates {
+		*k = knownStates{duty.Generation, len(duty.OnChange), map[streamName]bool{}}
+	}
+	answer, known := k.answers[name]
+	if !known {
+		answer = c.host.OnChange(s)
+		k.answers[name] = answer
+	}
+	return answer
+}

@@ -1,0 +1,171 @@
+package collector
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// setState streams a line's state, under its node's key with some suffix.
+func (p *plant) setState(line int, suffix, state string) {
+	p.say(line/2, "interface,line=L%d oper-status=%q", line, state)
+	p.queued[len(p.queued)-1].Key = append(p.keyOf(line/2), suffix...)
+	p.stream(time.Second)
+}
+
+func fewNodes(p *plant) { p.nodes = 6 }
+
+func TestACollectorReadsBackTheStatesOfLinesThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	for _, producer := range []string{"a common hash", "a strange hash", "opaque keys"} {
+		for _, suffix := range []string{"", ":states", "_states"} {
+			t.Run(producer+suffix, func(t *testing.T) {
+				inPlant(t, func(p *plant) { fewNodes(p); producers[producer](p) }, func(p *plant) {
+					p.stop()
+					for _, line := range []int{1, 7, 9} {
+						p.setState(line, suffix, "UP")
+						p.setState(line, suffix, "DOWN")
+						p.setState(line-1, suffix, "DOWN")
+						p.setState(line-1, suffix, "UP")
+					}
+					p.stream(20 * time.Minute)
+					partOfANode := p.duty(0, 1, 2, 3)
+					partOfANode.Lines = partOfANode.Lines[:7]
+					p.start(p.t, partOfANode)
+					const down = `\?{0,2}A+`
+					p.wantStories(p.stream(5*window), `\?{0,2}\.+`, map[uint32]string{1: down})
+					p.assign(p.duty(0, 1, 2, 3))
+					p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{1: down, 7: down})
+					p.assign(p.duty(0, 1, 2, 3, 4))
+					p.wantStories(p.stream(5*window), `\.+`, map[uint32]string{1: down, 7: down, 8: `\?{0,2}\.+`, 9: `A?` + down})
+				})
+			})
+		}
+	}
+}
+
+func TestTheFirstStateOfAllIsNotSkipped(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*plant){"in a jump": func(*plant) {}, "in a new topic": (*plant).remakeTopic, "after records expire": (*plant).expire} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, fewNodes, func(p *plant) {
+				p.warm()
+				p.stop()
+				p.stream(window)
+				before(p)
+				p.setState(3, "", "UP")
+				p.setState(3, "", "DOWN")
+				p.restartAfter(2 * time.Minute)
+				p.wantStories(p.stream(4*window), `\??\.+`, map[uint32]string{3: `\??A+`})
+			})
+		})
+	}
+}
+
+func TestAStateThatOnlyItsLabelShowsToBeSentOnChangeMayHaveAnOldTime(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		p.warm()
+		const point = "mine,line=L0,path=/interfaces/interface/state oper_status=%q %d"
+		p.say(0, point, "UP", time.Now().Add(-2*time.Hour).UnixNano())
+		p.say(0, point, "DOWN", time.Now().Add(-time.Hour).UnixNano())
+		p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{0: `A+`})
+	})
+}
+
+func TestABatchThatCannotBeReadLeavesItsPartitionsStatesUnknown(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		p.setState(0, "", "UP")
+		p.setState(6, "", "UP")
+		p.warm()
+		large := must.Get(kgo.NewClient(kgo.SeedBrokers(p.brokers.ListenAddrs()...), kgo.Dialer(p.network.DialContext), kgo.DefaultProduceTopic(topic),
+			kgo.ProducerBatchMaxBytes(2*feed.MaxBody), kgo.ProducerBatchCompression(kgo.GzipCompression())))
+		defer large.Close()
+		must.Do(large.ProduceSync(p.t.Context(), kgo.KeyStringRecord(nodeName(0), `interface,line=L0 oper-status="DOWN"`+strings.Repeat("\n", feed.MaxBody))).FirstErr())
+		p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{0: `\?+`})
+		p.restartAfter(0)
+		p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{0: `\?+`})
+		p.setState(0, "", "UP")
+		p.wantStories(p.stream(3*window), `\.+`, nil)
+	})
+}
+
+func TestASlowPollThatWasSkippedIsMissedBesideAQuickOne(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		for range 4 {
+			p.say(0, "slow,line=L0 link_up=1")
+			p.stream(5 * time.Minute)
+		}
+		p.stop()
+		p.say(0, "slow,line=L0 link_up=0")
+		p.restartAfter(2 * time.Minute)
+		p.wantStories(p.stream(3*time.Minute), `\.+`, map[uint32]string{0: `\?+`})
+		p.say(0, "slow,line=L0 link_up=1")
+		p.wantStories(p.stream(window), `\.+`, nil)
+	})
+}
+
+func TestABrokerIsFollowedToANewAddress(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		p.warm()
+		p.stall(p.brokers.ListenAddrs()[1])
+		must.Do(p.brokers.RemoveNode(1))
+		_, _, err := p.brokers.AddNode(1, 9)
+		must.Do(err)
+		for partition := range int32(p.partitions) {
+			must.Do(p.brokers.MoveTopicPartition(topic, partition, 1))
+		}
+		p.startProducer()
+		p.wantStories(p.stream(8*window), `\?{0,4}\.+`, nil)
+	})
+}
+
+func TestAConfirmedChangeOfStateOutlastsACrash(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		damage   func([]byte) []byte
+		down, up string
+	}{
+		"whole":       {func(log []byte) []byte { return log }, `A+`, `\.+`},
+		"a torn end":  {func(log []byte) []byte { return append(log, "0123"...) }, `A+`, `\.+`},
+		"a wrong bit": {func(log []byte) []byte { return bytes.Replace(log, []byte("L0"), []byte("L4"), 1) }, `\?+`, `\.+`},
+		"a full disk": {func([]byte) []byte { return nil }, `\?+`, `\?+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				data, a := t.TempDir(), assignment(0, names(0, 2))
+				b := newBench(t, data, a)
+				play := func(windows int, l0, l1 string) {
+					if l0 != "" && b.write("interface,line=L0,name=a oper_status=%q\ninterface,line=L1,name=a oper_status=%q", l0, l1) != http.StatusNoContent {
+						t.Fatal("the write was not confirmed")
+					}
+					for range windows {
+						b.write("port,line=L0 link_up=1\nport,line=L1 link_up=1")
+						time.Sleep(window)
+					}
+				}
+				play(5, "UP", "UP")
+				play(30, "UP", "DOWN")
+				play(0, "DOWN", "UP")
+				data = copyOf(t, data)
+				must.Do(os.WriteFile(disk(data).path(statesFile), c.damage(must.Get(disk(data).read(statesFile))), 0o600))
+				for _, windows := range []int{1, 40, 3} {
+					b.stop()
+					b = newBench(t, data, a)
+					play(windows, "", "")
+					wantStory(t, b.sent(), 0, c.down)
+					wantStory(t, b.sent(), 1, c.up)
+					data = copyOf(t, data)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,11 @@
+package stream
+
+// A Freshness says whether a sample speaks of the present.
+type Freshness uint8
+
+// A direct write is always Fresh, since its time alone says whether it is too late.
+const (
+	Fresh    Freshness = iota
+	Stale              // it has only now come, and was held up on its way
+	ReadBack           // it is from a part of its stream that the reader has left behind
+)
