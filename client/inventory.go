@@ -58,6 +58,8 @@ type LinePut struct {
 	// PingLimit is the pings a second that the line's modem answers.
 	PingLimit *float64          `json:"ping_limit,omitempty"`
 	Labels    map[string]string `json:"labels,omitempty"`
+	// ExportStamp is that column of an export. With it, overwriting what has been edited since is a risk.
+	ExportStamp string `json:"export_stamp,omitempty"`
 }
 
 // UnmarshalJSON takes null for an empty value, and any further member for a label, as a file's further column is.
@@ -101,6 +103,8 @@ func (p *LinePut) take(name string, value json.RawMessage) error {
 		p.Port = &text
 	case "address":
 		p.Address = &text
+	case "export_stamp":
+		p.ExportStamp = text
 	case "ping_limit":
 		pings, err := strconv.ParseFloat(cmp.Or(text, "0"), 64)
 		if p.PingLimit = &pings; err != nil {
@@ -150,6 +154,8 @@ type InventoryResult struct {
 	FirstWindow int64  `json:"first_window,omitempty"`
 	// Unknown are the lines that KnownOnly passed over.
 	Unknown Names `json:"unknown,omitzero"`
+	// Displaced are the lines that it leaves blind, since other lines were given their addresses later.
+	Displaced Names `json:"displaced,omitzero"`
 	// NewLabels are names that no line had before. One may be a misspelt column.
 	NewLabels []string `json:"new_labels,omitempty"`
 	Risks     []string `json:"risks,omitempty"`
@@ -166,6 +172,8 @@ type Line struct {
 	Labels    map[string]string `json:"labels,omitempty"`
 	// AddressTakenBy names the line that was given this one's address later, which leaves this one blind.
 	AddressTakenBy string `json:"address_taken_by,omitempty"`
+	// AddressShared says that other lines were given its address with it, so probes cannot show that it is well.
+	AddressShared bool `json:"address_shared,omitempty"`
 }
 
 // LineQuery selects the lines that match all of its fields that are set.
@@ -174,6 +182,8 @@ type LineQuery struct {
 	Labels                            map[string]string
 	// Search is text that the line's name or one of its labels' values contains, in any case.
 	Search string
+	// Faulty keeps the lines that have alerted, and have not been well for 32 windows since.
+	Faulty bool
 }
 
 func (q LineQuery) query() url.Values {
@@ -182,6 +192,9 @@ func (q LineQuery) query() url.Values {
 		if value != "" {
 			query.Set(name, value)
 		}
+	}
+	if q.Faulty {
+		query.Set("faulty", "true")
 	}
 	for name, value := range q.Labels {
 		query.Add("label", name+"="+value)

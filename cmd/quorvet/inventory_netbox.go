@@ -22,7 +22,7 @@ type netboxCommand struct {
 	Cluster         clusterFlags      `embed:""`
 	NetboxTokenFile string            `placeholder:"FILE" help:"A file with a NetBox token that may read the list. Or put the token itself in NETBOX_TOKEN."`
 	Column          map[string]string `mapsep:"none" placeholder:"COLUMN=FIELD" help:"The field that fills a column or label. Repeat for more. The defaults are line=name and address=primary_ip.address."`
-	Source          string            `default:"netbox" placeholder:"NAME" help:"Marks this sync's lines, in their label synced_from. It retires no others."`
+	Source          string            `default:"netbox" placeholder:"NAME" help:"Marks this sync's lines, in their label synced_from. It retires no others, and leaves other syncs' alone."`
 	Every           time.Duration     `placeholder:"DURATION" help:"Keep running, with so long between passes."`
 	Edit            editFlags         `embed:""`
 }
@@ -57,12 +57,16 @@ func (c netboxCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 func (c netboxCommand) pass(ctx context.Context, cluster *client.Client, sync netbox.Sync) error {
+	sync.Faulty = cluster.Inventory(ctx, client.LineQuery{Faulty: true})
 	plan, err := sync.Plan(ctx, cluster.Inventory(ctx, client.LineQuery{}))
 	if err != nil {
 		return err
 	}
 	if plan.Risk != nil && !c.Edit.DryRun && !c.Edit.AcceptRisks {
 		return riskRefused(plan.Risk)
+	}
+	if n := len(plan.Kept); n > 0 {
+		fmt.Fprintf(os.Stderr, "Kept for their faults: %d. %s.\n", n, strings.Join(plan.Kept[:min(n, 10)], ". "))
 	}
 	edit := client.InventoryEdit{Retire: plan.Retire}
 	for _, row := range plan.Put {

@@ -17,7 +17,7 @@ func TestInventoryCommands(t *testing.T) {
 		{"inventory put -", "line,address\nline-1,192.0.2.9\nline-3,modem\n", `error: `},
 		{"inventory put -", "line,ping_limit\nline-1,5\n", "1 changed"},
 		{"inventory list --search acme", "", "customer==Acme"},
-		{"inventory export --line line-1", "", ",192.0.2.1,5,'=Acme\n"},
+		{"inventory export --line line-1", "", ",192.0.2.1,5,'=Acme,x96752755b9b52c6b\n"},
 		{"inventory put -", "line,node,address\nnew,olt-9,192.0.2.1\n", "1 added"},
 		{"inventory list --line line-1", "", "its address was given to new"},
 		{"inventory retire new nobody", "", `error: retire 2: there is no line "nobody"`},
@@ -44,7 +44,7 @@ func TestASyncFromNetBoxRetiresNothingWhenItsListIsEmpty(t *testing.T) {
 	c.expect(sync, "", "2 unchanged")
 	t.Setenv("NETBOX_TOKEN", "sees nothing")
 	c.expect(sync, "", "error: NetBox no longer lists 2 of its 2 lines")
-	c.expect("inventory export --address 192.0.2.1", "", ",192.0.2.1,,netbox\n")
+	c.expect("inventory export --address 192.0.2.1", "", ",192.0.2.1,,netbox,dcim/devices/1,x96752755b98a4ae2\n")
 	t.Setenv("NETBOX_TOKEN", "slips")
 	c.expect(sync+" --column node=olt", "", "error: ")
 	c.expect("inventory export --line line-1", "", ",192.0.2.9,")

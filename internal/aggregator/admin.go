@@ -18,7 +18,8 @@ type administration struct {
 
 func (s *Server) wireAdmin() {
 	s.admin.Planner, s.admin.server = admin.New(s.store, s, s.Logger), s
-	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run}, duty{"storing checkpoints of the inventory", s.admin.Checkpoint})
+	s.duties = append(s.duties, duty{"carrying changes through", s.admin.Run}, duty{"storing checkpoints of the inventory", s.admin.Checkpoint},
+		duty{"marking shared addresses", s.admin.MarkSharing})
 	s.wireMembers()
 }
 

@@ -1,8 +1,11 @@
 package collector
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -16,20 +19,40 @@ func (c *Collector) adoptFacts(a *wire.Assignment) bool {
 	if !a.Amends(r.assignment) {
 		return false
 	}
-	r.assignment, r.displaced = a, displacedIn(a)
+	r.takeFacts(a)
 	c.voidOldAddresses(r)
 	c.lineTable = r
 	return true
 }
 
-func displacedIn(a *wire.Assignment) map[string]bool {
-	displaced := map[string]bool{}
+// takeFacts makes an assignment the table's own. It must have the table's lines.
+func (r *lineTable) takeFacts(a *wire.Assignment) {
+	r.assignment, r.displaced, r.shared = a, map[string]bool{}, map[string]bool{}
 	for _, duty := range a.Duties() {
 		for _, name := range duty.Displaced {
-			displaced[name] = true
+			r.displaced[name] = true
+		}
+		for position, address := range duty.Addresses[:min(len(duty.Addresses), len(duty.Lines))] {
+			if name := duty.Lines[position]; address != "" && r.displaced[name] {
+				r.shared[name] = true
+				delete(r.displaced, name)
+			}
 		}
 	}
-	return displaced
+}
+
+// withholdShared leaves no verdict but a clear fault to a line that is probed at an address which it shares, since an answer may be another line's.
+// The caller holds the lock.
+func (c *Collector) withholdShared(values []float64) []float64 {
+	if len(c.lineTable.shared) > 0 {
+		values = slices.Clone(values)
+	}
+	for name := range c.lineTable.shared {
+		if line := c.lineTable.index[name]; c.detector.Probed(line) && !memory.ClearFault(values[line]) {
+			values[line] = math.NaN()
+		}
+	}
+	return values
 }
 
 // voidOldAddresses tells the test of the lines that the next table gives new addresses.

@@ -38,3 +38,29 @@ func TestANewAddressIsATargetAtOnceAndVoidsAPollersLossesAtTheOld(t *testing.T) 
 		}
 	})
 }
+
+func TestAnAnswerFromASharedAddressVouchesForNoLine(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 10))
+		a.Addresses, a.Displaced = slices.Repeat([]string{"192.0.2.1"}, 10), []string{"L0", "L1", "L2"}
+		b := newBench(t, t.TempDir(), a)
+		for second := range 330 {
+			for _, line := range a.Lines {
+				if line == "L2" {
+					b.write("dsl,line=L2 snr_db=30")
+				} else {
+					b.write("probe,line=%s success=%d", line, map[bool]int{true: 1}[line != "L1" || second < 300])
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		if targets := request(b.handler, http.MethodGet, "/targets", "").Body.String(); !strings.Contains(targets, "L0") {
+			t.Errorf("the targets are %s", targets)
+		}
+		b.stop()
+		if last := b.reports[len(b.reports)-1]; !slices.Equal(last.Lines, []uint32{1}) || !slices.Equal(last.NoData, []uint32{0}) {
+			t.Errorf("got %+v, want L0 blind, the silent L1 faulty, and the unprobed L2 healthy", last)
+		}
+	})
+}

@@ -19,6 +19,8 @@ type lineTable struct {
 	nodes      map[string]bool // that they are on
 	// displaced lines have lost their addresses to others, so nothing can show that they are well.
 	displaced map[string]bool
+	// shared lines have the same address as others, so no probe can show that they are well.
+	shared map[string]bool
 }
 
 // addresses returns where to probe each line. A line with no address has an empty one.
@@ -37,7 +39,8 @@ func newLineTable(a *wire.Assignment) lineTable {
 	for i, name := range r.lines {
 		r.index[name] = i
 	}
-	r.displaced, r.nodes = displacedIn(a), map[string]bool{}
+	r.takeFacts(a)
+	r.nodes = map[string]bool{}
 	for _, duty := range a.Duties() {
 		for _, node := range duty.Nodes {
 			r.nodes[node] = true

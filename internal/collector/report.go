@@ -46,6 +46,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	began := time.Now()
 	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), c.newsFor(window))
 	values = c.withholdBehind(values, behind)
+	values = c.withholdShared(values)
 	c.keep(window, values)
 	duty := c.lineTable.assignment.For(window)
 	if len(duty.Lines) == 0 || window < duty.FirstWindow {

@@ -1,6 +1,7 @@
 package netbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -78,7 +80,12 @@ func (r *reading) each(ctx context.Context, visit func(id int64, o object) error
 	query.Del("start")
 	query.Set("ordering", "id")
 	query.Set("limit", fmt.Sprint(pageSize))
-	for last := int64(0); ; {
+	// The URL may have that filter itself.
+	last, err := strconv.ParseInt(cmp.Or(strings.Join(query["id__gt"], ","), "0"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("the filter id__gt must be one whole number, not %q", query["id__gt"])
+	}
+	for {
 		var page struct {
 			Next    string   `json:"next"`
 			Results []object `json:"results"`
@@ -108,6 +115,8 @@ func (r *reading) each(ctx context.Context, visit func(id int64, o object) error
 	}
 }
 
+var errNoField = errors.New("NetBox's objects have no field")
+
 // field follows a path such as site.region.name. It gives "" if any step is null.
 func (r *reading) field(ctx context.Context, o object, path string) (string, error) {
 	var value any = o
@@ -125,7 +134,7 @@ func (r *reading) field(ctx context.Context, o object, path string) (string, err
 		}
 		var has bool
 		if value, has = holder[name]; !has {
-			return "", fmt.Errorf("NetBox's objects have no field %q, as in %q", name, path)
+			return "", fmt.Errorf("%w %q, as in %q", errNoField, name, path)
 		}
 	}
 	switch value.(type) {

@@ -2,22 +2,26 @@
 package netbox
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
-// SourceLabel names the label that marks a sync's lines. It retires no others.
-const SourceLabel = "synced_from"
-
-// massRetirement is the share of a sync's lines whose retirement suggests a wrong filter, or a token that has lost its rights.
-const massRetirement = 0.1
+// The labels that a sync gives its lines.
+const (
+	// SourceLabel marks a line as one sync's. No other changes or retires it.
+	SourceLabel = "synced_from"
+	// ObjectLabel has the path of the line's object, such as dcim/devices/7, which outlasts a change of its name.
+	ObjectLabel = "synced_object"
+	// FormerNameLabel has the name under which a renamed line's earlier history is.
+	FormerNameLabel = "former_name"
+)
 
 // A Sync makes a line of each object in a list.
 type Sync struct {
@@ -27,62 +31,29 @@ type Sync struct {
 	Columns map[string]string
 	// Source is its lines' SourceLabel.
 	Source string
+	// Faulty, unless it is nil, yields the lines that a pass must not retire. Each pass reads it anew, after all else.
+	Faulty iter.Seq2[client.Line, error]
 }
 
-// A Plan is what one pass has found.
-type Plan struct {
-	Put    []placement.Row
-	Retire []string
-	// Unchanged counts the lines that agree already.
-	Unchanged int
-	// Skipped says why some objects cannot be lines. Their lines are left as they are, so that one slip holds up no other line's address.
-	Skipped []error
-	// Risk is set if it retires so many lines that somebody must look first.
-	Risk error
+// An entry is what NetBox says of one object.
+type entry struct {
+	id  int64
+	row placement.Row
+	// err says why it cannot be a line.
+	err error
+	// found says that its line is in the inventory, and agrees that it needs no put.
+	found, agrees bool
 }
 
-// Plan reads the whole list, and compares it with the inventory. If any request fails, there is no plan.
-func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error]) (Plan, error) {
-	listed, err := s.read(ctx)
-	if err != nil {
-		return Plan{}, err
-	}
-	plan, own := Plan{Skipped: listed.skipped}, 0
-	for line, err := range inventory {
-		if err != nil {
-			return Plan{}, err
-		}
-		row, stays := listed.rows[line.Line]
-		if row != nil && agree(*row, line) {
-			listed.rows[line.Line] = nil
-			plan.Unchanged++
-		}
-		if line.Labels[SourceLabel] == s.Source {
-			if own++; !stays {
-				plan.Retire = append(plan.Retire, line.Line)
-			}
-		}
-	}
-	for _, name := range listed.order {
-		if row := listed.rows[name]; row != nil {
-			plan.Put = append(plan.Put, *row)
-		}
-	}
-	if n := len(plan.Retire); n > 1 && float64(n) > massRetirement*float64(own) || n > 0 && n == own {
-		plan.Risk = fmt.Errorf("NetBox no longer lists %d of its %d lines, such as %q", n, own, plan.Retire[0])
-	}
-	return plan, nil
-}
-
-// A listing is what NetBox says of the lines. One with a nil row needs no put.
+// A listing has the entries in NetBox's order.
 type listing struct {
-	rows    map[string]*placement.Row
-	order   []string
-	skipped []error
+	entries          []*entry
+	byName, byObject map[string]*entry
 }
 
+// read leaves alone a column whose field an object lacks, as with a key of config_context. A field that no object fills is misspelt.
 func (s Sync) read(ctx context.Context) (listing, error) {
-	l := listing{rows: map[string]*placement.Row{}}
+	l := listing{byName: map[string]*entry{}, byObject: map[string]*entry{}}
 	paths, err := s.paths()
 	if err != nil {
 		return l, err
@@ -91,16 +62,28 @@ func (s Sync) read(ctx context.Context) (listing, error) {
 	if err != nil {
 		return l, err
 	}
-	err = r.each(ctx, func(id int64, o object) (err error) {
-		cells := map[string]string{SourceLabel: s.Source}
+	_, list, _ := strings.Cut(r.list.Path, "/api/")
+	lacked, filled := map[string]error{}, map[string]bool{}
+	err = r.each(ctx, func(id int64, o object) error {
+		cells := map[string]string{SourceLabel: s.Source, ObjectLabel: fmt.Sprint(list, id)}
 		for column, path := range paths {
-			if cells[column], err = r.field(ctx, o, path); err != nil {
+			switch cell, err := r.field(ctx, o, path); {
+			case errors.Is(err, errNoField):
+				lacked[column] = err
+			case err != nil:
 				return err
+			default:
+				cells[column], filled[column] = cell, filled[column] || cell != ""
 			}
 		}
 		l.add(id, cells)
 		return nil
 	})
+	for column, lack := range lacked {
+		if err == nil && !filled[column] {
+			err = lack
+		}
+	}
 	return l, err
 }
 
@@ -127,19 +110,11 @@ func (l *listing) add(id int64, cells map[string]string) {
 	if address, _, masked := strings.Cut(cells["address"], "/"); masked {
 		cells["address"] = address
 	}
-	row, err := placement.NewRow(name, cells)
-	if _, twice := l.rows[row.Line]; twice && err == nil {
-		err = fmt.Errorf("the name is %w", placement.ErrDuplicate)
+	e := &entry{id: id}
+	e.row, e.err = placement.NewRow(name, cells)
+	if other, twice := l.byName[e.row.Line]; twice {
+		repeated := fmt.Errorf("the name is %w", placement.ErrDuplicate)
+		e.err, other.err = cmp.Or(e.err, repeated), cmp.Or(other.err, repeated)
 	}
-	if l.rows[row.Line], l.order = &row, append(l.order, row.Line); err != nil {
-		l.rows[row.Line], l.skipped = nil, append(l.skipped, fmt.Errorf("NetBox's object %d (line %.200q): %w", id, name, err))
-	}
-}
-
-func agree(row placement.Row, line client.Line) bool {
-	place := placement.Place{Region: line.Region, Node: line.Node, Port: line.Port}
-	return row.Placed(place) == place &&
-		(row.Address == nil || row.Address.String() == line.Address) &&
-		(row.PingLimit == nil || row.PingLimit.PerSecond() == line.PingLimit) &&
-		!slices.ContainsFunc(row.Labels, func(l facts.Label) bool { return line.Labels[l.Name] != l.Value })
+	l.entries, l.byName[e.row.Line], l.byObject[cells[ObjectLabel]] = append(l.entries, e), e, e
 }

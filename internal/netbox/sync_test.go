@@ -104,7 +104,7 @@ func TestASyncPutsOnlyWhatDiffersAndRetiresOnlyItsOwnLines(t *testing.T) {
 	s := newStandIn(t, 30)
 	s.sync.Columns = map[string]string{"Region": "site.region.name", "node": "custom_fields.olt", "port": "custom_fields.pon", "customer": "tenant.name"}
 	lines := s.synced(t)
-	if got := fmt.Sprint(lines[29]); got != "{L30 north olt-1 4 192.0.2.30 0 map[customer: synced_from:netbox] }" || s.siteRequests != 1 {
+	if got := fmt.Sprint(lines[29]); got != "{L30 north olt-1 4 192.0.2.30 0 map[customer: synced_from:netbox synced_object:dcim/devices/30]  false}" || s.siteRequests != 1 {
 		t.Errorf("the last line is %s, after %d requests for its site", got, s.siteRequests)
 	}
 	s.sync.Token = "0123"
@@ -191,5 +191,23 @@ func TestAListThatCannotBeReadWholeGivesNoPlan(t *testing.T) {
 		if _, err := s.plan(t, nil); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestTheURLsOwnFilterByIDHolds(t *testing.T) {
+	t.Parallel()
+	s := newStandIn(t, 30)
+	s.sync.URL += "&id__gt=15"
+	if plan := must.Get(s.plan(t, nil)); len(plan.Put) != 15 || plan.Put[0].Line != "L16" {
+		t.Errorf("it puts %d lines", len(plan.Put))
+	}
+}
+
+func TestAFieldThatOneObjectLacksIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	s := newStandIn(t, 3)
+	s.sync.Columns, s.devices[1]["custom_fields"] = map[string]string{"node": "custom_fields.olt"}, object{}
+	if plan, err := s.plan(t, nil); err != nil || plan.Put[1].Node != nil || *plan.Put[2].Node != "olt-1" {
+		t.Errorf("got %+v, %v", plan, err)
 	}
 }

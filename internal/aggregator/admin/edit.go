@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/paged"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -24,12 +25,15 @@ func readLines(head *state.Head, request client.ChangeRequest) (lineEdit, factsP
 	if request.Lines == nil {
 		return lineEdit{}, amended, nil
 	}
-	after, err := placement.ReadInventory(bytes.NewReader(request.Lines), before)
+	var stamps paged.List[placement.Stamp]
+	after, err := placement.ReadStamped(bytes.NewReader(request.Lines), before, &stamps)
 	if err != nil {
 		return lineEdit{}, amended, fmt.Errorf("lines: %w", err)
 	}
 	amended, err = planFacts(head, after)
-	return newLineEdit(before, after, amended.edits), amended, err
+	lines := newLineEdit(before, after, amended.edits)
+	amended.risks = slices.Concat(amended.risks, lines.identityRisks(head), lines.undoRisks(head, &stamps))
+	return lines, amended, err
 }
 
 // edit writes the rest of a request into a draft, and returns the listed collectors that it skipped.

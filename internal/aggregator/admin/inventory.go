@@ -15,14 +15,17 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/paged"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // A patch is an edit of the inventory whose rows have been read.
 type patch struct {
-	put       []placement.Row
-	retire    []string
-	knownOnly bool
+	put               []placement.Row
+	retire            []string
+	knownOnly, dryRun bool
+	// index has each line's position in put.
+	index map[string]int
 	// keys is filled in by plan.
 	keys state.LineKeys
 }
@@ -53,7 +56,18 @@ func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark 
 	if done.Edited != nil {
 		result.Epoch, result.FirstWindow = done.Edited.Number, done.Edited.Edit.First
 	}
+	now := o.store.Head()
+	result.Displaced = p.displaced(now.Facts, now.Newest().Inventory, head.NextRevision())
 	return result, err
+}
+
+// displaced names the lines that the patch, made at a revision or later, has left without their addresses.
+func (p *patch) displaced(known *facts.Table, lines *placement.Inventory, revision uint64) client.Names {
+	isPut := func(line uint32) bool { _, put := p.index[lines.Name(line)]; return put }
+	return names(slices.DeleteFunc(known.DisplacedFrom(revision), func(line uint32) bool {
+		owner, _ := known.TakenBy(line)
+		return !lines.Active(line) || !lines.Active(owner) || !isPut(line) && !isPut(owner)
+	}), lines.Name)
 }
 
 // plan returns what the patch changes of a head.
@@ -63,15 +77,18 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
 	var edits []facts.Edit
 	var changed, unknown []string
+	var stamps paged.List[placement.Stamp]
 	for i, row := range p.put {
 		var was placement.Place
-		id, known := before.Lookup(row.Line)
-		if known = known && before.Active(id); known {
-			was = before.Place(id)
-		} else if p.knownOnly {
+		id, issued := before.Lookup(row.Line)
+		known, former := issued && before.Active(id), id
+		switch {
+		case !known && p.knownOnly:
 			unknown, p.keys = append(unknown, row.Line), p.keys.Add(row.Line, state.LineClaim{Sets: aspectsOf(row)})
 			continue
-		} else { // Its id may have been that of a line which 0.4.0 staged, and which was cancelled.
+		case issued:
+			was = before.Place(id)
+		default: // Its id may have been that of a line which 0.4.0 staged, and which was cancelled.
 			row.Address = cmp.Or(row.Address, new(facts.Address))
 		}
 		placed := !known || row.Placed(was) != was
@@ -80,13 +97,18 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 				return lines, result, putError(i, row.Line, err)
 			}
 		}
+		if row.Stamp != 0 {
+			stamps.Set(id, row.Stamp)
+		}
 		claim := state.WholeLine // Adding a line sets even what its put leaves out.
 		if known {
 			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(head.Facts.Differs(id, facts.Patch{Labels: row.Labels}), state.LabelsAspect)}
 		}
 		p.keys = p.keys.Add(row.Line, claim)
 		differs := head.Facts.Differs(id, row.Patch)
-		if differs {
+		if issued && !known {
+			edits = append(edits, head.Facts.Returning(id, former, row.Patch))
+		} else if differs {
 			edits = append(edits, facts.Edit{Line: id, Patch: row.Patch})
 		}
 		if known && (differs || placed) {
@@ -99,7 +121,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		}
 		p.keys = p.keys.Add(name, state.WholeLine)
 		if id, active, twice := editor().Retire(name); active && twice == nil {
-			edits = append(edits, facts.Edit{Line: id, Retire: true})
+			edits = append(edits, facts.Retiring(id))
 		}
 	}
 	if lines = (lineEdit{before: before, after: before, facts: edits}); edited {
@@ -108,12 +130,13 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	result = client.InventoryResult{
 		Added: names(lines.LinesAdded, lines.after.Name), Changed: listed(changed), Retired: names(lines.LinesRetired, before.Name),
 		Unknown: listed(unknown), Unchanged: len(p.put) - len(unknown) - len(changed) - len(lines.LinesAdded), NewLabels: head.Facts.NewLabels(edits),
-		Risks: append(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines)...),
+		Risks: slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps)),
 	}
-	if err = head.Facts.Admits(edits); err == nil && 100*len(edits) > before.Count() { // Trying them reads the whole table.
+	if err = head.Facts.Admits(edits); err == nil && (p.dryRun || 100*len(edits) > before.Count()) { // Trying them reads the whole table.
+		var after *facts.Table
 		var risks []string
-		_, risks, err = tryFacts(head, edits)
-		result.Risks = append(result.Risks, risks...)
+		after, risks, err = tryFacts(head, edits)
+		result.Risks, result.Displaced = append(result.Risks, risks...), p.displaced(after, lines.after, head.NextRevision())
 	}
 	return lines, result, cmp.Or(err, lines.check(head))
 }
@@ -143,21 +166,21 @@ func putError(index int, line string, err error) error {
 }
 
 func readPatch(request client.InventoryEdit) (p patch, _ error) {
-	p.knownOnly = request.KnownOnly
-	first := make(map[string]int, len(request.Put))
+	p.knownOnly, p.dryRun = request.KnownOnly, request.DryRun
+	p.index = make(map[string]int, len(request.Put))
 	for i, put := range request.Put {
 		row, err := readPut(put)
-		if earlier, twice := first[row.Line]; twice && err == nil {
+		if earlier, twice := p.index[row.Line]; twice && err == nil {
 			err = fmt.Errorf("it is %w, first in put %d", placement.ErrDuplicate, earlier+1)
 		}
 		if err != nil {
 			return p, putError(i, put.Line, err)
 		}
-		p.put, first[row.Line] = append(p.put, row), i
+		p.put, p.index[row.Line] = append(p.put, row), i
 	}
 	for _, name := range request.Retire {
 		name = table.Tidy(name)
-		if i, both := first[name]; both {
+		if i, both := p.index[name]; both {
 			return p, putError(i, name, errors.New("the same edit retires it"))
 		}
 		p.retire = append(p.retire, name)
@@ -173,7 +196,9 @@ func readPut(put client.LinePut) (placement.Row, error) {
 		}
 	}
 	cells := map[string]string{}
-	maps.Copy(cells, put.Labels)
+	if maps.Copy(cells, put.Labels); put.ExportStamp != "" {
+		cells[placement.StampColumn] = put.ExportStamp
+	}
 	for i, cell := range []*string{put.Region, put.Node, put.Port, put.Address, limit} {
 		if column := placement.LineColumns[1+i].Name; cell != nil {
 			if _, twice := cells[column]; twice {

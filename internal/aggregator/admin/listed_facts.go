@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 
@@ -25,7 +26,7 @@ func planFacts(head *state.Head, next *placement.Inventory) (p factsPlan, _ erro
 	for line := range uint32(max(next.Len(), before.Len())) {
 		if !next.Active(line) {
 			if before.Active(line) {
-				p.edits = append(p.edits, facts.Edit{Line: line, Retire: true})
+				p.edits = append(p.edits, facts.Retiring(line))
 			}
 		} else if patch, differs := known.PatchTo(listed, line); differs {
 			if p.edits = append(p.edits, facts.Edit{Line: line, Patch: patch}); head.Current.Inventory.Active(line) {
@@ -73,4 +74,19 @@ func repeated(all []facts.Address) (count int) {
 		}
 	}
 	return count
+}
+
+// MarkSharing has the lines that share an address marked, as soon as any line has facts. It is the leader's duty, and ends only with ctx or an error.
+func (o *Planner) MarkSharing(ctx context.Context) error {
+	for {
+		_, err := o.store.Await(ctx, func(h *state.Head) bool {
+			return h.Current != nil && !h.Restored && !h.Facts.Empty() && !h.Facts.Header().SharingMarked
+		})
+		if err == nil {
+			_, err = o.cluster.Submit(ctx, &state.MarkSharing{})
+		}
+		if err != nil {
+			return err
+		}
+	}
 }

@@ -35,6 +35,9 @@ func (s *server) editInventory(c *call) (any, error) {
 func (s *server) inventory(c *call) (any, error) {
 	head := s.Store.Head()
 	found := selectLines(c, head.Newest().Inventory, head.Facts.Scanning())
+	if c.flag("faulty") {
+		found.tests = append(found.tests, head.Faults.Has)
+	}
 	asCSV, limit := c.wantsCSV(), c.limit()
 	if c.invalid != nil {
 		return nil, c.invalid
@@ -130,6 +133,7 @@ func (s selection) public(line uint32) client.Line {
 	public := client.Line{
 		Line: s.lines.Name(line), Region: place.Region, Node: place.Node, Port: place.Port,
 		Address: known.Address.String(), PingLimit: known.PingLimit.PerSecond(), Labels: publicLabels(known),
+		AddressShared: s.facts.Target(line).Shared,
 	}
 	if owner, displaced := s.facts.TakenBy(line); displaced {
 		public.AddressTakenBy = s.lines.Name(owner)

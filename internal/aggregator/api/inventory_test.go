@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,6 +18,8 @@ func (c caller) put(code int, rows string) string {
 	return c.expect(code, http.MethodPatch, "/v1/inventory", `{"put":[`+rows+`]}`)
 }
 
+var stampCell = regexp.MustCompile(`(?m),(export_stamp|x[0-9a-f]+)$`)
+
 func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
 	t.Parallel()
 	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader("line,node,address,ping_limit,cable\nA,n,192.0.2.1,5,c1\nB,n,192.0.2.2,,c1\n"), nil))})
@@ -29,7 +32,7 @@ func TestAPutChangesOnlyWhatItNamesAndIsSafeToRepeat(t *testing.T) {
 		if first, again := ana.put(200, step.rows), ana.put(200, step.rows); !strings.Contains(first, step.result) || !strings.Contains(again, `"changed":{"count":0}`) {
 			t.Errorf("%s gave %s, and then %s", step.rows, first, again)
 		}
-		same(t, step.rows, reader.get(200, "/v1/inventory?format=csv"), "line,region,node,port,address,ping_limit"+step.export)
+		same(t, step.rows, stampCell.ReplaceAllString(reader.get(200, "/v1/inventory?format=csv"), ""), "line,region,node,port,address,ping_limit"+step.export)
 	}
 }
 

@@ -467,6 +467,7 @@ paths:
         - {name: address, in: query, schema: {type: string}, description: "IP:PORT, or an IP with any port."}
         - {name: label, in: query, schema: {type: array, items: {type: string}}, description: "NAME=VALUE, in any case."}
         - {name: search, in: query, schema: {type: string}, description: "Text in the line's name or in a label's value, in any case."}
+        - {name: faulty, in: query, schema: {type: boolean}, description: "Only lines that have alerted, and have not been well for 32 windows since."}
         - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
         - {$ref: '#/components/parameters/cursor'}
         - {$ref: '#/components/parameters/limit'}
@@ -1577,7 +1578,7 @@ components:
         lines: {type: array, items: {type: string}}
         aggregators: {type: array, items: {type: string}, description: "Report to the first three that answer."}
         addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
-        displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines were given later. Report them under no_data, unless they have a clear fault."}
+        displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines have too. Report them under no_data, unless they have a clear fault. One that still has its address shares it, and counts only if you probe it."}
         nodes: {type: array, items: {type: string}, description: "The devices that the lines are on, each once."}
         ping_limits: {type: array, items: {type: number}, description: "The pings a second that each line's modem answers, or 0 if that is not known. Absent if none is."}
         faulty: {type: array, items: {type: string}, description: The lines that have an active fault.}
@@ -1639,6 +1640,7 @@ components:
         ping_limit: {type: number}
         labels: {$ref: '#/components/schemas/Labels'}
         address_taken_by: {type: string, description: "The line that was given this one's address later, which leaves this one blind."}
+        address_shared: {type: boolean, description: "Other lines were given its address with it, so probes cannot show that it is well."}
     InventoryPage:
       type: object
       additionalProperties: false
@@ -1658,6 +1660,7 @@ components:
         address: {type: string, nullable: true, description: "IP or IP:PORT."}
         ping_limit: {type: number, nullable: true, description: "The pings a second that its modem answers, or 0 if that is not known."}
         labels: {$ref: '#/components/schemas/Labels'}
+        export_stamp: {type: string, description: "That column of an export. With it, overwriting what has been edited since is a risk."}
     InventoryEdit:
       type: object
       additionalProperties: false
@@ -1677,6 +1680,7 @@ components:
         retired: {$ref: '#/components/schemas/Names'}
         unchanged: {type: integer}
         unknown: {$ref: '#/components/schemas/Names'}
+        displaced: {$ref: '#/components/schemas/Names'}
         epoch: {type: integer, format: int64, description: "The epoch in which lines are added, retired or given another place."}
         first_window: {type: integer, format: int64, description: "Its first window. Addresses, ping limits and labels change at once."}
         new_labels: {type: array, items: {type: string}, description: "Names that no line had before. One may be a misspelt column."}

@@ -33,7 +33,7 @@ func newDraft(t *Table) *Draft {
 	if t == nil {
 		t = &Table{}
 	}
-	return &Draft{header: Header{t.header.Revision, slices.Clone(t.header.Labels)}, pages: t.pages.Fork(), number: noPage}
+	return &Draft{header: Header{t.header.Revision, slices.Clone(t.header.Labels), t.header.SharingMarked}, pages: t.pages.Fork(), number: noPage}
 }
 
 // Put gives a line some facts.
@@ -100,8 +100,8 @@ func (d *Draft) set(line uint32, r row) {
 }
 
 func (d *Draft) patched(r row, patch Patch) (_ row, err error) {
-	if r.retired = false; patch.Address != nil && *patch.Address != r.address {
-		r.address, r.given, r.takenBy = *patch.Address, d.header.Revision, 0
+	if r.retired, r.shelf = false, ""; patch.Address != nil && *patch.Address != r.address {
+		r.give(*patch.Address, d.header.Revision)
 	}
 	if patch.PingLimit != nil {
 		r.limit = *patch.PingLimit

@@ -19,6 +19,10 @@ type Edit struct {
 	Line uint32
 	Patch
 	Retire bool
+	// Shelve has a retirement keep the labels. Those that 0.5.0 logged drop them.
+	Shelve bool
+	// Former is the id with which a returning line was retired.
+	Former *uint32
 }
 
 // Differs reports whether a patch would change a line.
@@ -92,9 +96,7 @@ func (t *Table) Amend(index *Index, revision uint64, edits []Edit) (Amendment, e
 	}
 	for _, edit := range edits {
 		before := claimed(d.row(edit.Line))
-		if edit.Retire {
-			d.Retire(edit.Line)
-		} else if err := d.Put(edit.Line, edit.Patch); err != nil {
+		if err := d.edit(edit); err != nil {
 			return Amendment{}, err
 		}
 		if now := claimed(d.row(edit.Line)); now != before {
@@ -102,25 +104,46 @@ func (t *Table) Amend(index *Index, revision uint64, edits []Edit) (Amendment, e
 		}
 	}
 	index.follow(d, moves)
+	return d.amendment(), nil
+}
+
+func (d *Draft) amendment() Amendment {
 	a := Amendment{Table: d.Table()}
 	slices.Sort(d.written)
 	a.Pages = slices.Compact(d.written)
 	for _, number := range a.Pages {
 		for i, cell := range a.Table.page(number).cells {
-			if decodeRow(cell).retargeted == revision {
+			if decodeRow(cell).retargeted == d.header.Revision {
 				a.Retargeted = append(a.Retargeted, number*pageLines+i)
 			}
 		}
 	}
-	return a, nil
+	return a
 }
 
-// The flags of an encoded edit. Its count of labels is above them.
+func (d *Draft) edit(e Edit) error {
+	switch {
+	case e.Shelve:
+		d.shelve(e.Line)
+	case e.Retire:
+		d.Retire(e.Line)
+	case e.Former != nil:
+		d.succeed(e.Line, *e.Former, e.Address == nil)
+		fallthrough
+	default:
+		return d.Put(e.Line, e.Patch)
+	}
+	return nil
+}
+
+// The flags of an encoded edit. Its count of labels is between perLabel and shelves, from which on they need command level 8.
 const (
 	retires = 1 << iota
 	hasAddress
 	hasPingLimit
 	perLabel
+	shelves   = 1 << 33
+	hasFormer = 1 << 34
 )
 
 // EncodeEdits writes, for each edit, its line, its flags, and then the facts that those announce.
@@ -130,6 +153,12 @@ func EncodeEdits(edits []Edit) (data []byte) {
 		flags := uint64(len(edit.Labels)) * perLabel
 		if facts = facts[:0]; edit.Retire {
 			flags |= retires
+		}
+		if edit.Shelve {
+			flags |= shelves
+		}
+		if edit.Former != nil {
+			flags, facts = flags|hasFormer, binary.AppendUvarint(facts, uint64(*edit.Former))
 		}
 		if edit.Address != nil {
 			flags, facts = flags|hasAddress, edit.Address.appendTo(facts)
@@ -149,14 +178,17 @@ func EncodeEdits(edits []Edit) (data []byte) {
 func DecodeEdits(data []byte) (edits []Edit, _ error) {
 	for in := (cursor{text: string(data)}); in.text != ""; {
 		line, flags := in.number(), in.number()
-		edit := Edit{Line: uint32(line), Retire: flags&retires != 0}
+		edit := Edit{Line: uint32(line), Retire: flags&retires != 0, Shelve: flags&shelves != 0}
+		if flags&hasFormer != 0 {
+			edit.Former = new(uint32(in.number()))
+		}
 		if flags&hasAddress != 0 {
 			edit.Address = new(in.address())
 		}
 		if flags&hasPingLimit != 0 {
 			edit.PingLimit = new(PingLimit(in.number()))
 		}
-		for left := flags / perLabel; left > 0 && !in.short; left-- {
+		for left := flags % shelves / perLabel; left > 0 && !in.short; left-- {
 			edit.Labels = append(edit.Labels, Label{in.counted(), in.counted()})
 		}
 		if in.short || line > math.MaxUint32 {

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -107,6 +109,49 @@ func (m model) displaced(l *plainLine) bool {
 		}
 	}
 	return false
+}
+
+func (m model) shared(l *plainLine) bool {
+	for _, other := range m {
+		if other != l && !other.retired && l.address != (Address{}) && (l.address.Covers(other.address) || other.address.Covers(l.address)) && !m.displaced(other) {
+			return !m.displaced(l)
+		}
+	}
+	return false
+}
+
+func TestSharedAddressesAgreeWithAPlainModel(t *testing.T) {
+	t.Parallel()
+	random, plain, sharing := rand.New(rand.NewPCG(3, 4)), model{}, 0
+	for line := range uint32(150) {
+		plain[line] = &plainLine{labels: map[string]string{}}
+	}
+	var table *Table
+	index := NewIndex(table)
+	for revision := uint64(1); revision <= 200; revision++ {
+		var edits []Edit
+		before := table
+		if revision == 20 {
+			table = table.MarkSharing(index, revision).Table
+		} else {
+			for _, line := range random.Perm(len(plain))[:1+random.IntN(100)] {
+				edits = append(edits, randomEdit(random, uint32(line)))
+				plain.edit(revision, edits[len(edits)-1])
+			}
+			table = must.Get(UnmarshalTable(must.Get(must.Get(table.Amend(index, revision, edits)).Table.AppendBinary(nil))))
+		}
+		for line, l := range plain {
+			got := table.Target(line)
+			if !l.retired && got.Shared != (revision >= 20 && plain.shared(l)) || got != before.Target(line) && table.RetargetedSince(revision-1, []uint32{line}) == nil {
+				t.Fatalf("revision %d, line %d: got %+v", revision, line, got)
+			} else if got.Shared {
+				sharing++
+			}
+		}
+	}
+	if sharing < 1000 {
+		t.Errorf("lines shared an address only %d times", sharing)
+	}
 }
 
 func randomEdit(random *rand.Rand, line uint32) Edit {
@@ -213,4 +258,17 @@ func FuzzDecoding(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestKnownIssueALineThatIsLeasedItsOldAddressStaysDisplaced(t *testing.T) {
+	got := leased("1 2", "1 1", "1")
+	knownbug.Shows(t, got != "B>A", "the address was last given to A, and the displacements are %s", got)
+}
+
+func TestKnownIssueAPingVouchesForEveryPortOfOneAddress(t *testing.T) {
+	draft := NewDraft()
+	must.Do(errors.Join(draft.Put(0, at("192.0.2.1:80")), draft.Put(1, at("192.0.2.1:81"))))
+	table := draft.Table()
+	got := table.MarkSharing(NewIndex(table), 1).Table.Target(0)
+	knownbug.Shows(t, got == Target{Address: table.Address(0)}, "a collector that pings is told only %+v", got)
 }

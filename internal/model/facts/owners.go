@@ -12,7 +12,8 @@ import (
 // nothing of the dead line. So the line that was given an address last owns it,
 // and any other that lists it is displaced: it is not probed, and never reads as healthy.
 //
-// Lines that were given an address by the same change all own it, since nothing tells them apart.
+// Lines that were given an address by the same change share it, since nothing tells them apart.
+// Its silence is a fault of them all, but an answer vouches for none.
 
 // An Index finds the lines that claim an IP address. It follows one table through its amendments,
 // and is not safe for concurrent use.
@@ -106,6 +107,30 @@ func (x *Index) follow(d *Draft, moves map[uint32]move) {
 		concerned[m.to.ip()] = true
 	}
 	delete(concerned, [16]byte{})
+	x.settle(d, concerned)
+}
+
+// MarkSharing marks the lines that share an address, at a revision. Every later amendment keeps those marks true.
+// A cluster's first table has none, and nor has one of 0.5.0 or earlier.
+func (t *Table) MarkSharing(x *Index, revision uint64) Amendment {
+	d, concerned := newDraft(t), map[[16]byte]bool{}
+	d.header.Revision, d.header.SharingMarked = revision, true
+	for _, link := range x.first {
+		var tagged [256]bool
+		for ; link != 0; link = *x.after(link - 1) {
+			if tag := *x.tag(link - 1); tagged[tag] {
+				concerned[t.row(link-1).address.ip()] = true
+			} else {
+				tagged[tag] = true
+			}
+		}
+	}
+	x.settle(d, concerned)
+	return d.amendment()
+}
+
+// settle works out who owns each of some IP addresses.
+func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
 	var claims []claim
 	for ip := range concerned {
 		at := x.slot(ip)
@@ -118,7 +143,7 @@ func (x *Index) follow(d *Draft, moves map[uint32]move) {
 				claims = append(claims, claim{link - 1, r})
 			}
 		}
-		if len(claims) > 1 || len(claims) == 1 && claims[0].takenBy != 0 {
+		if len(claims) > 1 || len(claims) == 1 && (claims[0].takenBy != 0 || claims[0].shared) {
 			d.settle(claims)
 		}
 	}
@@ -153,20 +178,30 @@ type claim struct {
 func (d *Draft) settle(claims []claim) {
 	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(cmp.Compare(b.given, a.given), cmp.Compare(a.line, b.line)) })
 	latest := map[uint16]claim{} // by port
-	for _, c := range claims {
+	ownersOf, owners := map[uint16]int{}, 0
+	for i, c := range claims {
 		port := c.address.port()
 		if _, seen := latest[port]; !seen {
 			latest[port] = c
 		}
 		owner := latest[port]
-		if whole, listed := latest[0]; port == 0 {
+		if bare, claimed := latest[0]; port == 0 {
 			owner = claims[0]
-		} else if listed && whole.given > owner.given {
-			owner = whole
+		} else if claimed && bare.given > owner.given {
+			owner = bare
 		}
-		if c.takenBy = 0; owner.given > c.given {
-			c.takenBy = owner.line + 1
+		if claims[i].takenBy = owner.line + 1; owner.given == c.given {
+			claims[i].takenBy = 0
+			ownersOf[port]++
+			owners++
 		}
+	}
+	for _, c := range claims {
+		rivals := owners
+		if port := c.address.port(); port != 0 {
+			rivals = ownersOf[port] + ownersOf[0]
+		}
+		c.shared = d.header.SharingMarked && c.takenBy == 0 && rivals > 1
 		d.set(c.line, c.row)
 	}
 }

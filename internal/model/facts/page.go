@@ -49,8 +49,17 @@ type row struct {
 	given, retargeted uint64
 	// takenBy is the id of the line that owns its address, plus one, or 0 if it is not displaced.
 	takenBy uint32
+	// shared says that other lines own its address too.
+	shared bool
 	// retired says that it owns no address. It keeps its Target, since it is watched for a few windows more.
 	retired bool
+	// shelf takes the place of a retired line's labels.
+	shelf string
+}
+
+// give makes the line the only owner of an address, until that is settled.
+func (r *row) give(address Address, revision uint64) {
+	r.address, r.given, r.takenBy, r.shared = address, revision, 0, false
 }
 
 // competes reports whether the line lays claim to an address.
@@ -60,8 +69,11 @@ func (r row) target() Target {
 	if r.takenBy != 0 {
 		return Target{PingLimit: r.limit, Displaced: true}
 	}
-	return Target{Address: r.address, PingLimit: r.limit}
+	return Target{Address: r.address, PingLimit: r.limit, Shared: r.shared}
 }
+
+// A row's standing has retired in its lowest bit, then takenBy, and then this.
+const sharedBit = 1 << 33
 
 func (r row) encode() string {
 	if r == (row{}) {
@@ -71,11 +83,14 @@ func (r row) encode() string {
 	if r.retired {
 		standing++
 	}
+	if r.shared {
+		standing |= sharedBit
+	}
 	cell := r.address.appendTo(make([]byte, 0, 128))
 	for _, number := range [...]uint64{uint64(r.limit), r.given, r.retargeted, standing} {
 		cell = binary.AppendUvarint(cell, number)
 	}
-	return string(append(cell, r.labels...))
+	return string(append(append(cell, r.labels...), r.shelf...))
 }
 
 func decodeRow(cell string) row {
@@ -83,6 +98,9 @@ func decodeRow(cell string) row {
 	r := row{address: in.address(), limit: PingLimit(in.number()), given: in.number(), retargeted: in.number()}
 	standing := in.number()
 	r.takenBy, r.retired, r.labels = uint32(standing>>1), standing&1 != 0, labelList(in.text)
+	if r.shared = standing&sharedBit != 0; r.retired {
+		r.labels, r.shelf = "", in.text
+	}
 	return r
 }
 

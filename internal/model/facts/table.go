@@ -39,6 +39,8 @@ type Header struct {
 	Revision uint64 `json:"revision"`
 	// Labels numbers the labels' names. One that no line has gives up its number.
 	Labels []LabelUse `json:"labels,omitempty"`
+	// SharingMarked says that MarkSharing has run.
+	SharingMarked bool `json:"sharing_marked,omitempty"`
 }
 
 // LabelUse counts the lines that have a label.
@@ -167,10 +169,18 @@ func (t *Table) TakenBy(line uint32) (owner uint32, displaced bool) {
 }
 
 // Displaced lists the lines whose addresses other lines have taken, ascending. It reads the whole table.
-func (t *Table) Displaced() (lines []uint32) {
-	for line, r := range t.rows {
-		if r.takenBy != 0 && !r.retired {
-			lines = append(lines, line)
+func (t *Table) Displaced() []uint32 { return t.DisplacedFrom(0) }
+
+// DisplacedFrom lists those of them whose targets have changed at a revision or later. It reads only their pages.
+func (t *Table) DisplacedFrom(revision uint64) (lines []uint32) {
+	for number, text := range t.Pages() {
+		if page(text).retargeted() < revision {
+			continue
+		}
+		for i, cell := range page(text).cells {
+			if r := decodeRow(cell); r.takenBy != 0 && !r.retired && r.retargeted >= revision {
+				lines = append(lines, number*pageLines+i)
+			}
 		}
 	}
 	return lines
@@ -182,6 +192,8 @@ type Target struct {
 	Address   Address
 	PingLimit PingLimit
 	Displaced bool
+	// Shared says that an answer from the address may be another line's.
+	Shared bool
 }
 
 // Target returns a line's target.

@@ -35,11 +35,11 @@ C;[2001:DB8:0::7]:443;0,5;NA;+4930123
 D;::ffff:192.0.2.4;N/A
 `), nil))
 	dealt := must.Get(NewEpoch(first, hosted(1), must.Get(fdr.DefaultParams(4, 1, DefaultAlpha)), Key{}))
-	const want = `line,region,node,port,address,ping_limit,customer,fibre_cable
-A,,,,192.0.2.1,5,"'=HYPERLINK(""x"")",c1
-'@B,,,,,,"High Street 4, left",
-C,,,,[2001:db8::7]:443,0.5,'+4930123,NA
-D,,,,192.0.2.4,,,
+	const want = `line,region,node,port,address,ping_limit,customer,fibre_cable,export_stamp
+A,,,,192.0.2.1,5,"'=HYPERLINK(""x"")",c1,x13092755b9d51c55
+'@B,,,,,,"High Street 4, left",,x6024d1c91017db55
+C,,,,[2001:db8::7]:443,0.5,'+4930123,NA,x13fc9ce19681c8d0
+D,,,,192.0.2.4,,,,xf2ed7590cb628c09
 `
 	if got := exported(must.Get(UnmarshalEpoch(must.Get(dealt.MarshalBinary()))).Inventory); got != want {
 		t.Errorf("the export is\n%s", got)

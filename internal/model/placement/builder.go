@@ -62,6 +62,9 @@ func (b *Builder) Add(name string, place Place) (uint32, error) {
 		return 0, err
 	}
 	if !active {
+		if err := checkNewLine(name); err != nil {
+			return 0, err
+		}
 		if b.next.Len() >= MaxLines {
 			return 0, fmt.Errorf("the inventory is full at %d lines", b.next.Len())
 		}

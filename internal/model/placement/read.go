@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/support/paged"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
@@ -36,6 +37,11 @@ var (
 // ReadInventory reads the full list of lines, as CSV with a line column and
 // optional region, node, port, address, ping_limit and labels. The result follows previous, which may be nil.
 func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
+	return ReadStamped(r, previous, new(paged.List[Stamp]))
+}
+
+// ReadStamped is ReadInventory, and also sets each line's stamp, if its row has one.
+func ReadStamped(r io.Reader, previous *Inventory, stamps *paged.List[Stamp]) (*Inventory, error) {
 	builder, listed := NewBuilder(previous), facts.NewDraft()
 	rowOf, named := make([]uint32, builder.next.Len()), mentions{}
 	err := EachRow(r, func(row int, line Row) error {
@@ -48,7 +54,9 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 		case int(id) == len(rowOf):
 			rowOf = append(rowOf, 0)
 		}
-		rowOf[id] = uint32(row)
+		if rowOf[id] = uint32(row); line.Stamp != 0 {
+			stamps.Set(id, line.Stamp)
+		}
 		named.add(builder.next.placeOf.At(id), row)
 		return listed.Put(id, line.Patch)
 	})
@@ -66,10 +74,10 @@ func ReadInventory(r io.Reader, previous *Inventory) (*Inventory, error) {
 	return inventory, nil
 }
 
-// placedIn returns a row's place. Where its file has no column for a part, the line keeps the part that it has.
+// placedIn returns a row's place. Where its file has no column for a part, the line keeps the part that it has, or was retired with.
 func (r Row) placedIn(previous *Inventory) Place {
 	if r.Region == nil || r.Node == nil || r.Port == nil {
-		if id, known := previous.Lookup(r.Line); known && previous.Active(id) {
+		if id, known := previous.Lookup(r.Line); known {
 			return r.Placed(previous.Place(id))
 		}
 	}
@@ -90,6 +98,14 @@ func region(field string) string {
 		return field
 	}
 	return optional(field)
+}
+
+// labelValue is region, except that a label may be a word or a surname that is spelt as no export spells an absent value.
+func labelValue(field string) string {
+	if field == "none" || field == "Null" {
+		return field
+	}
+	return region(field)
 }
 
 // ReadCollectors reads CSV with a collector column, and optional host, region, reaches

@@ -18,6 +18,7 @@ type Row struct {
 	Line               string
 	Region, Node, Port *string
 	facts.Patch
+	Stamp Stamp
 }
 
 // Placed returns where the row puts a line that was at a place.
@@ -40,6 +41,9 @@ type rowValues struct {
 
 // set reads the cell of one of the LineColumns, or of a label.
 func (r *Row) set(v *rowValues, column, cell string, float func(string) (float64, error)) (err error) {
+	if err := checkCell(column, cell); err != nil {
+		return err
+	}
 	switch column {
 	case "region":
 		r.Region, v.Region = &v.Region, region(cell)
@@ -53,8 +57,10 @@ func (r *Row) set(v *rowValues, column, cell string, float func(string) (float64
 	case "ping_limit":
 		r.PingLimit = &v.limit
 		v.limit, err = parsePingLimit(optional(cell), float)
+	case StampColumn:
+		r.Stamp, err = parseStamp(optional(cell))
 	default:
-		label, err := facts.NewLabel(column, region(cell))
+		label, err := facts.NewLabel(column, labelValue(cell))
 		r.Labels = append(r.Labels, label)
 		return err
 	}
@@ -103,7 +109,7 @@ func ColumnName(spelt string) (string, error) {
 }
 
 // EachRow visits the lines of a CSV file, with the numbers of their rows. Any column beyond the LineColumns is a label.
-// What a row points to is reused for the next, but its strings last.
+// A row that stops short leaves out the remaining columns. What a row points to is reused for the next, but its strings last.
 func EachRow(r io.Reader, visit func(number int, row Row) error) error {
 	var columns []string // by field, and empty if the file lacks it
 	var values rowValues
@@ -123,7 +129,7 @@ func EachRow(r io.Reader, visit func(number int, row Row) error) error {
 		}
 		row = Row{Line: fields[0], Patch: facts.Patch{Labels: row.Labels[:0]}}
 		for field, column := range columns {
-			if field > 0 && column != "" {
+			if field > 0 && column != "" && rows.Reaches(field) {
 				if err := row.set(&values, column, fields[field], rows.Float); err != nil {
 					return err
 				}
@@ -140,11 +146,12 @@ func WriteInventory(w io.Writer, v *Inventory, known *facts.Table, lines iter.Se
 		cells = append(cells, column.Name)
 	}
 	out, labels := table.NewWriter(w), known.LabelNames()
-	if err := out.Write(append(cells, labels...)...); err != nil {
+	if err := out.Write(append(append(cells, labels...), StampColumn)...); err != nil {
 		return err
 	}
 	for line := range lines {
 		place, its, limit := v.Place(line), known.Of(line), ""
+		stamp := StampOf(v.Name(line), place, its)
 		if its.PingLimit != 0 {
 			limit = strconv.FormatFloat(its.PingLimit.PerSecond(), 'f', -1, 64)
 		}
@@ -154,6 +161,7 @@ func WriteInventory(w io.Writer, v *Inventory, known *facts.Table, lines iter.Se
 				cells[len(cells)-1], its.Labels = its.Labels[0].Value, its.Labels[1:]
 			}
 		}
+		cells = append(cells, stamp.String())
 		if err := out.Write(cells...); err != nil {
 			return err
 		}

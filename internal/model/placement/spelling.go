@@ -6,15 +6,22 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
-// plain returns a name without what saving a file can change: its Unicode form, and a final dot.
+// plain returns a name without what saving a file or pasting can change: its Unicode form, invisible characters, and a final dot.
 func plain(name string) string {
-	return cmp.Or(strings.TrimSuffix(norm.NFKC.String(name), "."), name)
+	visible := strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII && unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return r
+	}, name)
+	return cmp.Or(strings.TrimSuffix(strings.TrimSpace(norm.NFKC.String(visible)), "."), name)
 }
 
 func plainLower(name string) string { return strings.ToLower(plain(name)) }
@@ -142,14 +149,8 @@ func (m *mentions) check(before, after *Inventory) error {
 // twinOf returns an active line that a new name may be meant for. It tries the usual spellings, since an edit cannot look at every line.
 func (v *Inventory) twinOf(name string) (string, bool) {
 	bare := plain(name)
-	for _, form := range slices.Compact([]string{bare, norm.NFD.String(bare)}) {
-		for _, twin := range [...]string{form, form + "."} {
-			if id, known := v.Lookup(twin); known && v.Active(id) {
-				return twin, true
-			}
-		}
-	}
-	return "", false
+	decomposed := norm.NFD.String(bare)
+	return v.firstActive(slices.Compact([]string{bare, decomposed, bare + ".", decomposed + "."})...)
 }
 
 func newSpellings(earlier iter.Seq[Place]) *spellings {

@@ -11,7 +11,10 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
-var factCommands = []func() Command{func() Command { return new(Amend) }}
+var factCommands = []func() Command{
+	func() Command { return new(Amend) },
+	func() Command { return new(MarkSharing) },
+}
 
 // The table of facts is stored as its header, and its pages by number.
 var keyFacts = []byte("facts")
@@ -40,6 +43,16 @@ func (a *Amend) apply(c *change) ([]byte, error) {
 	return nil, commit()
 }
 
+// MarkSharing has the facts say, from now on, which lines share an address.
+type MarkSharing struct{}
+
+// Kind implements Command.
+func (*MarkSharing) Kind() Kind { return 2300 }
+
+func (*MarkSharing) apply(c *change) ([]byte, error) {
+	return nil, c.storeAmendment(c.head.Facts.MarkSharing(c.owners, c.head.NextRevision()))
+}
+
 // prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
 func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit func() error, _ error) {
 	edits, err := facts.DecodeEdits(data)
@@ -58,11 +71,15 @@ func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit f
 }
 
 func (c *change) amend(edits []facts.Edit) error {
-	h, revision := c.head, c.head.NextRevision()
-	amended, err := h.Facts.Amend(c.owners, revision, edits)
+	amended, err := c.head.Facts.Amend(c.owners, c.head.NextRevision(), edits)
 	if err != nil || len(amended.Pages) == 0 {
 		return err
 	}
+	return c.storeAmendment(amended)
+}
+
+func (c *change) storeAmendment(amended facts.Amendment) error {
+	h, revision := c.head, amended.Table.Header().Revision
 	h.Facts = amended.Table
 	for _, number := range amended.Pages {
 		c.tx.Set(tableFacts.key(uint64(number)), []byte(h.Facts.Page(number)))

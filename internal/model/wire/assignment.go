@@ -25,6 +25,7 @@ type Duty struct {
 	// Addresses says where to probe each line: IP, IP:PORT, or empty. It is left out if no line has one.
 	Addresses []string `json:"addresses,omitempty"`
 	// Displaced names the lines whose addresses other lines were given later. They have none in Addresses, and must not be called healthy.
+	// It also names those that share their addresses. They keep them, and no probe may show them healthy.
 	Displaced []string `json:"displaced,omitempty"`
 	// PingLimits has the pings a second that each line's modem answers, or 0 if that is not known. It is left out if none is.
 	PingLimits []float64 `json:"ping_limits,omitempty"`

@@ -71,6 +71,9 @@ func (r *Reader) Column(field int) (name string, present bool) {
 	return r.split.columns[field].Name, r.split.header.index[field] >= 0
 }
 
+// Reaches reports whether the latest row is long enough to have a field. If not, the field is empty.
+func (r *Reader) Reaches(field int) bool { return r.split.header.index[field] < r.split.width }
+
 func (s *splitter) each(visit func(rows *Reader, fields []string) error) (err error) {
 	for rows := (&Reader{split: s}); err == nil; {
 		var fields []string

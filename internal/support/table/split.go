@@ -19,6 +19,8 @@ type splitter struct {
 	columns []Column
 	header  header
 	fields  []string
+	// width is the number of fields in the latest row.
+	width int
 }
 
 func newSplitter(r io.Reader, columns []Column) (*splitter, error) {
@@ -34,7 +36,7 @@ func newSplitter(r io.Reader, columns []Column) (*splitter, error) {
 	records := csv.NewReader(record)
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = head.delimiter, -1, true
 	records.TrimLeadingSpace = head.delimiter != '\t'
-	return &splitter{position{head.row}, records, record, columns, head, make([]string, len(columns))}, nil
+	return &splitter{position{head.row}, records, record, columns, head, make([]string, len(columns)), 0}, nil
 }
 
 // next returns the next row's wanted fields, or io.EOF. The slice is reused.
@@ -49,7 +51,10 @@ func (s *splitter) next() ([]string, error) {
 			return nil, s.explain(err)
 		}
 		line, _ := s.csv.FieldPos(0)
-		s.row = s.header.row + line
+		s.row, s.width = s.header.row+line, len(record)
+		if swallowed, found := s.swallowedRow(record); found {
+			return nil, s.Errorf("a quote that opens here takes in the row %.60q; remove it, or put its value on one line", swallowed)
+		}
 		filled := trim(record)
 		if len(filled) == 0 || slices.Equal(filled, s.header.names) {
 			continue
@@ -63,6 +68,27 @@ func (s *splitter) next() ([]string, error) {
 		}
 		return s.fields, nil
 	}
+}
+
+// swallowedRow finds a line within a quoted field that could be a row of its own, since it has a delimiter for each column before that one.
+// In the first column, the field must have a whole row's. Two stray quotes make valid CSV of all the rows between them.
+func (s *splitter) swallowedRow(record []string) (string, bool) {
+	for column, field := range record {
+		end := strings.IndexByte(field, '\n')
+		if end < 0 {
+			continue
+		}
+		delimiter := string(s.header.delimiter)
+		if column == 0 && strings.Count(field, delimiter) < len(s.header.names)-1 {
+			continue
+		}
+		for line := range strings.SplitSeq(field[end+1:], "\n") {
+			if strings.Count(line, delimiter) >= column && strings.TrimSpace(line) != "" {
+				return line, true
+			}
+		}
+	}
+	return "", false
 }
 
 // pick copies the wanted fields. A row may stop short of optional columns,

@@ -1,0 +1,146 @@
+package netbox
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/placement"
+)
+
+// massRetirement is the share of a sync's lines whose retirement suggests a wrong filter, or a token that has lost its rights.
+const massRetirement = 0.1
+
+// A Plan is what one pass has found.
+type Plan struct {
+	Put    []placement.Row
+	Retire []string
+	// Unchanged counts the lines that agree already.
+	Unchanged int
+	// Skipped says why some objects cannot be lines. Their lines are left as they are, so that one slip holds up no other line's address.
+	Skipped []error
+	// Kept says which faulty lines are not retired or renamed yet, since that would end their incidents.
+	Kept []string
+	// Risk is set if it retires so many lines that somebody must look first.
+	Risk error
+}
+
+// Plan reads the whole list, and compares it with the inventory. If any request fails, there is no plan.
+//
+// A line is the object of its name, so a device can be replaced. Only if there is none is it the object that it was synced from.
+func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error]) (Plan, error) {
+	listed, err := s.read(ctx)
+	if err != nil {
+		return Plan{}, err
+	}
+	var plan Plan
+	var unlisted []client.Line
+	own := 0
+	for line, err := range inventory {
+		if err != nil {
+			return Plan{}, err
+		}
+		named := listed.byName[line.Line]
+		if named != nil {
+			named.match(line)
+		}
+		switch source := line.Labels[SourceLabel]; {
+		case source == s.Source:
+			if own++; named == nil {
+				unlisted = append(unlisted, line)
+			}
+		case source != "" && named != nil:
+			named.err = fmt.Errorf("that line belongs to the sync %q", source)
+		}
+	}
+	faulty, err := s.faultyLines()
+	if err != nil {
+		return Plan{}, err
+	}
+	for _, line := range unlisted {
+		plan.settle(line, listed.byObject[line.Labels[ObjectLabel]], faulty[line.Line])
+	}
+	for _, e := range listed.entries {
+		switch {
+		case e.err != nil:
+			plan.Skipped = append(plan.Skipped, fmt.Errorf("NetBox's object %d (line %.200q): %w", e.id, e.row.Line, e.err))
+		case e.agrees:
+			plan.Unchanged++
+		default:
+			plan.Put = append(plan.Put, e.row)
+		}
+	}
+	if n := len(plan.Retire); n > 1 && float64(n) > massRetirement*float64(own) || own > 0 && len(unlisted) == own {
+		plan.Risk = fmt.Errorf("NetBox no longer lists %d of its %d lines, such as %q", len(unlisted), own, unlisted[0].Line)
+	}
+	return plan, nil
+}
+
+func (s Sync) faultyLines() (map[string]bool, error) {
+	faulty := map[string]bool{}
+	if s.Faulty != nil {
+		for line, err := range s.Faulty {
+			if err != nil {
+				return nil, err
+			}
+			faulty[line.Line] = true
+		}
+	}
+	return faulty, nil
+}
+
+// settle deals with one of the sync's lines whose name is not listed. Its object is nil if that is not listed either.
+func (p *Plan) settle(line client.Line, object *entry, faulty bool) {
+	renamed := object != nil && !object.found
+	switch {
+	case object != nil && object.err != nil:
+	case faulty && renamed:
+		p.Kept = append(p.Kept, fmt.Sprintf("%q is faulty, so it becomes %q only once it is well", line.Line, object.row.Line))
+		object.match(line)
+	case faulty:
+		p.Kept = append(p.Kept, fmt.Sprintf("%q is no longer listed, but is faulty, so it stays until it is well or you retire it", line.Line))
+	case renamed:
+		object.row = withFactsOf(line, object.row)
+		fallthrough
+	default:
+		p.Retire = append(p.Retire, line.Line)
+	}
+}
+
+// match makes a line the entry's own.
+func (e *entry) match(line client.Line) {
+	e.row.Line, e.found, e.agrees = line.Line, true, agree(e.row, line)
+}
+
+// withFactsOf fills in what a row leaves out from the line that it replaces.
+func withFactsOf(line client.Line, row placement.Row) placement.Row {
+	place := row.Placed(placeOf(line))
+	row.Region, row.Node, row.Port = &place.Region, &place.Node, &place.Port
+	if address, err := facts.ParseAddress(line.Address); err == nil && row.Address == nil && line.AddressTakenBy == "" {
+		row.Address = &address
+	}
+	if limit, stated := facts.NewPingLimit(line.PingLimit); stated && row.PingLimit == nil {
+		row.PingLimit = &limit
+	}
+	row.Labels = append(row.Labels, facts.Label{Name: FormerNameLabel, Value: line.Line})
+	for name, value := range line.Labels {
+		if !slices.ContainsFunc(row.Labels, func(l facts.Label) bool { return l.Name == name }) {
+			row.Labels = append(row.Labels, facts.Label{Name: name, Value: value})
+		}
+	}
+	return row
+}
+
+func placeOf(line client.Line) placement.Place {
+	return placement.Place{Region: line.Region, Node: line.Node, Port: line.Port}
+}
+
+func agree(row placement.Row, line client.Line) bool {
+	return row.Placed(placeOf(line)) == placeOf(line) &&
+		(row.Address == nil || row.Address.String() == line.Address) &&
+		(row.PingLimit == nil || row.PingLimit.PerSecond() == line.PingLimit) &&
+		!slices.ContainsFunc(row.Labels, func(l facts.Label) bool { return line.Labels[l.Name] != l.Value })
+}

@@ -1,0 +1,87 @@
+package netbox
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// inventory stands in for the cluster's.
+type inventory map[string]client.Line
+
+func (v inventory) follow(plan Plan) {
+	for _, row := range plan.Put {
+		line := v[row.Line]
+		if line.Labels == nil {
+			line.Labels = map[string]string{}
+		}
+		if line.Line, line.Node = row.Line, row.Placed(placeOf(line)).Node; row.Address != nil {
+			line.Address = row.Address.String()
+		}
+		for _, label := range row.Labels {
+			line.Labels[label.Name] = label.Value
+		}
+		v[row.Line] = line
+	}
+	for _, name := range plan.Retire {
+		delete(v, name)
+	}
+}
+
+// Each device's line has a node, a cable and an address from elsewhere, which all follow from the device's id.
+func TestNoPassEndsAFaultLosesAFactOrTakesAnothersLine(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s, random, faulty := newStandIn(t, 12), rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
+		lines := inventory{"foreign": {Line: "foreign", Labels: map[string]string{SourceLabel: "other"}}}
+		for id := 1; id <= len(s.devices); id++ {
+			lines[fmt.Sprint("L", id)] = client.Line{Line: fmt.Sprint("L", id), Node: fmt.Sprint(id), Address: fmt.Sprint("192.0.2.", id), Labels: map[string]string{"cable": fmt.Sprint(id)}}
+		}
+		s.sync.Columns = map[string]string{"address": ""}
+		s.sync.Faulty = func(yield func(client.Line, error) bool) {
+			for name := range faulty {
+				yield(lines[name], nil)
+			}
+		}
+		for pass := range 25 {
+			lines.follow(must.Get(s.plan(t, slices.Collect(maps.Values(lines)))))
+			byNode := map[string]client.Line{}
+			for _, line := range lines {
+				byNode[line.Node] = line
+			}
+			for name := range faulty {
+				if _, stays := lines[name]; !stays {
+					t.Fatalf("seed %d, pass %d retired the faulty %s", seed, pass, name)
+				}
+			}
+			if len(byNode) != len(lines) || len(lines) > len(s.devices)+len(faulty)+1 || len(lines["foreign"].Labels) != 1 || lines["foreign"].Labels[SourceLabel] != "other" {
+				t.Fatalf("seed %d, pass %d left %v", seed, pass, lines)
+			}
+			var next []string
+			for _, d := range s.devices {
+				id := fmt.Sprint(d["id"])
+				line := byNode[id]
+				named := line.Line == d["name"] || faulty[line.Line] || d["name"] == nil || d["name"] == "foreign"
+				if !named || line.Labels["cable"] != id || line.Address != "192.0.2."+id {
+					t.Fatalf("seed %d, pass %d: device %s, named %v, is %+v", seed, pass, id, d["name"], line)
+				}
+				if random.IntN(3) == 0 {
+					next = append(next, line.Line)
+				}
+			}
+			clear(faulty)
+			for _, name := range next {
+				faulty[name] = true
+			}
+			at := random.IntN(len(s.devices))
+			if s.devices[at]["name"] = []any{nil, "foreign", fmt.Sprint("new-", pass), fmt.Sprint("new-", pass)}[random.IntN(4)]; pass%5 == 4 {
+				s.devices = slices.Delete(s.devices, at, at+1)
+			}
+		}
+	}
+}
