@@ -171,3 +171,18 @@ func TestTakingAwayManyAddressesIsARisk(t *testing.T) {
 	}
 	ana.expect(200, http.MethodPatch, "/v1/inventory", `{"accept_risks":true,"put":[`+rows+`]}`)
 }
+
+func TestASearchForANumberFindsItWhole(t *testing.T) {
+	t.Parallel()
+	file := "line,region,node,port,customer,note\n"
+	for i := range 60 {
+		file += fmt.Sprintf("L%d,north,%d,%d,%d,order %d\n", i, 4700+i/10, 900+i/5, 880100+i, 5500+i)
+	}
+	c := start(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader(file+"880124,south,1,1,,\n"), nil))})
+	c.Decide(apitest.Lines(0, 60), nil)
+	c.Track()
+	for text, found := range map[string]bool{"880123": true, "880124": true, "4703": true, "907": true, "5507": true, "8801": false, "470": false} {
+		got := newCaller(t, c, 0, identity.Reader).get(200, "/v1/incidents?search="+text)
+		same(t, text, strings.Contains(got, `"id":1`), found)
+	}
+}

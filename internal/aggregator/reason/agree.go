@@ -40,6 +40,15 @@ func agree(answers Answers, majority int) (best wire.Reason) {
 func middle(reasons []wire.Reason, majority int) (_ wire.Reason, sound bool) {
 	value, valueSpread := fdr.Median(reasons, majority, func(r wire.Reason) float64 { return r.Value })
 	expected, expectedSpread := fdr.Median(reasons, majority, func(r wire.Reason) float64 { return r.Expected })
-	near := max(valueSpread, expectedSpread) <= max(math.Abs(value), math.Abs(expected))/3
+	near := max(valueSpread, expectedSpread) <= scale(value, expected)/3
 	return wire.Reason{Metric: reasons[0].Metric, Value: value, Expected: expected}, near || len(reasons) >= 2*majority-1
+}
+
+// scale is how far a value has left what was expected. Its own size says nothing, since a level in dBm has an arbitrary zero.
+// A share of probes rests on so few at each collector that only its whole range will do.
+func scale(value, expected float64) float64 {
+	if isShare := (expected == 0 || expected == 1) && value >= 0 && value <= 1; isShare {
+		return max(value, expected)
+	}
+	return math.Abs(value - expected)
 }

@@ -36,7 +36,9 @@ type Keeper struct {
 type backlog struct {
 	read    int64
 	faulty  []uint32  // in that window
-	windows []unasked // oldest first
+	windows []unasked // the last goes first
+	// again has the unanswered questions, by the window at which each is due.
+	again map[int64][]state.KeptReason
 	// kept has what earlier leaders asked. Its reasons are empty.
 	kept map[state.KeptReason]bool
 }
@@ -50,7 +52,7 @@ type unasked struct {
 func (k Keeper) Run(ctx context.Context) error {
 	head := k.Store.Head()
 	at := ripe(head)
-	b := &backlog{read: max(head.Oldest-1, at-wire.EvidenceWindows), kept: map[state.KeptReason]bool{}}
+	b := &backlog{read: max(head.Oldest-1, at-wire.EvidenceWindows), kept: map[state.KeptReason]bool{}, again: map[int64][]state.KeptReason{}}
 	err := k.Store.ReasonsAround(b.read+1, func(r state.KeptReason) { b.kept[state.KeptReason{Window: r.Window, Line: r.Line}] = true })
 	for err == nil {
 		if head, err = k.Store.Await(ctx, func(h *state.Head) bool { return ripe(h) > at }); err == nil {
@@ -89,6 +91,12 @@ func (k Keeper) round(ctx context.Context, b *backlog, head *state.Head) error {
 		})
 	}
 	err := questions.Wait()
+	for _, r := range reasons {
+		// Each wait is as long as all before it, so a line that has no reason costs only a few questions.
+		if due := 2*b.read - r.Window + 1; !r.Valid() && due < r.Window+wire.EvidenceWindows {
+			b.again[due] = append(b.again[due], r)
+		}
+	}
 	if reasons = slices.DeleteFunc(reasons, func(r state.KeptReason) bool { return !r.Valid() }); err == nil && len(reasons) > 0 {
 		_, err = k.Commit(ctx, state.NewKeepReasons(at, reasons))
 	}
@@ -109,7 +117,12 @@ func (b *backlog) add(faulty []uint32, most int) {
 		}
 	}
 	b.faulty = faulty
-	b.windows = slices.DeleteFunc(append(b.windows, next), func(u unasked) bool { return len(u.lines) == 0 || u.window <= b.read-wire.EvidenceWindows })
+	b.windows = append(b.windows, next)
+	for _, r := range b.again[b.read] { // They go behind every line that has not been asked about at all.
+		b.windows = slices.Insert(b.windows, 0, unasked{r.Window, []uint32{r.Line}})
+	}
+	delete(b.again, b.read)
+	b.windows = slices.DeleteFunc(b.windows, func(u unasked) bool { return len(u.lines) == 0 || u.window <= b.read-wire.EvidenceWindows })
 }
 
 func (b *backlog) take(most int) (taken []state.KeptReason) {

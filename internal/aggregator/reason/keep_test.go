@@ -21,8 +21,9 @@ const firstWindow = 20_000*8640 - 309
 // A keeping cluster's collectors give the window and the line as the numbers of a reason.
 type keeping struct {
 	*statetest.Replica
-	t     *testing.T
-	asked atomic.Int64
+	t       *testing.T
+	asked   atomic.Int64
+	stalled atomic.Bool
 }
 
 func newKeeping(t *testing.T, lines int) *keeping {
@@ -34,7 +35,9 @@ func (c *keeping) lead() (stop func()) {
 	keeper := Keeper{
 		Store: c.Store, Yield: context.Context.Err, Commit: func(_ context.Context, command state.Command) ([]byte, error) { return c.Commit(command) },
 		Why: func(_ context.Context, window int64, line uint32) wire.Reason {
-			c.asked.Add(1)
+			if c.asked.Add(1); c.stalled.Load() {
+				return wire.Reason{}
+			}
 			return wire.Reason{Metric: "m", Value: float64(window), Expected: float64(line)}
 		},
 	}
@@ -111,6 +114,28 @@ func TestAStormIsAskedAboutWithinABudgetAfterNewerFaultsAndAcrossLeaders(t *test
 			t.Errorf("201 lines took %d questions", asked)
 		}
 	})
+}
+
+func TestAnUnansweredQuestionIsAskedAgainWhileCollectorsRemember(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []int{1, 7, 100, 2 * wire.EvidenceWindows} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newKeeping(t, 300)
+			defer c.lead()()
+			c.stalled.Store(true)
+			c.decide(alerts(7))
+			for window := 1; window <= 2*stall; window++ {
+				c.stalled.Store(window < stall)
+				c.decide(nil)
+			}
+			if stall < wire.EvidenceWindows {
+				c.expect(7, 0, 0)
+			}
+			if asked := c.asked.Load(); asked > 10 {
+				t.Errorf("a stall of %d windows took %d questions", stall, asked)
+			}
+		})
+	}
 }
 
 // With short windows, a late list can stay open for longer than collectors remember.

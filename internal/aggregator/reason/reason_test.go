@@ -2,6 +2,8 @@ package reason
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -131,5 +133,26 @@ func TestTheOtherOwnersAreAskedOnlyIfTheFirstFallsShort(t *testing.T) {
 				t.Errorf("%s: %q after %v, through %d owners", name, got, took, owners.Load())
 			}
 		})
+	}
+}
+
+func TestLiarsMoveAReasonByAThirdOfItsDepartureAtMost(t *testing.T) {
+	random, agreed := rand.New(rand.NewPCG(1, 2)), 0
+	for range 5000 {
+		honest, majority := wire.Reason{Metric: "m", Expected: 200 * random.NormFloat64()}, 2+random.IntN(10)
+		honest.Value = honest.Expected - 12
+		told := wire.Reason{Metric: "m", Value: honest.Value + 5*random.NormFloat64(), Expected: honest.Expected + 5*random.NormFloat64()}
+		answers := Answers{}
+		for collector, reasons := range slices.Concat(said(majority-1, told), said(1+random.IntN(majority), honest)) {
+			answers[uint32(collector)] = reasons
+		}
+		if got := agree(answers, majority); got.Valid() {
+			if agreed++; max(math.Abs(got.Value-honest.Value), math.Abs(got.Expected-honest.Expected)) > math.Abs(got.Value-got.Expected)/3+0.01 {
+				t.Fatalf("%#v became %#v", honest, got)
+			}
+		}
+	}
+	if agreed < 1000 {
+		t.Errorf("only %d committees agreed", agreed)
 	}
 }

@@ -152,7 +152,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	if !r.Counter {
 		s.blankZeros(m, values)
 	}
-	s.trace.add(values, s.Before >= 1, r.Counter)
+	s.trace.add(values, r.Counter)
 
 	if !m.limited() && s.dark(m, values) {
 		return

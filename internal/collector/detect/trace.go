@@ -12,11 +12,8 @@ type trace struct {
 	known   bool
 }
 
-// add takes a window's values. After a calm window the last value stands for them all, so a healthy series costs nothing per sample.
-func (t *trace) add(values []float64, calm, counter bool) {
-	if calm {
-		values = values[len(values)-1:]
-	}
+// add takes a window's values.
+func (t *trace) add(values []float64, counter bool) {
 	sum, n := 0.0, 0.0
 	for _, v := range values {
 		if counter || !noReading(v) {

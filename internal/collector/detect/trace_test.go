@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -60,5 +61,25 @@ func TestPointsFollowTheSamplesAndKeepTheHealthyBand(t *testing.T) {
 	}
 	if r := minute(nil)["light"]; !math.IsNaN(r.Value) {
 		t.Errorf("after it stopped: %+v", r)
+	}
+}
+
+func TestAPointIsTheMeanOfAllItsSamples(t *testing.T) {
+	t.Parallel()
+	d, random := New(Config{}, 10*time.Second), rand.New(rand.NewPCG(1, 2))
+	d.SetLines([]string{"L0"})
+	id, _ := d.Metric("probe_success")
+	for minute := int64(1000); minute < 1100; minute++ {
+		answered := 0.0
+		for second := 60 * minute; second < 60*(minute+1); second++ {
+			value := oneIf(random.IntN(50) > 0)
+			d.Observe(0, id, time.Unix(second, 0), value)
+			if answered += value; second%10 == 9 {
+				d.Seal(second / 10)
+			}
+		}
+		if got := d.TakePoints(nil, 0)[0].Value; !(math.Abs(got-answered/60) < 1e-4) {
+			t.Fatalf("minute %d has %v for %v answers of 60", minute, got, answered)
+		}
 	}
 }

@@ -12,7 +12,7 @@
 // if it is the file's first, or the shelf's series have changed. Its points then start afresh: see pen.
 // Names are a list of the series' distinct names, and then each line with its series' places in that list.
 //
-// Files are kept for up to 30 hours. While a metric is calm, a point takes one sample from each window, and otherwise all.
+// Files are kept for up to 30 hours. A point is the mean of its windows' means.
 // It is rounded to an eighth of the distance from the baseline to the healthy band's edge, or far outside the band to a
 // thirty-second of its distance from the baseline.
 //

@@ -56,10 +56,22 @@ func (s *Search) Mentions(i *Incident) bool {
 		s.named == nil && s.inPlace(i.Scope.Place)
 }
 
-// Finds reports whether any of some lines matches. A number is part of too many names to look for there.
+// hasNumber reports whether one of a text's words is the number. It is part of too many names and words to look for there.
+func (s *Search) hasNumber(text string) bool {
+	if !strings.Contains(text, s.text) {
+		return false
+	}
+	return slices.Contains(strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" ,;+()", r) }), s.text)
+}
+
+// Finds reports whether any of some lines matches.
 func (s *Search) Finds(lines lineset.Set) bool {
-	if s.named != nil || s.number {
-		return slices.ContainsFunc(s.named, lines.Has)
+	if found := slices.ContainsFunc(s.named, lines.Has); found || s.named != nil && !s.number {
+		return found
+	}
+	in, inPlace := s.in, s.inPlace
+	if s.number {
+		in, inPlace = s.hasNumber, func(p Place) bool { return s.hasNumber(p.Region) || s.hasNumber(p.Node) || s.hasNumber(p.Port) }
 	}
 	address := strings.ContainsAny(s.text, ".:")
 	for line := range lines.In(func(at int) uint64 { return ^s.tried.Word(at) }).All() {
@@ -69,10 +81,10 @@ func (s *Search) Finds(lines lineset.Set) bool {
 		holder := s.holding(line)
 		found, known := s.places[holder]
 		if !known {
-			found = s.inPlace(s.scope(holder, line).Place)
+			found = inPlace(s.scope(holder, line).Place)
 			s.places[holder] = found
 		}
-		if found || s.in(s.Name(line)) || address && s.in(s.facts.Address(line).String()) || s.facts.AnyLabel(line, s.in) {
+		if found || in(s.Name(line)) || address && in(s.facts.Address(line).String()) || s.facts.AnyLabel(line, in) {
 			return true
 		}
 		s.tried.Add(line)
