@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func (c chaosCommand) run(ctx context.Context, p place) (check.Result, error) {
 	}
 	config.Dir, config.Seed, config.Duration, config.Acts, config.Vouch = p.Dir, p.Seed, c.Duration, c.Acts, c.Vouch
 	result, err := chaos.SideBySide(ctx, config, c.Clusters)
-	return result, errors.Join(err, verdict(result, 10))
+	return result, verdict(os.Stdout, result, 10, cmp.Or(err, ctx.Err()))
 }
 
 type mutantsCommand struct {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"strings"
@@ -65,12 +66,18 @@ func (c checkCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return verdict(check.Check(recorded, c.Slack), c.Show)
+	return verdict(os.Stdout, check.Check(recorded, c.Slack), c.Show, nil)
 }
 
-func verdict(result check.Result, show int) error {
-	if result.Print(os.Stdout, show); len(result.Violations) > 0 {
-		return errors.New("a promise was broken")
+// verdict prints a result. unfinished is why the audit did not run to its end, if it did not.
+func verdict(w io.Writer, result check.Result, show int, unfinished error) error {
+	result.Print(w, show)
+	switch {
+	case len(result.Violations) > 0:
+		return errors.Join(errors.New("a promise was broken"), unfinished)
+	case unfinished != nil:
+		return fmt.Errorf("the audit did not finish, so it has no verdict: %w", unfinished)
 	}
+	fmt.Fprintln(w, "no promise was broken")
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func (c scenariosCommand) run(ctx context.Context, p place) error {
 	for i, name := range names {
 		if errs[i] == nil {
 			fmt.Printf("\nscenario  %s\n", name)
-			errs[i] = verdict(results[i], 5)
+			errs[i] = verdict(os.Stdout, results[i], 5, ctx.Err())
 		}
 		if errs[i] != nil {
 			errs[i] = fmt.Errorf("%s: %w", name, errs[i])

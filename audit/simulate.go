@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,7 +57,7 @@ func (c simulateCommand) Run(ctx context.Context) error {
 		began := time.Now()
 		total, err := c.run(ctx, self, p)
 		fmt.Printf("simulated %.1f hours in %v\n", (time.Duration(total.Windows) * simulate.Window).Hours(), time.Since(began).Round(time.Second))
-		return errors.Join(err, verdict(total, 3))
+		return verdict(os.Stdout, total, 3, cmp.Or(err, ctx.Err()))
 	})
 }
 

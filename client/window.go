@@ -14,7 +14,7 @@ type WindowStatus string
 const (
 	// Published windows were committed within 15 s of their close.
 	Published WindowStatus = "published"
-	// Deferred windows were not. They carry whatever alerts the surviving reports gave.
+	// Deferred windows were not. After an outage they usually have no alerts of their own: read Late for their faults.
 	Deferred WindowStatus = "deferred"
 )
 

@@ -21,7 +21,7 @@ type WindowLines struct {
 	UndecidedLines int  `json:"undecided_lines"`
 	LateAlerts     int  `json:"late_alerts"`
 	LateFinal      bool `json:"late_final"`
-	// LateComplete says of a final list that no reports were lost.
+	// LateComplete says of a final list that no absent report could have added an alert.
 	LateComplete bool `json:"late_complete"`
 	Page[WindowLine]
 }

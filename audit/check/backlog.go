@@ -7,15 +7,15 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// An outage makes the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
+// An outage, or a committee that is cut off, makes the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
 
 const (
 	// deferring is how long a working cluster may take to commit a window that is past its deadline.
 	deferring = 5 * time.Second
-	// lingering is how long a list may stay open while nothing fails: a minute for the fleet to return, and one for silent committees.
+	// lingering is how long a list may stay open while nothing fails, and no report is lacking.
 	lingering = 2 * time.Minute
-	// searching is how long after a restore collectors may be looking for mergers that the backup lacks.
-	searching = 3 * time.Minute
+	// returning is how long a list waits for the rest of a committee, after one of its collectors has come back. That may take a cutoff to show.
+	returning = time.Minute + 2*cutoff
 )
 
 // unranked reports whether a window was deferred with no set.
@@ -29,95 +29,88 @@ func (c *checker) interrupted(number int64) bool {
 	return !c.timeline.healthy(closed.Add(-c.slack-deadline), closed.Add(deadline+c.slack+labelling))
 }
 
-// orphaned reports whether some committee's owners were all mergers that failed by a window's deadline, and after the half minute before its close.
-// Only reports name owners, so those of the window before stand in for a committee that sent none.
-func (c *checker) orphaned(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report) bool {
-	closed, named := c.Close(number), slices.Clone(reports[number])
-	if before := c.windows[number-1]; before != nil && epochs[before.Epoch] != nil {
-		for _, p := range epochs[before.Epoch].panels {
-			if !slices.ContainsFunc(reports[number], func(r record.Report) bool { return p.seats(r.Collector) }) {
-				named = append(named, slices.DeleteFunc(slices.Clone(reports[number-1]), func(r record.Report) bool { return !p.seats(r.Collector) })...)
-			}
-		}
-	}
-	return slices.ContainsFunc(named, func(r record.Report) bool {
-		return r.Owners != nil && !slices.ContainsFunc(r.Owners, func(owner int) bool {
-			return owner < c.Aggregators || !c.timeline.troubled(owner, closed.Add(-c.slack-3*cutoff), closed.Add(deadline))
+// orphaned reports whether some committee's owners were all mergers, and were out of reach at once, from half a minute before a window's close to its cutoff.
+func (c *checker) orphaned(closed record.Time, reports []record.Report) bool {
+	return slices.ContainsFunc(reports, func(r record.Report) bool {
+		return r.Owners != nil && c.timeline.ever(closed.Add(-c.slack-3*cutoff), closed.Add(cutoff+c.slack), func(at record.Time) bool {
+			return !slices.ContainsFunc(r.Owners, func(owner int) bool { return owner < c.Aggregators || !c.timeline.failed(owner, at) })
 		})
 	})
 }
 
-// unfound reports whether a window closed soon after a restore, with half of a committee silent, and before any window had shown the whole fleet to be back.
-func (c *checker) unfound(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report) bool {
-	closed := c.Close(number)
-	whole := func(number int64) bool {
-		w, closed := c.windows[number], c.Close(number)
-		return w != nil && epochs[w.Epoch] != nil && c.timeline.working(closed.Add(-relinking), closed.Add(cutoff)) && !c.halfSilent(w, epochs[w.Epoch], reports[number])
+// lacksCommittee reports whether a window's set leaves all the lines of some committee undecided, as far as the record shows.
+func (w *window) lacksCommittee(e *epoch) bool {
+	if w == nil || w.undecided == nil || e == nil {
+		return true
 	}
-	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		// A restore skips the window that is under way, and the search counts from its close.
-		if f.Effect != record.Undone || closed < f.End || closed > c.Close(c.LastClosed(f.End.Add(deferring))+1).Add(searching) {
-			return false
-		}
-		for since := c.LastClosed(f.End) + 1; since < number; since++ {
-			if whole(since) && c.undisturbed(c.windows[since], c.Close(since).Add(cutoff)) { // Or its leader may have failed before it told another.
-				return false
-			}
-		}
-		return !whole(number)
+	undecided := setOf(w.undecided.Lines)
+	return slices.ContainsFunc(e.panels, func(p *panel) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(p.lines), func(line string) bool { return undecided[line] })) < len(p.lines) // An edit may have taken a few.
 	})
 }
 
-// findMissed notes the windows that may have been missed. Apart from those that were interrupted, orphaned or unfound, a window's reports must have
-// been held up by the backlog of one that was: collectors were kept away, or may have been returning.
+// heldUpInBulk reports whether most of a committee's reports can have missed a window's cutoff, which liars alone cannot bring about.
+func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report) bool {
+	w, closed := c.windows[number], c.Close(number)
+	if c.interrupted(number) {
+		return true
+	}
+	keptAway := !c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) || c.orphaned(closed, reports[number])
+	if w == nil || epochs[w.Epoch] == nil || c.probed() {
+		return keptAway
+	}
+	return w.lacksCommittee(epochs[w.Epoch]) && (keptAway || c.halfSilent(w, epochs[w.Epoch], reports[number]))
+}
+
+// findMissed notes the windows that may have been missed: those whose reports
+// were held up in bulk, and those that lacked a collector which had yet to come back from that.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
-	// A minority can be behind for as long as it likes, so that counts only within a horizon of the outage.
-	openUntil, behindUntil := c.EarlierOpenUntil, c.Close(c.First).Add(c.horizon())
+	var awayUntil, longest record.Time
+	var back map[string]bool
 	newest := c.Last
 	for number := range c.sightings {
 		newest = max(newest, number)
 	}
 	for number := c.First; number <= newest; number++ {
 		w, closed := c.windows[number], c.Close(number)
+		bulk := c.heldUpInBulk(number, epochs, reports)
+		if bulk || closed.Add(-c.slack) <= c.EarlierOpenUntil {
+			awayUntil, longest, back = closed.Add(returning), closed.Add(c.horizon()), map[string]bool{}
+		}
+		lacking := bulk
+		if c.comingBack[number] = closed <= min(awayUntil, longest); c.comingBack[number] && !bulk {
+			if !c.timeline.steady(closed.Add(-2*cutoff), closed.Add(deadline)) { // A new leader does not know who is back.
+				clear(back)
+			}
+			lacking = w == nil || c.lacksOneAway(w, epochs[w.Epoch], reports[number], back)
+			for _, r := range reports[number] {
+				if !back[r.Collector] {
+					awayUntil, back[r.Collector] = closed.Add(returning), r.Sent <= closed.Add(prompt) && w != nil && !c.mayBeAbsent(r.Collector, w)
+				}
+			}
+		}
 		// Readers do not wait for the lists after the record's last, and a restore takes those that are open.
-		unread, gone := w == nil || w.late == nil, c.sighting(number, lateStage).gone
-		interrupted := c.interrupted(number) || c.orphaned(number, epochs, reports) || c.unfound(number, epochs, reports)
-		if interrupted {
-			behindUntil = closed.Add(c.horizon())
-		}
-		switch {
+		switch unread := w == nil || w.late == nil; {
 		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0, !unread && w.late.Status != "deferred":
-			continue
-		case interrupted:
-		case unread && number <= c.Last && gone == 0, min(openUntil, behindUntil) < closed.Add(-c.slack):
-			continue
-		case w != nil && c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) && !mayBeReturning(epochs[w.Epoch], reports[number], closed):
-			continue
-		}
-		if c.missed[number] = true; w != nil {
-			openUntil = max(openUntil, w.final)
-		}
-		if unread {
-			openUntil = max(openUntil, gone)
+		case unread && number <= c.Last && c.sighting(number, lateStage).gone == 0 && !c.interrupted(number):
+		default:
+			c.missed[number] = lacking
 		}
 	}
 }
 
-// mayBeReturning reports whether a tenth of the reports were not prompt, or a JSON reporter, which may send oldest first, had not sent its own.
-func mayBeReturning(e *epoch, reports []record.Report, closed record.Time) bool {
-	if e == nil {
+// lacksOneAway reports whether a collector that is not back had sent no report that must have counted by the cutoff.
+func (c *checker) lacksOneAway(w *window, e *epoch, reports []record.Report, back map[string]bool) bool {
+	if e == nil || c.probed() {
 		return true
 	}
-	swift := 0
-	for _, duty := range e.duties {
-		sentBy := func(limit time.Duration) bool {
-			return slices.ContainsFunc(reports, func(r record.Report) bool { return r.Collector == duty.Collector && r.Sent <= closed.Add(limit) })
-		}
-		if swift += one(sentBy(prompt)); duty.JSON && !sentBy(cutoff-transit) {
+	timely := c.timely(w, e, reports)
+	for collector := range e.duties {
+		if !back[collector] && !timely[collector] {
 			return true
 		}
 	}
-	return 10*swift < 9*len(e.panels)*e.perLine
+	return false
 }
 
 // checkBacklog wants a window that is past its deadline to be committed at once, and its list to end.

@@ -125,7 +125,10 @@ func TestOnlyABanThatMayPrecedeTheCommitExcusesAHiddenFault(t *testing.T) {
 
 func TestAReportSentAgainUnderALateEpochMustCount(t *testing.T) {
 	for firstSent, want := range map[record.Time][]Rule{0: nil, second(victim + 1): {NotHidden}} {
-		r := tellOfVictim(t, func(t *told) { inDoubt(t); t.blind, t.degraded = []string{"bad", "off", "ok"}, 3 })
+		r := tellOfVictim(t, func(t *told) {
+			inDoubt(t)
+			t.blind, t.degraded, t.incomplete = []string{"bad", "off", "ok"}, 3, true
+		})
 		for i := range r.Reports {
 			if report := &r.Reports[i]; report.Window == victim {
 				report.First, report.Sent = firstSent, second(victim+20)

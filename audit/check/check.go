@@ -31,7 +31,7 @@ const (
 	NotDeferred  Rule = "4 not-deferred"
 	NotInvented  Rule = "4 not-invented"
 	NotHidden    Rule = "5 not-hidden"
-	LateClear    Rule = "5 late-clear"
+	LateNamed    Rule = "5 late-named"
 	WeakFound    Rule = "5 weak-found"
 	BlindNamed   Rule = "6 blind-named"
 	NotBlinded   Rule = "6 not-blinded"
@@ -93,6 +93,8 @@ type checker struct {
 	sightings map[int64]*[stages]sighting
 	// missed has the windows whose late lists an outage may have taken out of turn.
 	missed map[int64]bool
+	// comingBack has those at whose close some collectors may have been away.
+	comingBack map[int64]bool
 	// founded has the first inventory, and edits those that may have been made since, by line.
 	founded map[string]record.Row
 	edits   map[string][]*edit
@@ -104,7 +106,7 @@ type checker struct {
 func Check(r *record.Record, slack time.Duration) Result {
 	c := &checker{
 		Record: r, slack: slack, timeline: newTimeline(r),
-		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, missed: map[int64]bool{},
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, missed: map[int64]bool{}, comingBack: map[int64]bool{},
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
@@ -143,7 +145,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		}
 		c.checkChain(w)
 		c.checkSet(w)
-		c.checkLate(w, epochs[w.Epoch], reports[number])
+		c.checkLate(w)
 		c.checkTiming(w)
 		c.checkBacklog(w)
 		c.checkInForce(w, epochs[w.Epoch], reports[number])

@@ -23,6 +23,7 @@ type told struct {
 	alerts, blind   []string
 	undecided, late []string
 	lateStatus      string
+	incomplete      bool
 	degraded        int
 	seenAfter       time.Duration
 	silent, missing bool // collector b sends nothing; no replica shows the window
@@ -74,7 +75,7 @@ func show(r *record.Record, window int64, previous digests, t told) digests {
 	next := digests{fmt.Sprintf("%x", sha256.Sum256([]byte(text))), previous.late}
 	text, late := spellOut(t.late, t.undecided)
 	if t.undecided != nil {
-		text = fmt.Sprintf("quorvet-late/1 test %s\n%d %s true %d %d\n", previous.late, window, t.lateStatus, len(t.late), len(t.undecided)) + text
+		text = fmt.Sprintf("quorvet-late/1 test %s\n%d %s %t %d %d\n", previous.late, window, t.lateStatus, !t.incomplete, len(t.late), len(t.undecided)) + text
 		next.late = fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
 	}
 	for ask, body := range map[record.Ask]map[string]any{
@@ -90,7 +91,7 @@ func show(r *record.Record, window int64, previous digests, t told) digests {
 			"previous": previous.record, "digest": next.record, "alerts": alerts,
 		},
 		record.AskLate: {
-			"window": window, "status": t.lateStatus, "complete": true, "alert_count": len(late), "previous": previous.late, "digest": next.late, "alerts": late,
+			"window": window, "status": t.lateStatus, "complete": !t.incomplete, "alert_count": len(late), "previous": previous.late, "digest": next.late, "alerts": late,
 		},
 	} {
 		sum, seen := fmt.Sprint(ask, window), r.Close(window).Add(t.seenAfter)
@@ -186,10 +187,10 @@ func TestEachBreachIsNamed(t *testing.T) {
 		"a late list forgotten":    {after: readLater(record.Read{Ask: record.AskLate, Window: victim, Code: 404}), want: []Rule{InOrder}},
 		"a late alert":             {tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }},
 		"left undecided":           {tell: inDoubt, want: []Rule{NotHidden}},
-		"late, and never in doubt": {tell: func(t *told) { inDoubt(t); t.late, t.undecided = []string{"bad"}, []string{"off"} }, want: []Rule{LateClear, BlindNamed, NotBlinded}},
+		"late, and never in doubt": {tell: func(t *told) { inDoubt(t); t.late, t.undecided = []string{"bad"}, []string{"off"} }, want: []Rule{LateNamed, BlindNamed, NotBlinded}},
 		"undecided, and not blind": {tell: func(t *told) { t.undecided = []string{"ok"} }, want: []Rule{BlindNamed}},
 		"a weak late alert": {
-			tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }, after: replace(`"e":4096`, `"e":40`, record.AskLate), want: []Rule{Chain, LateClear},
+			tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }, after: replace(`"e":4096`, `"e":40`, record.AskLate), want: []Rule{Chain, Admitted},
 		},
 		"a late list deferred":       {tell: func(t *told) { t.lateStatus = "deferred" }, want: []Rule{NotDeferred}},
 		"a late list incomplete":     {after: replace(`"complete":true`, `"complete":false`, record.AskLate), want: []Rule{NotHidden}},

@@ -40,6 +40,8 @@ type testimony struct {
 	abstained int
 	// unrefuted counts the honest that sent p <= 1e-12 before the set was decided, and all that had sent no verdict by then.
 	unrefuted int
+	// timely counts all that reported in time for the cutoff.
+	timely int
 	// heldUp counts those of the prompt that a lost packet is known to have held up.
 	heldUp int
 	faulty bool
@@ -105,6 +107,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
 		t.prompt += one(swift)
+		t.timely += one(timely)
 		t.heldUp += one(swift && heldUp)
 		t.abstained += one(abstained)
 		t.unrefuted += one(early > 1 || !member.Lies && early <= clearP)
@@ -147,13 +150,15 @@ type hearing struct {
 	perLine, need, lines int
 	alerts, late         map[string]uint64
 	blind, undecided     map[string]bool
-	// owed has the least e-value that each line can have had in the ranking, and clear the clear faults.
-	owed  map[string]float64
-	clear map[string]bool
+	// owed and owedLate have the least e-value that each line can have had in the set and in the late list, and clear the clear faults.
+	owed, owedLate map[string]float64
+	clear          map[string]bool
 	// setAstray and lateAstray say how the present committee's reports can have missed the set and the late list.
 	setAstray, lateAstray Excuse
 	// lacking says that some line may be in doubt for good, for want of a report.
 	lacking bool
+	// thin says that the set may have lacked reports that liars alone cannot have kept back.
+	thin bool
 
 	falseAlerts, degraded int
 	// failed keeps it to one violation of each rule, and excused to one use of each excuse.
@@ -170,6 +175,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w, e)
+	h.thin = c.comingBack[w.Number] || w.lacksCommittee(e)
 	h.judgeLists()
 	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
 	for _, report := range reports {
@@ -203,7 +209,9 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		}
 	}
 	h.judgeIncomplete()
-	h.judgeFound()
+	if h.judgeFound(h.owed, 0, &w.document); w.late != nil { // Or a restore took the list.
+		c.result.MissedWeakFaults += h.judgeFound(h.owedLate, len(w.Alerts), w.late)
+	}
 	for line := range h.alerts {
 		h.fail(NotInvented, "%s alerts, and no collector was assigned it", line)
 	}
@@ -238,7 +246,8 @@ func (h *hearing) count(alerts int) {
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, need: e.perLine/2 + 1, alerts: map[string]uint64{}, late: map[string]uint64{},
-		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{}, owed: map[string]float64{}, clear: map[string]bool{},
+		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{},
+		owed: map[string]float64{}, owedLate: map[string]float64{}, clear: map[string]bool{},
 	}
 	for _, alert := range w.Alerts {
 		h.alerts[alert.Line] = alert.E
@@ -266,16 +275,12 @@ func (h *hearing) fail(rule Rule, format string, args ...any) {
 
 // judgeLists checks what needs no report.
 func (h *hearing) judgeLists() {
-	h.judgeAdmitted()
+	if h.judgeAdmitted(h.window.Alerts); h.window.late != nil {
+		h.judgeAdmitted(slices.Concat(h.window.Alerts, h.window.late.Alerts))
+	}
 	for line := range h.alerts {
 		if h.blind[line] {
 			h.fail(BlindNamed, "%s both alerts and is blind", line)
-		}
-	}
-	for line, e := range h.late {
-		// A clear fault passes the ranking by itself.
-		if !h.window.unranked() && float64(e) < float64(h.lines)/alpha*shownShare {
-			h.fail(LateClear, "%s is a late alert with e=%d, which is no clear fault among %d lines", line, e, h.lines)
 		}
 	}
 	if w := h.window; w.Degraded < w.Blind {
@@ -315,7 +320,11 @@ func (h *hearing) judge(line string, t testimony) {
 	if h.blind[line] {
 		h.judgeBlind(line, t)
 	}
-	h.lacking = h.lacking || (h.undecided[line] || h.window.blind.All) && !late && (t.settling < need || h.lateAstray != "")
+	mayBeWeak := t.timely < h.perLine && len(t.laterP)+h.perLine-t.timely >= need
+	h.lacking = h.lacking || (h.undecided[line] || h.window.blind.All) && !late && (t.settling < need || mayBeWeak || h.lateAstray != "")
+	if list := h.window.late; t.couldBeClear >= need && h.undecided[line] && !late && list != nil && list.Complete {
+		h.fail(NotHidden, "absent reports could have made %s a clear fault, and the late list says that it is complete", line)
+	}
 	if 3*(h.perLine-t.verdicts) >= h.perLine {
 		h.degraded++
 	}

@@ -177,9 +177,9 @@ func TestAnIncompleteListMustHaveLackedAReport(t *testing.T) {
 	failover := []string{"1101 1130 kill down 0"}
 	tryExcuses(t, NotHidden, func(t *told) { t.blind, t.undecided, t.degraded = []string{"off", "ok"}, []string{"ok"}, 2 }, map[string]excuse{
 		"a failure alone":          {faults: failover, after: incomplete},
-		"a missing report only":    {after: both(incomplete, withheld)},
+		"a missing report only":    {after: both(incomplete, withheld), holds: true},
 		"with a replica long down": {faults: []string{"1000 1200 kill down 0"}, after: both(incomplete, both(withheld, silence("c"))), holds: true},
-		"but most reported":        {faults: []string{"1000 1200 kill down 0"}, after: both(incomplete, withheld)},
+		"but all reported":         {faults: []string{"1000 1200 kill down 0"}, after: incomplete},
 		"both":                     {faults: failover, after: both(incomplete, withheld), holds: true},
 	})
 }

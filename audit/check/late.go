@@ -9,7 +9,7 @@ import (
 )
 
 // checkLate wants a window's late list to be chained, to be final in time or say so, and to hold only undecided lines.
-func (c *checker) checkLate(w *window, e *epoch, reports []record.Report) {
+func (c *checker) checkLate(w *window) {
 	late := w.late
 	if late == nil || w.undecided == nil {
 		if !c.lost(w.Number, lateStage) {
@@ -28,13 +28,13 @@ func (c *checker) checkLate(w *window, e *epoch, reports []record.Report) {
 	}
 	undecided := setOf(w.undecided.Lines)
 	if at := slices.IndexFunc(late.Alerts, func(a alert) bool { return !undecided[a.Line] }); at >= 0 {
-		c.fail(LateClear, w.Number, "%s is a late alert, and was not undecided", late.Alerts[at].Line)
+		c.fail(LateNamed, w.Number, "%s is a late alert, and was not undecided", late.Alerts[at].Line)
 	}
-	c.checkLateLabel(w, e, reports)
+	c.checkLateLabel(w)
 }
 
-func (c *checker) checkLateLabel(w *window, e *epoch, reports []record.Report) {
-	closed, due := c.Close(w.Number).Add(-c.slack), c.Close(w.Number).Add(deadline+c.slack)
+func (c *checker) checkLateLabel(w *window) {
+	due := c.Close(w.Number).Add(deadline + c.slack)
 	// Lists are final in order, and after their records, so one may have waited for a window that a fault held up.
 	switch absent := c.sighting(w.Number, lateStage).absent; {
 	case c.interrupted(w.Number), c.missed[w.Number]:
@@ -42,26 +42,23 @@ func (c *checker) checkLateLabel(w *window, e *epoch, reports []record.Report) {
 		c.fail(NotDeferred, w.Number, "its late list is %s, though a majority of recovered voters was connected throughout", w.late.Status)
 	case absent > due.Add(labelling):
 		c.fail(TrueLabel, w.Number, "its late list is published, and was still to come at %v", absent)
-	case !w.late.Complete && w.blind != nil && !w.blind.All && c.timeline.calm(closed.Add(-deadline), due) && !c.looksMarooned(w, e, reports):
-		c.fail(NotHidden, w.Number, "its late list is incomplete, though nothing failed")
 	}
 }
 
-// looksMarooned reports whether an aggregator was down while half of some committee was silent.
-// The leader cannot tell that from collectors that are cut off along with that aggregator.
-func (c *checker) looksMarooned(w *window, e *epoch, reports []record.Report) bool {
-	closed := c.Close(w.Number)
-	return e != nil && c.timeline.stood(record.Down, closed, closed) && c.halfSilent(w, e, reports)
-}
-
-// halfSilent reports whether half of some committee sent no report that must have counted by the cutoff.
-func (c *checker) halfSilent(w *window, e *epoch, reports []record.Report) bool {
+// timely returns the collectors that sent a report which must have counted by the cutoff.
+func (c *checker) timely(w *window, e *epoch, reports []record.Report) map[string]bool {
 	closed, sent := c.Close(w.Number), map[string]bool{}
 	for _, r := range reports {
 		if r.Sent < closed.Add(cutoff-time.Second) && e.takes(w, r) && !mayBeRefused(e.duties[r.Collector]) && !c.mayBeAbsent(r.Collector, w) {
 			sent[r.Collector] = true
 		}
 	}
+	return sent
+}
+
+// halfSilent reports whether half of some committee sent none.
+func (c *checker) halfSilent(w *window, e *epoch, reports []record.Report) bool {
+	sent := c.timely(w, e, reports)
 	return slices.ContainsFunc(e.panels, func(p *panel) bool {
 		silent := slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return sent[d.Collector] })
 		untold := one(!c.probed()) * max(0, e.perLine-len(p.members)) // A seat that never heard of this move is on no panel.

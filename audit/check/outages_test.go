@@ -32,7 +32,7 @@ func TestRealCollectorsAreHeldToTheOutages(t *testing.T) {
 		"blind, though it answered":  {tell: func(t *told) { t.blind, t.degraded = []string{"off", "ok"}, 2 }, want: []Rule{NotBlinded}},
 		"both alerting and blind":    {tell: func(t *told) { t.blind, t.degraded = []string{"bad", "off"}, 2 }, want: []Rule{BlindNamed}},
 		"a weak late alert": {
-			tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }, after: replace(`"e":4096`, `"e":40`, record.AskLate), want: []Rule{Chain, LateClear},
+			tell: func(t *told) { inDoubt(t); t.late = []string{"bad"} }, after: replace(`"e":4096`, `"e":40`, record.AskLate), want: []Rule{Chain, Admitted},
 		},
 		"a committee short of a seat":   {after: func(r *record.Record) { r.Tables[0].Committees[0][1] = "a" }, want: []Rule{Seated}},
 		"a liar that is not listed":     {after: func(r *record.Record) { r.Tables[0].Committees[0][2] = "d" }, want: []Rule{Seated}},

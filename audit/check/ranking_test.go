@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-func TestAWeakLateAlertNeedsAWindowWithNoSetAndARankingThatAdmitsIt(t *testing.T) {
+func TestAWeakLateAlertNeedsARankingThatAdmitsIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		unranked bool
 		e        []uint64
@@ -17,7 +17,8 @@ func TestAWeakLateAlertNeedsAWindowWithNoSetAndARankingThatAdmitsIt(t *testing.T
 		"two that pass together":       {true, []uint64{10_000, 10_000}, ""},
 		"one of those alone":           {true, []uint64{10_000}, Admitted},
 		"two that are nearly as good":  {true, []uint64{8000, 8000}, Admitted},
-		"two beside a set":             {false, []uint64{10_000, 10_000}, LateClear},
+		"two beside a set":             {false, []uint64{10_000, 10_000}, ""},
+		"one beside a set":             {false, []uint64{10_000}, Admitted},
 		"a clear fault beside the set": {false, []uint64{20_000}, ""},
 	} {
 		lines := &lineList{All: c.unranked}
@@ -50,13 +51,13 @@ func TestAMissedWindowsWeakFaultsAreLateAlerts(t *testing.T) {
 		"none":                 {broken: true},
 		"too weak":             {after: reportsOf(func(r *record.Report) { r.P = []float64{1e-3, 1e-3} }, "a")},
 		"made after a cutoff":  {after: reportsOf(func(r *record.Report) { r.Sent = r.Sent.Add(cutoff) }, "a")},
-		"collectors kept away": {faults: []string{"1100 1130 split split"}},
+		"collectors kept away": {faults: []string{"1100 1130 split split"}, broken: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := tellOfVictim(t, func(t *told) {
-				all := []string{"bad", "off", "ok"}
 				deferred(t)
-				t.alerts, t.blind, t.undecided, t.degraded, t.late, t.lateStatus = nil, all, all, 3, c.late, "deferred"
+				unheard(t)
+				t.late, t.lateStatus = c.late, "deferred"
 			}, append(c.faults, "1100.5 1116.5 outage down 0,1")...)
 			replace(`{`, `{"all":true,`, record.AskBlind)(r)
 			if weaken(r); c.after != nil {

@@ -151,9 +151,6 @@ func (r Result) Print(w io.Writer, most int) {
 	for _, rule := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(w, "broken    [%s] %d times\n", rule, counts[rule])
 	}
-	if len(counts) == 0 {
-		fmt.Fprintln(w, "no promise was broken")
-	}
 }
 
 func printSpread(w io.Writer, label, counted string, times []time.Duration) {

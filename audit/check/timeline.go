@@ -202,6 +202,13 @@ func (t timeline) troubled(replica int, from, to record.Time) bool {
 	})
 }
 
+// failed reports whether a replica is down or cut off at some moment, and not merely slow.
+func (t timeline) failed(replica int, at record.Time) bool {
+	whole := *t.Record
+	whole.Faults = slices.DeleteFunc(slices.Clone(t.Faults), func(f record.Fault) bool { return f.Effect == record.Slow })
+	return timeline{Record: &whole}.troubled(replica, at, at)
+}
+
 // holdsMost reports whether a set of replicas may have been a majority of the voters.
 func (t timeline) holdsMost(set uint, at record.Time) bool {
 	return slices.ContainsFunc(t.electorates(at), func(voters uint) bool { return majority(set, voters) })

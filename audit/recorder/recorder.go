@@ -78,8 +78,8 @@ func (c Config) script() Script { return Script{Seed: c.Seed, Carrier: c.Carrier
 
 const (
 	startTimeout = 2 * time.Minute
-	// settleTimeout is how long after the end the last late list may take. A missed window's waits a minute for a silent collector.
-	settleTimeout = 2 * time.Minute
+	// settleTimeout is how long after the end the last late list may take. A missed window's waits until the horizon for a silent collector.
+	settleTimeout = 17 * time.Minute
 	// margin is how long collectors play beyond the last window that is judged,
 	// since recorders do not end at the same instant.
 	margin = 2 * time.Second

@@ -67,8 +67,8 @@ func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
 	})
 }
 
-// The aggregators get the same input as from collectors that are dead, for which no list may wait.
-func TestLimitLinesAreBlindWhileCollectorsReachNoMerger(t *testing.T) {
+// The voters still reach the mergers, so they see no failure.
+func TestCollectorsThatReachNoMergerLoseNoFault(t *testing.T) {
 	config := simcluster.Config{Aggregators: firstMerger, Mergers: goneMergers, Lines: mergedLines, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)
@@ -79,6 +79,7 @@ func TestLimitLinesAreBlindWhileCollectorsReachNoMerger(t *testing.T) {
 			t.Errorf("the first window is %+v", got)
 		}
 		time.Sleep(time.Minute)
+		expectAlerts(t, c, first, first+5, mergedLines)
 		expectSets(t, c, first+6, first+6, mergedLines)
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// A committee dies in an outage, so the missed windows' lists stay open for a minute.
+// A committee loses its reports in an outage, so the missed windows' lists stay open for a minute.
 func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		seated, collectors := committees(t, c), c.StartCollectors(simcluster.Faulty())
@@ -28,6 +28,9 @@ func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
 		time.Sleep(time.Minute)
 		for _, a := range c.Aggregators[:3] {
 			a.Start()
+		}
+		for _, name := range seated[0] {
+			c.StartCollector(name, simcluster.Faulty())
 		}
 		live := c.Schedule.At(time.Now()) + 2
 		came := map[int64]time.Time{}

@@ -3,11 +3,14 @@ package simcluster_test
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -42,34 +45,42 @@ func expectLateStatus(t *testing.T, c *simcluster.Cluster, want client.WindowSta
 	}
 }
 
-func TestACommitteeThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing.T) {
-	for name, election := range map[string]bool{"before its first report": false, "along with the leader": true} {
+// hangingOnOne has one collector of a committee fall silent at some window, and another flood. So each line hangs on the silent one.
+func hangingOnOne(members []string, from *atomic.Int64) simcluster.Test {
+	return func(name string, window int64, lines []string) (fdr.Report, bool) {
+		if name == members[1] {
+			return storm(name, window, lines)
+		}
+		return fdr.Report{}, name != members[0] || from.Load() == 0 || window < from.Load()
+	}
+}
+
+func TestACollectorThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing.T) {
+	for name, election := range map[string]bool{"alone": false, "along with the leader": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-				collectors, dying := c.StartCollectors(storm), committees(t, c)[0]
+				var dies atomic.Int64
+				c.StartCollectors(hangingOnOne(committees(t, c)[0], &dies))
 				time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())).Add(time.Second)))
 				backUp(t, c)()
 				// A restore skips the window that is under way.
-				if time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now()) + 1).Add(-time.Second))); election {
-					time.Sleep(15 * time.Second)
+				if time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now()) + 1).Add(time.Second))); election {
+					time.Sleep(13 * time.Second)
 					c.Aggregators[c.Leader()].Kill()
 				}
-				for _, name := range dying {
-					collectors[name].Stop()
-				}
+				dies.Store(c.Schedule.At(time.Now()))
 				expectLateStatus(t, c, client.Published)
 			})
 		})
 	}
 }
 
-func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
+func TestRemovingAMergerBesideADeadCollectorDefersNoList(t *testing.T) {
 	config := simcluster.Config{Aggregators: firstMerger, Mergers: 3, Lines: mergedLines, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
-		collectors := c.StartCollectors(storm)
-		for _, name := range committees(t, c)[0] {
-			collectors[name].Stop()
-		}
+		var dies atomic.Int64
+		dies.Store(1)
+		c.StartCollectors(hangingOnOne(committees(t, c)[0], &dies))
 		time.Sleep(40 * time.Second)
 		must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: firstMerger}))
 		time.Sleep(10 * time.Second)
@@ -77,36 +88,28 @@ func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
 	})
 }
 
-// Mergers are added after the backup. At the restore, all collectors are started afresh but those of one committee, which are either
-// dead or trying those mergers. Until they arrive, the voters get the same input from both. Giving up on the second would lose faults.
-func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing.T) {
-	for name, dead := range map[string]bool{"dead": true, "searching": false} {
+// In one world a committee dies, and in the other it is cut off for a minute. Until it returns, the aggregators get the same input from
+// both. A list that ended by its deadline would lose the second world's faults, so the first world's cannot be published either.
+func TestLimitLateListsWaitForADeadCommittee(t *testing.T) {
+	for name, dead := range map[string]bool{"dead": true, "cut off": false} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-				collectors, seated, restore := c.StartCollectors(storm), committees(t, c), backUp(t, c)
-				addGoneMergers(t, c)
-				for _, merger := range c.Aggregators[firstMerger:] {
-					merger.PowerOff()
+				collectors, seated := c.StartCollectors(storm), committees(t, c)
+				time.Sleep(15 * time.Second)
+				first, heal := c.Schedule.At(time.Now()), c.Network.Cut(simnet.Touching(seated[0]...))
+				for i := 0; dead && i < len(seated[0]); i++ {
+					collectors[seated[0][i]].Stop()
 				}
-				restore()
-				for i, members := range seated {
-					for _, name := range members {
-						if i > 0 || dead {
-							collectors[name].Stop()
-						}
-						if i > 0 {
-							c.StartCollector(name, storm)
-						}
-					}
+				time.Sleep(time.Minute)
+				if _, final, err := c.Operator().LateSoFar(t.Context(), first, 0, 0); final || err != nil {
+					t.Errorf("the list has ended: %v", err)
 				}
-				first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1
-				if time.Sleep(time.Until(c.Schedule.Start(first))); dead {
-					expectLateStatus(t, c, client.Deferred)
-					expectLateStatus(t, c, client.Published)
-					return
+				if kept := collectors[seated[1][0]].Pending(); kept > 2 {
+					t.Errorf("a collector of another committee keeps %d reports", kept)
 				}
-				expectLateStatus(t, c, client.Deferred)
-				expectAlerts(t, c, first, first+3, mergedLines)
+				if heal(); !dead {
+					expectAlerts(t, c, first, first+6, mergedLines)
+				}
 			})
 		})
 	}

@@ -25,6 +25,7 @@ var works = []work{
 	{"rotate", recorder.Config{Move: "rotate", Adjust: true}},
 	{"evacuate", recorder.Config{Move: "evacuate"}},
 	{"widen", recorder.Config{Move: "widen", Operate: true}},
+	{"none", recorder.Config{}},
 }
 
 // Works returns the names of the operators' kinds of work.
@@ -44,6 +45,9 @@ type act struct {
 	play  func(*run)
 }
 
+// everyRun is the share of an act that needs no draw.
+const everyRun = -1
+
 var acts = []act{
 	{"one", 6, 1, func(r *run) { r.overlap(1) }},
 	{"two", 6, 0.7, func(r *run) { r.overlap(2) }},
@@ -62,6 +66,8 @@ var acts = []act{
 	{"restore", 1, 0.5, (*run).restore},
 	{"vouch", 1, 0.3, (*run).vouch},
 	{"outage", 1, 0.05, (*run).longOutage},
+	{"committee", 1, everyRun, (*run).loseCommittee},
+	{"slow-return", 1, everyRun, (*run).returnSlowly},
 	{"strand", 1, 0, (*run).strandSome},
 	{"region", 4, 0, (*run).loseRegion},
 	{"site", 5, 0, (*run).loseSite},
@@ -69,6 +75,7 @@ var acts = []act{
 	{"backlog", 1, 0, (*run).backlog},
 	{"mergers", 4, 0, withoutElection((*run).loseMergers)},
 	{"all-mergers", 1, 0, withoutElection((*run).loseAllMergers)},
+	{"no-merger", 1, 0, (*run).keepFromMergers},
 	{"owners", 4, 0, (*run).loseOwners},
 	{"feeds", 3, 0, (*run).cutFeeds},
 	{"behind-mergers", 2, 0, (*run).partReplicas},
@@ -90,7 +97,7 @@ func Features() []string { return []string{withRegions, withSites, withEdits, Wi
 // needs has the acts that belong to a feature. A run has either both or neither.
 var needs = map[string]string{
 	"region": withRegions, "site": withSites, "safe-stops": withSites, "backlog": withEdits,
-	"mergers": WithMergers, "all-mergers": WithMergers, "owners": WithMergers, "feeds": WithMergers, "behind-mergers": WithMergers, "replace-merger": WithMergers,
+	"no-merger": WithMergers, "mergers": WithMergers, "all-mergers": WithMergers, "owners": WithMergers, "feeds": WithMergers, "behind-mergers": WithMergers, "replace-merger": WithMergers,
 }
 
 func (r *run) has(feature string) bool {
@@ -111,7 +118,7 @@ func (r *run) deck() (deck []act) {
 		deck = append(deck, acts[slices.Index(Acts(), name)])
 	}
 	for _, a := range acts {
-		if (a.share > 0 && r.random.Float64() < a.share || r.has(needs[a.name])) && r.Acts == nil {
+		if (a.share == everyRun || a.share > 0 && r.random.Float64() < a.share || r.has(needs[a.name])) && r.Acts == nil {
 			deck = append(deck, slices.Repeat([]act{a}, a.cards)...)
 		}
 	}

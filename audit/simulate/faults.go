@@ -3,7 +3,6 @@ package simulate
 import (
 	"hash/crc32"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
@@ -187,7 +186,7 @@ func (r *run) split(from []int) func() {
 	return r.partition("split-collectors", record.Split, nil, nil, func(f simnet.Flow) bool {
 		first := (int(crc32.ChecksumIEEE([]byte(f.Dialer))>>1) + turn) % len(hosts)
 		left := slices.Concat(hosts, hosts)[first:][:len(r.everyone())-4]
-		return (strings.HasPrefix(f.Dialer, "collector-") || strings.HasPrefix(f.Dialer, "heir-")) && !slices.Contains(left, f.From) && !slices.Contains(left, f.To)
+		return isCollector(f.Dialer) && !slices.Contains(left, f.From) && !slices.Contains(left, f.To)
 	})
 }
 

@@ -17,6 +17,8 @@ func TestRareActsKeepThePromises(t *testing.T) {
 		"one that is frozen for as long":                once(5, "outage"),
 		"collectors that are kept from their owners":    once(1, "split"),
 		"a majority that reaches no collector":          once(6, "strand"),
+		"a committee that is cut off":                   once(1, "committee"),
+		"one that is slow to come back":                 {Seed: 1, Duration: 10 * time.Second, Work: "none", Acts: []string{"slow-return"}},
 	})
 }
 

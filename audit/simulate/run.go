@@ -61,6 +61,10 @@ type run struct {
 	work    work
 	network simnet.Conditions
 	setup   record.Setup
+	// witnesses draws whom to ask whether the cluster is whole. How often that is asked is no part of the plan.
+	witnesses *rand.Rand
+	// bans has the quarantines and releases that acts have made.
+	bans []record.Change
 	// attempts has the replicas to which operators are about to send changes.
 	attempts chan int
 	// rewiring is that of the recorder.
@@ -123,6 +127,7 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 			t.Fatal(err, r.violations)
 		}
 		r.noteLosses(recorded)
+		recorded.Changes = append(recorded.Changes, r.bans...)
 		result := check.Check(recorded, slack)
 		result.Violations = append(result.Violations, r.violations...)
 		judge(t, result)
@@ -169,7 +174,11 @@ func (r *run) perform(newMergers int) {
 	}
 	stop := r.startRecorder()
 	time.Sleep(30 * time.Second)
+	r.witnesses = rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	for end, turn := time.Now().Add(r.Duration), 0; r.settle() && (turn < len(r.Acts) || time.Now().Before(end)); turn++ {
+		if turn > 0 { // How much an act draws can depend on the scheduler. That must not change the next.
+			r.random = rand.New(rand.NewPCG(r.Seed, uint64(turn)<<32))
+		}
 		next := deck[turn%len(deck)]
 		if r.Acts == nil {
 			next = draw(r, deck...)
@@ -237,7 +246,7 @@ func (r *run) settle() bool {
 }
 
 func (r *run) whole() (leader int, _ bool) {
-	status, _ := r.Aggregators[draw(r, r.members...)].Status()
+	status, _ := r.Aggregators[r.members[r.witnesses.IntN(len(r.members))]].Status()
 	return status.Leader, slices.Contains(r.members, status.Leader) && !slices.ContainsFunc(r.everyone(), func(node int) bool {
 		row, _ := status.Aggregator(node)
 		return !row.Serving

@@ -73,7 +73,7 @@ var Mutants = map[string][]Patch{
 	// A missed window's list ends without its reports.
 	"no-backlog": {{"internal/aggregator/window/turn.go", "t.phase, t.byOwners = pulling,", "t.phase, t.byOwners = ended,"}},
 	// A missed window's list gets only its clear faults.
-	"no-late-ranking": {{"internal/aggregator/window/backlog.go", "!final || t.weak == 0", "true"}},
+	"no-late-ranking": {{"internal/aggregator/window/weak.go", "e.level >= least", "e.level >= least && false"}},
 	// An operator's command is applied, whatever has overtaken it.
 	"unguarded": {{"internal/model/state/guard.go", "return nil, ErrOvertaken", "_ = ErrOvertaken"}},
 }

@@ -60,7 +60,7 @@ func (in *Server) Routes(mux interface {
 }
 
 func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) *wire.Refusal) http.HandlerFunc {
-	serve := func(w http.ResponseWriter, r *http.Request) *wire.Refusal {
+	serve := func(w http.ResponseWriter, r *http.Request, decided *int64) *wire.Refusal {
 		if refusal := tooBusy(listener.Spend(r.Context(), requestCost)); refusal != nil {
 			return refusal
 		}
@@ -80,10 +80,13 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 			return wire.Refuse(0, http.StatusTooManyRequests, "send at most %d requests at a time", maxInFlight)
 		}
 		in.Census.Presented(c.id, in.Now(), r.TLS.PeerCertificates[0].NotBefore, r.TLS.PeerCertificates[0].NotAfter)
-		return handle(w, r, c)
+		refusal = handle(w, r, c)
+		*decided = in.Head().FinalFor(c.id)
+		return refusal
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		refusal := serve(w, r)
+		var decided int64
+		refusal := serve(w, r, &decided)
 		if refusal == nil {
 			return
 		}
@@ -100,7 +103,7 @@ func (in *Server) route(handle func(http.ResponseWriter, *http.Request, caller) 
 		}
 		answer := map[string]any{"error": refusal.Reason}
 		if refusal.Code == http.StatusConflict { // Or a collector would try each stale report in turn, while its others ran out of time.
-			answer["decided"] = in.Head().Final
+			answer["decided"] = decided
 		}
 		reply(w, refusal.Code, encode(answer))
 	}
@@ -146,7 +149,7 @@ func (in *Server) getAssignment(w http.ResponseWriter, r *http.Request, c caller
 			frame, frameErr := in.assignments.frame(c)
 			faulty, faultyErr := in.faulty(c)
 			if err = cmp.Or(frameErr, faultyErr); err == nil {
-				body, err = wire.AssignmentJSON(frame[wire.HeaderSize:], c.head.Final, faulty[0], faulty[1])
+				body, err = wire.AssignmentJSON(frame[wire.HeaderSize:], c.head.FinalFor(c.id), faulty[0], faulty[1])
 			}
 		}); busy != nil {
 			return busy

@@ -98,7 +98,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
 	}
 	in.polling(c, report.PollWindows)
-	taken := &receipt{Window: key.Window, Decided: c.head.Final, Revision: c.head.RevisionsOf(c.id).Latest()}
+	taken := &receipt{Window: key.Window, Decided: c.head.FinalFor(c.id), Revision: c.head.RevisionsOf(c.id).Latest()}
 	refusal = in.Reports.TakePosted(c.id, key, findings)
 	in.noteReport(c, key.Window, findings, refusal)
 	if refusal != nil || len(report.Why) == 0 || in.Reasons == nil {

@@ -83,12 +83,12 @@ func (l *link) writeStatus(prefaced bool) {
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
 	head := l.Head()
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.Final, Revision: head.RevisionsOf(l.id.Load()).Latest()}
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalFor(l.id.Load()), Revision: head.RevisionsOf(l.id.Load()).Latest()}
 	if !l.spare.Load() {
 		status.Faults = notice(head, l.id.Load())
 	}
 	frames := wire.Frame(wire.KindStatus, status.Encode())
-	if prefaced && status.Faults != nil && head.Passed > head.Final {
+	if prefaced && status.Faults != nil && head.Passed > status.Decided {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
 	facts := l.untoldFacts(head, new(factFrames)) // They go first, or the Status would make it fetch.

@@ -1,8 +1,6 @@
 package reports
 
 import (
-	"time"
-
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -14,7 +12,7 @@ func (s *Store) Hear(collector uint32) {
 	defer s.mu.Unlock()
 	a := s.account(collector)
 	if a.heardMS == 0 {
-		s.callers, a.metMS = append(s.callers, collector), now
+		s.callers = append(s.callers, collector)
 	}
 	a.heardMS = now
 }
@@ -22,11 +20,6 @@ func (s *Store) Hear(collector uint32) {
 // Heard returns, for each committee, the seats that have shown life in the last window or so.
 func (s *Store) Heard(active *state.ActiveEpoch) []uint64 {
 	return s.heardWhere(active, func(*account) bool { return true })
-}
-
-// Met returns those of the Heard seats whose collectors first came here between two times.
-func (s *Store) Met(active *state.ActiveEpoch, from, to time.Time) []Pick {
-	return picks(s.heardWhere(active, func(a *account) bool { return from.UnixMilli() < a.metMS && a.metMS < to.UnixMilli() }))
 }
 
 // picks leaves out the committees that have no seats.

@@ -52,8 +52,8 @@ type Key struct {
 }
 
 type account struct {
-	// metMS and heardMS are when it first and last reported, however late, or connected.
-	metMS, heardMS int64
+	// heardMS is when it last reported, however late, or connected.
+	heardMS int64
 	// newest is the latest window on which it has sent a report that was admitted.
 	newest int64
 	// backlog is the bytes that count against its quota, and counted what they were before the last shedding.

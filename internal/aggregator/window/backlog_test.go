@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -48,7 +47,7 @@ func TestAMajorityThatComesAndGoesCommitsItsBacklog(t *testing.T) {
 			}
 			got := r.result()
 			alerted := r.alerted[r.line(1, 5)].Sub(r.closed())
-			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > starts[7]+backlogPatience+wire.Cutoff || len(got.found()) != committees-1 || got.late.Complete {
+			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > time.Duration(r.schedule.Horizon()+3)*r.schedule.Window || len(got.found()) != committees-1 || got.late.Complete {
 				t.Errorf("spells of %v from %v: %v, the first after %v", spell, starts, got, alerted)
 			}
 		})
@@ -234,10 +233,7 @@ func TestABacklogWaitsWhileCollectorsAreStillReturning(t *testing.T) {
 				time.AfterFunc(time.Duration(turn)*scene.newLeaders, func() { r.elect(uint64(turn%5 + 1)) })
 			}
 			for w := range windows {
-				// A live window is ranked on time, by the few that are back. Only its clear faults can be added.
-				got := r.result()
-				clear := !slices.ContainsFunc(r.activeEpoch.Committees, func(c placement.Committee) bool { return !slices.Contains(got.found(), c.Lines[7]) })
-				if !clear || r.closed().Before(resumed) && len(got.found()) != 2*committees || !r.closed().Before(resumed) && got.Status != wire.Published {
+				if got := r.result(); len(got.found()) != 2*committees || !got.late.Complete || !r.closed().Before(resumed) && got.Status != wire.Published {
 					t.Errorf("%s: window %d is %v", name, w, got)
 				}
 				r.window++
@@ -412,7 +408,7 @@ func TestManyLiarsHoldNoSetAfterAnOutage(t *testing.T) {
 			t.Errorf("the first live window is %v", got)
 		}
 		r.window = first
-		if took := r.closed().Add(r.result().took).Sub(resumed); took > time.Second {
+		if took := r.closed().Add(r.passed().took).Sub(resumed); took > time.Second {
 			t.Errorf("the first set came %v after the outage", took)
 		}
 	})

@@ -75,7 +75,7 @@ func (t *tally) awaitsDetour(m moment, lastCall time.Time) bool {
 	for i := range t.committees {
 		c := &t.committees[i]
 		arrived := 5*count(c.merged) >= 4*count(c.counted)
-		if t.phase == open && len(c.doubts) == 0 || t.phase == gathering && arrived {
+		if t.phase == open && !t.needs(i) || t.phase == gathering && arrived {
 			continue
 		}
 		if !slices.ContainsFunc(t.linkedOwners(m, i), settled) {

@@ -1,33 +1,91 @@
 package window
 
 import (
+	"math"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// comeback is how far the fleet has come back since the last outage. An election sends no collector away, so this
-// outlasts it: the leader's heartbeats carry it, the other replicas pass it on, and the next leader goes on from it.
+// A silent minority may be liars, for whom nothing waits past the cutoff. But liars cannot silence most of a committee,
+// nor cause an outage. The seats that fall silent in that way are away, each until it reports on a live window again.
+
+// awayPatience is for how long a committee's seats count as away, after the last of them has come back.
+const awayPatience = backlogPatience
+
+// comeback is what the next leader must know of that, since an election sends no collector
+// away. The leader's heartbeats carry it, and the other replicas pass it on.
 type comeback struct {
 	// Term is that of the leader whose word this is, or 0 if none has been heard.
 	Term uint64
-	// Since is when the outage ended. A leader that has heard from no earlier one counts from its election.
-	Since time.Time
-	// Turnout is the largest share of the seats that one window has had since then. It last grew by a hundredth at GrewAt.
-	Turnout float64
-	GrewAt  time.Time
-	// NewsAt is when any committee last brought a new report on a missed window.
-	NewsAt time.Time
-	// FoundAt is the close by which most of every committee had reached an aggregator, after mergers had left.
-	FoundAt time.Time
+	// Since is when the last outage ended, and AwayUntil until when any seat counts as away.
+	Since, AwayUntil time.Time
 }
 
-// returnedAt returns when the fleet is as far back as it will get: most of it reports, and a cutoff has brought no more.
-func (c comeback) returnedAt() time.Time {
-	if c.Turnout <= 0.5 {
-		return later(c.GrewAt.Add(wire.Cutoff), c.Since.Add(backlogPatience))
+// absentees are the seats of one committee that are away, in the windows that close until some time.
+type absentees struct {
+	seats uint64
+	until time.Time
+}
+
+// backlog is the leader's knowledge of how the fleet is coming back, which all windows share.
+type backlog struct {
+	comeback
+	// beganAt is when this leader took over, or the last outage ended if that was later. returnedAt is when a seat last came back.
+	beganAt, returnedAt time.Time
+	// away is by committee. All the seats of one that it does not have yet are away until assumed.
+	away    []absentees
+	assumed time.Time
+}
+
+func (b *backlog) begin(at time.Time, from comeback) {
+	*b = backlog{comeback: from, beganAt: at, returnedAt: at, assumed: from.AwayUntil}
+}
+
+// resume takes the end of the last outage. A cluster's first start is none.
+func (b *backlog) resume(head *state.Head, resumed time.Time) {
+	if resumed.Sub(b.Since) <= Outage/2 {
+		return
 	}
-	return c.GrewAt.Add(wire.Cutoff)
+	from := comeback{Term: b.Term, Since: resumed}
+	if resumed.After(head.Schedule.Close(head.First)) {
+		from.AwayUntil = resumed.Add(awayPatience)
+	}
+	b.begin(later(b.beganAt, resumed), from)
+}
+
+// callRoll tells a live window which seats are away, and learns from it which have come back or gone.
+func (b *backlog) callRoll(t *tally, m moment) {
+	for len(b.away) < len(t.committees) {
+		b.away = append(b.away, absentees{math.MaxUint64, b.assumed})
+	}
+	b.AwayUntil = time.Time{}
+	for i := range t.committees {
+		c, a := &t.committees[i], &b.away[i]
+		absent := c.counted &^ (c.known | c.merged | c.arrived)
+		if t.phase == finished && c.merged == 0 && t.needs(i) {
+			*a = absentees{a.seats | absent, later(a.until, m.closed.Add(wire.Cutoff+awayPatience))}
+		}
+		if m.closed.After(a.until) {
+			a.seats = 0
+		}
+		c.away |= a.seats
+		if t.phase < open && !m.interrupted() {
+			if a.seats&c.counted&^absent != 0 {
+				a.until, b.returnedAt = later(a.until, m.now.Add(awayPatience)), m.now
+			}
+			a.seats &= absent
+		}
+		if a.seats != 0 {
+			b.AwayUntil = later(b.AwayUntil, a.until)
+		}
+	}
+}
+
+// heldUp reports whether a committee lacks reports that liars alone cannot have kept back.
+func (c *committee) heldUp() bool {
+	return c.merged == 0 || c.away&c.counted&^c.merged != 0
 }
 
 // hearComeback keeps the newest word. Within a term, only the leader's own can be newer. It needs n.mu.
@@ -52,8 +110,8 @@ func (n *Node) takeOver(now time.Time) comeback {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c := n.comeback
-	if c.Term == 0 || later(c.GrewAt, c.NewsAt).After(now.Add(Outage)) { // The cluster's time can be set back.
-		c = comeback{Since: now, GrewAt: now}
+	if later(c.Since, c.AwayUntil.Add(-awayPatience)).After(now.Add(Outage)) { // The cluster's time can be set back.
+		c = comeback{}
 	}
 	c.Term = term
 	return c

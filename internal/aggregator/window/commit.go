@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -138,61 +137,50 @@ func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord)
 
 // proposeLateLists commits the late alerts that are new, and makes the finished lists of live windows final, in order.
 //
-// A proposal can commit long after it was made. So, like a set, a list that can still be on time
-// is committed first and labelled after. The final command has all its alerts, in case an earlier one was refused.
+// A proposal can commit long after it was made. So, like a set, a list that can still be on time is committed first and labelled after.
 func (all *tallies) proposeLateLists(head *state.Head) {
 	if all.lateLists.busy {
 		return
 	}
 	now, inOrder := all.Clock.Now(), true
 	var commands []state.Command
-	var onSuccess []func()
+	var proposed, finishing []*tally
 	for window := range liveLists(head) {
 		t := all.windows[keyOf(head, window)]
 		if t.phase == missing {
-			commands = append(commands, &state.Miss{Window: window, Delayed: t.delayed})
+			commands = append(commands, &state.Miss{Window: window})
 			continue
 		}
-		done, found := t.phase == finished, len(t.late)
+		done := t.phase == finished && t.settled
 		overdue, unsure := all.lateLists.prospect(head.Schedule.Close(window), now)
-		shown := t.confirmed && t.committed == found && !unsure
-		alerts := t.late[t.committed:]
-		if inOrder = inOrder && done && (shown || overdue); inOrder {
-			alerts = t.late
-		} else if len(alerts) == 0 && (!done || shown || overdue) {
+		shown := t.confirmed && t.found() == 0 && !unsure
+		inOrder = inOrder && done && (shown || overdue && len(t.admitted) == 0)
+		if !t.settled || !inOrder && t.found() == 0 && (!done || shown || overdue) {
 			continue
 		}
-		alerts = ascending(alerts, t.activeEpoch.Inventory.Len())
-		couldHold, away := all.couldHold(head, t.key)
-		command := state.NewLate(window, alerts, inOrder, inOrder && t.complete(now, couldHold, away))
-		command.NowMS, command.Deferred = now.UnixMilli(), overdue
-		commands, onSuccess = append(commands, command), append(onSuccess, func() { t.committed, t.confirmed = found, done })
-	}
-	all.commit(&all.lateLists, commands, func(ok bool) {
-		if !ok {
-			return
+		command := t.proposal(now, inOrder, overdue)
+		if commands, proposed = append(commands, command), append(proposed, t); done {
+			finishing = append(finishing, t)
 		}
-		for _, note := range onSuccess {
-			note()
+	}
+	all.commitLists(&all.lateLists, commands, proposed, func() {
+		for _, t := range finishing {
+			t.confirmed = true
 		}
 	})
 }
 
-// couldHold returns the aggregators that may have taken reports since a close. One that
-// had been silent for two outages by then is down, or has no leader and refuses them: away says that there is one.
-// One that has run throughout, and still lacks the window's epoch, refuses them too.
-func (n *Node) couldHold(head *state.Head, key reports.Key) (ids []uint64, away bool) {
-	closed := head.Schedule.Close(key.Window)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, a := range head.Aggregators {
-		last := n.peers[a.ID]
-		behind := last.lacks(key.Epoch) && last.started.Before(head.Schedule.Start(key.Window)) && last.at.Sub(closed) > wire.Cutoff-2*idleBeat
-		if closed.Sub(later(last.at, n.started)) >= 2*Outage {
-			away = true
-		} else if !behind {
-			ids = append(ids, a.ID)
-		}
+// commitLists commits some tallies' proposals. Each must then learn from the log what became of its own.
+func (all *tallies) commitLists(l *lane, commands []state.Command, proposed []*tally, onSuccess func()) {
+	for _, t := range proposed {
+		t.settled, t.proposing = false, true
 	}
-	return ids, away
+	all.commit(l, commands, func(ok bool) {
+		for _, t := range proposed {
+			t.proposing = false
+		}
+		if ok {
+			onSuccess()
+		}
+	})
 }

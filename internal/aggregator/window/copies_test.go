@@ -73,7 +73,7 @@ func TestSilentSeatsBesideJSONReportsCostALastCallAtMost(t *testing.T) {
 }
 
 // Each committee has a line that stays in doubt. Its liars report around the cutoff, each to a holder of its choice.
-func TestLiarsAtTheCutoffMakeNoListIncomplete(t *testing.T) {
+func TestLiarsAtTheCutoffDeferNoList(t *testing.T) {
 	for seed := range uint64(20) {
 		scenario(t, func(t *testing.T, r *rig) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -86,7 +86,7 @@ func TestLiarsAtTheCutoffMakeNoListIncomplete(t *testing.T) {
 					}
 				}
 			}
-			if got := r.result(); !got.late.Complete || got.final > wire.Cutoff+time.Second {
+			if got := r.result(); got.late.Status != wire.Published || got.final > wire.Cutoff+time.Second {
 				t.Errorf("seed %d: %+v after %v", seed, got.late, got.final)
 			}
 		})

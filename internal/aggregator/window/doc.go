@@ -11,7 +11,7 @@
 //  5. Readers have it. Its label follows in a second commit.
 //
 // Nothing waits for a line in doubt. The set names it undecided, its committee's holders go on delivering views until
-// the cutoff, and one that shows a clear fault makes a late alert. A view replaces another only if it has all of that
+// the cutoff, and the faults that those show are late alerts. A view replaces another only if it has all of that
 // one's seats, since a smaller view can show a fault that a larger one does not.
 //
 // Step functions make every decision: [holder] and [puller] on each aggregator, and [tally] on the leader. [tallyPhase]
@@ -51,7 +51,7 @@
 //   - If an owner is silent while another's view leaves lines undecided, the set waits for the leader's request, since
 //     the other copies may be with a third.
 //   - If an aggregator has not answered about late alerts 2 s after the cutoff, the others ask for the reports that it
-//     had, and the list is marked incomplete. A new leader waits 0.4 s for it.
+//     had. A new leader waits 0.4 s for it.
 //
 // # When reports are missing
 //
@@ -81,7 +81,8 @@
 // that is announced after its window's close.
 //
 // A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the live
-// ones follow. Such a window is missed, and so is one whose cutoff an outage cut short, or that found all the mergers of a committee down.
+// ones follow. Such a window is missed, and so is one that at its cutoff needs a report which liars alone cannot have
+// kept back: see [tally.misses].
 //
 // Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:
@@ -89,23 +90,23 @@
 //  1. The leader names the committees that it needs.
 //  2. Their owners pull the reports from the collectors. Each link is asked for one window at a time.
 //  3. The owners merge the reports, send the views, and drop what they have no room to keep.
-//  4. The leader commits the clear faults. It keeps the weak candidates for the window's one late ranking.
+//  4. The leader commits the alerts that those prove, and then which committees it still waits for. The others'
+//     collectors drop their reports.
 //
 // Later turns ask only for the seats that were missing, and for the rest if one of those has come. The leader itself
-// merges reports that are split between owners. A list ends when nothing is needed. Without doubts, it ends once the
-// fleet's turnout has not grown for 10 s, and no committee that lacks reports has brought one for 20 s. With doubts, it
-// waits as long as docs/guarantees.md says. A new leader goes on from what the last one knew of the fleet: see [comeback].
+// merges reports that are split between owners. A list ends when no report that it needs may still come: see
+// [backlog.mayGrow]. A tally holds nothing that the log and the reports cannot give again, so it starts afresh under a
+// new leader, or when a quarantine changes the seats.
 //
 // Collectors of 0.4.0 and JSON reporters send their whole backlog unasked, oldest first. An aggregator keeps what fits
-// its budget, and has the rest sent again later. Such a collector is behind on the windows that it has not reached. A
-// list that needs it does not end.
+// its budget, and has the rest sent again later.
 //
 // # The states of a window
 //
 //	gathering -> gathered, or resting at its deadline
 //	gathered  -> open, or resting at its deadline
 //	open      -> finished when no line is in doubt, or at the cutoff; missing if an outage came first
-//	finished  -> missing if it lacks a report that the backlog may be holding up
+//	finished  -> missing if it needs a report that is held up
 //	missing   -> resting
 //	resting   -> pulling
 //	pulling   -> resting or ended

@@ -141,8 +141,8 @@ func (all *holders) step(head *state.Head) time.Duration {
 	}
 	pause := min(untilNextClose(head.Schedule, now), all.askAhead(head, at))
 	for key, h := range all.windows {
-		if _, missed := head.FindMissed(key.Window); missed || !unfinished(head, key) {
-			if delete(all.windows, key); !missed {
+		if entry, missed := head.FindMissed(key.Window); missed || !unfinished(head, key) {
+			if delete(all.windows, key); !entry.Unranked && (!missed || !at(key.Window).interrupted()) {
 				all.uncounted[key] = h
 			}
 			continue
@@ -164,15 +164,12 @@ func (all *holders) step(head *state.Head) time.Duration {
 func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, todo chores) {
 	all.ask(key, h.activeEpoch, todo.ask)
 	last := &delivery{Key: key, Over: todo.over, Deserted: h.toldDeserted}
-	if !todo.answers.IsZero() {
-		last.Behind, last.Met = all.Reports.Behind(key, h.activeEpoch), all.met(h.activeEpoch, m)
-	}
 	all.deliver(head, all.leader, last, todo, func(pick reports.Pick) (view packedView, err error) {
 		c := &h.committees[pick.Committee]
 		if c.view.Pick == pick && c.view.Counted == c.counted {
 			return c.view, nil
 		}
-		if view, err = mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted); err == nil {
+		if view, err = mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted, c.counted); err == nil {
 			linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
 			view.Provisional = majority(linked&^view.Seats, linked)
 			c.view = view

@@ -81,10 +81,6 @@ type moment struct {
 	resumed, start time.Time
 	// lostAt is the last time that any aggregator was heard from which is now silent.
 	lostAt time.Time
-	// backAt has the aggregators that were cut off until about the close or later, and when each was heard again.
-	backAt map[uint64]time.Time
-	// relistedAt is when mergers may last have left the cluster, unknown to their collectors.
-	relistedAt time.Time
 	// decided says that the window's set is committed.
 	decided bool
 	// silent reports whether an aggregator has missed its heartbeats.
@@ -141,9 +137,11 @@ func (h *holder) expect(committees []int) {
 	}
 }
 
+func allSeats(active *state.ActiveEpoch) uint64 { return 1<<active.Rule.PerLine - 1 }
+
 // countedSeats returns those whose reports count. A committee without lines, or with too few to alert, has none.
 func countedSeats(head *state.Head, active *state.ActiveEpoch, committee int) uint64 {
-	seats := (1<<active.Rule.PerLine - 1) &^ head.Excluded(active, committee)
+	seats := allSeats(active) &^ head.Excluded(active, committee)
 	if len(active.Committees[committee].Lines) == 0 || count(seats) < active.Merger.Need() {
 		return 0
 	}

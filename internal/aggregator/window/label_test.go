@@ -38,7 +38,7 @@ func TestALateAlertThatWasRefusedIsInTheFinalList(t *testing.T) {
 		}
 		r.locked(func() {
 			r.drop = func(c state.Command) bool {
-				late, ok := c.(*state.Late)
+				late, ok := c.(*state.Extend)
 				return ok && !late.Final
 			}
 		})
@@ -75,7 +75,11 @@ func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
 		scenario(t, func(t *testing.T, r *rig) {
 			r.at(scene.from, func() { r.trip.Store(uint64(scene.trip)) })
 			r.at(scene.until, func() { r.trip.Store(uint64(2 * hop)) })
-			r.prompt(min(1, int(scene.from)), normal) // A silent committee keeps the list open until the cutoff.
+			if scene.from == 0 {
+				r.prompt(0, normal)
+			} else {
+				r.holdToCutoff()
+			}
 			r.window++
 			r.prompt(0, normal)
 			r.window--
@@ -89,7 +93,7 @@ func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
 // Each freezes before it can commit anything.
 func TestLimitLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
-		r.prompt(1, normal)
+		r.holdToCutoff()
 		for turn, at := uint64(1), wire.Cutoff; at < wire.Deadline; turn, at = turn+1, at+500*ms {
 			r.at(at, func() {
 				r.elect(0)

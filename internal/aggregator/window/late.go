@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // reopen starts the search for late alerts, among the lines that the committed set left undecided.
-func (t *tally) reopen(undecided []uint32) {
+func (t *tally) reopen(set []wire.Alert, undecided []uint32) {
+	t.inSet = len(set)
+	t.noteWeakAlerts(set)
 	named := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
 	named.Add(undecided...)
 	t.doubt(func(lines []uint32) []uint32 { return positions(lines, undecided, named) })
@@ -18,7 +21,6 @@ func (t *tally) reopen(undecided []uint32) {
 // reopenUnranked is reopen for a window that was deferred with no set. Its committees share one list of all positions.
 func (t *tally) reopenUnranked() {
 	var every []uint32
-	t.unranked = true
 	t.doubt(func(lines []uint32) []uint32 {
 		for len(every) < len(lines) {
 			every = append(every, uint32(len(every)))
@@ -31,14 +33,22 @@ func (t *tally) doubt(among func(lines []uint32) []uint32) {
 	t.phase, t.calledAt = open, time.Time{}
 	for i := range t.committees {
 		c := &t.committees[i]
-		if !t.unranked || c.counted != 0 {
-			c.doubts = among(t.activeEpoch.Committees[i].Lines)
-		}
-		if c.view != nil && len(c.doubts) > 0 {
+		c.doubts, c.wanted, c.fetching = among(t.activeEpoch.Committees[i].Lines), false, false
+		if c.view != nil && len(c.doubts)+len(c.weak) > 0 {
 			t.resolve(i, c.view)
 		}
-		c.view, c.wanted, c.fetching = nil, false, false
+		c.view = nil
 	}
+}
+
+// doubtful returns the committees that have lines in doubt.
+func (t *tally) doubtful() (committees []uint32) {
+	for i := range t.committees {
+		if len(t.committees[i].doubts) > 0 {
+			committees = append(committees, uint32(i))
+		}
+	}
+	return committees
 }
 
 func (t *tally) doubts() (lines int) {
@@ -48,37 +58,88 @@ func (t *tally) doubts() (lines int) {
 	return lines
 }
 
-func (t *tally) inDoubt() bool { return t.doubts() > 0 }
+// needs reports whether a committee lacks a report that could add an alert.
+func (t *tally) needs(committee int) bool {
+	c, seats := &t.committees[committee], allSeats(t.activeEpoch)
+	if t.phase < resting && c.counted != 0 { // Only a missed window lasts long enough for a quarantine to end.
+		seats = c.counted
+	}
+	return len(c.doubts) > 0 && !c.covers(seats)
+}
 
-// keepDoubts ends those that keep does not want. It never changes the list in place, since that may be shared.
-func (c *committee) keepDoubts(keep func(position uint32) bool) {
-	var kept []uint32
-	for _, position := range c.doubts {
-		if keep(position) {
-			kept = append(kept, position)
+// complete reports whether no absent report could add an alert.
+func (t *tally) complete() bool { return t.neededLines() == 0 }
+
+func (t *tally) neededLines() (lines int) {
+	for i := range t.committees {
+		if t.needs(i) {
+			lines += len(t.activeEpoch.Committees[i].Lines)
 		}
 	}
-	if len(kept) < len(c.doubts) {
-		c.doubts = kept
+	return lines
+}
+
+// endDoubts takes ascending positions. It never changes the list in place, since that may be shared.
+func (c *committee) endDoubts(ended []uint32) {
+	if len(ended) > 0 {
+		c.doubts = slices.Clone(lineset.Without(c.doubts, ended)) // Without leaves room for them all.
 	}
 }
 
-// settle ends the doubts of lines that are late alerts already.
-func (t *tally) settle(alerts []wire.Alert) {
-	if len(alerts) == 0 {
+// settle takes the late alerts that the log has. An alert that was found is forgotten only here, so no lost or refused commit loses one.
+func (t *tally) settle(list []wire.Alert) {
+	if t.settled = true; len(list) == t.listed {
 		return
 	}
-	alerted := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
-	for _, alert := range alerts {
-		alerted.Add(alert.Line)
+	t.noteWeakAlerts(list)
+	listed := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
+	for _, alert := range list {
+		listed.Add(alert.Line)
 	}
 	for i := range t.committees {
 		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
-		doubts := len(c.doubts)
-		c.keepDoubts(func(position uint32) bool { return !alerted.Has(lines[position]) })
-		c.alerted += doubts - len(c.doubts)
+		var ended []uint32
+		for _, position := range c.doubts {
+			if listed.Has(lines[position]) {
+				ended = append(ended, position)
+			}
+		}
+		c.endDoubts(ended)
+		c.weak = slices.DeleteFunc(c.weak, func(e evidence) bool { return e.highest != alreadyAlerts && listed.Has(lines[e.position]) })
+	}
+	t.late = append([]wire.Alert(nil), slices.DeleteFunc(t.late, func(a wire.Alert) bool { return listed.Has(a.Line) })...)
+	t.listed, t.ranked, t.admitted = len(list), false, nil
+}
+
+// noteWeakAlerts takes committed alerts, which ascend by line.
+func (t *tally) noteWeakAlerts(alerts []wire.Alert) {
+	weak, clear := map[int][]evidence{}, t.clearStrength()
+	for _, alert := range alerts {
+		if alert.E >= clear {
+			continue
+		}
+		if i, position, placed := t.activeEpoch.Position(alert.Line); placed {
+			weak[i] = append(weak[i], evidence{position, levelOf(alert.E), alreadyAlerts})
+		}
+	}
+	for i, lines := range weak {
+		t.committees[i].weak = joinEvidence(t.committees[i].weak, lines)
 	}
 }
+
+// proposal returns the command that commits the alerts which have been found.
+func (t *tally) proposal(now time.Time, final, deferred bool) *state.Extend {
+	found := t.late
+	if len(t.admitted) > 0 {
+		found = slices.Concat(found, t.admitted)
+	}
+	late := state.NewLate(t.key.Window, ascending(found, t.activeEpoch.Inventory.Len()), final, final && t.complete())
+	late.NowMS, late.Deferred = now.UnixMilli(), deferred
+	return &state.Extend{Late: *late, Listed: t.listed}
+}
+
+// found counts the alerts that the log has yet to show.
+func (t *tally) found() int { return len(t.late) + len(t.admitted) }
 
 // positions returns where some lines, given both as a list and as a bitmap, come among a committee's.
 func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
@@ -98,40 +159,42 @@ func positions(among, lines []uint32, named lineset.Bitmap) (found []uint32) {
 	return found
 }
 
-// resolve ends the doubts that a view settles. Only a clear fault's e-value makes a late alert:
-// such lines pass in any number, and leave the set passing. internal/model/fdr/doc.go has the proof.
+// resolve takes a view into the open list. A line in doubt that reaches a clear fault's level is a late alert, since such lines pass in
+// any number. One that is no candidate, and cannot become one, is settled. The others stay in doubt, for rankWeak.
 func (t *tally) resolve(committee int, v *view) {
-	c, clear, candidates := &t.committees[committee], t.activeEpoch.Merger.Clear().LogE(), t.candidates(committee, v)
-	next, undecided := 0, v.undecided
-	c.keepDoubts(func(position uint32) bool {
-		for next < len(candidates) && candidates[next] < position {
-			next++
+	c, clear := &t.committees[committee], t.activeEpoch.Merger.Clear().LogE()
+	for i, e := range c.weak { // This view says what more they can become.
+		if e.highest != alreadyAlerts {
+			c.weak[i].highest = e.level
 		}
-		if next < len(candidates) && candidates[next] == position && v.level(next) >= clear {
+	}
+	all, before := joinEvidence(t.evidence(committee, v), c.weak), c.doubts
+	var doubts []uint32
+	c.weak = nil
+	for _, e := range all {
+		for len(before) > 0 && before[0] < e.position {
+			before = before[1:]
+		}
+		switch {
+		case e.highest == alreadyAlerts:
+			c.weak = append(c.weak, e)
+		case len(before) == 0 || before[0] != e.position || e.highest == 0:
+		case e.level >= clear:
 			if len(t.late) == cap(t.late) { // append would copy a storm's list five times over.
 				t.late = slices.Grow(t.late, min(3*len(t.late), t.doubts()))
 			}
-			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[position], E: strengths()[v.level(next)]})
-			c.alerted++
-			return false
-		}
-		for len(undecided) > 0 && undecided[0] < position {
-			undecided = undecided[1:]
-		}
-		return len(undecided) > 0 && undecided[0] == position
-	})
-	if t.unranked && count(v.seats) > count(c.best) {
-		t.weak -= len(c.weak)
-		c.best, c.weak = v.seats, nil
-		for i, position := range candidates {
-			if v.level(i) < clear {
-				c.weak = append(c.weak, candidate{t.activeEpoch.Committees[committee].Lines[position], v.level(i)})
+			t.late = append(t.late, wire.Alert{Line: t.activeEpoch.Committees[committee].Lines[e.position], E: strengths()[e.level]})
+		default:
+			if doubts = append(doubts, e.position); e.level > 0 || e.highest < clear {
+				c.weak = append(c.weak, e)
 			}
 		}
-		t.weak += len(c.weak)
+	}
+	if len(doubts) < len(c.doubts) {
+		c.doubts = doubts
 	}
 	c.examined = append(slices.DeleteFunc(c.examined, func(seats uint64) bool { return seats&^v.seats == 0 }), v.seats)
-	c.merged = v.seats
+	c.merged, t.ranked = v.seats, false
 }
 
 // covers reports whether the doubts were checked against one view that has all of some seats.
@@ -146,27 +209,4 @@ func (t *tally) noteAsked(wants []want) (first bool) {
 		first, c.asked = first || w.Ask&^c.asked != 0, c.asked|w.Ask
 	}
 	return first
-}
-
-// complete reports whether a finished list can lack no clear fault whose honest reports
-// came by the cutoff. Either no doubt is left, or every report that is known of was merged and each
-// aggregator which could have taken others has told of all that it took, before
-// the horizon made it drop any.
-//
-// The aggregators that were away took nothing. But a committee of which no majority is known may be cut off along with one.
-func (t *tally) complete(now time.Time, couldHold []uint64, away bool) bool {
-	schedule, doubt := t.head.Schedule, false
-	for i := range t.committees {
-		if c := &t.committees[i]; len(c.doubts) > 0 {
-			doubt = true
-			if most := majority(c.known|c.merged, c.counted); away && !most || majority(c.known, c.counted) && !c.covers(c.known) {
-				return false
-			}
-		}
-	}
-	kept := t.key.Window >= schedule.LastClosed(now)-schedule.Horizon()
-	return !doubt || kept && !slices.ContainsFunc(couldHold, func(id uint64) bool {
-		a := t.holders[id]
-		return a == nil || a.answers.Before(t.calledAt) || a.started.After(schedule.Close(t.key.Window))
-	})
 }

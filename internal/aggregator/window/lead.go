@@ -2,12 +2,14 @@ package window
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
@@ -72,10 +74,9 @@ func (n *Node) lead(ctx context.Context) {
 }
 
 func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
-	if all.windows[key] == nil {
+	if t := all.windows[key]; t == nil || !t.recount(head) {
 		all.windows[key] = newTally(head, key, all.self)
 	}
-	all.windows[key].recount(head)
 	return all.windows[key]
 }
 
@@ -102,17 +103,16 @@ func (all *tallies) take(d delivered) {
 func (all *tallies) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
 	members, voters, pause := state.IDs(head.Aggregators), all.Voters(), untilNextClose(head.Schedule, now)
-	if resumed := at(head.Schedule.LastClosed(now) + 1).resumed; resumed.Sub(all.backlog.Since) > Outage/2 {
-		all.backlog.begin(resumed, comeback{Term: all.backlog.Term, Since: resumed, GrewAt: resumed, FoundAt: all.backlog.FoundAt})
-	}
+	all.backlog.resume(head, at(head.Schedule.LastClosed(now)+1).resumed)
 	advance := func(t *tally) moment {
 		m := at(t.key.Window)
+		t.rankWeak()
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
-		all.backlog.noteFound(t, m)
-		if all.backlog.noteTurnout(t, now); all.backlog.misses(t, m) {
-			t.phase, t.delayed = missing, !m.interrupted() && !t.hasOrphans(&all.backlog, m)
+		all.backlog.callRoll(t, m)
+		if t.misses(m) {
+			t.phase = missing
 		}
 		pause = min(pause, max(tallyTick, min(now.Sub(m.start)/50, 10*tallyTick)))
 		return m
@@ -129,12 +129,9 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	}
 	all.proposeSets(head, overtaken)
 	for window := range liveLists(head) {
-		t := all.tally(head, keyOf(head, window))
-		if err := all.inherit(head, t); err != nil {
-			all.Logger.Warn("cannot read a window's undecided lines and late alerts", "window", window, "error", err)
-			continue
+		if t := all.tally(head, keyOf(head, window)); all.inherit(head, t) {
+			advance(t)
 		}
-		advance(t)
 	}
 	all.proposeLateLists(head)
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
@@ -172,30 +169,48 @@ func liveLists(head *state.Head) iter.Seq[int64] {
 	}
 }
 
-// inherit brings the tally of an open window up to what is committed, perhaps by other leaders.
-func (all *tallies) inherit(head *state.Head, t *tally) error {
+// inherit brings the tally of an open window up to what is committed, perhaps by other leaders. It reports whether it could.
+func (all *tallies) inherit(head *state.Head, t *tally) bool {
 	entry, missed := head.FindMissed(t.key.Window)
-	if t.phase < open && entry.Unranked {
+	if err := all.readLists(t, entry.Unranked); err != nil {
+		all.Logger.Warn("cannot read a window's undecided lines and alerts", "window", t.key.Window, "error", err)
+		t.settled = false
+		return false
+	}
+	if missed && t.phase < resting {
+		t.phase, t.missedAt = resting, all.Clock.Now()
+		for i := range t.committees {
+			if c := &t.committees[i]; !entry.Awaits(i) {
+				c.endWeakDoubts(func(e evidence) bool { return e.highest != alreadyAlerts })
+				c.doubts, t.ranked = nil, false
+			}
+		}
+	}
+	return true
+}
+
+func (all *tallies) readLists(t *tally, unranked bool) error {
+	if t.phase < open && unranked {
 		t.reopenUnranked()
 	} else if t.phase < open {
+		set, err := all.Store.Set(t.key.Window)
+		if err != nil {
+			return err
+		}
+		alerts, _, malformed := wire.DecodeAlerts(set.Packed, t.activeEpoch.Inventory.Len())
 		undecided, err := all.Store.Undecided(t.key.Window)
-		if err != nil {
+		if err = errors.Join(err, malformed); err != nil {
 			return err
 		}
-		t.reopen(undecided)
+		t.reopen(alerts, undecided)
 	}
-	if t.reign != all.reign {
-		list, err := all.Store.Late(t.key.Window)
-		if err != nil {
-			return err
-		}
+	if t.proposing || t.settled && t.reign == all.reign {
+		return nil
+	}
+	list, err := all.Store.Late(t.key.Window)
+	if err == nil {
 		t.settle(list.Alerts)
 		t.reign = all.reign
 	}
-	if missed {
-		if t.phase, t.delayed = resting, entry.Delayed; t.missedAt.IsZero() {
-			t.missedAt = all.Clock.Now()
-		}
-	}
-	return nil
+	return err
 }

@@ -11,9 +11,6 @@ import (
 // Mergers exchange heartbeats with the replicas, which are few, and never with each other. So a merger learns
 // from the replicas' notes who leads, and which other mergers are silent.
 
-// relinking is how long a large fleet may take to return to a merger that has started.
-const relinking = 3 * wire.Cutoff
-
 // absence is the last heartbeat of a merger that a replica finds silent.
 type absence struct {
 	ID, Epoch uint64
@@ -102,37 +99,4 @@ func (n *Node) Lags() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return lags(head, note{Epoch: n.peers[leader].epoch, Decided: n.peers[leader].decided})
-}
-
-// orphaned reports whether a committee has doubts, and lacks reports that may have found no owner at some time.
-// Each of its owners is a merger that is silent, or that had started or come back too lately to have its links and their reports again.
-// One that started along with the voters does not count, since the rules for their outage cover that.
-// Or most of it is silent, and may still be looking for mergers that have left.
-func (t *tally) orphaned(b *backlog, committee int, m moment, at time.Time) bool {
-	c := &t.committees[committee]
-	if len(c.doubts) == 0 || c.known|c.merged == c.counted {
-		return false
-	}
-	if t.phase != open && b.searches(committee, m, at) && !c.found() { // A new leader must ask first.
-		return true
-	}
-	owners := t.head.Owners(committee)
-	return !slices.ContainsFunc(owners[:min(len(owners), wire.Owners)], func(id uint64) bool {
-		since := m.backAt[id]
-		if a := t.holders[id]; a != nil {
-			since = later(since, a.started)
-		}
-		relinks := at.Sub(since) < relinking && since.Sub(m.resumed) > wire.Cutoff
-		return !t.head.IsMerger(id) || !m.silent(id) && !relinks
-	})
-}
-
-// hasOrphans reports whether the close found such a committee. For that one it was an outage, although the voters ran.
-func (t *tally) hasOrphans(b *backlog, m moment) bool {
-	for i := range t.committees {
-		if t.orphaned(b, i, m, m.closed) {
-			return true
-		}
-	}
-	return false
 }

@@ -102,7 +102,7 @@ func TestAMissedWindowsSplitReportsAreMerged(t *testing.T) {
 	})
 }
 
-// One committee is dead, which keeps the missed lists open. A live window has a late alert.
+// One committee never sends its backlog, which keeps the missed lists open. A live window has a late alert.
 func TestAnOpenMissedListDelaysNoLiveList(t *testing.T) {
 	t.Parallel()
 	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
@@ -110,6 +110,9 @@ func TestAnOpenMissedListDelaysNoLiveList(t *testing.T) {
 		for ; r.window <= live; r.window++ {
 			r.prompt(2, normal)
 			for seat := range seats {
+				if r.window >= live-1 {
+					r.send(0, seat, 0, normal)
+				}
 				r.send(1, seat, map[bool]time.Duration{true: 3 * time.Second}[r.window == live], strong(3))
 			}
 		}
@@ -136,7 +139,7 @@ func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 				for _, collector := range members {
 					r.nodes[r.owners(1)[0]].Reports.Hear(collector)
 				}
-				for ; next <= min(r.Head().Final+room, r.schedule.LastClosed(time.Now())); next++ {
+				for ; next <= min(r.Head().FinalFor(members[0])+room, r.schedule.LastClosed(time.Now())); next++ {
 					for _, collector := range members {
 						r.deliver(r.owners(1)[0], sent{next, collector}, wire.AppendFindings(nil, new(strong(3))))
 					}
@@ -144,7 +147,7 @@ func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 			}
 		}()
 		for r.window = first; r.window < first+windows; r.window++ {
-			if got := r.result(); len(got.found()) != 1 || r.window > first+30 && got.late.Status != wire.Published {
+			if got := r.result(); len(got.found()) != 1 || r.window > first+30 && len(got.Alerts) != 1 {
 				t.Errorf("window %d: %v", r.window-first, got)
 			}
 		}

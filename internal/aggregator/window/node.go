@@ -26,6 +26,7 @@ const (
 // Store is the replicated state.
 type Store interface {
 	Watch() (*state.Head, <-chan struct{})
+	Set(window int64) (*wire.Set, error)
 	Undecided(window int64) ([]uint32, error)
 	Late(window int64) (*wire.LateList, error)
 }
@@ -70,16 +71,10 @@ type Node struct {
 	peers   map[uint64]heartbeat
 	// leaderless is how long this node has listened in vain for a leader that hears it too, and that it keeps up with.
 	leaderless time.Duration
-	// ledAt is when it last heard one, and backAt the last time at which that was an outage ago. Its own stalls count too.
-	ledAt, backAt time.Time
 	// announced has when each epoch's first window became known, here or to a peer. It is zero for those that were known at the start.
 	announced map[uint64]time.Time
 	// announcedLate is the latest of those that came after its epoch's first close.
 	announcedLate time.Time
-	// mergers are those of the last beat, and departures has when others have lately left. mergersLeftAt is when those last were enough to start a search.
-	mergers       []uint64
-	departures    []time.Time
-	mergersLeftAt time.Time
 	comeback      comeback
 }
 
@@ -90,7 +85,6 @@ type sender interface {
 
 type heartbeat struct {
 	at, started, epochAt time.Time
-	backAt               time.Time
 	mutualAt             time.Time // the last heartbeat whose sender heard this node too
 	decided              int64
 	epoch, leader, leads uint64
@@ -203,13 +197,12 @@ func (n *Node) receive(from uint64, note note) {
 	if !note.Unheard {
 		last.mutualAt = now
 	}
-	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, note.BackAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
+	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
 	n.hearComeback(note)
 	n.mu.Unlock()
 	if leader, _ := n.Leader(); from == leader && !note.Unheard && !lags(head, note) { // A merger may know that only from this note.
 		n.mu.Lock()
-		n.noteAbsence(now)
-		n.leaderless, n.ledAt = 0, now
+		n.leaderless = 0
 		n.mu.Unlock()
 	}
 	if note.Request != nil {
@@ -217,13 +210,6 @@ func (n *Node) receive(from uint64, note note) {
 	}
 	if note.Delivery != nil {
 		offer(n.deliveries, delivered{from, note})
-	}
-}
-
-// noteAbsence needs n.mu.
-func (n *Node) noteAbsence(now time.Time) {
-	if !n.ledAt.IsZero() && now.Sub(n.ledAt) > Outage {
-		n.backAt = now
 	}
 }
 
@@ -245,8 +231,6 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 		note.EpochAt = later(n.announcedLate, n.started)
 	}
 	now, last := n.Clock.Now(), n.peers[to]
-	n.noteAbsence(now)
-	note.BackAt = n.backAt
 	if note.Delivery == nil && note.Request == nil && to != n.self && !head.IsMerger(n.self) && !head.IsMerger(to) {
 		note.Comeback = new(n.comeback)
 	}
@@ -287,7 +271,6 @@ func (n *Node) beat(ctx context.Context) {
 		_ = clock.Sleep(ctx, pause) // The loop's condition sees its error.
 		n.mu.Lock()
 		n.leaderless += pause // A longer sleep was this machine's own stall.
-		n.noteMergers(head, now)
 		n.mu.Unlock()
 		if n.CutOff() {
 			n.SendAway()
@@ -338,14 +321,10 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 		}
 		var silent []uint64
 		var lostAt time.Time
-		backAt := map[uint64]time.Time{}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, a := range head.Aggregators {
 			last, suspect := n.peers[a.ID], a.ID != n.self
-			if closed.Sub(last.backAt) < relinking {
-				backAt[a.ID] = last.backAt
-			}
 			if suspect && merger && a.Merger {
 				last, suspect = n.hearsay(head, a.ID, now)
 			}
@@ -357,7 +336,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 			}
 		}
 		return moment{
-			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt, backAt: backAt, relistedAt: later(n.mergersLeftAt, restoredAt(head)),
+			now: now, closed: closed, start: later(closed, resumed), resumed: resumed, lostAt: lostAt,
 			decided: decided, silent: func(id uint64) bool { return slices.Contains(silent, id) },
 		}
 	}

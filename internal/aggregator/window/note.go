@@ -22,8 +22,6 @@ type note struct {
 	EpochAt time.Time
 	// Started is when the sender began to take reports.
 	Started time.Time
-	// BackAt is when the sender was last out of touch with every leader, for as long as an outage. Only it can tell that from a fault of the receiver's.
-	BackAt time.Time
 	// Unheard says that the receiver's heartbeats have stopped coming.
 	Unheard bool
 	// Leader is the one that the sender is in touch with, or 0.
@@ -49,10 +47,6 @@ type delivery struct {
 	Reports []reports.Batch
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
-	// Behind comes with an answer. It has the seats whose collectors send oldest first, and have yet to reach this window.
-	Behind []reports.Pick
-	// Met comes with an answer, while collectors may be searching. It has the seats that had found the holder by the close.
-	Met []reports.Pick
 	// None comes with the answer to a pull. It has the seats whose collectors have said that they have no report.
 	None []reports.Pick
 	// Over says that the holder has stopped waiting, with more reports than liars alone could have sent.
@@ -92,6 +86,8 @@ type packedView struct {
 	Provisional bool
 	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested and barely contested lines.
 	Lists []byte
+	// Possible has those lines of fdr.View in the form of the candidates, if there are any.
+	Possible []byte
 }
 
 // view is a packedView, unpacked. Its lists ascend by position.
@@ -100,43 +96,63 @@ type view struct {
 	degraded                            int
 	provisional                         bool
 	blind, undecided, contested, barely []uint32
-	// candidates is a packed set, and levels has two bytes for each.
-	candidates, levels []byte
+	candidates, possible                levelled
 }
 
-// mergeBatch merges some of a committee's reports, while the rest of the counted ones may still come.
-func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted uint64) (view packedView, err error) {
+// levelled is a packed set of positions, and two bytes of level for each.
+type levelled struct{ positions, levels []byte }
+
+// mergeBatch merges some of a committee's reports, while the rest of the awaited ones may still come.
+func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited uint64) (view packedView, err error) {
 	err = batch.Decode(active, func(reports []*fdr.Report) {
 		lines := len(active.Committees[batch.Committee].Lines)
-		view = pack(batch.Pick, counted, active.Merger.MergeAwaiting(lines, reports, count(counted&^batch.Seats)))
+		view = pack(batch.Pick, counted, active.Merger.MergeAwaiting(lines, reports, count(awaited&^batch.Seats)))
 	})
 	return view, err
 }
 
 func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
-	positions := make([]uint32, len(v.Candidates))
-	for i, c := range v.Candidates {
+	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Lists: packLevelled(v.Candidates)}
+	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested} {
+		p.Lists = lineset.AppendPacked(p.Lists, list)
+	}
+	if len(v.Possible) > 0 {
+		p.Possible = packLevelled(v.Possible)
+	}
+	return p
+}
+
+func packLevelled(lines []fdr.Candidate) []byte {
+	positions := make([]uint32, len(lines))
+	for i, c := range lines {
 		positions[i] = c.Line
 	}
-	lists := lineset.AppendPacked(make([]byte, 0, 64+5*len(positions)/2), positions)
-	for _, c := range v.Candidates {
-		lists = binary.LittleEndian.AppendUint16(lists, uint16(c.E.LogE()))
+	packed := lineset.AppendPacked(make([]byte, 0, 64+5*len(positions)/2), positions)
+	for _, c := range lines {
+		packed = binary.LittleEndian.AppendUint16(packed, uint16(c.E.LogE()))
 	}
-	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested} {
-		lists = lineset.AppendPacked(lists, list)
+	return packed
+}
+
+func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []byte, err error) {
+	positions, rest, err := lineset.DecodePacked(*scratch, data, lines)
+	if err != nil || len(rest) < 2*len(positions) {
+		return levelled{}, nil, errors.Join(errors.New("malformed view"), err)
 	}
-	return packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Lists: lists}
+	*scratch = positions
+	return levelled{data[:len(data)-len(rest)], rest[:2*len(positions)]}, rest[2*len(positions):], nil
 }
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
 	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional}
-	candidates, rest, err := lineset.DecodePacked(*scratch, p.Lists, lines)
-	if err != nil || len(rest) < 2*len(candidates) {
-		return nil, errors.Join(errors.New("malformed view"), err)
+	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
+	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
+		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)
 	}
-	*scratch, v.candidates = candidates, p.Lists[:len(p.Lists)-len(rest)]
-	v.levels, rest = rest[:2*len(candidates)], rest[2*len(candidates):]
+	if err != nil {
+		return nil, err
+	}
 	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested, &v.barely} {
 		if *list, rest, err = lineset.DecodePacked(nil, rest, lines); err != nil {
 			return nil, err
@@ -145,10 +161,10 @@ func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
 	return v, nil
 }
 
-// level returns that of the view's candidate with the given index.
-func (v *view) level(i int) fdr.LogE {
-	return fdr.LogE(binary.LittleEndian.Uint16(v.levels[2*i:]))
-}
+func (l levelled) len() int { return len(l.levels) / 2 }
+
+// level returns that of the line with the given index.
+func (l levelled) level(i int) fdr.LogE { return fdr.LogE(binary.LittleEndian.Uint16(l.levels[2*i:])) }
 
 func count(seats uint64) int { return bits.OnesCount64(seats) }
 

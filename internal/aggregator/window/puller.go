@@ -119,9 +119,9 @@ func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
 		}
 		todo := p.step(now, all.Reports.Held(key, p.activeEpoch), reachable)
 		all.ask(key, p.activeEpoch, todo.ask)
-		all.deliver(head, p.leader, &delivery{Key: key, Behind: behind, None: none}, todo, func(pick reports.Pick) (packedView, error) {
+		all.deliver(head, p.leader, &delivery{Key: key, None: none}, todo, func(pick reports.Pick) (packedView, error) {
 			counted := p.wants[slices.IndexFunc(p.wants, func(w want) bool { return w.Committee == pick.Committee })].Counted
-			return mergeBatch(p.activeEpoch, all.Reports.Fetch(key, pick), counted)
+			return mergeBatch(p.activeEpoch, all.Reports.Fetch(key, pick), counted, allSeats(p.activeEpoch))
 		})
 		pause = answerTime / 3
 	}

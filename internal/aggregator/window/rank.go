@@ -14,7 +14,7 @@ type rankedSet struct {
 	// Packed encodes the alerts, of which there are so many.
 	Packed []byte
 	Alerts int
-	// Blind lines have too few verdicts to rule out a clear fault, and Undecided ones could be made clear faults by absent reports. A line can be both.
+	// Blind lines have too few verdicts to rule out a clear fault, and Undecided ones could be made alerts by absent reports. A line can be both.
 	Blind, Undecided []uint32
 	Degraded         int
 	// Reports is how many reports it rests on.
@@ -35,8 +35,8 @@ func (t *tally) rank() *rankedSet {
 	var counts fdr.Histogram
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
-			for j := range len(v.levels) / 2 {
-				counts[v.level(j)]++
+			for j := range v.candidates.len() {
+				counts[v.candidates.level(j)]++
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func (t *tally) rank() *rankedSet {
 	alerted, strength := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), strengths()
 	t.eachView(func(v *view, lines, candidates []uint32) {
 		for j, position := range candidates {
-			if v.level(j) >= least {
+			if v.candidates.level(j) >= least {
 				alerted.Add(lines[position])
 			}
 		}
@@ -55,7 +55,7 @@ func (t *tally) rank() *rankedSet {
 	values := packed[len(packed):][:alerts]
 	t.eachView(func(v *view, lines, candidates []uint32) {
 		for j, position := range candidates {
-			if level := v.level(j); level >= least {
+			if level := v.candidates.level(j); level >= least {
 				values[places.Of(lines[position])] = byte(strength[level])
 			}
 		}
@@ -63,47 +63,6 @@ func (t *tally) rank() *rankedSet {
 	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
 	t.nameTheRest(set, alerted)
 	return set
-}
-
-// candidate is a line that could alert, and is no clear fault.
-type candidate struct {
-	line  uint32
-	level fdr.LogE
-}
-
-// rankLate takes the global step for a window that had no set, and returns the alerts that are not among the committed ones.
-// The clear faults count as just clear, and each line counts once.
-func (t *tally) rankLate(committed []wire.Alert) []wire.Alert {
-	var counts fdr.Histogram
-	alerted, clear := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), t.activeEpoch.Merger.Clear().LogE()
-	for _, list := range [][]wire.Alert{committed, t.late} {
-		for _, alert := range list {
-			if !alerted.Has(alert.Line) {
-				alerted.Add(alert.Line)
-				counts[clear]++
-			}
-		}
-	}
-	weak := func(yield func(candidate) bool) {
-		for i := range t.committees {
-			for _, c := range t.committees[i].weak {
-				if !alerted.Has(c.line) && !yield(c) {
-					return
-				}
-			}
-		}
-	}
-	for c := range weak {
-		counts[c.level]++
-	}
-	least, _ := t.activeEpoch.Merger.Threshold(&counts)
-	alerts := slices.Clone(t.late)
-	for c := range weak {
-		if c.level >= least {
-			alerts = append(alerts, wire.Alert{Line: c.line, E: strengths()[c.level]})
-		}
-	}
-	return ascending(alerts, t.activeEpoch.Inventory.Len())
 }
 
 // ascending returns alerts of lines below a limit by line, each once. A storm's would take too long to sort by comparing them.
@@ -128,15 +87,60 @@ func ascending(alerts []wire.Alert, limit int) []wire.Alert {
 func (t *tally) eachView(visit func(v *view, lines, candidates []uint32)) {
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
-			visit(v, t.activeEpoch.Committees[i].Lines, t.candidates(i, v))
+			visit(v, t.activeEpoch.Committees[i].Lines, t.positions(i, v.candidates))
 		}
 	}
 }
 
-// candidates returns the positions of a view's, which hold until the next call. A storm's would take much memory.
-func (t *tally) candidates(committee int, v *view) []uint32 {
-	t.scratch, _, _ = lineset.DecodePacked(t.scratch, v.candidates, len(t.activeEpoch.Committees[committee].Lines)) // unpack has checked them.
+// positions unpacks those of a view's list. They hold until the next call, since a storm's would take much memory.
+func (t *tally) positions(committee int, l levelled) []uint32 {
+	if l.len() == 0 {
+		return nil
+	}
+	t.scratch, _, _ = lineset.DecodePacked(t.scratch, l.positions, len(t.activeEpoch.Committees[committee].Lines)) // unpack has checked them.
 	return t.scratch
+}
+
+type weakDoubt struct {
+	line    uint32
+	highest fdr.LogE
+	// degraded says that its committee lacks a third of its reports.
+	degraded bool
+}
+
+// weakDoubts returns the lines that reports which are held up could make weak alerts. They may
+// be of any committee, since each alert that is added lowers the threshold for the rest.
+func (t *tally) weakDoubts(alerts int, alerted lineset.Bitmap) (doubts []weakDoubt) {
+	if !slices.ContainsFunc(t.committees, func(c committee) bool { return c.counted != 0 && c.heldUp() }) {
+		return nil
+	}
+	var highest fdr.Histogram
+	var unknown int
+	var strongestGain fdr.LogE
+	for i := range t.committees {
+		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
+		if c.view == nil {
+			unknown += len(lines) * min(1, count(c.counted))
+			continue
+		}
+		for _, e := range t.evidence(i, c.view) {
+			if alerted.Has(lines[e.position]) {
+				continue
+			}
+			if c.heldUp() {
+				strongestGain = max(strongestGain, e.highest)
+			} else {
+				e.highest = e.level
+			}
+			doubts = append(doubts, weakDoubt{lines[e.position], e.highest, c.view.degraded == len(lines)})
+			highest[e.highest]++
+		}
+	}
+	reach := t.activeEpoch.Merger.Reach(&highest, alerts+unknown)
+	if unknown == 0 && strongestGain < reach {
+		return nil
+	}
+	return slices.DeleteFunc(doubts, func(d weakDoubt) bool { return d.highest < reach })
 }
 
 // nameTheRest lists the lines that do not alert, and must not pass for healthy. Each of them counts as degraded, once.
@@ -170,6 +174,12 @@ func (t *tally) nameTheRest(set *rankedSet, alerted lineset.Bitmap) {
 				set.Degraded++
 			}
 		}
+	}
+	for _, d := range t.weakDoubts(set.Alerts, alerted) {
+		if !d.degraded && !blind.Has(d.line) && !undecided.Has(d.line) {
+			set.Degraded++
+		}
+		undecided.Add(d.line)
 	}
 	set.Blind, set.Undecided = blind.IDs(), undecided.IDs()
 }

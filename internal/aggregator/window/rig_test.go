@@ -224,9 +224,7 @@ func (r *rig) commit(ctx context.Context, commands []state.Command) (err error) 
 			for window := c.Through; window >= r.Head().First && r.decided[window].IsZero(); window-- {
 				r.decided[window] = time.Now()
 			}
-		case *state.Late:
-			r.noteLate(c)
-		case *state.RankLate:
+		case *state.Extend:
 			r.noteLate(&c.Late)
 		}
 	}
@@ -320,6 +318,19 @@ func (r *rig) prompt(first int, report fdr.Report) {
 	}
 }
 
+// holdToCutoff has every seat report at the close, but for a minority of committee 0, on which a line hangs.
+func (r *rig) holdToCutoff() {
+	r.prompt(1, normal)
+	for seat := range need {
+		r.send(0, seat, 0, strong([]uint32{5}[:min(seat, 1)]...))
+	}
+}
+
+// passed waits until a window holds up no later list, and is otherwise like result. The list may still be open.
+func (r *rig) passed() result {
+	return r.outcome(func(h *state.Head) bool { return h.Passed >= r.window })
+}
+
 // result is what became of a window.
 type result struct {
 	*wire.Record
@@ -330,8 +341,12 @@ type result struct {
 	final time.Duration
 }
 
-func (r *rig) result() (got result) {
-	must.Get(r.Await(r.t.Context(), func(h *state.Head) bool { return h.LateFinal(r.window) && h.Last >= r.window }))
+func (r *rig) result() result {
+	return r.outcome(func(h *state.Head) bool { return h.LateFinal(r.window) })
+}
+
+func (r *rig) outcome(ready func(*state.Head) bool) (got result) {
+	must.Get(r.Await(r.t.Context(), func(h *state.Head) bool { return ready(h) && h.Last >= r.window }))
 	r.locked(func() {
 		got = result{
 			Record: must.Get(r.Record(r.window)), took: r.decided[r.window].Sub(r.closed()), final: time.Since(r.closed()),

@@ -247,7 +247,7 @@ func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.loseOwners(3)
 		for _, limit := range []time.Duration{3 * time.Second, 3 * time.Second, time.Second} {
-			if got := r.result(); got.took > limit || len(got.Alerts) != committees-1 || got.final > 13*time.Second {
+			if got := r.passed(); got.took > limit || len(got.Alerts) != committees-1 || got.final > 13*time.Second {
 				t.Errorf("%d alerts after %v, and final after %v", len(got.Alerts), got.took, got.final)
 			}
 			r.window++
@@ -257,7 +257,7 @@ func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 
 // Aggregator 5 has long been cut off. The collectors may be cut off with it, and it refuses their reports.
 func TestAListIsIncompleteIfACommitteeMayBeStrandedWithASilentAggregator(t *testing.T) {
-	for heard, complete := range map[int]bool{0: false, need - 1: false, need: true} {
+	for _, heard := range []int{0, need - 1, need} {
 		scenario(t, func(t *testing.T, r *rig) {
 			r.freeze(-wire.Cutoff, 5)
 			r.prompt(0, normal)
@@ -266,7 +266,7 @@ func TestAListIsIncompleteIfACommitteeMayBeStrandedWithASilentAggregator(t *test
 			for seat := range heard {
 				r.post(0, seat, 0, []fdr.Report{strong(7), normal}[min(seat, 1)], 1)
 			}
-			if got := r.result(); len(got.undecided) == 0 || got.late.Complete != complete {
+			if got := r.result(); len(got.undecided) == 0 || got.late.Complete {
 				t.Errorf("with %d seats heard: %d undecided lines, and %+v", heard, len(got.undecided), got.late)
 			}
 		})
@@ -287,7 +287,7 @@ func TestANewLeaderHasNoDoubtOfALateAlertThatIsCommitted(t *testing.T) {
 		}
 		r.locked(func() {
 			r.drop = func(c state.Command) bool {
-				late, ok := c.(*state.Late)
+				late, ok := c.(*state.Extend)
 				return ok && late.Final && r.leader.Load() == holder
 			}
 		})

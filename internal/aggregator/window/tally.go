@@ -1,6 +1,7 @@
 package window
 
 import (
+	"maps"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
@@ -51,7 +52,7 @@ const (
 	resting
 	// pulling has its turn: holders ask for its reports, and take them whatever the budget.
 	pulling
-	// ended has the final list of a missed window, which is ranked if the window had no set.
+	// ended has the final list of a missed window.
 	ended
 )
 
@@ -86,10 +87,15 @@ type tally struct {
 	endedAt time.Time
 	turns
 
-	// late has the late alerts, of which the first so many are committed. A missed window keeps only the others.
-	late      []wire.Alert
-	committed int
-	// reign is the last in which the doubts were checked against the committed late alerts.
+	// inSet and listed count the alerts of the set, and the late ones that the log has.
+	inSet, listed int
+	// settled says that this node has proposed none since it looked, and proposing that its commit is under way.
+	settled, proposing bool
+	// late has the clear faults that are not among those, and admitted the weak lines that may join them all.
+	late, admitted []wire.Alert
+	// ranked says that nothing has changed since admitted was worked out.
+	ranked bool
+	// reign is the last in which the tally was settled.
 	reign int
 	// confirmed says that a commit has succeeded since the list was finished.
 	confirmed bool
@@ -106,12 +112,13 @@ type committee struct {
 	examined []uint64
 	// view is the best one, until the set is committed.
 	view *view
-	// doubts are the positions of the undecided lines that may yet be clear faults.
+	// doubts are the positions of the undecided lines that may yet alert. weak has what is known of those, and of the weak alerts.
 	doubts []uint32
+	weak   []evidence
 	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
 	awaited uint64
-	// arrived are the seats that holders have named ahead of their views, and met those that are known to have ended their search.
-	arrived, met uint64
+	// arrived are the seats that holders have named ahead of their views, and away those that had yet to come back at the close.
+	arrived, away uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
 	// recounted says that its holders must be told which seats count now.
@@ -121,12 +128,8 @@ type committee struct {
 	// asked are the seats that requests have asked for, since the set was committed.
 	asked uint64
 
-	// The rest is for a missed window. alerted counts its late alerts, and weak has the other candidates of its best view.
-	alerted int
-	best    uint64
-	weak    []candidate
-	// noted are the seats that have counted as news, and none those that have said that they have no report.
-	noted, none uint64
+	// The rest is for a missed window. none are the seats that have said that they have no report.
+	none uint64
 	// split says that holders together had more than any view in the last turn. fetched has what they have sent on in this one.
 	split   bool
 	fetched reports.Batch
@@ -136,7 +139,6 @@ type committee struct {
 type account struct {
 	started, answers, heardAt time.Time
 	held                      []uint64
-	behind                    []reports.Pick
 	over, deserted            bool
 }
 
@@ -151,23 +153,32 @@ func newTally(head *state.Head, key reports.Key, self uint64) *tally {
 	return t
 }
 
-// recount starts afresh with the committees in which other seats count now, unless the window has its set.
-// A quarantine can come at any moment, and a new leader takes views before it has applied all of its log.
-func (t *tally) recount(head *state.Head) {
-	if t.head == head || t.key.Window <= head.Decided() {
-		return
+// recount starts afresh with the committees in which other seats count now. A quarantine can come or go at any moment, and
+// a new leader takes views before it has applied all of its log. It reports whether the tally still holds. An open
+// list's does not, since it has ended doubts on the word of the old seats.
+func (t *tally) recount(head *state.Head) (holds bool) {
+	before := t.head
+	if t.head = head; sameSeats(before, head) {
+		return true
 	}
-	t.head = head
 	for i := range t.committees {
 		c := &t.committees[i]
 		if counted := countedSeats(head, t.activeEpoch, i); counted != c.counted {
-			*c = committee{firstOwner: c.firstOwner, counted: counted, thin: c.thin, recounted: true}
+			if t.phase >= open {
+				return false
+			}
+			*c = committee{firstOwner: c.firstOwner, counted: counted, away: c.away, thin: c.thin, recounted: true}
 			t.phase, t.calledAt = gathering, time.Time{}
 			for _, a := range t.holders {
 				a.held[i] = 0
 			}
 		}
 	}
+	return true
+}
+
+func sameSeats(a, b *state.Head) bool {
+	return a == b || maps.Equal(a.Quarantined, b.Quarantined) && maps.Equal(a.Revoked, b.Revoked)
 }
 
 // take accepts a delivery from a holder that started at the given time.
@@ -185,15 +196,10 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 			c.known |= pick.Seats & c.counted
 		}
 	}
-	if a.deserted = d.Deserted; !d.Answers.IsZero() {
-		a.behind = d.Behind
-	}
+	a.deserted = d.Deserted
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, pick := range d.Arrived {
 		t.committees[pick.Committee].arrived |= pick.Seats
-	}
-	for _, pick := range d.Met {
-		t.committees[pick.Committee].met |= pick.Seats
 	}
 	for _, pick := range d.None {
 		t.committees[pick.Committee].none |= pick.Seats

@@ -27,7 +27,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
 	for i := range t.committees {
 		c := &t.committees[i]
-		if c.merged == c.counted || t.phase == open && len(c.doubts) == 0 {
+		if c.merged == c.counted || t.phase == open && !t.needs(i) {
 			continue
 		}
 		held, most := uint64(0), 0

@@ -50,7 +50,7 @@ func TestALineInDoubtHoldsNoWindow(t *testing.T) {
 			if got.took > 150*ms || len(got.Alerts) > 0 || !slices.Equal(got.undecided, line) || !slices.Equal(got.Blind, line) {
 				t.Errorf("%+v: %+v", c, got)
 			}
-			if len(got.late.Alerts) != c.alerts || !got.late.Complete || got.final > min(c.sent, wire.Cutoff)+400*ms {
+			if len(got.late.Alerts) != c.alerts || got.late.Complete != (c.sent != never) || got.final > min(c.sent, wire.Cutoff)+400*ms {
 				t.Errorf("%+v: %+v after %v", c, got.late, got.final)
 			}
 		})
@@ -73,7 +73,7 @@ func TestALateAlertDoesNotWaitForItsList(t *testing.T) {
 	})
 }
 
-func TestOnlyAClearFaultMakesALateAlert(t *testing.T) {
+func TestASlowCommitteesWeakFaultIsALateAlert(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		weak := fdr.Report{Lines: []uint32{5}, P: []fdr.P{must.Get(fdr.ParseP(1e-7))}}
 		r.prompt(2, normal)
@@ -81,7 +81,7 @@ func TestOnlyAClearFaultMakesALateAlert(t *testing.T) {
 			r.send(0, seat, 0, weak)
 			r.send(1, seat, 3*time.Second, weak)
 		}
-		if got := r.result(); !slices.Equal(got.found(), []uint32{r.line(0, 5)}) || !slices.Equal(got.undecided, r.activeEpoch.Committees[1].Lines) {
+		if got := r.result(); !slices.Equal(got.found(), slices.Sorted(slices.Values([]uint32{r.line(0, 5), r.line(1, 5)}))) || !slices.Equal(got.undecided, r.activeEpoch.Committees[1].Lines) {
 			t.Errorf("%+v and %+v", got, got.late)
 		}
 	})
@@ -136,7 +136,7 @@ func TestAThirdOfTheFleetLostHoldsNoWindowAndHidesNoFault(t *testing.T) {
 				}
 			}
 		}
-		got := r.result()
+		got := r.passed()
 		for committee := range committees {
 			if line := r.line(committee, 5); slices.Contains(lines(got.Alerts), line) == slices.Contains(got.undecided, line) {
 				t.Errorf("line %d must either alert or be undecided", line)
@@ -281,7 +281,8 @@ func TestAListThatMayLackReportsSaysSo(t *testing.T) {
 			r.post(0, seat, time.Duration(seat/(need-1))*2*time.Second, strong(5), 2)
 		}
 		r.freeze(time.Second, 2)
-		if got := r.result(); got.late.Complete || len(got.found()) > 0 || !slices.Contains(got.undecided, r.line(0, 5)) || got.final > wire.Cutoff+time.Second {
+		passed := r.passed().final
+		if got := r.result(); got.late.Complete || len(got.found()) > 0 || !slices.Contains(got.undecided, r.line(0, 5)) || passed > wire.Cutoff+time.Second {
 			t.Errorf("%+v after %v", got.late, got.final)
 		}
 	})
@@ -401,7 +402,7 @@ func TestABacklogDefersNoWindowThatClosesAfterTheOutage(t *testing.T) {
 		resumed := time.Now()
 		r.trip.Store(uint64(200 * ms))
 		for r.closed().Before(resumed.Add(40 * time.Second)) {
-			got := r.result()
+			got := r.passed()
 			if got.Status == wire.Published && got.took > wire.Deadline || r.closed().After(resumed) && got.Status != wire.Published {
 				t.Errorf("a window that closed at %v took %v, and is %v", r.closed().Sub(resumed), got.took, got.Status)
 			}

@@ -61,32 +61,34 @@
 //
 // # Late alerts
 //
-// An undecided line becomes a late alert if its E reaches c. Nothing is ranked again. There are two cases:
+// A window's alerts grow as late reports come, from its set, or from none if it was deferred. [Rule.Extend] adds the
+// largest group of the strongest other lines for which one of these holds, with R' alerts in all:
 //
-//   - No late alert is false. Then adding them to the set cannot raise its FDP.
-//   - Some late alert is false. That healthy line has H ≥ c, which makes B > 1. No FDP is above 1.
+//	(a) The old and the new alerts together pass the test.
+//	(b) Each new one has E ≥ m/(α(1 − s)R'). A clear fault always has.
 //
-// So B bounds the FDP of the set, of any part of the late alerts, and of both together. ∎
+// Each line's E may come from a merge of any moment, and may be rounded down, so that still E ≤ H.
 //
-// Weaker lines cannot be added to a set. Liars choose which reports come late, and could make nearly all such additions
-// false.
+// Call R alerts sound if each subset F of them, of j lines, has
 //
-// # A window with no set
+//	j/R ≤ α (s + (1 − s) H(F) / (m − R + j)),  where H(F) is the sum of H over F
 //
-// A window that is deferred with no set has never been ranked. Its clear faults become late alerts as they are found.
-// When its list ends, it is ranked once, and the alerts of that ranking are added in the same command.
+// The proof above needs no more than that, with F the false alerts. So sound alerts have FDP ≤ B. Having none is sound,
+// and so are alerts that pass the test, since C(j) ≤ H(F). That covers the set, and step (a).
 //
-// The ranking takes each line's E from one merge of its reports. A line that is already a late alert counts once, with
-// the value c.
-// The merges may be of different moments. That does no harm: the proof needs only E ≤ H for each line, and H does not
-// depend on the moment.
-// So B bounds the FDP of the ranking's alerts. The list is those alerts, and any clear faults that the ranking did not
-// know of. The two cases above then apply, with the ranking in the place of the set. ∎
+// Step (b) keeps R sound alerts sound. Let F have j₁ old alerts F₁ and j₂ new ones F₂, and let d = m − R' + j₁ + j₂.
 //
-// B bounds the FDP of that whole list, and of the list so far at any moment. It does not bound that of a part which you
-// choose, such as the weak alerts alone.
-// The union of two rankings need not pass the test. So the log refuses a late ranking of a window that has a set, and a
-// second one of any window.
+//   - As j₂ ≤ R' − R, d ≤ m − R + j₁. So j₁/R' ≤ j₁/R ≤ α (s + (1 − s) H(F₁)/d). If j₁ = 0, that is plain.
+//   - As d ≤ m, and H(F₂) ≥ j₂ m/(α(1 − s)R'), j₂/R' ≤ α (1 − s) H(F₂)/d.
+//
+// The sum of the two is the claim. So the alerts are sound at every moment, and FDP ≤ B at all moments at once. B is one
+// number, which depends on no liar and on no order of arrival. It therefore does not matter how many steps there are, who
+// times them, or when a reader looks. ∎
+//
+// Step (a) must know all the old alerts: two groups that each pass need not pass together. So the log refuses weak late
+// alerts that were ranked against another list than the one that it has.
+//
+// B does not bound the FDP of a part which you choose, such as the late alerts without the set.
 //
 // # The calibrator
 //

@@ -26,6 +26,8 @@ type View struct {
 	Degraded int
 	// Undecided lines have too few strong reports for a clear fault, and would have enough with the awaited ones.
 	Undecided []uint32
+	// Possible lines can be no clear faults, but could be candidates with the awaited reports. Each has the most that its e-value can become.
+	Possible []Candidate
 	// Contested lines are not blind, but the members without a verdict could have made them clear faults.
 	// They must not pass for healthy. Liars alone cannot contest a line, since they are a minority.
 	Contested []uint32
@@ -61,9 +63,9 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 	missing := r.count(w, lines, reports)
 	var view View
 	w.backed = w.backed[:0]
-	k, need := r.params.PerLine, r.need
+	k, need, fewest := r.params.PerLine, r.need, max(1, r.need-awaited)
 	for line, votes := range w.votes {
-		if int(votes) >= need {
+		if int(votes) >= fewest {
 			w.backed = append(w.backed, uint32(line))
 		}
 		absent, strong := missing+int(w.noData[line]), int(w.strong[line])
@@ -88,6 +90,9 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 	}
 	if len(w.backed) > 0 {
 		view.Candidates = r.candidates(w, lines, reports)
+	}
+	if awaited > 0 {
+		view.Possible = r.possible(w, awaited)
 	}
 	return view
 }
@@ -116,7 +121,7 @@ func (r *Rule) count(w *workspace, lines int, reports []*Report) (missing int) {
 	return missing
 }
 
-// candidates merges the lines that a majority backs: each gets the mean of its
+// candidates merges the lines that a majority may back: each gets the mean of its
 // Need smallest e-values. It lays the p-values out in one column for each seat,
 // and sorts all lines at once with a network, which has no branch to mispredict.
 func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidate {
@@ -154,11 +159,30 @@ func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidat
 	}
 	candidates := make([]Candidate, 0, len(w.backed))
 	for i, line := range w.backed {
-		if e := (w.sums[i+1] / E(r.need)).rounded(); e >= r.least {
+		if e := (w.sums[i+1] / E(r.need)).rounded(); e >= r.least && int(w.votes[line]) >= r.need {
 			candidates = append(candidates, Candidate{line, e})
 		}
 	}
 	return candidates
+}
+
+// possible merges the sorted columns again, as if each awaited report had come and was strong.
+func (r *Rule) possible(w *workspace, awaited int) (possible []Candidate) {
+	rows := len(w.backed) + 1
+	for i, line := range w.backed {
+		if int(w.strong[line])+awaited >= r.need {
+			continue
+		}
+		last := min(awaited+r.need, r.params.PerLine)
+		sum := E(awaited+r.need-last) * r.Calibrate(Strong)
+		for seat := awaited; seat < last; seat++ {
+			sum += r.Calibrate(w.cells[seat*rows+i+1])
+		}
+		if e := (sum / E(r.need)).rounded(); e >= r.least {
+			possible = append(possible, Candidate{line, e})
+		}
+	}
+	return possible
 }
 
 // sortingNetwork lists the exchanges of Batcher's merge-exchange sort of k items.

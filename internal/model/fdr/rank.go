@@ -81,7 +81,7 @@ func (r *Rule) safe(ties []Tie, size uint64) bool {
 	if size == 0 || size > lines {
 		return false
 	}
-	if ties[len(ties)-1].E < max(r.least, r.threshold(size*uint64(r.params.Discount))) {
+	if ties[len(ties)-1].E < r.floor(size) {
 		return false
 	}
 	// What the sum must reach is convex in j, so the end of each tie is the only

@@ -16,6 +16,8 @@ var chainCommands = []func() Command{
 	func() Command { return new(Defer) },
 	func() Command { return new(Miss) },
 	func() Command { return new(RankLate) },
+	func() Command { return new(Extend) },
+	func() Command { return new(Narrow) },
 	func() Command { return new(hiddenDecide) },
 	func() Command { return new(timedAppendRecord) },
 	func() Command { return new(expiringAppendRecord) },

@@ -262,8 +262,14 @@ func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines 
 // after returns how the lines of an inventory stand after a window.
 func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory) *ActiveFaults {
 	lines, dark := inventory.Len(), record.AllBlind && len(record.Alerts) == 0
-	if f == nil || dark && f.blindFor > RecoveryWindows && lines == f.lines {
-		return f // Every counter has run out, so a long outage costs no more than a short one.
+	if f == nil {
+		return nil
+	}
+	if dark && f.blindFor > RecoveryWindows && lines == f.lines {
+		// Every counter has run out, so only the count changes. That must not be skipped, since a replica that has just started takes no shortcut.
+		next := f.withSome(lines, func(int) bool { return false }, nil)
+		next.windows, next.blindFor, next.lines = f.windows+1, f.blindFor, lines
+		return next
 	}
 	alerts, blind := lineset.NewBitmap(lines), lineset.NewBitmap(lines)
 	for _, alert := range record.Alerts {

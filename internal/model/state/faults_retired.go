@@ -98,6 +98,27 @@ func (c *change) carryFaults(returning [][2]uint32, ids int) (err error) {
 	return err
 }
 
+// carryLateFaults takes the lines of late alerts, and gives their faults to those that have returned under new ids.
+func (c *change) carryLateFaults(window int64, lines []uint32) {
+	var newest *placement.Inventory
+	for active := range c.head.Epochs {
+		if newest == nil || active.Inventory.Len() > newest.Len() {
+			newest = active.Inventory
+		}
+	}
+	var returned []uint32
+	for _, line := range lines {
+		if newest.Active(line) {
+			continue
+		}
+		if last, known := newest.Lookup(newest.Name(line)); known && last != line {
+			returned = append(returned, last)
+		}
+	}
+	slices.Sort(returned)
+	c.setFaults(c.head.Faults.marked(newest.Len(), c.head.withoutAccepted(window, returned), (*word).alert), unchanged)
+}
+
 // forgetUnissued drops the faults and anchors of the ids that only a staged epoch of 0.4.0 or earlier had. Other lines may get them.
 func (c *change) forgetUnissued() error {
 	before, issued := c.head.Faults, c.head.Current.Inventory.Len()

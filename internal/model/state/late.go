@@ -21,7 +21,7 @@ type Late struct {
 	Window int64 `json:"window"`
 	// Final closes the list. That must wait for the earlier windows that are open and not missed.
 	Final bool `json:"final,omitempty"`
-	// Complete says of a final list that none of the window's reports were lost.
+	// Complete says of a final list that no absent report could add an alert.
 	Complete bool `json:"complete,omitempty"`
 	// NowMS is the cluster's time when a final list is proposed.
 	NowMS int64 `json:"now_ms,omitempty"`
@@ -40,7 +40,10 @@ func (*Late) Kind() Kind { return 514 }
 
 func (l *Late) bulk() *[]byte { return &l.alerts }
 
-func (l *Late) apply(c *change) ([]byte, error) {
+func (l *Late) apply(c *change) ([]byte, error) { return l.add(c, func([]uint32) {}) }
+
+// add passes on the lines whose faults the alerts make active.
+func (l *Late) add(c *change, faulty func(lines []uint32)) ([]byte, error) {
 	h := c.head
 	switch {
 	case !slices.Contains(h.Open, l.Window):
@@ -70,7 +73,9 @@ func (l *Late) apply(c *change) ([]byte, error) {
 	}
 	if len(added) > 0 {
 		h.LateSeq++
-		c.markFaults(h.withoutAccepted(l.Window, lines), (*word).alert)
+		lines = h.withoutAccepted(l.Window, lines)
+		c.markFaults(lines, (*word).alert)
+		faulty(lines)
 		c.tx.Append(streamLateNews, h.LateSeq, append(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), news...))
 	}
 	if l.Final {

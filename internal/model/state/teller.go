@@ -63,7 +63,7 @@ func (t *Teller) Tell(head *Head, wanted []bool, now time.Time) *News {
 	}
 	t.tellEpochs(head, news)
 	t.tellBulletins(head, wanted, news)
-	t.told = Head{Setup: setup, Chain: head.Chain, Renewals: head.Renewals, Pins: head.Pins, revised: head.revised, Current: head.Current}
+	t.told = Head{Setup: setup, Chain: head.Chain, Renewals: head.Renewals, Pins: head.Pins, revised: head.revised, Current: head.Current, Faults: head.Faults}
 	if reflect.DeepEqual(news, &News{}) {
 		return nil
 	}
@@ -87,8 +87,8 @@ func (t *Teller) tellEpochs(head *Head, news *News) {
 }
 
 func (t *Teller) tellBulletins(head *Head, wanted []bool, news *News) {
-	// Faults begin and end only with a window, an acceptance or an edit. The last two change the setup.
-	faultsChanged := head.Last != t.told.Last || news.Setup != nil
+	// A notice is made of the faults, the last window and the epochs, which the setup locates.
+	faultsChanged := head.Faults != t.told.Faults || head.Last != t.told.Last || news.Setup != nil
 	for committee, wants := range wanted {
 		told, has := t.bulletins[committee]
 		if _, revised := news.Revised[committee]; !wants || has && !revised && !faultsChanged {

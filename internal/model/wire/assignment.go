@@ -52,7 +52,7 @@ type Assignment struct {
 	Removed []int `json:"removed,omitempty"`
 	// Renewed gives, by index, when an aggregator's oldest valid certificate was issued, in Unix seconds.
 	Renewed map[int]int64 `json:"renewed,omitempty"`
-	// Decided is the last window whose set and late list are final. Frames leave it to Status.
+	// Decided is the last window up to which no set or late list needs this collector's reports. Frames leave it to Status.
 	Decided int64 `json:"decided"`
 	// Revision grows whenever any assignment may have changed.
 	Revision uint64 `json:"revision"`

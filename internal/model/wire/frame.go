@@ -143,7 +143,7 @@ func ReadFrame(r io.Reader, limit int) (Kind, []byte, error) {
 type Status struct {
 	// NowMS is the cluster's time in Unix milliseconds.
 	NowMS int64
-	// Decided is the last window up to which all sets and late lists are final. Reports up to it can be forgotten.
+	// Decided is the last window up to which no set or late list needs this collector's reports. Those can be forgotten.
 	Decided int64
 	// Revision is that of the aggregator's current Assignment.
 	Revision uint64

@@ -52,7 +52,7 @@ func ZipAlerts(lines []uint32, strengths []byte) []Alert {
 	return alerts
 }
 
-// LateList is the undecided lines of a window that late reports made clear faults.
+// LateList is the undecided lines of a window that late reports made alerts.
 // It only grows until it is final, and then never changes.
 type LateList struct {
 	Window int64
@@ -60,7 +60,7 @@ type LateList struct {
 	Alerts []Alert
 	// Final says that no alert will be added. The fields below are set only then.
 	Final bool
-	// Complete is false if reports were lost, so that an undecided line may have been a clear fault unseen.
+	// Complete is false if a report that never came could have added an alert.
 	Complete bool
 	Status   Label
 	// Previous and Digest chain the lists of the windows that have undecided

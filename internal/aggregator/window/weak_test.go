@@ -1,0 +1,94 @@
+package window
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// reportOf gives the first lines some p-values.
+func reportOf(values ...float64) (report fdr.Report) {
+	for position, p := range values {
+		report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, must.Get(fdr.ParseP(p)))
+	}
+	return report
+}
+
+// Committees are cut off, with or without an outage, and come back seat by seat. Meanwhile leaders change, commands are
+// lost, and quarantines come and go. Each has four faults: a clear one, a nearly clear one, and two that need most of its seats.
+func TestNoWayOfComingBackLosesAFault(t *testing.T) {
+	t.Parallel()
+	report := reportOf(1e-13, 2e-12, 1e-8, 3e-5)
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 49))
+		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		scenarioOn(t, tenSeconds, time.Duration(seed%2)*40*time.Second, func(t *testing.T, r *rig) {
+			const windows = 16
+			first, began := r.window, time.Now()
+			for committee := range committees {
+				back, members := make([]time.Duration, seats), r.activeEpoch.Committees[committee].Members
+				if cut := 40*time.Second + upTo(90*time.Second); random.IntN(4) == 0 {
+					for seat := range back {
+						back[seat] = cut + upTo(30*time.Second)
+					}
+					if banned := members[:random.IntN(seats)]; len(banned) > 0 { // No window closes meanwhile.
+						time.AfterFunc(32*time.Second, func() { r.locked(func() { r.Must(t, &state.Quarantine{Collectors: banned}) }) })
+						time.AfterFunc(38*time.Second, func() { r.locked(func() { r.Must(t, &state.Release{Collectors: banned}) }) })
+					}
+				}
+				for r.window = first; r.window < first+windows; r.window++ {
+					for seat := range seats {
+						r.send(committee, seat, max(0, began.Add(back[seat]).Sub(r.closed())), report)
+					}
+				}
+			}
+			for range random.IntN(4) {
+				leader := uint64(1 + random.IntN(5))
+				defer time.AfterFunc(upTo(3*time.Minute), func() { r.elect(leader) }).Stop()
+			}
+			r.locked(func() {
+				r.drop = func(c state.Command) bool { _, late := c.(*state.Extend); return late && random.IntN(4) == 0 }
+			})
+			for r.window = first; r.window < first+windows; r.window++ {
+				if got := r.result(); len(got.found()) != committees*len(report.Lines) || !got.late.Complete {
+					t.Fatalf("seed %d, window %d: %v", seed, r.window-first, got)
+				}
+			}
+		})
+	}
+}
+
+// A liar keeps the list open, by withholding the report on which a line hangs.
+func TestALiarDelaysNoWeakFaultOfAMissedWindow(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		r.prompt(1, weakFault())
+		for seat := range seats - 1 {
+			r.send(0, seat, 0, []fdr.Report{strong(7), normal}[seat/(need-1)])
+		}
+		time.Sleep(r.schedule.Lull() + 500*ms) // No turn begins around a close.
+		if got := r.passed(); len(got.found()) != committees-1 || got.late.Final {
+			t.Error(got)
+		}
+	})
+}
+
+// Alone, the fault of the one prompt committee is too weak.
+func TestAWeakFaultAlertsOnceLateOnesHaveLoweredTheThreshold(t *testing.T) {
+	t.Parallel()
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(committees-1, reportOf(1e-4))
+		for i := range seats * (committees - 1) {
+			r.send(i/seats, i%seats, 2*wire.Cutoff, strong(1, 2, 3, 4, 5))
+		}
+		if got := r.result(); len(got.Alerts) > 0 || !slices.Contains(got.found(), r.line(committees-1, 0)) || !got.late.Complete {
+			t.Error(got)
+		}
+	})
+}

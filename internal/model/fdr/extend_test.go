@@ -1,0 +1,83 @@
+package fdr
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func histogramOf(values []E) *Histogram {
+	var counts Histogram
+	for _, e := range values {
+		counts[e.LogE()]++
+	}
+	return &counts
+}
+
+// Candidates come in waves, as late reports would bring them.
+func TestAlertsPassTheTestAfterEveryExtension(t *testing.T) {
+	extended := 0
+	for seed := range uint64(400) {
+		rng := rand.New(rand.NewPCG(seed, 9))
+		count := 1 + rng.IntN(60)
+		r := mustRule(t, randomParams(rng, count*pick(rng, 1, 10, 1000)))
+		coming := slices.DeleteFunc(randomCandidates(rng, r, count), func(c Candidate) bool { return c.E < r.least })
+		var all, alerts, waiting []E
+		for _, c := range coming {
+			all = append(all, c.E.rounded())
+		}
+		once, _ := r.Threshold(histogramOf(all))
+		if got := r.Extend(new(Histogram), histogramOf(all)); got != once {
+			t.Fatalf("seed %d: an extension of no alerts begins at level %d, and a ranking at %d", seed, got, once)
+		}
+		for wave := range slices.Chunk(all, 1+rng.IntN(20)) {
+			waiting = append(waiting, wave...)
+			least, before := r.Extend(histogramOf(alerts), histogramOf(waiting)), len(alerts)
+			slices.Sort(waiting)
+			for len(waiting) > 0 && waiting[len(waiting)-1].LogE() >= least {
+				alerts, waiting = append(alerts, waiting[len(waiting)-1]), waiting[:len(waiting)-1]
+			}
+			if len(alerts) > before && !slowSafe(r.params, slices.Clone(alerts)) {
+				t.Fatalf("seed %d: %v do not pass", seed, alerts)
+			}
+			if before > 0 && len(alerts) > before {
+				extended++
+			}
+		}
+		for i, e := range waiting {
+			if r.ample(e, uint64(len(alerts)+len(waiting)-i)) {
+				t.Errorf("seed %d: %v is left out beside %d alerts", seed, e, len(alerts))
+			}
+		}
+		if len(alerts) > 0 && slices.Min(alerts).LogE() < r.Reach(histogramOf(all), 0) {
+			t.Errorf("seed %d: a line that was out of reach alerts", seed)
+		}
+	}
+	if extended < 100 {
+		t.Errorf("only %d extensions", extended)
+	}
+}
+
+func TestNoAwaitedReportLiftsALineBeyondWhatWasPossible(t *testing.T) {
+	lifted := 0
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 10))
+		lines, k := 1+rng.IntN(60), 3+rng.IntN(19)
+		r := defaultRule(t, lines*pick(rng, 1, 10, 30_000), k, 0.05)
+		all := randomWindow(rng, r, lines).reports(upTo(lines), r.Cut())
+		some, awaited := slices.Clone(all), 1+rng.IntN(k/2)
+		clear(some[:awaited])
+		early := r.MergeAwaiting(lines, some, awaited)
+		for _, c := range r.Merge(lines, all).Candidates {
+			if slices.Contains(early.Undecided, c.Line) {
+				continue
+			}
+			if lifted++; !slices.ContainsFunc(early.Possible, func(p Candidate) bool { return p.Line == c.Line && p.E >= c.E }) {
+				t.Fatalf("seed %d: %+v, after %+v", seed, c, early)
+			}
+		}
+	}
+	if lifted < 100 {
+		t.Errorf("only %d weak candidates", lifted)
+	}
+}
