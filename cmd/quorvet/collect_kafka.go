@@ -22,8 +22,9 @@ type kafkaFlags struct {
 	Brokers      []string `name:"kafka" placeholder:"HOST:PORT" help:"Read samples from these Kafka brokers."`
 	Topic        string   `name:"kafka-topic" placeholder:"NAME" help:"The topic. Each record's key should be its node's name."`
 	Format       string   `name:"kafka-format" placeholder:"FORMAT" help:"How the records are written: influx, otlp, otlp-json or gnmic. Default: influx."`
-	TLS          bool     `name:"kafka-tls" help:"Connect to the brokers by TLS."`
-	CA           string   `name:"kafka-ca" placeholder:"FILE" help:"The authorities to trust for that. Default: this machine's."`
+	TLS          bool     `name:"kafka-tls" help:"Use TLS to brokers on loopback too. Others get it by default."`
+	NoTLS        bool     `name:"kafka-no-tls" help:"Read samples, and sign in, unencrypted beyond loopback too."`
+	CA           string   `name:"kafka-ca" placeholder:"FILE" help:"The authorities of the brokers' certificates. Default: this machine's."`
 	Cert         string   `name:"kafka-cert" placeholder:"FILE" and:"kafka-pair" help:"A certificate to show to the brokers."`
 	Key          string   `name:"kafka-key" placeholder:"FILE" and:"kafka-pair" help:"Its private key."`
 	User         string   `name:"kafka-user" placeholder:"NAME" and:"kafka-sasl" help:"Sign in by SASL, as this user."`
@@ -55,21 +56,24 @@ func (f kafkaFlags) config(naming feed.Naming) (config kafka.Config, err error) 
 		Brokers: f.Brokers, Topic: f.Topic, Format: cmp.Or(feed.Format(strings.ToLower(f.Format)), feed.Influx), Naming: naming,
 		User: f.User, Mechanism: f.SASL, Password: func() (string, error) { return folder.ReadToken(f.PasswordFile) },
 	}
-	switch {
+	switch asksForTLS := f.TLS || f.CA != "" || f.Cert != ""; {
 	case len(f.Brokers) == 0 || f.Topic == "":
 		err = errors.New("reading from Kafka needs both --kafka and --kafka-topic")
 	case f.SASL != "" && f.User == "":
 		err = errors.New("--kafka-sasl needs --kafka-user and --kafka-password-file")
-	case f.TLS:
-		config.TLS, err = f.tlsConfig()
-	case f.CA != "" || f.Cert != "":
-		err = errors.New("--kafka-ca and --kafka-cert need --kafka-tls")
+	case f.NoTLS && asksForTLS:
+		err = errors.New("--kafka-no-tls cannot go with --kafka-tls, --kafka-ca or --kafka-cert")
+	case f.NoTLS:
+		config.Encrypt = kafka.Never
+	case asksForTLS || strings.EqualFold(f.SASL, "plain"):
+		config.Encrypt, config.TLS = kafka.Always, f.tlsConfig
+		_, err = f.tlsConfig()
 	}
 	return config, err
 }
 
 func (f kafkaFlags) tlsConfig() (*tls.Config, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	config := new(tls.Config)
 	if f.CA != "" {
 		text, err := folder.ReadText(f.CA)
 		if err != nil {
@@ -82,14 +86,10 @@ func (f kafkaFlags) tlsConfig() (*tls.Config, error) {
 	if f.Cert == "" {
 		return config, nil
 	}
-	// The files are read for each connection, so a renewal needs no restart.
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(f.Cert, f.Key)
-		if err != nil {
-			return nil, fmt.Errorf("--kafka-cert and --kafka-key: %w", err)
-		}
-		return &pair, nil
+	pair, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+	if err != nil {
+		return nil, fmt.Errorf("--kafka-cert and --kafka-key: %w", err)
 	}
-	_, err := config.GetClientCertificate(nil)
-	return config, err
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+	return config, nil
 }

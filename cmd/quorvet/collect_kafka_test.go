@@ -115,8 +115,9 @@ func TestKafkaIsReadOverTLSWithSASL(t *testing.T) {
 		{"not the name of one topic", func(f *kafkaFlags) { f.Topic = "a,b" }},
 		{"both --kafka and --kafka-topic", func(f *kafkaFlags) { f.Topic = "" }},
 		{"no broker", func(f *kafkaFlags) { f.Brokers = []string{" "} }},
-		{"need --kafka-tls", func(f *kafkaFlags) { f.TLS = false }},
-		{"sends the password as it is", func(f *kafkaFlags) { f.TLS, f.CA, f.Cert, f.SASL = false, "", "", "plain" }},
+		{"dsl_snr", func(f *kafkaFlags) { f.TLS = false }},
+		{"--kafka-no-tls cannot go with", func(f *kafkaFlags) { f.NoTLS = true }},
+		{"sends the password as it is", func(f *kafkaFlags) { f.NoTLS, f.TLS, f.CA, f.Cert, f.SASL = true, false, "", "", "plain" }},
 		{"holds no certificate", func(f *kafkaFlags) { f.CA = f.PasswordFile }},
 		{"no such file", func(f *kafkaFlags) { f.PasswordFile += "s" }},
 	} {

@@ -3,6 +3,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -90,13 +91,14 @@ type Collector struct {
 
 // New returns a collector with the baselines that config.Data holds.
 func New(config Config) (*Collector, error) {
-	config, inUse, err := withSavedMetricConfig(config)
+	logger := cmp.Or(config.Uplink.Logger, slog.New(slog.DiscardHandler))
+	config, inUse, err := withSavedMetricConfig(config, logger)
 	if err != nil {
 		return nil, err
 	}
 	c := &Collector{
 		config:   config,
-		logger:   config.Uplink.Logger,
+		logger:   logger,
 		disk:     disk(config.Data),
 		stateLog: openStateLog(disk(config.Data)),
 		assigned: make(chan struct{}, 1),
@@ -111,15 +113,12 @@ func New(config Config) (*Collector, error) {
 		unfedWarning: rate.Sometimes{Interval: 10 * explainEvery},
 		lagWarning:   rate.Sometimes{Interval: explainEvery},
 	}
-	if c.logger == nil {
-		c.logger = slog.New(slog.DiscardHandler)
-	}
 	c.detector.WatchStates(c.noteState)
 	c.memory = memory.New(c.detector, config.Window)
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err
 	}
-	if c.distrust, err = loadDistrust(c.disk, config.Uplink.Credentials); err != nil {
+	if c.distrust, err = loadDistrust(c.disk, config.Uplink.Credentials, logger); err != nil {
 		return nil, err
 	}
 	config.Uplink.OnAssignment = func(a *wire.Assignment) {

@@ -18,6 +18,7 @@ type crash struct {
 	beside           string // a sample of that series
 	back             int    // windows for which the gauge then comes back, before the crash
 	backAt           float64
+	countLost        bool // a power cut empties the file that counts the unsaved windows
 }
 
 // storyAfterACrash lets a gauge rise slowly by half. Then the collector crashes.
@@ -55,6 +56,9 @@ func storyAfterACrash(t *testing.T, c crash) (got string) {
 		time.Sleep(time.Duration(c.unfed) * window)
 		must.Do(os.CopyFS(left, os.DirFS(string(data))))
 		b.stop()
+		if c.countLost {
+			must.Do(os.Truncate(disk(left).path(unsavedFile), 0))
+		}
 
 		time.Sleep(time.Duration(c.down) * window)
 		b, silent = newBench(t, left, a), false
@@ -75,6 +79,11 @@ func TestAFaultThatBeginsDuringACrashJustBeforeASaveAlerts(t *testing.T) {
 	for _, c := range []crash{{fed: 26, down: 2}, {fed: 28, down: 20}} {
 		wantLetters(t, storyAfterACrash(t, c), `\.{0,6}A+`)
 	}
+}
+
+func TestAFaultAlertsThoughAPowerCutHasLostTheCountOfUnsavedWindows(t *testing.T) {
+	t.Parallel()
+	wantLetters(t, storyAfterACrash(t, crash{fed: 26, down: 2, countLost: true}), `\.{0,6}A+`)
 }
 
 // After a long silence, a level that the line has had is healthy.

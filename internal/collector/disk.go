@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -14,7 +15,8 @@ import (
 // The files of a collector's data folder.
 const (
 	baselinesFile = "baselines"
-	damagedFile   = "baselines.damaged"
+	damagedFile   = baselinesFile + damagedSuffix
+	damagedSuffix = ".damaged"
 	doubtsFile    = "doubts.json"
 	kafkaFile     = "kafka.json"
 	graphsFolder  = "graphs"
@@ -42,16 +44,35 @@ func (d disk) read(name string) ([]byte, error) {
 	return data, err
 }
 
-// readJSON reads a file of any version from 1 to the newest. It leaves value alone if the file was never written.
-func (d disk) readJSON(name string, newest int, value any) error {
+// errDamaged says that a file is not as any release wrote it.
+var errDamaged = errors.New("the file is damaged")
+
+// readJSON reads a file of any version from 1 to the newest. It returns the zero value if the file was never written, and with an error.
+func readJSON[T any](d disk, name string, newest int) (value T, _ error) {
 	data, err := d.read(name)
 	if data == nil {
-		return err
+		return value, err
 	}
 	var file struct{ Version int }
-	if json.Unmarshal(data, &file) != nil || file.Version < 1 || file.Version > newest || json.Unmarshal(data, value) != nil {
-		return fmt.Errorf("%s is damaged, or in a format that this build does not know: remove it", d.path(name))
+	if err := json.Unmarshal(data, &file); err == nil && file.Version > newest {
+		return value, fmt.Errorf("%s is in a format that this build does not know: run the release that wrote it, or remove it", d.path(name))
 	}
+	if file.Version < 1 || json.Unmarshal(data, &value) != nil {
+		return *new(T), errDamaged
+	}
+	return value, nil
+}
+
+// setAside takes the error from reading a file, and returns nil if the file was only damaged, since the collector can do without any of its files.
+// It keeps a copy. The file stays until it is next written, so that a crash does not make it look like one that was never needed.
+func (d disk) setAside(name string, err error, logger *slog.Logger) error {
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	if data, _ := d.read(name); data != nil {
+		_ = d.write(name+damagedSuffix, data) // The copy is only for whoever looks into it.
+	}
+	logger.Error("going on without a file that is damaged", "file", d.path(name), "kept_as", d.path(name+damagedSuffix))
 	return nil
 }
 

@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"maps"
 
 	"github.com/quorvet/quorvet/internal/collector/uplink"
@@ -34,24 +35,23 @@ type distrustKeeper struct {
 	unsaved chan identity.Distrust
 }
 
-func loadDistrust(d disk, given uplink.Credentials) (*distrustKeeper, error) {
+func loadDistrust(d disk, given uplink.Credentials, logger *slog.Logger) (*distrustKeeper, error) {
 	credentials, certified := given.(*identity.Credentials)
 	if !certified { // A simulation's stand-in checks no certificates.
 		credentials = new(identity.Credentials)
 	}
 	k := &distrustKeeper{credentials: credentials, disk: d, unsaved: make(chan identity.Distrust, 1)}
-	var stored storedDistrust
-	err := d.readJSON(distrustFile, 1, &stored)
+	stored, err := readJSON[storedDistrust](d, distrustFile, 1)
 	if len(stored.Told) > 0 && maps.Equal(stored.Listed, credentials.Listed()) {
 		k.told = stored.Told
 		credentials.AlsoDistrust(k.told, d.path(distrustFile))
 	}
-	return k, err
+	return k, d.setAside(distrustFile, err, logger)
 }
 
 // RecallDistrust has credentials refuse the aggregators that a collector with this data folder was told to. It is for when none runs.
 func RecallDistrust(data string, credentials *identity.Credentials) error {
-	_, err := loadDistrust(disk(data), credentials)
+	_, err := loadDistrust(disk(data), credentials, slog.Default())
 	return err
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestOnlyADroppedSampleThatCouldShowAFaultBlindsItsLine(t *testing.T) {
@@ -59,5 +61,17 @@ func TestACodeThatIsSentOnChangeHoldsToo(t *testing.T) {
 			b.write("gpon,line=L0 onu_state=%d", code)
 			b.wantRows(100, pick(code == 5, 0, 100), 0, "port,x=1 link_up=1")
 		}
+	})
+}
+
+func TestKnownIssueAChangeOfStateInAMalformedPointIsLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.write(`interface,line=L0 oper_status="UP"`)
+		b.wantRows(2, 0, 0, "port,x=1 link_up=1")
+		b.write(`interface,line=L0 oper_status="DOWN",speed=NaN`)
+		alerting, blind := b.send(5, always("port,x=1 link_up=1"))
+		knownbug.Shows(t, alerting+blind == 0, "a line that is down reads healthy")
 	})
 }

@@ -35,7 +35,7 @@ func TestOffersItsLines(t *testing.T) {
 	}
 
 	a := assignment(0, []string{"n1/0/7"})
-	a.Next, a.Aggregators = &wire.Duty{Lines: []string{"n1/0/7", "n2/8"}, Addresses: []string{"", "192.0.2.8"}}, []string{"new:1", "old:1"}
+	a.Next, a.Aggregators = &wire.Duty{Lines: []string{"n1/0/7", "n2/8"}, Addresses: []string{"192.0.2.7", "192.0.2.8"}}, []string{"new:1", "old:1"}
 	if err := c.adopt(a); err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func TestOffersItsLines(t *testing.T) {
 	if got, want := request(h, http.MethodGet, "/lines", "").Body.String(), "n1/0/7\nn2/8\n"; got != want || string(file) != want {
 		t.Errorf("served %q and wrote %q, want %q", got, file, want)
 	}
-	want := `[{"targets":["n1/0/7"],"labels":{"node":"n1","port":"0/7"}},{"targets":["192.0.2.8"],"labels":{"node":"n2","port":"8"}}]` + "\n"
+	want := `[{"targets":["192.0.2.7"],"labels":{"node":"n1","port":"0/7"}},{"targets":["192.0.2.8"],"labels":{"node":"n2","port":"8"}}]` + "\n"
 	if got := request(h, http.MethodGet, "/targets", "").Body.String(); got != want {
 		t.Errorf("targets %s, want %s", got, want)
 	}

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,8 +21,11 @@ import (
 
 // Consumer returns a function that feeds the collector from Kafka until its context ends. Call it before Run and Serve.
 func (c *Collector) Consumer(config kafka.Config) (run func(context.Context) error, err error) {
-	var saved kafka.Saved
-	if err := c.disk.readJSON(kafkaFile, kafka.Version, &saved); err != nil {
+	saved, err := readJSON[kafka.Saved](c.disk, kafkaFile, kafka.Version)
+	if errors.Is(err, errDamaged) { // Nothing says whether records have expired unread.
+		c.stateLog.addLoss()
+	}
+	if err := c.disk.setAside(kafkaFile, err, c.logger); err != nil {
 		return nil, err
 	}
 	consumer, err := kafka.New(config, saved, kafkaHost{c}, c.logger)
@@ -76,9 +80,8 @@ func (c *Collector) noteStateLack() {
 	if c.lack = (stateLack{}); c.kafka.Load() == nil {
 		return
 	}
-	inUse := len(c.detector.OnChangeMetrics()) > 0
-	for line, name := range c.lineTable.lines {
-		c.lack.some = c.lack.some || inUse && c.detector.LacksStates(line)
+	c.lack.some = c.detector.LacksStates()
+	for _, name := range c.lineTable.lines {
 		doubt := c.memory.Doubt(name)
 		if doubt.Reason == memory.NoSamples && !slices.Contains(c.lack.awaited, doubt.Metric) && c.detector.OnChange(&detect.Stream{Metric: doubt.Metric}) {
 			c.lack.awaited = append(c.lack.awaited, doubt.Metric)

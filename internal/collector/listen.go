@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,8 +26,8 @@ func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if last := strings.TrimSpace(string(recorded)); address == "" && strings.HasPrefix(last, "127.") {
-		address = last
+	if last, err := netip.ParseAddrPort(strings.TrimSpace(string(recorded))); address == "" && err == nil && last.Addr().Is4() && last.Addr().IsLoopback() {
+		address = last.String()
 	}
 	if address != "" && feeds.Token == "" {
 		if at, err := net.ResolveTCPAddr("tcp", address); err == nil && !at.IP.IsLoopback() {

@@ -2,7 +2,7 @@ package collector
 
 import (
 	"context"
-	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
@@ -15,17 +15,18 @@ import (
 const metricConfigFile = "cluster-config.yaml"
 
 // withSavedMetricConfig completes a config with the one that the cluster last gave, and names the one in use.
-func withSavedMetricConfig(config Config) (_ Config, inUse string, _ error) {
+func withSavedMetricConfig(config Config, logger *slog.Logger) (_ Config, inUse string, _ error) {
 	data := disk(config.Data)
 	text, err := data.read(metricConfigFile)
+	test, unreadable := detect.ParseConfig(text)
+	if len(text) > 0 && unreadable != nil { // The cluster sends it again.
+		text, err = nil, data.setAside(metricConfigFile, errDamaged, logger)
+	}
 	if config.Uplink.ConfigID = wire.ConfigID(string(text)); config.LocalTest {
 		return config, wire.LocalConfig, nil
 	}
 	if len(text) > 0 {
-		config.Test, err = detect.ParseConfig(text)
-	}
-	if err != nil {
-		err = fmt.Errorf("%s: %w (remove the file to have the cluster send it again)", data.path(metricConfigFile), err)
+		config.Test = test
 	}
 	return config, config.Uplink.ConfigID, err
 }

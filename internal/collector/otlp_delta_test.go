@@ -278,3 +278,38 @@ func TestAnSDKMayChangeHostsWhileItsLinesAreWell(t *testing.T) {
 		}
 	})
 }
+
+// The first delta of all had no errors, and its rate must not stand in for a later one.
+func TestAChangeOfConfigHidesNoDelta(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSumSender(t, "", "crc.errors")
+		s.count = onlyOnL2(0)
+		s.run(40)
+		s.count = onlyOnL2(5000)
+		s.run(10)
+		before := len(s.sent())
+		for i := range 8 {
+			s.takeMetricConfig(fmt.Sprintf("version: 1\nmetrics: {other%d: {ignore: true}}", i))
+			s.run(1)
+		}
+		wantStory(t, s.sent()[before:], 2, `A+`)
+	})
+}
+
+// An SDK that observes a device's counter gives the whole total as its first delta.
+func TestASendersFirstDeltaAfterItsRestartRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"crc.errors", "in.octets"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSumSender(t, "", name)
+			usual := s.count
+			s.run(60)
+			s.count = func(line int) int { return 100 * s.totals[line] }
+			s.run(1)
+			s.count = usual
+			s.run(20)
+			wantStory(t, s.sent()[50:], 2, `\.+\?{0,2}\.+`)
+		})
+	}
+}

@@ -31,7 +31,8 @@ type savedPingLimits struct {
 
 // load starts afresh if the file is damaged, since all of it can be measured again.
 func (p *pingLimits) load(c *Collector) {
-	if err := c.disk.readJSON(pingLimitsFile, pingLimitsVersion, &p.file); err != nil || p.file.Lines == nil {
+	var err error
+	if p.file, err = readJSON[savedPingLimits](c.disk, pingLimitsFile, pingLimitsVersion); err != nil || p.file.Lines == nil {
 		if p.file.Lines = map[string]probe.Learnt{}; err != nil {
 			c.logger.Warn("the modems' limits are measured again, since their file cannot be read", "file", c.disk.path(pingLimitsFile))
 		}

@@ -91,12 +91,31 @@ func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
 					b.every = every
 					polls := int(max(every, window) / every)
 					b.play(60*polls, c.before...)
-					if alerting, blind := b.play(10*polls, c.after...); alerting > 0 != c.faulty || blind > 0 && (!c.faulty || blind > int(every/window)) {
+					if alerting, blind := b.play(10*polls, c.after...); alerting > 0 != c.faulty || blind > 0 && (!c.faulty || blind > int(every/window+1)/2) {
 						t.Errorf("%d windows alerted and %d were blind", alerting, blind)
 					}
 				})
 			})
 		}
+	}
+}
+
+// After the first poll under the new label, two worlds have sent the same samples. In one the label changed with a fault, and the line
+// must not read healthy. In the other a second measurement has begun just as one poll of the first was lost, and the line must not alert.
+// So it is blind from when the old verdict runs out until the next poll tells them apart.
+func TestLimitALabelThatChangesWithAFaultCostsHalfAPoll(t *testing.T) {
+	t.Parallel()
+	first, second := poller{"if=1", 30, 3}, poller{"if=2", 3, 3}
+	for want, later := range map[string][]poller{`\.+\?{3}A+`: {second}, `\.+\?{3}\.+`: {first, second}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 20)))
+			b.every = time.Minute
+			b.play(60, first)
+			before := len(b.sent())
+			b.play(1, second)
+			b.play(5, later...)
+			wantStory(t, b.sent()[before:], 0, want)
+		})
 	}
 }
 

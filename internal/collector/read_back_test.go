@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -168,4 +170,116 @@ func TestAConfirmedChangeOfStateOutlastsACrash(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The fake brokers cannot cut a log back, so one answers as a real one would. That it has none of the old records stands for the rest.
+func TestALogThatIsCutBackAndGrowsAgainLeavesItsStatesUnknown(t *testing.T) {
+	inPlant(t, func(p *plant) { p.nodes, p.partitions = 4, 1 }, func(p *plant) {
+		p.setState(0, "", "UP")
+		p.warm()
+		p.expire()
+		p.brokers.ControlKey(kmsg.Fetch.Int16(), func(r kmsg.Request) (kmsg.Response, error, bool) {
+			asked := r.(*kmsg.FetchRequest).Topics[0]
+			answer, partition := r.ResponseKind().(*kmsg.FetchResponse), kmsg.NewFetchResponseTopicPartition()
+			partition.DivergingEpoch.Epoch, partition.DivergingEpoch.EndOffset = asked.Partitions[0].LastFetchedEpoch, 0
+			answer.Topics = []kmsg.FetchResponseTopic{{Topic: topic, TopicID: asked.TopicID, Partitions: []kmsg.FetchResponseTopicPartition{partition}}}
+			return answer, nil, asked.Partitions[0].LastFetchedEpoch >= 0
+		})
+		p.wantStories(p.stream(4*window), `\.+`, map[uint32]string{0: `\?+`})
+	})
+}
+
+func TestStatesThatChangeWhileTheyAreIgnoredAreReadBackOrUnknown(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		p.twin = newBench(p.t, "", p.duty(0, 1, 2, 3))
+		set := func(l0, l1 string) {
+			for line, state := range []string{l0, l1} {
+				p.twin.write("interface,line=L%d oper-status=%q", line, state)
+				p.setState(line, "", state)
+			}
+			p.stream(3 * window)
+		}
+		configure := func(metrics string) {
+			p.takeMetricConfig("metrics: " + metrics)
+			p.twin.takeMetricConfig("metrics: " + metrics)
+		}
+		set("UP", "UP")
+		set("DOWN", "UP")
+		configure("{interface_oper-status: {ignore: true}}")
+		set("UP", "DOWN")
+		configure(`{"*-status": {ignore: true}}`)
+		configure("{}")
+		before := len(p.twin.sent())
+		p.wantStories(p.stream(6*window), `\.+`, map[uint32]string{1: `A+`})
+		p.wantStories(p.twin.sent()[before:], `\.+`, map[uint32]string{0: `\?+`, 1: `\?+`})
+	})
+}
+
+func TestAnOldStateInOnePartitionDoesNotFollowANewerInAnother(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		for _, suffix := range []string{"", ":states"} {
+			p.setState(0, suffix, "UP")
+			p.setState(1, suffix, "UP")
+			p.warm()
+		}
+		p.stop()
+		p.setState(0, ":states", "UP")
+		p.setState(1, ":states", "DOWN")
+		p.stream(3 * window)
+		p.setState(0, "", "DOWN")
+		p.setState(1, "", "UP")
+		p.restartAfter(0)
+		p.wantStories(p.stream(4*window), `\.+`, map[uint32]string{0: `A+`})
+	})
+}
+
+// buried has L1 go down, and so many MiB follow under the same key, long before a collector first reads the topic. It returns L1's story.
+func (p *plant) buried(suffix string, mib int) string {
+	p.stop()
+	p.setState(1, suffix, "UP")
+	p.setState(1, suffix, "DOWN")
+	for range 2 * mib {
+		p.queued = append(p.queued, kgo.KeyStringRecord(nodeName(0)+suffix, "#"+strings.Repeat("x", 1<<19)))
+	}
+	p.stream(time.Second)
+	time.Sleep(time.Hour)
+	p.restartAfter(0)
+	for range 6 {
+		p.say(0, "interface,line=L1 counters/in_errors=0")
+		p.stream(window)
+	}
+	return story(p.sent(), 1)
+}
+
+func TestThePastOfAStreamByGNMIIsReadToItsStart(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) { wantLetters(p.t, p.buried("", 16), `[.?]{0,4}A+`) })
+}
+
+func TestKnownIssueAStateDeepInAPartitionThatIsNotFollowedIsFoundLate(t *testing.T) {
+	inPlant(t, func(p *plant) {
+		fewNodes(p)
+		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int { return len(key) })
+	}, func(p *plant) {
+		for range 40 { // Another partition has fewer records, and is searched first.
+			p.queued = append(p.queued, kgo.KeyStringRecord("x", "#"+strings.Repeat("x", 900<<10)), kgo.KeyStringRecord("olt-9:states", ""))
+		}
+		got := p.buried(":states", 0)
+		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
+	})
+}
+
+// If a poller drops a change that it could not deliver, the collector gets the very same writes as when nothing has changed.
+// To doubt the state then would blind every healthy line, after each restart, until its link next changes.
+func TestLimitAChangeThatItsPollerNeverDeliversIsUnseen(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		data, a := t.TempDir(), assignment(0, names(0, 1))
+		b := newBench(t, data, a)
+		b.write(`interface,line=L0 oper_status="UP"`)
+		b.wantRows(2, 0, 0, "port,x=1 link_up=1")
+		if b.stop(); b.write(`interface,line=L0 oper_status="DOWN"`) != http.StatusServiceUnavailable {
+			t.Error("the poller was not told to retry")
+		}
+		newBench(t, data, a).wantRows(5, 0, 0, "port,x=1 link_up=1")
+	})
 }

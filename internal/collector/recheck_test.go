@@ -258,7 +258,7 @@ func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
 		want string
 	}{
 		"the fault is in it":     {blamed(worked("ifOperStatus"), 0), `\?+`},
-		"nobody says that it is": {marked(worked("ifOperStatus"), anchor.Stopped), `\?{55,100}\.+`},
+		"nobody says that it is": {marked(worked("ifOperStatus"), anchor.Stopped), `\?{80,100}\.+`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()
@@ -293,5 +293,36 @@ func TestLateNewsOfAFaultFromBeforeACrashBeginsItsRecheck(t *testing.T) {
 		b.ping(3, 0.15)
 		b.tell(troubleOf(l3, nil))
 		wantStory(t, b.ping(45, 0.15), 3, `\?+A.*`)
+	})
+}
+
+func TestALinkThatWasRepairedDuringAStopIsSoonHealthyBesideItsErrors(t *testing.T) {
+	t.Parallel()
+	for rate, want := range map[float64]string{0: `\?{0,6}\.+`, 500: `\?*A+`} {
+		synctest.Test(t, func(t *testing.T) {
+			data := t.TempDir()
+			b, well := newBenchOn(t, data, nil), levels{"ifInErrors": 0, "ifOperStatus": 1}
+			b.feedLevels(60, well, well)
+			b.feedLevels(5, well, levels{"ifInErrors": 0, "ifOperStatus": 2})
+			b.stop()
+			time.Sleep(30 * window)
+			b = newBenchOn(t, data, nil)
+			b.tell(troubleOf(l3, l3))
+			b.answering(blamed(worked("ifOperStatus"), 0), counter("ifInErrors", 0, 0))
+			for i := range 20 {
+				b.feedLevels(1, well, levels{"ifInErrors": rate * float64(i), "ifOperStatus": 1})
+			}
+			wantStory(t, b.sent(), 3, want)
+		})
+	}
+}
+
+// The others may see the line well only because their poller of the series has stopped.
+func TestOthersWhoLackASeriesExcuseNoWorseLevelOfIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", marked(gauge("snr_margin_db", 20.5, 0.02), anchor.Stopped))
+		b.tell(troubleOf(nil, nil))
+		wantStory(t, b.feedLevels(200, levels{"snr_margin_db": 20.5}, levels{"snr_margin_db": 8.5}), 3, `[?A]+`)
 	})
 }

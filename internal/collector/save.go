@@ -55,9 +55,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 		return fmt.Errorf("%s: %w (remove the file to learn every line afresh)", c.disk.path(baselinesFile), err)
 	}
 
-	var known memo
-	var file memory.Saved
-	if err := errors.Join(c.disk.readJSON(memoFile, memoVersion, &known), c.disk.readJSON(doubtsFile, memory.Version, &file)); err != nil {
+	known, memoErr := readJSON[memo](c.disk, memoFile, memoVersion)
+	file, doubtsErr := readJSON[memory.Saved](c.disk, doubtsFile, memory.Version)
+	if err := errors.Join(c.disk.setAside(memoFile, memoErr, c.logger), c.disk.setAside(doubtsFile, doubtsErr, c.logger)); err != nil {
 		return err
 	}
 	sum := crc32.Checksum(baselines, castagnoli)

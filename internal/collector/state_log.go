@@ -32,6 +32,7 @@ type stateLog struct {
 const (
 	// changeRow begins with the format's version.
 	changeRow = "1 %q %q %d %q %t %t %d %g\n"
+	lossRow   = "lost\n"
 	// diskPatience is how long a write waits for the disk before it is told to retry.
 	diskPatience = 2 * time.Second
 )
@@ -45,7 +46,7 @@ func withChecksum(row []byte) []byte {
 func openStateLog(d disk) *stateLog {
 	data, err := d.read(statesFile)
 	if err != nil || data != nil && !bytes.Contains(data, []byte("\n")) {
-		data = []byte("lost\n")
+		data = []byte(lossRow)
 	}
 	// A last row with no end was being written in a crash, so it was never confirmed.
 	rows := slices.Collect(bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]))
@@ -74,12 +75,19 @@ func (l *stateLog) all() [][]byte {
 }
 
 func (l *stateLog) add(c *detect.StateChange) {
+	l.addRow(withChecksum(fmt.Appendf(nil, changeRow, c.Line, c.Metric, c.OfLabels, c.Labels, c.Targeted, c.Revised, c.Time, c.Value)))
+}
+
+// addLoss says, before the changes are restored, that later ones may be missing.
+func (l *stateLog) addLoss() { l.addRow([]byte(lossRow)) }
+
+func (l *stateLog) addRow(row []byte) {
 	if l.disk == "" {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.rows = append(l.rows, withChecksum(fmt.Appendf(nil, changeRow, c.Line, c.Metric, c.OfLabels, c.Labels, c.Targeted, c.Revised, c.Time, c.Value)))
+	l.rows = append(l.rows, row)
 }
 
 // keep returns nil once no crash can bring back a state from before the changes so far.
@@ -152,7 +160,7 @@ func (c *Collector) noteState(change *detect.StateChange) {
 func (c *Collector) restoreStates() {
 	for change := range c.stateLog.changes {
 		if change == nil {
-			c.logger.Error("a change of state was lost, so lines are blind until their states are sent again", "file", c.disk.path(statesFile))
+			c.logger.Error("a change of state may have been lost, so lines are blind until their states are sent again", "file", c.disk.path(statesFile))
 			c.forgetStates()
 		} else if line, tested := c.lineTable.index[change.Line]; tested {
 			c.detector.RestoreState(line, *change)

@@ -31,12 +31,13 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// targets gives each line's address, or else its name, and labels it so that its samples come back under its name.
-// It leaves out displaced lines: a poller would take the name for a host, and report the line dead.
+// targets gives each line's address, and labels it so that its samples come back under its name. If no line has an address, the names stand for them.
+// Otherwise a line with none is left out: a poller would take its name for a host, and report the line dead.
 func (r lineTable) targets(lineLabels []string) []targetGroup {
 	groups, addresses := make([]targetGroup, 0, len(r.lines)), r.addresses()
+	addressed := len(r.displaced) > 0 || cmp.Or(addresses...) != ""
 	for i, line := range r.lines {
-		if r.displaced[line] {
+		if r.displaced[line] || addressed && addresses[i] == "" {
 			continue
 		}
 		group := targetGroup{Targets: []string{cmp.Or(addresses[i], line)}, Labels: map[string]string{}}

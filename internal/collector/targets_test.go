@@ -34,3 +34,13 @@ func TestEachNodeIsATargetOnce(t *testing.T) {
 		t.Errorf("an unknown grouping got %d", refusal.Code)
 	}
 }
+
+func TestALineWhoseAddressIsEmptiedIsNoTarget(t *testing.T) {
+	a := assignment(0, names(0, 2))
+	for want, addresses := range map[int][]string{1: {"192.0.2.1", ""}, 2: nil} {
+		a.Addresses = addresses
+		if targets := newLineTable(a).targets([]string{"line"}); len(targets) != want {
+			t.Errorf("with the addresses %q the targets are %v", addresses, targets)
+		}
+	}
+}

@@ -52,6 +52,15 @@ type oddities struct {
 	based bool
 }
 
+// Renewed returns the stream without what it has cached of a config. A summed total goes on as it was.
+func (st *Stream) Renewed() Stream {
+	fresh := Stream{Metric: st.Metric, OfLabels: st.OfLabels, Labels: st.Labels, Targeted: st.Targeted, Sum: st.Sum}
+	if st.odd != nil && st.odd.based {
+		fresh.odd = &oddities{base: st.odd.base, based: true}
+	}
+	return fresh
+}
+
 func (st *Stream) oddities() *oddities {
 	if st.odd == nil {
 		st.odd = new(oddities)
@@ -204,6 +213,9 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 func (o *binding) note(s stream.Sample, at int64) {
 	if o.Source.Note(s); o.Began == 0 {
 		o.Began = at
+	}
+	if o.Rare != nil {
+		o.Rare.Unknown = false
 	}
 }
 

@@ -50,19 +50,29 @@ func (d *Detector) OnChangeMetrics() (names []string) {
 	return names
 }
 
-// LacksStates reports whether a line's past could add to what is known of its states: it has none, or one is unknown or has never worked.
-func (d *Detector) LacksStates(line int) bool {
-	none := true
-	for _, r := range d.index[line].refs {
-		if !d.metrics[r.metric].config.OnChange {
+// gnmiProfile declares the metrics that come by gNMI, whose senders often send states only on change.
+const gnmiProfile = "openconfig"
+
+// LacksStates reports whether a stream's past could add to what is known: a line has no state, or one that is unknown or has never worked.
+// It could not where every state is repeated, or nothing suggests that any is sent on change.
+func (d *Detector) LacksStates() bool {
+	expected, lacking, stated := len(d.OnChangeMetrics()) > 0, false, map[int32]bool{}
+	held := false
+	for _, m := range d.metrics {
+		if expected = expected || m.config.Profile == gnmiProfile; !m.config.OnChange {
 			continue
 		}
-		if _, s, o := d.view(r); !s.Retired && (o.rare().Unknown || s.Reach == unreached) {
-			return true
+		for slot, s := range m.series.all {
+			o := &m.bindings[slot]
+			if stated[o.Line] = true; o.onChange(m) && !s.Retired {
+				held, lacking = true, lacking || o.rare().Unknown || s.Reach == unreached
+			}
 		}
-		none = false
 	}
-	return none
+	if len(stated) == 0 {
+		return expected
+	}
+	return lacking || held && len(stated) < len(d.lines)
 }
 
 // ForgetStates says that changes of a line's states may have been lost.
@@ -158,7 +168,6 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	} else if s.Value == last.Value && gap > 0 {
 		own.Repeats, own.Gap = min(own.Repeats+1, pollRepeats), max(gap, own.Gap-own.Gap/8)
 	}
-	own.Unknown = false
 	o.note(s, at)
 	d.forecast.void(int(o.Line))
 	return result

@@ -35,6 +35,7 @@ func (d *Detector) Reconfigure(config Config) {
 type terms struct {
 	Sum      uint64 // of the whole meaning
 	Ignore   bool
+	OnChange bool
 	Measures profile.Measure
 	States   map[string]float64
 	Healthy  []float64
@@ -46,14 +47,14 @@ func termsOf(m profile.Meaning) terms {
 		limit = *m.Limit
 	}
 	m.Limit, m.Stated.Limit = nil, nil
-	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.Measures, m.States, m.Healthy}
+	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.OnChange, m.Measures, m.States, m.Healthy}
 }
 
 // convert brings a metric's series from earlier terms to those of the present config.
 func (d *Detector) convert(id MetricID, was terms) {
 	m := d.metrics[id]
 	d.unshelve(id, was.Ignore)
-	m.shelf = d.shelve(m)
+	m.shelf = d.shelve(m, was)
 	d.redefine(id, m.revised)
 	m.conform(profile.Meaning{Metric: profile.Metric{Measures: was.Measures, States: was.States, Healthy: was.Healthy}})
 }

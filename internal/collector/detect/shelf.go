@@ -18,11 +18,14 @@ type shelved struct {
 // A shelf is one metric's, by line.
 type shelf map[string][]shelved
 
-// shelve copies a metric's faulty series.
-func (d *Detector) shelve(m *metric) shelf {
-	kept := shelf{}
+// shelve copies a metric's faulty series. If a state that was sent on change is now ignored, its changes will be missed, so all its series come back unknown.
+func (d *Detector) shelve(m *metric, was terms) shelf {
+	kept, ignored := shelf{}, d.meaning(m.name).Ignore
 	for slot, s := range m.series.edit {
-		if s.Shelved = s.HeldSince != 0 || s.faulty(); s.Shelved {
+		if ignored && was.OnChange {
+			m.bindings[slot].editRare().Unknown = true
+		}
+		if s.Shelved = s.HeldSince != 0 || s.faulty(); s.Shelved || ignored && m.bindings[slot].rare().Unknown {
 			line, copied := d.lines[m.bindings[slot].Line], shelved{*s, m.bindings[slot]}
 			copied.Series.Reader.SwitchedAt = s.Reader.LastTime + 1 // A rate over all its time on the shelf would show a fault that may have ended.
 			copied.Series.Reader.Troubled = slices.Clone(s.Reader.Troubled)

@@ -21,7 +21,6 @@ type batch struct {
 	dropped [Ignored + 1]tally
 	receipt Receipt
 	spent   int      // of writeBudget
-	held    int      // bytes of names that samples refer to
 	symbols [][]byte // room for those of a remote write 2.0
 	totals  totals   // of OTLP's delta sums
 
@@ -42,10 +41,10 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 		t = b.undated
 	}
 	// Filling it in place saves a copy that would stall the processor.
-	b.samples, b.held = append(b.samples, Sample{}), b.held+len(s.Line)+len(s.Metric)
+	b.samples = append(b.samples, Sample{})
 	added := &b.samples[len(b.samples)-1]
 	added.Series, added.Time, added.Value, added.Word = s, t, value, word
-	if len(b.samples) == batchSize || b.held > MaxBody {
+	if len(b.samples) == batchSize {
 		b.deliver()
 	}
 }
@@ -53,7 +52,7 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 func (b *batch) deliver() {
 	if len(b.samples) > 0 {
 		b.sink.Take(b.samples, b.local, &b.receipt)
-		b.samples, b.held = b.samples[:0], 0
+		b.samples = b.samples[:0]
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	rereadCost = 16
 	// maxFields bounds the memory that one point can take.
 	maxFields = 4096
+	// longestName bounds that of a line or a metric, which is written once and may be hashed for each of a million samples.
+	longestName = 4096
 )
 
 var (

@@ -61,3 +61,12 @@ func TestAnOpenQuoteSpoilsOnlyItsRow(t *testing.T) {
 		}
 	}
 }
+
+// Each of its samples would have the name hashed again.
+func TestAVeryLongNameIsRefused(t *testing.T) {
+	long := strings.Repeat("x", 1<<20)
+	sink, errs := readRecords(Influx, DefaultNaming(), "m,line="+long+" value=1", long+",line=L1 value=1")
+	if len(errs) != 2 || sink.dropped[Malformed] != 2 || !strings.Contains(errs[0].Error(), "over 4096 bytes") {
+		t.Errorf("got %.300v", errs)
+	}
+}

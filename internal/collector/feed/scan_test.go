@@ -70,10 +70,10 @@ func FuzzScanningAgreesWithTheDecoder(f *testing.F) {
 
 func TestLabelsThatKeepChangingTakeBoundedMemory(t *testing.T) {
 	b := newBatch(checker{t})
-	for i := range 3 * catalogueBytes >> 16 {
-		parseInflux(fmt.Appendf(nil, "m,line=%065536d a=1", i), time.Second, b)
+	for i := range 3 * catalogueBytes / longestName {
+		parseInflux(fmt.Appendf(nil, "m,line=%0*d a=1", longestName, i), time.Second, b)
 	}
-	if len(b.byKey) > catalogueBytes>>16 {
-		t.Errorf("%d series of 64 KiB are kept", len(b.byKey))
+	if len(b.byKey) > catalogueBytes/longestName {
+		t.Errorf("%d series of the longest names are kept", len(b.byKey))
 	}
 }

@@ -109,6 +109,9 @@ func (c *catalogue) name(s *Series, ls labels) *dropped {
 	}
 	line, lineParts := ls.join(c.naming.Line, '/')
 	metric, metricParts := ls.join(c.naming.Metric, '_')
+	if max(len(line), len(metric)) > longestName {
+		return &dropped{Malformed, fmt.Sprintf("the name of %.80q, or of its line, is over %d bytes", name, longestName)}
+	}
 	if lineParts == len(c.naming.Line) && metricParts > 0 {
 		s.Subject = c.shareSubject(line, ls.others(c.naming))
 		s.Name = c.shareName(Name{Metric: string(metric), OfLabels: ls.afterName(c.naming.Metric), Targeted: slices.ContainsFunc(c.naming.Line, profile.NamesTarget)})

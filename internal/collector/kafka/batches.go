@@ -8,14 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
-// Where a record batch has its length and version, and where the part under its checksum begins.
-const lengthAt, afterLength, versionAt, afterChecksum = 8, 12, 16, 21
+// Where a record batch has its length, leader's epoch and version, and where the part under its checksum begins.
+const lengthAt, afterLength, epochAt, versionAt, afterChecksum = 8, 12, 12, 16, 21
 
 // Bits of a batch's attributes.
 const codecBits, brokersTimeBit, controlBit = 0x07, 0x08, 0x20
@@ -51,17 +52,36 @@ func (a *aborted) hides(batch *kmsg.RecordBatch) bool {
 	return slices.ContainsFunc(*a, within)
 }
 
+// wholeBatches leaves out the last one if the broker has cut it off, as it does where the answer is full.
+func (c chunk) wholeBatches(yield func(raw []byte) bool) {
+	for rest := c.batches; len(rest) > afterChecksum; {
+		size := afterLength + int64(binary.BigEndian.Uint32(rest[lengthAt:]))
+		if size > int64(len(rest)) || size <= afterChecksum || !yield(rest[:size]) {
+			return
+		}
+		rest = rest[size:]
+	}
+}
+
+// lastEpoch returns that of the leader which wrote the last batch, or nil.
+func (c chunk) lastEpoch() *int32 {
+	var last []byte
+	for raw := range c.wholeBatches {
+		last = raw
+	}
+	if last == nil {
+		return nil
+	}
+	return new(int32(binary.BigEndian.Uint32(last[epochAt:])))
+}
+
 // eachRecord visits the records from an offset on, and returns the offset to fetch next. Only one call may run at a time.
 // A batch that cannot be read is passed over, since it would be the same the next time.
 func (b *brokers) eachRecord(got chunk, from int64, visit func(*record), unreadable func(offset int64, err error)) (next int64) {
-	batches := got.batches
-	for next = from; len(batches) > afterChecksum; {
-		size := afterLength + int64(binary.BigEndian.Uint32(batches[lengthAt:]))
-		if size > int64(len(batches)) || size <= afterChecksum { // A broker cuts off the last one where the answer is full.
-			break
-		}
-		first := int64(binary.BigEndian.Uint64(batches))
-		more, err := b.readBatch(batches[:size], &got.aborted, func(r *record) {
+	next = from
+	for raw := range got.wholeBatches {
+		first := int64(binary.BigEndian.Uint64(raw))
+		more, err := b.readBatch(raw, &got.aborted, func(r *record) {
 			if r.offset >= next {
 				visit(r)
 			}
@@ -70,7 +90,7 @@ func (b *brokers) eachRecord(got chunk, from int64, visit func(*record), unreada
 			unreadable(first, err)
 			next++ // Its header may not say where it ends.
 		}
-		next, batches = max(next, first+more+1), batches[size:]
+		next = max(next, first+more+1)
 	}
 	return next
 }
@@ -96,19 +116,20 @@ func (b *brokers) readBatch(raw []byte, undone *aborted, visit func(*record)) (m
 	if batch.Attributes&codecBits != 0 {
 		b.room = records
 	}
-	var one kmsg.Record
 	var r record
-	for len(records) > 0 {
-		length, prefix := binary.Varint(records)
-		if prefix <= 0 || length < 0 || length > int64(len(records)-prefix) || one.UnsafeReadFrom(records[:prefix+int(length)]) != nil {
+	for all := (kbin.Reader{Src: records}); len(all.Src) > 0; {
+		// The headers at its end are not read, since a count of them can ask for forty times the batch's size in memory.
+		one := kbin.Reader{Src: all.VarintBytes()}
+		one.Int8() // attributes
+		r.millis = batch.FirstTimestamp + one.Varlong()
+		r.offset = batch.FirstOffset + int64(one.Varint())
+		if r.key, r.value = one.VarintBytes(), one.VarintBytes(); !one.Ok() {
 			return more, errors.New("a batch has a broken record")
 		}
-		r = record{batch.FirstOffset + int64(one.OffsetDelta), batch.FirstTimestamp + one.TimestampDelta64, one.Key, one.Value}
 		if batch.Attributes&brokersTimeBit != 0 {
 			r.millis = batch.MaxTimestamp
 		}
 		visit(&r)
-		records = records[prefix+int(length):]
 	}
 	return more, nil
 }

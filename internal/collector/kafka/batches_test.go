@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -91,6 +92,19 @@ func TestABadBatchIsPassedOver(t *testing.T) {
 		if got := transcript(b, 1, c.batch); !strings.HasSuffix(got, "next 2") {
 			t.Errorf("at the end of a partition, got %.200s", got)
 		}
+	}
+}
+
+func TestARecordsHeadersTakeNoMemory(t *testing.T) {
+	b, raw := unconnected(t), encodeBatch(0, kgo.NoCompression(), 0)
+	body := (&kmsg.Record{Value: []byte("a"), Headers: make([]kmsg.Header, 1<<20)}).AppendTo(nil)[1:]
+	raw = append(binary.AppendVarint(raw, int64(len(body))), body...)
+	binary.BigEndian.PutUint32(raw[lengthAt:], uint32(len(raw)-afterLength))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	got := transcript(b, 0, withChecksum(raw))
+	if runtime.ReadMemStats(&after); !strings.HasPrefix(got, "0:a@") || after.TotalAlloc-before.TotalAlloc > 4*uint64(len(raw)) {
+		t.Errorf("got %s, for %d bytes", got, after.TotalAlloc-before.TotalAlloc)
 	}
 }
 

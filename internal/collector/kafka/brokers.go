@@ -144,8 +144,15 @@ type chunk struct {
 	err     error
 }
 
+// A cursor is where a fetch begins.
+type cursor struct {
+	Offset int64 `json:"offset"`
+	// Epoch, if set, is that of the leader which wrote the record before. A broker then says if that record is gone, and others have taken its offset.
+	Epoch *int32 `json:"epoch,omitempty"`
+}
+
 // fetch reads partitions from their offsets. It waits so long for a record. The map's random order gives each its turn at the room in the answer.
-func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets map[int32]int64, wait time.Duration) (map[int32]chunk, error) {
+func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets map[int32]cursor, wait time.Duration) (map[int32]chunk, error) {
 	if len(offsets) == 0 {
 		return nil, nil
 	}
@@ -154,9 +161,12 @@ func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets ma
 	request, topic := kmsg.NewPtrFetchRequest(), kmsg.FetchRequestTopic{Topic: b.topic, TopicID: l.id}
 	request.IsolationLevel = readCommitted
 	request.MinBytes, request.MaxBytes, request.MaxWaitMillis = 1, fetchBytes, int32(wait.Milliseconds())
-	for partition, offset := range offsets {
+	for partition, from := range offsets {
 		p := kmsg.NewFetchRequestTopicPartition()
-		p.Partition, p.FetchOffset, p.PartitionMaxBytes = partition, offset, fetchBytes
+		p.Partition, p.FetchOffset, p.PartitionMaxBytes = partition, from.Offset, fetchBytes
+		if from.Epoch != nil {
+			p.LastFetchedEpoch = *from.Epoch
+		}
 		topic.Partitions = append(topic.Partitions, p)
 	}
 	request.Topics = append(request.Topics, topic)
@@ -171,6 +181,9 @@ func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets ma
 	for _, topic := range answer.Topics {
 		for _, p := range topic.Partitions {
 			if _, asked := offsets[p.Partition]; asked {
+				if p.ErrorCode == 0 && p.DivergingEpoch.Epoch >= 0 { // The log has been cut back, as after an unclean election.
+					p.ErrorCode = kerr.OffsetOutOfRange.Code
+				}
 				end := p.HighWatermark
 				if p.LastStableOffset >= 0 {
 					end = p.LastStableOffset

@@ -24,12 +24,13 @@ type Config struct {
 	Topic   string
 	Format  feed.Format
 	Naming  feed.Naming
-	// TLS is nil for plain connections.
-	TLS *tls.Config
+	Encrypt Encryption
+	// TLS, if set, is called for each connection that is encrypted, so new certificates and authorities need no restart.
+	TLS func() (*tls.Config, error)
 	// User, if set, signs in by SASL. Password is called for each connection, so a new one needs no restart.
 	User, Mechanism string
 	Password        func() (string, error)
-	// Dial, if set, stands in for the network and for TLS.
+	// Dial, if set, stands in for the network.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
@@ -45,12 +46,7 @@ func (c Config) options() ([]kgo.Opt, error) {
 	}
 	options := []kgo.Opt{
 		kgo.SeedBrokers(seeds...), kgo.ClientID("quorvet"), kgo.DisableClientMetrics(),
-		kgo.MaxDecompressBatchBytes(feed.MaxBody), kgo.RequestRetries(len(seeds)),
-	}
-	if c.Dial != nil {
-		options = append(options, kgo.Dialer(c.Dial))
-	} else if c.TLS != nil {
-		options = append(options, kgo.DialTLSConfig(c.TLS))
+		kgo.MaxDecompressBatchBytes(feed.MaxBody), kgo.RequestRetries(len(seeds)), kgo.Dialer(c.dial),
 	}
 	if c.User != "" {
 		mechanism, err := c.mechanism()
@@ -73,8 +69,8 @@ func (c Config) mechanism() (sasl.Mechanism, error) {
 	case "scram-sha-256":
 		return scram.Sha256(forScram), nil
 	case "plain":
-		if c.TLS == nil {
-			return nil, errors.New("the mechanism plain sends the password as it is, so it needs --kafka-tls")
+		if c.Encrypt != Always {
+			return nil, errors.New("the mechanism plain sends the password as it is, so it needs TLS")
 		}
 		return plain.Plain(func(context.Context) (plain.Auth, error) {
 			password, err := c.Password()

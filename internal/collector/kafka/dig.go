@@ -45,7 +45,7 @@ func (s *search) digOn(ctx context.Context) (more bool) {
 	number := slices.MinFunc(numbers, func(a, b int32) int { return cmp.Compare(d.left[a].to-d.left[a].from, d.left[b].to-d.left[b].from) })
 	s.ask(ctx, []int32{number}, func(leader int32, _ []int32) error {
 		left := d.left[number]
-		chunks, err := s.searching.fetch(ctx, s.layout, leader, map[int32]int64{number: left.from}, 0)
+		chunks, err := s.searching.fetch(ctx, s.layout, leader, map[int32]cursor{number: {Offset: left.from}}, 0)
 		got, answered := chunks[number]
 		if errors.Is(got.err, kerr.OffsetOutOfRange) {
 			d.unsized[number] = true

@@ -120,7 +120,7 @@ func (r *round) jumpTo(ctx context.Context, numbers []int32, since time.Time) er
 
 // skipTo passes over records. Any line may have had bad news in them, so each is behind until its next fresh sample.
 func (p *partition) skipTo(offset int64, now time.Time) {
-	p.at.Offset = offset
+	p.at.cursor = cursor{Offset: offset}
 	p.hearAll(now)
 	for _, here := range p.Lines {
 		here.line.Behind = max(1, now.Sub(p.at.ReadAt))
@@ -128,9 +128,9 @@ func (p *partition) skipTo(offset int64, now time.Time) {
 }
 
 func (r *round) readPresent(ctx context.Context) error {
-	offsets, wait := map[int32]int64{}, tick
+	offsets, wait := map[int32]cursor{}, tick
 	for number, p := range r.claimed {
-		if offsets[number] = p.at.Offset; p.hasBacklog() {
+		if offsets[number] = p.at.cursor; p.hasBacklog() {
 			wait = 0
 		}
 	}
@@ -148,7 +148,7 @@ func (r *round) readPresent(ctx context.Context) error {
 		next := r.take(number, p, got, span{thePresent, p.at.Offset, math.MaxInt64, p.at.ReadAt})
 		r.more = r.more || p.at.Offset < next && next < got.end
 		r.mu.Lock()
-		if p.at.Offset = next; p.hold.excuses(got, asked) && next >= got.end {
+		if p.at.cursor = (cursor{next, cmp.Or(got.lastEpoch(), p.at.Epoch)}); p.hold.excuses(got, asked) && next >= got.end {
 			p.at.ReadAt = asked
 		}
 		r.mu.Unlock()
@@ -177,16 +177,19 @@ func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partitio
 		if r.loseRecords(number, p); offset != p.at.Offset {
 			p.skipTo(offset, now)
 		}
+		p.at.Epoch, p.Resume.cursor = nil, cursor{Offset: min(from, offset)}
 		p.backlog.from, p.backlog.to, p.past = from, offset, pastBefore(min(from, offset))
 	}
 	return err
 }
 
 func (r *round) readBacklog(ctx context.Context) error {
-	offsets := map[int32]int64{}
+	offsets := map[int32]cursor{}
 	for number, p := range r.claimed {
 		if p.hasBacklog() && !r.more {
-			offsets[number] = p.backlog.from
+			if offsets[number] = (cursor{Offset: p.backlog.from}); p.backlog.from == p.Resume.Offset {
+				offsets[number] = p.Resume.cursor
+			}
 		}
 	}
 	chunks, err := r.following.fetch(ctx, r.layout, r.leader, offsets, 0)

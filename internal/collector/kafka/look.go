@@ -116,10 +116,10 @@ func (s *search) seekLooks(ctx context.Context, leader int32, numbers []int32) (
 }
 
 func (s *search) readLooks(ctx context.Context, leader int32, numbers []int32) (more bool, err error) {
-	offsets := map[int32]int64{}
+	offsets := map[int32]cursor{}
 	for _, number := range numbers {
 		if k := s.looks[number]; k.stage != seeking {
-			offsets[number] = k.offset
+			offsets[number] = cursor{Offset: k.offset}
 		}
 	}
 	chunks, err := s.searching.fetch(ctx, s.layout, leader, offsets, 0)
@@ -134,7 +134,7 @@ func (s *search) readLooks(ctx context.Context, leader int32, numbers []int32) (
 		} else if k.offset >= got.end {
 			k.askedAt = time.Now()
 		}
-		more = more || k.offset > offsets[number] && (k.purpose == forSweep || k.offset < got.end)
+		more = more || k.offset > offsets[number].Offset && (k.purpose == forSweep || k.offset < got.end)
 	}
 	return more, err
 }
@@ -220,8 +220,8 @@ func (s *search) followFrom(number int32, backlog, offset int64, key []byte) *pa
 	defer s.mu.Unlock()
 	p := s.partitions[number]
 	if p == nil {
-		p = s.follow(number, place{backlog, now.Add(-longestPoll)})
-		p.at = place{offset, now}
+		p = s.follow(number, place{cursor{Offset: backlog}, now.Add(-longestPoll)})
+		p.at = place{cursor{Offset: offset}, now}
 		p.addBacklog(backlog, offset)
 	} else if !p.Unnamed {
 		p.unparsed.from, p.unparsed.to = backlog, offset+1

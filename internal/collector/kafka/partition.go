@@ -17,7 +17,7 @@ const (
 
 // A place is how far a partition has been read.
 type place struct {
-	Offset int64 `json:"offset"`
+	cursor
 	// ReadAt is when the partition was last read to its end. All that was written before then is below Offset.
 	ReadAt time.Time `json:"read_at"`
 }
@@ -52,7 +52,9 @@ func (p *partition) addBacklog(from, to int64) {
 	if p.hasBacklog() {
 		from = min(from, p.backlog.from)
 	}
-	p.backlog.from, p.backlog.to, p.Resume.Offset = from, to, min(p.Resume.Offset, from)
+	if p.backlog.from, p.backlog.to = from, to; from < p.Resume.Offset {
+		p.Resume.cursor = cursor{Offset: from}
+	}
 }
 
 // takeUpUnparsed has a partition read again, if the search has found the lines under keys that were passed over.

@@ -64,7 +64,7 @@ func (r *round) readPast(ctx context.Context) error {
 
 func (r *round) readStretch(ctx context.Context, number int32, p *partition) error {
 	w := &p.past
-	chunks, err := r.following.fetch(ctx, r.layout, r.leader, map[int32]int64{number: w.at}, 0)
+	chunks, err := r.following.fetch(ctx, r.layout, r.leader, map[int32]cursor{number: {Offset: w.at}}, 0)
 	got, answered := chunks[number]
 	switch {
 	case errors.Is(got.err, kerr.OffsetOutOfRange):

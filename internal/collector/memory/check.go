@@ -21,6 +21,8 @@ const (
 	briefWindows = 3
 	// An anchor whose series is not waited for is dropped after forgetAfter without samples.
 	forgetAfter = 24 * time.Hour
+	// A series that had stopped is waited for until levelPolls are overdue, but no longer than longestResume.
+	longestResume = time.Hour
 )
 
 // A check holds one series against one anchor.
@@ -139,10 +141,18 @@ func (c *check) awaited(l *line) bool {
 	return c.anchor(l).Has(anchor.Blamed) || !c.told.Has(anchor.Stopped) && !c.excused && !l.restarted
 }
 
+// mayResume reports whether a series that had stopped before a restart is still waited for. It may have come back meanwhile, and shown the fault that nobody has explained.
+func (c *check) mayResume(l *line, s detect.Series, started time.Time) bool {
+	unexplained := l.past&anchor.Unexplained != 0 && !l.explained
+	return unexplained && c.told.Has(anchor.Stopped) && s.Last.Before(started) && c.missing <= min(levelPolls*s.Interval+s.Interval/2, longestResume)
+}
+
 // reason returns why a series that has had samples keeps its line from being called healthy, if it does.
 func (c *check) reason(l *line, s detect.Series, started time.Time, window time.Duration) Reason {
 	a, own := c.anchor(l), s.Own()
 	switch fit := s.Fit(a); {
+	case own && c.mayResume(l, s, started):
+		return NoSamples
 	case own && !c.onTrial(l, s), c.witnessed, fit == detect.Void:
 		return ""
 	case own && s.Last.Before(started):
@@ -179,7 +189,10 @@ func (c *check) proven(l *line, s detect.Series) bool {
 		need = spell{calmWindows, levelPolls}
 	}
 	if s.Counted() {
-		need.polls = countedPolls
+		// A running total misses no error between its polls, so a few will do where the fault is known to be in another series.
+		if need.polls = countedPolls; s.Own() && c.told.Kind == anchor.Counter && !c.anchor(l).Has(anchor.Blamed) {
+			need.polls = levelPolls
+		}
 	}
 	return s.Current() && s.Calm() && c.calm.lasts(need) || c.watched.lasts(spell{mostTries * calmWindows, mostTries * max(need.polls, levelPolls)})
 }
@@ -222,6 +235,8 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 	foreign := !own && m.places.foreign(c, s, fit) && !within && !blamed
 
 	switch {
+	case own && c.mayResume(l, s, m.started):
+		c.missing += m.window
 	case own:
 		c.done = !onTrial || l.clear && s.Alerting() || polled && c.proven(l, s)
 	case c.anchored && (c.outvoted > calmWindows || foreign): // The anchor does not fit what this collector is sent.
