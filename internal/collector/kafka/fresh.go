@@ -11,9 +11,9 @@ import (
 const batching = 20 * time.Second
 
 // freshFor returns the age up to which a sample speaks of the present, for a line that is polled at some interval.
-// A slow poll stays fresh for longer, since there can be no newer one, but the test takes none that is over a minute late.
+// A slow poll stays fresh until just before the next is due, but the test takes none that is over a minute late.
 func (d *Duty) freshFor(interval time.Duration) time.Duration {
-	return d.Lag + max(batching, d.Window, min(interval, time.Minute))
+	return d.Lag + max(batching, d.Window, min(interval-tick, time.Minute))
 }
 
 // A delay is how late the samples of a line or a series come. A pipeline that is always late has nothing newer to give, unlike one that is catching up.
@@ -39,7 +39,7 @@ func (d *delay) arrive(age time.Duration, now time.Time) {
 
 // stale reports whether a sample is too old to test. Its series' usual delay is allowed for, as far as the test takes late samples.
 func (d *Duty) stale(age, interval, usual time.Duration) bool {
-	return age > min(d.freshFor(interval)+max(0, usual-d.Lag), d.freshFor(time.Minute))
+	return age > min(d.freshFor(interval)+max(0, usual-d.Lag), d.freshFor(longestPoll))
 }
 
 // A freshFilter is the sink of the followed partitions. It passes on the samples of the collector's lines, and says which are not fresh.
