@@ -136,7 +136,7 @@ type ChangeProgress struct {
 	Holding Names `json:"holding"`
 }
 
-// StagedChange says why an epoch was staged, whether or not it took effect. Only a restore can give its number to another.
+// StagedChange says why an epoch was staged, whether or not it took effect.
 type StagedChange struct {
 	Epoch uint64 `json:"epoch"`
 	What  string `json:"what,omitempty"`
@@ -220,6 +220,7 @@ func (c *Client) Progress(ctx context.Context) (ChangeProgress, error) {
 }
 
 // StagedChange returns the change that was staged as an epoch. It fails with ErrNotFound if there is none, or if it has expired.
+// If a restore skipped that number, the error's Next is the first later epoch.
 func (c *Client) StagedChange(ctx context.Context, epoch uint64) (StagedChange, error) {
 	return decode[StagedChange](c.read(ctx, fmt.Sprint("/v1/changes/", epoch), adminPatience))
 }

@@ -19,6 +19,7 @@ const backlogPoll = time.Second
 //
 // They come in order, but for the windows that an outage made the cluster miss. Those lists can stay open for
 // minutes, so each comes when it ends. To resume, start from the first window that you have not been given.
+// A list that a restore cut short comes as from [Client.LateOrKept].
 func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
 	return func(yield func(*Late, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -67,6 +68,8 @@ func (c *Client) lateUnlessMissed(ctx context.Context, number int64, wait time.D
 	late, err = c.readLate(ctx, fmt.Sprintf("/v1/windows/%d/late?wait=%dms&pass=true", number, wait.Milliseconds()), wait)
 	if refusal, ok := errors.AsType[*Error](err); ok && len(refusal.Backlog) > 0 {
 		return nil, refusal.Backlog, nil
+	} else if errors.Is(err, ErrGone) {
+		late, err = c.keptLate(ctx, number)
 	}
 	return late, nil, err
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"sync"
@@ -141,6 +142,29 @@ func (c *Client) Undecided(ctx context.Context, number int64) (BlindLines, error
 // Late returns a window's late alerts. It waits up to wait for them to be final, and then returns ErrNotFound.
 func (c *Client) Late(ctx context.Context, number int64, wait time.Duration) (*Late, error) {
 	return c.readLate(ctx, windowPath(number, "/late", wait), wait)
+}
+
+// LateOrKept is Late, but also returns the alerts of a list that was open at a restored backup.
+// Such a list is deferred and incomplete, and has no digests.
+func (c *Client) LateOrKept(ctx context.Context, number int64, wait time.Duration) (*Late, error) {
+	late, err := c.Late(ctx, number, wait)
+	if errors.Is(err, ErrGone) {
+		return c.keptLate(ctx, number)
+	}
+	return late, err
+}
+
+// keptLate returns what is left of a list that is gone. If that is nothing, it fails as Late does.
+func (c *Client) keptLate(ctx context.Context, number int64) (*Late, error) {
+	alerts, _, err := c.LateSoFar(ctx, number, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	set, err := c.Set(ctx, number, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &Late{Number: number, Start: set.Start, End: set.End, Status: Deferred, AlertCount: len(alerts), Alerts: alerts}, nil
 }
 
 func (c *Client) readLate(ctx context.Context, path string, wait time.Duration) (*Late, error) {

@@ -101,13 +101,19 @@ func (t *changeTrail) follow(ctx context.Context, progress client.ChangeProgress
 	if err := t.rewind(ctx, latest); err != nil {
 		return false, err
 	}
-	for epoch := t.own + uint64(len(t.seen)); !t.doneBy(progress.Epoch); epoch++ {
+	for !t.doneBy(progress.Epoch) {
+		epoch := t.own
+		if len(t.seen) > 0 {
+			epoch = t.seen[len(t.seen)-1].Epoch + 1
+		}
 		if epoch > latest {
 			return false, nil
 		}
 		change, err := t.read(ctx, epoch)
 		if err != nil {
 			return false, err
+		} else if epoch == t.own && change.Epoch != epoch {
+			return false, errChangeGone
 		}
 		if t.doneBy(change.After) {
 			return progress.Epoch >= change.After, nil
@@ -125,15 +131,22 @@ func (t *changeTrail) doneBy(epoch uint64) bool {
 	if len(t.seen) > 0 && t.seen[0].Move != 0 { // Every later epoch has its lines.
 		return epoch >= t.own
 	}
-	if epoch < t.own || epoch-t.own >= uint64(len(t.seen)) {
-		return false
+	change, known := t.find(epoch)
+	if known && change.Move != 0 { // What counts is the move as it was staged. The steps that edits have added since are a later change's.
+		change, known = t.find(change.Move)
 	}
-	// What counts is the move as it was staged. The steps that edits have added since are a later change's.
-	move := cmp.Or(t.seen[epoch-t.own].Move, epoch)
-	return move >= t.own && !t.seen[move-t.own].Unfinished
+	return known && !change.Unfinished
 }
 
-// rewind forgets the epochs that a restore has undone. Other changes may have their numbers by now.
+func (t *changeTrail) find(epoch uint64) (client.StagedChange, bool) {
+	at, found := slices.BinarySearchFunc(t.seen, epoch, func(c client.StagedChange, epoch uint64) int { return cmp.Compare(c.Epoch, epoch) })
+	if !found {
+		return client.StagedChange{}, false
+	}
+	return t.seen[at], true
+}
+
+// rewind forgets the epochs that a restore has undone.
 func (t *changeTrail) rewind(ctx context.Context, latest uint64) error {
 	for ; len(t.seen) > 0; t.seen = t.seen[:len(t.seen)-1] {
 		last := t.seen[len(t.seen)-1]
@@ -150,8 +163,12 @@ func (t *changeTrail) rewind(ctx context.Context, latest uint64) error {
 	return nil
 }
 
+// read returns an epoch, or the next if a restore has skipped its number.
 func (t *changeTrail) read(ctx context.Context, epoch uint64) (client.StagedChange, error) {
 	change, err := t.cluster.StagedChange(ctx, epoch)
+	if skipped, ok := errors.AsType[*client.Error](err); ok && skipped.Next != 0 {
+		change, err = t.cluster.StagedChange(ctx, uint64(skipped.Next))
+	}
 	if err != nil {
 		err = fmt.Errorf("the change could not be checked: %w", err)
 	}

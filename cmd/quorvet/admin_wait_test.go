@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -211,5 +212,20 @@ func TestAWaitDoesNotPrintItsProgressAgainForEachEdit(t *testing.T) {
 	}
 	if later.LearntAt = (time.Time{}); gist(first) == gist(later) {
 		t.Error("the end of the warm-up is no news")
+	}
+}
+
+// The backup has epoch 2, and the restore undid epoch 3.
+func TestAWaitPassesTheEpochsThatARestoreSkips(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	stage(c, client.StagedChange{Epoch: 2, What: "rotation", Unfinished: true})
+	c.Commit(&state.Restore{}, &state.Resume{NowMS: time.Now().UnixMilli()})
+	last := c.Head().NextNumber()
+	stage(c, client.StagedChange{Epoch: last, What: "rotation"})
+	for own, want := range map[uint64]error{2: nil, 3: errChangeGone} {
+		trail := changeTrail{cluster: c.Client(identity.Operator), own: own}
+		if done, err := trail.follow(t.Context(), client.ChangeProgress{Epoch: last, Done: true}); done != (want == nil) || !errors.Is(err, want) {
+			t.Errorf("the wait for epoch %d gives %v, %v", own, done, err)
+		}
 	}
 }

@@ -66,7 +66,7 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 func (c alertsCommand) printList(ctx context.Context, r alertReader, number int64) error {
 	if c.Late {
-		late, err := r.cluster.Late(ctx, number, wire.Deadline)
+		late, err := r.cluster.LateOrKept(ctx, number, wire.Deadline)
 		if err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func (r alertReader) printWindow(ctx context.Context, number int64) error {
 	if err := r.printer.Print(window); err != nil || window.BlindLines == 0 {
 		return err
 	}
-	late, err := r.cluster.Late(ctx, window.Number, 0)
+	late, err := r.cluster.LateOrKept(ctx, window.Number, 0)
 	switch {
 	case err == nil:
 		return r.printer.MentionLate(late)

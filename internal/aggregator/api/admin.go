@@ -88,7 +88,13 @@ func (s *server) stagedChange(c *call) (any, error) {
 	}
 	epoch, err := s.Store.EpochHeading(uint64(number))
 	if errors.Is(err, state.ErrNoEpoch) {
-		return nil, refuse(http.StatusNotFound, "%v: it has not been staged, or has expired", err)
+		absent := refuse(http.StatusNotFound, "%v: it has not been staged, has expired, or was lost in a restore", err)
+		next, err := s.Store.EpochAfterSkip(uint64(number))
+		if err != nil {
+			return nil, err
+		}
+		absent.Next = int64(next)
+		return nil, absent
 	} else if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func (s *server) lateSoFar(c *call) (any, error) {
 	// The list only grows, so its length tells its contents.
 	key := bodyKey{fmt.Sprint("late so far ", len(list.Alerts), list.Final), number, negotiate(c.Request)}
 	return s.windowBody(c, key, func() (document, error) {
-		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,`, number, list.Final)
+		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,"complete":%t,`, number, list.Final, list.Complete)
 		return alertList(heading, len(list.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return list.Alerts[i] }), nil
 	})
 }

@@ -668,6 +668,7 @@ paths:
       operationId: stagedChange
       tags: [operator]
       summary: Why an epoch was staged, whether or not it took effect.
+      description: "A restore skips numbers. The 404 for one of those has the first later epoch, if there is one, in `next`."
       parameters: [{name: epoch, in: path, required: true, schema: {type: integer, format: int64}}]
       responses:
         '200':
@@ -1035,10 +1036,11 @@ components:
         alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
     LateSoFar:
       type: object
-      required: [window, final, alerts]
+      required: [window, final, complete, alerts]
       properties:
         window: {type: integer, format: int64}
         final: {type: boolean}
+        complete: {type: boolean, description: "As in the final list. It is false until then, and for a list that a restore cut short."}
         alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
     NamePage:
       type: object

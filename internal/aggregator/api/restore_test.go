@@ -1,10 +1,13 @@
 package api_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -24,4 +27,28 @@ func TestNumbersThatARestoreSkipsHaveNotExpired(t *testing.T) {
 	c := apitest.New(t, apitest.Options{})
 	c.Commit(&state.Restore{}, &state.Resume{NowMS: 1})
 	same(t, "after an event that the backup lacks", len(all(t, c.Client(identity.Reader).Events(t.Context(), 1))), 0)
+}
+
+func TestAReaderGetsTheAlertsOfAListThatARestoreCutShort(t *testing.T) {
+	c := start(t, apitest.Options{})
+	const first = apitest.First
+	for window := int64(first); window < first+3; window++ {
+		c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{1, 2}, 0), &state.AppendRecord{Window: window})
+	}
+	c.Commit(state.NewLate(first+1, []wire.Alert{{Line: 2, E: 200}}, false, false), new(state.Restore), &state.Resume{Through: first + 5})
+	reader := c.Client(identity.Reader)
+	_, err := reader.Late(t.Context(), first+1, 0)
+	fails(t, "the final list", err, client.ErrGone)
+	if alerts, final, err := reader.LateSoFar(t.Context(), first+1, 0, 0); err != nil || !final || len(alerts) != 1 {
+		t.Fatalf("so far, got %v, %v, %v", alerts, final, err)
+	}
+	for late, err := range reader.FollowLate(t.Context(), first) {
+		if errors.Is(err, client.ErrGone) {
+			continue
+		}
+		if err != nil || late.Number != first+1 || late.Complete || len(late.Alerts) != 1 {
+			t.Errorf("a follower got %+v, %v", late, err)
+		}
+		break
+	}
 }

@@ -144,6 +144,9 @@ func nextHeld(head *state.Head, from int64) int64 { return nextWith(head, from, 
 
 func nextWith(head *state.Head, from int64, absent absence) int64 {
 	for from = max(from, head.Oldest); errors.Is(absent(head, from), state.ErrLost); {
+		if errors.Is(absent(head, from), state.ErrCutShort) { // It still has alerts to read.
+			break
+		}
 		through := int64(math.MaxInt64)
 		for _, span := range slices.Concat(head.Lost, head.LateLost) {
 			if span.From <= from && from <= span.Through {

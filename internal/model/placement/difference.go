@@ -257,7 +257,7 @@ func (r *replay) takeSeats(header differenceHeader) {
 func (r *replay) takeLine(line, home, place uint32) {
 	v, was, edit := r.inventory, r.homes.At(line)-1, r.heading.IsEdit()
 	r.linesChanged = r.linesChanged || home == nowhere || place != v.placeOf.At(line)
-	life, now := v.lives.At(line), uint32(cmp.Or(r.heading.Edit.Epoch, r.heading.Number))
+	life, now := v.lives.At(line), cmp.Or(r.heading.Edit.Epoch, r.heading.Number)
 	if v.put(line, place); home == nowhere {
 		v.retire(line)
 		life.until = now

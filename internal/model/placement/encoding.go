@@ -97,7 +97,7 @@ func (v *Inventory) appendLives(body []byte, epoch uint64) []byte {
 	var count, last uint32
 	for line, l := range v.lives.All {
 		if l != (life{}) {
-			lives = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(lives, uint64(line-last)), uint64(l.from)), uint64(l.until))
+			lives = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(lives, uint64(line-last)), l.from), l.until)
 			count, last = count+1, line
 		}
 	}
@@ -300,10 +300,11 @@ func (d *decoder) step(last uint32, limit int) uint32 {
 }
 
 func (d *decoder) lives(into *amendment) {
-	into.livesFrom = uint64(d.number(math.MaxInt32))
+	epoch := func() uint64 { return uint64(d.number(math.MaxInt)) }
+	into.livesFrom = epoch()
 	line := 0
 	for range d.number(into.Len()) {
 		line += d.number(into.Len() - 1 - line)
-		into.lives.Set(uint32(line), life{from: uint32(d.number(math.MaxInt32)), until: uint32(d.number(math.MaxInt32))})
+		into.lives.Set(uint32(line), life{from: epoch(), until: epoch()})
 	}
 }

@@ -84,7 +84,7 @@ type Inventory struct {
 }
 
 // A life is the epochs that added and retired a line. Either is 0 if there is none, or it is not known.
-type life struct{ from, until uint32 }
+type life struct{ from, until uint64 }
 
 func (v *Inventory) findGroup(level Level, prefix Place) (uint32, bool) {
 	return v.groupIndex[level].find(func(group uint32) Place {
@@ -109,7 +109,7 @@ func (v *Inventory) ActiveLines() lineset.Bitmap { return v.active }
 func (v *Inventory) ActiveIn(epoch uint64) (test func(line uint32) bool, known bool) {
 	return func(line uint32) bool {
 		l := v.lives.At(line)
-		return uint64(l.from) <= epoch && (v.Active(line) || epoch < uint64(l.until))
+		return l.from <= epoch && (v.Active(line) || epoch < l.until)
 	}, v.livesFrom != 0 && v.livesFrom <= epoch
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"weak"
 
@@ -145,4 +146,20 @@ func (s *Store) LinesIn(number uint64) ([]uint32, error) {
 		}
 	}
 	return lines, nil
+}
+
+// EpochAfterSkip returns the first epoch after a number that a restore has skipped, or 0 for any other number.
+func (s *Store) EpochAfterSkip(number uint64) (uint64, error) {
+	floor := s.Head().Floor
+	return view(s, func(r raftlog.Reader) (next uint64, _ error) {
+		expired, err := r.Trimmed(streamEpochs)
+		if err != nil || number < expired || number > floor {
+			return 0, err
+		}
+		err = r.Items(streamEpochs, number+1, math.MaxUint64, false, func(seq uint64, _ []byte) bool {
+			next = seq
+			return false
+		})
+		return next, err
+	})
 }

@@ -60,8 +60,9 @@ func (s *Store) Position() Position { return s.published.Load().position }
 func (s *Store) loadPosition(r raftlog.Reader) error {
 	var o order
 	err := load(r, keyOrder, &o)
-	s.position = Position{Window: s.head.Last, Command: o.Count}
-	return errors.Join(err, load(r, keyEventCount, &s.position.Event))
+	event, eventErr := s.head.issued(r, keyEventCount)
+	s.position = Position{Window: s.head.Last, Command: o.Count, Event: event}
+	return errors.Join(err, eventErr)
 }
 
 // order numbers the operators' commands.
@@ -200,8 +201,8 @@ func (h *Head) outlived(p Position) bool {
 
 // noteNews is called before the events of a change that calls for attention anew.
 func (c *change) noteNews(id incident.ID) error {
-	var last uint64
-	if err := load(c.tx, keyEventCount, &last); err != nil {
+	last, err := c.head.issued(c.tx, keyEventCount)
+	if err != nil {
 		return err
 	}
 	return c.save(tableNews.key(uint64(id)), last)

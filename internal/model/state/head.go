@@ -79,6 +79,8 @@ type Setup struct {
 	// Lineage is 0 until the cluster is restored from a backup. Each restore draws
 	// another, so aggregators whose lineages differ do not share a history.
 	Lineage uint64 `json:"lineage,omitempty"`
+	// Floor is at least every number that was given out before the last restore. See numbers.go.
+	Floor uint64 `json:"floor,omitempty"`
 	// KeptRemovals says that the last restore left out the aggregators that had been removed, which 4fb5333 did not.
 	KeptRemovals bool `json:"kept_removals,omitempty"`
 	// Tenures locates Current and Next in the stream of epochs.
@@ -129,6 +131,8 @@ type Chain struct {
 	// Kept lists the lost windows whose sets a restore kept, and LateLost those whose late lists it lost.
 	Kept     []Span `json:"kept,omitempty"`
 	LateLost []Span `json:"late_lost,omitempty"`
+	// LateKept lists those of LateLost that keep the alerts which they had at the backup.
+	LateKept []Span `json:"late_kept,omitempty"`
 }
 
 // Aggregator is a member of the cluster. Its ID is its index plus one.

@@ -78,10 +78,7 @@ func (s *Store) ExpiredEvent() (uint64, error) {
 
 // LastEvent returns the newest event's sequence number, or 0.
 func (s *Store) LastEvent() (uint64, error) {
-	return view(s, func(r raftlog.Reader) (seq uint64, err error) {
-		err = load(r, keyEventCount, &seq)
-		return seq, err
-	})
+	return view(s, func(r raftlog.Reader) (uint64, error) { return s.Head().issued(r, keyEventCount) })
 }
 
 // Silences returns all silences that are kept, those that are over too, by id.
@@ -107,8 +104,8 @@ type Tracking struct {
 func (s *Store) Tracking() (Tracking, error) {
 	schedule := s.Head().Schedule
 	return view(s, func(r raftlog.Reader) (t Tracking, err error) {
-		if err := errors.Join(load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyIncidentCount, &t.Next),
-			load(r, keyUsual, &t.Usual)); err != nil {
+		last, err := s.Head().issued(r, keyIncidentCount)
+		if err := errors.Join(err, load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyUsual, &t.Usual)); err != nil {
 			return t, err
 		}
 		if t.Measured, err = readMeasured(r); err != nil {
@@ -117,7 +114,7 @@ func (s *Store) Tracking() (Tracking, error) {
 		if t.Sightings, err = readSightings(r); err != nil {
 			return t, err
 		}
-		t.Next++
+		t.Next = incident.ID(last + 1)
 		current, err := readCurrent(r, schedule.End(t.Through-incident.Reopen))
 		for _, i := range current {
 			saved, failed := readSaved(r, &i)

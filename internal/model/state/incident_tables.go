@@ -87,14 +87,6 @@ func indexKey(i *incident.Incident) []byte {
 	return tableEnded.key(uint64(i.Ended.UnixMilli()), uint64(i.ID))
 }
 
-// count returns the next number of a counter, from 1.
-func (c *change) count(key []byte) (n uint64, err error) {
-	if err := load(c.tx, key, &n); err != nil {
-		return 0, err
-	}
-	return n + 1, c.save(key, n+1)
-}
-
 func (c *change) appendEvent(event incident.Event) (err error) {
 	if event.Seq, err = c.count(keyEventCount); err != nil {
 		return err

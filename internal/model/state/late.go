@@ -72,7 +72,7 @@ func (l *Late) add(c *change, faulty func(lines []uint32)) ([]byte, error) {
 		packed, news = wire.AppendAlerts(nil, alerts), wire.AppendAlerts(nil, added)
 	}
 	if len(added) > 0 {
-		h.LateSeq++
+		h.LateSeq = h.NumberAfter(h.LateSeq)
 		lines = h.withoutAccepted(l.Window, lines)
 		c.markFaults(lines, (*word).alert)
 		faulty(lines)
@@ -94,7 +94,7 @@ func (l *Late) close(c *change, alerts []wire.Alert, packed []byte, undecided []
 	}}
 	link.Digest = link.Sum(h.Cluster, undecided, h.Current.Inventory.Name)
 	if at, missed := h.searchMissed(l.Window); missed {
-		h.Missed, h.MissedSeq = slices.Concat(h.Missed[:at], h.Missed[at+1:]), h.MissedSeq+1
+		h.Missed, h.MissedSeq = slices.Concat(h.Missed[:at], h.Missed[at+1:]), h.NumberAfter(h.MissedSeq)
 		storeMissedLink(c.tx, h.MissedSeq, &link)
 	} else {
 		c.tx.Append(streamLate, uint64(l.Window), link.encode())
@@ -152,12 +152,9 @@ func mergeAlerts(list, more []wire.Alert) (all, added []wire.Alert) {
 
 // loseUnfinished gives up what a backup caught half done, since the cluster that
 // was backed up may have finished it differently. A set that awaited its label is
-// kept, but never gets a record. Late lists that were not final are lost.
+// kept, but never gets a record. A late list that was open keeps its alerts, but never gets a digest.
 func (c *change) loseUnfinished() error {
 	h := c.head
-	for _, window := range h.Open {
-		c.tx.Delete(openListKey(window))
-	}
 	h.LateLost = slices.Clone(h.LateLost)
 	for window := h.Final + 1; window <= h.Decided(); window++ {
 		if h.LateFinal(window) {

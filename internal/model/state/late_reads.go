@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -44,12 +45,18 @@ func (s *Store) lateAfter(seq uint64, room int, wanted func(window int64) bool) 
 	})
 }
 
+// ErrCutShort is the ErrLost of a late list that had alerts, and was open, at a backup. The cluster that was backed
+// up may have ended it differently, and no window may have two final lists.
+var ErrCutShort = fmt.Errorf("%w, but late/so-far has the alerts that the backup holds", ErrLost)
+
 // LateAbsent returns why a window has no final late list, or nil if it has one.
 // It is ErrUndecided until the list is final. The other errors are those of Absent.
 func (h *Head) LateAbsent(window int64) error {
 	switch {
 	case h.Current == nil || !h.LateFinal(window):
 		return ErrUndecided
+	case window >= h.Oldest && covers(h.LateKept, window):
+		return ErrCutShort
 	case window >= h.Oldest && covers(h.LateLost, window):
 		return ErrLost
 	}
@@ -58,13 +65,15 @@ func (h *Head) LateAbsent(window int64) error {
 
 // Late returns a window's late alerts so far, and whether they are final. It
 // fails as Head.SetAbsent does, or with ErrLost if a restore lost the list.
+// One that it cut short is final and incomplete, and has no digest.
 func (s *Store) Late(window int64) (*wire.LateList, error) {
 	head := s.Head()
 	absent, final := head.LateAbsent(window), head.LateFinal(window)
 	if !final {
 		absent = head.SetAbsent(window)
 	}
-	if absent != nil {
+	cutShort := errors.Is(absent, ErrCutShort)
+	if absent != nil && !cutShort {
 		return nil, absent
 	}
 	limit := head.Current.Inventory.Len()
@@ -76,9 +85,10 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 		case link.Window == window:
 			*list = link.LateList
 			list.Alerts, _, err = wire.DecodeAlerts(link.packed, limit)
-		case final:
+		case final && !cutShort:
 			list, err = emptyList(r, head, window)
 		default:
+			list.Final = cutShort
 			list.Alerts, err = readOpenList(r, window, limit)
 		}
 		return list, errors.Join(err, stillKept(r, window))

@@ -26,7 +26,20 @@ func trimLate(tx raftlog.Tx, below int64) error {
 		return true
 	})
 	tx.Trim(streamLateNews, expired+1)
-	return errors.Join(err, scanErr)
+	return errors.Join(err, scanErr, trimCutShort(tx, below))
+}
+
+// trimCutShort deletes the alerts that restores have kept of the windows below one. No open list has expired.
+func trimCutShort(tx raftlog.Tx, below int64) error {
+	var expired [][]byte
+	err := tx.Scan(openListKey(0), openListKey(below), false, func(key, _ []byte) bool {
+		expired = append(expired, bytes.Clone(key))
+		return true
+	})
+	for _, key := range expired {
+		tx.Delete(key)
+	}
+	return err
 }
 
 // Missed windows' lists end in any order, and a stream only ascends. So a key leads from the window to its item.

@@ -23,7 +23,7 @@ func (*BeginMemberChange) Kind() Kind { return 771 }
 
 func (b *BeginMemberChange) apply(c *change) ([]byte, error) {
 	h := c.head
-	if h.MemberTurn++; b.Remove != 0 {
+	if h.MemberTurn = h.NumberAfter(h.MemberTurn); b.Remove != 0 {
 		marks := map[uint64]Mark{}
 		maps.Copy(marks, h.Removals)
 		marks[b.Remove] = b.Mark

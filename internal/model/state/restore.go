@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -12,6 +13,7 @@ import (
 var restoreCommands = []func() Command{
 	func() Command { return new(Restore) },
 	func() Command { return new(Resume) },
+	func() Command { return new(countersResume) },
 }
 
 // Restore marks a state that came from a backup. Nothing is decided or served
@@ -28,7 +30,7 @@ type Restore struct {
 func (*Restore) Kind() Kind { return 64 }
 
 func (r *Restore) apply(c *change) ([]byte, error) {
-	if err := c.loseUnfinished(); err != nil {
+	if err := errors.Join(c.noteCutShort(), c.loseUnfinished()); err != nil {
 		return nil, err
 	}
 	c.dropSessions(c.head.Sessions.Of("")) // Any of them may have been ended since the backup.
@@ -58,15 +60,33 @@ type Resume struct {
 }
 
 // Kind implements Command.
-func (*Resume) Kind() Kind { return 65 }
+func (*Resume) Kind() Kind { return 2100 }
 
-func (r *Resume) apply(c *change) ([]byte, error) {
+func (r *Resume) apply(c *change) ([]byte, error) { return r.resume(c, c.raiseFloor) }
+
+// countersResume is the retired kind of Resume, which skipped only the numbers of incidents, events and silences.
+type countersResume struct{ Resume }
+
+// Kind implements Command.
+func (*countersResume) Kind() Kind { return 65 }
+
+func (r *countersResume) apply(c *change) ([]byte, error) {
+	return r.resume(c, func(nowMS int64) (err error) {
+		for _, key := range [][]byte{keyIncidentCount, keyEventCount, keySilenceCount} {
+			issued, failed := c.head.issued(c.tx, key)
+			err = errors.Join(err, failed, c.save(key, max(issued, c.head.ageMS(nowMS))+spareNumbers))
+		}
+		return err
+	})
+}
+
+func (r *Resume) resume(c *change, skipNumbers func(nowMS int64) error) ([]byte, error) {
 	if !c.head.Restored {
 		return refuse("the cluster was not restored")
 	}
 	c.head.Restored = false
 	if c.head.Current != nil && r.NowMS != 0 {
-		if err := c.renumber(r.NowMS); err != nil {
+		if err := skipNumbers(r.NowMS); err != nil {
 			return nil, err
 		}
 	}
@@ -76,23 +96,20 @@ func (r *Resume) apply(c *change) ([]byte, error) {
 	return (&Lose{Through: r.Through}).apply(c)
 }
 
-// spareNumbers are skipped in any case, for a burst just after the backup.
-const spareNumbers = 1000
-
-// renumber skips every number that may have been given to an incident, an event or a silence, before
-// this restore or after any other. Followers of events and Alertmanager remember those, and would take
-// a second use for a repeat. The numbers go on from the cluster's age in milliseconds, which outruns any
-// count and does not depend on the backup. The lineage's time stands in for a clock that has been set back.
-func (c *change) renumber(nowMS int64) error {
+// noteCutShort finds the open late lists that have alerts. Readers may have seen those, so they stay.
+func (c *change) noteCutShort() error {
 	h := c.head
-	age := max(0, max(nowMS, raftlog.LineageTime(h.Lineage).UnixMilli())-h.Schedule.End(h.First-1).UnixMilli())
-	for _, key := range [][]byte{keyIncidentCount, keyEventCount, keySilenceCount} {
-		var issued uint64
-		if err := load(c.tx, key, &issued); err != nil {
+	h.LateKept = slices.Clone(h.LateKept)
+	for _, window := range h.Open {
+		alerts, err := c.tx.Get(openListKey(window))
+		switch last := len(h.LateKept) - 1; {
+		case err != nil:
 			return err
-		}
-		if err := c.save(key, max(issued, uint64(age))+spareNumbers); err != nil {
-			return err
+		case alerts == nil:
+		case last >= 0 && h.LateKept[last].Through == window-1:
+			h.LateKept[last].Through = window
+		default:
+			h.LateKept = append(h.LateKept, Span{window, window})
 		}
 	}
 	return nil

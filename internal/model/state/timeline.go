@@ -107,7 +107,7 @@ func (h *Head) StagesLines() bool {
 }
 
 // NextNumber returns the number of the next epoch to be made.
-func (h *Head) NextNumber() uint64 { return max(h.Newest().Number, h.stagedNumber()) + 1 }
+func (h *Head) NextNumber() uint64 { return h.NumberAfter(max(h.Newest().Number, h.stagedNumber())) }
 
 // FirstEditable returns the first window whose lines the log lets an edit change.
 func (h *Head) FirstEditable() int64 { return max(h.Last+2, h.Newest().First) }
