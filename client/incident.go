@@ -117,7 +117,7 @@ type IncidentQuery struct {
 	// States may include "live", which stands for open and recovering.
 	States         []string
 	Kind, Severity string
-	// Search is an id, or part of a title, metric, note or operator's name, or of the name, place or address of a line.
+	// Search is an id, or part of a title, metric, note or operator's name, or of the name, place, address or labels of a line.
 	Search string
 	// Line selects those that have ever affected it.
 	Line string

@@ -180,7 +180,7 @@ type Line struct {
 type LineQuery struct {
 	Line, Region, Node, Port, Address string
 	Labels                            map[string]string
-	// Search is text that the line's name or one of its labels' values contains, in any case.
+	// Search is text that the line's name, place, address or labels contain, in any case.
 	Search string
 	// Faulty keeps the lines that have alerted, and have not been well for 32 windows since.
 	Faulty bool

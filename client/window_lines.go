@@ -26,7 +26,7 @@ type WindowLines struct {
 	Page[WindowLine]
 }
 
-// SearchLines yields a window's lines whose names hold some text, in any case. The
+// SearchLines yields a window's lines whose names, places, addresses or labels hold some text, in any case. The
 // list is "alerts", "late", "undecided", "blind", or "" for all of them.
 func (c *Client) SearchLines(ctx context.Context, window int64, in, search string) iter.Seq2[WindowLine, error] {
 	return list[WindowLine](ctx, c, fmt.Sprintf("/v1/windows/%d/lines", window), url.Values{"list": {in}, "search": {search}})

@@ -16,7 +16,7 @@ type incidentsCommand struct {
 	State    []string     `default:"live" enum:"live,open,recovering,resolved,merged,all" help:"Which to list: ${enum}."`
 	Kind     string       `default:"" enum:",fault,blind,outage" placeholder:"KIND" help:"Only fault, blind or outage incidents."`
 	Severity string       `default:"" enum:",warning,critical" placeholder:"SEVERITY" help:"Only warning or critical ones."`
-	Search   string       `placeholder:"TEXT" help:"An id, or part of a title, metric, note or operator's name, or of the name, place or address of a line."`
+	Search   string       `placeholder:"TEXT" help:"An id, or part of a title, metric, note or operator's name, or of the name, place, address or labels of a line."`
 	Line     string       `placeholder:"NAME" help:"Only those that have ever affected this line."`
 	Period   periodFlags  `embed:""`
 	Worst    bool         `help:"List the worst first, and not the newest."`

@@ -151,7 +151,7 @@ type lineFlags struct {
 	Port    string            `placeholder:"NAME" help:"Only those on a port of this name."`
 	Address string            `placeholder:"IP" help:"Only those that list this address."`
 	Label   map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"Only those with this label. Repeat for more."`
-	Search  string            `placeholder:"TEXT" help:"Only those with this text in their name or in a label's value."`
+	Search  string            `placeholder:"TEXT" help:"Only those with this text in their name, place, address or labels."`
 }
 
 func (f lineFlags) query() client.LineQuery {

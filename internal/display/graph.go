@@ -45,12 +45,13 @@ func Graph(w io.Writer, format Format, g client.Graph) error {
 	if len(g.Series) == 0 {
 		text.WriteString("No majority measured anything in that time.\n")
 	}
-	fmt.Fprintf(&text, "\n%s  ! alerting, ~ blind\n", columns(g, func(from, to time.Time) rune {
+	row := columns(g, func(from, to time.Time) rune {
 		if to.Equal(g.To) { // An alert may be newer than the last point.
 			to = to.Add(time.Hour)
 		}
-		return map[string]rune{"alert": '!', "blind": '~', "": '.'}[stateIn(g.Spells, from, to)]
-	}))
+		return map[string]rune{"alert": '!', "blind": '~', "unwatched": '-', "unknown": '-', "": '.'}[stateIn(g.Spells, from, to)]
+	})
+	fmt.Fprintf(&text, "\n%s  ! alerting, ~ blind%s\n", row, onlyIf(strings.Contains(row, "-"), ", - not watched, or no record"))
 	_, err := io.WriteString(w, text.String())
 	return err
 }
@@ -59,7 +60,7 @@ func between(r client.Range) string {
 	return fmt.Sprint(r.Min) + onlyIf(r.Min != r.Max, fmt.Sprint(" to ", r.Max))
 }
 
-// stateIn returns "alert" or else "blind" if the line was so at some time in [from, to).
+// stateIn returns "alert", or else another state that the line had, at some time in [from, to).
 func stateIn(spells []client.Spell, from, to time.Time) (state string) {
 	for _, s := range spells {
 		if s.Start.Before(to) && s.End.After(from) && state != "alert" {

@@ -20,6 +20,7 @@ func (s *server) incidents(c *call) (any, error) {
 		States:   c.states(),
 		Kind:     choice(c, "kind", c.query.Get("kind"), incident.Fault, incident.Blind, incident.Outage),
 		Severity: choice(c, "severity", c.query.Get("severity"), incident.Warning, incident.Critical),
+		Touches:  incident.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")},
 		Search:   strings.TrimSpace(c.query.Get("search")),
 		Now:      s.Cluster.Now(),
 	}

@@ -90,10 +90,22 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 		s.tests = append(s.tests, func(line uint32) bool { return strings.EqualFold(known.Label(line, name), value) })
 	}
 	if text := strings.ToLower(strings.TrimSpace(c.query.Get("search"))); text != "" {
-		has := containsLowered([]byte(text))
-		s.tests = append(s.tests, func(line uint32) bool { return has(lines.Name(line)) || known.AnyLabel(line, has) })
+		s.tests = append(s.tests, lineSearch(lines, known, text))
 	}
 	return s
+}
+
+// lineSearch returns a test for whether a line's name, place, address or labels have some text, which is in lower case.
+func lineSearch(lines *placement.Inventory, known *facts.Table, text string) func(line uint32) bool {
+	has, mayBeAddress := containsLowered([]byte(text)), strings.ContainsAny(text, ".:")
+	var place placement.Place
+	var inPlace bool
+	return func(line uint32) bool {
+		if next := lines.Place(line); next != place { // Neighbours mostly share one.
+			place, inPlace = next, has(next.Region) || has(next.Node) || has(next.Port)
+		}
+		return inPlace || has(lines.Name(line)) || known.AnyLabel(line, has) || mayBeAddress && has(known.Address(line).String())
+	}
 }
 
 // containsLowered returns a test for whether a value has some text once it is in lower case. It makes no garbage.

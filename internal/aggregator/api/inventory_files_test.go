@@ -137,3 +137,15 @@ func TestRenamingAFaultyLineByHandIsARisk(t *testing.T) {
 	ana.expect(409, http.MethodPatch, "/v1/inventory", `{"retire":["L1"],"put":[{"line":"shop","address":"192.0.2.2"}]}`)
 	ana.expect(200, http.MethodPatch, "/v1/inventory", `{"retire":["L2"],"put":[{"line":"shop","address":"192.0.2.3"}]}`)
 }
+
+func TestARetiredLineHasNoEvidenceSinceItIsNotWatched(t *testing.T) {
+	t.Parallel()
+	c, ana := withFacts(t)
+	ana.expect(200, http.MethodPatch, "/v1/inventory", `{"retire":["L1"]}`)
+	for range 5 {
+		c.Decide(nil, nil)
+	}
+	if got := ana.get(http.StatusGone, "/v1/evidence?line=L1"); !strings.Contains(got, "not watched") {
+		t.Error(got)
+	}
+}

@@ -163,7 +163,7 @@ func (s *server) evidence(c *call) (any, error) {
 		e.Reason = kept.Reason
 	}
 	if e.Line = line; err == nil && len(e.Testimonies) == 0 && !kept.Valid() {
-		err = refuse(http.StatusGone, "the reports of window %d on this line are no longer held", window)
+		err = s.noEvidence(window, ids)
 	}
 	public := s.publicEvidence(window, e, s.maySeeSeats(c))
 	if kept.Window != window {
@@ -176,6 +176,18 @@ func (s *server) evidence(c *call) (any, error) {
 		}
 	}
 	return public, err
+}
+
+// noEvidence says why there is none on a line, given its Namesakes.
+func (s *server) noEvidence(window int64, ids []uint32) error {
+	why := "the reports of window %d on this line are no longer held"
+	err := s.Store.Sightings(ids, window, window+1, func(seen state.Sighting) bool {
+		if seen.Unwatched {
+			why = "this line was not watched in window %d"
+		}
+		return false
+	})
+	return cmp.Or(err, error(refuse(http.StatusGone, why, window)))
 }
 
 // keptEvidence returns the evidence on a line, given its Namesakes, if the window opened an incident with it in its sample.

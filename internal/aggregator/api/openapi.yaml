@@ -176,7 +176,7 @@ paths:
         - {$ref: '#/components/parameters/cursor'}
         - {$ref: '#/components/parameters/limit'}
         - {name: list, in: query, schema: {type: string, enum: [alerts, late, undecided, blind]}, description: "Only the lines on that list. Late alerts are undecided too, and undecided lines are blind."}
-        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, in any case."}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, or of its present place, address or labels, in any case."}
       responses:
         '200':
           description: OK
@@ -263,7 +263,10 @@ paths:
         - {name: state, in: query, schema: {type: string}, description: "A list, with commas, of live, open, recovering, resolved and merged. By default, all."}
         - {name: kind, in: query, schema: {type: string, enum: [fault, blind, outage]}, description: "What opened it."}
         - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
-        - {name: search, in: query, schema: {type: string}, description: "An id, a line's whole name, or else part of a title, metric, note or operator's name, or of the name, place or address of a line that it has affected."}
+        - {name: search, in: query, schema: {type: string}, description: "An id, a line's whole name, or else part of a title, metric, note or operator's name, or of the name, place, address or labels of a line that it has affected."}
+        - {name: region, in: query, schema: {type: string}, description: "The region of a line that it has affected, or - for none."}
+        - {name: node, in: query, schema: {type: string}, description: "The node of a line that it has affected, or - for none."}
+        - {name: port, in: query, schema: {type: string}, description: "The port of a line that it has affected, or - for none."}
         - {name: line, in: query, schema: {type: string}, description: "A line that it has ever affected."}
         - {name: order, in: query, schema: {type: string, enum: [newest, worst]}, description: "With worst: open ones first, then critical ones, then by the lines affected now."}
         - {$ref: '#/components/parameters/from'}
@@ -466,7 +469,7 @@ paths:
         - {name: port, in: query, schema: {type: string}}
         - {name: address, in: query, schema: {type: string}, description: "IP:PORT, or an IP with any port."}
         - {name: label, in: query, schema: {type: array, items: {type: string}}, description: "NAME=VALUE, in any case."}
-        - {name: search, in: query, schema: {type: string}, description: "Text in the line's name or in a label's value, in any case."}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, or of its present place, address or labels, in any case."}
         - {name: faulty, in: query, schema: {type: boolean}, description: "Only lines that have alerted, and have not been well for 32 windows since."}
         - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
         - {$ref: '#/components/parameters/cursor'}

@@ -50,7 +50,9 @@ func (s *server) windowLines(c *call) (any, error) {
 	}
 	return readingHistory(c.Context(), s, func() (any, error) {
 		found, groups, err := s.lineGroups(number, cursor.LateSeq, list != "late" && list != "undecided")
-		inventory := s.Store.Head().Current.Inventory
+		head := s.Store.Head()
+		inventory := head.Current.Inventory
+		matches := lineSearch(inventory, head.Facts.Scanning(), search)
 		for i, group := range groups {
 			for _, alert := range group.alerts {
 				at, name := int64(i)<<32|int64(alert.Line), inventory.Name(alert.Line)
@@ -58,7 +60,7 @@ func (s *server) windowLines(c *call) (any, error) {
 				if alert.E != 0 && is == "undecided" {
 					is = "late"
 				}
-				if at < cursor.At || !slices.Contains(inLists[is], list) || !strings.Contains(strings.ToLower(name), search) {
+				if at < cursor.At || !slices.Contains(inLists[is], list) || !matches(alert.Line) {
 					continue
 				}
 				if len(found.Items) == limit {

@@ -30,7 +30,7 @@ interface Area { place: Place; total_lines: number; faulty_lines: number; blind_
 interface Glance extends Page<Area> { whole: Area; window: number; end: string }
 interface ReportRow { place: Place; healthy_seconds: number; faulty_seconds: number; unmeasured_seconds: number; silenced_seconds: number }
 interface ReportTop { from: string; to: string; by: keyof Place; items: ReportRow[]; rows: number; whole: ReportRow }
-interface IncidentEvent { seq: number; type: string; at: string; incident?: number; by?: string; text: string }
+interface IncidentEvent { seq: number; type: string; at: string; incident?: number; silence?: number; by?: string; text: string }
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
 interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
@@ -90,3 +90,4 @@ interface View {
   element: HTMLElement;
   refresh(status: Status): Promise<unknown>;
 }
+interface InventoryLine extends Place { line: string; address?: string; labels?: Record<string, string> }

@@ -122,20 +122,20 @@ type Report struct {
 	// Whole is the sum of the rows.
 	Whole Times
 	rows  []row
-	name  func(id uint32) incident.Place
+	name  func(row) incident.Place
 }
 
-// A row's id is that of its line, or of the first port in its place.
+// A row's place is the first port in it. Its line counts only in a report by line.
 type row struct {
 	Times
-	id uint32
+	line, place uint32
 }
 
 // Len returns the number of rows.
 func (r *Report) Len() int { return len(r.rows) }
 
-// Row returns one of them. A line's place is the last that it had in the period.
-func (r *Report) Row(i int) (incident.Place, Times) { return r.name(r.rows[i].id), r.rows[i].Times }
+// Row returns one of them. A line has one for each place that it had in the period.
+func (r *Report) Row(i int) (incident.Place, Times) { return r.name(r.rows[i]), r.rows[i].Times }
 
 func (t *tally) report(q Query) *Report {
 	var r *Report
@@ -148,7 +148,7 @@ func (t *tally) report(q Query) *Report {
 		r.Whole.add(row.Times)
 	}
 	slices.SortFunc(r.rows, func(a, b row) int {
-		return cmp.Or(cmp.Compare(b.Faulty, a.Faulty), cmp.Compare(b.Unmeasured, a.Unmeasured), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(b.Faulty, a.Faulty), cmp.Compare(b.Unmeasured, a.Unmeasured), cmp.Compare(a.line, b.line), cmp.Compare(a.place, b.place))
 	})
 	return r
 }
@@ -156,13 +156,13 @@ func (t *tally) report(q Query) *Report {
 func (t *tally) lineRows() *Report {
 	return &Report{
 		rows: slices.DeleteFunc(t.rows, func(r row) bool { return r.Times == Times{} }),
-		name: func(id uint32) incident.Place { return t.name(t.lines[id].place, t.names.Name(id)) },
+		name: func(r row) incident.Place { return t.name(r.place, t.names.Name(r.line)) },
 	}
 }
 
 func (t *tally) placeRows(by Level) *Report {
-	r := &Report{name: func(id uint32) incident.Place {
-		place := t.name(id, "")
+	r := &Report{name: func(r row) incident.Place {
+		place := t.name(r.place, "")
 		if by != ByPort {
 			place.Port = ""
 		}
@@ -177,12 +177,12 @@ func (t *tally) placeRows(by Level) *Report {
 			continue
 		}
 		if by == ByPort {
-			r.rows = append(r.rows, row{at.Times, uint32(id)})
+			r.rows = append(r.rows, row{Times: at.Times, place: uint32(id)})
 			continue
 		}
-		place := r.name(uint32(id))
+		place := r.name(row{place: uint32(id)})
 		if _, found := rowOf[place]; !found {
-			rowOf[place], r.rows = len(r.rows), append(r.rows, row{id: uint32(id)})
+			rowOf[place], r.rows = len(r.rows), append(r.rows, row{place: uint32(id)})
 		}
 		r.rows[rowOf[place]].add(at.Times)
 	}

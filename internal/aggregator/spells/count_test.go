@@ -93,7 +93,7 @@ func rowName(by Level, p incident.Place) incident.Place {
 	case ByPort:
 		return incident.Place{Region: p.Region, Node: p.Node, Port: p.Port}
 	default:
-		return incident.Place{Line: p.Line}
+		return p
 	}
 }
 

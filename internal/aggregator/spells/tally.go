@@ -29,8 +29,10 @@ type tally struct {
 	dark   timeline
 	places []site
 	lines  []line
-	// rows is nil unless the report is by line. A line gets one when some of its time is first wanted.
+	// rows is nil unless the report is by line. A line gets one for each place, when some of its time there is first wanted.
 	rows []row
+	// laterRows has the positions of each line's rows but its first.
+	laterRows map[uint32][]uint32
 	// only is the name of the one line that is wanted, or empty.
 	only string
 	// left has the stays that have ended.
@@ -51,7 +53,7 @@ type site struct {
 
 type line struct {
 	place uint32
-	// row is its position in tally.rows plus one, or 0.
+	// row is the position of its first in tally.rows plus one, or 0.
 	row uint32
 	// A line is counted once it has been in the inventory during the period, and until it has an heir.
 	counted, watched bool
@@ -69,6 +71,7 @@ func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory
 	t := &tally{
 		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
 		queues: make([][]spell, names.Len()/neighbours+1), left: map[uint32][]stay{}, retired: map[string]uint32{},
+		laterRows: map[uint32][]uint32{},
 	}
 	var named map[string]bool
 	t.silences, named = indexSilences(silences, t.period)
@@ -272,18 +275,28 @@ func (t *tally) countSpell(s spell, part stay) {
 // account returns where a line's time at a place is summed.
 func (t *tally) account(id, place uint32) *Times {
 	if t.rows != nil && t.wants(id, place) {
-		return t.rowOf(id)
+		return t.rowOf(id, place)
 	}
 	return &t.places[place].Times
 }
 
-func (t *tally) rowOf(id uint32) *Times {
+func (t *tally) rowOf(id, place uint32) *Times {
 	l := &t.lines[id]
-	if l.row == 0 {
-		t.rows = append(t.rows, row{id: id})
-		l.row = uint32(len(t.rows))
+	if l.row != 0 && t.rows[l.row-1].place == place {
+		return &t.rows[l.row-1].Times
 	}
-	return &t.rows[l.row-1].Times
+	for _, at := range t.laterRows[id] {
+		if t.rows[at].place == place {
+			return &t.rows[at].Times
+		}
+	}
+	at := uint32(len(t.rows))
+	if t.rows = append(t.rows, row{line: id, place: place}); l.row == 0 {
+		l.row = at + 1
+	} else {
+		t.laterRows[id] = append(t.laterRows[id], at)
+	}
+	return &t.rows[at].Times
 }
 
 // finish counts the last spells, and ends every stay.
@@ -298,10 +311,12 @@ func (t *tally) finish() {
 		}
 	}
 	for _, pair := range t.heirs {
-		if t.lines[pair[0]].row != 0 {
-			former := *t.rowOf(pair[0])
-			*t.rowOf(pair[0]) = Times{}
-			t.rowOf(pair[1]).add(former)
+		if first := t.lines[pair[0]].row; first != 0 {
+			for _, at := range append(t.laterRows[pair[0]], first-1) {
+				former := t.rows[at]
+				t.rows[at].Times = Times{}
+				t.rowOf(pair[1], former.place).add(former.Times)
+			}
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -16,6 +18,8 @@ type IncidentQuery struct {
 	Kind     incident.Kind
 	Severity incident.Severity
 	Place    incident.Place // those wholly within it
+	// Touches selects those that have ever affected a line of a place, which is given as for a silence.
+	Touches incident.Place
 	// Search is the text of an [incident.Search].
 	Search string
 	// Line selects those that have ever affected a line.
@@ -33,7 +37,9 @@ type IncidentQuery struct {
 func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool, err error) {
 	var chosen []uint32
 	var search *incident.Search
+	var lines *placement.Inventory
 	if active := s.Head().Current; active != nil {
+		lines = active.Inventory
 		if q.Line != nil {
 			chosen = active.Inventory.Namesakes(*q.Line)
 		}
@@ -58,7 +64,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 			if err != nil {
 				return false, err
 			}
-			if ok, err := q.selects(r, i, chosen, search); !ok {
+			if ok, err := q.selects(r, i, lines, chosen, search); !ok {
 				return true, err
 			}
 			if more = q.Limit > 0 && len(page) == q.Limit; !more {
@@ -72,7 +78,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 }
 
 // selects applies the query. chosen has the ids of the line that Line names.
-func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, chosen []uint32, search *incident.Search) (bool, error) {
+func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, lines *placement.Inventory, chosen []uint32, search *incident.Search) (bool, error) {
 	switch {
 	case len(q.States) > 0 && !slices.Contains(q.States, i.State),
 		q.Kind != "" && q.Kind != i.Kind,
@@ -83,9 +89,22 @@ func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, chosen [
 		return false, nil
 	}
 	mentioned := search == nil || search.Mentions(i)
-	if q.Line == nil && mentioned {
+	within := q.Touches.Covers(i.Scope.Place)
+	if q.Line == nil && mentioned && within {
 		return true, nil
 	}
 	ever, err := readLines(r, tableEver, i.ID)
-	return (q.Line == nil || slices.ContainsFunc(chosen, ever.Has)) && (mentioned || search.Finds(ever)), err
+	return (q.Line == nil || slices.ContainsFunc(chosen, ever.Has)) && (mentioned || search.Finds(ever)) && (within || q.touched(lines, ever)), err
+}
+
+func (q *IncidentQuery) touched(lines *placement.Inventory, affected lineset.Set) bool {
+	for line := range affected.All() {
+		if int(line) >= lines.Len() { // It was added since the query began.
+			break
+		}
+		if p := lines.Place(line); q.Touches.Holds(incident.Place{Region: p.Region, Node: p.Node, Port: p.Port}) {
+			return true
+		}
+	}
+	return false
 }

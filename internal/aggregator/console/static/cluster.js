@@ -1,7 +1,8 @@
 // @ts-check
-import { refused } from "./api.js";
+import { get, refused } from "./api.js";
 import { draw, h } from "./dom.js";
-import { count, percent, plural } from "./format.js";
+import { count, moment, percent, plural } from "./format.js";
+import { covered } from "./silences.js";
 import { handOver } from "./signon.js";
 import { collectorsFigure } from "./timeline.js";
 import { card, figure, link, pagedList, quiet, table, tag, when } from "./widgets.js";
@@ -37,12 +38,18 @@ function render(s) {
   ];
 }
 
-/** @param {IncidentEvent[]} events */
-const activityTable = (events) => table(events, {
+/** @param {Silence | undefined} s */
+const extent = (s) => s && quiet(` (${covered(s.place)}, from ${moment(s.from)} to ${moment(s.until)})`);
+
+/**
+ * @param {IncidentEvent[]} events
+ * @param {Silence[]} silences
+ */
+const activityTable = (events, silences) => table(events, {
   "When": (e) => when(e.at),
   "Who and what:main": (e) => h("div", {}, h("strong", {}, e.by), " ",
     !["changed", "downloaded"].includes(e.type) && [e.type, " "],
-    e.incident ? [link("incident", { id: e.incident }, `incident ${e.incident}`), " "] : "", e.text),
+    e.incident ? [link("incident", { id: e.incident }, `incident ${e.incident}`), " "] : "", e.text, extent(silences.find((s) => s.id === e.silence))),
 }, "Nobody has changed anything yet.");
 
 /**
@@ -50,14 +57,21 @@ const activityTable = (events) => table(events, {
  * @returns {View}
  */
 export function clusterView(context) {
-  const state = h("div", { class: "stack" }), activity = pagedList(context, "activity", 20, activityTable), expires = context.me.expires;
+  /** @type {Silence[]} */
+  let silences = [];
+  const state = h("div", { class: "stack" }), expires = context.me.expires;
+  const activity = pagedList(context, "activity", 20, (/** @type {IncidentEvent[]} */ events) => activityTable(events, silences));
+  const refreshActivity = async () => {
+    silences = (await get("silences", { all: true, limit: 1000 })).items;
+    await activity.refresh();
+  };
   return {
     title: "Cluster",
     element: h("div", {}, state, card("Activity", activity.element), expires && h("p", {}, quiet("Your token expires at ", when(expires)))),
     refresh(status) {
       draw(state, render(status));
       // The aggregators' state matters most when this one can serve nothing else.
-      return activity.refresh().catch((error) => { if (!refused(error, 503)) throw error; });
+      return refreshActivity().catch((error) => { if (!refused(error, 503)) throw error; });
     },
   };
 }

@@ -6,7 +6,7 @@ import { draw, h } from "./dom.js";
 import { between, count, moment, path } from "./format.js";
 import { evidenceStrip } from "./line.js";
 import { overview } from "./timeline.js";
-import { address, button, card, figure, filters, form, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
+import { address, ask, button, card, figure, filters, form, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
 
 /** @param {Incident} i */
 const severityTag = (i) => tag(i.severity, i.ended ? "plain" : i.severity === "critical" ? "bad" : "warn");
@@ -63,11 +63,15 @@ export function incidentsView(context) {
     /** @type {Page<Incident>} */
     const { items, next } = await get("incidents", { state: "open", limit: 1000 });
     const critical = items.filter((i) => i.severity === "critical"), more = next ? "over " : "";
+    const untaken = critical.filter((i) => !i.acknowledged), silenced = untaken.filter((i) => i.silenced_by).length;
     draw(counts, h("strong", {}, `${more}${count(items.length)} open`),
-      `, ${count(critical.length)} of them critical, and ${count(critical.filter((i) => !i.acknowledged && !i.silenced_by).length)} of those not taken`);
+      `, ${count(critical.length)} of them critical, and ${count(untaken.length - silenced)} of those not taken`, silenced > 0 && `, apart from ${count(silenced)} silenced`);
   };
   const list = pagedList(context, "incidents", 50, (/** @type {Incident[]} */ items) => incidentTable(items, now, "No incident matches."));
-  const query = () => ({ ...narrow.values(), state: narrow.values().state.replace("all", "") });
+  const within = Object.fromEntries([...context.params].filter(([name, value]) => value && ["region", "node", "port"].includes(name)));
+  const only = Object.keys(within).length > 0 && h("p", {},
+    `Only ${path(Object.fromEntries(Object.entries(within).filter(([, name]) => name !== "-"))) || "lines with no place"}. `, link("incidents", {}, "Show every place"));
+  const query = () => ({ ...within, ...narrow.values(), state: narrow.values().state.replace("all", "") });
   const save = async () => saveCSV("incidents.csv", /** @type {Incident[]} */ (await getAll("incidents", query())), {
     id: (i) => i.id, opened: (i) => i.opened, ended: (i) => i.ended, severity: (i) => i.severity, state: (i) => i.state,
     lines: (i) => i.lines, peak_lines: (i) => i.peak_lines, acknowledged: (i) => i.acknowledged?.by, place: (i) => path(i.place), title: (i) => i.title,
@@ -83,7 +87,7 @@ export function incidentsView(context) {
     button("Export CSV", save, { class: "wide" }));
   return {
     title: "Incidents",
-    element: h("div", { class: "list-first" }, top.element, card("", counts, narrow.element, list.element)),
+    element: h("div", { class: "list-first" }, top.element, card("", counts, narrow.element, only, list.element)),
     async refresh(status) {
       now = status.time;
       await Promise.all([top.refresh(status), countLive(), list.refresh(query())]);
@@ -105,7 +109,10 @@ function ownPlace(place) {
 function heading(context, i, now) {
   // It gets one try. A second would carry a position that the page has never shown.
   const acknowledge = () => {
-    const sent = post(`incidents/${i.id}/acknowledge`, {}, "", 1).then(context.refresh);
+    const sent = post(`incidents/${i.id}/acknowledge`, {}, "", 1).then((/** @type {Incident} */ { acknowledged }) => {
+      if (acknowledged && acknowledged.by !== context.me.name) ask(`${acknowledged.by} had already taken this incident.`);
+      return context.refresh();
+    });
     const note = drafts.get(i.id)?.text; // Whoever has typed one means it to go with this.
     if (note?.value.trim()) note.form?.requestSubmit();
     return sent;

@@ -97,12 +97,32 @@ function historyCard(past, status, period) {
 }
 
 /**
+ * The first few lines whose facts have some text. A page may be empty before the last.
+ * @param {string} search
+ * @param {string} [cursor]
+ * @returns {Promise<InventoryLine[]>}
+ */
+async function matching(search, cursor) {
+  const { items, next } = await get("inventory", { search, cursor, limit: 20 });
+  return items.length || !next ? items : matching(search, next);
+}
+
+/** @param {InventoryLine[]} lines */
+const matchesCard = (lines) => card("These lines match", table(lines, {
+  "Line:main": (l) => [link("line", { search: l.line }, l.line), h("div", {}, quiet(Object.values(l.labels ?? {}).join(", ")))],
+  "Place:wide": (l) => path({ region: l.region, node: l.node, port: l.port }),
+  "Address": (l) => l.address,
+}, ""));
+
+/**
  * @param {Context} context
  * @returns {View}
  */
 export function lineView(context) {
-  const narrow = filters(context, searchBox("A line's full name"), select("span", { "1h": "One hour", "24h": "One day", "168h": "One week", "840h": "35 days" }));
+  const narrow = filters(context, searchBox("A line's name, address or label"), select("span", { "1h": "One hour", "24h": "One day", "168h": "One week", "840h": "35 days" }));
   const heading = h("div", { class: "stack" }), graph = graphCard(), body = h("div", { class: "stack" });
+  /** @type {{text: string, lines: InventoryLine[]}} A search may read every line, so it is not repeated at each refresh. */
+  let searched = { text: "", lines: [] };
   /** @param {string} text */
   const notice = (text) => {
     draw(heading);
@@ -122,7 +142,9 @@ export function lineView(context) {
       past = await get("history", { line, cursor, from: new Date(end - parseInt(span) * 3600000).toISOString(), limit: 30 });
     } catch (error) {
       if (!refused(error, 404)) throw error;
-      return notice(sentence(error));
+      if (searched.text !== line) searched = { text: line, lines: await matching(line) };
+      notice(sentence(error));
+      return searched.lines.length > 0 && draw(body, matchesCard(searched.lines));
     }
     const [why, evidence, incidents] = await Promise.all([
       !context.params.has("window") && lastAlertCard(past),

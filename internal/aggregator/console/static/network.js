@@ -1,7 +1,7 @@
 // @ts-check
 // The network at a glance: its regions, then a region's nodes, then a node's ports.
 import { draw, h, svg } from "./dom.js";
-import { count, moment, path, percent, plural } from "./format.js";
+import { count, moment, percent, plural } from "./format.js";
 import { address, card, figure, link, pagedList, quiet, table, tag } from "./widgets.js";
 
 const levels = /** @type {const} */ (["region", "node", "port"]);
@@ -13,7 +13,7 @@ const levels = /** @type {const} */ (["region", "node", "port"]);
 const nameOf = (place, level) => (place[level] === "-" ? `(no ${level})` : place[level]);
 
 /** @param {Place} place */
-const incidentsIn = (place) => address("incidents", { search: path(Object.fromEntries(Object.entries(place).filter(([, name]) => name !== "-"))) });
+const incidentsIn = (place) => address("incidents", { ...place });
 
 /**
  * @param {number} lines

@@ -66,6 +66,7 @@ export function reportView(context) {
   /** @type {{asked?: string, query?: Query}} what is on show. A report is costly, so it is made again only when asked for. */
   let shown = {};
   const save = async () => shown.query && saveParts("report.csv", [await getBytes("report" + encode({ ...shown.query, stale: replica.behind || undefined }), "text/csv")]);
+  const exporter = button("Export CSV", save);
   const narrow = filters(context, labelled("From (UTC)", timeBox("from")), labelled("To (UTC)", timeBox("to")),
     labelled("A row for each", select("by", { "": "Place just below", region: "Region", node: "Node", port: "Port", line: "Line" })));
 
@@ -73,6 +74,7 @@ export function reportView(context) {
     const { from, to, by } = narrow.values(), query = { ...within, by, from: from && `${from}:00Z`, to: to && `${to}:00Z` };
     if (encode(query) === shown.asked) return;
     shown = {};
+    exporter.disabled = true;
     draw(title, link("report", { from, to }, "Report"), levels.filter((level) => within[level]).map((level) => [quiet(" / "), placeLink(within, level, { from, to })]));
     draw(body, card("", h("p", { class: "empty" }, "Counting…")));
     try {
@@ -80,12 +82,13 @@ export function reportView(context) {
       const report = await getLarge("report" + encode({ ...query, stale: replica.behind || undefined }));
       draw(body, results(report, { from, to }));
       shown.query = { ...query, from: report.from, to: report.to };
+      exporter.disabled = false;
     } catch (error) {
       if (!refused(error, 400)) throw error;
       draw(body, card("", h("p", { class: "empty" }, sentence(error))));
     }
     shown.asked = encode(query);
   }
-  const heading = h("div", { class: "heading" }, title, h("div", { class: "actions" }, button("Export CSV", save)));
+  const heading = h("div", { class: "heading" }, title, h("div", { class: "actions" }, exporter));
   return { title: "Report", element: h("div", { class: "report" }, heading, card("", narrow.element), body), refresh };
 }

@@ -1,11 +1,11 @@
 // @ts-check
 import { post } from "./api.js";
 import { h } from "./dom.js";
-import { path } from "./format.js";
+import { moment, path } from "./format.js";
 import { ask, button, card, form, labelled, pagedList, quiet, select, table, tag, timeBox, when } from "./widgets.js";
 
 /** @param {Place} place whose levels are named if it leaves out a wider one */
-function covered(place) {
+export function covered(place) {
   const levels = Object.entries({ region: place.region, node: place.node, port: place.port, line: place.line }), named = levels.filter(([, name]) => name);
   if (levels.slice(0, named.length).every(([, name]) => name)) return path(place) || "The whole network";
   return named.map((pair) => pair.join(" ")).join(", ");
@@ -42,9 +42,10 @@ export function silencesView(context) {
   /** @type {Record<string, (s: Silence) => Child>} */
   const columns = {
     "State": (s) => tag(s.state, s.state === "active" ? "warn" : "plain"),
-    "Place:main": (s) => [h("div", {}, covered(s.place)), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`)],
+    "Place:main": (s) => [h("div", {}, covered(s.place)), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`),
+      s.state === "pending" && h("div", { class: "narrow" }, quiet(`from ${moment(s.from)}`))],
     "From:wide": (s) => when(s.from),
-    "Until": (s) => when(s.lifted && Date.parse(s.lifted.at) < Date.parse(s.from) ? s.from : s.lifted?.at ?? s.until),
+    "Until": (s) => (s.lifted && Date.parse(s.lifted.at) < Date.parse(s.from) ? quiet("never began") : when(s.lifted?.at ?? s.until)),
   };
   /** @param {Silence} s */
   const lift = (s) => responds && button("Lift", () => post(`silences/${s.id}/lift`).then(context.refresh), { "aria-label": `Lift silence ${s.id}` });
