@@ -132,7 +132,7 @@ func (n *nights) play(night int64, spells []spell, paged func(window int64, page
 		for _, change := range must.Get(n.Step(incident.Window{Record: record}, n.epoch)) {
 			if n.pager.pages(change) {
 				if n.Verbose {
-					fmt.Println("night", night, "window", window, change.Events, change.Incident.Title(), "gradual:", change.Incident.Gradual)
+					fmt.Println("night", night, "window", window, change.Events, change.Incident.Title())
 				}
 				paged(window, change)
 			}

@@ -13,9 +13,9 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func TestANewLeaderKnowsEarlierNightsAndSavesItsOwn(t *testing.T) {
+func TestTheNightsThatAnEarlierReleaseLearntHoldBackNoPage(t *testing.T) {
 	t.Parallel()
-	for nights, pages := range map[int]bool{1: true, 2: false} {
+	for _, nights := range []int{1, 2} {
 		synctest.Test(t, func(t *testing.T) {
 			c, offices := incidentstest.New(t), incidentstest.Lines(0, 10, 1)
 			var earlier []incident.Sighting
@@ -31,7 +31,7 @@ func TestANewLeaderKnowsEarlierNightsAndSavesItsOwn(t *testing.T) {
 			}
 			c.Play(60, offices...)
 			got := must.Get(c.Tracking())
-			if slices.ContainsFunc(got.Saved, func(i incident.Saved) bool { return i.Paging() }) != pages || len(got.Sightings) != nights+1 {
+			if !slices.ContainsFunc(got.Saved, func(i incident.Saved) bool { return i.Paging() }) {
 				t.Errorf("after %d nights: %+v", nights, got)
 			}
 		})

@@ -25,8 +25,8 @@ func TestAnAcknowledgementStopsThePagesUntilThereIsNews(t *testing.T) {
 		c.Play(1, node...)
 		m.expect(t, []string{secondPage}, critical, secondPage)
 		c.Must(t, acknowledgement(1))
-		c.Play(10)
-		c.Play(2, node...) // It flaps.
+		c.Play(5)
+		c.Play(2, node...) // A pause of under a minute is no repair.
 		m.expect(t, nil, critical, secondPage)
 		m.expectOpen(t, warning)
 		c.Play(30)
@@ -91,11 +91,9 @@ func TestAnAcknowledgementSilencesNoNews(t *testing.T) {
 			delivering(t, func(t *testing.T, c *site, m *manager) {
 				c.Play(1, port[:12]...)
 				c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
-				c.Play(1, port[:21]...)  // Nine more lines, and a relapse, are no news.
-				if name != "it widens" { // After a relapse, the node would have an incident of its own.
-					c.Play(10)
-					c.Play(1, port[:21]...)
-				}
+				c.Play(1, port[:21]...) // Nine more lines, and a short pause, are no news.
+				c.Play(4)
+				c.Play(1, port[:21]...)
 				m.expect(t, nil, critical)
 				news(c.Cluster)
 				m.expect(t, []string{secondPage}, critical, secondPage)

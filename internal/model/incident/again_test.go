@@ -43,14 +43,14 @@ func TestAPlaceThatFailsAgainPagesOnSlowPollsAsOnQuickOnes(t *testing.T) {
 	}
 }
 
-func TestAPlaceThatKeepsFlappingOnSlowPollsStopsPaging(t *testing.T) {
+func TestAPlaceThatKeepsFlappingOnSlowPollsPagesForEachOutage(t *testing.T) {
 	t.Parallel()
 	s := newSmallCarrier(t)
 	var spells [][2]int
 	for flap := range 10 {
 		spells = append(spells, [2]int{70 * flap, 70*flap + 40})
 	}
-	if s.playPolled(700, 30, span(0, port), false, spells...); s.pages() != 2 {
+	if s.playPolled(700, 30, span(0, port), false, spells...); s.pages() != len(spells) {
 		t.Errorf("%d pages: %q", s.pages(), s.titles())
 	}
 }
@@ -112,12 +112,12 @@ func TestAPortIsNoPartOfARelapseOnTheOtherSideOfASilence(t *testing.T) {
 
 func TestAFewLinesOfOnePortKeepNoWiderPageOpen(t *testing.T) {
 	t.Parallel()
-	for _, down := range []int{3 * port, node, smallRegion} {
+	for _, down := range []int{port, 3 * port, node, smallRegion} {
 		for _, left := range []int{3, 9} {
 			s := newSmallCarrier(t)
 			s.play(40, seen{clear: span(0, down)})
-			s.play(60, seen{clear: span(port, left)})
-			if holder := s.holder(port); s.saved[0].State.Live() || s.pages() != 1 || holder.Paging() || holder.Lines != left {
+			s.play(60, seen{clear: span(min(port, down-port), left)})
+			if holder := s.holder(uint32(min(port, down-port))); s.saved[0].State.Live() || s.pages() != 1 || holder.Paging() || holder.Lines != left {
 				t.Errorf("%d of %d lines are left: %q", left, down, s.titles())
 			}
 		}

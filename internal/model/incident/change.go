@@ -23,11 +23,26 @@ type Change struct {
 // Gained returns all the lines that joined.
 func (c *Change) Gained() lineset.Set { return LinesOf(c.Joined) }
 
+// Title words the change's events: by the incident's present size while it has lines, and otherwise by its peak.
+func (c *Change) Title() string {
+	if c.Incident.Lines == 0 {
+		return c.Incident.Title()
+	}
+	return c.Incident.Headline()
+}
+
 // Renews reports whether the change makes an incident call for attention anew.
 // The log's commands depend on it, so its answers must never change.
 func (c *Change) Renews(before *Incident) bool {
 	after := &c.Incident
 	return after.State.Live() && (before.State == Resolved || before.Severity != after.Severity || before.Scope.Level != after.Scope.Level)
+}
+
+// Narrows reports whether the change Renews an incident only by giving it a narrower place. That is no news.
+// The log's commands depend on it too.
+func (c *Change) Narrows(before *Incident) bool {
+	after := &c.Incident
+	return before.State != Resolved && before.Severity == after.Severity && after.Scope.site().tier < before.Scope.site().tier
 }
 
 // LinesOf returns the lines of all the cohorts.

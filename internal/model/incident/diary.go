@@ -11,7 +11,7 @@ import (
 type Topic uint8
 
 const (
-	topicNights Topic = iota // by hour (nights.go)
+	_           Topic = iota // 0.5.0 noted here which lines were down at night
 	topicStrays              // by young windows (strays.go)
 	// Topics is how many there are.
 	Topics

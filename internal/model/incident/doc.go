@@ -22,26 +22,24 @@
 // A line that never had a verdict does not count as down. A port or node also pages if ten are down, and they are 90%
 // of its lines that ever had one.
 //
-// A line is asleep if it was down about this hour on two earlier days, or weekends, and came back (nights.go). Its place gets only a ticket.
-// It still pages if a quarter is down, with three that are usually up, or 5% of a node. A line counts again if it goes off
-// 4 to 5 hours later than usual, or comes back 1 to 2 hours late. Nights are remembered for a week, and weekends for three.
-//
 // # Scattered lines (scatter.go)
 //
 // They page if, within 5 minutes, there are 50 more than four times the last hour's usual number. For blind lines it is
 // 20 more, or 0.05% of the place. Scattered faults must also be a sixth of those that already stand, or a hundredth
 // within one window. The blind nodes of a dead committee have one cause, and are one incident.
 //
-// # Paging again (lifecycle.go)
+// # Paging again (lifecycle.go, outages.go)
 //
-//   - In its first 5 minutes, an acknowledged region must gain 0.5% of its lines to page again.
+//   - An acknowledged region pages again for ten lines of one port, or for 0.5% of all its lines.
+//   - A line that returns counts once its alert is clear, or has come in 4 of 6 windows.
+//   - Blind lines get no page of their own if they began with a fault of their place, and that has a quarter of all the lines.
 //   - A port that grows to its node within a minute does not page again, unless it was acknowledged.
 //   - Scattered faults that become an outage page again if they were scattered for over a minute.
 //
 // # Lines that are left or moved (remnant.go, rewire.go)
 //
 // An incident follows its lines if their place is renamed, or many are moved. When too few lines to page are left of a
-// critical node or region, it ends, and those get warnings.
+// critical incident, and at most half of it, it ends, and those get warnings.
 // A port or node that is under 5% of a regional outage gets its own page if it is left. A larger one keeps the outage
 // open. A few lines that are moved to a far healthier place leave it. If ten of them are down, their new place pages.
 package incident

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"regexp"
+	"slices"
 	"time"
 )
 
@@ -49,11 +50,14 @@ type Event struct {
 // titleLevel finds the words of a title that give the level of its scope.
 var titleLevel = regexp.MustCompile(`: | across | in \w+`)
 
+// titleLevels are those words, from the narrowest level.
+var titleLevels = []string{": ", " in port", " in node", " in region", " across "}
+
 // Renewed reports whether an incident's history holds a change that Renews it
 // after its last acknowledgement. The log ends such an acknowledgement, but
 // one that a retired command left standing must not silence a page.
 func Renewed(history []Event) (renewed bool) {
-	resolved, level := false, ""
+	resolved, level := false, -1
 	for _, event := range history {
 		switch event.Type {
 		case EventAcknowledged:
@@ -65,8 +69,8 @@ func Renewed(history []Event) (renewed bool) {
 		case EventRelapsed:
 			renewed, resolved = renewed || resolved, false
 		case EventOpened, EventGrew:
-			named := titleLevel.FindString(event.Text)
-			renewed, level = renewed || named != level, named
+			named := slices.Index(titleLevels, titleLevel.FindString(event.Text))
+			renewed, level = renewed || named > level, named
 		}
 	}
 	return renewed

@@ -62,9 +62,7 @@ type Incident struct {
 	Shared Shared `json:"shared,omitzero"`
 	// Scattered says that its lines share no cause that the topology shows. It takes no part of its place for granted.
 	Scattered bool `json:"scattered,omitempty"`
-	// Gradual says that most of its lines had been down for over 5 minutes when it paged, as modems that are switched off would be.
-	Gradual bool `json:"gradual,omitempty"`
-	// Nightly says that its lines are usually down at this hour. It never pages: a place that loses more gets another.
+	// Nightly says that 0.5.0 kept it from paging, as its lines were usually down at that hour.
 	Nightly bool `json:"nightly,omitempty"`
 	// Past says that it only records faults which were found afterwards, in windows that the cluster had missed.
 	Past bool `json:"past,omitempty"`
@@ -76,9 +74,13 @@ type Incident struct {
 	// News counts the lines that it has gained since, and never had before.
 	Settles int64 `json:"settles_window,omitempty"`
 	News    int   `json:"new_lines,omitempty"`
-	// Returned counts its lines that have failed again after a long pause. Flapped is the last window in which most did so weakly, or after a short one.
+	// Paged is the window of its last page. Returned counts the lines that have failed again since, after a long pause.
+	Paged    int64 `json:"paged_window,omitempty"`
 	Returned int   `json:"returned_lines,omitempty"`
-	Flapped  int64 `json:"flapped_window,omitempty"`
+	// Flapped is the last window in which enough lines for a page did so after a short one.
+	Flapped int64 `json:"flapped_window,omitempty"`
+	// Struck is the window in which its latest outage began. See [Tracker.struck].
+	Struck int64 `json:"struck_window,omitempty"`
 
 	Quiet      int `json:"quiet_lines,omitempty"` // those of a fault's Lines that are not blind, and have not alerted within Memory
 	PeakOthers int `json:"peak_others,omitempty"` // up to 0.4.0: those of a fault's Peak that had joined it without data
@@ -114,10 +116,14 @@ type Handling struct {
 	Repaged time.Time `json:"repaged,omitzero"`
 	// Unseen counts the lines that it has gained since it was acknowledged, and never had before.
 	Unseen int `json:"unseen_lines,omitempty"`
+	// Covered is the last window whose outages the acknowledgement covers. The first change after that sets it.
+	Covered int64 `json:"covered_window,omitempty"`
 }
 
 // Repage ends an acknowledgement for news that leaves the severity as it is.
-func (h *Handling) Repage(at time.Time) { h.Acknowledged, h.Repages, h.Repaged = nil, h.Repages+1, at }
+func (h *Handling) Repage(at time.Time) {
+	h.Acknowledged, h.Covered, h.Repages, h.Repaged = nil, 0, h.Repages+1, at
+}
 
 // Sampled returns the window of the incident's Sample, its reason and its evidence.
 func (i *Incident) Sampled() int64 { return cmp.Or(i.Relapsed, i.Window) }

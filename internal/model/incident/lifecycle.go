@@ -38,9 +38,8 @@ func (t *Tracker) reopen(c *tracked) {
 	}
 	if c.pages = c.State == Resolved; c.pages {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
-		c.Height, c.Gradual = 0, false
+		c.Height = 0
 	}
-	c.waited = c.hold()
 	c.back, c.Relapsed, c.LongestGap = true, t.source, max(c.LongestGap, t.window-c.Since)
 	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
 	c.Flaps++
@@ -78,6 +77,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	}
 	if c.State != Merged {
 		t.recordPeak(c)
+		t.recordStrike(c)
 		t.countReturns(c, gained.Without(news))
 		t.page(c, news.Without(c.heirs).Len())
 		t.advanceRecovery(c)
@@ -88,7 +88,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
 	regrouped := c.moved || len(gained)+len(change.Left) > 0
-	if !regrouped && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles {
+	if !regrouped && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles && c.Struck == was.Struck {
 		return Change{}, false
 	}
 	if c.Updated, c.Size = t.now, max(c.Lines, t.topology.size(c.site)); c.Lines > 0 && (regrouped || c.Worst == nil) {
@@ -134,13 +134,12 @@ func (t *Tracker) page(c *tracked, news int) {
 	escalates := c.Severity != Critical && (c.Kind == Outage || t.pagesBySize(c))
 	if escalates {
 		c.Severity, c.Escalated = Critical, t.now
-		c.Gradual = c.Gradual || t.window-c.Since >= young && t.mostlyOld(&cluster{parts: c.parts(math.MinInt64, all), lines: c.Lines})
 		c.note(EventEscalated)
 	}
 	switch {
 	case c.Severity != Critical:
 	case escalates || c.pages || c.widened || slices.Contains(c.events, EventSpread):
-		c.Settles, c.News, c.Returned = t.window+young-1, 0, 0
+		c.Paged, c.Settles, c.News, c.Returned = t.window, t.window+young-1, 0, 0
 	case c.Lines == 0 || t.spent(c):
 		c.Settles = min(c.Settles, t.window-1)
 	case c.whole && c.Scattered: // It lasts as long as the rate stays high.
@@ -153,21 +152,24 @@ func (t *Tracker) page(c *tracked, news int) {
 // pagesBySize reports whether an incident has enough lines to page. One cut can make some lines of a place alert, and
 // leave others without data. The two incidents then count together, and the blind one waits while the fault pages for both.
 func (t *Tracker) pagesBySize(c *tracked) bool {
-	other := t.find(c.site, func(o *tracked) bool {
-		return o.Kind != c.Kind && o.Lines > 0 && !o.Scattered && !o.Nightly && o.silenced == c.silenced
-	})
+	other := t.sibling(c)
 	switch {
-	case c.Nightly:
-		return false
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
 	case other == nil || c.Lines == 0:
 	case c.Kind == Fault && other.Severity != Critical && other.Lines < t.policy.PageLines:
 		return c.Lines+other.count(t.history.dark) >= t.policy.PageLines
-	case c.Kind == Blind && other.Severity == Critical && c.Window <= other.Settles:
+	case t.waitsFor(c, other):
 		return false
 	}
 	return c.Lines >= t.policy.PageLines || t.wholePortIsDark(c)
+}
+
+// sibling returns the incident that has the other kind of trouble in the same place, or nil.
+func (t *Tracker) sibling(c *tracked) *tracked {
+	return t.find(c.site, func(o *tracked) bool {
+		return o.Kind != c.Kind && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
+	})
 }
 
 // wholePortIsDark reports whether a young blind incident's port has no verdict left, and is large enough to page.
@@ -186,19 +188,16 @@ func (t *Tracker) wholePortIsDark(c *tracked) bool {
 	return t.darkPorts[c.site] == size
 }
 
-// unseenLimit returns how many new lines end an acknowledgement. A region always has some modems going off.
+// unseenLimit returns how many new lines end an acknowledgement.
 func (t *Tracker) unseenLimit(c *tracked) int {
-	switch {
-	case c.Severity != Critical:
+	if c.Severity != Critical {
 		return 0
-	case c.Scattered:
-		return max(t.policy.PageLines, c.ever.Len()/2)
 	}
-	return max(t.policy.PageLines, c.Size/200)
+	return t.outageLines(c)
 }
 
 // hold returns how many windows an incident stays Recovering. One that has relapsed
-// waits for twice its longest calm, so that a flapping source stops paging.
+// waits for twice its longest calm, so that a flapping source keeps one ticket.
 func (i *Incident) hold() int64 { return min(max(2*i.LongestGap, shortestHold), longestHold) }
 
 // advanceRecovery moves an incident without lines toward Resolved.

@@ -23,7 +23,6 @@ type tracked struct {
 type pending struct {
 	isNew   bool
 	back    bool                  // it has been reopened
-	waited  int64                 // its hold before that
 	pages   bool                  // it was resolved, and is live again
 	widened bool                  // its page stands for a wider place from now on
 	moved   bool                  // its scope has changed

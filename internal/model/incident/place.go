@@ -13,7 +13,7 @@ type side struct {
 	*Tracker
 	kind     Kind
 	silenced bool
-	nightly  bool // it houses lines that are asleep (nights.go)
+	leaving  *tracked // the incident that is being taken apart, if any
 }
 
 // sides calls do for the lines that are not silenced, and then for any that are.
@@ -35,7 +35,7 @@ func (s side) has(at int) uint64 { return s.free(at) & s.covers(at) }
 
 // admits reports whether an incident can take the side's lines.
 func (s side) admits(c *tracked) bool {
-	return c.Kind == s.kind && c.State != Merged && !c.Past && c.Nightly == s.nightly && (c.Lines == 0 || c.silenced == s.silenced)
+	return c.Kind == s.kind && c.State != Merged && !c.Past && (c.Lines == 0 || c.silenced == s.silenced)
 }
 
 // place gives an incident to the loose lines that deserve one.
@@ -133,7 +133,7 @@ func (s side) house(c *cluster) *tracked {
 		host.note(EventSpread) // With slow polls, any outage looks scattered at first, but not for so long.
 	}
 	stale := host.Paging() && s.window > host.Settles && !host.widened
-	host.whole, host.Scattered, host.Nightly = true, c.scattered, s.nightly
+	host.whole, host.Scattered = true, c.scattered
 	s.move(host, c.parts...)
 	for _, piece := range pieces {
 		if piece == host {
@@ -168,12 +168,15 @@ func (s side) pieces(c *cluster) []*tracked {
 func (s side) host(c *cluster, pieces []*tracked) *tracked {
 	here := func(severity Severity, live bool) *tracked {
 		return s.find(c.site, func(h *tracked) bool {
+			if h == s.leaving && c.lines < s.policy.PageLines {
+				return false
+			}
 			over := h.Scattered && h.State == Open && s.window > h.Settles // What follows a surge is another.
 			return s.admits(h) && h.Scattered == c.scattered && !h.gathers() && !over && h.Severity == severity && h.State.Live() == live
 		})
 	}
 	piece := func(severity Severity) *tracked {
-		if at := slices.IndexFunc(pieces, func(p *tracked) bool { return p.Severity == severity && !p.Nightly }); at >= 0 {
+		if at := slices.IndexFunc(pieces, func(p *tracked) bool { return p.Severity == severity }); at >= 0 {
 			return pieces[at]
 		}
 		return nil

@@ -85,6 +85,17 @@ func (p *planes) between(block, from, to int) (lines uint64) {
 	return lines
 }
 
+// often returns a block's lines that are marked in at least so many of the recent windows.
+func (p *planes) often(block, times int) uint64 {
+	atLeast := [recent + 2]uint64{^uint64(0)}
+	for age := range recent {
+		for n := age + 1; n > 0; n-- {
+			atLeast[n] |= atLeast[n-1] & p.word(block, age)
+		}
+	}
+	return atLeast[min(times, recent+1)]
+}
+
 // always returns the lines that are marked in every window, in the memory of an earlier answer.
 func (p *planes) always(lines lineset.Bitmap) lineset.Bitmap {
 	lines = append(lines[:0], p.windows[0]...)

@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -59,33 +58,4 @@ func (g *grouping) hadIn(c *tracked, s site) (had, back int) {
 	}
 	counted := g.had[c].of(s, 0)
 	return counted.ever, counted.now
-}
-
-// countReturns pages again for a place whose lines were well for long enough to resolve its incident. With slow polls
-// they are not seen to be well all at once, so the incident is still live when the place fails again.
-// It then waits longer, as any does that has come back.
-func (t *Tracker) countReturns(c *tracked, lines lineset.Set) {
-	pause := recent + int(cmp.Or(c.waited, c.hold()))
-	if c.Returned > 0 { // The first lines of this return have passed that test, and may have raised it.
-		pause = recent + shortestHold
-	}
-	if c.Severity != Critical || c.Scattered || c.pages || len(lines) == 0 || pause+shortestDark > Memory {
-		return
-	}
-	marks, sure := &t.history.blind, lineset.Mask(all)
-	if c.Kind == Fault {
-		marks, sure = &t.history.alerts, t.history.clear.Word // A weak fault often shows only at its polls.
-	}
-	lines = lines.In(func(at int) uint64 { return ^marks.word(at, shortestDark) }) // The others come from another incident.
-	rested := lines.CountIn(func(at int) uint64 { return sure(at) &^ marks.between(at, shortestDark, pause+1) })
-	if 2*rested < lines.Len() {
-		c.Flapped, c.Returned = t.window, 0
-	}
-	if t.window-c.Flapped < young { // The rest of that flap shows as it is polled.
-		return
-	}
-	if c.Returned += rested; c.Returned >= t.policy.PageLines && notable(c.Returned, c.Peak) && (c.whole || t.window-c.Settles < young) {
-		c.LongestGap = max(c.LongestGap, young)
-		c.note(EventSpread)
-	}
 }

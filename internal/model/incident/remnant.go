@@ -28,11 +28,18 @@ func (t *Tracker) handOverRemnants() {
 			continue // The other lines of a weak fault may be back with their next poll, and take some windows to be sure.
 		}
 		s := side{Tracker: t, kind: c.Kind, silenced: c.silenced}
+		if c.Severity == Critical {
+			s.leaving = c
+		}
 		clusters, rest := s.regroup(c.parts(math.MinInt64, all))
 		// While a place within it is down that would page, it stands for that place. A storm does not for long, as it may have hidden that fault.
 		storm := c.site.tier >= tierRegion && !notable(c.Lines, c.Height)
 		if slices.ContainsFunc(clusters, func(left *cluster) bool {
-			return !storm && left.lines >= t.policy.PageLines || left.site.tier >= c.site.tier && left.scattered == c.Scattered
+			samePlace := left.site.tier >= c.site.tier && left.scattered == c.Scattered
+			if left.lines < t.policy.PageLines {
+				return samePlace && c.Severity != Critical
+			}
+			return samePlace || !storm
 		}) {
 			continue
 		}
@@ -45,14 +52,15 @@ func (t *Tracker) handOverRemnants() {
 func (t *Tracker) separateSilenced() {
 	t.sortSilenced()
 	for _, c := range slices.Clone(t.cases) {
-		if t.silenced == nil || c.silenced || c.Scattered || c.Nightly {
+		if t.silenced == nil || c.silenced || c.Scattered {
 			continue
 		}
 		side{Tracker: t, kind: c.Kind, silenced: true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
 	}
 }
 
-// expel regroups some lines that no longer belong in their incident. It is no nearer its end for that.
+// expel regroups some lines that no longer belong in their incident. It is no nearer its end for that,
+// unless it has paged and too few are left for a page.
 func (s side) expel(c *tracked, parts []part) {
 	if len(parts) == 0 {
 		return
@@ -61,7 +69,10 @@ func (s side) expel(c *tracked, parts []part) {
 	clusters, rest := s.regroup(parts)
 	s.rehouse(c, clusters, rest)
 	gone := before - c.Lines
-	c.Peak, c.Height = max(c.Lines, c.Peak-gone), max(c.Lines, c.Height-gone)
+	c.Peak = max(c.Lines, c.Peak-gone)
+	if c.Severity != Critical || c.Lines >= s.policy.PageLines {
+		c.Height = max(c.Lines, c.Height-gone)
+	}
 }
 
 func (t *Tracker) sortSilenced() {

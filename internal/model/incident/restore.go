@@ -43,11 +43,14 @@ func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *place
 	for _, s := range saved {
 		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever}
 		c.Handling, t.cases = Handling{}, append(t.cases, c)
-		c.Height = cmp.Or(c.Height, c.Peak)
+		c.Height, c.Nightly = cmp.Or(c.Height, c.Peak), false
 		t.file(c)
 		t.held.Include(LinesOf(s.Members))
 		if c.Size == 0 {
 			t.adopt(c, inventory.Count())
+		}
+		if c.Severity == Critical && c.Paged == 0 && len(c.cohorts) > 0 { // Releases up to 0.5.0 stored neither.
+			c.Paged, c.Struck = c.Window, c.cohorts[len(c.cohorts)-1].Onset
 		}
 	}
 	if t.sortSilenced(); usual != nil {

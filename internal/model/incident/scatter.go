@@ -85,12 +85,9 @@ func (s side) scatter(rest []part, g *grouping) {
 	}
 }
 
-// joinPorts adds lines to the open incidents of their ports, unless they are usually down at this hour. It returns the others.
+// joinPorts adds lines to the open incidents of their ports. It returns the others.
 func (s side) joinPorts(lines lineset.Set) lineset.Set {
 	return lines.Where(func(line uint32) bool {
-		if s.sleepers.Has(line) {
-			return true
-		}
 		port := s.topology.holding(line)
 		host := s.find(port, func(c *tracked) bool { return port.tier == tierPort && s.admits(c) && c.Lines > 0 && !s.spent(c) })
 		s.move(host, part{nil, Cohort{s.window, lineset.SetOf(line)}})

@@ -139,3 +139,21 @@ func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory)
 	since, _ := inForce[needed].Span()
 	return Mute{By: inForce[needed].ID, Since: since}
 }
+
+// HeldUntil sorts some lines by when the last of their silences ends. Those that have none are under the zero time.
+func HeldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inventory) map[time.Time]lineset.Set {
+	byEnd := map[time.Time]lineset.Set{}
+	for line := range lines.All() {
+		at, last := inventory.Place(line), time.Time{}
+		place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
+		for _, s := range silences {
+			if _, until := s.Span(); until.After(last) && s.Place.Holds(place) {
+				last = until
+			}
+		}
+		held := byEnd[last]
+		held.Push(line)
+		byEnd[last] = held
+	}
+	return byEnd
+}

@@ -10,7 +10,6 @@ import (
 // placeSlow pages for the places whose lines have failed too far apart to be one fault, as when water gets into a cable.
 // It looks at all the lines that are down, and for which no place's page stands, however old their trouble is.
 // Those that alert are also judged by themselves, since many networks always have far more lines without data.
-// Lines that are usually down at this hour (nights.go) get only a ticket by themselves.
 func (t *Tracker) placeSlow() {
 	if t.window%recent != 0 { // It is no news of one window, and visits every modem that is off.
 		return
@@ -21,31 +20,14 @@ func (t *Tracker) placeSlow() {
 	tooMany := func(d *district, lines int) bool {
 		return dominant(lines, d.size) && d.standsOut(lines) || d.tier <= tierNode && nearlyAll(lines, inService(d.site))
 	}
-	pageIfOld := func(s side, c *cluster) {
-		if t.mostlyOld(c) {
-			s.houseSlow(c)
-		}
-	}
-	awake := func(at int) uint64 { return ^t.sleepers.Word(at) }
-	t.eachStricken(t.unpaged(func(at int) uint64 { return t.history.failing(at) & awake(at) }), many, pageIfOld)
-	t.eachStricken(t.down(awake), tooMany, pageIfOld)
-	if len(t.asleep()) == 0 {
-		return
-	}
-	t.eachStricken(t.down(all), tooMany, func(s side, c *cluster) {
-		if t.moreThanAsleep(c, inService(c.site)) {
-			s.houseSlow(c)
-		} else {
-			s.houseSleepers(c)
-		}
-	})
-	t.eachStricken(t.unpaged(t.history.failing), many, side.houseSleepers)
+	t.eachStricken(t.unpaged(t.history.failing), many)
+	t.eachStricken(t.down(), tooMany)
 }
 
-// down returns those lines of a mask that alert or have lost their verdicts, and for which no place's page stands.
-func (t *Tracker) down(mask lineset.Mask) []part {
-	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free).In(mask)}}
-	return append(t.unpaged(func(at int) uint64 { return t.history.down(at) & mask(at) }), gone)
+// down returns the lines that alert or have lost their verdicts, and for which no place's page stands.
+func (t *Tracker) down() []part {
+	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free)}}
+	return append(t.unpaged(t.history.down), gone)
 }
 
 // unused counts the lines that have never had a verdict. Most are not in service.
@@ -57,7 +39,7 @@ func (t *Tracker) unused() *census {
 // unpaged returns those lines of a mask that are in an incident, unless that has paged for a place.
 func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	for _, c := range t.cases {
-		paged := c.Severity == Critical || !c.Nightly && c.Lines >= t.policy.PageLines // The latter pages as this window ends.
+		paged := c.Severity == Critical || c.Lines >= t.policy.PageLines // The latter pages as this window ends.
 		if !paged || c.Scattered && !c.whole && t.window > c.Settles {
 			parts = append(parts, c.parts(math.MinInt64, mask)...)
 		}
@@ -65,8 +47,8 @@ func (t *Tracker) unpaged(mask lineset.Mask) (parts []part) {
 	return parts
 }
 
-// eachStricken calls house for each place that has enough of some lines.
-func (t *Tracker) eachStricken(parts []part, enough func(d *district, lines int) bool, house func(side, *cluster)) {
+// eachStricken houses each place that has enough of some lines, if those are mostly old.
+func (t *Tracker) eachStricken(parts []part, enough func(d *district, lines int) bool) {
 	suffice := func(d *district, lines int) bool {
 		return lines >= t.policy.PageLines && enough(d, lines)
 	}
@@ -89,8 +71,8 @@ func (t *Tracker) eachStricken(parts []part, enough func(d *district, lines int)
 			}
 		}
 		for _, d := range stricken {
-			if c := clusters[d]; c != nil && suffice(d, c.lines) {
-				house(s, c)
+			if c := clusters[d]; c != nil && suffice(d, c.lines) && t.mostlyOld(c) {
+				s.houseSlow(c)
 			}
 		}
 	})
@@ -98,14 +80,13 @@ func (t *Tracker) eachStricken(parts []part, enough func(d *district, lines int)
 
 // houseSlow houses a cluster's faulty lines, and then its blind ones.
 func (s side) houseSlow(c *cluster) {
-	gradual := !s.nightly && s.mostlyOld(c)
 	for _, s.kind = range []Kind{Fault, Blind} {
-		s.houseOwn(c, gradual)
+		s.houseOwn(c)
 	}
 }
 
 // houseOwn houses the lines of a cluster that have the side's kind of trouble. Those in no incident are blind.
-func (s side) houseOwn(c *cluster, gradual bool) {
+func (s side) houseOwn(c *cluster) {
 	own := cluster{site: c.site}
 	for _, p := range c.parts {
 		if p.from == nil && s.kind == Blind || p.from != nil && p.from.Kind == s.kind {
@@ -113,8 +94,7 @@ func (s side) houseOwn(c *cluster, gradual bool) {
 		}
 	}
 	if own.lines > 0 {
-		host := s.house(&own)
-		host.Gradual = host.Gradual || gradual && 2*own.lines >= host.Lines
+		s.house(&own)
 	}
 }
 

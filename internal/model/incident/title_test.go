@@ -25,8 +25,8 @@ func TestFaultyAndBlindLinesAreCountedApart(t *testing.T) {
 		s.play(1, seen{clear: span(0, 12)})
 		s.expectHeadline("12 lines faulty" + where + ", down from 48")
 	}
-	s.play(6, seen{clear: span(0, 5)})
-	s.expectHeadline("5 lines faulty" + where + ", down from 48")
+	s.play(6, seen{clear: span(0, 10)})
+	s.expectHeadline("10 lines faulty" + where + ", down from 48")
 	s.play(20, seen{})
 	s.expectHeadline("48 lines faulty" + where)
 }

@@ -64,7 +64,6 @@ type Tracker struct {
 	silences  []Silence
 	silenced  lineset.Bitmap // nil if there are no silences
 	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
-	sleepers  sleepers
 	decisive  float64
 	window    int64
 	now       time.Time // the window's end
@@ -97,7 +96,6 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.handOverRemnants()
 		t.place(Blind)
 		t.placeSlow()
-		t.noteNight()
 		t.noteStrays()
 		t.placeUnmeasured(w.Warming)
 		t.usual.fade()
@@ -127,7 +125,6 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.labels = nil, w.Labels
-	t.findSleepers()
 	t.history.add(w, t.topology.Len(), t.decisive)
 	return nil
 }

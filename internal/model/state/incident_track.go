@@ -13,7 +13,7 @@ import (
 // Track commits what a window, or some late alerts, did to the incidents. It is accepted only from
 // a leader that knew of every Track before it, so each change is made once.
 // The windows between After and Window changed nothing. An incident that
-// escalates, widens, spreads or reopens loses its acknowledgement. One that relapses
+// escalates, widens, spreads, reopens or has another outage loses its acknowledgement. One that relapses
 // loses its reason and evidence. One that is merged passes its notes on.
 type Track struct {
 	After  int64 `json:"after"`
@@ -31,7 +31,7 @@ type Track struct {
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // of each change: the lines that joined, as one set for each onset, and then those that left
 	// These are set only by retired kinds. Without onsets, the lines that joined are one set.
-	keepsAcks, keepsHandling, withoutOnsets bool
+	keepsAcks, keepsHandling, withoutOnsets, withoutOutages bool
 }
 
 // trackedChange carries the title too, so that no build words an event differently.
@@ -50,7 +50,7 @@ type trackedChange struct {
 func NewTrack(after, window int64, changes []incident.Change) *Track {
 	t := &Track{After: after, Window: window}
 	for _, c := range changes {
-		change := trackedChange{Incident: c.Incident, Title: c.Incident.Title(), Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}
+		change := trackedChange{Incident: c.Incident, Title: c.Title(), Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}
 		for _, cohort := range c.Joined {
 			change.Onsets, t.lines = append(change.Onsets, cohort.Onset), cohort.Lines.Append(t.lines)
 		}
@@ -60,7 +60,7 @@ func NewTrack(after, window int64, changes []incident.Change) *Track {
 }
 
 // Kind implements Command.
-func (*Track) Kind() Kind { return 1624 }
+func (*Track) Kind() Kind { return 2250 }
 
 func (t *Track) bulk() *[]byte { return &t.lines }
 
@@ -179,20 +179,40 @@ func (t *Track) renew(c *change, i *incident.Incident, change *incident.Change, 
 	if acknowledged && change.Unseen > 0 {
 		i.Unseen += news
 	}
-	spread := slices.Contains(change.Events, incident.EventSpread)
-	if !spread && !change.Renews(i) && acknowledged && change.Unseen > 0 && i.Unseen >= change.Unseen {
+	spread, renews := slices.Contains(change.Events, incident.EventSpread), change.Renews(i)
+	unseen := acknowledged && change.Unseen > 0 && i.Unseen >= change.Unseen
+	if !t.withoutOutages && !t.withoutOnsets {
+		renews = renews && !change.Narrows(i)
+		unseen = unseen || acknowledged && t.struckAgain(i, change)
+	}
+	if !spread && !renews && unseen {
 		spread, change.Events = true, append(slices.Clip(change.Events), incident.EventSpread)
 	}
-	if t.keepsAcks || !spread && !change.Renews(i) {
+	if t.keepsAcks || !spread && !renews {
 		return nil
 	}
 	if (acknowledged || spread) && !t.keepsHandling && i.Severity == change.Incident.Severity {
 		i.Repage(change.Incident.Updated)
 	}
 	if acknowledged {
-		i.Acknowledged, change.Events = nil, append(slices.Clip(change.Events), incident.EventUnacknowledged)
+		i.Acknowledged, i.Covered, change.Events = nil, 0, append(slices.Clip(change.Events), incident.EventUnacknowledged)
 	}
 	return c.noteNews(i.ID)
+}
+
+// struckAgain reports whether an acknowledged page has an outage that began after the acknowledgement.
+func (t *Track) struckAgain(i *incident.Incident, change *incident.Change) bool {
+	if i.Covered == 0 {
+		i.Covered = t.After
+	}
+	if change.Incident.Severity != incident.Critical {
+		return false
+	}
+	// Late alerts join as of the last window, which may be covered already.
+	if t.Window == i.Covered && change.Unseen > 0 && change.Gained().Len() >= change.Unseen {
+		i.Covered--
+	}
+	return change.Incident.State.Live() && change.Incident.Struck > i.Covered
 }
 
 // moveLines stores a change of an incident's lines. It returns how many the incident has never had before.

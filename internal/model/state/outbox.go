@@ -45,6 +45,8 @@ type Notice struct {
 	Repages int `json:"repages,omitempty"`
 	// Witnesses name the runs of Alertmanager that have had it firing. A run lasts from one start to the next.
 	Witnesses []string `json:"witnesses,omitempty"`
+	// Unsent says that no Alertmanager has been within reach since it began.
+	Unsent bool `json:"unsent,omitempty"`
 	// Orphaned says that it has lost all its witnesses while it was ending.
 	Orphaned bool `json:"orphaned,omitempty"`
 }

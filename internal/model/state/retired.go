@@ -16,6 +16,7 @@ var retiredCommands = []func() Command{
 	func() Command { return new(trackWithoutLate) },
 	func() Command { return new(trackKeepingHandling) },
 	func() Command { return new(trackWithoutOnsets) },
+	func() Command { return new(trackWithoutOutages) },
 	func() Command { return new(addUnlikeNote) },
 	func() Command { return new(addUnlikeSilence) },
 }
@@ -30,6 +31,16 @@ func (*pack) apply(*change) ([]byte, error) { return nil, nil }
 type stageWider struct{ Stage }
 
 func (*stageWider) Kind() Kind { return 320 }
+
+// trackWithoutOutages is a Track whose acknowledgements outlast any return of their lines, and end if their place narrows.
+type trackWithoutOutages struct{ Track }
+
+func (*trackWithoutOutages) Kind() Kind { return 1624 }
+
+func (t *trackWithoutOutages) apply(c *change) ([]byte, error) {
+	t.withoutOutages = true
+	return t.Track.apply(c)
+}
 
 // trackWithoutOnsets is a Track that does not say when its lines' trouble began.
 type trackWithoutOnsets struct{ Track }
