@@ -205,19 +205,6 @@ func TestAReturningFaultPagesThoughAlertmanagerForgotItsEnd(t *testing.T) {
 	})
 }
 
-func TestAnIncidentThatNeverPagedDoesNotAtItsEnd(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		m.answer(http.StatusBadGateway)
-		c.Play(2)
-		c.Play(3, port...)
-		c.Play(20)
-		m.crash()
-		m.answer(0)
-		c.Play(3)
-		m.expect(t, nil)
-	})
-}
-
 func TestTheOutboxEmpties(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, _ *manager) {
 		c.Play(1, port...)

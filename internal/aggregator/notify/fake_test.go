@@ -254,7 +254,7 @@ func (m *manager) expectOpen(t *testing.T, want ...string) {
 func newNotifier(t *testing.T, c *incidentstest.Cluster, hosts ...string) (*notify.Notifier, network) {
 	managers, mu := network{}, new(sync.Mutex)
 	n := &notify.Notifier{
-		Cluster: "test", Schedule: incidentstest.Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause, Commit: c.Runner.Commit,
+		Cluster: "test", Schedule: c.Head().Schedule, Store: c.Store, Now: time.Now, Barrier: context.Cause, Commit: c.Runner.Commit,
 		Transport: managers, Logger: slog.New(slog.DiscardHandler), Targets: make([]notify.Target, len(hosts)),
 	}
 	for i, host := range hosts {

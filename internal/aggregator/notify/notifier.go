@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +46,6 @@ type Notifier struct {
 	unreadable atomic.Bool
 	graced     atomic.Bool // some incident is held back only because it looks repaired
 	leading    atomic.Pointer[dispatch]
-	doubted    sync.Map // the least doubt so far, by restored
 }
 
 // Failing reports whether this aggregator leads, and gets the incidents to no Alertmanager.
@@ -118,20 +116,15 @@ type version struct {
 	event uint64
 	// A line can join an incident with no event, and so take it out of the silences that are in force.
 	tracked int64
-	// Just after a restore, any window may confirm an incident.
+	// Any window or late alert may confirm an incident just after a restore, or show just after a silence that a repair has not held.
 	latest int64
-	// Just after a silence, any window or late alert may show that a repair has not held.
-	last int64
-	late uint64
+	late   uint64
 }
 
 func (n *Notifier) version() (v version, err error) {
 	head, graced := n.Store.Head(), n.graced.Load()
-	if confirming(head, head.Last) {
-		v.latest = head.Latest
-	}
-	if graced {
-		v.last, v.late = head.Last, head.LateSeq
+	if graced || confirming(head, head.Last) {
+		v.latest, v.late = head.Latest, head.LateSeq
 	}
 	silences, err := n.Store.Silences()
 	if err == nil && (graced || len(incident.InForce(silences, n.Now())) > 0) {

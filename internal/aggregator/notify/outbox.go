@@ -47,8 +47,9 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 				own = append(own, p.advance(s, n))
 			}
 		}
-		// A notice begins only if it can be sent. Otherwise every incident that came and went in Alertmanager's absence would page at its return.
-		if s.wants(severity) && !s.doubt.covers(severity) && len(p.reports) > 0 && !slices.ContainsFunc(own, func(n state.Notice) bool { return n.Until.IsZero() }) {
+		// A ticket begins only if it can be sent. A page waits for Alertmanager's return, even if its incident is over by then.
+		due := severity == incident.Critical || len(p.reports) > 0
+		if s.wants(severity) && !s.doubt.covers(severity) && due && !slices.ContainsFunc(own, func(n state.Notice) bool { return n.Until.IsZero() }) {
 			own = append(own, p.begin(s, severity, own))
 		}
 		for at, n := range own {
@@ -69,6 +70,8 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	case !n.Until.IsZero():
 	case over && n.State == state.NoticeUnconfirmed: // It must not fire again for a fault that was repaired since the backup.
 		n.State, n.Until, n.Witnesses = state.NoticeEnded, p.until(s, n), nil
+	case over && n.Unsent && (s.State != incident.Resolved || s.Acknowledged != nil): // Someone knows, or another page takes its place.
+		n.State, n.Until = state.NoticeEnded, p.until(s, n)
 	case over:
 		n.State, n.Until = state.NoticeEnding, p.until(s, n)
 	case s.doubt.covers(n.Severity):
@@ -76,6 +79,7 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	default:
 		n.State = state.NoticeFiring
 	}
+	n.Unsent = n.Unsent && len(p.reports) == 0
 	return n
 }
 
@@ -119,7 +123,7 @@ func (p *planner) refused(s *standing, n state.Notice) bool {
 func (p *planner) begin(s *standing, severity incident.Severity, earlier []state.Notice) state.Notice {
 	n := state.Notice{
 		Name: names[s.Kind], Severity: severity, Region: s.Scope.Region, Node: s.Scope.Node, Number: 1,
-		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages,
+		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages, Unsent: len(p.reports) == 0,
 	}
 	if s.Kind == incident.Outage {
 		n.Number = s.Window // as a watchdog numbers it

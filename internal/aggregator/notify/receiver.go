@@ -22,6 +22,8 @@ const (
 	settleTime = time.Minute
 	// Beyond maxRestarts with no failure between them, the starts are those of several Alertmanagers behind one address.
 	maxRestarts = 4
+	// After steadyAnswers in a row with the same start, it is one Alertmanager after all.
+	steadyAnswers = 12
 )
 
 // bulletin is all that an Alertmanager should know, with the pages first.
@@ -69,6 +71,9 @@ type receiver struct {
 	// restarts counts the runs in quick succession since the last failure.
 	restarts  int
 	restarted time.Time
+	// started is the last start that it stated, and repeats how often it has done so since.
+	started string
+	repeats int
 	// fired and ended have when this run was first told so of each alert. No alert is in both.
 	fired, ended map[labels]time.Time
 	migrated     bool
@@ -178,19 +183,24 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 
 // identify names the present run of Alertmanager. Its start is only compared with itself, so its clock may be wrong.
 func (r *receiver) identify(ctx context.Context) string {
-	if r.restarts > maxRestarts {
-		return r.unnamed
-	}
 	var status struct{ Uptime string }
 	err := r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &status)
 	if r.note(ctx, "reading its start", err); status.Uptime == "" {
 		return r.unnamed
 	}
-	if status.Uptime != r.run {
-		if time.Since(r.restarted) > settleTime {
+	if status.Uptime == r.started {
+		r.repeats++
+	} else {
+		if time.Since(r.restarted) > settleTime && r.restarts <= maxRestarts {
 			r.restarts = 0
 		}
-		r.restarts, r.restarted = r.restarts+1, time.Now()
+		r.started, r.repeats, r.restarts, r.restarted = status.Uptime, 0, r.restarts+1, time.Now()
+	}
+	if r.repeats >= steadyAnswers {
+		r.restarts = 0
+	}
+	if r.restarts > maxRestarts {
+		return r.unnamed
 	}
 	return status.Uptime
 }

@@ -8,86 +8,78 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
-// An incident stays open until its lines have been well for six windows, so a silence can end between a repair and the
-// recovery. Such an incident stays held back while each window shows all its lines well. Any doubt lets it page.
+// A silence ends by the clock, but the windows that show whether the work was finished can come later: after a lag, or
+// an outage of the cluster. So each line is excused until it is seen unwell in the last window of its silence, or after that.
 
-// grace is for how many windows after its silence an open incident can stay held back.
-const grace = 6
+// reconnecting is for how many windows after an outage of the cluster a blind line shows nothing, as its collectors are still returning.
+const reconnecting = 6
 
-// repairs judges incidents at one moment. They share the windows that it reads.
+// repairs judges incidents at one moment.
 type repairs struct {
-	*Notifier
+	*windows
 	current  []incident.Incident
 	silences []incident.Silence
 	now      time.Time
-	windows  map[int64]lineset.Set
 }
 
-// finished reports whether an open incident was repaired before its silences ended, and has been seen well ever since.
-func (r *repairs) finished(i *incident.Incident) bool {
-	ended, last := r.uncovered(i), r.Store.Head().Last
-	if ended.IsZero() || i.Flapping || r.Schedule.Overdue(last+1, r.now) {
-		return false
+// excuse returns what still holds back an open incident that the silences in force do not cover, or zero.
+func (r *repairs) excuse(i *incident.Incident) incident.Mute {
+	silences := slices.DeleteFunc(slices.Clone(r.silences), func(s incident.Silence) bool {
+		from, until := s.Span()
+		return from.After(r.now) || !until.After(from) || until.Before(i.Opened)
+	})
+	if len(silences) == 0 {
+		return incident.Mute{}
 	}
-	// One page can stand for both the faulty and the blind lines of a place.
-	if slices.ContainsFunc(r.current, func(o incident.Incident) bool {
-		return o.State == incident.Open && o.Kind != i.Kind && o.Scope == i.Scope
-	}) {
-		return false
+	muted, err := i.Muted, error(nil)
+	if muted.By == 0 && r.head.Latest-i.Since < r.head.Schedule.Horizon() { // It may have opened only after its silence, for a window within it.
+		muted, err = r.store.Silenced(i, silences, r.head.Schedule.End(i.Since))
 	}
-	_, lines, err := r.Store.IncidentLines(i.ID)
+	if err != nil || muted.By == 0 {
+		return incident.Mute{}
+	}
+	for _, part := range r.current {
+		// One page can stand for both the faulty and the blind lines of a place.
+		sibling := part.State == incident.Open && part.Kind != i.Kind && part.Scope == i.Scope
+		if (part.ID == i.ID || sibling) && !r.finished(part.ID, silences, sibling) {
+			return incident.Mute{}
+		}
+	}
+	return muted
+}
+
+// finished reports whether all of an incident's lines are excused, or only all those that some silences held.
+func (r *repairs) finished(id incident.ID, silences []incident.Silence, onlyHeld bool) bool {
+	lines, _, err := r.store.IncidentLines(id)
 	if err != nil {
 		return false
 	}
-	first := min(r.Schedule.LastClosed(ended), last)
-	for window := last; window >= first; window-- {
-		if unwell, seen := r.unwell(window); !seen || lines.CountIn(unwell.Word) > 0 {
+	for until, held := range incident.HeldUntil(silences, lines, r.head.Current.Inventory) {
+		switch {
+		case until.After(r.now), until.IsZero() && onlyHeld:
+		case until.IsZero(), r.unwellSince(held, r.head.Schedule.At(until)-1):
 			return false
 		}
 	}
-	return !r.cameAndWent(lines, max(i.Window, first-incident.Memory), first)
+	return true
 }
 
-// uncovered returns when silences ceased to cover an incident, or zero if that was not within the grace.
-func (r *repairs) uncovered(i *incident.Incident) (ended time.Time) {
-	for _, silence := range r.silences {
-		_, until := silence.Span()
-		if age := r.now.Sub(until); age < 0 || age >= grace*r.Schedule.Window || !until.After(ended) {
-			continue
-		}
-		if muted, err := r.Store.Silenced(i, r.silences, until.Add(-time.Nanosecond)); err == nil && muted.By != 0 {
-			ended = until
-		}
-	}
-	return ended
-}
-
-// cameAndWent reports whether any of some lines looked well and then failed again in [from, to). A pause of such a line is no sign of a repair.
-func (r *repairs) cameAndWent(lines lineset.Set, from, to int64) bool {
-	var failed, paused lineset.Set
-	for window := from; window < to; window++ {
-		unwell, seen := r.unwell(window)
-		if !seen {
-			continue
-		}
-		if paused.CountIn(unwell.Word) > 0 {
+// unwellSince reports whether any of some lines has been seen unwell from a window on. A window that cannot be read counts as that.
+func (r *repairs) unwellSince(lines lineset.Set, first int64) bool {
+	for window := r.head.Latest; window >= max(first, r.head.Latest-r.head.Schedule.Horizon()); window-- {
+		seen, err := r.read(window)
+		if err != nil || lines.CountIn(seen.faulty) > 0 || lines.CountIn(seen.blind) > 0 && !r.followsOutage(window) {
 			return true
 		}
-		failed = failed.Union(lines.In(unwell.Word))
-		paused = failed.Without(unwell)
 	}
 	return false
 }
 
-// unwell returns the lines that alerted or were blind in a window, unless it shows nothing.
-func (r *repairs) unwell(window int64) (lines lineset.Set, seen bool) {
-	if lines, seen = r.windows[window]; seen {
-		return lines, true
+func (r *repairs) followsOutage(window int64) bool {
+	for before := window; before >= max(window-reconnecting, r.head.First); before-- {
+		if seen, err := r.read(before); err == nil && seen.deferred {
+			return true
+		}
 	}
-	trouble, err := r.Store.Trouble(window)
-	if err != nil || trouble.AllBlind {
-		return nil, false
-	}
-	r.windows[window] = lineset.SetOf(trouble.Faulty...).Union(lineset.SetOf(trouble.Blind...))
-	return r.windows[window], true
+	return false
 }

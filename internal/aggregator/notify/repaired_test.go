@@ -18,8 +18,9 @@ func TestOnlyWorkThatIsSeenFinishedOutlastsItsSilenceWithoutAPage(t *testing.T) 
 		"not repaired":         "xxxxxxxxxxxx|!",
 		"one line is left":     "xxxxxxxx1111|!",
 		"one line is blind":    "xxxxxxxxbbbb|!",
-		"it comes and goes":    "xxxxx..xxx..|!",
-		"one line does":        "xxxxxxxx.1..|!",
+		"it comes and goes":    "xxxxx..xxx..|.x!",
+		"one line does":        "xxxxxxxx.1..|.1!",
+		"the work bounced it":  "xxxxx..xxx..|..........................",
 		"it relapses":          "xxxxxxxxxx..|..x!",
 		"one line relapses":    "xxxxxxxxxx..|1!....",
 		"it goes blind":        "xxxxxxxxxx..|.b!",
@@ -57,12 +58,19 @@ func TestOnlyWorkThatIsSeenFinishedOutlastsItsSilenceWithoutAPage(t *testing.T) 
 	}
 }
 
-func TestARepairThatNoNewWindowConfirmsPages(t *testing.T) {
+func TestASilenceThatEndsWhileNoWindowIsDecidedPagesForTheOutageAndThenForAFault(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.watch()
 		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
 		c.Play(10, port...)
 		c.Play(2)
 		time.Sleep(45 * time.Second)
+		m.with(func() {
+			if len(m.pages) != 1 || len(of("QuorvetCannotPublish", m.pages)) != 1 {
+				t.Errorf("the pages are %q", m.pages)
+			}
+		})
+		c.Play(1, port...)
 		m.with(func() {
 			if !slices.Contains(m.pages, critical) {
 				t.Errorf("the pages are %q", m.pages)

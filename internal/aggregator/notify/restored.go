@@ -1,13 +1,9 @@
 package notify
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // A restore brings back the incidents that were live at the backup, and any of them may have ended since. Such an
@@ -27,12 +23,6 @@ func (d doubt) covers(severity incident.Severity) bool {
 	return d == doubtsBoth || d == doubtsPage && severity == incident.Critical
 }
 
-// restored names an incident after one restore.
-type restored struct {
-	id   incident.ID
-	lost int64
-}
-
 // lastLost returns the last window that a restore has lost, or 0.
 func lastLost(head *state.Head) int64 {
 	if head.Restored {
@@ -50,58 +40,47 @@ func confirming(head *state.Head, window int64) bool {
 	return lost != 0 && window <= lost+incident.Memory
 }
 
-// doubts judges some incidents. One that cannot be checked is raised.
+// doubts judges some incidents, from the log alone.
 func (n *Notifier) doubts(incidents []incident.Incident) map[incident.ID]doubt {
-	head, found := n.Store.Head(), map[incident.ID]doubt{}
-	lost := lastLost(head)
-	var open []incident.Incident
+	w, found := newWindows(n.Store), map[incident.ID]doubt{}
+	lost := lastLost(w.head)
 	for _, i := range incidents {
 		switch {
 		case i.Sampled() > lost || i.Escalated.After(n.Schedule.End(lost)):
-		case i.State == incident.Recovering && confirming(head, i.Since):
-			found[i.ID] = doubtsBoth
-		case i.State == incident.Open && confirming(head, head.Last):
-			found[i.ID], open = doubtsBoth, append(open, i)
-		}
-	}
-	if len(open) == 0 || head.Latest <= lost {
-		return found
-	}
-	newest, unread := n.Store.Record(head.Latest)
-	for _, i := range open {
-		members, _, err := n.Store.IncidentLines(i.ID)
-		if found[i.ID] = doubtsNone; unread == nil && err == nil {
-			found[i.ID] = n.leastDoubt(restored{i.ID, lost}, doubtAfter(newest, i.Kind, members))
+		case i.State == incident.Recovering && confirming(w.head, i.Since), i.State == incident.Open && confirming(w.head, w.head.Last):
+			found[i.ID] = w.leastDoubt(&i, lost)
 		}
 	}
 	return found
 }
 
-// leastDoubt keeps confirmed what an earlier window has confirmed.
-func (n *Notifier) leastDoubt(key restored, now doubt) doubt {
-	stored, _ := n.doubted.Load(key)
-	if before, ok := stored.(doubt); ok {
-		now = min(now, before)
+// leastDoubt returns what all the windows after a restore leave unconfirmed. An incident that cannot be checked is raised.
+func (w *windows) leastDoubt(i *incident.Incident, lost int64) doubt {
+	lines, ever, err := w.store.IncidentLines(i.ID)
+	if err != nil {
+		return doubtsNone
 	}
-	n.doubted.Store(key, now)
-	return now
+	if len(lines) == 0 {
+		lines = ever
+	}
+	least := doubtsBoth
+	for window := lost + 1; window <= min(w.head.Latest, lost+incident.Memory) && least != doubtsNone; window++ {
+		seen, err := w.read(window)
+		if err != nil {
+			return doubtsNone
+		}
+		least = min(least, doubtAfter(seen, i.Kind, lines))
+	}
+	return least
 }
 
 // doubtAfter returns what one window leaves unconfirmed. Blindness shows nothing either way, since collectors take a while to return.
-func doubtAfter(window *wire.Record, kind incident.Kind, members lineset.Set) doubt {
-	alerting, seen := 0, 0
-	for line := range members.All() {
-		if _, is := slices.BinarySearchFunc(window.Alerts, line, func(a wire.Alert, line uint32) int { return cmp.Compare(a.Line, line) }); is {
-			alerting++
-		}
-		if _, blind := slices.BinarySearch(window.Blind, line); !blind {
-			seen++
-		}
-	}
+func doubtAfter(seen verdicts, kind incident.Kind, lines lineset.Set) doubt {
+	alerting, judged := lines.CountIn(seen.faulty), lines.Len()-lines.CountIn(seen.blind)
 	switch {
-	case kind == incident.Outage && window.Status != wire.Deferred, alerting == 0 && len(members) > 0:
+	case kind == incident.Outage && !seen.deferred, alerting == 0 && len(lines) > 0:
 		return doubtsBoth
-	case 4*alerting < seen:
+	case 4*alerting < judged:
 		return doubtsPage
 	}
 	return doubtsNone

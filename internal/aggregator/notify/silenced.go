@@ -5,22 +5,22 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 // mute brings the Muted of each incident up to date, and commits what has changed. It reports whether anything has.
 func (n *Notifier) mute(ctx context.Context, incidents []incident.Incident, silences []incident.Silence, now time.Time) (changed bool, err error) {
 	command := &state.Mute{At: now.UTC()}
-	work, graced := repairs{Notifier: n, current: incidents, silences: silences, now: now, windows: map[int64]lineset.Set{}}, false
+	work, graced := repairs{newWindows(n.Store), incidents, silences, now}, false
 	for at := range incidents {
 		i := &incidents[at]
 		muted, err := n.muted(i, silences, now)
 		if err != nil {
 			return false, err
 		}
-		if i.State == incident.Open && i.Muted.By != 0 && muted.By == 0 && work.finished(i) {
-			muted, graced = i.Muted, true
+		if i.State == incident.Open && muted.By == 0 {
+			muted = work.excuse(i)
+			graced = graced || muted.By != 0
 		}
 		if i.State.Live() && (muted.By == 0) != (i.Muted.By == 0) {
 			command.Marks = append(command.Marks, state.MuteMark{Incident: i.ID, Muted: muted})

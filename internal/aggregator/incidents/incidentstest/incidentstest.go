@@ -17,7 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// Schedule is every Cluster's.
+// Schedule is that of a Cluster without a lag.
 var Schedule = wire.Schedule{Window: 10 * time.Second}
 
 // Cluster is a replica of ten synthetic nodes' lines, and a runner for it.
@@ -28,12 +28,15 @@ type Cluster struct {
 }
 
 // New returns a cluster whose first window is the present one, and that has no leader yet.
-func New(t *testing.T) *Cluster {
+func New(t *testing.T) *Cluster { return NewWithLag(t, 0) }
+
+// NewWithLag is New for windows that close so long after their ends.
+func NewWithLag(t *testing.T, lag time.Duration) *Cluster {
 	epoch, err := placement.Synthetic(9600, 3, 3, placement.Key{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cluster{Replica: statetest.New(t, Schedule, epoch, Schedule.At(time.Now())), t: t}
+	c := &Cluster{Replica: statetest.New(t, wire.Schedule{Window: Schedule.Window, Lag: lag}, epoch, Schedule.At(time.Now())), t: t}
 	c.Runner = incidents.Runner{
 		Store: c.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
 		Commit: func(_ context.Context, command state.Command) ([]byte, error) { return c.Commit(command) },
@@ -80,7 +83,7 @@ func (c *Cluster) Undecided(lines ...uint32) int64 { return c.Decide(nil, nil, l
 // Decide decides the next window as it closes, and returns its number.
 func (c *Cluster) Decide(faulty, blind, undecided []uint32) int64 {
 	window := c.Head().Last + 1
-	time.Sleep(time.Until(Schedule.Close(window)))
+	time.Sleep(time.Until(c.Head().Schedule.Close(window)))
 	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0),
 		&state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
 	synctest.Wait()
