@@ -213,7 +213,7 @@ func TestARemovedAggregatorsFolderSignsNoToken(t *testing.T) {
 	})
 }
 
-// Every aggregator needs the seats, to merge reports.
+// Every aggregator needs the seats, to merge reports. A copy of its folder from just before the removal is the same whether or not one follows.
 func TestLimitARemovedAggregatorsFolderShowsWhoSitsWhere(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})

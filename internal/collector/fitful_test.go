@@ -176,7 +176,7 @@ func TestTrafficThatKeepsStoppingIsNotTakenForStalePolls(t *testing.T) {
 	}
 }
 
-// No test of its fall is made, since such a line may be idle for hours.
+// A household that goes away sends the same samples: no traffic, on a link that is up. It is healthy, and may stay away for weeks.
 func TestLimitTrafficThatIsOftenIdleStopsUnseen(t *testing.T) {
 	t.Parallel()
 	for _, moves := range []bool{false, true} {

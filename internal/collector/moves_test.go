@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // eachCase runs each in a bubble of its own, with a data folder.
@@ -228,12 +229,18 @@ func TestAnHeirNeverPassesABlamedFaultThatIsWithinItsAnchorsNoise(t *testing.T) 
 	})
 }
 
-// It could as well be a level of the line's own that has fallen, with nobody left to judge it.
-func TestLimitAnUndeclaredMetricThatASuccessorMeasuresLowerIsBlind(t *testing.T) {
+// If every line is lower by the same amount, the cause is the place of the collector. One line alone may have a fault.
+func TestKnownIssueAnUndeclaredMetricThatASuccessorMeasuresLowerIsBlind(t *testing.T) {
 	eachCase(t, map[string]float64{"on all lines": 40.5, "on one": 60.5}, func(t *testing.T, _ string, others float64) {
 		b := newBenchKeeping(t, "", gauge("ping_ttl", 60.5, 0.02))
 		b.tell(troubleOf(nil, l3))
-		wantStory(t, b.feedLevels(60, levels{"ping_ttl": others}, levels{"ping_ttl": 40.5}), 3, `\?+`)
+		got := story(b.feedLevels(60, levels{"ping_ttl": others}, levels{"ping_ttl": 40.5}), 3)
+		if others != 40.5 {
+			wantLetters(t, got, `\?+`)
+			return
+		}
+		wantLetters(t, got, `[^A]+`)
+		knownbug.Shows(t, got[len(got)-1] != '.', "a healthy line reads %s", got)
 	})
 }
 

@@ -163,7 +163,8 @@ func TestALineIsBlindWhileOneOfItsDirectionsIsMissingAndTheOtherStillAlerts(t *t
 	})
 }
 
-// Nothing says which of the two was right.
+// In one world the two pollers measure the same thing with an offset, and the line is well. In the other they measure different things,
+// and the first has stopped because of a fault. The samples are the same, so any verdict is wrong in one of them.
 func TestLimitALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed(t *testing.T) {
 	first, standby := poller{"ha=a", 8, 0}, poller{"ha=b", 28, 0}
 	synctest.Test(t, func(t *testing.T) {

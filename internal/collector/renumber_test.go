@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -438,6 +439,10 @@ func numbered(b *bench, counter bool, levels ...float64) func(int) []string {
 }
 
 func wantRenumbering(t *testing.T, counter bool, before, after []float64, want string) {
+	eachRenumbering(t, counter, before, after, func(t *testing.T, got string) { wantLetters(t, got, want) })
+}
+
+func eachRenumbering(t *testing.T, counter bool, before, after []float64, check func(t *testing.T, story string)) {
 	for _, seconds := range []int{0, 4, 9} {
 		for _, every := range []int{1, 10} {
 			synctest.Test(t, func(t *testing.T) {
@@ -446,7 +451,7 @@ func wantRenumbering(t *testing.T, counter bool, before, after []float64, want s
 				b.send(70, func(second int) []string {
 					return pick(second%every == 0, pick(second < 400+seconds, old, now)(second), nil)
 				})
-				wantLetters(t, story(b.sent()[40:], 0), want)
+				check(t, story(b.sent()[40:], 0))
 			})
 		}
 	}
@@ -487,8 +492,11 @@ func TestAFaultFollowsItsInterfaceToAnothersNumber(t *testing.T) {
 	})
 }
 
-// A link whose traffic goes to its backup gives the same samples.
-func TestLimitCountersThatSwapTheirNumbersAlert(t *testing.T) {
+// A link whose traffic goes to its backup gives the same samples, so the line should be blind.
+func TestKnownIssueCountersThatSwapTheirNumbersAlert(t *testing.T) {
 	t.Parallel()
-	wantRenumbering(t, true, []float64{-24.5, -6}, []float64{-6, -24.5}, `.{0,10}A+`)
+	eachRenumbering(t, true, []float64{-24.5, -6}, []float64{-6, -24.5}, func(t *testing.T, got string) {
+		wantLetters(t, got, `.{0,10}[?A]+`)
+		knownbug.Shows(t, strings.Contains(got, "A"), "the healthy line reads %s", got)
+	})
 }

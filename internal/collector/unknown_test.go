@@ -52,7 +52,7 @@ func eachDirection(t *testing.T, test func(*testing.T, detect.Direction)) {
 	}
 }
 
-// Nothing tells its repair from any other change.
+// Nobody has its healthy level. A full repair to this level, and a partial repair of a line that was once better, give the same samples.
 func TestLimitALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted(t *testing.T) {
 	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {

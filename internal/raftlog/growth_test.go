@@ -219,6 +219,7 @@ func TestADiskFromBeforeARestoreNeverRunsAlone(t *testing.T) {
 	})
 }
 
+// A cluster of one that never grew has the very same folder, and hears from nobody either. It must serve.
 func TestLimitASoleVoterWhoseWholeFolderGoesBackRunsAlone(t *testing.T) {
 	c := startSmall(t, 1, false)
 	n, old := c.nodes[1], c.nodes[1].copyDisk()

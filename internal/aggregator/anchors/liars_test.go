@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -274,7 +275,8 @@ func TestNoStrategyOfLiarsBlindsANewCluster(t *testing.T) {
 	}
 }
 
-func TestLimitAFloodBlindsALearnerWithNoAnchorsUntilItsQuarantine(t *testing.T) {
+// Both honest members measure the same healthy levels, but one of them has lost its disk.
+func TestKnownIssueOneLiarKeepsLinesWithNoAnchorsBlind(t *testing.T) {
 	onPlot(t, 3, 1, true, always(floods), func(p *plot) {
 		all := lineNames(0, plotLines)
 		p.skip(detect.WarmUp + 8)
@@ -283,7 +285,9 @@ func TestLimitAFloodBlindsALearnerWithNoAnchorsUntilItsQuarantine(t *testing.T) 
 		p.start(p.honest[0])
 		p.skip(3)
 		p.outagesAlert(all[:3]...)
-		p.neverHealthy(30, all[3:]...)
+		p.skip(29)
+		_, blind := p.next()
+		knownbug.Shows(p.t, len(blind) > 0, "%d healthy lines are blind after the warm-up", len(blind))
 		p.outagesAlert(all[3:6]...)
 		p.quarantine()
 		p.skip(renewal)

@@ -48,7 +48,7 @@ func TestALateAlertThatWasRefusedIsInTheFinalList(t *testing.T) {
 	})
 }
 
-// The label is part of the answer, and the commit that carries it can be held up after its leader has chosen it.
+// The label is part of the answer, so it is chosen before its commit. Until then the leader sees the same, whether that commit will be quick or held up.
 func TestLimitALabelCanBeReadLongAfterTheAlertsThatItCallsPublished(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(0, strong(3))
@@ -90,7 +90,8 @@ func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
 	}
 }
 
-// Each freezes before it can commit anything.
+// Each freezes before it can commit anything. A voter cannot tell that from being cut off from a majority that decides otherwise,
+// so it may show nothing by the deadline, and "deferred" is the true label.
 func TestLimitLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.holdToCutoff()

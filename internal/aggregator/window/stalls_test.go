@@ -174,7 +174,8 @@ func TestAFollowerThatIsAnEpochBehindIsNotWaitedFor(t *testing.T) {
 	})
 }
 
-// Every aggregator is so short of processor time that its notes take 16 s.
+// Every aggregator is so short of processor time that its notes take 16 s. At the deadline the leader has heard the same
+// as in a world with other faults, or none, so no set that it could publish is right in both.
 func TestLimitStarvedAggregatorsDeferWindows(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.locked(func() {

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // afterAFall has line 0's traffic fall to a tenth for so many windows, and come back at some times its old rate.
@@ -35,9 +37,13 @@ func TestTrafficThatComesBackHigherThanItCanHaveGrownAlerts(t *testing.T) {
 	}
 }
 
-// Demand has shrunk during the fault, or the repair is only partial. The samples are the same.
-func TestLimitTrafficThatComesBackLowerThanItHasEverBeenAlerts(t *testing.T) {
+// Demand has shrunk during the fault. A partial repair gives the same samples, so the line should be blind.
+func TestKnownIssueTrafficThatComesBackLowerAlerts(t *testing.T) {
 	t.Parallel()
 	b, s := afterAFall(t, 400, 0.8)
-	b.alerting(200, s)
+	alerts := b.alertsOf(200, s)
+	if healthy := b.healthyOf(20, s); healthy > 0 {
+		t.Errorf("what may be a partial repair reads healthy in %d windows", healthy)
+	}
+	knownbug.Shows(t, alerts > 0, "%d of 200 windows alert after the repair", alerts)
 }

@@ -59,7 +59,7 @@ func TestLimitARiseOfAnUndeclaredErraticMetricIsMissed(t *testing.T) {
 	}
 }
 
-// A download gives the same samples until it ends.
+// A download gives the same samples until it ends, and must not alert.
 func TestLimitAModerateRiseWaitsToOutlastASpell(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	b.metric, b.alert = "rtt_ms", alertAt
@@ -71,7 +71,7 @@ func TestLimitAModerateRiseWaitsToOutlastASpell(t *testing.T) {
 	}
 }
 
-// A healthy line may lose three probes in a row once in a million polls.
+// A healthy line may lose three probes in a row once in a million polls, which on 2 million lines is twice in every poll. The samples are the same.
 func TestLimitAShortOutageAtSlowPollsIsMissed(t *testing.T) {
 	b := newProbes(t, 20)
 	b.quiet(300, every(60, constant(1)))
@@ -107,6 +107,8 @@ func TestShortOutagesOfOtherLinesAreNotLearntAsNoise(t *testing.T) {
 	}
 }
 
+// A line that still loses a fifth of its probes answers the next ten one time in nine, just as a repaired one does.
+// A test that ended this alert at once would keep dropping that line's.
 func TestLimitAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 	b := newProbes(t, 20)
 	b.quiet(20, polled(constant(1)))

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // newProbes is a bench of lines that are pinged once a second.
@@ -392,11 +394,14 @@ func TestOnlyTwoLinesSeparateBurstsMakeADeadLineWait(t *testing.T) {
 	}
 }
 
-// A line that has died gives the same samples, and so few other lines would need minutes to show that bursts are usual.
-func TestLimitTheFirstLongBurstOfAFewLinesAlerts(t *testing.T) {
+// So few other lines need minutes to show that bursts are usual. A larger collector withholds its verdict until it knows.
+func TestKnownIssueASmallNewCollectorsFirstBurstOfLossAlerts(t *testing.T) {
 	b := newProbes(t, 2)
 	b.sighted(3, constant(1))
-	b.alerting(1, with(constant(0), constant(1)))
+	b.alert = alertAt
+	alerts := b.alertsOf(1, with(func(_, second int) float64 { return oneIf(second%10 < 2 || second%10 > 6) }, constant(1)))
+	knownbug.Shows(t, alerts > 0, "a burst of five seconds alerts in %d windows", alerts)
+	b.alertsOf(10, constant(1))
 	b.sighted(3, constant(1))
 }
 

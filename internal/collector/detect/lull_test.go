@@ -2,6 +2,8 @@ package detect
 
 import (
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestALineIsNotHealthyBetweenItsBurstsOfLoss(t *testing.T) {
@@ -127,16 +129,18 @@ func TestLimitALongEnoughRunOfAnswersIsARepair(t *testing.T) {
 	b.sighted(5, constant(1))
 }
 
-// Two faults that were each repaired give the same samples, and the line would be blind for twice the time between them.
-func TestLimitALineIsHealthyAfterASecondOutageLongAfterTheFirst(t *testing.T) {
+// The outages come seven minutes apart. After the second, the line should be blind as it is after the third.
+func TestKnownIssueALineReadsHealthyBetweenOutagesUntilItsThird(t *testing.T) {
 	b := newProbes(t, 20)
 	up, down := every(10, constant(1)), every(10, with(constant(0), constant(1)))
 	b.quiet(20, up)
-	for range 2 {
-		b.within(10, down)
-		b.alertsOf(1, up)
-		b.sighted(40, up)
-	}
+	b.within(10, down)
+	b.alertsOf(1, up)
+	b.sighted(40, up)
+	b.within(10, down)
+	b.alertsOf(1, up)
+	healthy := b.healthyOf(40, up)
+	knownbug.Shows(t, healthy > 0, "%d of the 40 windows after the second outage are healthy", healthy)
 	b.within(10, down)
 	b.alertsOf(1, up)
 	b.blind(40, up)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // households stream for 25 minutes about once in an hour and a half, and otherwise send so many bytes a second. Lines from steady on always stream.
@@ -180,16 +182,19 @@ func TestAHouseholdThatStreamsThroughItsFirstHoursIsBlindUntilItsNextSession(t *
 	}
 }
 
-// A trunk that collapses gives the same samples. Withholding these would leave no fall of a trunk that alerts.
-func TestLimitAFirstSessionThatEndsLateOrInSilenceAlerts(t *testing.T) {
+// A trunk that collapses gives the same samples, so among households the line should be blind.
+func TestKnownIssueTheEndOfAHouseholdsFirstLongDownloadAlerts(t *testing.T) {
 	t.Parallel()
 	for first, lost := range map[int]float64{1500: 0.9997, 400: 1} {
 		h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
 		s := h.polled(b, 10)
 		b.alertsOf(first, s)
 		h.share[29] = lost
-		if b.alertsOf(10, s); !(b.next(s)[29] <= alertAt) {
-			t.Errorf("a fall by %v after %d windows does not alert", lost, first)
+		b.alertsOf(10, s)
+		p := b.next(s)[29]
+		if p > alertAt {
+			t.Errorf("a fall by %v after %d windows reads healthy", lost, first)
 		}
+		knownbug.Shows(t, p <= alertAt, "a fall by %v after %d windows has p = %g", lost, first, p)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -323,13 +324,11 @@ func TestACollectorThatIsOutvotedOnAllItsLinesStopsBlamingThem(t *testing.T) {
 }
 
 // The break is beyond the collector's own link, and leaves its way to the aggregators whole.
-func TestLimitACollectorThatLosesOnlyItsPathToItsLinesBlamesThem(t *testing.T) {
+func TestKnownIssueACollectorThatLosesItsPathToItsLinesBlamesThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 20)
 		w.change(func() { w.dead = func(netip.AddrPort) bool { return true } })
 		got := w.watch(10 * time.Second)
-		if len(got.lost) != 20 {
-			t.Errorf("%d of 20 lines lose their probes", len(got.lost))
-		}
+		knownbug.Shows(t, len(got.lost) > 0, "%d of 20 working lines lose their probes", len(got.lost))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,8 +42,8 @@ func TestTheKeyAndTheChangesFixThePlacement(t *testing.T) {
 	}
 }
 
-func TestLimitPlacementDependsOnTheOrderOfChanges(t *testing.T) {
-	if linesApart(grown(1000, Key{1}), grown(1500, Key{1})) == 0 {
-		t.Error("one key and one inventory gave one placement, so the manual's limit no longer holds")
-	}
+// A deterministic hash would give one placement for one key and one inventory, however the cluster grew.
+func TestKnownIssuePlacementDependsOnTheOrderOfChanges(t *testing.T) {
+	apart := linesApart(grown(1000, Key{1}), grown(1500, Key{1}))
+	knownbug.Shows(t, apart > 0, "%d lines have other collectors", apart)
 }

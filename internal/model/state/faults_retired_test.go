@@ -108,7 +108,8 @@ func TestAFaultOutlivesItsLinesRetirement(t *testing.T) {
 	}
 }
 
-// A plain Stage is what 0.3.0 logged. The upgrade steps warn of this.
+// A plain Stage is what 0.3.0 logged, and it drops the fault. The state is then the same as if the line had been retired
+// while well, and a logged command may not change its meaning. The upgrade steps warn of this.
 func TestLimitAFaultThatAnOlderBuildRetiredIsForgotten(t *testing.T) {
 	r := faultsReplica(t, 1024, 3, 3)
 	play(t, r, 3, []uint32{5}, nil)

@@ -104,12 +104,13 @@ func TestLossOnALimitedModemStaysBlindThoughLiarsHideIt(t *testing.T) {
 }
 
 // A member that has lost no probe sees a healthy line. Each of 11 must lose one, in turns 26 s apart, which takes 8 turns at the median.
-func TestLimitLiarsHideLossOnTheStrictestModemForMinutes(t *testing.T) {
+func TestKnownIssuePartialLossOnALimitedModemNeverAlerts(t *testing.T) {
 	t.Parallel()
 	blind, later := hiddenLoss(access.Modem{Rate: 1, Burst: 5})
 	if len(blind) < 20 || blind[10] < 3*time.Minute || blind[10] > 7*time.Minute || 10*later[Healthy] > later[Blind] {
 		t.Errorf("the lines go blind after %v, and the later verdicts are %v", blind, later)
 	}
+	knownbug.Shows(t, later[Healthy] > 0 || later[Alert] == 0, "after 15 minutes of 30%% loss, %d verdicts are healthy and %d alert", later[Healthy], later[Alert])
 }
 
 // Beside ten such liars, a line is blind while any one member doubts it.
@@ -135,7 +136,7 @@ func TestKnownIssueLiarsBlindHealthyLinesWithLimitedModems(t *testing.T) {
 }
 
 // The queue empties for a second in every minute, which some member's probes miss. It sees what a lasting delay shows.
-func TestLimitSwellsWhoseRestsFallBetweenProbesAlertBesideLiars(t *testing.T) {
+func TestKnownIssueLiarsFrameALineWhoseQueueSwells(t *testing.T) {
 	t.Parallel()
 	for modem, quietMinutes := range map[access.Modem]int{{}: 1, {Rate: 1, Burst: 5}: 7} {
 		lines := linesWith(modem)
@@ -147,9 +148,10 @@ func TestLimitSwellsWhoseRestsFallBetweenProbesAlertBesideLiars(t *testing.T) {
 			}
 			alerts = append(alerts, tally(run, time.Minute)[Alert])
 		}
-		if slices.Max(alerts[:quietMinutes]) > 0 || slices.Max(alerts) == 0 {
+		if slices.Max(alerts[:quietMinutes]) > 0 {
 			t.Errorf("%+v: the alerts of each minute are %v", modem, alerts)
 		}
+		knownbug.Shows(t, slices.Max(alerts) > 0, "%+v: healthy lines have %v alerts in each minute", modem, alerts)
 	}
 }
 

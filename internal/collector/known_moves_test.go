@@ -1,0 +1,102 @@
+package collector
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// The new collector is 10 ms further from every line. L3's delay has risen by another 35 ms, which more than doubles it.
+func TestKnownIssueARiseInDelayJustBeforeAMoveIsLearnt(t *testing.T) {
+	t.Parallel()
+	got := storyOfAnUnseenRise(t, "rtt_ms", 30.5, 65.5)
+	knownbug.Shows(t, strings.Contains(got, "."), "the slow line reads %s", got)
+}
+
+// The old collectors are dead. L3 works, but a filter keeps this collector's probes from it.
+func TestKnownIssueASuccessorBlamesALineThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", worked("probe_success"))
+		b.tell(troubleOf(nil, b.everyLine()))
+		got := story(b.feedLevels(40, levels{"probe_success": 1}, levels{"probe_success": 0}), 3)
+		knownbug.Shows(t, strings.Contains(got, "A"), "a line that it has never reached reads %s", got)
+	})
+}
+
+// The old collectors were 40 ms from the line, and are dead. This one is 100 ms from it.
+func TestKnownIssueADistantSuccessorLeavesAHealthyLineBlind(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchOn(t, "", nil)
+		b.tell(troubleOf(nil, l3))
+		b.answering(gauge("rtt_ms", 40.5, 0.02))
+		got := story(b.feedLevels(100, rtt(100), rtt(100)), 3)
+		wantLetters(t, got, `[^A]+`)
+		knownbug.Shows(t, !strings.HasSuffix(got, "."), "a line as quick as its neighbours reads %s", got)
+	})
+}
+
+// The committee was evacuated. The release 0.4.0 judged the repaired line after 30 windows.
+func TestKnownIssueARepairAfterAnEvacuationIsBlindForLong(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "percent_packet_loss": 0}
+		b.tell(troubleOf(l3, l3))
+		b.answering(marked(gauge("snr_margin_db", 20.5, 0.02), anchor.Distrusted), marked(gauge("percent_packet_loss", 0, 0), anchor.Distrusted|anchor.Worked))
+		wantStory(t, b.feedLevels(12, healthy, levels{"snr_margin_db": 20.5, "percent_packet_loss": 80}), 3, `\?*A+`)
+		got := story(b.feedLevels(120, healthy, healthy), 3)
+		wantLetters(t, got, `.{90}\.+`)
+		knownbug.Shows(t, strings.ContainsAny(got[30:], "?A"), "the repaired line reads %s", got)
+	})
+}
+
+func TestKnownIssueAFaultThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
+	eachCase(t, map[string]string{
+		"tolerated": "metrics: {snr_margin_db: {tolerance: 15}}",
+		"ignored":   "metrics: {snr_margin_db: {ignore: true}}",
+	}, func(t *testing.T, _, mistake string) {
+		b := newBenchOn(t, "", nil)
+		b.feedLevels(40, margin(20.5), margin(20.5))
+		b.keeping(b.offered(3)...)
+		b.takeMetricConfig(mistake)
+		b.feedLevels(80, margin(20.5), margin(8.5))
+		b.takeMetricConfig("")
+		got := story(b.feedLevels(80, margin(20.5), margin(8.5)), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "once the config is undone, a fall of 12 dB reads %s", got)
+	})
+}
+
+// The cluster has ended the fault, since the line read well while its metric was ignored.
+func TestKnownIssueAnIgnoredFaultThatMovesDoesNotAlertAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const mistake = "metrics: {snr_margin_db: {ignore: true}}"
+		healthy, faulty := levels{"link_up": 1, "snr_margin_db": 20.5}, levels{"link_up": 1, "snr_margin_db": 8.5}
+		old := newBenchOn(t, "", nil)
+		old.feedLevels(40, healthy, healthy)
+		wantStory(t, old.feedLevels(10, healthy, faulty), 3, `.{0,2}A+`)
+		old.takeMetricConfig(mistake)
+		old.feedLevels(40, healthy, faulty)
+		b := successorOf(t, old)
+		b.tell(troubleOf(nil, nil))
+		b.takeMetricConfig(mistake)
+		b.feedLevels(40, healthy, faulty)
+		b.takeMetricConfig("")
+		got := story(b.feedLevels(80, healthy, faulty), 3)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "once the config is undone, a fall of 12 dB reads %s", got)
+	})
+}
+
+// The other members pass the line, as they would if they had learnt the fault. Its anchor still has the healthy level.
+func TestKnownIssueANewCollectorBelievesOthersOverALinesAnchor(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", gauge("snr_margin_db", 20.5, 0.02))
+		got := story(b.feedLevels(100, margin(20.5), margin(8.5)), 3)
+		knownbug.Shows(t, strings.Contains(got, "."), "a line 12 dB under its anchor reads %s", got)
+	})
+}
