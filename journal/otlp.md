@@ -71,4 +71,4 @@ In simulated time, the same counts went to a collector as cumulative sums and as
 A retry from before the newest eight points cannot be told from a late point, so it is reported as rejected too.
 
 A run of `FuzzOTLPJSON` once failed just as its 20 s ended, and only its last three lines were kept. A run of 560,000 inputs found nothing.
-The likely cause is [a race in Go's fuzzer](https://go.dev/issue/75804), which can report its own deadline as a failure. A count, as in `-fuzztime 500000x`, sets no deadline.
+The cause that fits is [a race in Go's fuzzer](https://go.dev/issue/75804), which can report its own deadline as a failure. A target that does nothing at all failed so in 6 of 200 runs of 150 ms, on a busy machine with Go 1.26.8. A count, as in `-fuzztime 500000x`, sets no deadline.

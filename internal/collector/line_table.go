@@ -19,6 +19,8 @@ type lineTable struct {
 	nodes      map[string]bool // that they are on
 	// displaced lines have lost their addresses to others, so nothing can show that they are well.
 	displaced map[string]bool
+	// wasAddressed says that some line of this collector has had an address.
+	wasAddressed bool
 	// shared lines have the same address as others, so no probe can show that they are well.
 	shared map[string]bool
 }
@@ -69,6 +71,9 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	if window := a.Schedule().Window; window != c.config.Window {
 		return fmt.Errorf("the cluster's window is %v, and this collector's is %v", window, c.config.Window)
 	}
+	c.mu.Lock()
+	c.lineTable.wasAddressed = c.lineTable.wasAddressed || hasAddresses(a)
+	c.mu.Unlock()
 	if c.adoptFacts(a) {
 		return nil
 	}
@@ -81,6 +86,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		c.generation++
 	}
 	c.voidOldAddresses(r)
+	r.wasAddressed = c.lineTable.wasAddressed
 	c.lineTable = r
 	if starting {
 		c.running = c.now()

@@ -283,3 +283,31 @@ func TestLimitAChangeThatItsPollerNeverDeliversIsUnseen(t *testing.T) {
 		newBench(t, data, a).wantRows(5, 0, 0, "port,x=1 link_up=1")
 	})
 }
+
+// Compaction keeps only each key's last record. That loses changes if the key is a node's, and none if each state has its own.
+func TestStatesAreKnownAfterCompactionOnlyIfTheirRecordsAreLeft(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ keys, want [2]string }{
+		"the node's key": {want: [2]string{`\?+`, `\?+`}},
+		"their own keys": {[2]string{":a", ":b"}, [2]string{`A+`, `\.+`}},
+	} {
+		for _, away := range []time.Duration{0, time.Minute} {
+			t.Run(name+" "+away.String(), func(t *testing.T) {
+				inPlant(t, func(p *plant) { p.nodes, p.partitions = 4, 1 }, func(p *plant) {
+					must.Do(p.brokers.DeleteTopic(topic))
+					must.Do(p.brokers.CreateTopic(topic, 1, map[string]string{"cleanup.policy": "compact"}))
+					p.say(9, "# The log keeps its start.")
+					p.setState(0, c.keys[0], "UP")
+					p.setState(1, c.keys[1], "UP")
+					p.warm()
+					p.stop()
+					p.setState(0, c.keys[0], "DOWN")
+					p.stream(window + away)
+					p.brokers.Compact()
+					p.restartAfter(0)
+					p.wantStories(p.stream(4*window), `\.+`, map[uint32]string{0: c.want[0], 1: c.want[1]})
+				})
+			})
+		}
+	}
+}

@@ -27,7 +27,8 @@ const (
 	minSaveInterval = 10 * time.Second
 )
 
-const memoVersion = 1
+// Version 1 lacks Addressed.
+const memoVersion = 2
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -36,6 +37,8 @@ type memo struct {
 	Version int `json:"version"`
 	// Aggregators outlives the list in the collector's folder, all of which may be replaced in time.
 	Aggregators []string `json:"aggregators"`
+	// Addressed says that some line has had an address, so names are no targets.
+	Addressed bool `json:"addressed,omitempty"`
 	// Accepted is read only beside doubts of version 1, which lack their own.
 	Accepted *int64 `json:"accepted,omitempty"`
 }
@@ -60,6 +63,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 	if err := errors.Join(c.disk.setAside(memoFile, memoErr, c.logger), c.disk.setAside(doubtsFile, doubtsErr, c.logger)); err != nil {
 		return err
 	}
+	c.lineTable.wasAddressed = known.Addressed
 	sum := crc32.Checksum(baselines, castagnoli)
 	c.restoreUnsaved(sum)
 	doubts := file.About(sum, known.Accepted)
@@ -129,7 +133,7 @@ func (c *Collector) snapshot() (s snapshot, err error) {
 	s.baselines, s.sum = baselines.Bytes(), crc32.Checksum(baselines.Bytes(), castagnoli)
 	saved := c.memory.Save(s.sum)
 	var memoErr, doubtsErr, pairErr error
-	s.memo, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators})
+	s.memo, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Addressed: c.lineTable.wasAddressed})
 	s.doubts, doubtsErr = json.Marshal(saved)
 	saved.Before = c.onDisk
 	s.doubtsPair, pairErr = json.Marshal(saved)

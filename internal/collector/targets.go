@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // serveTargets tells a poller what to poll: each line, or each node.
@@ -31,11 +33,11 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// targets gives each line's address, and labels it so that its samples come back under its name. If no line has an address, the names stand for them.
+// targets gives each line's address, and labels it so that its samples come back under its name. If no line has ever had an address, the names stand for them.
 // Otherwise a line with none is left out: a poller would take its name for a host, and report the line dead.
 func (r lineTable) targets(lineLabels []string) []targetGroup {
 	groups, addresses := make([]targetGroup, 0, len(r.lines)), r.addresses()
-	addressed := len(r.displaced) > 0 || cmp.Or(addresses...) != ""
+	addressed := r.wasAddressed || hasAddresses(r.assignment)
 	for i, line := range r.lines {
 		if r.displaced[line] || addressed && addresses[i] == "" {
 			continue
@@ -47,6 +49,15 @@ func (r lineTable) targets(lineLabels []string) []targetGroup {
 		groups = append(groups, group)
 	}
 	return groups
+}
+
+func hasAddresses(a *wire.Assignment) bool {
+	for _, duty := range a.Duties() {
+		if len(duty.Displaced) > 0 || cmp.Or(duty.Addresses...) != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // nodeTargets gives each node once, for a poller that walks whole devices. It includes those of coming lines, which must warm up.

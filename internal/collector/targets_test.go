@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestADisplacedLineIsNoTargetAndNeverHealthy(t *testing.T) {
@@ -42,5 +44,20 @@ func TestALineWhoseAddressIsEmptiedIsNoTarget(t *testing.T) {
 		if targets := newLineTable(a).targets([]string{"line"}); len(targets) != want {
 			t.Errorf("with the addresses %q the targets are %v", addresses, targets)
 		}
+	}
+}
+
+func TestNamesAreNoTargetsWhenEveryLeaseHasEnded(t *testing.T) {
+	data, leased, ended := t.TempDir(), assignment(0, names(0, 1)), assignment(0, names(0, 1))
+	leased.Addresses = []string{"192.0.2.1"}
+	c := idle(t, data)
+	must.Do(c.adopt(leased))
+	for range 2 {
+		must.Do(c.adopt(ended))
+		if got := request(c.Handler(Feeds{Naming: feed.DefaultNaming()}), http.MethodGet, "/targets", "").Body.String(); got != "[]\n" {
+			t.Errorf("the targets are %s", got)
+		}
+		must.Do(c.save())
+		c = idle(t, data)
 	}
 }

@@ -75,6 +75,21 @@ func (c chunk) lastEpoch() *int32 {
 	return new(int32(binary.BigEndian.Uint32(last[epochAt:])))
 }
 
+// compacted reports whether any of the offsets [from, to) that the chunk covers has no record. Only compaction leaves such holes.
+func (c chunk) compacted(from, to int64) bool {
+	for raw := range c.wholeBatches {
+		var batch kmsg.RecordBatch
+		if from >= to || batch.ReadFrom(raw) != nil {
+			break
+		}
+		if batch.FirstOffset > from || batch.NumRecords <= batch.LastOffsetDelta {
+			return true
+		}
+		from = batch.FirstOffset + int64(batch.LastOffsetDelta) + 1
+	}
+	return false
+}
+
 // eachRecord visits the records from an offset on, and returns the offset to fetch next. Only one call may run at a time.
 // A batch that cannot be read is passed over, since it would be the same the next time.
 func (b *brokers) eachRecord(got chunk, from int64, visit func(*record), unreadable func(offset int64, err error)) (next int64) {

@@ -248,6 +248,9 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 	r.parsing.Lock()
 	defer r.parsing.Unlock()
 	r.mu.Lock()
+	if within.part != thePast && got.compacted(within.from, within.to) {
+		r.loseToCompaction(number, p)
+	}
 	unnamed := p.Unnamed
 	r.mu.Unlock()
 	r.filter = freshFilter{Consumer: r.Consumer, partition: p, part: within.part, duty: &r.duty}
@@ -302,6 +305,14 @@ func (c *Consumer) countBad(number int32, offset int64, err error) {
 	c.badLog.Do(func() {
 		c.logger.Warn("passed over a bad Kafka record", "partition", number, "offset", offset, "why", err)
 	})
+}
+
+// loseToCompaction has every state read again. A record that is left is the last of its key, so its state can be trusted. The caller holds the lock.
+func (r *round) loseToCompaction(number int32, p *partition) {
+	r.loseRecords(number, p)
+	if p.past = pastBefore(p.at.Offset); p.hasBacklog() {
+		p.backlog.to, p.past = p.at.Offset, pastBefore(p.backlog.from)
+	}
 }
 
 // loseBatch takes one that cannot be read. No state from before it can be trusted, and those after it must be read again.
