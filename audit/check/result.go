@@ -136,7 +136,7 @@ func (r Result) Print(w io.Writer, most int) {
 		fmt.Fprintf(w, "edits     %d confirmed, %d with no answer; %d exports, %d addresses due at collectors\n", r.Edits, r.UnansweredEdits, r.Exports, r.Addresses)
 	}
 	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
-	fmt.Fprintf(w, "          %d weak faults that had to alert, %d of them in windows with no set\n", r.WeakFaults, r.MissedWeakFaults)
+	fmt.Fprintf(w, "          %d weak faults that had to alert, %d of them as late alerts\n", r.WeakFaults, r.MissedWeakFaults)
 	if len(r.Excused) > 0 {
 		fmt.Fprintf(w, "excused  %s\n", list(r.Excused))
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
+// reportsFolder, in the data folder, has the reports that the cluster may still need.
+const reportsFolder = "reports"
+
 func (c *Collector) report(window int64) {
 	if report, due := c.test(window); due {
 		c.send(report)
@@ -21,7 +24,7 @@ func (c *Collector) reportNoData(window int64) {
 	c.mu.Lock()
 	duty := c.lineTable.assignment.For(window)
 	c.mu.Unlock()
-	if len(duty.Lines) == 0 || window < duty.FirstWindow {
+	if len(duty.Lines) == 0 {
 		return
 	}
 	report := wire.Report{Epoch: duty.Epoch, Window: window}
@@ -38,7 +41,7 @@ func (c *Collector) send(report wire.Report) {
 	c.uplink.SendSilences(report, c.silenced(report.Window))
 }
 
-// test closes a window and returns its report, unless the collector had no lines in it.
+// test closes a window and returns its report, unless the collector has no lines. The duty may be that of a later edit.
 func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	behind := c.behind()
 	c.mu.Lock()
@@ -49,7 +52,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	values = c.withholdShared(values)
 	c.keep(window, values)
 	duty := c.lineTable.assignment.For(window)
-	if len(duty.Lines) == 0 || window < duty.FirstWindow {
+	if len(duty.Lines) == 0 {
 		c.stats = stats{reports: c.stats.reports}
 		return wire.Report{}, false
 	}

@@ -72,6 +72,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 			return err
 		}
 	}
+	if c.disk != "" {
+		config.Spool = c.disk.path(reportsFolder)
+	}
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
 	if len(known.Aggregators) > 0 {
 		config.First = known.Aggregators[0]

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -88,11 +89,12 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if edits, _ := active.EditsSince(committee, key.Epoch); live && len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
 		return nil, reports.Outdated(key, active.Revision(committee))
 	}
-	names, refusal := in.namer(active, committee)
+	lister := cmp.Or(reports.Lister(in.Head(), active, committee, key.Epoch), active)
+	names, refusal := in.namer(lister, committee)
 	if refusal != nil {
 		return nil, refusal
 	}
-	listed, _ := active.LinesAt(committee, key.Epoch)
+	listed, _ := lister.LinesAt(committee, key.Epoch)
 	findings, err := report.findings(len(listed), positionsIn(names, listed), active.Merger.Cut())
 	if err != nil {
 		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)

@@ -8,15 +8,29 @@ import (
 )
 
 // A report names its committee's revision, and is held under the epoch of its window. If the committee's lines have
-// been edited since that revision, the report counts as missing for the new lines, and stands for the others.
-// So no edit depends on how soon collectors hear of it.
+// been edited in between, the report counts as missing for the lines that it lacks, and stands for the others.
+// So no edit depends on how soon or how late collectors hear of it.
+
+// Lister returns the epoch that knows a committee's list at a revision, for a window of the active one, or nil. That is a later
+// epoch for a collector that has heard of an edit before it reported: its assignment no longer has the window's own list.
+func Lister(head *state.Head, active *state.ActiveEpoch, committee int, revision uint64) *state.ActiveEpoch {
+	if _, known := active.EditsSince(committee, revision); known {
+		return active
+	}
+	for later := range head.Epochs {
+		if later.Number > active.Number && later.Move() == active.Move() {
+			if _, known := later.EditsSince(committee, revision); known {
+				return later
+			}
+		}
+	}
+	return nil
+}
 
 // checkRevision refuses a report whose positions this replica cannot interpret.
-func checkRevision(active *state.ActiveEpoch, committee int, reported Key) *wire.Refusal {
-	if committee >= 0 {
-		if _, known := active.EditsSince(committee, reported.Epoch); known {
-			return nil
-		}
+func checkRevision(head *state.Head, active *state.ActiveEpoch, committee int, reported Key) *wire.Refusal {
+	if committee >= 0 && Lister(head, active, committee, reported.Epoch) != nil {
+		return nil
 	}
 	switch own := active.Revision(committee); {
 	case reported.Epoch > active.Number: // This replica may be the one that is behind.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -42,5 +43,24 @@ func TestAReportOnTheLinesBeforeAnEditStandsForThoseThatStay(t *testing.T) {
 	}
 	if heard != 2 {
 		t.Errorf("%d reports read as they should", heard)
+	}
+}
+
+func TestAReportOnTheLinesAfterAnEditStandsForAnEarlierWindow(t *testing.T) {
+	const window = 1000
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	replica := statetest.New(t, schedule, must.Get(placement.Synthetic(5, 3, 3, placement.Key{})), window)
+	store, active := New(replica.Head, func() time.Time { return schedule.Close(window) }), replica.Head().Current
+	replica.Must(t, statetest.ChangeLines(replica.Head(), "line\nline-1\nline-2\nline-3\nline-4\nnew\n")...)
+	replica.Must(t, state.NewDecide(window, 1, nil, nil, []uint32{2}, 1), &state.AppendRecord{Window: window})
+	edited := wire.AppendFindings(nil, &fdr.Report{Lines: []uint32{1, 4}, P: []fdr.P{fdr.Strong, fdr.Strong}})
+	if refusal := store.Take(0, Key{window, replica.Head().Current.Revision(0)}, edited); refusal != nil || replica.Head().Current == active {
+		t.Fatal(refusal)
+	}
+	_, seat, _ := active.Seat(0)
+	var got fdr.Report
+	must.Do(store.Fetch(Key{window, 1}, Pick{Seats: 1 << seat}).Findings[seat].Decode(&got, 5))
+	if want := (fdr.Report{Lines: []uint32{2}, P: []fdr.P{fdr.Strong}, NoData: []uint32{0}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("it reads as %+v", got)
 	}
 }

@@ -25,7 +25,7 @@ func TestTheLastWindowOfAnEpochTakesReportsUntilItsCutoff(t *testing.T) {
 		store *Store
 		epoch uint64
 		want  int
-	}{{running, 1, http.StatusAccepted}, {running, 2, http.StatusTooEarly}, {restarted, 1, http.StatusConflict}, {restarted, 2, http.StatusConflict}} {
+	}{{running, 1, http.StatusAccepted}, {running, 2, http.StatusAccepted}, {restarted, 1, http.StatusConflict}, {restarted, 2, http.StatusConflict}} {
 		code := http.StatusAccepted
 		if _, _, _, refusal := c.store.Admit(0, Key{Window: last, Epoch: c.epoch}); refusal != nil {
 			code = refusal.Code

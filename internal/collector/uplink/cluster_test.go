@@ -19,6 +19,7 @@ import (
 
 // A cluster is five scripted aggregators, a to e in order of preference, on in-memory connections.
 type cluster struct {
+	spool  string
 	t      *testing.T
 	uplink *Uplink
 	tls    *tls.Config
@@ -84,7 +85,7 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	if prepare != nil {
 		prepare(c)
 	}
-	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, OnAssignment: func(a *wire.Assignment) {
+	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, Spool: c.spool, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	var running sync.WaitGroup

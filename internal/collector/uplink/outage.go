@@ -51,6 +51,7 @@ func (u *Uplink) Correct(report wire.Report) {
 	defer u.mu.Unlock()
 	if p := u.find(report.Window); p != nil && p.epoch == report.Epoch {
 		p.frame = frame
+		u.spool.wake()
 	}
 }
 

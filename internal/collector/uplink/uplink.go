@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/unwind"
 )
@@ -52,6 +53,8 @@ type Config struct {
 	// NoFacts says that the collector has no use for changes to its lines' addresses and ping limits. A simulated
 	// fleet sets it, since one process cannot keep a copy of those for each of thousands of collectors.
 	NoFacts bool
+	// Spool, if set, is a folder in which reports outlast a restart.
+	Spool string
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -63,6 +66,7 @@ type Uplink struct {
 	config     Config
 	clock      clock
 	tipping    tipping
+	spool      spool
 	assignment atomic.Pointer[wire.Assignment]
 	refused    atomic.Uint64
 	received   atomic.Uint64 // frames other than requests and refusals, on all links
@@ -106,6 +110,9 @@ type pending struct {
 	// silenced is when the newest silence that it blames began, and held says that no link may carry it yet: see outage.go.
 	silenced time.Time
 	held     bool
+	// spoolAt is when it should be on the disk, and inherited says that it is from there.
+	spoolAt   time.Time
+	inherited bool
 }
 
 // New returns an Uplink that connects once it runs.
@@ -129,6 +136,9 @@ func New(config Config) *Uplink {
 		}
 		u.routes = slices.Insert(u.routes, at, &route{address: config.Seeds[i]})
 	}
+	if config.Spool != "" {
+		u.loadSpool()
+	}
 	return u
 }
 
@@ -138,6 +148,9 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer unwind.Wait(&links)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	if u.config.Spool != "" {
+		links.Go(func() { u.keepSpool(ctx) })
+	}
 
 	var announced *wire.Assignment
 	for {
@@ -223,6 +236,9 @@ func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
 
 func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), wait time.Duration) {
 	p := &pending{window: report.Window, epoch: report.Epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, report.Encode())}
+	if u.config.Spool != "" && !slices.ContainsFunc(report.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
+		p.spoolAt = time.Now().Add(spoolDelay)
+	}
 	if a := u.Assignment(); a != nil {
 		wait = a.Turn(report.Window, wire.Copies*len(p.frame))
 	}
@@ -235,7 +251,10 @@ func (u *Uplink) submit(report *pending) {
 	if report.window <= u.decided {
 		return
 	}
-	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window == report.window && p.epoch != report.epoch })
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
+		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.
+		return outrun || p.window == report.window && p.epoch != report.epoch
+	})
 	report.held = u.holds(report)
 	at := len(u.pending)
 	for at > 0 && u.pending[at-1].window > report.window {
@@ -247,6 +266,9 @@ func (u *Uplink) submit(report *pending) {
 		u.forget(report.window - a.Schedule().Horizon() - max(3, int64(time.Minute/a.Schedule().Window)))
 	}
 	u.deliver(report)
+	if u.config.Spool != "" {
+		time.AfterFunc(time.Until(report.spoolAt), u.spool.wake)
+	}
 }
 
 // SendTo sends a report once, on the open link of that rank (0 is the most

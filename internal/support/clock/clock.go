@@ -103,8 +103,22 @@ func (c *Clock) Observe(voter uint64, wall, asked time.Time, voters int) {
 		c.noteTie(epochs[0], epochs[1])
 	default:
 		c.tie = nil
-		c.weigh(epochs[(len(epochs)-1)/2])
+		c.weigh(c.median(epochs, voters))
 	}
+}
+
+// median takes the ascending opinions of most voters. While one of them agrees with the known time, those
+// that are not heard are taken to agree too. Or a minority of wrong clocks would win whenever a link failed.
+func (c *Clock) median(epochs []int64, voters int) int64 {
+	known := c.epoch.Load()
+	agreeing := slices.DeleteFunc(slices.Clone(epochs), func(epoch int64) bool { return !near(epoch, known) })
+	median, majority := epochs[(len(epochs)-1)/2], voters/2+1
+	mostEarlier := epochs[majority-1] < known-int64(tolerance)
+	mostLater := epochs[len(epochs)-majority] > known+int64(tolerance)
+	if len(agreeing) == 0 || near(median, known) || mostEarlier || mostLater {
+		return median
+	}
+	return agreeing[(len(agreeing)-1)/2]
 }
 
 // Borrow takes a peer's Now, if this clock has nothing better, or if it confirms a jump.

@@ -25,3 +25,21 @@ func TestATieGoesToTheEarlierClockThatTheLogAllows(t *testing.T) {
 		})
 	}
 }
+
+func TestWrongClocksOfAMinorityMoveNoKnownTimeWhoeverIsUnheard(t *testing.T) {
+	for _, off := range []time.Duration{-30 * time.Second, 30 * time.Second} {
+		for _, heard := range []uint64{3, 4} {
+			synctest.Test(t, func(t *testing.T) {
+				c := New(nil)
+				share(c, 0, time.Second)
+				for range 60 {
+					time.Sleep(time.Second)
+					for voter := range heard {
+						c.Observe(voter, Wall().Add(map[bool]time.Duration{true: off}[voter < 2]), time.Now(), 5)
+					}
+				}
+				expectOff(t, c, 0)
+			})
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package uplink
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/durable"
+)
+
+// The spool has a file for each report that the cluster may still need, so that a restart loses none. Sending never waits for it.
+// A file has a byte of format, when its silence began in milliseconds, the report, and a checksum of all those.
+
+const (
+	spoolFormat = 1
+	// spoolDelay is how long a report without a clear fault stays in memory only. By then most are no longer needed, which spares the disk.
+	spoolDelay = 3 * time.Second
+)
+
+// spool is used only by keepSpool, once the Uplink runs.
+type spool struct {
+	dir string
+	// written has the frame in each window's file.
+	written map[int64][]byte
+	due     chan struct{}
+}
+
+func (s *spool) path(window int64) string { return filepath.Join(s.dir, strconv.FormatInt(window, 10)) }
+
+// wake has the files brought up to date. It never blocks.
+func (s *spool) wake() {
+	select {
+	case s.due <- struct{}{}:
+	default:
+	}
+}
+
+func encodeSpooled(p pending) []byte {
+	data := binary.BigEndian.AppendUint64([]byte{spoolFormat}, uint64(p.silenced.UnixMilli()))
+	data = append(data, p.frame[wire.HeaderSize:]...)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+func decodeSpooled(data []byte) (*pending, error) {
+	const header = 9
+	end := len(data) - crc32.Size
+	if end < header || data[0] != spoolFormat || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+		return nil, errors.New("it is damaged, or in a format that this build does not know")
+	}
+	epoch, window, _, err := wire.SplitReport(data[header:end])
+	silenced := time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))
+	return &pending{window: window, epoch: epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, data[header:end]), inherited: true}, err
+}
+
+// loadSpool takes over the reports of the last run. One that cannot be read is given up, as if it had never been made.
+func (u *Uplink) loadSpool() {
+	u.spool = spool{dir: u.config.Spool, written: map[int64][]byte{}, due: make(chan struct{}, 1)}
+	files, err := os.ReadDir(u.spool.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		u.config.Logger.Error("cannot read the saved reports", "error", err)
+	}
+	for _, file := range files {
+		path := filepath.Join(u.spool.dir, file.Name())
+		data, unread := os.ReadFile(path)
+		p, err := decodeSpooled(data)
+		if err != nil || path != u.spool.path(p.window) { // A crash can leave a draft.
+			u.config.Logger.Warn("dropping a file that is no saved report", "file", path, "error", errors.Join(unread, err, os.Remove(path)))
+			continue
+		}
+		u.pending, u.spool.written[p.window] = append(u.pending, p), p.frame
+	}
+	slices.SortFunc(u.pending, func(a, b *pending) int { return int(a.window - b.window) })
+}
+
+// keepSpool writes once more when ctx ends.
+func (u *Uplink) keepSpool(ctx context.Context) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for stopping := false; !stopping; {
+		select {
+		case <-ctx.Done():
+			stopping = true
+		case <-u.spool.due:
+		}
+		if err := u.spool.mirror(u.spoolable(stopping)); err != nil {
+			warning.Do(func() { u.config.Logger.Error("cannot save the reports that the cluster still needs", "error", err) })
+		}
+	}
+}
+
+// spoolable returns the reports that should be on the disk by now, or all.
+func (u *Uplink) spoolable(all bool) map[int64]pending {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	reports := map[int64]pending{}
+	for _, p := range u.pending {
+		if all || !time.Now().Before(p.spoolAt) || u.spool.written[p.window] != nil {
+			reports[p.window] = *p
+		}
+	}
+	return reports
+}
+
+func (s *spool) mirror(reports map[int64]pending) (failure error) {
+	for window := range s.written {
+		if _, needed := reports[window]; !needed {
+			failure = errors.Join(failure, os.RemoveAll(s.path(window)))
+			delete(s.written, window)
+		}
+	}
+	for window, p := range reports {
+		if bytes.Equal(s.written[window], p.frame) {
+			continue
+		}
+		if err := durable.Replace(s.path(window), 0o666, durable.Bytes(encodeSpooled(p))); err != nil {
+			return errors.Join(failure, err)
+		}
+		s.written[window] = p.frame
+	}
+	return failure
+}
