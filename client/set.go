@@ -32,7 +32,7 @@ type SetSummary struct {
 	AlertCount int       `json:"alert_count"`
 	// BlindLines are those of which the window knows nothing. They include the UndecidedLines.
 	BlindLines int `json:"blind_lines"`
-	// UndecidedLines could have been made clear faults by reports that had not come. See Late.
+	// UndecidedLines could have been made alerts by reports that had not come. See Late.
 	UndecidedLines int `json:"undecided_lines"`
 	DegradedLines  int `json:"degraded_lines"`
 }
@@ -62,14 +62,14 @@ func (s *Set) MarshalJSON() ([]byte, error) {
 	}{s.SetSummary, s.Alerts()})
 }
 
-// Late lists the undecided lines of a window that late reports made clear faults. For a window that
-// was deferred without a set, it has all the alerts, weak ones too. It is final, and never changes.
+// Late lists the undecided lines of a window that late reports made alerts. For a window that
+// was deferred without a set, it has all the alerts. It is final, and never changes.
 type Late struct {
 	Number int64        `json:"window"`
 	Start  time.Time    `json:"start"`
 	End    time.Time    `json:"end"`
 	Status WindowStatus `json:"status"`
-	// Complete is false if reports were lost, so that a clear fault may be missing.
+	// Complete is false if a report that never came could have added an alert.
 	Complete   bool `json:"complete"`
 	AlertCount int  `json:"alert_count"`
 	// Previous and Digest chain the lists of the windows that had undecided lines, in the order in which they ended.
@@ -134,7 +134,7 @@ func (c *Client) Summary(ctx context.Context, number int64, wait time.Duration) 
 	return decode[Summary](c.read(ctx, windowPath(number, "/summary", wait), wait))
 }
 
-// Undecided returns the lines that reports which had not come could have made clear faults. Blind lists them too.
+// Undecided returns the lines that reports which had not come could have made alerts. Blind lists them too.
 func (c *Client) Undecided(ctx context.Context, number int64) (BlindLines, error) {
 	return get[BlindLines](ctx, c, fmt.Sprintf("/v1/windows/%d/undecided", number))
 }

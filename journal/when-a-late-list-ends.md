@@ -36,6 +36,7 @@ Late alerts stay among the undecided lines, which readers rely on. So a set that
 
 - That an alert's e-value could be raised as more reports came, to help others in. It is sound, but readers could not have repeated the test from what they were shown.
 - That owners could leave missed windows out of their usual turnout, as before. Beside dead committees every window is now missed, so sets took 2.8 s where a test allows 0.7.
+- That a missed window needed no review, and could give up its evidence. One dead committee would have ended the naming of suspects. Only a window with no set is left out now.
 
 ## Tests that changed
 

@@ -30,7 +30,7 @@ type Result struct {
 	Edits, UnansweredEdits, Exports, Addresses int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
-	// WeakFaults counts likewise those that had to alert and were not clear. MissedWeakFaults of them were in windows with no set.
+	// WeakFaults counts likewise those that had to alert and were not clear. MissedWeakFaults of them were owed as late alerts.
 	WeakFaults, MissedWeakFaults int
 	// Undecided and LateAlerts count lines likewise. Late alerts are among the Alerts too.
 	Undecided, LateAlerts int

@@ -96,7 +96,7 @@ paths:
     get:
       operationId: lateAlerts
       tags: [reader]
-      summary: The undecided lines that late reports made clear faults, or all alerts of a window that was deferred without a set.
+      summary: The undecided lines that late reports made alerts, or all alerts of a window that was deferred without a set.
       parameters:
         - {$ref: '#/components/parameters/number'}
         - {$ref: '#/components/parameters/wait'}
@@ -961,7 +961,7 @@ components:
         next: {type: integer, format: int64, description: "With 410, the first later window or event that exists."}
         backlog: {type: array, items: {type: integer, format: int64}, description: "With 404 for a missed window's late list, all missed windows whose lists are open."}
         blind_lines: {type: integer, format: int64, description: "With 409, the lines that a quarantine would blind."}
-        decided: {type: integer, format: int64, description: "With a report's 409, the last window up to which all late alerts are final. Drop every report up to it."}
+        decided: {type: integer, format: int64, description: "With a report's 409, the last window up to which no late list waits for the caller's committee. Drop every report up to it."}
     Summary:
       type: object
       required: [window, start, end, status, epoch, alert_count, blind_lines, degraded_lines, latency_ms, previous, digest]
@@ -1032,7 +1032,7 @@ components:
         start: {type: string, format: date-time}
         end: {type: string, format: date-time}
         status: {type: string, enum: [published, deferred]}
-        complete: {type: boolean, description: "False if reports were lost, so that a clear fault may be missing."}
+        complete: {type: boolean, description: "False if a report that never came could have added an alert."}
         alert_count: {type: integer, format: int64}
         previous: {type: string}
         digest: {type: string, description: "The same as previous, if the window had no undecided line."}

@@ -119,7 +119,7 @@ func (s *Store) shed(head *state.Head, now time.Time) {
 			for seat, findings := range slot.findings {
 				collector := w.activeEpoch.Committees[committee].Members[seat]
 				switch a := s.account(collector); {
-				case findings == nil:
+				case findings == nil, slot.spent && w.evidence:
 				case slot.spent && (crowded || a.counted > half), !s.hasRoom(head, key, w, committee, collector, size(findings)):
 					slot.findings[seat], slot.seats, slot.copies = nil, slot.seats&^(1<<seat), slot.copies&^(1<<seat)
 					w.bytes -= size(findings)

@@ -68,9 +68,11 @@ type window struct {
 	activeEpoch *state.ActiveEpoch
 	slots       []slot // by committee
 	bytes       int
-	// pulled says that the leader is pulling its reports, and missed that it was seen to be a missed window.
-	pulled, missed bool
-	// final and ended are when Sweep first saw that the window was final, and over.
+	// pulled says that the leader is pulling its reports, and unranked that it was seen to be deferred without a set.
+	pulled, unranked bool
+	// evidence says that its reports fit the room for evidence, so that those which are spent need none of the backlog's.
+	evidence bool
+	// final and ended are when Sweep first saw that the window was final, and past its cutoff.
 	final, ended time.Time
 }
 
@@ -273,7 +275,7 @@ func (s *Store) Taken(collector uint32) uint64 {
 }
 
 // Sweep keeps the backlog within its budget, and forgets what is no longer needed. It returns the windows
-// that have ended since the last call, in order. It leaves out missed ones, of which only a part was ever here.
+// that have ended since the last call, in order. It leaves out those with no set, of which only a part was ever here.
 func (s *Store) Sweep() (ended []Key) {
 	head, now := s.head(), s.now()
 	if head.Current == nil {
@@ -289,9 +291,8 @@ func (s *Store) Sweep() (ended []Key) {
 	room, kept, oldest := evidenceRoom(head), 0, lastOver(head, now)-wire.EvidenceWindows+1
 	for _, key := range slices.Backward(s.keys()) {
 		w := s.windows[key]
-		if _, missed := head.FindMissed(key.Window); missed || w.pulled {
-			w.missed = true
-		}
+		entry, missed := head.FindMissed(key.Window)
+		w.unranked = w.unranked || entry.Unranked || w.pulled && w.ended.IsZero() && !missed
 		if w.final.IsZero() && head.LateFinal(key.Window) {
 			w.final = now
 		}
@@ -300,18 +301,22 @@ func (s *Store) Sweep() (ended []Key) {
 		if crowds || gone(head, now, key.Window) {
 			delete(s.windows, key)
 		}
-		if !w.final.IsZero() {
+		if !w.final.IsZero() || missed && !w.unranked {
 			kept += w.bytes
+			w.evidence = kept <= room
 		}
-		if !over(head, now, key.Window) {
+		if key.Window > lastOver(head, now) {
 			continue
 		}
 		if w.ended.IsZero() {
-			if w.ended = now; !w.missed {
+			if w.ended = now; !w.unranked && (!missed || !head.Schedule.Overdue(key.Window, now)) {
 				ended = append(ended, key)
 			}
 		}
-		if kept > room && (w.missed || len(head.Missed) > 0) || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
+		if missed {
+			continue
+		}
+		if kept > room && (w.unranked || len(head.Missed) > 0) || now.Sub(w.ended) > keptAtLeast && (kept > room || key.Window < oldest) {
 			delete(s.windows, key)
 		}
 	}

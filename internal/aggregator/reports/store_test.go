@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
@@ -50,5 +51,34 @@ func TestBeyondTheHorizonOnlyAnOpenListTakesReports(t *testing.T) {
 		if _, _, _, refusal := store.Admit(0, Key{Window: window, Epoch: 1}); (refusal == nil) != taken {
 			t.Errorf("window %d: %v", window, refusal)
 		}
+	}
+}
+
+// Committee 1 is dead, so every window is missed.
+func TestADeadCommitteeCostsTheOthersNeitherReviewNorEvidence(t *testing.T) {
+	const first, windows = 1000, 80
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	replica := statetest.New(t, schedule, must.Get(placement.Synthetic(4000, 6, 3, placement.Key{})), first)
+	var now time.Time
+	store, active := New(replica.Head, func() time.Time { return now }), replica.Head().Current
+	var report fdr.Report
+	for position := range active.Committees[0].Lines {
+		report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, fdr.Strong)
+	}
+	reviewed := 0
+	for window := int64(first); window < first+windows; window++ {
+		key := Key{window, 1}
+		now = schedule.Close(window)
+		if refusal := store.Take(active.Committees[0].Members[0], key, wire.AppendFindings(nil, &report)); refusal != nil {
+			t.Fatal(refusal)
+		}
+		replica.Must(t, state.NewDecide(window, 1, nil, nil, active.Committees[1].Lines, 0), &state.AppendRecord{Window: window}, &state.Miss{Window: window})
+		now = now.Add(wire.Cutoff)
+		store.Pull(key, active)
+		store.Rest(key, func(committee int) bool { return committee == 1 })
+		reviewed += len(store.Sweep())
+	}
+	if held := store.Held(Key{first, 1}, active)[0]; reviewed != windows || held == 0 {
+		t.Errorf("%d windows were reviewed, and the first has the seats %b", reviewed, held)
 	}
 }

@@ -62,11 +62,15 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		return
 	}
 	m := at(head.Decided() + 1)
+	yielding := all.liveNeedsRoom(head, m)
 	var due []*tally
 	var busy bool
 	var weak, uncommitted int
 	for _, missed := range head.Missed {
 		t := all.tally(head, keyOf(head, missed.Window))
+		if yielding && t.phase != pulling { // Beside a dead committee there is a whole horizon of them.
+			continue
+		}
 		if t.phase < resting {
 			due = append(due, t)
 			continue
@@ -91,7 +95,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			busy = true
 		}
 	}
-	if all.liveNeedsRoom(head, m) {
+	if yielding {
 		return
 	}
 	all.proposeMissedLists(head)
