@@ -44,6 +44,7 @@ func (c *checker) unconfirmed(incident uint64, pager record.Pager) bool {
 
 // repaired reports whether a silence has just been lifted, and every window since has shown all of an incident's lines well.
 // It then goes on to recover without a page. That takes up to six windows, and pageLimit leaves time for the last three.
+// The recorder silences only the whole network, so each lift is that of the incident's own silence.
 func (c *checker) repaired(incident uint64, pager record.Pager) bool {
 	lines, last := pager.QuietLines[incident], c.LastClosed(pager.At)
 	return len(lines) > 0 && slices.ContainsFunc(c.Changes, func(lift record.Change) bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -30,6 +31,8 @@ type duty struct {
 	stopTracking func()
 	down         map[int]portCut // by port
 	blip         []uint32        // lines that are faulty by themselves
+	lines        int             // of each port, that a cut takes
+	ports        []int           // those that can fail
 	story        []string
 }
 
@@ -52,6 +55,7 @@ func eachShift(t *testing.T, test func(*duty)) {
 				s := &duty{site: &site{Cluster: cluster}, t: t, random: rand.New(rand.NewPCG(seed, 51)), down: map[int]portCut{}}
 				s.notifier, s.managers = newNotifier(t, s.Cluster, "a")
 				s.pager, s.stopTracking, s.stop = s.managers["a"], s.Lead(), s.Go(s.notifier.Lead)
+				s.lines, s.ports = s.pick(12, 20, placement.LinesPerPort), shiftPorts[:s.pick(3, 6, 12)]
 				s.play(4)
 				test(s)
 			})
@@ -79,7 +83,7 @@ func (s *duty) play(windows int) {
 		var alerts []wire.Alert
 		var blind []uint32
 		for _, port := range shiftPorts {
-			for _, line := range incidentstest.Lines(port*placement.LinesPerPort, placement.LinesPerPort, 1) {
+			for _, line := range incidentstest.Lines(port*placement.LinesPerPort, s.lines, 1) {
 				switch o, down := s.down[port]; {
 				case o.dark:
 					blind = append(blind, line)
@@ -90,10 +94,15 @@ func (s *duty) play(windows int) {
 				}
 			}
 		}
-		time.Sleep(time.Until(s.Head().Schedule.Close(window)))
-		s.Must(s.t, state.NewDecide(window, s.Head().Current.Number, alerts, blind, nil, 0), &state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
-		synctest.Wait()
+		s.decide(alerts, blind)
 	}
+}
+
+func (s *duty) decide(alerts []wire.Alert, blind []uint32) {
+	window := s.Head().Last + 1
+	time.Sleep(time.Until(s.Head().Schedule.Close(window)))
+	s.Must(s.t, state.NewDecide(window, s.Head().Current.Number, alerts, blind, nil, 0), &state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
+	synctest.Wait()
 }
 
 // elect starts a leader that knows only the log, after an outage of so many windows.
@@ -110,8 +119,8 @@ func (s *duty) elect(missed int) {
 
 // somePorts returns those of a run of ports that are down, or those that are not.
 func (s *duty) somePorts(down bool) []int {
-	size := s.pick(1, 1, 2, 3, 6, 12)
-	return slices.DeleteFunc(slices.Clone(shiftPorts[s.random.IntN(len(shiftPorts)/size)*size:][:size]), func(port int) bool {
+	size := min(len(s.ports), s.pick(1, 1, 2, 3, 6, 12))
+	return slices.DeleteFunc(slices.Clone(s.ports[s.random.IntN(len(s.ports)/size)*size:][:size]), func(port int) bool {
 		_, is := s.down[port]
 		return is != down
 	})
@@ -316,5 +325,54 @@ func TestAnEventGivesTheIncidentsPresentSize(t *testing.T) {
 		if last := events[len(events)-1]; !strings.HasPrefix(last.Text, "24 lines faulty") {
 			t.Errorf("its last event is %+v", last)
 		}
+	})
+}
+
+func TestAnAcknowledgedOutageOfTheClusterDoesNotCoverTheNext(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		s := &duty{site: c, t: t, pager: m}
+		for range 2 {
+			c.Play(8)
+			through := c.Head().Last + 2
+			time.Sleep(time.Until(incidentstest.Schedule.Close(through)))
+			if c.Must(t, &state.Defer{Through: through, NowMS: time.Now().UnixMilli()}); !s.ringing() {
+				s.fail("an outage paged nobody")
+			}
+			s.acknowledge()
+		}
+	})
+}
+
+// On slow polls, one weak fault of a port shows on other lines at each poll, with pauses of any length. It gives the same
+// alerts as a weak fault that returns to part of the port. Paging for those would undo each acknowledgement at the next poll.
+func TestLimitAWeakReturnToPartOfAPortStaysAcknowledgedWhileTheRestOfItsIncidentIsDown(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		s := &duty{site: c, t: t, pager: m, lines: len(port), down: map[int]portCut{1: {}}}
+		s.play(3)
+		s.acknowledge()
+		s.down, s.blip = nil, port[:20]
+		s.play(30)
+		for range 8 {
+			alerts := make([]wire.Alert, 32)
+			for at := range alerts {
+				alerts[at] = wire.Alert{Line: port[at], E: wire.StrengthOf(1e6)}
+			}
+			s.decide(alerts, nil)
+		}
+		m.expect(t, nil, critical)
+		c.Play(1, port[:32]...)
+		m.expect(t, []string{secondPage}, critical, secondPage)
+	})
+}
+
+func TestKnownIssueAPageThatIsSilencedInAlertmanagerNeverEndsAtThePager(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		m.expect(t, []string{critical}, critical)
+		m.with(func() {
+			m.silences = append(m.silences, managerSilence{Matchers: []matcher{{Name: "incident", Value: "1"}}})
+		})
+		c.Play(40)
+		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
 	})
 }

@@ -146,3 +146,29 @@ func TestAWeakPortDoesNotPageAgainForAPollInWhichSomeLinesAreClear(t *testing.T)
 		t.Errorf("%d pages: %q", s.pages(), s.titles())
 	}
 }
+
+func TestAPortThatGoesDarkJustAfterAGapPagesAtOnce(t *testing.T) {
+	s, dark := newScene(t, 10*node), seen{blind: span(0, port)}
+	s.play(1, dark)
+	s.play(1, seen{})
+	s.play(2, dark)
+	s.expect("blind open critical port region-0/node-0/port-0 48")
+}
+
+func TestANodeThatGoesDarkJustAfterASmallFaultHasItsOwnPage(t *testing.T) {
+	s, few := newScene(t, 10*node), append(span(0, 6), span(port, 6)...)
+	s.play(8, seen{clear: few})
+	s.play(2, seen{blind: span(0, node)})
+	s.expect("fault open critical node region-0/node-0 12", "blind open critical node region-0/node-0 948")
+}
+
+func TestOneLinesBlipHidesNoReturn(t *testing.T) {
+	s, left := newScene(t, 10*node), span(0, 2*node)
+	s.play(40, seen{clear: span(0, 5*node)})
+	s.play(14, seen{clear: left})
+	s.play(3, seen{clear: span(0, 2*node+1)})
+	s.play(17, seen{clear: left})
+	if s.play(1, seen{clear: span(0, 5*node)}); s.pages() != 2 {
+		t.Errorf("%d pages: %q", s.pages(), s.titles())
+	}
+}

@@ -149,7 +149,7 @@ func (g *grouping) count(lines lineset.Set) {
 		add(line).sure = true
 	}
 	for line := range lines.Without(sure).All() {
-		b, alerts := add(line), g.history.alerts.past(line)
+		b, alerts := add(line), g.alertsOf(line)
 		b.e += float64(g.history.strength(line).Value())
 		b.alerts += alerts.last(recent).count()
 		b.windows, b.most = b.windows|alerts.last(lately), max(b.most, alerts.last(lately).count())

@@ -184,7 +184,11 @@ func (h *history) lost(shortest, longest int) lineset.Mask {
 		still := ^h.never.Word(at)
 		for dark := 1; dark <= longest && still != 0; dark++ {
 			if still &= h.blind.word(at, dark-1); dark >= shortest {
-				lines |= still &^ (h.blind.word(at, dark) | h.blind.word(at, dark+1))
+				onlyOnce := ^uint64(0) // One verdict amid none is a blip too.
+				for age := dark + 1; age < min(dark+recent, Memory); age++ {
+					onlyOnce &= h.blind.word(at, age)
+				}
+				lines |= still &^ (h.blind.word(at, dark) | onlyOnce)
 			}
 		}
 		return lines

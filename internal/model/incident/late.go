@@ -37,6 +37,14 @@ func (t *Tracker) placeLate() []Change {
 	return t.changes()
 }
 
+// alertsOf returns a line's alerts up to the window whose alerts are being placed. So those that always come late are as steady as any.
+func (t *Tracker) alertsOf(line uint32) past {
+	if age := t.window - t.source; age < recent {
+		return t.history.alerts.past(line) >> age
+	}
+	return t.history.alerts.past(line)
+}
+
 // backlog counts the weak alerts that have been found afterwards. A new leader starts from none, which costs a few windows.
 type backlog struct {
 	last  int64         // the window in which one was last found
@@ -68,9 +76,15 @@ func (t *Tracker) faultsAmong(alerts []wire.Alert) lineset.Set {
 	return lines.Union(t.backlog.persistent(weak, t.window, t.policy.Persist))
 }
 
-// unrecorded returns the lines that are in no incident, and were in none at the time of their alerts.
+// unrecorded returns the lines that are in no incident of a fault, and were in none at the time of their alerts.
 func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
-	lines = lines.In(t.free)
+	var blind lineset.Set
+	for _, c := range t.cases {
+		if c.Kind == Blind {
+			blind = blind.Union(LinesOf(c.cohorts).In(lines.Word))
+		}
+	}
+	lines = lines.In(t.free).Union(blind)
 	for _, c := range t.cases {
 		if c.Kind == Fault && !c.Past && !c.Scattered && c.Window <= t.source && (c.State == Open || t.source < c.Since) {
 			lines = lines.Without(c.ever)

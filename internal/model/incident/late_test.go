@@ -1,6 +1,7 @@
 package incident_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -116,4 +117,47 @@ func TestAWeakFaultThatLastedInAnOutageIsRecordedAndAStrayAlertIsNot(t *testing.
 		s.commit(s.tracker.Late(first+int64(2*n), true, []wire.Alert{{Line: 7, E: weak}, {Line: uint32(100 + n), E: weak}}))
 	}
 	s.expect("outage resolved critical network 0", "fault resolved warning line line-7 0")
+}
+
+func (s *scene) weakAlerts(lines []uint32) []wire.Alert {
+	alerts := s.clearAlerts(lines)
+	for at := range alerts {
+		alerts[at].E = wire.StrengthOf(float64(s.epoch.Rule.Lines))
+	}
+	return alerts
+}
+
+func TestAWeakFaultPagesHoweverLateItsAlertsCome(t *testing.T) {
+	lines := span(0, 12)
+	for name, waiting := range map[string]seen{"undecided": {undecided: lines}, "blind": {blind: lines}} {
+		for age := range int64(9) {
+			s := newScene(t, 10*node)
+			s.play(int(age), waiting)
+			for range 8 {
+				s.play(1, waiting)
+				s.commit(s.tracker.Late(s.window-age, false, s.weakAlerts(lines)))
+			}
+			if !slices.ContainsFunc(s.saved, func(i saved) bool { return i.Paging() && i.Lines == len(lines) }) {
+				t.Errorf("%s, and %d windows late: %q", name, age, s.titles())
+			}
+		}
+	}
+}
+
+func TestAStrayLateAlertTakesNoLineThatIsStillBlindFromItsIncident(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(40, seen{blind: span(0, port)})
+	s.commit(s.tracker.Late(s.window-3, false, s.weakAlerts(span(0, port))))
+	s.expect("blind open critical port region-0/node-0/port-0 48")
+}
+
+func TestAFaultInAnOutageIsRecordedThoughItsLinesAreBlindAfterwards(t *testing.T) {
+	s := newScene(t, 10*node)
+	first := s.window + 1
+	s.play(20, seen{deferred: true})
+	s.play(8, seen{blind: span(0, port)})
+	s.commit(s.tracker.Late(first, true, s.clearAlerts(span(0, port))))
+	if last := s.saved[len(s.saved)-1]; !last.Past || last.Peak != port {
+		t.Errorf("the last incident is %q", last.Title())
+	}
 }

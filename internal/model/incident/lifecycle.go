@@ -23,10 +23,18 @@ func (t *Tracker) releaseWell() {
 	t.releaseSeen()
 }
 
+// releaseSeen lets go of the blind lines that have alerted. One that has been blind since stays, unless it is surely a fault.
 func (t *Tracker) releaseSeen() {
+	seen := func(line uint32) bool {
+		stillBlind := t.source < t.window && t.history.blind.past(line)&1 != 0
+		return !stillBlind || t.history.clear.Has(line) || t.alertsOf(line).last(recent).count() >= t.policy.Persist
+	}
 	for _, c := range t.cases {
-		if c.Kind == Blind {
-			t.move(nil, c.parts(math.MinInt64, t.history.alerting.Word)...)
+		if c.Kind != Blind {
+			continue
+		}
+		for _, p := range c.parts(math.MinInt64, t.history.alerting.Word) {
+			t.move(nil, p.with(p.Lines.Where(seen)))
 		}
 	}
 }

@@ -50,3 +50,13 @@ func TestLimitASuddenRiseInModemsThatAreOffPagesEachEvening(t *testing.T) {
 		}
 	}
 }
+
+// Subscribers who switch their modems off give the same alerts, and nine of those must wake nobody.
+func TestLimitAPortThatDiesLineByLinePagesOnlyOnceTenAreDown(t *testing.T) {
+	s := newTown(t)
+	for lines := 1; lines <= 10; lines++ {
+		if s.play(40, seen{clear: span(0, lines)}); s.pages() != lines/10 {
+			t.Errorf("%d pages for %d lines", s.pages(), lines)
+		}
+	}
+}

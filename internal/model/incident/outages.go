@@ -2,6 +2,7 @@ package incident
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 )
@@ -13,9 +14,16 @@ import (
 // lines for a page have failed, and are down together. It does not matter whether the incident has had them before.
 //
 // A weak fault on slow polls shows on other lines at each poll, and is still one outage. So weak alerts
-// count only if they are steady, and either follow the whole incident's recovery or take nearly all of a port.
+// count only if they are steady, and either follow the whole incident's recovery or take nearly all that it has had of a port.
 func (t *Tracker) struck(c *tracked) int64 {
+	if c.Kind == Outage {
+		return c.Sampled()
+	}
+	if c.Lines < t.policy.PageLines {
+		return c.Struck
+	}
 	missing, firmIn, steadyIn := t.outageLines(c), map[site]int{}, map[site]int{}
+	had := sync.OnceValue(func() *census { return t.topology.takeCensus([]part{{nil, Cohort{Lines: c.ever.In(t.active.Word)}}}) })
 	steady := func(at int) uint64 { return t.firm(c)(at) | t.history.alerts.often(at, t.policy.Persist) }
 	for _, cohort := range slices.Backward(c.cohorts) {
 		if cohort.Onset <= c.Struck {
@@ -28,7 +36,7 @@ func (t *Tracker) struck(c *tracked) int64 {
 				missing--
 				firmIn[port]++
 			}
-			wholePort := steadyIn[port] >= t.policy.PageLines && nearlyAll(steadyIn[port], t.topology.size(port))
+			wholePort := steadyIn[port] >= t.policy.PageLines && nearlyAll(steadyIn[port], had().in(port))
 			if missing == 0 || wholePort || port.tier <= tierNode && firmIn[port] == t.policy.PageLines {
 				return cohort.Onset
 			}

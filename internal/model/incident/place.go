@@ -83,9 +83,9 @@ func (s side) grouping(troubled lineset.Set) *grouping {
 	if s.kind == Fault {
 		weak := troubled.In(func(at int) uint64 { return ^s.history.clear.Word(at) })
 		for line := range weak.All() {
-			g.strays += s.history.alerts.past(line).last(recent).count()
+			g.strays += s.alertsOf(line).last(recent).count()
 		}
-		unsure := weak.Where(func(line uint32) bool { return !g.keepsAlerting(s.history.alerts.past(line)) })
+		unsure := weak.Where(func(line uint32) bool { return !g.keepsAlerting(s.alertsOf(line)) })
 		g.sure = func(at int) uint64 { return ^unsure.Word(at) & s.history.alerted(at) }
 	}
 	return g

@@ -175,7 +175,9 @@ func (s side) list(parts []part, ending *tracked) {
 				return true
 			case crowded && sudden && s.strayed(line, 0) >= 2:
 				return true
-			case crowded && !sudden && (!settled || singles >= 2*crowd || s.strayed(line, onsetTakes+1) > 0):
+			case crowded && !sudden && (!settled || singles >= 2*crowd):
+				return true
+			case (crowded || len(summaries) > 0) && !sudden && s.strayed(line, onsetTakes+1) > 0:
 				return true
 			default:
 				host, singles = s.open(Fault, s.topology.scope(own, line)), singles+1

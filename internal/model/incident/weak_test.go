@@ -70,14 +70,15 @@ func TestALineThatIsAlwaysALittleBrokenStaysInTheSummary(t *testing.T) {
 	s, broken := summarised(t)
 	s.alerting("x........x........x", span(7, 1), broken)
 	s.expect("fault open critical network 500", "fault open warning network 1")
-	s.play(300, broken)
+	s.play(400, broken)
 	s.alerting("xxxx", span(7, 1), broken)
-	s.expect("fault open critical network 500", "fault open warning network 1")
+	s.expect("fault open critical network 500", "fault resolved warning network 0", "fault open warning network 1")
 
 	s.play(40, broken)
 	broken.clear = append(broken.clear, 7)
 	s.alerting("xx.x", span(2000, 1), broken)
-	s.expect("fault open critical network 500", "fault recovering warning network 0", "fault open warning line line-7 1", "fault open warning line line-2000 1")
+	s.expect("fault open critical network 500", "fault resolved warning network 0", "fault resolved warning network 0",
+		"fault open warning line line-7 1", "fault open warning line line-2000 1")
 }
 
 func TestALineThatASummaryHadGetsNoIncidentOfItsOwn(t *testing.T) {
