@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -216,7 +215,7 @@ func TestAFaultEndsWithItsRepairAfterAConfigHasNamedAPollersLabel(t *testing.T) 
 }
 
 // The series stays with the poller that fed it. The other's is new, and learns the fault as its level.
-func TestKnownIssuePartingTwoPollersDuringAFaultMakesItsRepairAlert(t *testing.T) {
+func TestARepairIsHealthyAfterTwoPollersWerePartedDuringTheFault(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const well, faulty = ",agent=j heat=40.5", ",agent=j heat=90.5\nm,line=L3,agent=k heat=90.5"
@@ -227,7 +226,7 @@ func TestKnownIssuePartingTwoPollersDuringAFaultMakesItsRepairAlert(t *testing.T
 		b.blameL3()
 		b.takeMetricConfig("labels: [agent]")
 		wantStory(t, b.feedFields(40, well, faulty), 3, `A+`)
-		after := story(b.feedFields(60, well, repaired), 3)
-		knownbug.Shows(t, strings.HasSuffix(after, "A"), "after the repair, the line reads %s", after)
+		wantStory(t, b.feedFields(60, well, repaired), 3, `\?*\.+`)
+		wantStory(t, b.feedFields(20, well, faulty), 3, `.?A+`)
 	})
 }

@@ -48,6 +48,8 @@ type baseline struct {
 	Kept        float64 // the least of its distances from Level while it has been Away
 	Least, Most float64 // that it has drifted to, over about rangeMemory
 	Former      former
+	Home        home
+	Slight      slightStep
 	Stood       float32 // seconds since Level last jumped, up to longestFormer
 	Rate        errorRate
 	Beat        beatV6 // only while older baselines are being read
@@ -111,6 +113,10 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 		b.pullAnchor(elapsed)
 		return false // It is running away, which the other lines do not.
 	}
+	if b.strays(m, y.tether, move) {
+		b.pullAnchor(elapsed)
+		return false
+	}
 	if b.Away == 0 || move*b.Kept < 0 {
 		b.Away, b.Kept = 0, move
 	}
@@ -132,6 +138,9 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 
 	b.Age = min(b.Age+1, patience)
 	b.noteRange(y.anchor, min(elapsed, time.Hour))
+	if y.homed {
+		b.followHome(m, elapsed)
+	}
 	trusted := 0.0
 	if b.Age <= 2*WarmUp { // A slow series may not have shown its noise yet, so a tolerated move counts in full.
 		trusted = y.tolerance[low]

@@ -11,6 +11,8 @@ const (
 	// A counter keeps a beat from beatEvidence on. A leap that is off the beat costs offBeat.
 	// Errors lose theirs when no evidence is left, since it may have been an appliance's.
 	beatEvidence, offBeat = 14, 3
+	// A cache has shown its beat after beatKnownAfter polls.
+	beatKnownAfter = 128
 	// No cache is refreshed less often than slowestBeat.
 	slowestBeat = 20 * time.Minute
 )
@@ -88,6 +90,14 @@ func (b *beat) take(rise, elapsed float32, p pace) (found bool) {
 // hidFault reports whether steady traffic has collapsed to some rate, unseen among the uneven polls of a quick cache.
 func (b *beat) hidFault(rate float64, p pace) bool { return !b.Paused && alike*rate < p.most }
 
+// mayHideFall reports whether steady traffic has collapsed, while a cache that is not yet known may make that look like its noise.
+func (s *series) mayHideFall(m *metric) bool {
+	b, r := &s.Baseline, &s.Reader
+	steady := r.Counter && b.Age < beatKnownAfter && m.volume && m.spanned() && m.config.Bad != High && s.use(m) == steadyUse
+	return steady && 2*b.Noise > cacheNoise*b.Most && (r.Span.Beat.Kept || r.Span.Mean.Length > spanPolls*r.Interval) &&
+		sessionTimes*max(b.Last, 1e9*r.Span.Mean.rate()) < b.Most
+}
+
 // usual returns the counter's healthy rate. Errors may have begun to leap only with a fault, so their earlier rate counts if it is lower.
 // It must be of so long a time that chance cannot have made it so.
 func (b *beat) usual(errors bool) float64 {
@@ -130,10 +140,11 @@ func (s *series) followCache(m *metric, read yield) {
 
 // assumeRate replaces a baseline that was learnt from a cache's uneven polls. Their mean is known, so it needs no second warm-up.
 func (s *series) assumeRate(perSecond float64) {
+	const assumedSpans = 60
 	b := &s.Baseline
 	*b = baseline{Last: perSecond, Least: perSecond, Most: perSecond, Noise: cacheNoise * perSecond, Wander: cacheNoise * perSecond / 4, Age: WarmUp, Pace: b.Pace, Sessions: b.Sessions}
 	b.move(perSecond)
-	b.Lasting.Healthy = spanTally{Spans: spanMemory, Means: spanMemory * float32(perSecond)}
+	b.Lasting.Healthy = spanTally{Spans: assumedSpans, Means: assumedSpans * float32(perSecond)}
 	s.Counts[high], s.Counts[low] = count{}, count{}
 	s.endExcursions()
 }

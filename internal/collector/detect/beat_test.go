@@ -220,12 +220,11 @@ func TestJitterInItsPollsHidesNoCache(t *testing.T) {
 	}
 }
 
-// Until the cache is known, the fall is under three times the noise. Traffic that is so noisy gives the same samples.
-// That takes about 65 polls, so the fault is healthy in at most 100 of the 600 windows.
-func TestLimitAFallIsMissedOnlyUntilAQuickCacheIsKnown(t *testing.T) {
+// Until the cache is known, the fall is under three times the noise.
+func TestAFallIsNotHealthyWhileAQuickCacheIsUnknown(t *testing.T) {
 	t.Parallel()
 	for _, after := range []int{70, 100, 120} {
-		if healthy := fallAndReturn(t, after); healthy > 100 || after == 70 && healthy == 0 {
+		if healthy := fallAndReturn(t, after); healthy > 0 {
 			t.Errorf("a fall after %d windows is healthy in %d", after, healthy)
 		}
 	}
@@ -246,7 +245,7 @@ func TestCachedErrorsThatFailBeforeTheirBeatIsKnownAreRepaired(t *testing.T) {
 		}
 		return 1e6 + totals[line]
 	}
-	b.alertsOf(repair+35, s)
+	b.alertsOf(repair+12, s)
 	for range 200 {
 		if line := slices.IndexFunc(b.next(s), func(p float64) bool { return p <= alertAt }); line >= 0 {
 			t.Fatalf("line %d alerts %d windows after its repair", line, b.window-repair)

@@ -53,14 +53,15 @@ type common struct {
 
 	good, poor float64 // see usualLevels
 
-	step    float64 // the smallest that they are known to take
-	coarse  float64 // the largest that is one's smallest
-	shifts  float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
-	slow    float64 // the mean share of their noise that is slow
-	signed  bool    // some run below zero, so zero is a value like any other
-	live    bool    // most of them run well above zero
-	still   bool    // most of them are well above zero, and far steadier than a count of use
-	resting bool    // most of them stay near their anchors
+	step      float64 // the smallest that they are known to take
+	coarse    float64 // the largest that is one's smallest
+	shifts    float64 // their mean Shifts, if shiftShare of them shift and no tolerance is stated
+	slow      float64 // the mean share of their noise that is slow
+	signed    bool    // some run below zero, so zero is a value like any other
+	live      bool    // most of them run well above zero
+	still     bool    // most of them are well above zero, and far steadier than a count of use
+	resting   bool    // most of them stay near their anchors
+	homebound bool    // most of them, and enough, have stayed at their homes
 	// belowZero says that most are signals which run well below zero, so one that has only been 0 is dark.
 	belowZero bool
 	// converted says that levels which are declared in parts of a decibel look like whole decibels, as if the poller had divided them.
@@ -78,7 +79,7 @@ type common struct {
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, restless, shifting, live, still, moving, erratic, uneven, even, below, nonzero int
+	var lines, restless, shifting, live, still, moving, erratic, uneven, even, below, nonzero, atHome int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
 	peak, fractional := 0.0, false
@@ -114,6 +115,7 @@ func (m *metric) advance() {
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
 		below, nonzero = below+int(oneIf(b.Level < 0 && m.zeroIsBlank(b.Level))), nonzero+int(oneIf(b.Level != 0))
+		atHome += int(oneIf(b.atHome(m)))
 		still += int(oneIf(b.Level >= fewCounts && b.Noise < stillNoise))
 		moving += int(oneIf(math.Abs(b.Level-b.Anchor) > m.tolerance(b.Anchor)/4))
 		erratic += int(oneIf(s.erratic(erraticAt / (1 + 3*oneIf(m.erratic)))))
@@ -132,6 +134,7 @@ func (m *metric) advance() {
 	c.converted = m.quantity == decibels && m.config.Scale < 1 && m.config.Stated.Scale == 0 && peak < mostDecibels &&
 		(fractional || !m.config.Signed && (peak < mostSignal || m.config.Bad == High))
 	c.belowZero = 2*below > nonzero
+	c.homebound = atHome >= restlessLines && float64(atHome) > (1-commonShare)*float64(lines)
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines

@@ -35,14 +35,15 @@ const (
 	cleanShare = 0.1
 )
 
-// A count weighs a series' bad samples against a law. It runs Page's CUSUM for three
-// kinds of fault: an outage, steady loss, and loss in bursts. Each is a likelihood ratio
+// A count weighs a series' bad samples against a law. It runs Page's CUSUM for four
+// kinds of fault: an outage, steady loss, loss in bursts, and slight loss. Each is a likelihood ratio
 // from the worst starting point, which a healthy series takes past x with a chance of at most 1/x.
 //
 // The evidence is withheld once the series has been clean for longer than its fault ever
 // was, so a repair is seen at once. That only raises a p-value, which stays valid.
 type count struct {
 	Outage, Steady, Bursty float32 // evidence
+	Slight                 float32 // the same, only of probes
 	Gap                    float32 // usual number of clean samples between the episode's short bursts
 	Pause                  uint16  // clean samples before the latest burst, if that was within an episode
 	Clean                  uint16  // clean samples in a row
@@ -69,6 +70,20 @@ func (b bet) add(evidence float32, bad float64) float32 {
 type wager struct {
 	null           law
 	steady, bursty [states]bet
+	slight         [states]bet // see onProbes
+}
+
+// Slight loss is slightLoss times what the law allows. It is weighed against harmlessLoss times as much, since a long count would find any error in the law.
+const slightLoss, harmlessLoss = 7.5, 3
+
+// onProbes adds a bet on slight loss. Only the first loss of a burst counts, and none where the law allows so much that the other bets serve.
+func (w wager) onProbes() wager {
+	for _, state := range []int{calm, near} {
+		if null := w.null[state]; null <= 5*defaultAllowed {
+			w.slight[state] = betOn(slightLoss*null, harmlessLoss*null)
+		}
+	}
+	return w
 }
 
 func wagerOn(null law) wager {
@@ -84,20 +99,20 @@ func wagerOn(null law) wager {
 // test takes how bad each of a window's samples was, from 0 to 1, and returns the window's p-value.
 // Doubtful is how many the history is told were bad: at least their sum.
 func (c *count) test(badness []float64, doubtful float64, stated func() law) float64 {
-	return c.testTrains(badness, doubtful, nil, func(bool) law { return stated() })
+	return c.testTrains(badness, doubtful, nil, func(bool) wager { return wagerOn(stated()) })
 }
 
 // testTrains is test where the last samples may follow others in a train, which have a law of their own.
-func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, stated func(inTrain bool) law) float64 {
+func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, stated func(inTrain bool) wager) float64 {
 	fresh := &c.History.Fresh
 	c.History.add(len(badness), doubtful)
 	if c.idle() && !slices.ContainsFunc(badness, func(bad float64) bool { return bad > 0 }) {
 		return 1
 	}
-	apart := wagerOn(stated(false))
+	apart := stated(false)
 	inTrain := apart
 	if follows != nil {
-		inTrain, follows = wagerOn(stated(true)), follows[len(follows)-len(badness):]
+		inTrain, follows = stated(true), follows[len(follows)-len(badness):]
 	}
 	var outage, loss float32
 	for i, bad := range badness {
@@ -125,20 +140,24 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 		c.Outage = min(c.Outage+float32(math.Log(bad/silence)), mostEvidence)
 	}
 	c.Steady, c.Bursty = w.steady[after].add(c.Steady, bad), w.bursty[after].add(c.Bursty, bad)
+	c.Slight = w.slight[after].add(c.Slight, bad)
 	if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
-		return c.Outage, max(c.Steady, c.Bursty)
+		return c.Outage, c.partial()
 	} else if clean > 2*heldGaps*c.Gap+2 {
-		c.Steady, c.Bursty = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence)
+		c.Steady, c.Bursty, c.Slight = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence), min(c.Slight, keptEvidence)
 	}
 	return 0, 0
 }
+
+// partial returns the evidence of any loss but an outage.
+func (c *count) partial() float32 { return max(c.Steady, c.Bursty, c.Slight) }
 
 // follow keeps track of the bursts and the gaps between them.
 func (c *count) follow(bad float64) {
 	if bad < burstShare && c.Run > 0 {
 		c.History.addBurst(c.Run)
 	}
-	switch evidence := max(c.Steady, c.Bursty); {
+	switch evidence := c.partial(); {
 	case bad < cleanShare:
 		c.learnGap()
 		c.Pause, c.Clean = 0, min(c.Clean, math.MaxUint16-1)+1
@@ -171,7 +190,9 @@ func (c *count) pausing() bool {
 	return c.Gap > 0 && float32(c.Clean) <= heldGaps*c.Gap && c.Run < backAfter
 }
 
-func (c *count) idle() bool { return c.Steady+c.Bursty == 0 && c.state() == calm && !c.Lull.Doubt }
+func (c *count) idle() bool {
+	return c.Steady+c.Bursty+c.Slight == 0 && c.state() == calm && !c.Lull.Doubt
+}
 
 func (c *count) state() int {
 	switch {

@@ -79,6 +79,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	t.teaches = at.teaches && !b.keptAlive() && (s.Departed || s.Fault.Probation == 0)
 	t.outage = s.followOutage(m, at)
 	t.measure(m, s, values)
+	t.teaches = t.teaches && !t.atFormer // A return to a former level is no noise, and no shift.
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
 		s.Fault.Probation = probation
@@ -112,15 +113,18 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 			told, s.Value, s.Expected = found, t.level+signs[side]*float64(s.Sides[side].Move), t.anchor
 		}
 	}
-	broken := false
 	if m.errors() && told <= alertAt {
 		b.Lasting.yield()
 	} else if m.errors() {
 		b.Lasting.take(m, sorted, elapsed, at.dead)
-		if lasts := b.Lasting.chance(); warm && lasts < told && !m.config.Tolerance.Stated {
-			if p, broken = min(p, lasts), b.Lasting.Broken > 0 && lasts <= alertAt; !broken {
+		if lasts := b.Lasting.chance(); warm && lasts < told {
+			if p = min(p, lasts); !b.Lasting.paused() {
 				told, s.Value, s.Expected = lasts, float64(b.Lasting.Last), b.Lasting.usual()
 			}
+		}
+	} else if read {
+		if stepped := t.testStep(); stepped < told {
+			p, told, s.Value, s.Expected = min(p, stepped), stepped, b.Last, b.Slight.From
 		}
 	}
 	paused := told <= suspectAt && s.mayHavePaused(m, !s.Departed)
@@ -129,13 +133,13 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if told, doubtful = t.follow(p, told, elapsed); read && (told < p || b.Last == 0 && t.level > 0 && told <= alertAt && s.Reader.Counter && !m.errors()) {
 		s.Value, s.Expected = b.Last, t.anchor
 	}
-	doubtful = doubtful || broken || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
+	doubtful = doubtful || t.afresh && told > alertAt || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
 	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !t.outage && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
 		if jumped {
 			s.endExcursions()
 		}
-		shifted := jumped && warm && math.Abs(b.Level-t.level) > t.tolerance[low]/3
+		shifted := jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
 	if s.habitual(m) || paused {
@@ -148,6 +152,9 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 // soon after a bad one would: their tolerance is many times their level, and would outrun a fault that the level followed.
 func (t *sideTest) misleads() bool {
 	s := t.series
+	if b := &s.Baseline; t.m.status { // A code is a name, so another one is no noise.
+		return b.Age >= WarmUp && b.Noise == 0 && (t.buffers.sorted[0] != b.Level || t.buffers.sorted[len(t.buffers.sorted)-1] != b.Level)
+	}
 	return t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
 }
 
@@ -179,6 +186,7 @@ type sideTest struct {
 	teaches  bool
 	outage   bool // its zeros may be a dead line's, so its baseline learns nothing
 	buffers  *scratch
+	afresh   bool // evidence that would alert has been dropped, since the level is back
 
 	// These are of the side in hand.
 	side, outside int
@@ -202,13 +210,13 @@ func (t *sideTest) test(side int) float64 {
 	if !t.teaches && c.idle() && rated == 1 && t.harmless() {
 		return 1
 	}
-	back := !t.events && !t.m.errors() && 2*len(t.buffers.sorted) > len(t.values) && signs[side]*(s.Baseline.Last-t.anchor) < t.bound/2
-	if back && s.Departed { // The level shows a repair. A spike at the window's start must not continue the fault.
+	back, returned := t.back()
+	if back && s.Departed || returned { // The level shows a repair. A spike at the window's start must not continue the fault.
 		s.Sides[side].Recent, c.Outage = recent{}, 0
-		// Bad samples with no gaps were the level's, and are no evidence of spikes. A few good ones may only be the first gap.
-		if !s.Fault.Unsteady && c.Gap == 0 && len(t.values) >= backAfter && signs[side]*(t.previous-t.anchor) > t.bound {
-			c.withdraw()
-		}
+	}
+	if returned && !s.Fault.Unsteady { // Its bad samples were the level's, and are no evidence of spikes.
+		t.afresh = t.afresh || c.Gap > 0 && s.Departed
+		c.withdraw()
 	}
 	t.rare = t.events && s.Baseline.Rate.steady(t.m)
 	t.grade()
@@ -251,6 +259,16 @@ func (t *sideTest) test(side int) float64 {
 		s.Sides[side].Pending = lesson{Spoilt: true}
 	}
 	return p
+}
+
+// back reports whether the window's level is well within its bound. Returned says that enough samples show most of an excursion to have just ended.
+// A few good ones may only be its first gap.
+func (t *sideTest) back() (back, returned bool) {
+	if t.events || t.m.errors() || 2*len(t.buffers.sorted) <= len(t.values) {
+		return false, false
+	}
+	now, before := signs[t.side]*(t.series.Baseline.Last-t.anchor), signs[t.side]*(t.previous-t.anchor)
+	return now < t.bound/2, len(t.values) >= backAfter && before > t.bound/2 && now < min(before/2, t.bound)
 }
 
 // shifted reports whether a young series stays at a level that its baseline has yet to reach.

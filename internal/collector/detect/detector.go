@@ -18,6 +18,7 @@
 //     paced.go takes the law of the collector's own probes from the prober. lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.
+//   - drift.go keeps a baseline from following a slow decay, or a small step.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
 //

@@ -56,7 +56,7 @@ func (b *baseline) goBack(y *reference) (jumped bool) {
 		}
 		b.Stood, b.Former = b.Former.Seconds, former{}
 	}
-	b.Least, b.Most = b.Level, b.Level
+	b.Least, b.Most, b.Home = b.Level, b.Level, home{}
 	return true
 }
 
@@ -68,4 +68,13 @@ func (b *baseline) noteRange(level float64, elapsed time.Duration) {
 	}
 	b.Least, b.Most = min(b.Least+(level-b.Least)*fade, level), max(b.Most+(level-b.Most)*fade, level)
 	b.Stood = min(b.Stood+float32(elapsed.Seconds()), longestFormer)
+}
+
+// allowRepairOf is for a series that warms up beside a faulty sibling. If it has that one's level it may be learning the same fault,
+// so the sibling's healthy level is one of its own too.
+func (s *series) allowRepairOf(m *metric, faulty *series) {
+	b, its := &s.Baseline, &faulty.Baseline
+	if b.Age > 0 && b.Age < WarmUp && s.Reader.Counter == faulty.Reader.Counter && math.Abs(b.Last-its.Last) < math.Abs(its.Last-its.Level)/4 {
+		b.Former = former{Level: its.Level, Seconds: longestFormer, Accepted: true}
+	}
 }

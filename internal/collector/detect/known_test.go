@@ -81,14 +81,6 @@ func TestLimitAShortOutageAtSlowPollsIsMissed(t *testing.T) {
 	}
 }
 
-// The baseline has followed such a step before it is certain.
-func TestLimitASmallStepIsMissedWithNoTolerance(t *testing.T) {
-	found := stepsFound(t, 15)
-	if found >= 15 {
-		t.Errorf("%d of 20 lines alert on a step of three times the noise", found)
-	}
-}
-
 func TestShortOutagesOfOtherLinesAreNotLearntAsNoise(t *testing.T) {
 	for fallen, alert := range map[float64]float64{2: clearAt, 30: 10 * clearAt, 50: 10 * clearAt} {
 		b := newBench(t, 200, Config{})

@@ -10,10 +10,11 @@ const (
 	// errorSpan is the time over which errors are added up, unless the config states another.
 	errorSpan = time.Minute
 	// A series is tested once it has had firstSpans. Its usual rate follows about spanMemory of them.
-	firstSpans, spanMemory = 10, 60
-	// A healthy spell runs on into the next span with a chance of at most spellGoesOn. A fault spoils faultySpans of them.
-	spellGoesOn, faultySpans = 0.25, 0.9
-	// A fault has ended after cleanSpans in a row.
+	firstSpans, spanMemory = 10, 240
+	// A healthy spell begins in a span with a chance of at most spellBegins, and runs on into the next with one of at most spellGoesOn.
+	// Both are beyond the series' own share of bad spans. A fault spoils faultySpans of them.
+	spellBegins, spellGoesOn, faultySpans = 0.12, 0.25, 0.85
+	// After cleanSpans in a row a fault no longer alerts, and one that had no gaps has ended. Only then is any span learnt.
 	cleanSpans = 3
 	// The p-value is multiplied by lastingCost, so that it takes little of the risk.
 	lastingCost = 10
@@ -27,10 +28,14 @@ const (
 type lasting struct {
 	Sum, Values, Seconds float32 // of the open span
 	Last                 float32 // the mean of the span before
-	// Waiting has the spans since Evidence was last 0. They may be a fault's first, so they are not yet part of Healthy.
+	// Waiting has the spans since the series was last clean, with no Evidence. They may be a fault's first, so they are not yet part of Healthy.
 	Healthy, Waiting spanTally
 	Evidence         float32
 	Clean            uint8 // spans in a row, up to cleanSpans
+	Gaps             bool  // its bad spans have had clean ones between them
+	Found            bool  // it has alerted
+	// Quiet is the seconds since a window was past the tolerance, and Pause how many usually are while there is Evidence.
+	Quiet, Pause float32
 	// WhileDead is the recent mean of the spans in which its line has been dead, and 0 while that works.
 	WhileDead float32
 	// Level is the recent mean of the Polls since the last that had far fewer errors.
@@ -69,8 +74,12 @@ func (l *lasting) breaks(values []float64, few float64) (broke bool) {
 
 // take adds a window's values, which cover so much time.
 func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead bool) {
+	sum := 0.0
 	for _, v := range values {
-		l.Sum += float32(min(max(v, 0), math.MaxUint32))
+		sum += min(max(v, 0), math.MaxUint32)
+	}
+	if l.Sum += float32(sum); l.Evidence > 0 {
+		l.notePause(l.past(m, sum/float64(len(values))), float32(elapsed.Seconds()))
 	}
 	l.Values, l.Seconds = l.Values+float32(len(values)), l.Seconds+float32(elapsed.Seconds())
 	if l.Values == 0 || l.Seconds < 0.95*float32(cmp.Or(m.config.Span, errorSpan).Seconds()) {
@@ -84,22 +93,54 @@ func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead 
 	}
 }
 
+// past reports whether a mean is past the tolerance.
+func (l *lasting) past(m *metric, mean float64) bool {
+	return l.Healthy.Spans > 0 && mean > l.usual()+m.tolerance(l.usual())
+}
+
+// notePause takes a window. A pause that is far longer than the fault's others may have been its repair, and the errors after it a harmless burst.
+func (l *lasting) notePause(bad bool, seconds float32) {
+	if !bad {
+		l.Quiet += seconds
+		return
+	}
+	longest := 2*heldGaps*l.Pause + 2*seconds
+	if l.Found && l.Quiet > longest {
+		l.Broken = max(l.Broken, cleanSpans)
+	}
+	l.Quiet, l.Pause = 0, l.Pause+(min(l.Quiet, longest)-l.Pause)/pauseMemory
+}
+
+// paused reports whether the errors have stopped for much longer than the fault's usually do. Its evidence may then be of the past alone.
+func (l *lasting) paused() bool {
+	return l.Quiet > heldGaps*l.Pause || l.Clean > uint8(oneIf(l.Gaps)) || l.Broken > 0
+}
+
 func (l *lasting) weigh(m *metric) {
-	h, w := &l.Healthy, &l.Waiting
-	bad := oneIf(h.Spans > 0 && float64(l.Last) > l.usual()+m.tolerance(l.usual()))
-	w.Spans, w.Means, w.Bad = w.Spans+1, w.Means+l.Last, w.Bad+float32(bad)
-	l.Clean = min(l.Clean+1, cleanSpans) * uint8(1-bad)
-	if h.Spans >= firstSpans {
-		healthy := min(spellGoesOn+float64((1.25*h.Bad+2)/h.Spans), faultySpans)
-		l.Evidence = betOn(faultySpans, healthy).add(l.Evidence, bad)
+	h, w, bad := &l.Healthy, &l.Waiting, l.past(m, float64(l.Last))
+	w.Spans, w.Means, w.Bad = w.Spans+1, w.Means+l.Last, w.Bad+float32(oneIf(bad))
+	young := h.Spans < 2*firstSpans // Its usual rate may be far too low by chance.
+	l.Gaps = l.Gaps || bad && l.Clean > 0 && l.Clean < cleanSpans && l.Evidence > 0
+	if h.Spans >= firstSpans && !m.config.Tolerance.Stated {
+		healthy := spellBegins
+		if l.Clean == 0 {
+			healthy = spellGoesOn
+		}
+		healthy += (1 - healthy) * float64((1.25*h.Bad+2)/h.Spans)
+		l.Evidence = betOn(faultySpans, min(healthy, faultySpans)).add(l.Evidence, oneIf(bad))
 	}
-	if l.chance() <= alertAt {
+	if l.Clean = min(l.Clean+1, cleanSpans) * uint8(oneIf(!bad)); l.Clean == cleanSpans {
+		l.Evidence, l.Found = min(l.Evidence, keptEvidence), l.Found && l.Gaps
+	}
+	if l.Found = l.Found && l.Evidence > 0 || l.chance() <= alertAt; l.Found || l.Evidence >= keptEvidence {
 		*w = spanTally{}
+	} else if l.Evidence >= signEvidence && !young { // They may be a fault's, so they never raise the usual rate.
+		w.Means = w.Spans * float32(l.usual())
 	}
-	if l.Clean == cleanSpans {
-		l.Evidence = 0
+	if l.Evidence > 0 {
+		return
 	}
-	if l.Evidence == 0 {
+	if l.Gaps, l.Quiet, l.Pause = false, 0, 0; l.Clean == cleanSpans || young {
 		kept := max(1-w.Spans/spanMemory, 0.5)
 		*h, *w = spanTally{h.Spans*kept + w.Spans, h.Means*kept + w.Means, h.Bad*kept + w.Bad}, spanTally{}
 	}
@@ -107,7 +148,7 @@ func (l *lasting) weigh(m *metric) {
 
 // yield is for a window in which single polls alert. The fault is theirs to end, which is quicker, unless spans had found it first.
 func (l *lasting) yield() {
-	if l.Sum, l.Values, l.Seconds, l.Waiting = 0, 0, 0, (spanTally{}); l.chance() > alertAt {
+	if l.Sum, l.Values, l.Seconds, l.Waiting, l.Gaps = 0, 0, 0, (spanTally{}), false; !l.Found {
 		l.Clean = cleanSpans
 	}
 }

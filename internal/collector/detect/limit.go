@@ -88,11 +88,16 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 	bursts := c.History.Fresh.Past[1]
 	s.noteHint(badness)
 	c.Lull.Outage = c.Lull.Outage && float32(c.Clean)*s.Reader.Interval <= float32(flapWithin)
-	p := c.testTrains(badness, total, t.follows, func(inTrain bool) law {
+	p := c.testTrains(badness, total, t.follows, func(inTrain bool) wager {
+		apart := cmp.Or(s.Reader.Interval, math.MaxFloat32)
 		if inTrain {
-			return m.law(limit, m.allowed(), t.shortest)
+			apart = t.shortest
 		}
-		return m.law(limit, m.allowed(), cmp.Or(s.Reader.Interval, math.MaxFloat32))
+		w := wagerOn(m.law(limit, m.allowed(), apart))
+		if m.liveness == proves {
+			return w.onProbes()
+		}
+		return w
 	})
 	if p <= alertAt {
 		c.Lull.alert()

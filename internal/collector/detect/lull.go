@@ -44,7 +44,7 @@ func (l *lull) follow(c *count, bad float64, w *wager) {
 	case bad < cleanShare && c.Clean == 0:
 		l.endBurst(c.Run, c.Outage >= faultEvidence, w.null[calm] <= linkAllowed)
 	case bad < cleanShare || c.Clean == 0:
-	case !l.Doubt && max(c.Steady, c.Bursty) < episodeEvidence:
+	case !l.Doubt && c.partial() < episodeEvidence:
 		*l = lull{}
 	default:
 		l.Latest = c.Clean

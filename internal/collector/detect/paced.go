@@ -198,7 +198,7 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 		c.Steady = 0
 	}
 	silence, partial := chanceOfLoss(p.Since, allowed, burst), Probing{Allowed: allowed, Burst: burst}.Chance(p)
-	w := wagerOn(law{partial, partial, partial})
+	w := wagerOn(law{partial, partial, partial}).onProbes()
 	if p.Since == 0 { // Its loss would have said nothing, so neither does its answer.
 		w = wager{null: w.null}
 	}
@@ -237,8 +237,11 @@ func (l *Losses) Silent() int { return int(l.Run) }
 // Suspect reports whether the evidence of partial loss is at least half of what one lost probe gives.
 func (l *Losses) Suspect() bool { return l.Steady > 1.5 }
 
+// Slight reports whether the line seems to lose more probes than a healthy one may, though too few for a quick verdict.
+func (l *Losses) Slight() bool { return l.count.Slight > signEvidence }
+
 // Partial returns the evidence of partial loss, whether or not it stands.
-func (l *Losses) Partial() float32 { return max(l.Steady, l.Bursty) }
+func (l *Losses) Partial() float32 { return l.partial() }
 
 // Likely reports whether the evidence of partial loss is a third of the way to a fault.
 func (l *Losses) Likely() bool { return l.Partial() > likelyEvidence }

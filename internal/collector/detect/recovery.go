@@ -17,6 +17,7 @@ import (
 //  4. A line that is back at its old good level is healthy: see former.
 //  5. A baseline is dropped only if it was a guess that later samples have disproved: it is that of a
 //     dead line (wake, neverLive), or of another kind of series (become, quickened, a counter's cache).
+//  6. A baseline follows a healthy line only so far: see drift.go.
 
 const (
 	// A probation ends after so many windows at the baseline. One that is near the fault again adds relapseCost.
@@ -53,6 +54,9 @@ type fault struct {
 // faulty reports whether a series has left its baseline, or keeps doing so.
 func (s *series) faulty() bool { return s.Departed || s.Fault.Unsteady || s.Baseline.Rate.held() }
 
+// held reports whether a test of many windows has found a fault, and not yet its end. No one window can show that.
+func (b *baseline) held() bool { return b.Rate.held() || b.Slight.Found || b.Lasting.Found }
+
 // follow takes a window's p-value, and the part of it that can be told, into the series' fault.
 // It returns the verdict, and whether that is in doubt: the level is not back, but the evidence is too weak for an alert.
 func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float64, doubtful bool) {
@@ -75,7 +79,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 	} else {
 		doubtful = outside && atFault
 	}
-	doubtful = (t.trickles(told <= alertAt) || doubtful || s.Baseline.Rate.held()) && told > alertAt
+	doubtful = (t.trickles(told <= alertAt) || doubtful || s.Baseline.held()) && told > alertAt
 
 	switch {
 	case told <= alertAt:
@@ -186,10 +190,13 @@ func (t *sideTest) showsNoLevel() bool {
 // drifted reports whether a level has come back from a fault, or a long silence, to where the series may well have drifted meanwhile.
 func (t *sideTest) drifted() bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
+	if t.cameHome() && !b.held() {
+		return true
+	}
 	if b.Rejoined == 0 && !s.Departed && !s.Inherited && !s.unplaced {
 		return false
 	}
-	if f.Trickle.Owed > 0 || b.Rate.held() || s.Counts[high].pausing() || s.Counts[low].pausing() {
+	if f.Trickle.Owed > 0 || b.held() || s.Counts[high].pausing() || s.Counts[low].pausing() {
 		return false
 	}
 	distance, noise := t.distance(), wanderMargin*t.wander/2+t.step

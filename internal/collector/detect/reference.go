@@ -41,6 +41,9 @@ type reference struct {
 	roam float64
 	// leash is how far the baseline may follow a decay away from its anchor, where no tolerance is stated. It is 0 for no limit.
 	leash float64
+	// tether is how far it may drift from its home in all, or 0 for no limit. Only a homed series has a home.
+	tether float64
+	homed  bool
 	// harm is how far a healthy series may go, by side: its tolerance, or more if its noise cannot be vouched for.
 	harm [2]float64
 	// events marks a count of a few things, of which one matters. In any other series one step is no change.
@@ -136,6 +139,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 		y.harm = [2]float64{high: math.Inf(1), low: size}
 	}
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
+	y.homed, y.tether = y.measurement(m, s), y.tetherOf(m, s)
 }
 
 // mayCountUse reports whether a series may be a count of calls. A whole number is none if its name gives it a unit, or if it stands still on most lines.

@@ -24,9 +24,10 @@ import (
 // followed by those and their bindings in batches, and last any waiting samples. gob buffers a
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 // From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see reconfigure.go.
+// Version 9 only adds fields, which start from zero.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 8
+	saveVersion = 9
 	saveBatch   = 128
 )
 

@@ -119,6 +119,9 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 	}
 	for _, r := range siblings {
 		other, its := m.at(r.slot), &m.bindings[r.slot]
+		if current && other.Departed {
+			s.allowRepairOf(m, other)
+		}
 		if r.slot == slot || current && its.Source.Part != o.Source.Part || !other.current(its, end) {
 			continue
 		}

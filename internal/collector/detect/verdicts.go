@@ -126,7 +126,9 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.unknown = to.unknown || s.HeldSince != 0 || !current && (end <= o.rare().untestedUntil || s.missed(m, o, end)) || current && s.unreadable()
 		return
 	}
-	v.count(line, cause{s.tell(), id, s.Value, s.Expected})
+	p := s.tell()
+	to.unknown = to.unknown || s.P <= alertAt && p > alertAt // A weak alert that is not repeated between polls has not ended.
+	v.count(line, cause{p, id, s.Value, s.Expected})
 }
 
 // current reports whether a series' samples are coming, as of the end of a window.

@@ -26,6 +26,7 @@ const (
 //
 //   - while it is silent, until the fault is found;
 //   - after each answer, while a fault is found or its repair is unsettled;
+//   - while it seems to have slight loss, which takes hundreds of probes to show;
 //   - on credit, after a loss or a tip, while partial loss or a longer delay is suspected, or if only the others see a fault.
 //
 // Probes between turns are at least the budget's pace apart.
@@ -105,6 +106,8 @@ func (l *line) urgency() (urgent, costs bool) {
 		return true, false
 	case l.losses.Found():
 		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false
+	case l.losses.Slight() && !l.limited:
+		return true, false
 	}
 	return l.credit > 0 && (l.left > 0 || l.watching || l.limited && l.recent.lossy || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
 }

@@ -174,3 +174,23 @@ func TestLossThatACommitteeCausesOnTheStrictestModemEnds(t *testing.T) {
 		t.Log(seats, alerts)
 	}
 }
+
+func TestEightPercentLossAlertsWithinAnHourAndThreeDoNot(t *testing.T) {
+	t.Parallel()
+	const lossy = 15
+	lines := access.New(2*lossy, access.Mix{}, 111)
+	Plant(lines, 111, 1, time.Minute, time.Millisecond, 2*time.Hour, Lossy)
+	for i := range lines {
+		if lines[i].Fault.Loss = 0.08; i >= lossy {
+			lines[i].Fault.Loss = 0.025
+		}
+	}
+	s, _ := score(Config{Lines: lines[:lossy], Seats: 21, Seed: 111, StateLimits: true}, time.Minute, time.Hour)
+	if last := s.Found(Lossy, 0).Quantile(1); last > 3600 {
+		t.Errorf("the last line that loses 8%% is found after %.0f s", last)
+	}
+	s, _ = score(Config{Lines: lines[lossy:], Seats: 21, Seed: 111, StateLimits: true}, time.Minute, time.Hour)
+	if first := s.Found(Lossy, 0).Quantile(0); first <= 3600 {
+		t.Errorf("a line that loses about 3%% alerts after %.0f s", first)
+	}
+}

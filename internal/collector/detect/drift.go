@@ -1,0 +1,140 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+// A baseline follows its gauge, or a daily cycle would alert. These two rules keep it from following a fault:
+// one bounds how far it goes in all, and the other finds a step that is too small for any one window to show.
+
+const (
+	// A baseline follows a decay for driftTolerances from its home. The line alerts a tolerance later.
+	driftTolerances = 2
+	// After a step past the tolerance, at least stepShare of the windows are past it. Before, at most half are.
+	stepShare = 0.8
+	// Its p-value is multiplied by stepCost, so that it takes little of the risk.
+	stepCost = 10
+	// With windows that are further apart than slowestStep, a daily cycle would pass for a step.
+	slowestStep = 90 * time.Second
+)
+
+// A home is the level that a gauge had when it was warm. It follows only improvements, and those over days.
+type home struct {
+	Level float64
+	Known bool
+}
+
+// followHome takes a healthy window.
+func (b *baseline) followHome(m *metric, elapsed time.Duration) {
+	if h := &b.Home; !h.Known {
+		*h = home{b.Level * oneIf(b.Age >= WarmUp), b.Age >= WarmUp}
+	} else if m.improves(b.Level - h.Level) {
+		h.Level += (b.Level - h.Level) * min(float64(elapsed)/float64(rangeMemory), 0.01)
+	}
+}
+
+// atHome reports whether a baseline has hardly moved since it was warm.
+func (b *baseline) atHome(m *metric) bool {
+	return b.Home.Known && math.Abs(b.Level-b.Home.Level) <= m.settling(b.Home.Level)/4
+}
+
+// measurement reports whether a series is a level of its line, and not of how much that is used.
+func (y *reference) measurement(m *metric, s *series) bool {
+	return !s.Reader.Counter && m.role == noRole && !m.errors() && !m.volume && !y.count && !y.events && y.roam == 0
+}
+
+// tetherOf returns how far a baseline may drift from its home, or 0 for any distance.
+// A signal has a fixed level by design. Any other gauge has one if most lines keep theirs.
+func (y *reference) tetherOf(m *metric, s *series) float64 {
+	if h := &s.Baseline.Home; h.Known && (m.quantity == decibels || m.homebound) && y.measurement(m, s) {
+		return max(driftTolerances*max(m.settling(h.Level), y.noise), h.Level*oneIf(m.quantity == delay)) // A busy evening may double a delay.
+	}
+	return 0
+}
+
+// strays reports whether a move would take a baseline further from its home than its tether allows.
+func (b *baseline) strays(m *metric, tether, move float64) bool {
+	away := b.Level - b.Home.Level
+	return tether > 0 && math.Abs(away) > tether && away*move > 0 && !m.improves(move)
+}
+
+// cameHome reports whether a gauge whose baseline has drifted is back where it began. Either direction could be its bad one, but that is no fault.
+func (t *sideTest) cameHome() bool {
+	b := &t.series.Baseline
+	near := t.tether / driftTolerances / 2
+	return t.tether > 0 && t.m.twoSided() && math.Abs(b.Last-b.Home.Level) <= near && math.Abs(b.Level-b.Home.Level) > near && math.Abs(b.Last-b.Level) > max(near, t.far)
+}
+
+// A slightStep runs Page's CUSUM on whether a window's level is past the tolerance, from where the baseline stood before.
+// That needs windows whose noise is independent, so it begins only where the line and its neighbours have shown that.
+type slightStep struct {
+	From     float64
+	Size     float32 // the recent mean distance from there
+	Margin   float32 // the distance that counts, on the side of the step
+	Evidence float32
+	Back     uint8 // by how many the windows that are nearer to From have lately outnumbered the rest
+	Idle     uint8 // windows that have left no Evidence
+	Found    bool  // it has alerted
+}
+
+var stepBet = betOn(stepShare, 0.5)
+
+// testStep returns the p-value of a slight step. When that alerts, the baseline goes back to where it stood.
+func (t *sideTest) testStep() float64 {
+	s, b, step := t.series, &t.series.Baseline, &t.series.Baseline.Slight
+	if step.Evidence == 0 && !step.Found && (b.Last-step.From)*float64(step.Margin) <= 0 {
+		t.beginStep()
+	}
+	if step.Margin == 0 {
+		return 1
+	}
+	distance := finite(b.Last - step.From)
+	past, nearer := distance/step.Margin > 1, distance/step.Size < 0.5
+	step.Back = uint8(max(int(step.Back)+2*int(oneIf(nearer))-1, 0))
+	if !nearer {
+		step.Size += (min(max(distance/step.Margin, 1), 2)*step.Margin - step.Size) / levelMemory
+	}
+	step.Evidence = stepBet.add(step.Evidence, oneIf(past || step.Found))
+	step.Idle += uint8(oneIf(step.Evidence == 0))
+	large := s.Departed && math.Abs(s.Fault.Stands) > t.bound+t.far // The other tests hold such a fault, and see its end sooner.
+	if step.Back >= backAfter || !step.Found && (step.Idle > levelMemory || large || !t.m.resting) {
+		*step = slightStep{}
+		return 1
+	}
+	p := min(stepCost*math.Exp(-float64(step.Evidence)), 1)
+	if !step.Found && p <= alertAt {
+		b.move(step.From)
+		t.measure(t.m, s, t.values)
+		step.Found = true
+	}
+	return max(p, oneIf(step.Back > 0))
+}
+
+// beginStep starts the count if the window is past the tolerance.
+func (t *sideTest) beginStep() {
+	s, b, m := t.series, &t.series.Baseline, t.m
+	move, side := b.Last-t.anchor, high
+	if move < 0 {
+		side = low
+	}
+	margin := max(t.tolerance[side]+t.least, t.usual)
+	if math.Abs(move) <= margin || m.improves(move) {
+		return
+	}
+	slow := mostSlowNoise(len(t.values))
+	white := b.Age > 2*WarmUp && m.slow < slow && b.Wander < 1.25*slow*b.Noise
+	if !white || max(t.window, time.Duration(s.Reader.Interval)) > slowestStep || s.Fault.Probation > 0 || m.erratic || m.shifts > 0 || m.quantity == delay || !t.measurement(m, s) {
+		return
+	}
+	b.Slight = slightStep{From: t.anchor, Size: finite(signs[side] * margin), Margin: finite(signs[side] * margin)}
+	if math.Abs(b.Anchor-t.anchor) < margin/2 { // The slower estimate is the better one, and has not followed the step's first windows.
+		b.Slight.From = b.Anchor
+	}
+}
+
+// mostSlowNoise bounds the share of independent noise that seems slow, with so many samples a window.
+func mostSlowNoise(samples int) float64 {
+	gain, median := min(float64(samples)/smoothing, 1), min(1, 1.2/math.Sqrt(float64(samples)))
+	return max(whiteUnder, 1.25*median*math.Sqrt(gain/(2-gain)))
+}
