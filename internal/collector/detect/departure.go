@@ -79,7 +79,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	t.teaches = at.teaches && !b.keptAlive() && (s.Departed || s.Fault.Probation == 0)
 	t.outage = s.followOutage(m, at)
 	t.measure(m, s, values)
-	t.teaches = t.teaches && !t.atFormer // A return to a former level is no noise, and no shift.
+	t.teaches = t.teaches && !t.atFormer      // A return to a former level is no noise, and no shift.
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
 		s.Fault.Probation = probation

@@ -8,6 +8,7 @@
 //
 //   - intake.go finds its series, in the index that index.go keeps. state.go reads a state from a word or a label.
 //   - on_change.go holds a state that is sent only when it changes. dropped.go marks the line of a sample that cannot be tested.
+//   - sentinel.go knows the values that are no readings, and totals.go works out a prober's loss and delay from its totals.
 //   - buffer.go holds it until its window closes, then sorts and deduplicates.
 //   - stragglers.go sets aside what is older than the last sample tested.
 //   - dead.go keeps a dead line's zeros from being learnt.
@@ -195,7 +196,11 @@ func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Ou
 	if refusal != Taken {
 		return refusal
 	}
-	return d.buffer.add(slot, metric, at, v)
+	result := d.buffer.add(slot, metric, at, v)
+	if d.metrics[metric].total >= 0 && result <= Delayed {
+		d.noteTotal(ref{int32(metric), int32(slot)}, stream.Sample{Time: at, Value: v})
+	}
+	return result
 }
 
 // first returns a line's first series of a metric, and makes it if need be.

@@ -24,7 +24,8 @@ type ref struct{ metric, slot int32 }
 
 // A lineIndex lists a line's series, in the order of their metrics.
 type lineIndex struct {
-	refs []ref
+	refs   []ref
+	totals []*pingTotals
 }
 
 // A binding says whose a series is, and what feeds it. Unlike the series itself, it is touched by every sample. Exported fields are saved.

@@ -204,7 +204,9 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	}
 	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), s.Time, s.Value)
 	if o := &m.bindings[r.slot]; (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
-		o.note(s, s.Time)
+		if o.note(s, s.Time); m.total >= 0 {
+			d.noteTotal(r, s)
+		}
 	}
 	return result
 }
@@ -248,10 +250,8 @@ func (d *Detector) locate(line int, st *Stream) Outcome {
 func (d *Detector) identify(line int, st *Stream) (wanted bool) {
 	id := MetricID(st.ref.metric)
 	m, labels := d.metrics[id], st.Labels
-	for name, value := range m.config.Only {
-		if own := labels.Get(name); own != "" && own != value {
-			return false
-		}
+	if !labels.Pass(m.config.Only) {
+		return false
 	}
 	if st.identified && st.revised == m.revised {
 		return true

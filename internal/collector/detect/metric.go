@@ -55,6 +55,8 @@ type metric struct {
 	probeTime           bool // it is the time that a probe took
 	setup               bool // it is the time that a ping took to set up, or 0 if that failed
 
+	total int // which of a prober's totals it is, or -1
+
 	// By slot: see index.go.
 	series   table
 	bindings []binding
@@ -85,8 +87,8 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	m.counterName, m.likelyGauge, m.physical = config.LikelyCounter, config.LikelyGauge, config.Physical
 	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code
 	m.liveness, m.result = livenessOf(m.role, m.quantity), config.Measures == profile.Result || config.Measures == profile.PollError
-	switch {
-	case m.setup:
+	switch m.total = totalOf(fullName); {
+	case m.setup, m.total == pings: // These say nothing of a line by themselves.
 		m.config.Kind, m.config.Limit = Gauge, nil
 	case m.role == success || m.role == linkState:
 	case m.config.Bad == High, m.config.Bad == "" && m.result: // A code of 0 is never a fault.

@@ -62,13 +62,18 @@ func (d *Detector) convert(id MetricID, was terms) {
 // rearrange drops the series that the config ignores, and gives the others the labels that it names.
 func (d *Detector) rearrange() {
 	d.regroup(func(m *metric, _ *series, o *binding) int {
-		if m.config.Ignore {
+		if o.ignoredBy(m.config) {
 			return -1
 		}
 		return int(o.Line)
 	})
 	d.relabel()
 	d.countPlaces()
+}
+
+// ignoredBy reports whether a meaning drops a series, with its whole metric or by a label.
+func (o *binding) ignoredBy(m profile.Meaning) bool {
+	return m.Ignore || len(m.Only) > 0 && !o.Source.Labels().Pass(m.Only)
 }
 
 // unknownConfig stands for the one that baselines up to version 7 were learnt under. It may have given no word a code.

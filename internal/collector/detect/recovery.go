@@ -49,6 +49,9 @@ type fault struct {
 	Under         bool    // its level is under the baseline
 	Unsteady      bool    // it has come back during its probation
 	Trickle       trickle
+	// Stayed says that its last level was where it Stands. If not, LeftAt is the time of the last sample that was, or 0.
+	Stayed bool
+	LeftAt int64
 }
 
 // faulty reports whether a series has left its baseline, or keeps doing so.

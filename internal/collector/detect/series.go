@@ -60,6 +60,7 @@ type series struct {
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
 	HeldSince int64
 	AlertedAt int64 // the time of its last sample while it was
+	WellAt    int64 // that of its last sample before its present trouble, or 0: see accept.go
 	Departed  bool  // it is alerting because of its baseline
 	Fault     fault
 	Alerts    float32 // how often it has left its baseline lately
@@ -148,6 +149,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		}
 		return
 	}
+	wasWell := s.P > 0 && !s.troubled()
 	s.Before, s.P, s.Told, s.Skipped = s.P, 0, false, 0
 	if !r.Counter {
 		s.blankZeros(m, values)
@@ -200,6 +202,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	} else if p > suspectAt || tests == 0 && s.habitual(m) {
 		s.HeldSince, s.OnLoan = 0, s.OnLoan && s.away(m)
 	}
+	s.noteTrouble(m, wasWell, previous)
 	if c := &s.Counts[limit]; p <= alertAt && !alerting { // It is withheld, but may be a fault, so it teaches no bursts.
 		c.History.Fresh, c.History.Spoilt = tally{Samples: c.History.Fresh.Samples}, c.Run > 0
 	}

@@ -170,21 +170,6 @@ func (s *series) lifeless(m *metric) bool {
 	return !s.Reader.Counter && noReading(s.Reader.LastValue) || s.Baseline.Age >= seeds && s.neverLive(m)
 }
 
-// Accept makes a line's present state its baseline, after a harmless change.
-// Each of its metrics that is alerting, however weakly, starts afresh. It reports whether any was.
-func (d *Detector) Accept(line int) (alerting bool) {
-	d.beforeChange()
-	d.clearShelves(d.lines[line])
-	for m, s := range d.seriesOf(line) {
-		if s.HeldSince != 0 || s.suspect() || s.faulty() {
-			s.accept(m)
-			alerting = true
-		}
-		s.Retired = s.Until < (d.buffer.closed+1)*d.buffer.length
-	}
-	return alerting
-}
-
 // suspect reports whether a series' last verdict is one from which its baseline learns nothing.
 func (s *series) suspect() bool { return s.P > 0 && s.P <= 2*suspectAt }
 

@@ -13,6 +13,7 @@ import (
 type shelved struct {
 	Series  series
 	Binding binding
+	Dropped bool // the change dropped the series
 }
 
 // A shelf is one metric's, by line.
@@ -20,13 +21,14 @@ type shelf map[string][]shelved
 
 // shelve copies a metric's faulty series. If a state that was sent on change is now ignored, its changes will be missed, so all its series come back unknown.
 func (d *Detector) shelve(m *metric, was terms) shelf {
-	kept, ignored := shelf{}, d.meaning(m.name).Ignore
+	kept, now := shelf{}, d.meaning(m.name)
 	for slot, s := range m.series.edit {
+		ignored := m.bindings[slot].ignoredBy(now)
 		if ignored && was.OnChange {
 			m.bindings[slot].editRare().Unknown = true
 		}
 		if s.Shelved = s.HeldSince != 0 || s.faulty(); s.Shelved || ignored && m.bindings[slot].rare().Unknown {
-			line, copied := d.lines[m.bindings[slot].Line], shelved{*s, m.bindings[slot]}
+			line, copied := d.lines[m.bindings[slot].Line], shelved{*s, m.bindings[slot], ignored}
 			copied.Series.Reader.SwitchedAt = s.Reader.LastTime + 1 // A rate over all its time on the shelf would show a fault that may have ended.
 			copied.Series.Reader.Troubled = slices.Clone(s.Reader.Troubled)
 			kept[line] = append(kept[line], copied)
@@ -39,7 +41,7 @@ func (d *Detector) unshelve(id MetricID, wasIgnored bool) {
 	m := d.metrics[id]
 	for line, name := range d.lines {
 		for _, kept := range m.shelf[name] {
-			if wasIgnored {
+			if wasIgnored || kept.Dropped {
 				*m.at(d.addSeries(line, id, kept.Binding).slot) = kept.Series
 				continue
 			}

@@ -30,6 +30,7 @@ type acceptance struct {
 // before a line came may be about an earlier fault. A sample is recent if it is from the given time on.
 func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, recent time.Time) {
 	done, due := m.accepted, map[string]bool{} // whether each line was faulty
+	given := map[string]int64{}                // each line's latest serial
 	m.accepted = max(done, 0)
 	for _, duty := range a.Duties() {
 		for _, accepted := range duty.Accepted {
@@ -43,29 +44,38 @@ func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, re
 					delete(m.absent, name)
 				}
 				if position, ok := index[name]; ok && had[position] && done != unknownSerial && accepted.Serial > done {
-					due[name] = due[name] || !quiet[name]
+					due[name], given[name] = due[name] || !quiet[name], max(given[name], accepted.Serial)
 				}
 			}
 		}
 	}
 	for name, faulty := range due {
-		m.acceptLine(name, index[name], faulty, recent)
+		m.acceptLine(name, index[name], faulty, timeOfSerial(given[name], recent), recent)
 	}
 }
 
-func (m *Memory) acceptLine(name string, position int, faulty bool, recent time.Time) {
+// timeOfSerial returns when an acceptance was given. The cluster keeps none for over absenceLife, so a far older serial
+// is no time. Its acceptance then covers all that has been seen.
+func timeOfSerial(serial int64, recent time.Time) time.Time {
+	if given := time.UnixMilli(serial); recent.Sub(given) < 2*absenceLife {
+		return given
+	}
+	return recent.Add(absenceLife)
+}
+
+func (m *Memory) acceptLine(name string, position int, faulty bool, given, recent time.Time) {
 	l, all := m.lines[name], m.detector.Survey(position)
 	delete(m.lines, name)
 	delete(m.pending, name)
 	delete(m.offered, name)
 	delete(m.absent, name)
 	m.unsaved = true
-	pending := &acceptance{Metrics: map[string]time.Time{}, Missed: !m.detector.Accept(position)}
+	pending := &acceptance{Metrics: map[string]time.Time{}, Missed: !m.detector.AcceptAsOf(position, given)}
 	for _, s := range all {
-		if l != nil && !s.Own() && !s.Steady() { // What it has learnt or inherited during the change may not be the present level.
+		if l != nil && !s.Own() && !s.Steady() && !s.Alerting() { // What it has learnt or inherited during the change may not be the present level.
 			s.Forget()
 		}
-		if stopped := recent.Sub(s.Last) > 2*s.Interval; faulty && s.Warm() && s.Last.Before(recent) && (pending.Missed || !stopped) {
+		if stopped := recent.Sub(s.Last) > 2*s.Interval; faulty && s.Warm() && s.Last.Before(recent) && s.Last.Before(given) && (pending.Missed || !stopped) {
 			pending.Metrics[s.Name] = s.Last
 		}
 	}

@@ -56,9 +56,14 @@ func Identify(ls Labels, targeted bool, config profile.Config, m profile.Meaning
 	return id
 }
 
+// Labels returns all but those of its poller.
+func (id Identity) Labels() Labels {
+	return Join(strings.FieldsFunc(string(id.Part+","+id.Rest), func(r rune) bool { return r == ',' }))
+}
+
 // Under returns the identity with the labels that another config names in its Part. Those of its poller are not kept: see Was.
 func (id Identity) Under(config profile.Config, m profile.Meaning) Identity {
-	all := Join(strings.FieldsFunc(string(id.Part+","+id.Rest), func(r rune) bool { return r == ',' }))
+	all := id.Labels()
 	id.Part, id.Rest = Identify(all, true, config, m).Part, all
 	for name := range id.Part.All() {
 		id.Rest = id.Rest.Without(name)

@@ -86,6 +86,16 @@ func (ls Labels) Fit(selector string) bool {
 	return true
 }
 
+// Pass reports whether none of some labels is among these with another value.
+func (ls Labels) Pass(only map[string]string) bool {
+	for name, value := range only {
+		if own := ls.Get(name); own != "" && own != value {
+			return false
+		}
+	}
+	return true
+}
+
 // Telling returns the names of a few labels that tell all the sets apart. It depends only on the sets, and not on their order.
 // Fewer are likelier to be the same on every collector, and to stay so: an instance is often the address of the poller or the line.
 func Telling(sets []Labels) (telling []string) {

@@ -31,4 +31,8 @@ metrics:
   # smokeping_prober counts answers, and adds up their delays. A line that loses pings gives fewer answers a second. Its "host" is the target.
   smokeping_response_duration_seconds_count: {kind: counter, bad: low, tolerance: 15%, span: 1m, distance: 0, labels: [host]}
   smokeping_response_duration_seconds_sum: {measures: delay, kind: counter, bad: high, tolerance: 100%, span: 1m, distance: 200%, labels: [host]}
-  "smokeping_{response_duration_seconds_bucket,requests_total,response_ttl,response_duplicates_total,send_errors_total,receive_errors_total,prober_*}": *ignored
+  # With its count of pings, the collector works out each poll's loss and mean delay.
+  smokeping_requests_total: {kind: counter, labels: [host]}
+  smokeping_loss_ratio: {measures: loss, scale: 1, labels: [host]}
+  smokeping_rtt_seconds: {measures: delay, scale: 1, labels: [host]}
+  "smokeping_{response_duration_seconds_bucket,response_ttl,response_duplicates_total,send_errors_total,receive_errors_total,prober_*}": *ignored

@@ -1,0 +1,64 @@
+package detect
+
+import (
+	"math"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestALateAcceptanceIsOfTheLevelAtItsTime(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		levels  []float64 // at the acceptance, and since
+		healthy float64
+	}{
+		"no further change": {[]float64{70, 70}, 70}, "a fault": {[]float64{100, 30}, 100}, "a further fall": {[]float64{70, 30}, 70},
+		"no reading": {[]float64{70, math.Inf(-1)}, 70}, "a repair and a fault": {[]float64{70, 100, 30}, 100}, "a dip": {[]float64{70, 30, 70}, 70},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 20, Config{})
+			at := func(level float64) signal { return with(plus(b.noisy, level-100), b.noisy) }
+			b.quiet(60, b.noisy)
+			given, last := timeOf(10*(b.window+10)), c.levels[len(c.levels)-1]
+			for _, level := range c.levels {
+				b.alertsOf(20, at(level))
+			}
+			must.Do(b.Load(saved(t, b.Detector)))
+			if b.AcceptAsOf(0, given); last != c.healthy {
+				b.alerting(100, at(last))
+			}
+			b.quiet(WarmUp+5, at(c.healthy))
+			b.sighted(20, at(c.healthy))
+		})
+	}
+}
+
+func TestASeriesThatOnlyDropsIsNotMissedAndItsFaultComesBack(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 10, Config{})
+	run := func(windows int, config string, fall float64) (p []float64) {
+		b.Reconfigure(must.Get(ParseConfig([]byte(config))))
+		streams := make([][2]Stream, len(b.Lines()))
+		for line := range streams {
+			streams[line] = [2]Stream{{Metric: "snr_margin_db", Labels: "direction=down"}, {Metric: "snr_margin_db", Labels: "direction=up"}}
+		}
+		for range windows {
+			for line := range streams {
+				for way := range 2 {
+					b.Take(line, &streams[line][way], Sample{Time: timeOf(10 * b.window), Value: b.around(20)(0, 0) - fall*oneIf(line == 0 && way == 1)})
+				}
+			}
+			p, b.window = b.Close(int64(firstTest+b.window)), b.window+1
+		}
+		return p
+	}
+	run(60, "", 0)
+	run(10, "", 10)
+	if p := run(3, "metrics: {snr_margin_db: {only: {direction: down}}}", 10); !(p[0] > alertAt && p[1] > alertAt) {
+		t.Errorf("without the faulty series, p = %g", p)
+	}
+	if p := run(40, "", 10); !(p[0] <= alertAt && p[1] > alertAt) {
+		t.Errorf("with it again, p = %g", p)
+	}
+}
