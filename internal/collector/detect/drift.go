@@ -95,7 +95,7 @@ func (t *sideTest) testStep() float64 {
 	if !nearer {
 		step.Size += (min(max(distance/step.Margin, 1), 2)*step.Margin - step.Size) / levelMemory
 	}
-	step.Evidence = stepBet.add(step.Evidence, oneIf(past || step.Found))
+	step.Evidence = stepBet.add(step.Evidence, oneIf(past))
 	step.Idle += uint8(oneIf(step.Evidence == 0))
 	large := s.Departed && math.Abs(s.Fault.Stands) > t.bound+t.far // The other tests hold such a fault, and see its end sooner.
 	if step.Back >= backAfter || !step.Found && (step.Idle > levelMemory || large || !t.m.resting) {
@@ -131,6 +131,20 @@ func (t *sideTest) beginStep() {
 	if math.Abs(b.Anchor-t.anchor) < margin/2 { // The slower estimate is the better one, and has not followed the step's first windows.
 		b.Slight.From = b.Anchor
 	}
+}
+
+// resumeStep is for a fault that another collector has found. If it is a slight step, no one window may end it here either.
+func (s *series) resumeStep(m *metric) {
+	b, y := &s.Baseline, s.lastReference(m)
+	move, margin := b.Last-b.Level, max(m.tolerance(b.Level)+y.least, y.wander)
+	if len(m.sides) == 0 || margin > y.bound || math.Abs(move) > y.bound+y.far || m.quantity == delay || !y.measurement(m, s) {
+		return
+	}
+	if !m.twoSided() {
+		move = signs[m.sides[0]]
+	}
+	signed := finite(math.Copysign(margin, move))
+	b.Slight = slightStep{From: b.Level, Size: signed, Margin: signed, Evidence: keptEvidence, Found: true}
 }
 
 // mostSlowNoise bounds the share of independent noise that seems slow, with so many samples a window.

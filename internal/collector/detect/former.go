@@ -66,6 +66,9 @@ func (b *baseline) noteRange(level float64, elapsed time.Duration) {
 	if b.Age <= WarmUp {
 		fade = 1
 	}
+	if b.Slight.Evidence > 0 { // It may be following a step, whose levels are not healthy ones.
+		level = b.Slight.From
+	}
 	b.Least, b.Most = min(b.Least+(level-b.Least)*fade, level), max(b.Most+(level-b.Most)*fade, level)
 	b.Stood = min(b.Stood+float32(elapsed.Seconds()), longestFormer)
 }

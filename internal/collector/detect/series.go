@@ -260,7 +260,9 @@ func (s *series) become(counter bool) {
 // inherit takes a baseline that was learnt elsewhere. It may be stale, unless the series was alerting.
 func (s *series) inherit(m *metric, b baseline, alerting bool) {
 	b.Stood = float32(anchorMemory.Seconds())
-	s.Baseline, s.Departed, s.Inherited = b, alerting, true
+	if s.Baseline, s.Departed, s.Inherited = b, alerting, true; alerting {
+		s.resumeStep(m)
+	}
 	for _, side := range m.sides {
 		c := &s.Counts[side]
 		c.History.Healthy.Samples = quarantine

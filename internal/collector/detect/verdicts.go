@@ -127,7 +127,8 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	p := s.tell()
-	to.unknown = to.unknown || s.P <= alertAt && p > alertAt // A weak alert that is not repeated between polls has not ended.
+	// A weak alert may not be repeated between polls. A fault that an earlier poll found has not ended for that.
+	to.unknown = to.unknown || s.P <= alertAt && p > alertAt && s.HeldSince != 0 && float32(s.AlertedAt-s.HeldSince) >= s.Reader.Interval
 	v.count(line, cause{p, id, s.Value, s.Expected})
 }
 
