@@ -98,7 +98,7 @@ func (t *sideTest) testStep() float64 {
 	step.Evidence = stepBet.add(step.Evidence, oneIf(past))
 	step.Idle += uint8(oneIf(step.Evidence == 0))
 	large := s.Departed && math.Abs(s.Fault.Stands) > t.bound+t.far // The other tests hold such a fault, and see its end sooner.
-	if step.Back >= backAfter || !step.Found && (step.Idle > levelMemory || large || !t.m.resting) {
+	if step.Back >= backAfter || step.Found && step.Evidence == 0 || !step.Found && (step.Idle > levelMemory || large || !t.m.resting) {
 		*step = slightStep{}
 		return 1
 	}
