@@ -32,6 +32,17 @@ The proof bounds the false share of any group of alerts that passes the test, by
 
 Late alerts stay among the undecided lines, which readers rely on. So a set that lacks such reports names the lines that they could make weak alerts.
 
+## What it costs
+
+These were timed alternately on an idle machine (AMD EPYC), and are medians of three. `BenchmarkMerge` was changed to lack 2 of a committee's 21 reports, since the merge does more only if some are lacking.
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| Merging a committee, with 2 flooders | 11 µs | 12 µs |
+| With 10 flooders, so that every line may yet be a candidate | 19 µs | 456 µs |
+| In a storm of weak faults | 212 µs | 531 µs |
+| The leader's ranking of a storm on 2 million lines (`BenchmarkStorm`) | 28 ms | 33 ms |
+
 ## Wrong guesses
 
 - That an alert's e-value could be raised as more reports came, to help others in. It is sound, but readers could not have repeated the test from what they were shown.

@@ -22,7 +22,7 @@ func (c *Collector) report(window int64) {
 // reportNoData reports on a window that is not tested, so that the cluster does not wait for it.
 func (c *Collector) reportNoData(window int64) {
 	c.mu.Lock()
-	duty := c.lineTable.assignment.For(window)
+	duty := c.dutyFor(window)
 	c.mu.Unlock()
 	if len(duty.Lines) == 0 {
 		return
@@ -41,7 +41,7 @@ func (c *Collector) send(report wire.Report) {
 	c.uplink.SendSilences(report, c.silenced(report.Window))
 }
 
-// test closes a window and returns its report, unless the collector has no lines. The duty may be that of a later edit.
+// test closes a window and returns its report, unless the collector had no lines in it.
 func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	behind := c.behind()
 	c.mu.Lock()
@@ -50,8 +50,8 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), c.newsFor(window))
 	values = c.withholdBehind(values, behind)
 	values = c.withholdShared(values)
-	c.keep(window, values)
-	duty := c.lineTable.assignment.For(window)
+	duty := c.dutyFor(window)
+	c.keep(window, duty, values)
 	if len(duty.Lines) == 0 {
 		c.stats = stats{reports: c.stats.reports}
 		return wire.Report{}, false
@@ -62,6 +62,20 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 		lines: len(duty.Lines), outliers: len(findings.Lines), noData: len(findings.NoData),
 	}
 	return wire.Report{Epoch: duty.Epoch, Window: window, Report: findings}, true
+}
+
+// dutyFor returns the duty to report a window under. An assignment drops one as soon as the others have decided its last
+// window, so a collector that is behind goes by the assignment of its last report. The caller holds the lock.
+func (c *Collector) dutyFor(window int64) *wire.Duty {
+	duty := c.lineTable.assignment.For(window)
+	if window >= duty.FirstWindow || len(c.readings) == 0 {
+		return duty
+	}
+	last := c.readings[len(c.readings)-1]
+	if duty = last.lineTable.assignment.For(window); window >= duty.FirstWindow {
+		return duty
+	}
+	return last.duty
 }
 
 // findings lists a duty's lines that are at or under its cut, or have no verdict. values is by line table index.

@@ -29,11 +29,11 @@ type verdict struct {
 }
 
 // keep holds a window's reading, and drops those that are of no more use. The caller holds the lock.
-func (c *Collector) keep(window int64, values []float64) {
+func (c *Collector) keep(window int64, duty *wire.Duty, values []float64) {
 	a := c.lineTable.assignment
 	over := max(c.uplink.Decided(), window-a.Schedule().Horizon())
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.window <= over })
-	r := reading{window: window, duty: a.For(window), lineTable: c.lineTable}
+	r := reading{window: window, duty: duty, lineTable: c.lineTable}
 	cut := c.lineTable.cut()
 	for line, p := range values {
 		if p <= cut || math.IsNaN(p) {

@@ -6,7 +6,7 @@
 
 **Cause.** An edit replaces the list in assignments once the window before has its set. That window still takes reports, but only on its own list or an older one.
 
-**Fix.** A report on a later edit's list stands for the lines that both lists have. A collector that hears of an edit before it has tested the window now reports too.
+**Fix.** A report on a later edit's list stands for the lines that both lists have.
 
 **Test.** `TestAReportOnTheLinesAfterAnEditStandsForAnEarlierWindow`.
 
