@@ -71,20 +71,21 @@ func (f clusterFlags) locate(logger *slog.Logger) (config client.Config, err err
 }
 
 // credential prefers a token that was given, then the session that login saved, then DIR's tokens.
+// Whoever has signed in never falls back to those, which may allow more, and are recorded under another name.
 func (f clusterFlags) credential(role identity.Role, ca []byte) (string, error) {
-	session := savedSession(ca)
-	if session == "" || f.TokenFile != "" || os.Getenv("QUORVET_TOKEN") != "" {
+	path, signedIn := savedSession(ca)
+	if !signedIn || f.TokenFile != "" || os.Getenv("QUORVET_TOKEN") != "" {
 		return f.token(role)
 	}
-	if identity.CheckExpiry(session, time.Now()) == nil {
-		return session, nil
-	}
-	token, err := f.token(role)
+	const advice = "run `quorvet login`, or `quorvet logout` to use the folder's tokens"
+	session, err := folder.ReadToken(path)
 	if err != nil {
-		return "", errors.New("your session has expired: run `quorvet login`")
+		return "", fmt.Errorf("your session cannot be read (%w): %s", err, advice)
 	}
-	fmt.Fprintln(os.Stderr, "Your session has expired, so the folder's token is used. `quorvet login` or `quorvet logout` ends this notice.")
-	return token, nil
+	if identity.CheckExpiry(session, time.Now()) != nil {
+		return "", errors.New("your session has expired: " + advice)
+	}
+	return session, nil
 }
 
 func (f clusterFlags) token(role identity.Role) (string, error) {

@@ -146,10 +146,11 @@ func sessionPath(ca []byte) (string, error) {
 	return filepath.Join(dir, "quorvet", fmt.Sprintf("%.8x.session", sha256.Sum256(authority.RawSubjectPublicKeyInfo))), err
 }
 
-// savedSession returns the token that login saved for a cluster, or "".
-func savedSession(ca []byte) (token string) {
-	if path, err := sessionPath(ca); err == nil {
-		token, _ = folder.ReadToken(path) // Without it, the folder's tokens are tried.
+// savedSession returns the file that login saved for a cluster, if there is one.
+func savedSession(ca []byte) (path string, found bool) {
+	path, err := sessionPath(ca)
+	if err == nil {
+		_, err = os.Lstat(path)
 	}
-	return token
+	return path, err == nil
 }

@@ -29,10 +29,18 @@ func TestASessionComesAfterAGivenTokenAndBeforeTheFolders(t *testing.T) {
 			t.Errorf("got %q (%v), want %q", got, err, token)
 		}
 	}
-	save(-time.Hour)
 	want(ca, "folder's")
-	if _, err := flags.credential(identity.Operator, ca); err == nil || !strings.Contains(err.Error(), "session has expired") {
-		t.Error(err)
+	for _, ended := range []string{save(-time.Hour), "", "\x00\x00"} {
+		must.Do(os.WriteFile(path, []byte(ended), 0o600))
+		if got, _ := flags.credential(identity.Reader, ca); got == "folder's" {
+			t.Errorf("the session %q fell back to the folder's token", ended)
+		}
+	}
+	save(-time.Hour)
+	for _, role := range identity.TokenRoles {
+		if _, err := flags.credential(role, ca); err == nil || !strings.Contains(err.Error(), "session has expired") {
+			t.Error(err)
+		}
 	}
 	want(ca, save(time.Hour))
 	want(otherCA, "folder's")

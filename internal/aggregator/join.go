@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,8 +25,8 @@ const maxJoinRequest = 8 << 10
 // An application is a request for a certificate whose signatures are good.
 type application struct {
 	identity.Claim
-	// admitted says that an aggregator has certified it before. Its token may then have expired, so a pin that a restore lost comes back.
-	admitted bool
+	// issuer is the certificate of the aggregator that has certified it before, or nil.
+	issuer *x509.Certificate
 }
 
 // serveJoin answers one request of join.Protocol. To the listener its caller has proved nothing, so the tightest limits apply.
@@ -48,11 +49,11 @@ func (s *node) serveJoin(ctx context.Context, conn net.Conn) {
 
 func (s *node) certify(ctx context.Context, request identity.Request, on tls.ConnectionState) (answer join.Answer, err error) {
 	var a application
-	if a.Claim, a.admitted, err = s.Folder.Credentials.VerifyRequest(request, on); err != nil {
+	if a.Claim, a.issuer, err = s.Folder.Credentials.VerifyRequest(request, on); err != nil {
 		return answer, state.Refusal(err.Error())
 	}
 	// A join always takes the long way, since an earlier attempt may have ended before most voters had saved its pin.
-	if !a.admitted || s.pinned(a.Collector) != a.Pin() || s.judge(a) != nil {
+	if a.issuer == nil || s.pinned(a.Collector) != a.Pin() || s.judge(a) != nil {
 		if s.pin == nil {
 			return answer, errors.New("this aggregator is a merger, and pins no keys")
 		}
@@ -60,7 +61,7 @@ func (s *node) certify(ctx context.Context, request identity.Request, on tls.Con
 			return answer, err
 		}
 	}
-	if id, listed := s.store.Head().Current.CollectorID(a.Collector); listed && a.admitted { // Its open links still show the old certificate.
+	if id, listed := s.store.Head().Current.CollectorID(a.Collector); listed && a.issuer != nil { // Its open links still show the old certificate.
 		s.ingest.Census.Presented(id, s.Now(), s.Now(), s.Now().Add(identity.JoinedValidity))
 	}
 	answer.Cluster = s.clusterFor(a.Collector)
@@ -76,7 +77,8 @@ func (s *node) judge(a application) error {
 		_, listed := active.CollectorID(a.Collector)
 		enrolled = enrolled || listed
 	}
-	switch pin, expires := s.pinned(a.Collector), time.UnixMicro(a.Expires); {
+	pin, expires, restored := s.pinned(a.Collector), time.UnixMicro(a.Expires), s.restoredAt()
+	switch {
 	case s.isRevoked(identity.Identity{Role: identity.Collector, Name: a.Collector}):
 		return state.Refusal(fmt.Sprintf("collector %q is revoked", a.Collector))
 	case !enrolled:
@@ -87,10 +89,36 @@ func (s *node) judge(a application) error {
 		return state.Refusal("the join token has been used: " + again)
 	case pin.Serial > a.Serial:
 		return state.Refusal(fmt.Sprintf("collector %q has since joined with a later token: to move it here, %s", a.Collector, again))
-	case !a.admitted && !s.Now().Before(expires):
+	case s.wasAdmitted(a): // The cluster has lost its pin.
+		return nil
+	case !s.Now().Before(expires):
 		return state.Refusal(fmt.Sprintf("the join token expired at %s: %s", expires.UTC().Format(time.RFC3339), again))
+	case time.UnixMicro(a.Serial).Before(restored):
+		return state.Refusal(fmt.Sprintf("the join token was made before the cluster was restored at %s, so it may have been used: %s", restored.UTC().Format(time.RFC3339), again))
 	}
 	return nil
+}
+
+// restoredAt is lastRestore, but no later than the cluster resumed. A fast clock on the restoring machine must not end new tokens.
+func (s *node) restoredAt() time.Time {
+	head := s.store.Head()
+	restored, resumed := lastRestore(head), head.Oldest
+	if len(head.Lost) > 0 {
+		resumed = head.Lost[len(head.Lost)-1].Through
+	}
+	if head.Current == nil || head.Restored || restored.Before(head.Schedule.End(resumed)) {
+		return restored
+	}
+	return head.Schedule.End(resumed)
+}
+
+// wasAdmitted reports whether an aggregator whose key still counts has certified an application before.
+func (s *node) wasAdmitted(a application) bool {
+	if a.issuer == nil {
+		return false
+	}
+	by, _ := identity.Peer(tls.ConnectionState{PeerCertificates: []*x509.Certificate{a.issuer}})
+	return !s.isRevoked(by) && !s.isEnded(by, identity.Issued(a.issuer))
 }
 
 // clusterFor returns a collector's cluster.json.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"io"
@@ -25,6 +26,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -243,7 +245,84 @@ func TestARestoreBringsBackNoJoinTokenOrReplacedKey(t *testing.T) {
 	}
 }
 
-// The cluster then has just what it would have if the collector had never joined, or had yet to use its token.
+func TestAUsedJoinTokenStaysUsedThoughARestoreLostItsPin(t *testing.T) {
+	for name, returns := range map[string]bool{"no folder knows": false, "the folder that knows is late": true} {
+		t.Run(name, func(t *testing.T) {
+			runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+				var owner join.Client
+				token := r.token("collector-0", time.Hour)
+				restoreBefore(t, r.Cluster, false, func() { owner = r.joined(token) })
+				late := filepath.Join(folder.AggregatorDir(r.Dir, 2), "renewed.json")
+				pins := must.Get(os.ReadFile(late))
+				for _, index := range r.Indexes() {
+					must.Do(os.Remove(filepath.Join(folder.AggregatorDir(r.Dir, index), "renewed.json")))
+				}
+				start(r.Aggregators)
+				r.wantRefusal(r.machine().Join(t.Context(), token), "before the cluster was restored")
+				if returns {
+					r.Aggregators[2].Stop()
+					must.Do(os.WriteFile(late, pins, 0o600))
+					start(r.Aggregators[2:])
+				} else {
+					must.Do(owner.Renew(t.Context()))
+				}
+				r.awaitServed(owner.Dir)
+				r.awaitServed(r.joined(r.token("collector-0", time.Hour)).Dir)
+			})
+		})
+	}
+}
+
+// selfCertified returns a machine whose folder was made with a join token and an aggregator's key, and no word to the cluster.
+func (r joinRig) selfCertified(token string, aggregator int) join.Client {
+	m, stolen := r.machine(), must.Get(folder.LoadAggregator(folder.AggregatorDir(r.Dir, aggregator)))
+	offline := m
+	offline.Dial = func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			var request identity.Request
+			conn := tls.Server(far, stolen.Credentials.ServerTLS(join.Protocol))
+			must.Do(json.NewDecoder(conn).Decode(&request))
+			claim, _, err := stolen.Credentials.VerifyRequest(request, conn.ConnectionState())
+			chain := must.Get(stolen.Credentials.Certify(must.Get(claim, err), time.Now()))
+			must.Do(json.NewEncoder(conn).Encode(join.Answer{Chain: chain, Cluster: must.Get(folder.LoadCluster(r.Dir))}))
+		}()
+		return near, nil
+	}
+	must.Do(offline.Join(r.t.Context(), token))
+	return m
+}
+
+func TestARemovedAggregatorsKeyRevivesNoExpiredJoinToken(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		honest, dial := r.machine(), r.machine().Dial
+		honest.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return dial(ctx, network, r.Aggregators[2].Address)
+		}
+		must.Do(honest.Join(t.Context(), r.token("collector-1", 30*time.Second)))
+		thief := r.selfCertified(r.token("collector-0", time.Second), 2)
+		changeMembers(t, r.Cluster, client.Membership{Action: "remove", Index: 2})
+		r.Aggregators[2].Stop()
+		time.Sleep(time.Minute)
+		r.wantRefusal(thief.Renew(t.Context()), "expired")
+		honest.Dial = dial
+		must.Do(honest.Renew(t.Context()))
+	})
+}
+
+// The cluster takes a member's signature as proof that the token was used in time, so that a pin which it lost comes back.
+func TestKnownIssueAPresentAggregatorsKeyRevivesAnExpiredJoinToken(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		thief := r.selfCertified(r.token("collector-0", time.Second), 2)
+		time.Sleep(time.Minute)
+		err := thief.Renew(t.Context())
+		knownbug.Shows(t, err == nil, "an expired token, with a stolen aggregator's signature, gave the error %v", err)
+	})
+}
+
+// Take two worlds with one backup. In the first the collector joins after it, and in the second it keeps its key from init.
+// With every renewed.json lost, the restored clusters are the same, byte for byte. The first must refuse that key, and the second serve it.
 func TestLimitWithEveryPinLostAReplacedKeyWorksUntilItsCollectorIsBack(t *testing.T) {
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		var owner join.Client

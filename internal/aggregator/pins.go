@@ -27,10 +27,10 @@ var errBehindPins = errors.New("this aggregator is behind the log")
 // savePinsCall returns once the pins are in the folder of the aggregator that was called.
 const savePinsCall peer.Method[state.Pins, bool] = "save-pins"
 
-// pinned goes by the folder as well as the state, like isEnded.
+// pinned goes by the folder as well as the state, like isEnded. The state wins a tie, so that all aggregators agree.
 func (s *node) pinned(collector string) identity.Pin {
 	saved, logged := s.renewed.all().Pins[collector], s.store.Head().Pins[collector]
-	if logged.Serial > saved.Serial {
+	if logged.Serial >= saved.Serial {
 		return logged
 	}
 	return saved

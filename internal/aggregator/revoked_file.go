@@ -100,9 +100,11 @@ func (f *revocationFile) assumeRemoved(indexes []int) {
 func (f *revocationFile) all() revocations { return *f.held.Load() }
 
 func (f *revocationFile) has(who identity.Identity, head *state.Head) bool {
-	key := state.RevocationKey(who)
-	r, found := f.all()[key]
-	return found && f.counts(key, r, head)
+	return slices.ContainsFunc(state.RevokedTogether(who.Role), func(role identity.Role) bool {
+		key := state.RevocationKey(identity.Identity{Role: role, Name: who.Name})
+		r, found := f.all()[key]
+		return found && f.counts(key, r, head)
+	})
 }
 
 // add returns once the entries are on the disk. It drops the readmitted, which an empty disk could not tell from the removed.

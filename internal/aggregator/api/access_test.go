@@ -80,7 +80,8 @@ func TestAReplicaThatIsCutOffServesARevokedTokenOnlyForAWhile(t *testing.T) {
 
 	replica.Set(apitest.Behind)
 	ana.get(401, window)
-	newCaller(t, c, 0, identity.Reader).get(200, window)
+	newCaller(t, c, 0, identity.Reader).get(401, window)
+	colleague(t, c, identity.Reader).get(200, window)
 }
 
 func TestAReplicaThatIsCutOffTellsNobodyWhoSitsWhere(t *testing.T) {
@@ -146,4 +147,9 @@ func TestBadRequestsAreRefusedWithAReason(t *testing.T) {
 	}
 	same(t, "quarantined", len(c.Head().Quarantined), 0)
 	same(t, "silences", operator.get(200, "/v1/silences?all=true"), `{"items":[]}`+"\n")
+}
+
+// colleague calls replica 0 under a name that outlasts ana's revocation.
+func colleague(t *testing.T, c *apitest.Cluster, role identity.Role) caller {
+	return newCaller(t, c, 0, role).with("Authorization", "Bearer "+c.Tokens.Issue(identity.Identity{Role: role, Name: "bo"}))
 }

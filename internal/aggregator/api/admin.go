@@ -144,7 +144,7 @@ func (s *server) revoke(c *call) (any, error) {
 	switch {
 	case role == "" || request.Name == "" || max(len(request.Name), len(request.Reason)) > 255:
 		c.reject("give a role and a name; the name and the reason must each fit in 255 bytes")
-	case c.who == identity.Identity{Role: role, Name: request.Name}:
+	case role != identity.Collector && c.who.Name == request.Name:
 		c.reject("a token cannot revoke itself: use another operator's")
 	}
 	if c.invalid != nil {

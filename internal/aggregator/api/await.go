@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -33,7 +34,7 @@ func (s *server) await(c *call, wait time.Duration, ready func(*state.Head) bool
 			if ready(s.Store.Head()) {
 				return true, s.unrevoked(c)
 			}
-			return false, err
+			return false, cmp.Or(err, s.unrevoked(c))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,7 +62,8 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 		found.Last = max(found.Last, events[len(events)-1].Seq)
 	}
 	found.Items = s.eventsFor(c, events)
-	return found, s.unexpired(after, found.Last)
+	// The token is checked after the read, so that no page has an event from after its end.
+	return found, cmp.Or(s.unrevoked(c), s.unexpired(after, found.Last))
 }
 
 // unexpired refuses to resume before an event that has expired. Any other
@@ -113,7 +115,7 @@ func (e *eventStream) send(w http.ResponseWriter) {
 		if len(e.page.Items) == 0 { // Any that were there have expired.
 			e.after = max(e.after, e.page.Last)
 		}
-		if http.NewResponseController(w).Flush() != nil || e.server.unrevoked(e.call) != nil {
+		if http.NewResponseController(w).Flush() != nil {
 			return
 		}
 	}

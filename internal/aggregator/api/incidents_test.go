@@ -120,7 +120,7 @@ func TestTheEventStreamResumesAndEndsOnRevocation(t *testing.T) {
 	must.Get(operator.Acknowledge(t.Context(), 1))
 	same(t, "live", nextID(), "3")
 	c.Commit(&state.Revoke{Role: identity.Reader, Name: "ana"})
-	must.Get(operator.Acknowledge(t.Context(), 2))
+	colleague(t, c, identity.Operator).expect(200, http.MethodPost, "/v1/incidents/2/acknowledge", "")
 	same(t, "after revocation", nextID(), "the end")
 }
 

@@ -693,7 +693,7 @@ paths:
     post:
       operationId: revoke
       tags: [operator]
-      summary: Refuse a collector's certificates, or a named token, for good.
+      summary: Refuse a collector's certificates, or a name's tokens of every role, for good.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Revocation'}}}
@@ -808,7 +808,7 @@ paths:
     post:
       operationId: signIn
       tags: [public]
-      summary: Open a session with the provider's code. A 403 says why not.
+      summary: Open a session with the provider's code. A 403 says why not. A 424 says that the provider failed after it took the code, so start again.
       security: []
       requestBody:
         required: true

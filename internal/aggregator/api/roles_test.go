@@ -96,7 +96,7 @@ func TestAResponderHandlesAnIncidentAndSeesNoCollector(t *testing.T) {
 			t.Errorf("%s: %s", path, body)
 		}
 	}
-	must.Do(c.Client(identity.Operator).Revoke(ctx, client.Revocation{Role: "responder", Name: "ana"}))
+	colleague(t, c, identity.Operator).expect(200, http.MethodPost, "/v1/revocations", `{"role":"responder","name":"ana"}`)
 	newCaller(t, c, 0, identity.Responder).get(401, "/v1/incidents")
 }
 

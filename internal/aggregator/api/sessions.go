@@ -62,7 +62,7 @@ func (s *server) signIn(c *call) (any, error) {
 	session := state.Session{Name: person.Name, Role: person.Role, Began: now, Expires: now.Add(s.SignOn.ValidFor()).Truncate(time.Second)}
 	answer := publicSession(session)
 	answer.Token = identity.NewSession(person.Identity, session.Expires)
-	if err := s.insist(c.Context(), &state.OpenSession{Key: identity.SessionKey(answer.Token), Session: session}); err != nil {
+	if err := s.open(c.Context(), &state.OpenSession{Key: identity.SessionKey(answer.Token), Session: session}); err != nil {
 		return nil, err
 	}
 	s.Logger.Info("signed in", "name", person.Name, "role", person.Role, "subject", person.Subject, "from", c.RemoteAddr)
@@ -75,16 +75,43 @@ func (s *server) refuseSignIn(err error) error {
 	if errors.Is(err, signon.ErrUnreachable) {
 		return unavailable(err.Error())
 	}
+	if errors.Is(err, signon.ErrInterrupted) { // After a 5xx, clients would send the spent code to the next aggregator.
+		return refuse(http.StatusFailedDependency, "%v", err)
+	}
 	return refuse(http.StatusForbidden, "%v", err)
 }
 
-// insist commits a command that is safe to repeat, even through an election. Its sender could not try again, since a code works once.
-// Each attempt is guarded, so that one which is held up cannot reopen a session that has since ended.
-func (s *server) insist(ctx context.Context, command state.Command) error {
+// open commits a session. Once an attempt may have been committed, the rest keep its position,
+// so that none can reopen a session that has since been ended.
+func (s *server) open(ctx context.Context, session *state.OpenSession) error {
+	var seen state.Position
+	unsure, ended := false, false
+	err := s.insist(ctx, func(ctx context.Context) error {
+		if !unsure {
+			seen = s.Store.Position()
+		}
+		_, err := s.Cluster.Submit(state.WithPosition(ctx, seen), session)
+		switch {
+		case !errors.Is(err, state.ErrOvertaken):
+			unsure = true
+		case unsure && s.barrier(ctx) == nil: // No attempt can pass any more, so the state has the outcome.
+			_, isOpen := s.Store.Head().Sessions[session.Key]
+			ended, err = !isOpen, nil
+		}
+		return err
+	})
+	if ended {
+		return refuse(http.StatusForbidden, "sessions were ended while you signed in: start again")
+	}
+	return err
+}
+
+// insist repeats an attempt to commit, even through an election. Its sender could not try again, since a code works once.
+func (s *server) insist(ctx context.Context, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	for {
-		_, err := s.Cluster.Submit(state.WithPosition(ctx, s.Store.Position()), command)
+		err := attempt(ctx)
 		if err == nil {
 			return nil
 		}
@@ -99,7 +126,10 @@ func (s *server) signOut(c *call) (any, error) {
 	if !identity.IsSession(c.token) {
 		return nil, refuse(http.StatusConflict, "this token is not a session's: only revoking it ends it")
 	}
-	return struct{}{}, s.insist(c.Context(), &state.EndSessions{Key: identity.SessionKey(c.token)})
+	return struct{}{}, s.insist(c.Context(), func(ctx context.Context) error {
+		_, err := s.Cluster.Submit(state.WithPosition(ctx, s.Store.Position()), &state.EndSessions{Key: identity.SessionKey(c.token)})
+		return err
+	})
 }
 
 // awaitSession catches up if a session is unknown here, since it may have just been opened at another replica.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"unicode"
@@ -55,12 +56,19 @@ func (p *Provider) gatherClaims(ctx context.Context, d *discovery, id *oidc.IDTo
 		return signed, nil
 	}
 	info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
-	if err != nil {
+	if _, down := errors.AsType[net.Error](err); down {
+		return nil, interrupted(err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the ID token lacks %q or %q, and the provider's userinfo failed: %.400s", p.config.NameClaim, p.config.GroupsClaim, err.Error())
 	}
 	var all claims
 	if info.Subject != id.Subject || info.Claims(&all) != nil || all == nil {
 		return nil, errors.New("the provider's userinfo is of another person than its ID token")
+	}
+	for _, path := range []string{p.config.NameClaim, p.config.GroupsClaim} {
+		if value := all.find(path); value != nil && signed.find(path) == nil {
+			signed[path] = value // Under its whole path, since the ID token may have the outer object without it.
+		}
 	}
 	maps.Copy(all, signed)
 	return all, nil

@@ -9,7 +9,9 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -101,4 +103,53 @@ func TestASessionHasATokensLeaseOnAReplicaThatIsCutOff(t *testing.T) {
 	must.Get(r.at(2, r.Token(identity.Operator)).Raw(ctx, "/v1/status"))
 	r.refused(errOf(operator.Raw(ctx, "/v1/status")), 503, "which tokens are revoked")
 	r.refused(operator.Vouch(ctx, r.Replicas[2].Address), 403, "use an operator's token")
+}
+
+func TestARetriedSignInReopensNoEndedSession(t *testing.T) {
+	for ended, wantOpen := range map[string]bool{"bo@example.com": false, "": false, "cy@example.com": true} {
+		t.Run(ended, func(t *testing.T) {
+			r, outcome := newRig(t, ownCA), make(chan error, 1)
+			must.Get(r.signIn(cy))
+			proof, operator := must.Get(r.visit(bo(nil))), r.at(0, r.Token(identity.Operator))
+			isOpen := func() bool {
+				return strings.Contains(string(must.Get(operator.Raw(t.Context(), "/v1/sessions"))), "bo@example.com")
+			}
+			r.Replicas[1].Set(apitest.Forgetful)
+			go func() { outcome <- errOf(r.finish(proof)) }()
+			for !isOpen() && len(outcome) == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			must.Do(operator.EndSessions(t.Context(), client.SessionsEnd{Name: ended, Everybody: ended == ""}))
+			r.Replicas[1].Set(apitest.Healthy)
+			if err := <-outcome; isOpen() != wantOpen || (err == nil) != wantOpen {
+				t.Errorf("the sign-in gave %v, and its session is open: %v", err, isOpen())
+			}
+		})
+	}
+}
+
+// Aggregators keep no refresh token, so they never ask the provider again.
+func TestKnownIssueASessionOutlivesItsHoldersGroup(t *testing.T) {
+	r := newRig(t, ownCA)
+	token := must.Get(r.signIn(bo(nil))).Token
+	clear(r.provider.SessionStore.Store)
+	r.Stall(11 * time.Hour)
+	err := r.use(0, token)
+	knownbug.Shows(t, err == nil, "11 hours after the provider dropped a person, their session gave the error %v", err)
+}
+
+func TestRevokingANameEndsItsTokensOfEveryRole(t *testing.T) {
+	r := newRig(t, ownCA)
+	home, operator := must.Get(folder.LoadOperator(r.Dir)), r.Client(identity.Operator)
+	for _, revoked := range identity.TokenRoles {
+		for _, held := range identity.TokenRoles {
+			name := string(held + "-revoked-as-" + revoked)
+			token := must.Get(home.IssueTokenUntil(identity.Identity{Role: held, Name: name}, time.Time{}))
+			r.Commit(&state.Revoke{Role: identity.Collector, Name: name})
+			must.Do(r.use(0, token))
+			must.Do(operator.Revoke(t.Context(), client.Revocation{Role: string(revoked), Name: name}))
+			r.refused(r.use(0, token), 401, "revoked")
+		}
+		r.refused(operator.Revoke(t.Context(), client.Revocation{Role: string(revoked), Name: "ana"}), 400, "cannot revoke itself")
+	}
 }

@@ -40,6 +40,9 @@ const (
 // ErrUnreachable says that the same step may be tried again, here or at another aggregator. After any other error, start again.
 var ErrUnreachable = errors.New("the sign-on provider cannot be used just now, but tokens and open sessions still work")
 
+// ErrInterrupted says that the provider took the code, which works once, and then failed.
+var ErrInterrupted = errors.New("the sign-on provider failed in mid sign-in, so start again")
+
 // Provider is safe for concurrent use.
 type Provider struct {
 	config config
@@ -59,7 +62,19 @@ func newProvider(settings config, roots *x509.CertPool) *Provider {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = mostAtOnce, mostAtOnce
-	return &Provider{config: settings, http: &http.Client{Transport: transport, Timeout: patience}, turns: semaphore.NewWeighted(mostAtOnce)}
+	return &Provider{config: settings, http: &http.Client{Transport: outageAsError{transport}, Timeout: patience}, turns: semaphore.NewWeighted(mostAtOnce)}
+}
+
+// outageAsError makes a provider that says it is down look like one that does not answer, at every endpoint.
+type outageAsError struct{ http.RoundTripper }
+
+func (o outageAsError) RoundTrip(request *http.Request) (*http.Response, error) {
+	answer, err := o.RoundTripper.RoundTrip(request)
+	if err == nil && (answer.StatusCode >= http.StatusInternalServerError || answer.StatusCode == http.StatusTooManyRequests) {
+		answer.Body.Close()
+		return nil, errors.New(answer.Status)
+	}
+	return answer, err
 }
 
 // ValidFor is how long a session lasts.
@@ -99,7 +114,9 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 			return explainExchange(err)
 		}
 		id, err := d.verify(ctx, tokens, nonceOf(challenge))
-		if err != nil {
+		if err != nil && strings.Contains(err.Error(), "signature: fetching keys") { // go-oidc keeps only the cause's text.
+			return interrupted(err)
+		} else if err != nil {
 			return fmt.Errorf("the provider's ID token is refused: %w", err)
 		}
 		said, err := p.gatherClaims(ctx, d, id, tokens)
@@ -135,6 +152,8 @@ func (p *Provider) ask(ctx context.Context, console string, step func(context.Co
 
 // unreachable cuts the cause short, since that may hold a whole page of HTML.
 func unreachable(cause error) error { return fmt.Errorf("%w: %.400s", ErrUnreachable, cause.Error()) }
+
+func interrupted(cause error) error { return fmt.Errorf("%w: %.400s", ErrInterrupted, cause.Error()) }
 
 func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 	if d := p.found.Load(); d != nil && time.Since(d.at) < rediscoverAfter {
@@ -177,8 +196,6 @@ func explainExchange(err error) error {
 	switch {
 	case !answered:
 		return unreachable(err)
-	case answer.Response.StatusCode >= http.StatusInternalServerError || answer.Response.StatusCode == http.StatusTooManyRequests:
-		return unreachable(errors.New(answer.Response.Status))
 	case strings.HasSuffix(answer.ErrorCode, "_client"):
 		return fmt.Errorf("the provider refused the aggregator (%.40s): check client_id and client_secret", answer.ErrorCode)
 	}

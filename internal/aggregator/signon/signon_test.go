@@ -100,12 +100,16 @@ func TestGroupsAreReadAsEachProviderSendsThem(t *testing.T) {
 		settings string
 		who      person
 	}{
-		"Dex":                 {"", bo(claims{"email_verified": true})},
-		"Keycloak's paths":    {"", bo(claims{"groups": []string{"/carrier/noc"}})},
-		"Keycloak's roles":    {"groups_claim: realm_access.roles", bo(claims{"groups": "admins", "realm_access": claims{"roles": []string{"noc"}}})},
-		"Entra ID's ids":      {"name_claim: preferred_username", bo(claims{"email": nil, "preferred_username": "bo@example.com", "groups": []string{"0760b6cf-170e"}})},
-		"Entra ID's roles":    {"groups_claim: roles", bo(claims{"groups": nil, "roles": []string{"noc"}})},
-		"Okta's thin token":   {"", person{signed: claims{"email": "bo@example.com"}, info: claims{"email": "other", "groups": []string{"Everyone", "noc"}}}},
+		"Dex":               {"", bo(claims{"email_verified": true})},
+		"Keycloak's paths":  {"", bo(claims{"groups": []string{"/carrier/noc"}})},
+		"Keycloak's roles":  {"groups_claim: realm_access.roles", bo(claims{"groups": "admins", "realm_access": claims{"roles": []string{"noc"}}})},
+		"Entra ID's ids":    {"name_claim: preferred_username", bo(claims{"email": nil, "preferred_username": "bo@example.com", "groups": []string{"0760b6cf-170e"}})},
+		"Entra ID's roles":  {"groups_claim: roles", bo(claims{"groups": nil, "roles": []string{"noc"}})},
+		"Okta's thin token": {"", person{signed: claims{"email": "bo@example.com"}, info: claims{"email": "other", "groups": []string{"Everyone", "noc"}}}},
+		"nested, in userinfo": {"groups_claim: access.quorvet.roles", person{
+			signed: claims{"email": "bo@example.com", "access": claims{"account": claims{}, "quorvet": claims{"roles": nil}}},
+			info:   claims{"access": claims{"quorvet": claims{"roles": []string{"noc"}}}},
+		}},
 		"one group, not list": {"", bo(claims{"groups": "noc"})},
 		"an object, by a URL": {"groups_claim: https://id.test/roles", bo(claims{"groups": nil, "https://id.test/roles": claims{"noc": claims{}}})},
 	} {
@@ -148,4 +152,37 @@ func TestAProvidersOutageStopsOnlyNewSignIns(t *testing.T) {
 		must.Do(r.use(replica, r.Token(identity.Reader)))
 	}
 	must.Do(r.at(2, session.Token).SignOut(t.Context()))
+}
+
+// The code is spent by then, so to send it to another aggregator would only give a misleading refusal.
+func TestAnOutageAfterTheCodeIsSpentIsCalledAnOutage(t *testing.T) {
+	for _, endpoint := range []string{mockoidc.JWKSEndpoint, mockoidc.UserinfoEndpoint} {
+		t.Run(endpoint, func(t *testing.T) {
+			r, thin := newRig(t, ownCA), person{signed: claims{"email": "bo@example.com"}, info: claims{"groups": "noc"}}
+			for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests, 0} {
+				r.meddle.Store(new(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+					switch {
+					case request.URL.Path != endpoint:
+						next.ServeHTTP(w, request)
+					case status == 0:
+						panic(http.ErrAbortHandler)
+					default:
+						w.WriteHeader(status)
+					}
+				}))
+				r.refused(errOf(r.signIn(thin)), http.StatusFailedDependency, "failed in mid sign-in")
+			}
+			r.meddle.Store(nil)
+			must.Get(r.signIn(thin))
+		})
+	}
+}
+
+// A code is opaque, and reaches the caller without passing any aggregator. So the same request can be a person's,
+// whose code the provider issued, or a stranger's guess. Only the provider can tell which.
+func TestLimitAMadeUpCodeReachesTheProvider(t *testing.T) {
+	r := newRig(t, ownCA)
+	proof := must.Get(r.visit(bo(nil)))
+	proof.Code = "made-up"
+	r.refused(errOf(r.finish(proof)), 403, "the provider refused the code")
 }

@@ -181,8 +181,20 @@ func (h *Head) Address(id uint64) string {
 
 // IsRevoked reports whether an identity's credentials must be refused.
 func (h *Head) IsRevoked(who identity.Identity) bool {
-	_, revoked := h.Revoked[RevocationKey(who)]
-	return revoked
+	for _, role := range RevokedTogether(who.Role) {
+		if _, revoked := h.Revoked[RevocationKey(identity.Identity{Role: role, Name: who.Name})]; revoked {
+			return true
+		}
+	}
+	return false
+}
+
+// RevokedTogether returns the roles that share their names with a role. A token's name is one holder, whatever its role.
+func RevokedTogether(role identity.Role) []identity.Role {
+	if role == identity.Collector || role == identity.Aggregator {
+		return []identity.Role{role}
+	}
+	return identity.TokenRoles
 }
 
 // RevocationKey returns the key of an identity in Revoked.

@@ -76,21 +76,22 @@ func (a *Applicant) Accept(chain [][]byte) (text []byte, _ error) {
 	return append(certificatePEM(chain[0]), certificatePEM(chain[1])...), nil
 }
 
-// VerifyRequest returns the claim of a request that came on a connection. admitted says that an aggregator has certified it before.
-func (c *Credentials) VerifyRequest(request Request, state tls.ConnectionState) (claim Claim, admitted bool, err error) {
-	if admitted = len(request.Chain) > 0; admitted {
-		claim, err = c.verifyRawChain(request.Chain)
-	} else {
+// VerifyRequest returns the claim of a request that came on a connection.
+// If an aggregator has certified it before, issuer is that aggregator's certificate.
+func (c *Credentials) VerifyRequest(request Request, state tls.ConnectionState) (claim Claim, issuer *x509.Certificate, err error) {
+	if len(request.Chain) == 0 {
 		claim, err = verifyClaim(request.Claim, c.root)
+	} else if claim, err = c.verifyRawChain(request.Chain); err == nil {
+		issuer, err = x509.ParseCertificate(request.Chain[1])
 	}
 	if err != nil {
-		return Claim{}, false, err
+		return Claim{}, nil, err
 	}
 	digest, err := challenge(state)
 	if key, ok := claim.key.(*ecdsa.PublicKey); err != nil || !ok || !ecdsa.VerifyASN1(key, digest, request.Proof) {
-		return Claim{}, false, errors.New("the caller does not hold the key")
+		return Claim{}, nil, errors.New("the caller does not hold the key")
 	}
-	return claim, admitted, nil
+	return claim, issuer, nil
 }
 
 // Certify has an aggregator make the chain for a claim: the collector's certificate, and then its own.

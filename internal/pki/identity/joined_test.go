@@ -69,8 +69,8 @@ func TestARequestIsGoodOnOneConnection(t *testing.T) {
 	}
 	first := connect()
 	request := must.Get(applicant.Request(first))
-	if claim, admitted, err := aggregator.VerifyRequest(request, first); err != nil || admitted || claim.Collector != "edge" {
-		t.Errorf("the request gave %q, %v, %v", claim.Collector, admitted, err)
+	if claim, issuer, err := aggregator.VerifyRequest(request, first); err != nil || issuer != nil || claim.Collector != "edge" {
+		t.Errorf("the request gave %q, %v, %v", claim.Collector, issuer, err)
 	}
 	if _, _, err := aggregator.VerifyRequest(request, connect()); err == nil {
 		t.Error("it was good on another connection too")
