@@ -76,7 +76,8 @@ func (s *search) sizeDig(ctx context.Context) {
 }
 
 // spotStates reads a chunk, and reports whether nothing more need be dug for in its partition.
-// One with a state of one of the lines is followed, and all that comes after the state is its backlog.
+// One with a state of one of the lines is followed, and its past is read as far back as that state.
+// As a backlog, days of records would blind lines whose states may long since have moved elsewhere.
 func (s *search) spotStates(number int32, got chunk, left *span) (done bool) {
 	spotter := lineSpotter{wanted: func(series *feed.Series) bool {
 		s.mu.Lock()
@@ -95,7 +96,10 @@ func (s *search) spotStates(number int32, got chunk, left *span) (done bool) {
 		}
 		_ = reader.Read(r.value, r.time()) // A bad record is for its own collectors to count.
 		if reader.Flush(); spotter.spotted {
-			p = s.followFrom(number, r.offset, got.end, r.key)
+			p = s.followFrom(number, got.end, got.end, r.key)
+			s.mu.Lock()
+			p.stateAt = new(r.offset)
+			s.mu.Unlock()
 			done, spotter.spotted = !named, false
 		}
 	}, func(int64, error) {})

@@ -43,7 +43,8 @@ type partition struct {
 	backlog, unparsed struct{ from, to int64 }
 	waiting           oldStates // of the present and the backlog
 	past              past
-	generation        int32 // of the duty that the past is read for
+	stateAt           *int64 // the offset at which a dig has seen a state, until the past has been read that far
+	generation        int32  // of the duty that the past is read for
 }
 
 func (p *partition) hasBacklog() bool { return p.backlog.from < p.backlog.to }
@@ -195,7 +196,7 @@ func (c *Consumer) prune(duty *Duty, now time.Time) {
 	for number, p := range c.partitions {
 		maps.DeleteFunc(p.Keys, func(key string, _ *hearing) bool { return duty.nodeOf([]byte(key)) == nil })
 		maps.DeleteFunc(p.Lines, func(line string, _ *carried) bool { return !duty.hasLine(line) })
-		empty := len(p.Keys)+len(p.Lines) == 0 && p.at.ReadAt.After(p.foundAt) && !p.hasBacklog()
+		empty := len(p.Keys)+len(p.Lines) == 0 && p.at.ReadAt.After(p.foundAt) && !p.hasBacklog() && p.stateAt == nil
 		// A partition that carries states may be silent for as long as none changes.
 		if (empty || len(duty.OnChange) == 0 && p.deserted()) && !c.keyless(now) {
 			delete(c.partitions, number)

@@ -55,11 +55,17 @@ func (r *round) readPast(ctx context.Context) error {
 		if r.more || p.past.to == 0 || p.hasBacklog() || len(p.waiting) > 0 || p.lateBy(&r.duty, r.host.Now()) > 0 {
 			continue
 		}
-		if p.past.bytes < freePast || r.duty.LacksStates && r.pastPace.AllowN(time.Now(), fetchBytes) {
+		if p.past.bytes < freePast || (r.duty.LacksStates || r.awaitsState(p)) && r.pastPace.AllowN(time.Now(), fetchBytes) {
 			return r.readStretch(ctx, number, p)
 		}
 	}
 	return nil
+}
+
+func (c *Consumer) awaitsState(p *partition) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return p.stateAt != nil
 }
 
 func (r *round) readStretch(ctx context.Context, number int32, p *partition) error {
@@ -87,7 +93,9 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		w.states.deliver(r.host, func(string) bool { return r.partitions[number] == p })
-		w.stepBack()
+		if w.stepBack(); p.stateAt != nil && w.to <= *p.stateAt {
+			p.stateAt = nil
+		}
 	}
 	return nil
 }
