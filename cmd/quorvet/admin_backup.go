@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -54,22 +53,26 @@ func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	fmt.Printf("Saved %d bytes to %s.\n", saved.size, c.File)
-	printLacks(saved.lacks)
+	printLacks(saved.Contents)
 	if saved.older != "" {
-		fmt.Printf("The older backup may have that, so it is kept as %s.\n", saved.older)
+		fmt.Printf("The backup that had this name may hold history that this one lacks, so it is kept as %s.\n", saved.older)
 	}
 	return nil
 }
 
-func printLacks(gaps []raftlog.Gap) {
-	for _, gap := range gaps {
-		fmt.Printf("The backup lacks %s: a corrupt block hid them from every aggregator that answered.\n", state.DescribeGap(gap))
+func printLacks(backup raftlog.Contents) {
+	const format = "The backup lacks %s: a corrupt block hid them from every aggregator that answered.\n"
+	for _, gap := range backup.Gaps {
+		fmt.Printf(format, state.DescribeGap(gap))
+	}
+	for _, keys := range backup.Keys {
+		fmt.Printf(format, state.DescribeLostKeys(keys))
 	}
 }
 
 type savedBackup struct {
-	size  int64
-	lacks []raftlog.Gap
+	raftlog.Contents
+	size int64
 	// older is where the file that it replaced is kept, if anywhere.
 	older string
 }
@@ -89,36 +92,43 @@ func (c backupCommand) save(ctx context.Context, cluster *client.Client) (saved 
 			return fmt.Errorf("%w: %w", errCutShort, err)
 		}
 		if err == nil {
-			saved.lacks, err = lacksOf(draft.Name())
+			saved.Contents, err = inspect(draft.Name())
 		}
-		if err == nil && len(saved.lacks) > 0 {
-			saved.older, err = c.keepOlder(saved.lacks)
+		if err = cmp.Or(err, draft.Sync()); err == nil {
+			saved.older, err = c.keepOlder(saved.Contents)
 		}
 		return err
 	})
+	if err != nil && saved.older != "" {
+		err = errors.Join(err, os.Rename(saved.older, c.File))
+	}
 	return saved, err
 }
 
-// keepOlder moves the file that is about to be replaced aside, unless it is no backup or lacks the same.
-func (c backupCommand) keepOlder(lacks []raftlog.Gap) (string, error) {
-	if before, err := lacksOf(c.File); err != nil || slices.Equal(before, lacks) {
-		return "", nil //nolint:nilerr // There is nothing to keep.
+// keepOlder moves the file that is about to be replaced aside, unless it is no backup or the new one has all that it does.
+func (c backupCommand) keepOlder(fresh raftlog.Contents) (string, error) {
+	before, err := inspect(c.File)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, raftlog.ErrNotBackup) || err == nil && fresh.Includes(before) {
+		return "", nil
 	}
-	name := c.File + time.Now().UTC().Format(".before-20060102-150405")
-	return name, os.Rename(c.File, name)
+	name := c.File + time.Now().UTC().Format(".before-20060102-150405.000")
+	if err := os.Rename(c.File, name); err != nil {
+		return "", err
+	}
+	return name, nil
 }
 
-func lacksOf(path string) ([]raftlog.Gap, error) {
+func inspect(path string) (raftlog.Contents, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return raftlog.Contents{}, err
 	}
 	defer file.Close()
-	gaps, err := raftlog.Lacks(file)
+	contents, err := raftlog.Inspect(file)
 	if err != nil {
-		return nil, fmt.Errorf("check the backup: %w", err)
+		return contents, fmt.Errorf("check the backup: %w", err)
 	}
-	return gaps, nil
+	return contents, nil
 }
 
 type restoreCommand struct {
@@ -129,9 +139,9 @@ type restoreCommand struct {
 }
 
 func (restoreCommand) Help() string {
-	return `Use this only when a majority of voters have lost their data. Stop every aggregator, move its
-data away, restore on one voter, and start them all: the others copy it. The windows between
-the backup and the restart answer 410.
+	return `Use this only when most voters have lost their data, or all have the same corrupt block. Stop every
+aggregator, move its data away, restore on one voter, and start them all: the others copy it.
+The windows between the backup and the restart answer 410.
 
 Example:
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 // membership changes the aggregators, and keeps the operator's folder in step.
@@ -21,6 +23,8 @@ type membership struct {
 	cluster *client.Client
 	// leftOut are those that the folder lists and the cluster lacks, as after a restore or an interrupted removal.
 	leftOut []folder.Member
+	// removed has the indexes of those that have left for good.
+	removed []int
 	// answered is the address that last gave the members.
 	answered []string
 }
@@ -42,7 +46,7 @@ func withMembership(ctx context.Context, flags clusterFlags, change func(*member
 		}
 	}
 	r.leftOut = slices.DeleteFunc(home.Aggregators, func(m folder.Member) bool { _, member := status.Aggregator(m.Index); return member })
-	home.Aggregators = membersOf(status)
+	home.Aggregators, r.removed = membersOf(status), status.Removed
 	if err := change(r); err != nil {
 		return err
 	}
@@ -86,6 +90,14 @@ func (r *membership) member(index int) (folder.Member, error) {
 		return member, fmt.Errorf("there is no aggregator %d", index)
 	}
 	return member, nil
+}
+
+func (r *membership) memberAt(address string) (folder.Member, bool) {
+	at := slices.IndexFunc(r.home.Aggregators, func(m folder.Member) bool { return m.Address == address })
+	if at < 0 {
+		return folder.Member{}, false
+	}
+	return r.home.Aggregators[at], true
 }
 
 // leaver also finds one that only the folder still lists, so that an interrupted removal can be repeated.
@@ -367,11 +379,18 @@ func (c replaceAggregatorCommand) Run(ctx context.Context) error {
 	}
 	return withMembership(ctx, c.Cluster, func(r *membership) error {
 		old, err := r.leaver(c.Index)
-		if err != nil {
+		if _, added := r.memberAt(address); err != nil && added && slices.Contains(r.removed, c.Index) {
+			fmt.Printf("Aggregator %d has already left.\n", c.Index)
+			return r.record(ctx, r.home.Aggregators)
+		} else if err != nil {
 			return err
 		}
 		if old.Address == address {
 			return errors.New("that is its present address: start its folder there with empty data, and it catches up by itself")
+		}
+		note := filepath.Join(r.home.Dir, fmt.Sprint("replacing-", old.Index))
+		if err := r.beginReplacing(old, address, note); err != nil {
+			return err
 		}
 		member, err := r.add(ctx, address, site, old.Merger)
 		if err == nil {
@@ -380,9 +399,24 @@ func (c replaceAggregatorCommand) Run(ctx context.Context) error {
 		if err == nil && old.Voter {
 			err = r.promote(ctx, member)
 		}
+		if err == nil {
+			err = r.remove(ctx, old)
+		}
 		if err != nil {
 			return err
 		}
-		return r.remove(ctx, old)
+		return os.RemoveAll(note)
 	})
+}
+
+// beginReplacing refuses a successor that already does the old one's work, since the cluster would only shrink.
+// The one that an interrupted attempt has added looks the same, so its address is noted in a file first.
+func (r *membership) beginReplacing(old folder.Member, address, note string) error {
+	if noted, err := os.ReadFile(note); err == nil && string(noted) == address || slices.Contains(r.leftOut, old) {
+		return nil
+	}
+	if other, taken := r.memberAt(address); taken && (other.Voter || !old.Voter) {
+		return fmt.Errorf("aggregator %d is already at %s, so the cluster would shrink: give a new address, or use remove-aggregator", other.Index, address)
+	}
+	return durable.Replace(note, 0o600, durable.Bytes([]byte(address)))
 }

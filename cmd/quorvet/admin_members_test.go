@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -87,4 +88,48 @@ func TestRemovingTheLastAggregatorThatCollectorsFoldersNameStrandsNone(t *testin
 	if known := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, "collector-3"))).Addresses(); !slices.Equal(known, []string{c.Replicas[1].Address}) {
 		t.Errorf("its folder names %v", known)
 	}
+}
+
+func TestAReplacementNeverOnlyShrinksTheClusterAndCanBeRepeated(t *testing.T) {
+	var mu sync.Mutex
+	var status client.Status
+	var refused string
+	c := terminal{apitest.New(t, apitest.Options{Replicas: 3, Wrap: func(api http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/status" && r.URL.Path != "/v1/aggregators" {
+				api.ServeHTTP(w, r)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			var step client.Membership
+			_ = json.NewDecoder(r.Body).Decode(&step) // A read has none.
+			switch at := slices.IndexFunc(status.Aggregators, func(a client.AggregatorStatus) bool { return a.Index == step.Index }); {
+			case step.Action != "" && step.Action == refused:
+				http.Error(w, `{"error": "not now"}`, http.StatusConflict)
+				return
+			case step.Action == "add" && at < 0:
+				status.Aggregators = append(status.Aggregators, client.AggregatorStatus{Index: step.Index, Address: step.Address, Serving: true})
+			case step.Action == "promote":
+				status.Aggregators[at].Voter = true
+			case step.Action == "remove" && at >= 0:
+				status.Aggregators, status.Removed = slices.Delete(status.Aggregators, at, at+1), append(status.Removed, step.Index)
+			}
+			must.Do(json.NewEncoder(w).Encode(status))
+		})
+	}}), t}
+	for index, replica := range c.Replicas {
+		status.Aggregators = append(status.Aggregators, client.AggregatorStatus{Index: index, Address: replica.Address, Serving: true, Voter: true})
+	}
+	replace := func(address, refuse, want string) {
+		t.Helper()
+		mu.Lock()
+		refused = refuse
+		mu.Unlock()
+		c.expect("admin replace-aggregator 1 "+address+" "+c.Dir, "", want)
+	}
+	replace(c.Replicas[2].Address, "", "error: aggregator 2 is already at")
+	replace("127.0.0.1:25999", "remove", "error: not now")
+	replace("127.0.0.1:25999", "", "Removed aggregator 1")
+	replace("127.0.0.1:25999", "", "Aggregator 1 has already left")
 }

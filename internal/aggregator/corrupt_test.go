@@ -33,7 +33,7 @@ func restoreCorrupt(t *testing.T, c *simcluster.Cluster) []raftlog.Gap {
 	if err := must.Get(c.Operator().Verify(t.Context(), client.VerifyOptions{})).Err(); err != nil {
 		t.Error(err)
 	}
-	return must.Get(raftlog.Lacks(&backup))
+	return must.Get(raftlog.Inspect(&backup)).Gaps
 }
 
 func TestARestoreLacksOnlyTheWindowsOfACorruptBlock(t *testing.T) {

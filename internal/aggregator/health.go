@@ -183,7 +183,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	}
 	describeSites(&status, head.Sites)
 	judgeStops(status.Aggregators, working)
-	judgeMergerStops(status.Aggregators, working, head)
+	judgeOwnerStops(status.Aggregators, working, head)
 	for committee, seats := range heard {
 		if len(active.Committees[committee].Lines) > 0 {
 			status.CollectorsHeard += bits.OnesCount64(seats)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/unwind"
 )
@@ -82,15 +83,15 @@ func (s *Server) bootstrap(ctx context.Context) error {
 	for {
 		var step state.Command
 		switch head := s.store.Head(); {
-		case (head.Restored || head.Cluster != "" && head.Aggregators == nil) && s.foundingSites(head) != nil:
-			step = s.foundingSites(head)
+		case (head.Restored || head.Cluster != "" && head.Aggregators == nil) && foundingSites(s.Folder, head, s.isMember) != nil:
+			step = foundingSites(s.Folder, head, s.isMember)
 		case head.Restored:
 			if err := s.gatherRevocations(ctx); err != nil {
 				return err
 			}
 			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli()}
 			if !slices.EqualFunc(s.members(), head.Replicas(), state.Aggregator.SamePlace) {
-				step = s.listAggregators(head) // Or collectors would be sent to the backup's, which may all be gone.
+				step = &state.SetAggregators{Aggregators: s.members()} // Or collectors would be sent to the backup's, which may all be gone.
 			}
 		case head.Faults == nil && head.Cluster != "":
 			step = &state.TrackFaults{}
@@ -99,7 +100,7 @@ func (s *Server) bootstrap(ctx context.Context) error {
 		case head.Cluster == "":
 			step = &state.Bootstrap{Cluster: s.Folder.ID, Schedule: s.Folder.Schedule}
 		case head.Aggregators == nil:
-			step = s.listAggregators(head)
+			step = listAggregators(s.Folder.Aggregators, s.members(), head, s.isRemoved)
 		case head.Next == nil:
 			epoch, err := os.ReadFile(s.Folder.FirstEpochPath)
 			if err != nil {
@@ -150,9 +151,10 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 }
 
 // members lists the log's members, in order.
-func (s *Server) members() []state.Aggregator {
-	var members []state.Aggregator
-	for _, m := range s.raftLog.Status().Members {
+func (s *Server) members() []state.Aggregator { return asAggregators(s.raftLog.Status().Members) }
+
+func asAggregators(replicas []raftlog.Member) (members []state.Aggregator) {
+	for _, m := range replicas {
 		members = append(members, state.Aggregator{ID: m.ID, Address: m.Address, Level: state.KnownCommandLevel, NonVoter: !m.Voter})
 	}
 	slices.SortFunc(members, func(a, b state.Aggregator) int { return int(a.ID) - int(b.ID) })

@@ -7,21 +7,18 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/folder"
 )
 
-// listAggregators returns the command that gives a new or restored cluster its aggregators. The mergers are this folder's.
-// But a folder may be out of date, so a restore keeps the backup's mergers unless it has taken the folder's replicas.
-func (s *Server) listAggregators(head *state.Head) state.Command {
+// listAggregators returns the command that makes a folder's aggregators those of a state, with some replicas.
+func listAggregators(layout folder.Layout, replicas []state.Aggregator, head *state.Head, removed func(id uint64) bool) state.Command {
 	var mergers []state.Aggregator
-	for _, m := range s.Folder.Aggregators {
-		if id := uint64(m.Index) + 1; m.Merger && !s.isRemoved(id) {
+	for _, m := range layout {
+		if id := uint64(m.Index) + 1; m.Merger && !removed(id) {
 			mergers = append(mergers, state.NewMerger(id, m.Address))
 		}
 	}
-	if head.Restored && !slices.Equal(asMembers(s.members()), logMembers(s.Folder)) || len(mergers)+len(head.Mergers()) == 0 {
-		return &state.SetAggregators{Aggregators: s.members()}
-	}
-	return &state.SetMergers{Replicas: s.members(), Mergers: mergers, Turn: head.MemberTurn}
+	return &state.SetMergers{Replicas: replicas, Mergers: mergers, Turn: head.MemberTurn}
 }
 
 // changeMergers adds or removes a merger. It runs on the leader.
@@ -35,18 +32,18 @@ func (s *Server) changeMergers(ctx context.Context, head *state.Head, change mem
 	return err
 }
 
-// judgeMergerStops says that a merger may not be stopped while it is the only one at work of some committee's owners.
-func judgeMergerStops(aggregators []client.AggregatorStatus, working map[int]bool, head *state.Head) {
+// judgeOwnerStops says that an aggregator may not be stopped while it is the only one at work of some committee's owners.
+func judgeOwnerStops(aggregators []client.AggregatorStatus, working map[int]bool, head *state.Head) {
 	if head.Current == nil {
 		return
 	}
 	for committee := range head.Current.Committees {
 		owners := head.Owners(committee)
 		left := slices.DeleteFunc(slices.Clone(owners[:min(len(owners), wire.Owners)]), func(id uint64) bool { return !working[int(id)-1] })
-		if len(left) != 1 || !head.IsMerger(left[0]) {
+		if len(left) != 1 {
 			continue
 		}
-		if at := slices.IndexFunc(aggregators, func(a client.AggregatorStatus) bool { return a.Index == int(left[0])-1 }); at >= 0 {
+		if at := slices.IndexFunc(aggregators, func(a client.AggregatorStatus) bool { return a.Index == int(left[0])-1 }); at >= 0 && aggregators[at].SafeToStop {
 			aggregators[at].SafeToStop, aggregators[at].UnsafeBecause = false, "it is the only one at work of some committee's owners"
 		}
 	}

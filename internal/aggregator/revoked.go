@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -187,14 +188,33 @@ func (s *Server) saveAtMajority(save func(raftlog.Member) bool) error {
 	return nil
 }
 
-// offerRevocations gives this aggregator's file to each that its folder lists, for as long as it does not serve.
-func (s *Server) offerRevocations(ctx context.Context) {
-	left := logMembers(s.Folder)
-	for pause := pulse / 20; len(s.revoked.all())+s.renewed.all().count() > 0 && len(left) > 0 && !s.Serving(); pause = min(pause*5/4, 5*pulse) {
-		if left = s.swapAll(ctx, left, withPins); clock.Sleep(ctx, pause) != nil {
+// offerRevocations gives this aggregator's files to each replica, once in each spell in which the cluster may lack
+// their entries. A restore may have left this aggregator out, and a merger cannot commit them itself.
+func (s *node) offerRevocations(ctx context.Context) {
+	var given []raftlog.Member
+	for pause := pulse / 20; ; pause = min(pause*5/4, 5*pulse) {
+		switch head := s.store.Head(); {
+		case s.Serving() && !s.contact.stalled() && (!s.Folder.IsMerger() || !s.holdsMoreThan(head)):
+			given = nil
+		case len(s.revoked.all())+s.renewed.all().count() > 0:
+			var left []raftlog.Member
+			for _, m := range slices.Concat(logMembers(s.Folder), s.source.Status().Members) {
+				if !slices.Contains(given, m) && !slices.Contains(left, m) {
+					left = append(left, m)
+				}
+			}
+			failed := s.swapAll(ctx, left, withPins)
+			given = append(given, slices.DeleteFunc(left, func(m raftlog.Member) bool { return slices.Contains(failed, m) })...)
+		}
+		if clock.Sleep(ctx, pause) != nil {
 			return
 		}
 	}
+}
+
+// holdsMoreThan reports whether the files have an entry that a state lacks.
+func (s *node) holdsMoreThan(head *state.Head) bool {
+	return len(s.revoked.missingFrom(head)) > 0 || s.renewed.missingFrom(head) != nil
 }
 
 // askIfRemoved swaps with the members while this aggregator is out of contact, since it may have missed its removal.
@@ -213,13 +233,13 @@ func (s *node) askIfRemoved(ctx context.Context) {
 // gatherRevocations commits what any member's file has, and the restored state lacks.
 // One that does not answer adds its own when it starts.
 func (s *Server) gatherRevocations(ctx context.Context) error {
-	s.swapAll(ctx, s.raftLog.Status().Members, withPins)
+	s.swapAll(ctx, s.everyone(), withPins)
 	return s.revokeAgain(ctx)
 }
 
 // revokeAgain commits those of the file's revocations that the state lacks, and removes their aggregators.
 func (s *Server) revokeAgain(ctx context.Context) error {
-	if len(s.revoked.missingFrom(s.store.Head())) == 0 && s.renewed.missingFrom(s.store.Head()) == nil {
+	if !s.holdsMoreThan(s.store.Head()) {
 		return nil
 	}
 	if err := s.Barrier(ctx); err != nil { // The file may only be ahead of this replica.

@@ -14,10 +14,10 @@ import (
 
 // foundingSites returns a command that gives the sites in this folder to the aggregators which the state has
 // never listed, or nil if that is done. Those are a new cluster's, and the ones that a restore brings in.
-func (s *Server) foundingSites(head *state.Head) state.Command {
+func foundingSites(home *folder.Aggregator, head *state.Head, isMember func(id uint64) bool) state.Command {
 	sites := placement.Sites{}
-	for id, site := range s.Folder.Aggregators.Sites() {
-		if member, _ := s.Folder.Member(int(id) - 1); (member.Merger || s.isMember(id)) && head.Address(id) != member.Address {
+	for id, site := range home.Aggregators.Sites() {
+		if member, _ := home.Member(int(id) - 1); (member.Merger || isMember(id)) && head.Address(id) != member.Address {
 			sites[id] = site
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -19,7 +21,7 @@ import (
 // log goes on. It works without a majority, so that a last survivor can be
 // saved; call Barrier first to be sure that the backup is up to date.
 //
-// It leaves out the history that no replica can read, and records what that is: see Lacks.
+// It leaves out the history that no replica can read, and records what that is: see Inspect.
 func (l *Log) Backup(ctx context.Context, w io.Writer) error {
 	return l.export(ctx, w, imageRequest{effort: zstd.SpeedDefault, lacking: func(gaps []Gap) {
 		l.cfg.Logger.Error("a backup lacks history that no replica could read", "gaps", len(gaps))
@@ -35,7 +37,7 @@ func (l *Log) export(ctx context.Context, w io.Writer, request imageRequest) err
 		var p *patch
 		// A patch begins with a read of all the keys. A peer is spared that wait unless there is damage, since it asks again if it must.
 		if request.lacking != nil || r.store.damaged.Load() {
-			if p, err = r.patchKeys(ctx, v); err != nil {
+			if p, err = r.patchKeys(ctx, v, request.lacking != nil); err != nil {
 				return err
 			}
 			defer r.drop(p)
@@ -48,14 +50,33 @@ func (l *Log) export(ctx context.Context, w io.Writer, request imageRequest) err
 	})
 }
 
-// Lacks checks that a backup is as it was written, and returns the history that it was written without.
-func Lacks(backup io.Reader) ([]Gap, error) {
+// Contents says what a backup holds.
+type Contents struct {
+	header imageHeader
+	// Gaps and Keys are what it was written without.
+	Gaps []Gap
+	Keys []LostKeys
+}
+
+// Inspect checks that a backup is as it was written.
+func Inspect(backup io.Reader) (Contents, error) {
 	image, err := openImage(bufio.NewReader(backup), "")
 	if err != nil {
-		return nil, err
+		return Contents{}, err
 	}
 	err = image.each(func([]byte) error { return nil })
-	return image.gaps, err
+	return image.Contents, err
+}
+
+// Includes reports whether a backup has all that another does, but for what has expired in between.
+func (c Contents) Includes(other Contents) bool {
+	head, theirs := c.header.Head, other.header.Head
+	reached := head.Origin.Stamp // of the backup that its cluster was restored from
+	if head.Lineage == theirs.Lineage {
+		reached = core.Stamp{Lineage: head.Lineage, Index: head.Applied.Index}
+	}
+	return c.header.Cluster == other.header.Cluster && reached.Lineage == theirs.Lineage && reached.Index >= theirs.Applied.Index &&
+		(len(c.Keys) == 0 || reflect.DeepEqual(c.Keys, other.Keys)) && !slices.ContainsFunc(c.Gaps, func(g Gap) bool { return !slices.Contains(other.Gaps, g) })
 }
 
 // haltingWriter fails once its context has ended.
@@ -136,7 +157,7 @@ func (s *store) refound(image *imageReader, options RestoreOptions, head core.He
 		return fmt.Errorf("read the backup: %w", err)
 	}
 	if options.Lacking != nil {
-		options.Lacking(image.gaps)
+		options.Lacking(image.Contents)
 	}
 	if err := s.commit(install, false); err != nil {
 		return err

@@ -105,8 +105,8 @@ type RestoreOptions struct {
 	Members []Member
 	// Listed is Config.Members, which may be later than the backup's.
 	Listed []Member
-	// Lacking, if set, is told what the backup lacks.
-	Lacking func([]Gap)
+	// Lacking, if set, is told what the backup lacks, before Commands is called.
+	Lacking func(Contents)
 	// Chosen, if set, is told the members of the new cluster.
 	Chosen func([]Member)
 	// Removed, if set, says which of those must be left out.

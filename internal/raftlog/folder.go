@@ -48,6 +48,8 @@ type folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
+	// aside is full while the store that was set aside is open, or being removed.
+	aside chan struct{}
 
 	stillTables bool // See Config.
 }
@@ -69,7 +71,7 @@ func lockFolder(files vfs.FS, dir string) (*folder, error) {
 	if files == nil {
 		files = vfs.Default
 	}
-	f := &folder{fs: files, dir: dir}
+	f := &folder{fs: files, dir: dir, aside: make(chan struct{}, 1)}
 	err := f.make(dir)
 	if err != nil {
 		return nil, fmt.Errorf("make the data folder: %w", err)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 	"github.com/quorvet/quorvet/internal/raftlog/mesh"
@@ -131,7 +132,7 @@ func (r *replica) borrow(ctx context.Context, peer uint64, request itemRequest, 
 // exportItems answers borrow.
 func (l *Log) exportItems(w io.Writer, request itemRequest) error {
 	out := bufio.NewWriter(w)
-	return l.replica.Load().read(func(v *view) error {
+	return l.readFullest(func(v *view) error {
 		var head core.Head
 		streams, err := v.streams()
 		if err = errors.Join(err, v.getJSON(headKey, &head)); err != nil {
@@ -153,5 +154,27 @@ func (l *Log) exportItems(w io.Writer, request itemRequest) error {
 		}
 		text, _ := json.Marshal(append(rest, hidden...)) // This type always encodes.
 		return errors.Join(mesh.WriteFrame(out, append([]byte{frameEnd}, text...)), out.Flush())
+	})
+}
+
+// readFullest reads the store that was set aside, for as long as no copy has replaced it. That may have the last good copy of a block.
+func (l *Log) readFullest(f func(*view) error) error {
+	return l.replica.Load().read(func(v *view) error {
+		var head core.Head
+		if err := v.getJSON(headKey, &head); err != nil || head.Applied.Index > 0 || !l.folder.has(damagedName) {
+			return f(v)
+		}
+		l.folder.aside <- struct{}{}
+		defer func() { <-l.folder.aside }()
+		still := *l.folder
+		still.stillTables = true
+		s, err := openStore(&still, damagedName, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return f(v)
+		}
+		if err = s.fs.await(func() error { return s.read(f) }); s.fs.failed.Err() == nil {
+			_ = s.close() // Nothing was written.
+		}
+		return err
 	})
 }

@@ -29,6 +29,7 @@ const (
 	frameHeader  = 'H' // an imageHeader, as JSON
 	frameRecords = 'R' // keys and values of the store, each after its length
 	framePacked  = 'Z' // the same, compressed by Zstandard: only these are written since version 5
+	frameLost    = 'L' // the LostKeys of a backup, as JSON, since version 6
 	frameEnd     = 'E'
 
 	imageFrameBytes = 256 << 10
@@ -126,29 +127,32 @@ func writeImage(out io.Writer, v *view, request imageRequest) error {
 	if err := v.outcome(err); err != nil {
 		return err
 	}
-	w.flush()
+	if w.flush(); len(v.patch.lost) > 0 {
+		text, _ = json.Marshal(v.patch.lost)
+		w.frame(append([]byte{frameLost}, text...))
+	}
 	w.frame(w.digest.Sum([]byte{frameEnd}))
 	return w.err
 }
 
 type imageReader struct {
+	// Contents is that of the frames read so far.
+	Contents
 	r        io.Reader
-	header   imageHeader
 	digest   hash.Hash
 	body     []byte
 	unpacker *zstd.Decoder
 	unpacked []byte
-	// gaps are those of the records read so far.
-	gaps []Gap
 }
 
-var errNotImage = errors.New("it is not a backup of the log")
+// ErrNotBackup is the error for any other kind of file.
+var ErrNotBackup = errors.New("it is not a backup of the log")
 
 // openImage reads the header. An empty cluster stands for any.
 func openImage(in io.Reader, cluster string) (*imageReader, error) {
 	magic := make([]byte, len(imageMagic))
 	if _, err := io.ReadFull(in, magic); err != nil || string(magic) != imageMagic {
-		return nil, errors.Join(errNotImage, err)
+		return nil, errors.Join(ErrNotBackup, err)
 	}
 	r := &imageReader{r: in, digest: sha256.New()}
 	r.unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxImageFrame)) // The options are valid.
@@ -157,7 +161,7 @@ func openImage(in io.Reader, cluster string) (*imageReader, error) {
 		return nil, err
 	}
 	if kind != frameHeader || json.Unmarshal(r.body[1:], &r.header) != nil {
-		return nil, errNotImage
+		return nil, ErrNotBackup
 	}
 	return r, r.header.check(cmp.Or(cluster, r.header.Cluster))
 }
@@ -170,7 +174,7 @@ func (r *imageReader) next() (kind byte, err error) {
 	case err != nil:
 		return 0, err
 	case len(r.body) == 0:
-		return 0, errNotImage
+		return 0, ErrNotBackup
 	case r.body[0] != frameEnd:
 		r.digest.Write(r.body)
 	case !bytes.Equal(r.body[1:], r.digest.Sum(nil)):
@@ -191,6 +195,8 @@ func (r *imageReader) each(take func(records []byte) error) error {
 		case frameEnd:
 			return nil
 		case frameRecords:
+		case frameLost:
+			records, err = nil, json.Unmarshal(records, &r.Keys)
 		case framePacked:
 			r.unpacked, err = r.unpacker.DecodeAll(records, r.unpacked[:0])
 			records = r.unpacked
@@ -208,7 +214,7 @@ func (r *imageReader) each(take func(records []byte) error) error {
 
 func (r *imageReader) noteGaps(key, value []byte) bool {
 	if key[0] == spaceBounds && len(key) == 2 {
-		r.gaps = append(r.gaps, decodeBounds(Stream(key[1]), value).gaps...)
+		r.Gaps = append(r.Gaps, decodeBounds(Stream(key[1]), value).gaps...)
 	}
 	return true
 }
@@ -265,7 +271,7 @@ func eachRecord(records []byte, valid func(key, value []byte) bool) error {
 		key, rest, keyOK := cutField(records)
 		value, rest, valueOK := cutField(rest)
 		if records = rest; !keyOK || !valueOK || len(key) == 0 || !valid(key, value) {
-			return errNotImage
+			return ErrNotBackup
 		}
 	}
 	return nil

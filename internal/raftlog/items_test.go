@@ -31,7 +31,7 @@ func TestABlockThatIsCorruptOnEveryVoterStopsNoBackup(t *testing.T) {
 	n.rotHistory()
 	for restores := range 2 { // The restored cluster's own backups name the gap too.
 		backup := c.backup()
-		if lacks, err := Lacks(bytes.NewReader(backup)); err != nil || !slices.Equal(lacks, want) {
+		if lacks, err := Inspect(bytes.NewReader(backup)); err != nil || !slices.Equal(lacks.Gaps, want) {
 			t.Fatalf("after %d restores, the backup lacks %+v, with the error %v", restores, lacks, err)
 		}
 		n.stop()
@@ -60,7 +60,7 @@ func TestASoleVoterIsRepairedFromWhatItsMachineHolds(t *testing.T) {
 		t.Fatalf("reading a corrupt block returned %v", err)
 	}
 	n.awaitRepair()
-	if lacks, err := Lacks(bytes.NewReader(c.backup())); err != nil || len(lacks) > 0 {
+	if lacks, err := Inspect(bytes.NewReader(c.backup())); err != nil || len(lacks.Gaps) > 0 {
 		t.Errorf("the backup lacks %+v, with the error %v", lacks, err)
 	}
 }
@@ -200,4 +200,29 @@ func TestWritesGoOnWhileACorruptBlockStopsCompactions(t *testing.T) {
 		t.Errorf("only %d tables wait for a compaction", waiting)
 	}
 	check(t, s.close())
+}
+
+func TestABackupIncludesOnlyThoseOfItsOwnPast(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	var files [][]byte
+	next := func() Contents {
+		c.proposeMany(5 << len(files))
+		files = append(files, c.backup())
+		contents, err := Inspect(bytes.NewReader(files[len(files)-1]))
+		check(t, err)
+		return contents
+	}
+	monday, tuesday, n := next(), next(), c.nodes[1]
+	n.stop()
+	n.wipe()
+	check(t, n.restore(files[0]))
+	clear(c.acknowledged)
+	n.start()
+	restored := next()
+	if !tuesday.Includes(monday) || !monday.Includes(monday) || !restored.Includes(monday) {
+		t.Error("a backup lacks its own past")
+	}
+	if monday.Includes(tuesday) || restored.Includes(tuesday) || tuesday.Includes(restored) {
+		t.Error("a backup passes for one with other history")
+	}
 }

@@ -174,6 +174,8 @@ func (r *replica) recovered() error {
 	r.machineMu.Unlock()
 	l := r.raftLog
 	l.remember(head, highestID(l.cfg.Members))
+	l.folder.aside <- struct{}{}
+	defer func() { <-l.folder.aside }()
 	return l.folder.fs.RemoveAll(l.folder.path(damagedName))
 }
 

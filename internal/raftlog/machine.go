@@ -59,3 +59,15 @@ type Holder interface {
 	// Held yields those in [from, to), in order. It may be called at any time.
 	Held(stream Stream, from, to uint64) iter.Seq2[uint64, []byte]
 }
+
+// Sparer is a Machine that can be restored without some of its keys. Otherwise keys that no replica can read fail a backup.
+type Sparer interface {
+	// Spares reports whether that is so of all the keys in a range.
+	Spares(LostKeys) bool
+}
+
+// LostKeys is a range of a machine's keys that a backup could not read, from From up to but not including To. An empty To is the end.
+type LostKeys struct {
+	From []byte `json:"from"`
+	To   []byte `json:"to"`
+}

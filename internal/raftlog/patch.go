@@ -33,6 +33,8 @@ type patch struct {
 	ranges []keyRange
 	// values has nil for a key that was deleted.
 	values map[string][]byte
+	// lost is what no replica gave, and a backup goes without.
+	lost []LostKeys
 }
 
 const (
@@ -59,7 +61,8 @@ func (p *patch) note(batch *pebble.Batch) {
 }
 
 // patchKeys returns a patch for all that a view's disk hides, or nil if that is nothing. The caller must drop it.
-func (r *replica) patchKeys(ctx context.Context, v *view) (*patch, error) {
+// It fails if keys are lost, unless that is allowed and the machine can spare them.
+func (r *replica) patchKeys(ctx context.Context, v *view, mayLose bool) (*patch, error) {
 	hidden, err := v.sweepKeys(v.machineKeys(), func(_, _ []byte) bool { return ctx.Err() == nil })
 	if err = v.outcome(err); err != nil || len(hidden) == 0 {
 		return nil, err
@@ -69,9 +72,13 @@ func (r *replica) patchKeys(ctx context.Context, v *view) (*patch, error) {
 	head := r.head
 	r.patches = append(r.patches, p)
 	r.machineMu.Unlock()
-	if err := r.fill(ctx, p, head); err != nil {
-		r.drop(p)
-		return nil, err
+	for _, rest := range r.fill(ctx, p, head) {
+		lost := LostKeys{rest.From[1:], rest.To[1:]}
+		if machine, ok := r.raftLog.cfg.Machine.(Sparer); !ok || !mayLose || !machine.Spares(lost) {
+			r.drop(p)
+			return nil, fmt.Errorf("%w, and no peer gave the keys from %q", ErrDamaged, lost.From)
+		}
+		p.lost = append(p.lost, lost)
 	}
 	return p, nil
 }
@@ -85,8 +92,8 @@ func (r *replica) drop(p *patch) {
 }
 
 // fill asks the members in turn for as long as that helps. This one is among them: a hidden range may
-// have sound blocks inside, which it finds once the others have narrowed that range.
-func (r *replica) fill(ctx context.Context, p *patch, head core.Head) error {
+// have sound blocks inside, which it finds once the others have narrowed that range. It returns what none had.
+func (r *replica) fill(ctx context.Context, p *patch, head core.Head) []keyRange {
 	request := keyRequest{Lineage: head.Lineage, Applied: head.Applied.Index, Want: p.ranges}
 	for before := []keyRange(nil); !reflect.DeepEqual(before, request.Want); {
 		before = request.Want
@@ -108,7 +115,7 @@ func (r *replica) fill(ctx context.Context, p *patch, head core.Head) error {
 			}
 		}
 	}
-	return fmt.Errorf("%w, and no peer gave the keys from %q", ErrDamaged, request.Want[0].From[1:])
+	return request.Want
 }
 
 // keyRequest asks for keys as of an entry, or any later one. The answer is one frame, with a loan as JSON.
@@ -206,7 +213,7 @@ func (r *replica) readPatched(p *patch, f func(*view) error) error {
 	r.machineMu.Lock()
 	return r.store.read(func(v *view) error {
 		if slices.Contains(r.patches, p) { // Otherwise a peer's state has been installed since.
-			v.patch = patch{p.ranges, maps.Clone(p.values)}
+			v.patch = patch{p.ranges, maps.Clone(p.values), p.lost}
 		}
 		r.machineMu.Unlock()
 		return f(v)

@@ -147,7 +147,7 @@ func TestAPatchFollowsTheWritesSinceItWasBorrowed(t *testing.T) {
 	c.nodes[1].flip(keyValue(43, 1))
 	r := c.nodes[1].raftLog.Load().replica.Load()
 	var p *patch
-	check(t, r.read(func(v *view) (err error) { p, err = r.patchKeys(t.Context(), v); return err }))
+	check(t, r.read(func(v *view) (err error) { p, err = r.patchKeys(t.Context(), v, false); return err }))
 	if p == nil {
 		t.Fatal("nothing was hidden")
 	}
@@ -168,4 +168,26 @@ func TestKeysThatAreCorruptOnEveryVoterFailABackup(t *testing.T) {
 	if err := c.nodes[1].raftLog.Load().Backup(t.Context(), io.Discard); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "no peer gave") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Spares implements Sparer.
+func (*journal) Spares(lost LostKeys) bool { return bytes.HasPrefix(lost.From, []byte("spare")) }
+
+func TestABackupNamesTheSpareKeysThatAreCorruptOnEveryVoterAndHasTheRest(t *testing.T) {
+	c := startWithKeys(t, "spare")
+	defer c.hold()()
+	for _, n := range c.nodes {
+		n.flip(keyValue(40, 1))
+	}
+	var backup bytes.Buffer
+	check(t, c.nodes[1].raftLog.Load().Backup(t.Context(), &backup))
+	contents, err := Inspect(&backup)
+	if err != nil || len(contents.Keys) != 1 {
+		t.Fatalf("it lacks %q: %v", contents.Keys, err)
+	}
+	maps.DeleteFunc(c.want, func(key, _ string) bool { return keyRange(contents.Keys[0]).has([]byte(key)) })
+	if lost := keyCount - len(c.want); lost == 0 || lost > 20 {
+		t.Errorf("one block took %d keys", lost)
+	}
+	c.expect("the backup", c.nodes[1].visitBackup)
 }

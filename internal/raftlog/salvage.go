@@ -52,7 +52,7 @@ func (r *replica) advanceSalvage() {
 		}
 		if err == nil {
 			err = r.store.read(func(v *view) (err error) {
-				s.patch, err = r.patchKeys(r.life, v)
+				s.patch, err = r.patchKeys(r.life, v, false)
 				return err
 			})
 		}

@@ -206,3 +206,19 @@ func TestACorruptBlockInATableWithAnExpiryHidesNoOlderItems(t *testing.T) {
 		n.awaitRepair()
 	}
 }
+
+func TestAStoreThatWasSetAsideLendsTheLastGoodCopyOfABlock(t *testing.T) {
+	c := startWithHistory(t, 3)
+	for id, n := range c.nodes {
+		n.rotItem(3 * min(id, 2))
+	}
+	if err := c.nodes[1].readAll(); !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+	c.eventually("the first has given up its disk", func() bool { return c.nodes[1].raftLog.Load().Rebuilds() > 0 })
+	c.proposeMany(20)
+	for _, n := range c.nodes {
+		n.awaitRepair()
+	}
+	c.agree()
+}

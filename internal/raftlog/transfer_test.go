@@ -283,7 +283,7 @@ func FuzzImage(f *testing.F) {
 	f.Add([]byte("\x02ka\x01v\x02b\x01\x00"))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		s := openTestStore(t, vfs.NewMem())
-		if err := s.stageRecords(records, spaceKeys, s.db.NewBatch()); err != nil && !errors.Is(err, errNotImage) {
+		if err := s.stageRecords(records, spaceKeys, s.db.NewBatch()); err != nil && !errors.Is(err, ErrNotBackup) {
 			t.Fatal(err)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -191,6 +192,33 @@ func TestEverySpellOfManyLinesIsCountedOnce(t *testing.T) {
 	for i := range lines {
 		if place, got := report.Row(i); got != (Times{Healthy: windows*10_000 - want[place.Line], Faulty: want[place.Line]}) {
 			t.Fatalf("%v has %+v, and was faulty for %d ms", place, got, want[place.Line])
+		}
+	}
+}
+
+func TestAnEpochThatACorruptBlockTookChangesNoReportOfItsLines(t *testing.T) {
+	const epochStream = 3
+	for seed := range uint64(5) {
+		s := newStory(t, seed)
+		for i := range 120 {
+			if s.decide(); i%30 == 20 {
+				s.edit()
+			}
+			for _, window := range s.Head().Open {
+				s.Must(t, state.NewLate(window, nil, true, true))
+			}
+		}
+		rows := func(r *statetest.Replica) map[string]Times {
+			report, byLine := must.Get(ledger(r).Count(t.Context(), Query{By: ByLine, From: schedule.Start(first), To: s.now()})), map[string]Times{}
+			for i := range report.Len() {
+				place, times := report.Row(i)
+				byLine[place.Line] = times
+			}
+			return byLine
+		}
+		want, got := rows(s.Replica), rows(s.RestoredWithout(t, raftlog.Gap{Stream: epochStream, From: 1, To: 3}))
+		if len(want) == 0 || !maps.Equal(got, want) {
+			t.Errorf("seed %d: got %v, want %v", seed, got, want)
 		}
 	}
 }

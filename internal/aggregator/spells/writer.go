@@ -1,6 +1,7 @@
 package spells
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -69,14 +70,19 @@ func firstReadable(store *state.Store, from, to int64, reverse bool) (int64, *pl
 	}
 }
 
-// keptEpoch returns nil for one that is gone.
-func keptEpoch(store *state.Store, number uint64) (epoch *placement.Epoch, err error) {
-	if number != 0 {
-		if epoch, err = store.Epoch(number); state.Gone(err) {
-			epoch, err = nil, nil
-		}
+// keptEpoch returns nil for one that is gone. Of one that a corrupt block took, it returns only the lines.
+func keptEpoch(store *state.Store, number uint64) (*placement.Epoch, error) {
+	if number == 0 {
+		return nil, nil
 	}
-	return epoch, err
+	epoch, err := store.Epoch(number)
+	if !state.Gone(err) {
+		return epoch, err
+	}
+	if lines := store.Head().Current.Inventory.AsOf(number); lines != nil && errors.Is(err, state.ErrLost) {
+		return &placement.Epoch{Number: number, Inventory: lines}, nil
+	}
+	return nil, nil
 }
 
 // read adds the next window, which must be decided.

@@ -109,3 +109,20 @@ func (a *amendment) done() *Inventory {
 	}
 	return a.Inventory
 }
+
+// AsOf returns the inventory with the lines of an earlier epoch, at their latest places. It is nil if those are not known.
+func (v *Inventory) AsOf(epoch uint64) *Inventory {
+	wasActive, known := v.ActiveIn(epoch)
+	if !known {
+		return nil
+	}
+	then := v.amend()
+	for line := range uint32(v.Len()) {
+		if wasActive(line) {
+			then.put(line, v.placeOf.At(line))
+		} else {
+			then.retire(line)
+		}
+	}
+	return then.done()
+}

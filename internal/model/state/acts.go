@@ -106,7 +106,7 @@ func (r *Recorded) apply(c *change) (result []byte, err error) {
 // Activity returns up to limit events that people caused, from before a sequence number, newest first.
 func (s *Store) Activity(before uint64, limit int) ([]incident.Event, error) {
 	return view(s, func(r raftlog.Reader) (events []incident.Event, err error) {
-		scanErr := r.Items(streamEvents, 0, before, true, func(_ uint64, value []byte) bool {
+		scanErr := keptItems(r, streamEvents, 0, before, true, func(_ uint64, value []byte) bool {
 			if !bytes.Contains(value, []byte(`"by":"`)) { // Most are the windows' doing, and need no decoding.
 				return true
 			}

@@ -16,7 +16,7 @@ func (s *Store) AlertedLines(from, to int64, wanted func(alerts int) bool, visit
 		return nil
 	}
 	return s.read(func(r raftlog.Reader) (err error) {
-		scanErr := r.Items(streamRecords, uint64(from), uint64(to), false, func(seq uint64, value []byte) bool {
+		scanErr := keptItems(r, streamRecords, uint64(from), uint64(to), false, func(seq uint64, value []byte) bool {
 			var stored storedRecord
 			if stored, err = decodeRecord(int64(seq), value); err != nil || !wanted(stored.AlertLines) {
 				return err == nil

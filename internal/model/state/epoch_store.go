@@ -156,7 +156,7 @@ func (s *Store) EpochAfterSkip(number uint64) (uint64, error) {
 		if err != nil || number < expired || number > floor {
 			return 0, err
 		}
-		err = r.Items(streamEpochs, number+1, math.MaxUint64, false, func(seq uint64, _ []byte) bool {
+		err = keptItems(r, streamEpochs, number+1, math.MaxUint64, false, func(seq uint64, _ []byte) bool {
 			next = seq
 			return false
 		})

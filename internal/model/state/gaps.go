@@ -2,11 +2,14 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -28,7 +31,9 @@ func DescribeGap(g raftlog.Gap) string {
 		streamReasons:    "the reasons that were kept in windows",
 		streamEvents:     "events",
 	}[g.Stream]
-	if !known {
+	if g.Stream == streamEpochs { // Held has put a bundle in place of the first.
+		g.From--
+	} else if !known {
 		what = fmt.Sprintf("stream %d's items", g.Stream)
 	}
 	return fmt.Sprintf("%s %d to %d", what, g.From, g.To-1)
@@ -85,4 +90,53 @@ func runsOf(r raftlog.Reader, from, to int64, streams ...raftlog.Stream) (runs [
 		}
 	}
 	return runs, nil
+}
+
+// keptItems is Reader.Items, but goes round the gaps.
+func keptItems(r raftlog.Reader, stream raftlog.Stream, from, to uint64, reverse bool, visit func(seq uint64, value []byte) bool) error {
+	for {
+		err := r.Items(stream, from, to, reverse, visit)
+		switch gap, met := errors.AsType[raftlog.Gap](err); {
+		case !met:
+			return err
+		case reverse:
+			to = max(from, gap.From)
+		default:
+			from = min(to, gap.To)
+		}
+	}
+}
+
+// tableLateGaps has, by the end of each gap in streamLate, the digest of its last list. The empty lists after it carry that.
+const tableLateGaps table = "late-gap/"
+
+// bridgeLateGaps takes those digests from the links that followed them.
+func (c *change) bridgeLateGaps() error {
+	gaps, err := c.tx.Gaps(streamLate)
+	for _, gap := range gaps {
+		var after lateLink
+		consider := func(link lateLink) {
+			if follows := uint64(link.follows); gap.From <= follows && follows < gap.To && link.follows > after.follows {
+				missed, failed := c.tx.Get(missedLinkKey(link.follows))
+				if err = errors.Join(err, failed); missed == nil {
+					after = link
+				}
+			}
+		}
+		consider(lateLink{follows: c.head.LateLast, LateList: wire.LateList{Previous: c.head.LateDigest}})
+		scan := func(stream raftlog.Stream, from uint64) error {
+			return c.tx.Items(stream, from, math.MaxUint64, false, func(seq uint64, value []byte) bool {
+				link, failed := decodeLateLink(int64(seq), value)
+				if err = errors.Join(err, failed); stream == streamLate {
+					link.follows = cmp.Or(link.follows, int64(gap.To)-1)
+				}
+				consider(link)
+				return stream == streamLateMissed // Those end in any order.
+			})
+		}
+		scanErr := errors.Join(scan(streamLate, gap.To), scan(streamLateMissed, 0))
+		before, readErr := lastLateLink(c.tx, int64(gap.From)) // The gap may have had no list.
+		err = errors.Join(err, scanErr, readErr, c.save(tableLateGaps.key(gap.To), cmp.Or(after.Previous, before.Digest)))
+	}
+	return err
 }

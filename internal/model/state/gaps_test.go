@@ -2,9 +2,15 @@ package state_test
 
 import (
 	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -33,5 +39,61 @@ func TestTheEpochInUseIsHeldInMemory(t *testing.T) {
 	check()
 	if len(maps.Collect(r.Held(records, 0, 9))) > 0 {
 		t.Error("it was given for another item")
+	}
+}
+
+// historyWithLateLists has line 1 alert in every third window, and line 2 late in some of the first 60.
+func historyWithLateLists(t *testing.T, random *rand.Rand) *statetest.Replica {
+	r := newChain(t, 10)
+	for i := range 90 {
+		switch window, late := r.Head().Last+1, (wire.Alert{Line: 2, E: 200}); {
+		case i%3 == 0:
+			publishNext(t, r, []wire.Alert{{Line: 1, E: 200}}, nil)
+		case i > 60 || random.IntN(3) == 0:
+			leaveOpen(t, r)
+		case random.IntN(3) == 0:
+			r.Must(t, deferThrough(window), finalAfter(window, time.Second, late))
+		default:
+			r.Must(t, finalAfter(leaveOpen(t, r, 2), time.Second, late))
+		}
+		r.Must(t, state.NewRecorded(state.Act{By: "ana"}))
+	}
+	return r
+}
+
+func TestAGapCostsNoReadOfWhatIsAroundIt(t *testing.T) {
+	const records, undecided, lateLists, events = 1, 4, 5, 16
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		whole, from := historyWithLateLists(t, random), firstWindow+random.Int64N(60)
+		to, end := from+1+random.Int64N(20), whole.Head().Last+1
+		without := func(stream raftlog.Stream, from, to int64) *statetest.Replica {
+			return restoredAt(t, whole.RestoredWithout(t, raftlog.Gap{Stream: stream, From: uint64(from), To: uint64(to)}), end)
+		}
+		for _, stream := range []raftlog.Stream{records, undecided, lateLists} {
+			r := without(stream, from, to)
+			for line := range uint32(3) {
+				want := map[int64]state.Sighting{}
+				must.Do(whole.Sightings([]uint32{line}, 0, end, func(s state.Sighting) bool { want[s.Window] = s; return true }))
+				err := r.Sightings([]uint32{line}, 0, end, func(s state.Sighting) bool {
+					if s == want[s.Window] || from <= s.Window && s.Window < to && s.Blind {
+						delete(want, s.Window)
+					}
+					return true
+				})
+				if err != nil || len(want) > 0 {
+					t.Errorf("seed %d, stream %d: line %d's history has %d windows wrong: %v", seed, stream, line, len(want), err)
+				}
+			}
+			for window := to; window < end; window++ {
+				if got, err := r.Late(window); err != nil || !reflect.DeepEqual(got, must.Get(whole.Late(window))) {
+					t.Errorf("seed %d, stream %d: the list of window %d is %+v, %v", seed, stream, window, got, err)
+					break
+				}
+			}
+		}
+		if acts, err := without(events, 20, 30).Activity(math.MaxUint64, 1000); err != nil || len(acts) != 80 {
+			t.Errorf("%d acts are left: %v", len(acts), err)
+		}
 	}
 }

@@ -34,7 +34,7 @@ func (s *Store) LateOfWindowAfter(window int64, seq uint64) ([]LateNews, error) 
 func (s *Store) lateAfter(seq uint64, room int, wanted func(window int64) bool) ([]LateNews, error) {
 	head := s.Head()
 	return view(s, func(r raftlog.Reader) (all []LateNews, err error) {
-		scanErr := r.Items(streamLateNews, seq+1, head.LateSeq+1, false, func(seq uint64, value []byte) bool {
+		scanErr := keptItems(r, streamLateNews, seq+1, head.LateSeq+1, false, func(seq uint64, value []byte) bool {
 			if news := (LateNews{Seq: seq, Window: int64(binary.BigEndian.Uint64(value))}); wanted(news.Window) {
 				news.Alerts, _, err = wire.DecodeAlerts(value[8:], head.Current.Inventory.Len())
 				all, room = append(all, news), room-len(news.Alerts)
@@ -99,6 +99,9 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 // incomplete if every line was blind, and deferred if it had to wait too long for the link before.
 func emptyList(r raftlog.Reader, h *Head, window int64) (*wire.LateList, error) {
 	before, err := lastLateLink(r, window)
+	if gap, met := errors.AsType[raftlog.Gap](err); met {
+		err = load(r, tableLateGaps.key(gap.To), &before.Digest)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -48,13 +48,11 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 		// Only lost windows lack a record, and nobody can say that a line was well in those.
 		lostAbove := func(window int64, epoch uint64) {
 			for ; more && next > window; next-- {
-				if head.Absent(next) != nil {
-					see(Sighting{Window: next}, true, epoch)
-				}
+				see(Sighting{Window: next}, true, epoch)
 			}
 		}
 		epoch := head.Current.Number // of the last record read
-		scanErr := r.Items(streamRecords, uint64(head.Oldest), uint64(to), true, func(seq uint64, record []byte) bool {
+		scanErr := keptItems(r, streamRecords, uint64(head.Oldest), uint64(to), true, func(seq uint64, record []byte) bool {
 			var stored storedRecord
 			if stored, err = decodeRecord(int64(seq), record); err != nil {
 				return false
@@ -65,7 +63,11 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 			}
 			sighting := Sighting{Window: stored.Window}
 			for i := range finders {
-				err = errors.Join(err, finders[i].look(stored, &sighting))
+				if failed := finders[i].look(stored, &sighting); errors.Is(failed, ErrLost) {
+					sighting.Blind = sighting.Blind || !sighting.Alert
+				} else {
+					err = errors.Join(err, failed)
+				}
 			}
 			see(sighting, stored.AllBlind, epoch)
 			return more
@@ -166,7 +168,7 @@ func (f *lineFinder) useBase(base int64) error {
 	if base == f.base {
 		return nil
 	}
-	if f.base, f.inBase = base, false; base == 0 {
+	if f.base, f.inBase = 0, false; base == 0 {
 		return nil
 	}
 	whole, err := f.reader.Item(streamBlind, uint64(base))
@@ -174,6 +176,6 @@ func (f *lineFinder) useBase(base int64) error {
 		return err
 	}
 	position, _, _, err := lineset.Find(whole, f.line)
-	f.inBase = position >= 0
+	f.base, f.inBase = base, position >= 0
 	return err
 }

@@ -24,13 +24,15 @@ var restoreCommands = []func() Command{
 type Restore struct {
 	// Lineage is the restored log's. It follows the time, and no other restore has it.
 	Lineage uint64 `json:"lineage,omitempty"`
+	// Lost has the keys that the backup was written without.
+	Lost []raftlog.LostKeys `json:"lost,omitempty"`
 }
 
 // Kind implements Command.
 func (*Restore) Kind() Kind { return 64 }
 
 func (r *Restore) apply(c *change) ([]byte, error) {
-	if err := errors.Join(c.noteCutShort(), c.loseUnfinished()); err != nil {
+	if err := errors.Join(c.mendIncidents(r.Lost), c.bridgeLateGaps(), c.noteCutShort(), c.loseUnfinished()); err != nil {
 		return nil, err
 	}
 	c.dropSessions(c.head.Sessions.Of("")) // Any of them may have been ended since the backup.

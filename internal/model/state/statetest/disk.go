@@ -141,3 +141,36 @@ func each[T any](items []T, reverse bool, visit func(T) bool) {
 		}
 	}
 }
+
+// reader is a Disk as anyone but the machine sees it: a read that reaches a gap fails.
+type reader struct{ *Disk }
+
+func (r reader) Item(stream raftlog.Stream, seq uint64) (value []byte, err error) {
+	err = r.Items(stream, seq, seq+1, false, func(_ uint64, found []byte) bool {
+		value = bytes.Clone(found)
+		return false
+	})
+	return value, err
+}
+
+func (r reader) Items(stream raftlog.Stream, from, to uint64, reverse bool, visit func(uint64, []byte) bool) error {
+	var met error
+	for _, gap := range r.gaps[stream] {
+		switch {
+		case max(from, gap.From) >= min(to, gap.To):
+		case reverse:
+			from, met = gap.To, gap
+		default:
+			to, met = gap.From, gap
+		}
+	}
+	more := true
+	err := r.Disk.Items(stream, from, to, reverse, func(seq uint64, value []byte) bool {
+		more = visit(seq, value)
+		return more
+	})
+	if err != nil || !more {
+		return err
+	}
+	return met
+}

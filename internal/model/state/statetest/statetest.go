@@ -3,6 +3,7 @@ package statetest
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"strings"
 	"sync"
@@ -46,7 +47,7 @@ func open(d *Disk) *Replica {
 	r.Store = state.NewStore(func(read func(raftlog.Reader) error) error {
 		r.mu.RLock()
 		defer r.mu.RUnlock()
-		return read(r.disk)
+		return read(reader{r.disk})
 	})
 	return r
 }
@@ -69,6 +70,14 @@ func (r *Replica) RestoredWithout(t testing.TB, gap raftlog.Gap) *Replica {
 	t.Helper()
 	backup := r.Restarted(t)
 	backup.disk.lose(gap, r.Held(gap.Stream, gap.From, gap.To))
+	return backup.Restarted(t)
+}
+
+// WithoutKeys is Restarted, from a backup that could not read some keys.
+func (r *Replica) WithoutKeys(t testing.TB, lost raftlog.LostKeys) *Replica {
+	t.Helper()
+	backup := r.Restarted(t)
+	maps.DeleteFunc(backup.disk.keys, func(key string, _ []byte) bool { return string(lost.From) <= key && key < string(lost.To) })
 	return backup.Restarted(t)
 }
 

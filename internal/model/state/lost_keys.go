@@ -1,0 +1,76 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// Anchors and incidents take up most keys, and a cluster can go on without any of them. So a backup
+// leaves out those that a corrupt block hides, and its restore makes the rest agree with each other.
+
+// spared lists such keys. Anchors are the first of all.
+var spared = []struct{ from, to, what string }{
+	{"", string(keyAnchorNames), "some lines' anchors"},
+	{"incident/", "incident0", "some incidents or silences, or their details"},
+}
+
+// DescribeLostKeys names what a backup lacks. It is empty for keys that cannot be spared.
+func DescribeLostKeys(lost raftlog.LostKeys) string {
+	for _, keys := range spared {
+		if keys.from <= string(lost.From) && len(lost.To) > 0 && string(lost.To) <= keys.to {
+			return keys.what
+		}
+	}
+	return ""
+}
+
+// Spares implements raftlog.Sparer.
+func (*Store) Spares(lost raftlog.LostKeys) bool { return DescribeLostKeys(lost) != "" }
+
+// mendIncidents drops the incidents that have lost their own row or their lines, and indexes the rest afresh.
+// A fault that lasts then opens another. Counters that were lost go on from Setup.Floor.
+func (c *change) mendIncidents(lost []raftlog.LostKeys) error {
+	if len(lost) == 0 {
+		return nil
+	}
+	isLost := func(key []byte) bool {
+		return slices.ContainsFunc(lost, func(l raftlog.LostKeys) bool { return string(l.From) <= string(key) && string(key) < string(l.To) })
+	}
+	var stale, indexed [][]byte
+	kept := map[uint64]bool{}
+	err := tableIncidents.scan(c.tx, 0, math.MaxUint64, false, func(id uint64, row []byte) (bool, error) {
+		if isLost(tableMembers.key(id)) || isLost(tableEver.key(id)) {
+			return true, nil
+		}
+		var i incident.Incident
+		err := decodeRow(row, &i)
+		kept[id], indexed = true, append(indexed, indexKey(&i))
+		return true, err
+	})
+	for _, t := range []table{tableIncidents, tableLive, tableEnded, tableNotices} {
+		err = errors.Join(err, c.tx.Scan(t.key(0), t.key(math.MaxUint64), false, func(key, _ []byte) bool {
+			if !kept[binary.BigEndian.Uint64(key[len(key)-8:])] {
+				stale = append(stale, slices.Clone(key))
+			}
+			return true
+		}))
+	}
+	for _, key := range stale {
+		c.tx.Delete(key)
+	}
+	for _, key := range indexed {
+		c.tx.Set(key, []byte{valueVersion})
+	}
+	if isLost(keyTracked) { // Or every window would open its incidents again.
+		err = errors.Join(err, c.save(keyTracked, c.head.Last))
+	}
+	if isLost(keyTrackedLate) {
+		err = errors.Join(err, c.save(keyTrackedLate, c.head.LateSeq))
+	}
+	return err
+}
