@@ -43,6 +43,14 @@ func TestChangesAndBackupsAreEventsButTrialsAreNot(t *testing.T) {
 }
 
 func TestABackupWithNoMajorityIsAnEventOnceThereIsOne(t *testing.T) {
+	backUpAlone(t, func(*simcluster.Aggregator) {})
+}
+
+func TestABackupWithNoMajorityIsAnEventThoughItsAggregatorIsKilled(t *testing.T) {
+	backUpAlone(t, func(a *simcluster.Aggregator) { a.Kill(); a.Start() })
+}
+
+func backUpAlone(t *testing.T, meanwhile func(*simcluster.Aggregator)) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		time.Sleep(30 * time.Second)
@@ -54,6 +62,7 @@ func TestABackupWithNoMajorityIsAnEventOnceThereIsOne(t *testing.T) {
 		must.Do(os.Chtimes(alone, time.Now(), time.Now())) // by the simulated clock
 		must.Get(c.Operator(0).Backup(t.Context(), io.Discard, true))
 		time.Sleep(time.Minute)
+		meanwhile(c.Aggregators[0])
 		c.Aggregators[1].Start()
 		c.Aggregators[2].Start()
 		time.Sleep(time.Minute)

@@ -57,7 +57,7 @@ type Server struct {
 	// readerWhys paces the questions to collectors that readers cause.
 	readerWhys *rate.Limiter
 	// unrecorded has the operators' acts that wait for a majority.
-	unrecorded chan state.Act
+	unrecorded chan *state.RecordOnce
 	lastCensus lastCensus
 	// duties run while it leads and has an epoch. One that returns an error is run again.
 	duties []duty
@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func open(config Config) (*Server, error) {
-	s := &Server{questions: semaphore.NewWeighted(mostQuestions), unrecorded: make(chan state.Act, maxUnrecorded)}
+	s := &Server{questions: semaphore.NewWeighted(mostQuestions), unrecorded: make(chan *state.RecordOnce, maxUnrecorded)}
 	err := s.openFolder(config, state.NewStore(func(read func(raftlog.Reader) error) error { return s.raftLog.Read(read) }))
 	if err != nil {
 		return nil, err

@@ -149,6 +149,9 @@ func propose(head *state.Head, request client.ChangeRequest, constraints placeme
 // firstStep returns the move with which a request begins, and the listed collectors that it skipped.
 func firstStep(current, staged *placement.Epoch, request client.ChangeRequest, constraints placement.Constraints) (_ *placement.Epoch, skipped []string, err error) {
 	if request.Cancel {
+		if blind := current.OutOfReach(); blind > 0 && current.Change.Unfinished {
+			return nil, nil, fmt.Errorf("a cancel would leave %d lines blind, since their collectors do not reach them yet: wait for that move, or apply the old files", blind)
+		}
 		return placement.Cancel(current, staged), nil, nil
 	}
 	draft := placement.NewDraft(current, staged)

@@ -89,11 +89,13 @@ func newDrillOn(t *testing.T, config cluster.Config, lines, collectors, perLine 
 	return d
 }
 
-// explain shows the end of each aggregator's log if the test has failed.
+// explain shows the end of each aggregator's log if the test has failed, and keeps the cluster's folder.
 func (d *drill) explain() {
 	if !d.T.Failed() {
 		return
 	}
+	kept := must.Get(os.MkdirTemp("", "failed-drill-"))
+	d.Logf("the whole logs and the data are in %s (error: %v)", kept, os.CopyFS(kept, os.DirFS(d.Dir)))
 	for _, path := range must.Get(filepath.Glob(d.LogPath("*"))) {
 		text := must.Get(os.ReadFile(path))
 		d.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-8000):])

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -70,10 +71,14 @@ func TestRecordAFixture(t *testing.T) {
 	d.run("apply", "--lines", d.lineFile(2, 204), "--wait")
 	d.run("admin", "evacuate", "0", "--accept-risks", "--wait")
 	d.run("admin", "revoke-token", "reader")
+	must.Get(d.operator.SetMetricConfig(t.Context(), "region-0", "metrics:\n  uptime: {ignore: true}\n"))
+	d.run("admin", "enrol", "joiner")
+	token := regexp.MustCompile(`qvjoin\S+`).FindString(d.run("admin", "join-token", "joiner"))
+	must.Get(exec.Command(d.installed, "collector", t.TempDir(), "--join", token, "--join-only").CombinedOutput())
 	d.run("admin", "replace", d.committees()[0].Members[0].Name, "heir") // It stays staged.
 	d.run("apply", "--per-line", "7", "--accept-risks")
 	d.pass(30)
-	if f := d.recordFixture(t.TempDir(), []string{"line-1"}, "/v1/incidents/1/events"); len(f.Incidents) == 0 {
+	if f := d.recordFixture(t.TempDir(), []string{"line-1"}, "/v1/incidents/1/events", "/v1/metric-configs"); len(f.Incidents) == 0 {
 		t.Fatal("there is no incident")
 	}
 }

@@ -39,8 +39,10 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 	if oldest := s.Store.Head().Oldest; oldest > w.From { // Its first windows expired meanwhile.
 		return s.walkLate(oldest, through, contents)
 	}
-	if w.From <= head.LateLast && head.LateLast <= w.Through && !sawLast && !errors.Is(head.LateAbsent(head.LateLast), state.ErrLost) {
-		w.problem(w.Through, "the last late list is missing")
+	if w.From <= head.LateLast && head.LateLast <= w.Through && !sawLast {
+		if _, err := s.Store.Late(head.LateLast); !errors.Is(err, state.ErrLost) {
+			w.problem(w.Through, "the last late list is missing")
+		}
 	}
 	w.Fold = hex.EncodeToString(w.fold.Sum(nil))
 	err = s.checkContents(&w, walked, "late or undecided lines", s.lateMatches)

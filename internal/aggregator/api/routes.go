@@ -254,7 +254,7 @@ func (s *server) barrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	if s.Cluster.Barrier(ctx) != nil {
-		return unavailable("this aggregator cannot reach a majority")
+		return unavailable("this aggregator has not caught up in time: its disk is slow, or it cannot reach a majority")
 	}
 	return nil
 }

@@ -199,11 +199,6 @@ func (s *story) upset() {
 	case 0:
 		s.Must(s.t, &state.Retain{Windows: 100 + s.Int64N(200)})
 	case 1:
-		for _, window := range s.Head().Open { // A restore loses the late lists that were not final.
-			for _, line := range s.windows[window] {
-				line.faulty = line.faulty && !line.blind
-			}
-		}
 		s.Must(s.t, &state.Restore{}, &state.Resume{Through: s.Head().Last + s.Int64N(5)})
 	default:
 		s.Replica = s.Restarted(s.t)

@@ -130,3 +130,23 @@ func UnknownRegions(collectors []Collector, inventory *Inventory) []string {
 	}
 	return slices.Sorted(maps.Keys(unknown))
 }
+
+// OutOfReach counts the lines that most of their committee cannot reach.
+func (e *Epoch) OutOfReach() (count int) {
+	if !e.Regional() {
+		return 0
+	}
+	for _, committee := range e.Committees {
+		missing := map[string]int{} // by region
+		for _, line := range committee.Lines {
+			region := e.Inventory.Place(line).Region
+			if _, known := missing[region]; !known {
+				missing[region] = len(slices.DeleteFunc(slices.Clone(committee.Members), func(id uint32) bool { return e.Collectors[id].Covers(region) }))
+			}
+			if 2*missing[region] >= len(committee.Members) {
+				count++
+			}
+		}
+	}
+	return count
+}

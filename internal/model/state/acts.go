@@ -13,7 +13,10 @@ import (
 
 // Whatever an operator does to the cluster becomes an event, in the same entry of the log as the change itself.
 
-var actCommands = []func() Command{func() Command { return new(Recorded) }}
+var actCommands = []func() Command{
+	func() Command { return new(Recorded) },
+	func() Command { return new(RecordOnce) },
+}
 
 // maxDetail bounds an act's Detail, in bytes.
 const maxDetail = 4096
@@ -101,6 +104,29 @@ func (r *Recorded) apply(c *change) (result []byte, err error) {
 		}
 	}
 	return result, c.appendEvent(incident.Event{Type: r.Type, At: r.At, By: r.By, Text: r.Text, Detail: r.Detail})
+}
+
+// tableRecorded has the key of each RecordOnce.
+const tableRecorded table = "recorded/"
+
+// RecordOnce is a Recorded that can be sent again when its outcome is unknown.
+type RecordOnce struct {
+	Act
+	// Key is drawn at random for each act.
+	Key uint64 `json:"key"`
+}
+
+// Kind implements Command.
+func (*RecordOnce) Kind() Kind { return 2101 }
+
+func (r *RecordOnce) apply(c *change) ([]byte, error) {
+	if done, err := c.tx.Get(tableRecorded.key(r.Key)); done != nil || err != nil {
+		return nil, err
+	}
+	if _, err := NewRecorded(r.Act).apply(c); err != nil {
+		return nil, err
+	}
+	return nil, c.save(tableRecorded.key(r.Key), true)
 }
 
 // Activity returns up to limit events that people caused, from before a sequence number, newest first.

@@ -70,6 +70,7 @@ func (s *Store) Sightings(ids []uint32, from, to int64, visit func(Sighting) boo
 				}
 			}
 			see(sighting, stored.AllBlind, epoch)
+			next = stored.Window - 1
 			return more
 		})
 		if scanErr == nil && err == nil {

@@ -115,3 +115,11 @@ func TestTheAlertsOfAListThatWasCutShortExpire(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnActThatIsSentAgainTakesNoSecondNumber(t *testing.T) {
+	r := newChain(t, 10)
+	r.Must(t, &state.RecordOnce{Key: 7}, &state.RecordOnce{Key: 8}, &state.RecordOnce{Key: 7})
+	if last := must.Get(r.LastEvent()); last != 2 {
+		t.Errorf("two acts made %d events", last)
+	}
+}

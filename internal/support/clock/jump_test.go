@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -100,5 +102,15 @@ func TestAReplicaThatHasNotCaughtUpTakesOnlyAPeersTime(t *testing.T) {
 		c.Borrow(Wall(), time.Now())
 		share(c, day, time.Minute)
 		expectOff(t, c, 0)
+	})
+}
+
+// Pollers' samples carry the corrected time, so they look too old until a restore.
+func TestKnownIssueAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(nil)
+		share(c, 15*time.Minute, time.Second)
+		share(c, 0, 3*time.Hour)
+		knownbug.Shows(t, c.Disputed() != 0, "the clocks are still %v behind the cluster", -c.Disputed())
 	})
 }
