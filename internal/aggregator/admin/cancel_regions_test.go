@@ -10,19 +10,25 @@ import (
 )
 
 func TestNoCancelLeavesLinesOutOfTheirCollectorsReach(t *testing.T) {
-	lines, collectors := "line,region,node,port\n", "collector,region\n"
-	for id := range 280 {
-		lines += fmt.Sprintf("line-%d,r%d,n%d,p%d\n", id, id/70, id/35, id/7)
+	lines := func(shift int) []byte {
+		text := []byte("line,region,node,port\n")
+		for id := range 280 {
+			text = fmt.Appendf(text, "line-%d,r%d,n%d,p%d\n", id, (id+shift)/70%4, id/35, id/7)
+		}
+		return text
 	}
+	collectors := []byte("collector,region\n")
 	for id := range 20 {
-		collectors += fmt.Sprintf("collector-%d,r%d\n", id, id%4)
+		collectors = fmt.Appendf(collectors, "collector-%d,r%d\n", id, id%4)
 	}
-	for after := 0; after < 200; after += 20 {
+	for _, after := range []int{0, 3, 20, 41, 60} {
 		synctest.Test(t, func(t *testing.T) {
 			d := newDesk(t, 20, 5)
 			d.ownPrograms = true
 			defer d.lead()()
-			must.Do(d.change(client.ChangeRequest{Lines: []byte(lines), Collectors: []byte(collectors), AcceptRisks: true}))
+			must.Do(d.change(client.ChangeRequest{Lines: lines(0), Collectors: collectors, AcceptRisks: true}))
+			d.pass(100, 0)
+			must.Do(d.change(client.ChangeRequest{Lines: lines(35), AcceptRisks: true}))
 			d.pass(after, 0)
 			answer := make(chan error, 1)
 			go func() { answer <- d.change(client.ChangeRequest{Cancel: true}) }() // It may wait for a move to begin.

@@ -71,7 +71,7 @@ func TestRecordAFixture(t *testing.T) {
 	d.run("apply", "--lines", d.lineFile(2, 204), "--wait")
 	d.run("admin", "evacuate", "0", "--accept-risks", "--wait")
 	d.run("admin", "revoke-token", "reader")
-	must.Get(d.operator.SetMetricConfig(t.Context(), "region-0", "metrics:\n  uptime: {ignore: true}\n"))
+	must.Get(d.operator.SetMetricConfig(t.Context(), "", "metrics:\n  uptime: {ignore: true}\n"))
 	d.run("admin", "enrol", "joiner")
 	token := regexp.MustCompile(`qvjoin\S+`).FindString(d.run("admin", "join-token", "joiner"))
 	must.Get(exec.Command(d.installed, "collector", t.TempDir(), "--join", token, "--join-only").CombinedOutput())

@@ -34,6 +34,7 @@ func (s *standing) wants(severity incident.Severity) bool {
 // planner brings notices up to date.
 type planner struct {
 	cluster string
+	head    *state.Head
 	now     time.Time
 	reports []report // of the Alertmanagers that can be reached
 }
@@ -130,6 +131,9 @@ func (p *planner) begin(s *standing, severity incident.Severity, earlier []state
 	}
 	if len(earlier) > 0 {
 		last := earlier[len(earlier)-1]
+		if uint64(s.ID) <= p.head.Floor && s.Kind != incident.Outage { // A restore may have lost its later notices.
+			n.Number = int64(p.head.NumberAfter(0))
+		}
 		if n.Number = max(n.Number, last.Number+1); last.Name != n.Name || p.refused(s, last) {
 			n.Name += fmt.Sprint("_", s.ID) // Alertmanager's limit is for each name.
 		}

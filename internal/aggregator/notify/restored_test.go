@@ -1,6 +1,7 @@
 package notify_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,8 +33,9 @@ func TestARestoredIncidentStaysConfirmedAsItsLinesMend(t *testing.T) {
 		c.Play(2, port...)
 		c.Must(t, silence(15*time.Second, incident.Place{Node: "node-0"}))
 		c.Play(2, port[0])
-		m.expect(t, []string{secondPage}, critical, secondPage)
-		m.expectTickets(t, []string{warning + " 2"}, warning, warning+" 2")
+		next := fmt.Sprint(" ", c.Head().Floor+1)
+		m.expect(t, []string{critical + next}, critical, critical+next)
+		m.expectTickets(t, []string{warning + next}, warning, warning+next)
 	})
 }
 
@@ -55,5 +57,37 @@ func TestARestoredIncidentWithOneFaultLeftGetsATicketAndNoPage(t *testing.T) {
 		c.Play(1, port[0])
 		m.expect(t, nil)
 		m.expectTickets(t, []string{warning}, warning)
+	})
+}
+
+func TestARestoreNeitherEndsALaterPageTooSoonNorUsesItsNumberAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, node := incidentstest.New(t), incidentstest.Lines(0, 960, 1)
+		n, managers := newNotifier(t, c, "a")
+		m, stopLeading, stopNotifying := managers["a"], c.Lead(), c.Go(n.Lead)
+		c.Play(3, port...)
+		backup := c.Restarted(t)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, node...)
+		m.expect(t, []string{secondPage}, critical, secondPage)
+		stopLeading()
+		stopNotifying()
+
+		time.Sleep(time.Minute)
+		c.Replica, c.Runner.Store = backup, backup.Store
+		c.Must(t, &state.Restore{}, &state.Resume{Through: incidentstest.Schedule.At(time.Now()), NowMS: time.Now().UnixMilli()})
+		n, _ = newNotifier(t, c, "a")
+		n.Transport = managers
+		c.Lead()
+		c.Go(n.Lead)
+		c.Decide(nil, node, nil)
+		m.expect(t, []string{secondPage}, critical, secondPage)
+
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, node...)
+		fresh := fmt.Sprint(critical, " ", c.Head().Floor+1)
+		m.expect(t, []string{fresh}, critical, secondPage, critical, fresh)
 	})
 }

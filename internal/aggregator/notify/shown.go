@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/state"
 )
 
 // Alertmanager's list of alerts shows where it has not kept to what it was sent.
@@ -35,11 +37,15 @@ func (m *manager) shown(ctx context.Context) (alerts []shownAlert, err error) {
 // One that has arrived after its end is marked to have that sent again.
 func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 	states := r.latest.Load().states() // Another path may have delivered a newer bulletin than this one has.
+	unconfirmed := map[string]bool{}   // The fault of such an incident may last, so its pages from after the backup must not end yet.
+	for l, is := range states {
+		unconfirmed[l.Incident] = unconfirmed[l.Incident] || is == state.NoticeUnconfirmed && l.Incident != ""
+	}
 	for _, a := range shown {
 		if !a.fromLeader() {
 			continue
 		}
-		if delete(r.ended, a.Labels); states[a.Labels] == "" {
+		if delete(r.ended, a.Labels); states[a.Labels] == "" && !unconfirmed[a.Labels.Incident] {
 			a.EndsAt = slices.MaxFunc([]time.Time{a.StartsAt, a.UpdatedAt}, time.Time.Compare)
 			ends = append(ends, a.alert)
 		}

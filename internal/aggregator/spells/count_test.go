@@ -212,6 +212,7 @@ func TestAnEpochThatACorruptBlockTookChangesNoReportOfItsLines(t *testing.T) {
 			report, byLine := must.Get(ledger(r).Count(t.Context(), Query{By: ByLine, From: schedule.Start(first), To: s.now()})), map[string]Times{}
 			for i := range report.Len() {
 				place, times := report.Row(i)
+				times.add(byLine[place.Line]) // Its places were lost with the epoch.
 				byLine[place.Line] = times
 			}
 			return byLine
