@@ -162,3 +162,26 @@ func TestOnlyAnIncidentThatIsWellSinceItsSilenceMayPageLater(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALineThatCameAndWentMayTakeLongerToRecoverAfterItsSilence(t *testing.T) {
+	for runs, want := range map[int64][]Rule{3: {Paged}, 4: nil} {
+		r := story(func(window int64, t *told) {
+			if ago := victim - 20 - window; ago >= 0 && ago < 2*runs && ago%2 == 0 {
+				t.alerts = []string{"bad", "ok"}
+			}
+		})
+		for at := range r.Reports {
+			report := &r.Reports[at]
+			if ago := victim - 20 - report.Window; report.Collector != "c" && ago >= 0 && ago < 2*runs && ago%2 == 0 {
+				report.Lines, report.P, report.Faulty = []uint32{0, 2}, []float64{1e-12, 1e-12}, []uint32{0, 2}
+			}
+		}
+		r.Changes = []record.Change{attempt(record.Lift, "work", victim-15, 0)}
+		for _, at := range []int64{victim, victim + 45} {
+			r.Pagers = append(r.Pagers, record.Pager{
+				At: second(at), Live: []record.Page{{Incident: 1, Severity: "warning"}}, QuietLines: map[uint64][]string{1: {"ok"}},
+			})
+		}
+		expect(t, r, want...)
+	}
+}

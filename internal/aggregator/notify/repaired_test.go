@@ -21,6 +21,7 @@ func TestOnlyWorkThatIsSeenFinishedOutlastsItsSilenceWithoutAPage(t *testing.T) 
 		"it comes and goes":    "xxxxx..xxx..|.x!",
 		"one line does":        "xxxxxxxx.1..|.1!",
 		"the work bounced it":  "xxxxx..xxx..|..........................",
+		"it bounced often":     "x.x.x.x.xx..|..........................",
 		"it relapses":          "xxxxxxxxxx..|..x!",
 		"one line relapses":    "xxxxxxxxxx..|1!....",
 		"it goes blind":        "xxxxxxxxxx..|.b!",
