@@ -115,3 +115,10 @@ func TestAShortSilenceBeforeACrashHidesNoFault(t *testing.T) {
 		wantLetters(t, storyAfterACrash(t, c), `\.{0,6}A+`)
 	}
 }
+
+// A gauge that drifted back during a long silence, to a level at which it has been healthy, sends the very samples of one that a fault took there.
+// Nothing later tells them apart either. So an alert, or blindness, would last as long on the healthy line as on the faulty one.
+func TestLimitAFaultInALongSilenceThatEndsAtAnEarlierLevelIsUnseen(t *testing.T) {
+	t.Parallel()
+	wantLetters(t, storyAfterACrash(t, crash{down: 60}), `[^A]*\.`)
+}
