@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/table"
@@ -65,8 +66,8 @@ func (c initCommand) Run() error {
 	if err := folder.Init(c.Dir, options); err != nil {
 		return err
 	}
-	fmt.Printf("Created %s: %d lines, %d collectors, %d aggregators, %v windows.\n",
-		c.Dir, options.Inventory.Count(), len(options.Collectors), len(layout), c.Window)
+	fmt.Printf("Created %s: %s, %s, %s, %v windows.\n", c.Dir, display.Count(options.Inventory.Count(), "line"),
+		display.Count(len(options.Collectors), "collector"), display.Count(len(layout), "aggregator"), c.Window)
 	fmt.Println(describeLayout(layout))
 	fmt.Println(describeColumns(options))
 	fmt.Println(describeSizing(size, c.Compromised))
@@ -86,7 +87,7 @@ func (c initCommand) Run() error {
 		fmt.Fprintln(os.Stderr, "warning: with fewer than 3 aggregators that vote, losing one stops the cluster")
 	}
 	if extra := len(c.Aggregators) - layout.Voters(); extra > 0 {
-		fmt.Fprintf(os.Stderr, "warning: %d aggregators keep the whole log and have no vote: give them one with --voters, or list them under --mergers\n", extra)
+		fmt.Fprintf(os.Stderr, "warning: %s will keep the whole log and have no vote: raise --voters, or use --mergers\n", display.Count(extra, "aggregator"))
 	}
 	warnOfWeakness(layout)
 	return nil
@@ -103,7 +104,9 @@ func howToStart(dir, collector string, hasFolder bool) string {
 // describeLayout says who votes, and what the cluster survives.
 func describeLayout(layout folder.Layout) string {
 	text := fmt.Sprintf("The cluster has %d aggregators, of which %d vote. It survives the loss of %d", len(layout), layout.Voters(), (layout.Voters()-1)/2)
-	if _, grave := layout.Weakness(); !grave && len(layout.Sites()) > 0 {
+	if layout.Voters() == 1 {
+		text = fmt.Sprintf("The cluster has %s, and one voter. It stops while that is down", display.Count(len(layout), "aggregator"))
+	} else if _, grave := layout.Weakness(); !grave && len(layout.Sites()) > 0 {
 		text += ", or of any one site"
 	}
 	if mergers := len(layout.Mergers()); mergers > 0 {

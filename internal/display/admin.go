@@ -40,11 +40,11 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	some(w, "unknown regions", client.Names{Count: len(p.UnknownRegions), First: p.UnknownRegions})
 	some(w, "skipped as retired", p.Skipped)
 	fmt.Fprintf(w, "%-20s %d\n", "seats changed", p.Seats)
-	committees := count(p.Committees, "committee")
+	committees := Count(p.Committees, "committee")
 	if p.PerLine != 0 {
 		committees += " of " + number(p.PerLine)
 	}
-	fmt.Fprintf(w, "%-20s %s, %s, %s chance of capture\n", "result", committees, count(p.Spares, "spare"), chance(p.CaptureProbability))
+	fmt.Fprintf(w, "%-20s %s, %s, %s chance of capture\n", "result", committees, Count(p.Spares, "spare"), chance(p.CaptureProbability))
 	if p.Doubtful > 0 {
 		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "untrusted spares", p.Doubtful)
 	}
@@ -56,12 +56,12 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 	case p.Steps == 0:
 		fmt.Fprintln(w, "Nothing would change.")
 	case p.Epoch == 0:
-		fmt.Fprintf(w, "Nothing was changed. It would take %s; one that gives collectors new lines has a warm-up of %v.\n", count(p.Steps, "step"), warmUp)
+		fmt.Fprintf(w, "Nothing was changed. It would take %s; one that gives collectors new lines has a warm-up of %v.\n", Count(p.Steps, "step"), warmUp)
 	default:
 		if p.FirstWindow != 0 {
 			fmt.Fprintf(w, "The lines change at window %d. A new line is blind until its collectors have learnt it.\n", p.FirstWindow)
 		}
-		fmt.Fprintf(w, "Staged as epoch %d. It takes %s; one that gives collectors new lines has a warm-up of %v.\n", p.Epoch, count(p.Steps, "step"), warmUp)
+		fmt.Fprintf(w, "Staged as epoch %d. It takes %s; one that gives collectors new lines has a warm-up of %v.\n", p.Epoch, Count(p.Steps, "step"), warmUp)
 	}
 }
 

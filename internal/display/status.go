@@ -78,7 +78,7 @@ func overview(w io.Writer, s client.Status) {
 			s.LastWindow, age.Round(100*time.Millisecond), time.Duration(s.WindowMS)*time.Millisecond)
 	}
 	if s.Epoch != 0 {
-		fmt.Fprintf(w, "epoch        %d: %s in %s of %d\n", s.Epoch, count(s.Lines, "line"), count(s.Committees, "committee"), s.PerLine)
+		fmt.Fprintf(w, "epoch        %d: %s in %s of %d\n", s.Epoch, Count(s.Lines, "line"), Count(s.Committees, "committee"), s.PerLine)
 		fmt.Fprintf(w, "collectors   %d of %d heard, %d quarantined\n", s.CollectorsHeard, s.Collectors, s.Quarantined)
 		fmt.Fprintf(w, "capture      %s chance that some committee has a lying majority, if %.3g%% lie\n",
 			chance(s.CaptureProbability), 100*s.Compromised)
@@ -123,8 +123,8 @@ func Verification(w io.Writer, format Format, v *client.Verification) error {
 		fmt.Fprintf(w, "window %d on %s: %s\n", p.Window, strings.Join(p.Replicas, ", "), Plain(p.Problem))
 	}
 	if v.Err() == nil {
-		fmt.Fprintf(w, "No difference in %s. The digests of %d were recomputed from their contents.\n", count(v.Windows, "window"), v.Recomputed)
-		fmt.Fprintf(w, "No difference in the undecided lines, or in %s.\n", count(v.LateLists, "late list"))
+		fmt.Fprintf(w, "No difference in %s. The digests of %d were recomputed from their contents.\n", Count(v.Windows, "window"), v.Recomputed)
+		fmt.Fprintf(w, "No difference in the undecided lines, or in %s.\n", Count(v.LateLists, "late list"))
 	}
 	return nil
 }

@@ -97,16 +97,17 @@ func (p *WindowPrinter) print(object any, heading string, notable bool, of clien
 }
 
 func lateHeadline(l *client.Late) string {
-	return fmt.Sprintf("window %d (%s): %s, %s%s", l.Number, when(l.Start), count(l.AlertCount, "late alert"), l.Status,
+	return fmt.Sprintf("window %d (%s): %s, %s%s", l.Number, when(l.Start), Count(l.AlertCount, "late alert"), l.Status,
 		onlyIf(!l.Complete, ", incomplete because reports were lost"))
 }
 
 func headline(s client.Summary) string {
 	return fmt.Sprintf("window %d (%s) %s after %d ms: %s, %d blind, %d degraded",
-		s.Number, when(s.Start), s.Status, s.LatencyMS, count(s.AlertCount, "alert"), s.BlindLines, s.DegradedLines)
+		s.Number, when(s.Start), s.Status, s.LatencyMS, Count(s.AlertCount, "alert"), s.BlindLines, s.DegradedLines)
 }
 
-func count[N int | int64](n N, noun string) string {
+// Count gives a number with its noun, as in "1 line" and "2 lines".
+func Count[N int | int64](n N, noun string) string {
 	if n == 1 {
 		return "1 " + noun
 	}

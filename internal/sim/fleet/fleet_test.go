@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"flag"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestPartsHostEveryCollectorOnce(t *testing.T) {
@@ -83,10 +85,7 @@ func (h *harvest) plant(t *testing.T, seed uint64, rule *fdr.Rule) {
 	for id := range names {
 		names[id] = inventory.Name(uint32(id))
 	}
-	p, err := newPollers(w, length).of(names)
-	if err != nil {
-		t.Fatal(err)
-	}
+	p := newPollers(w, length).of(names)
 	d := detect.New(telemetry.Config(), length)
 	d.SetLines(names)
 	p.warm(d, first)
@@ -122,4 +121,24 @@ func (h *harvest) count(value float64, onset bool, rule *fdr.Rule) {
 		reports[seat] = &fdr.Report{Lines: []uint32{0}, P: []fdr.P{p}}
 	}
 	h.alertedAtOnset += len(rule.Rank(rule.Merge(1, reports).Candidates))
+}
+
+func TestLinesThatWereAddedByHandHaveNoData(t *testing.T) {
+	const first = 180_000_000
+	w, names := must.Get(scenario.Default().World(100)), []string{"line-7", "new-1", "line-07", "line-100", "line-4000000000"}
+	p, d := newPollers(w, 10*time.Second).of(names), detect.New(telemetry.Config(), 10*time.Second)
+	if got := w.Window(first, 1).Committee(p.lines).Honest(0).NoData; !slices.Equal(got, []uint32{1, 2, 3, 4}) {
+		t.Errorf("a made-up report has no data on %v", got)
+	}
+	d.SetLines(names)
+	var verdicts []float64
+	for window := int64(first); window < first+2*detect.WarmUp; window++ {
+		p.feed(d, 0, window)
+		verdicts = d.Close(window)
+	}
+	for position, p := range verdicts {
+		if math.IsNaN(p) != (position > 0) {
+			t.Errorf("%s has p = %g", names[position], p)
+		}
+	}
 }

@@ -35,12 +35,7 @@ func (f *fleet) equip(m *member, link uplink.Config) error {
 		Poll: func(window int64, lines []string, d *detect.Detector) {
 			if p == nil || !slices.Equal(p.names, lines) {
 				fresh := p == nil
-				var err error
-				if p, err = f.pollers.of(lines); err != nil {
-					fail(err)
-					return
-				}
-				if fresh {
+				if p = f.pollers.of(lines); fresh {
 					p.warm(d, window)
 				}
 				if stopLive != nil {
@@ -102,21 +97,17 @@ func newPollers(w *world.World, window time.Duration) *pollers {
 	}
 }
 
-func (ps *pollers) of(names []string) (*poller, error) {
+func (ps *pollers) of(names []string) *poller {
 	if len(names) == 0 {
-		return &poller{pollers: ps}, nil
+		return &poller{pollers: ps}
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.byFirst[names[0]]; p != nil && slices.Equal(p.names, names) {
-		return p, nil
+		return p
 	}
-	lines, err := lineIDs(names)
-	if err != nil {
-		return nil, err
-	}
-	ps.byFirst[names[0]] = &poller{pollers: ps, names: names, lines: lines}
-	return ps.byFirst[names[0]], nil
+	ps.byFirst[names[0]] = &poller{pollers: ps, names: names, lines: lineIDs(ps.world, names)}
+	return ps.byFirst[names[0]]
 }
 
 // A poller measures one committee's lines. Each of its collectors has samples of

@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
 // A bench is the hosted members of one committee that do not run the test.
@@ -28,10 +29,7 @@ func (f *fleet) play(ctx context.Context) error {
 		if !f.sleepUntil(ctx, f.schedule.Close(number).Add(-f.schedule.Window/2)) {
 			return ctx.Err()
 		}
-		var err error
-		if benches, err = f.seat(number, benches); err != nil {
-			return err
-		}
+		benches = f.seat(number, benches)
 		if err := f.prepare(number, benches); err != nil {
 			return err
 		}
@@ -50,7 +48,7 @@ func (f *fleet) sleepUntil(ctx context.Context, t time.Time) bool {
 
 // seat groups the members by their duty in a window. It reuses the line ids of
 // the benches before.
-func (f *fleet) seat(number int64, before map[*string]*bench) (map[*string]*bench, error) {
+func (f *fleet) seat(number int64, before map[*string]*bench) map[*string]*bench {
 	benches := map[*string]*bench{}
 	for _, m := range f.members {
 		duty := m.uplink.Assignment().For(number)
@@ -60,27 +58,24 @@ func (f *fleet) seat(number int64, before map[*string]*bench) (map[*string]*benc
 		lines := &duty.Lines[0] // A duty is copied whenever an address changes, but its list of lines stays shared.
 		if benches[lines] == nil {
 			b := &bench{duty: duty}
-			var err error
 			if old := before[lines]; old != nil {
 				b.lines = old.lines
-			} else if b.lines, err = lineIDs(duty.Lines); err != nil {
-				return nil, err
+			} else {
+				b.lines = lineIDs(f.stage.World, duty.Lines)
 			}
 			benches[lines] = b
 		}
 		benches[lines].members = append(benches[lines].members, m)
 	}
-	return benches, nil
+	return benches
 }
 
-func lineIDs(names []string) (ids []uint32, err error) {
-	ids = make([]uint32, len(names))
+func lineIDs(w *world.World, names []string) []uint32 {
+	ids := make([]uint32, len(names))
 	for i, name := range names {
-		if ids[i], err = scenario.LineID(name); err != nil {
-			return nil, err
-		}
+		ids[i] = scenario.LineIn(w, name)
 	}
-	return ids, nil
+	return ids
 }
 
 func (f *fleet) prepare(number int64, benches map[*string]*bench) error {

@@ -219,8 +219,17 @@ func (s *Stage) Captured() int {
 func LineID(name string) (uint32, error) {
 	digits, ok := strings.CutPrefix(name, "line-")
 	id, err := strconv.ParseUint(digits, 10, 32)
-	if !ok || err != nil {
+	if !ok || err != nil || len(digits) > 1 && digits[0] == '0' {
 		return 0, fmt.Errorf("line %q is not synthetic: make the cluster with init --lines N", name)
 	}
 	return uint32(id), nil
+}
+
+// LineIn returns a line's id in a world. Lines that an operator has added since are unknown to it, and share the id after its last.
+func LineIn(w *world.World, name string) uint32 {
+	unknown := uint32(w.Config().Lines)
+	if id, err := LineID(name); err == nil {
+		return min(id, unknown)
+	}
+	return unknown
 }

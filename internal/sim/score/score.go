@@ -1,5 +1,5 @@
 // Package score compares a system's answers with the simulator's truth. It is
-// strict about absence: a window that is deferred or missing finds no faults,
+// strict about absence: a window that is deferred or missing finds no faults in time,
 // and counts as at least as slow as the deadline.
 package score
 
@@ -32,6 +32,8 @@ type Answer struct {
 	Undecided int
 	// LateIncomplete says that the list of late alerts was deferred, missing or incomplete.
 	LateIncomplete bool
+	// LateOpen says that the readers did not see that list end, so more may have come.
+	LateOpen bool
 	// Latencies holds each reader's time from the close to holding the set,
 	// RecordLatencies that to the labelled record, and LateLatencies that to each of Late.
 	Latencies, RecordLatencies, LateLatencies []time.Duration
@@ -94,6 +96,8 @@ type Row struct {
 	Clear      int `json:"clear_faults"`
 	ClearFound int `json:"clear_found"`
 	ClearInSet int `json:"clear_in_set"`
+	// ClearOverdue counts the clear faults that alerted in a deferred window, or were blind while its late list was open.
+	ClearOverdue int `json:"clear_overdue"`
 	// Prompt, Unheard and Weak count the faults of those grades.
 	Prompt      int `json:"prompt_faults"`
 	PromptInSet int `json:"prompt_in_set"`
@@ -172,6 +176,7 @@ func (c *Card) Score(answer Answer, truth Truth) Row {
 		case Clear, Prompt:
 			row.Clear++
 			row.ClearFound += count(found)
+			row.ClearOverdue += count(!found && (alerted || answer.LateOpen && blind.Has(fault.Line)))
 			row.ClearInSet += count(inSet)
 			row.Prompt += count(grade == Prompt)
 			row.PromptInSet += count(grade == Prompt && inSet)

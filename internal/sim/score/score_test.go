@@ -25,7 +25,7 @@ func TestAbsentWindowsCountAsMisses(t *testing.T) {
 	want := score.Summary{
 		Windows: 4, Deferred: 2, Missing: 1, Alerts: 4, False: 1, MeanFDP: 0.125,
 		Faults: 6, Recall: 1.0 / 6, ClearFaults: 3, ClearRecall: 1.0 / 3,
-		ClearLost: 2, PromptClearRecall: 1.0 / 3, PromptFaults: 3, PromptFaultsInSet: 1.0 / 3, UnnamedFaults: 1, WeakFaults: 3,
+		ClearLost: 1, ClearOverdue: 1, PromptClearRecall: 1.0 / 3, PromptFaults: 3, PromptFaultsInSet: 1.0 / 3, UnnamedFaults: 1, WeakFaults: 3,
 		LatencyP50MS: 1, LatencyP90MS: 15000, LatencyP99MS: 15000, LatencyMaxMS: 15000,
 	}
 	if got := card.Summary(); got != want || got.Passed() {
@@ -163,5 +163,23 @@ func TestScorerPassesTheRuleUnderEveryAttack(t *testing.T) {
 				t.Errorf("%+v", got)
 			}
 		})
+	}
+}
+
+func TestAFaultIsLostOnlyIfItNeverAlerts(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer score.Answer
+		lost   int
+	}{
+		"late in a deferred window":  {score.Answer{Status: score.Deferred, Late: []uint32{2}, Blind: []uint32{2}}, 0},
+		"blind in an open list":      {score.Answer{Status: score.Published, LateOpen: true, Blind: []uint32{2}}, 0},
+		"blind in a final list":      {score.Answer{Status: score.Deferred, Blind: []uint32{2}}, 1},
+		"passed beside an open list": {score.Answer{Status: score.Published, LateOpen: true}, 1},
+	} {
+		var card score.Card
+		card.Add(c.answer, world.Faults{{Line: 2}}, func(world.Fault) bool { return true })
+		if got := card.Summary(); got.ClearLost != c.lost || got.ClearOverdue != 1-c.lost || got.ClearRecall != 0 || got.Passed() {
+			t.Errorf("%s: %+v", name, got)
+		}
 	}
 }

@@ -21,7 +21,8 @@ type Summary struct {
 	Faults            int     `json:"faults"`
 	Recall            float64 `json:"recall"`
 	ClearFaults       int     `json:"clear_faults"`
-	ClearLost         int     `json:"clear_lost"`
+	ClearLost         int     `json:"clear_lost"`    // never alerted
+	ClearOverdue      int     `json:"clear_overdue"` // alerted in a deferred window, or may still have done so
 	ClearRecall       float64 `json:"clear_recall"`
 	PromptClearRecall float64 `json:"prompt_clear_recall"`  // without the late alerts
 	PromptFaults      int     `json:"prompt_faults"`        // clear, with enough reports sent within 50 ms of the close
@@ -72,7 +73,8 @@ func Summarise(rows []Row) Summary {
 	}
 	s.Alerts, s.LateAlerts, s.False = sum.Alerts+sum.Late, sum.Late, sum.False
 	s.Faults, s.Recall = sum.Faults, recall(sum.Found, sum.Faults)
-	s.ClearFaults, s.ClearLost, s.ClearRecall = sum.Clear, sum.Clear-sum.ClearFound, recall(sum.ClearFound, sum.Clear)
+	s.ClearFaults, s.ClearRecall = sum.Clear, recall(sum.ClearFound, sum.Clear)
+	s.ClearLost, s.ClearOverdue = sum.Clear-sum.ClearFound-sum.ClearOverdue, sum.ClearOverdue
 	s.PromptClearRecall, s.PromptFaults, s.PromptFaultsInSet = recall(sum.ClearInSet, sum.Clear), sum.Prompt, recall(sum.PromptInSet, sum.Prompt)
 	s.UnheardFaults, s.UnnamedFaults, s.WeakFaults, s.WeakRecall = sum.Unheard, sum.Unnamed, sum.Weak, recall(sum.WeakFound, sum.Weak)
 	if s.HiddenFaults = sum.Hidden; known.Weak > 0 {
@@ -95,7 +97,7 @@ func Summarise(rows []Row) Summary {
 // counts returns the fields of a row that add up.
 func (r *Row) counts() []*int {
 	return []*int{
-		&r.Alerts, &r.Late, &r.False, &r.Blind, &r.Undecided, &r.Faults, &r.Found, &r.Clear, &r.ClearFound, &r.ClearInSet,
+		&r.Alerts, &r.Late, &r.False, &r.Blind, &r.Undecided, &r.Faults, &r.Found, &r.Clear, &r.ClearFound, &r.ClearInSet, &r.ClearOverdue,
 		&r.Prompt, &r.PromptInSet, &r.Unheard, &r.Weak, &r.WeakFound, &r.WeakAtCutoff, &r.Unnamed, &r.Hidden,
 	}
 }

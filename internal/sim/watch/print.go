@@ -36,6 +36,9 @@ func (r Result) Print(out io.Writer) {
 	for _, conflict := range r.Conflicts {
 		fmt.Fprintf(out, "Conflict      %s\n", conflict)
 	}
+	if r.ClearOverdue > 0 {
+		fmt.Fprintf(out, "Overdue       %d clear faults alerted in a deferred window, or were still awaited; %d were lost\n", r.ClearOverdue, r.ClearLost)
+	}
 	if r.HiddenFaults > 0 {
 		fmt.Fprintf(out, "Hidden        %d clear faults neither alerted nor were blind\n", r.HiddenFaults)
 	}

@@ -72,6 +72,8 @@ type read struct {
 	set    *client.SetSummary
 	label  *client.Summary
 	late   *client.Late
+	// lateAlerts are those of late, or those so far if the list had not ended.
+	lateAlerts []client.Alert
 	// lateAt has, by line, how long after the close each late alert was first read.
 	lateAt map[string]time.Duration
 	status *client.Status
@@ -134,13 +136,14 @@ func (w *Watcher) fetchLate(ctx context.Context, reader *client.Client, r *read)
 			return err
 		}
 		at := w.clock.since(w.config.Schedule.Close(r.number))
+		r.lateAlerts = soFar
 		for _, alert := range soFar {
 			r.lateAt[alert.Line] = cmp.Or(r.lateAt[alert.Line], at)
 		}
 	}
 	late, err := reader.Late(ctx, r.number, longPoll)
 	if err == nil {
-		r.late = late
+		r.late, r.lateAlerts = late, late.Alerts
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package watch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -56,7 +55,7 @@ func keep[T comparable](first **T, value *T) bool {
 }
 
 // check compares the readers' sets and labels, and turns them into the tally's answer.
-func (w *Watcher) check(ctx context.Context, number int64, t *tally) (err error) {
+func (w *Watcher) check(ctx context.Context, number int64, t *tally) error {
 	got, previous := w.agree(number, slices.Concat(t.reads[setPart], t.reads[labelPart])), w.last
 	t.answer = &score.Answer{Window: number, Status: score.Missing, Closed: w.config.Schedule.Close(number), Latencies: latencies(t.reads[setPart])}
 	if w.config.Form == Record {
@@ -76,16 +75,16 @@ func (w *Watcher) check(ctx context.Context, number int64, t *tally) (err error)
 	if got.set != nil {
 		t.answer.Undecided = got.set.UndecidedLines
 	}
-	if t.answer.Alerts, err = got.alerts.ids(); err != nil || got.label.BlindLines == 0 {
-		return err
+	if t.answer.Alerts = w.ids(got.alerts); got.label.BlindLines == 0 {
+		return nil
 	}
 	var blind client.BlindLines
 	r := w.await(ctx, number, func(ctx context.Context, _ *read) (err error) {
 		blind, err = w.clerk.Blind(ctx, number)
 		return err
 	})
-	t.answer.Blind, err = (&alerts{len(blind.Lines), func(i int) client.Alert { return client.Alert{Line: blind.Lines[i]} }}).ids()
-	return errors.Join(r.err, err)
+	t.answer.Blind = w.ids(&alerts{len(blind.Lines), func(i int) client.Alert { return client.Alert{Line: blind.Lines[i]} }})
+	return r.err
 }
 
 // askStatus delivers the log's term and leader, if an aggregator tells them soon.
@@ -99,19 +98,16 @@ func (w *Watcher) askStatus(ctx context.Context, number int64) {
 	w.deliver(ctx, r)
 }
 
-func (w *Watcher) score(t *tally) (err error) {
+func (w *Watcher) score(t *tally) {
 	answer := t.answer
 	if status := t.reads[statusPart][0].status; status != nil {
 		answer.Term, answer.Leader = status.Term, status.Leader
 	}
 	for _, r := range t.reads[latePart] {
-		if answer.LateIncomplete = r.late == nil || !r.late.Complete || r.late.Status != client.Published; r.late != nil {
-			if answer.Late, err = listed(r.late.Alerts).ids(); err != nil {
-				return err
-			}
-			for _, alert := range r.late.Alerts {
-				answer.LateLatencies = append(answer.LateLatencies, cmp.Or(r.lateAt[alert.Line], r.latency))
-			}
+		answer.LateIncomplete = r.late == nil || !r.late.Complete || r.late.Status != client.Published
+		answer.Late, answer.LateOpen = w.ids(listed(r.lateAlerts)), r.late == nil
+		for _, alert := range r.lateAlerts {
+			answer.LateLatencies = append(answer.LateLatencies, cmp.Or(r.lateAt[alert.Line], r.latency))
 		}
 	}
 	if slices.ContainsFunc(answer.Late, func(line uint32) bool { _, both := slices.BinarySearch(answer.Alerts, line); return both }) {
@@ -120,15 +116,12 @@ func (w *Watcher) score(t *tally) (err error) {
 	if row := w.card.Score(*answer, w.config.Stage.Truth(answer.Window)); w.config.OnWindow != nil {
 		w.config.OnWindow(row)
 	}
-	return nil
 }
 
-func (a *alerts) ids() (ids []uint32, err error) {
-	ids = make([]uint32, a.count)
+func (w *Watcher) ids(a *alerts) []uint32 {
+	ids := make([]uint32, a.count)
 	for i := range ids {
-		if ids[i], err = scenario.LineID(a.at(i).Line); err != nil {
-			return nil, err
-		}
+		ids[i] = scenario.LineIn(w.config.Stage.World, a.at(i).Line)
 	}
-	return ids, nil
+	return ids
 }

@@ -187,9 +187,7 @@ func (w *Watcher) tally(ctx context.Context, onChecked func(window int64)) error
 			onChecked(unchecked)
 		}
 		for ; w.has(open[unscored], latePart, statusPart); unscored++ {
-			if err := w.score(open[unscored]); err != nil {
-				return err
-			}
+			w.score(open[unscored])
 			delete(open, unscored)
 		}
 	}

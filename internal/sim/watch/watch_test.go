@@ -149,3 +149,13 @@ func TestEachFlawFails(t *testing.T) {
 		t.Errorf("a missing window: %+v", gone)
 	}
 }
+
+func TestAnAlertOnALineThatWasAddedByHandIsFalse(t *testing.T) {
+	got := scoreReplicas(t, JSON, func(_ int, window *client.Window, _ *[]client.Alert) bool {
+		window.Alerts = append(window.Alerts, client.Alert{Line: "new-1"})
+		return true
+	})
+	if got.Windows != windows || got.False != windows || got.Recall != 1 {
+		t.Errorf("%+v", got.Summary)
+	}
+}

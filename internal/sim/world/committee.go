@@ -27,7 +27,7 @@ type Committee struct {
 func (w *Window) Committee(lines []uint32) *Committee {
 	c := &Committee{Window: w, Lines: lines}
 	for position, line := range lines {
-		if !w.marked.Has(line) {
+		if !w.marked.Has(line) && !w.world.lacks(line) {
 			continue
 		}
 		if w.world.Off(line) {

@@ -139,5 +139,7 @@ func (c Config) check() error {
 // Config returns what the world was built from.
 func (w *World) Config() Config { return w.config }
 
-// Off reports whether a line never has data.
-func (w *World) Off(line uint32) bool { return w.off.Has(line) }
+// Off reports whether a line never has data. One that the world lacks has none.
+func (w *World) Off(line uint32) bool { return w.lacks(line) || w.off.Has(line) }
+
+func (w *World) lacks(line uint32) bool { return int(line) >= w.config.Lines }
