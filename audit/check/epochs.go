@@ -206,9 +206,10 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 }
 
 // mayBeUnheard reports whether an epoch is an edit that came and went while collectors may have been away.
+// A move is never excused, unless an edit may have come into force in its first window.
 func (c *checker) mayBeUnheard(number uint64, e *epoch) bool {
 	for _, w := range c.windows {
-		if w.Epoch == number && (w.Number == e.moved && len(c.edits) == 0 || c.undisturbed(w, w.committed)) {
+		if w.Epoch == number && (w.Number == e.moved && !c.mayBeEdited(w.Number) || c.undisturbed(w, w.committed)) {
 			return false
 		}
 	}

@@ -40,3 +40,20 @@ func TestEachLineHasTheCommitteeThatIsListed(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEditAtAnotherTimeExcusesNoLineThatAMoveLeavesOut(t *testing.T) {
+	short := func(edits ...record.Edit) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Tables, r.Edits = []record.Table{{Epoch: 1, PerLine: 3, Lines: 4, Committees: [][]string{{"a", "b", "c"}}}}, edits
+			for i := range r.Duties {
+				r.Duties[i].FirstWindow = first
+			}
+		}
+	}
+	disturbed := []string{"900 never kill down 0,1,2"}
+	tryExcuses(t, Seated, nil, map[string]excuse{
+		"no edit":               {faults: disturbed, after: short()},
+		"a later edit":          {faults: disturbed, after: short(put("x", last, 200, "new"))},
+		"an edit with the move": {faults: disturbed, after: short(put("x", first-1, 200, "new")), holds: true},
+	})
+}

@@ -34,6 +34,16 @@ func (c *checker) presence(line string, window int64) presence {
 	return state
 }
 
+// mayBeEdited reports whether a window may have other lines than the one before.
+func (c *checker) mayBeEdited(window int64) bool {
+	for line := range c.edits {
+		if now := c.presence(line, window); now == uncertain || now != c.presence(line, window-1) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *checker) everRetired(line string) bool {
 	return slices.ContainsFunc(c.edits[line], func(e *edit) bool { return slices.Contains(e.Retire, line) })
 }
@@ -115,7 +125,7 @@ func (c *checker) placesAt(epochs map[uint64]*epoch, at record.Time) map[string]
 // mayBePinned reports whether a line may still be one step behind an edit, because its fault was new when the latest step was planned or took effect.
 // A step leaves such a line out until the cluster has stored what is wrong with it. An older fault is no excuse, since no move waits for a repair.
 func (c *checker) mayBePinned(epochs map[uint64]*epoch, line string, edited, at record.Time) bool {
-	const stepWindows, newWindows = 45, 10
+	const stepWindows = 45
 	if at.Sub(edited) > taskLimit+stepWindows*time.Duration(c.WindowMS)*time.Millisecond {
 		return false
 	}
@@ -131,9 +141,23 @@ func (c *checker) mayBePinned(epochs map[uint64]*epoch, line string, edited, at 
 		return w != nil && (w.alerts(line) || w.late.alerts(line))
 	}
 	for number := prepared - newWindows; number < latest && prepared < latest; number++ {
-		if min(number-prepared, latest-number) <= newWindows && alerts(number) && !alerts(number-1) {
+		if min(number-prepared, latest-number) <= newWindows && alerts(number) && !alerts(number-1) && !c.stillExplained(line, number) {
 			return true
 		}
 	}
 	return false
+}
+
+// The cluster has newWindows to store what is wrong with a line. It keeps that until the line has been well for recoveryWindows.
+const newWindows, recoveryWindows = 10, 32
+
+// stillExplained reports whether a line's alert in a window only continues a fault that had lasted long enough to be stored.
+func (c *checker) stillExplained(line string, window int64) bool {
+	run := 0
+	for number := window - 1; run < newWindows && (run > 0 || number >= window-recoveryWindows); number-- {
+		if run++; c.windows[number] == nil || !c.windows[number].alerts(line) {
+			run = 0
+		}
+	}
+	return run == newWindows
 }

@@ -69,15 +69,17 @@ func TestADarkRegionExcusesOnlyItsOwnCollectors(t *testing.T) {
 func TestOnlyALineWithANewFaultMayTakeOneMoreStepToReachItsRegion(t *testing.T) {
 	// Windows take 10 s. The line gets its region in window 100, so it is due in window 220.
 	for name, test := range map[string]struct {
-		faulty [2]int64
-		steps  []int64
-		stays  int64
-		broken bool
+		earlier, faulty [2]int64
+		steps           []int64
+		stays           int64
+		broken          bool
 	}{
 		"healthy, for 20 minutes":              {steps: []int64{140, 183}, stays: 220},
 		"healthy, for longer":                  {steps: []int64{140, 183}, stays: 221, broken: true},
 		"newly faulty as a step was planned":   {faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226},
 		"newly faulty as it took effect":       {faulty: [2]int64{179, 190}, steps: []int64{140, 183}, stays: 226},
+		"in a relapse of a stored fault":       {earlier: [2]int64{105, 120}, faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226, broken: true},
+		"long after a stored fault":            {earlier: [2]int64{80, 100}, faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226},
 		"faulty only in between":               {faulty: [2]int64{160, 162}, steps: []int64{140, 183}, stays: 226, broken: true},
 		"faulty since long before that":        {faulty: [2]int64{110, 227}, steps: []int64{140, 183}, stays: 226, broken: true},
 		"faulty only after it was left out":    {faulty: [2]int64{190, 227}, steps: []int64{140, 183}, stays: 226, broken: true},
@@ -98,7 +100,7 @@ func TestOnlyALineWithANewFaultMayTakeOneMoreStepToReachItsRegion(t *testing.T) 
 					epochs[uint64(len(epochs)+1)] = &epoch{moved: number, panels: []*panel{{lines: r.Duties[0].Lines}}}
 				}
 				c.windows[number] = &window{document: document{Number: number, Epoch: uint64(len(epochs))}}
-				if test.faulty[0] <= number && number < test.faulty[1] {
+				if test.earlier[0] <= number && number < test.earlier[1] || test.faulty[0] <= number && number < test.faulty[1] {
 					c.windows[number].Alerts = []alert{{Line: "moved"}}
 				}
 			}
