@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
@@ -58,6 +59,8 @@ type plot struct {
 	*carrier
 	honest, lying []string
 	strategy      atomic.Value
+	// moved has the lines whose levels the liars say have moved. If it is nil, they answer no poll.
+	moved atomic.Pointer[lineset.Bitmap]
 	// levels has how far some lines have fallen, and down the window in which a link is down.
 	levels, down sync.Map
 }
@@ -104,7 +107,15 @@ func (p *plot) startLiar(name string) {
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(p.Dir, name)))
 	link := uplink.New(uplink.Config{
 		Credentials: home.Credentials, Seeds: home.Addresses(), Dial: p.Network.Start(name).Dial,
-		OnAnchors: func(wire.Anchors) *wire.Anchors { return nil },
+		OnAnchors: func(question wire.Anchors) *wire.Anchors {
+			moved := p.moved.Load()
+			if moved == nil || !question.Poll {
+				return nil
+			}
+			answer := question.Reply()
+			answer.Moved = *moved
+			return answer
+		},
 	})
 	var done sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())

@@ -28,8 +28,9 @@ func (c *carrier) polled(of levels) func(*detect.Detector, []string, int64, *ran
 				if value != math.Trunc(value) {
 					value += 0.05 * random.NormFloat64()
 				}
-				metric, _ := d.Metric(name)
-				d.Observe(position, metric, c.Schedule.Start(window), value)
+				if metric, tested := d.Metric(name); tested {
+					d.Observe(position, metric, c.Schedule.Start(window), value)
+				}
 			}
 		}
 	}
