@@ -89,3 +89,20 @@ func TestKnownIssueARestartingCounterThatWasTakenForAGaugeAlerts(t *testing.T) {
 	alerts := b.alertsOf(200, s)
 	knownbug.Shows(t, alerts > 0, "a steady rate alerts in %d windows once its counter stops restarting", alerts)
 }
+
+// Three lines of 60 begin to lose 30% of their probes.
+func TestKnownIssueLossThatBeginsInTheWarmUpIsFoundLate(t *testing.T) {
+	t.Parallel()
+	missed := func(onset int) int {
+		b := newProbes(t, 60)
+		b.alertsOf(onset, constant(1))
+		return b.healthyOf(60, func(line, second int) float64 {
+			if line%20 == 0 {
+				return b.losing(0.3)(line, second)
+			}
+			return 1
+		})
+	}
+	usually, early := missed(100), missed(17)
+	knownbug.Shows(t, early > 2*usually, "the loss reads healthy in %d windows, against %d if it begins later", early, usually)
+}

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // healthyOf runs windows, and counts those in which line 0 reads as healthy.
@@ -48,15 +50,15 @@ func TestLimitALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T) {
 	}
 }
 
-// A household that starts a download gives the same samples.
-func TestLimitARiseOfAnUndeclaredErraticMetricIsMissed(t *testing.T) {
+// A household that starts a download gives the same samples, but not for a whole day.
+func TestKnownIssueALastingRiseOfAnErraticMetricIsMissed(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
-	b.quiet(100, idle)
-	healthy := b.healthyOf(100, with(plus(idle, 6e5), idle))
-	if healthy <= 10 {
-		t.Errorf("%d of 100 windows are healthy at a thousand times the level", healthy)
-	}
+	b.quiet(100, polled(idle))
+	risen := polled(with(plus(idle, 6e5), idle))
+	b.alertsOf(8640, risen)
+	healthy := b.healthyOf(100, risen)
+	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy after a day at a thousand times the level", healthy)
 }
 
 // A download gives the same samples until it ends, and must not alert.
@@ -113,16 +115,14 @@ func TestLimitAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.
-func TestLimitASlightRiseOfRareErrorsIsMissed(t *testing.T) {
+func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
 	b, times := erring(t)
 	b.alertsOf(400, times(4))
 	healthy := 0
 	for _, p := range b.next(times(4))[:erringFaults] {
 		healthy += int(oneIf(p > alertAt))
 	}
-	if healthy == 0 {
-		t.Errorf("all %d lines alert within an hour at four times their errors", erringFaults)
-	}
+	knownbug.Shows(t, healthy > 0, "%d of %d lines read healthy after an hour at four times their errors", healthy, erringFaults)
 }
 
 // The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, or a run of spikes.
