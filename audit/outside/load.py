@@ -1,0 +1,281 @@
+#!/usr/bin/env python3
+"""Puts a cluster under load, liars and faults, and writes what its clients send and get to OUT/record.jsonl."""
+from __future__ import annotations
+
+import argparse
+import hashlib
+import json
+import random
+import signal
+import threading
+import time
+from collections import Counter
+from functools import partial
+from typing import Any
+
+from liar import Liar
+from rig import MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn
+from world import World
+
+PARTS = ("", "/set", "/late", "/blind", "/undecided")
+FAULTS = ("few:kill,few:stop,few:pause,few:cut,few:deaf,few:power,one:wipe,one:rollback,most:kill,most:pause,most:cut,"
+          "aggregators:power,all:power,collectors:power,collectors:stop,collectors:pause,collectors:cut,"
+          "collectors:wipe,collectors:rollback,collectors:clock,one:clock,liar:quarantine")
+
+
+class Load:
+    def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
+        self.c, self.o, self.random = cluster, options, random.Random(options.seed)
+        self.out, self.lock = open(cluster.dir / "record.jsonl", "w", buffering=1), threading.Lock()
+        self.known: set[object] = set()
+        self.roles: dict[str, str] = {}
+        self.stopping = self.done = False
+        self.newest = 0
+        cluster.boot()
+        for i, ahead in enumerate(options.clocks):
+            cluster.set_clock(i, ahead)
+        self.world = World(options.seed, cluster.now_window() + 3 + int(12 / cluster.window), cluster.window)
+
+    # The record
+
+    def note(self, kind: str, **fields: object) -> None:
+        with self.lock:
+            self.out.write(json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n")
+
+    def stored(self, text: str) -> str:
+        sha = hashlib.sha1(text.encode()).hexdigest()
+        if sha not in self.known:
+            self.note("body", sha=sha, text=text)
+            self.known.add(sha)
+        return sha
+
+    def read(self, client: Client, node: int, path: str, final: bool = False) -> Answer:
+        a = client.call(node, path)
+        self.note("read", node=node, path=path, began=a.began, ended=a.ended, code=a.code, sha=self.stored(a.text), final=final)
+        return a
+
+    def reported(self, name: str, node: int, body: dict[str, Any], lines: list[str], a: Answer) -> None:
+        if (key := (name, body["window"], a.code, node)) not in self.known:
+            self.known.add(key)
+            self.note("report", who=name, node=node, window=body["window"], lines=self.stored(" ".join(lines)), code=a.code)
+
+    def fed(self, name: str, window: int, lines: list[str]) -> None:
+        self.note("fed", who=name, window=window, lines=self.stored(" ".join(lines)))
+
+    # Collectors and modems
+
+    def content(self, name: str, window: int, lines: list[str]) -> dict[str, Any]:
+        return {"p": {line: p for line in lines if (p := self.world.p(name, line, window)) < 0.01}}
+
+    def start(self, who: Node) -> None:
+        self.c.start(who, *(["--probe", "icmp"] if self.roles.get(str(who)) == "probed" else []))
+
+    def run_modems(self) -> None:
+        rows = [self.c.row(n) for n in range(self.o.lines)]
+        rules = ("add table inet m; add set inet m dead { type ipv4_addr; };"
+                 "add chain inet m in { type filter hook input priority 0; }; add rule inet m in ip daddr @dead drop;")
+        for n, row in enumerate(rows):
+            if limit := {1: 2, 11: 2, 2: 5, 12: 5, 7: 5}.get(n % 20):
+                rules += f"add rule inet m in ip daddr {row['address']} limit rate over {limit}/second burst 5 packets drop;"
+        self.c.inside(MODEMS, f"nft '{rules}'")
+        before = ""
+        while not self.c.over:
+            window = int(time.time() / self.c.window) + 1
+            sleep_until(window * self.c.window)
+            dead = ",".join(row["address"] for row in rows if self.world.down("probed", row["line"], window))
+            if dead != before:
+                self.c.inside(MODEMS, f"nft 'flush set inet m dead; add element inet m dead {{ {dead or '10.88.0.0'} }}'")
+            before = dead
+
+    # Readers and operators
+
+    def follow(self, node: int) -> None:
+        client, window = Client(self.c, "reader"), self.world.first
+        while not self.done:
+            code = self.read(client, node, f"windows/{window}/set?wait=1s").code
+            if code == 200:
+                self.newest, window = max(self.newest, window), window + 1
+            elif code != 404:
+                time.sleep(0.3)
+
+    def browse(self, node: int) -> None:
+        client, pick = Client(self.c, "operator"), random.Random(node)
+        while not self.done:
+            window = max(self.world.first, self.newest + 1 - int(pick.expovariate(0.15)))
+            line = f"L{10 * pick.randrange(self.o.lines // 10) + pick.choice([3, 5, 5, 7, 0])}"
+            paths = [f"windows/{window}{part}" for part in (*PARTS, "/late/so-far", "/late/so-far")]
+            paths += ["windows/latest", "windows/latest/set"] + [f"evidence?line={line}&window={window}"] * 4
+            paths.append(pick.choice([f"graph?line={line}&minutes=20", "collectors", "suspects", "collectors?format=csv",
+                                      f"events?limit=20&after={pick.randrange(300)}"]))
+            time.sleep(0.1 if self.read(client, node, pick.choice(paths)).code > 0 else 0.5)
+
+    def operate(self) -> None:
+        """Makes one change at a time, and sends each again until it has a sure answer."""
+        client, pick, count = Client(self.c, "operator"), random.Random(self.o.seed), 0
+        while not self.stopping:
+            time.sleep(3 * pick.random())
+            count += 1
+            put, retire = (10 * n + 9 for n in pick.sample(range(self.o.lines // 10), 2))
+            path, method, body = pick.choice([
+                ("inventory", "PATCH", {"put": [self.c.row(put)], "retire": [f"L{retire}"]}),
+                ("silences", "POST", {"place": {"line": "L0"}, "seconds": 7200, "reason": f"silence {count}"}),
+                (f"incidents/{pick.randint(1, 12)}/notes", "POST", {"text": f"note {count}."})])
+            while True:
+                a = client.call(pick.choice(self.c.voters), path, body, method, 7, f"key-{count}" * (method == "POST"))
+                self.note("change", path=path, body=body, code=a.code, answer=a.text[:200])
+                if a.code not in (0, -1, 503, 504):
+                    break
+                time.sleep(0.5)
+
+    def watch_machine(self) -> None:
+        """Notes this script's own stalls, so that the cluster is not blamed for them."""
+        while not self.done:
+            began = time.time()
+            time.sleep(0.05)
+            if time.time() - began > 0.4:
+                self.note("stall", began=began)
+
+    # Faults
+
+    def victims(self, group: str) -> list[Node]:
+        c, pick, leader = self.c, self.random, self.c.ask("status").get("leader")
+        voters = pick.sample(c.voters, len(c.voters))
+        if pick.random() < 0.5:
+            voters.sort(key=lambda i: bool(i != leader))
+        real, half = [name for name, role in self.roles.items() if role in ("fed", "probed")], len(voters) // 2
+        groups: dict[str, list[Any]] = {
+            "one": voters[:1], "few": voters[:pick.randint(1, half)] + pick.sample(c.mergers, min(1, len(c.mergers))),
+            "most": voters[:pick.randint(half + 1, len(voters))], "aggregators": c.aggregators, "mergers": c.mergers,
+            "all": [*c.aggregators, *real], "collectors": pick.sample(real, min(len(real), pick.choice([1, 2, 99]))),
+            "liar": pick.sample([name for name, role in self.roles.items() if role == "liar"], min(1, self.o.liars))}
+        return groups[group]
+
+    def fault(self, group: str, how: str) -> None:
+        c, pick, nodes = self.c, self.random, self.victims(group)
+        seconds = pick.choice(self.o.absences if group in ("one", "few", "collectors") else self.o.outages)
+        sleep_until(c.close_of(c.now_window()) + pick.choice([0, 0.005, 0.1, 0.5, c.window - 0.05]))
+        self.note("fault", group=group, how=how, nodes=nodes, seconds=seconds)
+        if how == "clock":  # It stays wrong. Only one voter's is at a time.
+            for i in c.voters if group == "one" else []:
+                c.set_clock(i, 0)
+            time.sleep(3)
+            for who in nodes:
+                c.set_clock(who, pick.choice([0.6, 1.5, 20, 200, 400, 1500]) * pick.choice([1, -1]))
+            self.note("clocks", skews=c.skews)
+        elif how == "rotate":  # Use it only where all the liars together are under half of a committee.
+            c.cli("admin", "rotate", check=False)
+        elif how == "quarantine":
+            c.operator.call(pick.choice(c.voters), pick.choice(["quarantine", "release"]), {"collectors": nodes})
+        elif how == "pause":
+            each(c.pause, nodes)
+            time.sleep(seconds)
+            each(c.resume, nodes)
+        elif how in ("cut", "deaf"):
+            each(lambda who: c.cut(who, c.aggregators if how == "cut" else pick.sample(c.aggregators, 3), how == "cut"), nodes)
+            time.sleep(seconds)
+            each(lambda who: c.cut(who, []), nodes)
+        else:
+            self.restart(nodes, how, seconds)
+        c.await_voters()
+        self.note("healed")
+
+    def restart(self, nodes: list[Node], how: str, seconds: float) -> None:
+        c, copies = self.c, {}
+        if how in ("rollback", "power"):
+            each(c.pause, nodes)
+            time.sleep(0.05)
+            copies = {who: c.copy_disk(who) for who in nodes}
+        if how == "rollback":
+            each(c.resume, nodes)
+            time.sleep(10)
+        elif how == "power":  # No peer is told that the connections are gone.
+            each(lambda who: c.plug(who, False), nodes)
+        each(lambda who: c.kill(who, signal.SIGTERM if how == "stop" else signal.SIGKILL), nodes)
+        for who in nodes if how in ("rollback", "power", "wipe") else []:
+            c.replace_disk(who, copies.get(who))
+        time.sleep(seconds)
+        for who in nodes:
+            c.plug(who, True)
+            self.start(who)
+
+    # The run
+
+    def seat_collectors(self) -> list[Liar]:
+        c, liars, kinds, committees = self.c, [], self.o.kinds.split(","), []
+        for members, kind in zip(c.committees(), kinds, strict=True):
+            lines = Client(c, collector=members[0]).call(0, "assignment").json["lines"]
+            self.random.shuffle(members)
+            committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:]})
+            for seat, name in enumerate(members):
+                role = self.roles[name] = "liar" if seat < self.o.liars else kind
+                if role == "liar":
+                    liars.append(Liar(c, name, self.o.seed).start())
+                elif role == "json":
+                    spawn(keep_reporting, c, name, partial(self.content, name), self.reported)
+                else:
+                    self.start(name)
+                if role == "fed":
+                    spawn(c.keep_feeding, name, self.world.fields, self.fed)
+        self.note("setup", options=vars(self.o), roles=self.roles, committees=committees, first=self.world.first,
+                  cluster=c.ask("status")["cluster"])
+        return liars
+
+    def sweep(self, last: int, node: int) -> None:
+        """Reads everything again from one voter."""
+        client, first = Client(self.c, "operator"), self.world.first
+        start, end = (time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(w * self.c.window)) for w in (first, last + 1))
+        paths = [f"windows/{window}{part}" for window in range(first, last + 1) for part in PARTS]
+        paths += [path + "limit=10000" for path in (
+            "events?after=0&", "silences?all=true&", "inventory?", "incidents?", f"report?by=line&from={start}&to={end}&")]
+        for n in range(node, self.o.lines, len(self.c.voters)):
+            paths += [f"history?line=L{n}&limit=10000", f"incidents?line=L{n}&limit=1"]
+        for path in paths:
+            self.read(client, node, path, final=True)
+
+    def run(self) -> None:
+        c = self.c
+        c.space(MODEMS)
+        spawn(self.run_modems)
+        liars = self.seat_collectors()
+        readers = [spawn(work, i) for i in c.voters for work in (self.follow, self.browse)] + [spawn(self.watch_machine)]
+        operator, end = spawn(self.operate), time.time() + self.o.seconds
+        time.sleep(self.o.calm)
+        while time.time() < end:
+            self.fault(*self.random.choice(self.o.faults.split(",")).split(":"))
+            time.sleep(self.random.choice([0.5, 2, 5, 14]))
+        self.stopping, last = True, c.now_window() + 1
+        operator.join()
+        for window in range(self.world.first, last + 1):
+            c.ask(f"windows/{window}/late", seconds=90 * c.window + 330)
+        time.sleep(3)
+        self.done = True
+        for reader in readers:
+            reader.join()
+        each(partial(self.sweep, last), c.voters)
+        verified = c.cli("verify", check=False)
+        self.note("end", last=last, verify=verified.returncode, text=verified.stdout + verified.stderr,
+                  dead=[who for who, process in c.procs.items() if process.poll() is not None],
+                  lies=sum((liar.sent for liar in liars), Counter[int]()),
+                  renewals=sum((liar.renewals for liar in liars), Counter[str]()))
+
+
+def run(_: bool) -> bool:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", help="a new folder for the record and the logs")
+    parser.add_argument("--outages", type=float, nargs="+", default=[2, 5, 9, 14, 18, 26], help="their seconds")
+    parser.add_argument("--absences", type=float, nargs="+", default=[0.3, 1, 3, 6, 13], help="the seconds of lesser faults")
+    parser.add_argument("--clocks", type=float, nargs="+", default=[], help="how far ahead the first voters' clocks are")
+    parser.add_argument("--disks", action="store_true", help="use loop devices, so that power cuts lose unsynced writes")
+    defaults = {"voters": 5, "mergers": 0, "per-line": 5, "liars": 2, "lines": 240, "seconds": 300, "calm": 55, "seed": 1,
+                "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS}
+    for flag, default in defaults.items():
+        parser.add_argument("--" + flag, type=type(default), default=default, help=f"default: {default}")
+    o = parser.parse_args()
+    collectors = o.per_line * len(o.kinds.split(","))
+    with Cluster(o.voters, o.mergers, o.lines, collectors, o.per_line, o.window, o.lag, o.disks, o.out) as cluster:
+        Load(cluster, o).run()
+    return False
+
+
+if __name__ == "__main__":
+    main(run)

@@ -1,0 +1,51 @@
+"""What is truly wrong with each line. The load acts it out, and the checker judges by it.
+
+A line's last digit gives its part. 7 goes down, 5 loses light, 3 has weak faults, 9 is edited,
+and 1 and 2 have modems that answer 2 and 5 pings a second. Half of the 7s answer 5 a second too.
+"""
+import hashlib
+from dataclasses import dataclass
+
+HEALTHY_DBM, FAULTY_DBM = -19.0, -31.0
+CALM_START = 60  # Seconds, in which the collectors learn.
+SURE = 1e-8  # A weak fault with honest p-values under this passes any ranking of a few hundred lines.
+
+
+@dataclass(frozen=True)
+class World:
+    seed: int
+    first: int
+    window: float
+
+    def draw(self, *key: object) -> float:
+        return int.from_bytes(hashlib.blake2b(repr((self.seed, key)).encode(), digest_size=8).digest(), "big") / 2**64
+
+    def spell(self, line: str, window: int, seconds: float, share: float) -> bool:
+        age = (window - self.first) * self.window - max(CALM_START, 25 * self.window) - seconds * self.draw(line)
+        return age >= 0 and self.draw(line, age // seconds) < share
+
+    def down(self, kind: str, line: str, window: int) -> bool:
+        """kind is that of the line's committee: json, fed or probed."""
+        seconds, share = (70, 0.3) if kind == "probed" else (2 * self.window, 0.2)
+        return line[-1] == "7" and self.spell(line, window, seconds, share)
+
+    def dim(self, kind: str, line: str, window: int) -> bool:
+        return kind == "fed" and line[-1] == "5" and self.spell(line, window, 90, 0.4)
+
+    def weak(self, kind: str, line: str, window: int) -> bool:
+        return kind == "json" and line[-1] == "3" and self.spell(line, window, 5 * self.window, 0.4)
+
+    def faulty(self, kind: str, line: str, window: int) -> bool:
+        return self.down(kind, line, window) or self.dim(kind, line, window) or self.weak(kind, line, window)
+
+    def p(self, collector: str, line: str, window: int) -> float:
+        """An honest JSON reporter's p-value. On a healthy line all of them err alike."""
+        if self.down("json", line, window):
+            return 1e-13
+        if self.weak("json", line, window):
+            return float(10 ** (-4 - 6 * self.draw(line, window, "size") - 0.3 * self.draw(collector, line, window)))
+        return self.draw(line, window, "noise")
+
+    def fields(self, line: str, window: int) -> str:
+        light = (FAULTY_DBM if self.dim("fed", line, window) else HEALTHY_DBM) + 0.2 * self.draw(line, window) - 0.1
+        return f"up={int(not self.down('fed', line, window))},rx_power_dbm={light:.3f}"
