@@ -200,7 +200,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 		if c != nil && !c.done {
 			c.series, l.restarted = s.Name, l.restarted && s.Own()
 			m.places.note(m.detector.Lines()[position], s, &c.told, vouched)
-			c.locate(l, s, m.places.known[c.told.Metric])
+			c.locate(l, s, m.placeFor(l, s, &c.told))
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
 		if !s.Own() && (c == nil && !p.mayBeMissing(s) || c != nil && c.done) {

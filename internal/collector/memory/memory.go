@@ -233,6 +233,7 @@ func (m *Memory) Advance(window int64, index map[string]int, news *News) {
 		m.lines = map[string]*line{}
 	}
 	m.places.update(len(index))
+	m.places.ownWell = nil
 }
 
 // Unsaved reports whether a series has become Own, or been accepted, since the last call. A crash should not undo that.

@@ -39,10 +39,12 @@ type places struct {
 	// misfits counts the series that were outside their anchors while others saw them well, less those that were within.
 	misfits map[string]int
 	stale   map[string]bool
+	// ownWell counts the collector's Own series that are calm, less the others. It is nil until it is needed in a window.
+	ownWell map[string]int
 }
 
 func newPlaces() places {
-	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]int{}, map[string]bool{}}
+	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]int{}, map[string]bool{}, nil}
 }
 
 // note takes a series that is being checked. Vouched says that others see its line well, so any level is a healthy one.
@@ -105,6 +107,28 @@ func (ps places) update(lines int) {
 		}
 	}
 	clear(ps.stale)
+}
+
+// placeFor returns the collector's place on a metric of a line, or nil. A few lines that come alone are too few to show it.
+// But if its own committee measured their anchors, and its other lines are as they were, it stands where it did then.
+func (m *Memory) placeFor(l *line, s detect.Series, told *anchor.Anchor) *place {
+	if known := m.places.known[told.Metric]; known != nil || l.past&anchor.Familiar == 0 || s.Own() || !s.Placed() && !s.Probes() {
+		return known
+	}
+	if m.places.ownWell == nil {
+		m.places.ownWell = map[string]int{}
+		for position := range m.detector.Lines() {
+			for _, other := range m.detector.Survey(position) {
+				if other.Own() && other.Current() {
+					m.places.ownWell[other.Key.Metric] += 2*oneIf(other.Calm()) - 1
+				}
+			}
+		}
+	}
+	if m.places.ownWell[told.Metric] < fewestPlaced {
+		return nil
+	}
+	return &place{Least: -told.Sizes[anchor.Below], Most: told.Sizes[anchor.Above]}
 }
 
 // locate gives a check its place. That is the collector's, unless this leaves it open whether a fault that the cluster has found is still there.
