@@ -1,8 +1,13 @@
 package collector
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // To a collector that has been paused, the new assignment is of windows that it has yet to reach.
@@ -23,4 +28,34 @@ func TestACollectorThatIsBehindReportsUnderTheDutyOfTheWindow(t *testing.T) {
 		b.poll(window)
 		b.wantLast([]uint32{6}, nil)
 	})
+}
+
+// The link is down for part of one window, in which the collector restarts.
+func TestKnownIssueACrashLosesTheSamplesOfTheOpenWindow(t *testing.T) {
+	reported := map[bool]int{}
+	for _, crashes := range []bool{false, true} {
+		folders := map[bool]string{false: t.TempDir(), true: t.TempDir()}
+		synctest.Test(t, func(t *testing.T) {
+			a := assignment(0, names(0, 1))
+			b := newBench(t, folders[false], a)
+			for range 2 * warmUp / time.Second {
+				b.write("link,line=L0 up=1")
+				time.Sleep(time.Second)
+			}
+			time.Sleep(time.Until(a.Schedule().End(a.Schedule().At(time.Now()))))
+			for range 60 {
+				time.Sleep(window / 100)
+				b.write("link,line=L0 up=0")
+			}
+			must.Do(os.CopyFS(folders[true], os.DirFS(folders[false])))
+			b.stop()
+			b = newBench(t, folders[crashes], a)
+			time.Sleep(window)
+			reported[crashes] = len(b.sent()[0].Lines)
+		})
+	}
+	if reported[false] != 1 {
+		t.Fatal("a clean restart reports no outlier")
+	}
+	knownbug.Shows(t, reported[true] == 0, "%d outliers are reported after a crash", reported[true])
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -90,5 +91,26 @@ func TestAWeakFaultAlertsOnceLateOnesHaveLoweredTheThreshold(t *testing.T) {
 		if got := r.result(); len(got.Alerts) > 0 || !slices.Contains(got.found(), r.line(committees-1, 0)) || !got.late.Complete {
 			t.Error(got)
 		}
+	})
+}
+
+// In a storm, a collector of 0.4.0 sends nothing beyond about 30 windows after the last that it may drop.
+func TestKnownIssueALiarCanSilenceItsCommitteesOldCollectorsInAStorm(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		first := r.window
+		r.holdToCutoff()
+		for r.window < first+40 {
+			r.window++
+			r.prompt(0, normal)
+		}
+		r.passed()
+		kept := func(committee int) int64 {
+			return r.window - r.Head().FinalFor(r.activeEpoch.Committees[committee].Members[0])
+		}
+		if kept(1) > 0 {
+			t.Fatalf("another committee keeps %d reports", kept(1))
+		}
+		knownbug.Shows(t, kept(0) > 30, "the liar's committee keeps %d reports", kept(0))
 	})
 }
