@@ -30,19 +30,23 @@ Each name lacks its `TestLimit` or `TestKnownIssue`.
 | ACollectorThatLosesOnlyItsPathToItsLinesBlamesThem | ACollectorThatLosesItsPathToItsLinesBlamesThem | A prober chooses its input, and could try a reference address. |
 | LiarsHideLossOnTheStrictestModemForMinutes | PartialLossOnALimitedModemNeverAlerts | It covers only the first minutes. |
 | SwellsWhoseRestsFallBetweenProbesAlertBesideLiars | LiarsFrameALineWhoseQueueSwells | Other probes would see the rests. |
+| ARestartOfAlertmanagerJustAfterAnEndPagesOnceMore | the same | It holds only for what Quorvet asks of Alertmanager, and 0.4.0 did not page. |
+| TwoRestartsWithOneVoterDownWaitForIt | the same | A voter could show that its disk is the one that it last ran on. |
 | PlacementDependsOnTheOrderOfChanges | the same | It is a choice, and departs from the brief. |
+
+Three were fixed instead: AFallIsMissedOnlyUntilAQuickCacheIsKnown, ASmallStepIsMissedWithNoTolerance and AGradualFaultAtTheSameHoursEachDayGetsOnlyATicketFromItsThird.
 
 ## Still limits
 
 | the other world | tests |
 | --- | --- |
-| An ordinary healthy line | AFaultInTheWarmUpBecomesTheBaseline, AModerateRiseWaitsToOutlastASpell, AShortOutageAtSlowPollsIsMissed, SomeLargeFaultsNeedASecondWindow, ALineIsHealthyAfterItsFirstOutage, ALongEnoughRunOfAnswersIsARepair, TrafficThatIsOftenIdleStopsUnseen, ASecondProbeThatWasNeverSeenToWorkIsTakenForUnused, AChangeThatItsPollerNeverDeliversIsUnseen |
+| An ordinary healthy line | AFaultInTheWarmUpBecomesTheBaseline, AModerateRiseWaitsToOutlastASpell, AShortOutageAtSlowPollsIsMissed, SomeLargeFaultsNeedASecondWindow, ALineIsHealthyAfterItsFirstOutage, ALongEnoughRunOfAnswersIsARepair, TrafficThatIsOftenIdleStopsUnseen, ASecondProbeThatWasNeverSeenToWorkIsTakenForUnused, AChangeThatItsPollerNeverDeliversIsUnseen, AFaultInALongSilenceThatEndsAtAnEarlierLevelIsUnseen |
 | A fault that must alert | ALineThatSettlesFromAUsualLevelToAPoorOneAlerts, AnAlertForPartialLossOutlastsItsRepair, ALineWhoseNewAddressComesLateAlertsUntilThen, AFloodedModemAlertsOnlyWhileMostMembersHearNothing. The last holds only for large floods, so small ones are a known issue. |
 | The opposite verdict, so blind is right | ALabelThatChangesWithAFaultCostsHalfAPoll, ALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed, ADeltaSumThatIsLeftOutIsNotTakenForZero, ALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted |
 | A liar for an honest collector, or the reverse | ACollectorThatIsCutOffFromItsLinesIsNamedAFlooder, ALiarThatHidesOnlyTwoFaultsIsNotNamed, ALiarThatReportsAStandingFaultIsNotNamedForHidingOthers |
 | Messages that are only slow | LateListsWaitForADeadCommittee, ALabelCanBeReadLongAfterTheAlertsThatItCallsPublished, LeadersThatLastAMomentEachDeferALateList, StarvedAggregatorsDeferWindows, TheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff |
 | Another past with the same files | ASoleVoterWhoseWholeFolderGoesBackRunsAlone, ARemovedAggregatorsFolderShowsWhoSitsWhere, AFaultThatAnOlderBuildRetiredIsForgotten, ARestoreDropsAVoterThatAnOlderBuildTookBack, AnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent |
-| The same alerts from another cause | NoiseThatAPortSharesForFourWindowsPages |
+| The same alerts from another cause | NoiseThatAPortSharesForFourWindowsPages, AWeakFaultOnSlowPollsPagesAgainForLinesThatShowLate, ALineThatShowsAnIncidentsFaultLateGetsItsOwnTicket, ASuddenRiseInModemsThatAreOffPagesEachEvening, AWideRelapseThatComesNodeByNodePagesAsNewOutagesWould, APortThatDiesLineByLinePagesOnlyOnceTenAreDown, AWeakReturnToPartOfAPortStaysAcknowledgedWhileTheRestOfItsIncidentIsDown. A page has no third answer such as blind. |
 
 ## A fix that failed
 

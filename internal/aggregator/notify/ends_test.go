@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -295,8 +296,8 @@ func TestAWitnessThatHasEndedAPageCannotEndItsRepeat(t *testing.T) {
 	})
 }
 
-// Alertmanager gives the same answers in both. After the crash, only firing again can end the page.
-func TestLimitARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
+// Alertmanager lists the same alerts in both. After the crash, only firing again can end the page. After the restart, that is needless.
+func TestKnownIssueARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
 	t.Parallel()
 	for name, crashes := range map[string]bool{"a clean restart": false, "a crash before a slow pager has the end": true} {
 		t.Run(name, func(t *testing.T) {
@@ -312,7 +313,14 @@ func TestLimitARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
 					m.restart()
 				}
 				c.Play(6, port...)
-				m.expect(t, nil, critical, critical)
+				if crashes {
+					m.expect(t, nil, critical, critical)
+				} else {
+					m.with(func() {
+						pages := len(slices.DeleteFunc(slices.Clone(m.pages), func(name string) bool { return name != critical }))
+						knownbug.Shows(t, pages > 1, "an acknowledged fault has paged %d times", pages)
+					})
+				}
 				m.expectOpen(t, warning)
 			})
 		})

@@ -1,0 +1,47 @@
+package incidents_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestKnownIssueEachLineOfACutCableHasItsOwnTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, cable := incidentstest.New(t), incidentstest.Lines(100, 6, 960)
+		c.Lead()
+		for _, line := range cable {
+			c.Must(t, statetest.Amend(line, facts.Patch{Labels: []facts.Label{{Name: "cable", Value: "K7"}}}))
+		}
+		c.Play(3, 0)
+		before := must.Get(c.Tracking()).Next
+		c.Play(20, cable...)
+		opened := must.Get(c.Tracking()).Next - before
+		knownbug.Shows(t, opened > 1, "six lines of one cable, in six nodes, open %d incidents", opened)
+	})
+}
+
+func TestKnownIssueALineThatKeepsFailingGetsANewTicketAfterTwoHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, broken := incidentstest.New(t), incidentstest.Lines(100, 60, 150)
+		stop := c.Lead()
+		c.Play(40, broken...)
+		broken = slices.Sorted(slices.Values(append(broken, incidentstest.Lines(500, 10, 960)...)))
+		for range 2 {
+			c.Play(100, broken[1:]...)
+			c.Play(1, broken...)
+		}
+		c.Play(700, broken[1:]...)
+		before := must.Get(c.Tracking()).Next
+		stop()
+		c.Lead()
+		c.Play(1, broken...)
+		knownbug.Shows(t, must.Get(c.Tracking()).Next != before, "the line has a new incident, and is not back in the summary")
+	})
+}
