@@ -39,3 +39,5 @@ Tracking is no slower. `BenchmarkStorm` was timed alternately on an idle machine
 | Each later window | 13 ms | 12 ms |
 
 Each new median is within the old runs' range.
+
+The two simulated days of `lab/incidents` page as often as before: 52 and 51 times. Nobody acknowledges in those.
