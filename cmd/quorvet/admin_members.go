@@ -175,7 +175,9 @@ func (r *membership) remove(ctx context.Context, member folder.Member) error {
 		r.leftOut = append(r.leftOut, member)
 	}
 	stranded := r.home.StrandedCollectors(rest)
-	if err := r.awaitOtherLinks(ctx, member, len(stranded) > 0); err != nil {
+	// Collectors that joined have no folder here. But whoever was told of this replica was told of every older one too.
+	oldest := !member.Merger && !slices.ContainsFunc(rest.Replicas(), func(m folder.Member) bool { return m.Index < member.Index })
+	if err := r.awaitOtherLinks(ctx, member, len(stranded) > 0 || oldest && r.home.UsesJoinTokens()); err != nil {
 		return err
 	}
 	if err := r.home.Redirect(stranded, rest); err != nil {
@@ -183,6 +185,9 @@ func (r *membership) remove(ctx context.Context, member folder.Member) error {
 	}
 	if len(stranded) > 0 {
 		fmt.Printf("The folders of %d collectors named no aggregator that stays. Copy their new cluster.json to their machines: one that is off, or loses its data, finds no aggregator without it.\n", len(stranded))
+	}
+	if oldest {
+		fmt.Println("Aggregator", member.Index, "is the oldest. A collector that joined with a token, and has been off since before the others were added, needs this folder's new cluster.json. Join tokens of that age must be made again.")
 	}
 	return r.record(ctx, rest)
 }

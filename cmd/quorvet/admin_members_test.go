@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,4 +133,21 @@ func TestAReplacementNeverOnlyShrinksTheClusterAndCanBeRepeated(t *testing.T) {
 	replace("127.0.0.1:25999", "remove", "error: not now")
 	replace("127.0.0.1:25999", "", "Removed aggregator 1")
 	replace("127.0.0.1:25999", "", "Aggregator 1 has already left")
+}
+
+func TestRemovingTheOldestAggregatorSpeaksOfCollectorsThatJoined(t *testing.T) {
+	for index, want := range map[string]bool{"0": true, "1": false, "2": false} {
+		c := terminal{apitest.New(t, apitest.Options{Replicas: 3, Wrap: func(api http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/aggregators" {
+					must.Do(json.NewEncoder(w).Encode(struct{}{}))
+				} else {
+					api.ServeHTTP(w, r)
+				}
+			})
+		}}), t}
+		if said := c.run("admin remove-aggregator "+index+" "+c.Dir, ""); strings.Contains(said, "joined with a token") != want || !strings.Contains(said, "Removed") {
+			t.Errorf("removing aggregator %s printed %q", index, said)
+		}
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -69,5 +71,34 @@ func backUpAlone(t *testing.T, meanwhile func(*simcluster.Aggregator)) {
 		if acts := actsOf(t, c); !slices.Equal(acts, []string{"downloaded by operator: downloaded a backup"}) {
 			t.Errorf("the acts are %q", acts)
 		}
+	})
+}
+
+func TestEachRestoreIsInTheRecord(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		for restores := 1; restores <= 2; restores++ {
+			restoreBefore(t, c, false, func() {})
+			start(c.Aggregators)
+			c.Await("the restored cluster", c.Whole)
+			record := string(must.Get(c.Operator().Raw(t.Context(), "/v1/activity")))
+			if strings.Count(record, "restored the cluster from a backup") != restores {
+				t.Errorf("after %d restores, the record is %s", restores, record)
+			}
+		}
+	})
+}
+
+// A token is made in the operator's folder, and the cluster keeps no list of those that it has seen.
+func TestKnownIssueANewTokenLeavesNoEvent(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		token := must.Get(must.Get(folder.LoadOperator(c.Dir)).IssueTokenUntil(identity.Identity{Role: identity.Operator, Name: "newcomer"}, time.Time{}))
+		must.Do(os.WriteFile(filepath.Join(c.Dir, folder.TokenFile(identity.Operator)), []byte(token), 0o600))
+		if who := must.Get(c.Operator().Me(t.Context())); who.Name != "newcomer" {
+			t.Fatalf("the token in use is that of %s", who.Name)
+		}
+		must.Get(c.Operator().Raw(t.Context(), "/v1/committees"))
+		time.Sleep(time.Minute)
+		record := string(must.Get(c.Operator().Raw(t.Context(), "/v1/activity")))
+		knownbug.Shows(t, !strings.Contains(record, "newcomer"), "a new operator's token read the committees, and the record is %s", record)
 	})
 }

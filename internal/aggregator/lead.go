@@ -89,7 +89,7 @@ func (s *Server) bootstrap(ctx context.Context) error {
 			if err := s.gatherRevocations(ctx); err != nil {
 				return err
 			}
-			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli()}
+			step = &state.Resume{Through: head.Schedule.At(s.Now().Add(2 * time.Second)), NowMS: s.Now().UnixMilli(), By: "quorvet restore"}
 			if !slices.EqualFunc(s.members(), head.Replicas(), state.Aggregator.SamePlace) {
 				step = &state.SetAggregators{Aggregators: s.members()} // Or collectors would be sent to the backup's, which may all be gone.
 			}
@@ -151,11 +151,13 @@ func (s *Server) mirrorMembers(leading context.Context) error {
 }
 
 // members lists the log's members, in order.
-func (s *Server) members() []state.Aggregator { return asAggregators(s.raftLog.Status().Members) }
+func (s *Server) members() []state.Aggregator {
+	return asAggregators(s.raftLog.Status().Members, s.store.Head())
+}
 
-func asAggregators(replicas []raftlog.Member) (members []state.Aggregator) {
+func asAggregators(replicas []raftlog.Member, head *state.Head) (members []state.Aggregator) {
 	for _, m := range replicas {
-		members = append(members, state.Aggregator{ID: m.ID, Address: m.Address, Level: state.KnownCommandLevel, NonVoter: !m.Voter})
+		members = append(members, state.Aggregator{ID: m.ID, Address: m.Address, Level: head.OldestLevel(), NonVoter: !m.Voter})
 	}
 	slices.SortFunc(members, func(a, b state.Aggregator) int { return int(a.ID) - int(b.ID) })
 	return members

@@ -70,7 +70,7 @@ func takeMembers(home *folder.Aggregator, head *state.Head, removed func(id uint
 		commands = append(commands, sites)
 	}
 	replicas := slices.DeleteFunc(logMembers(home), func(m raftlog.Member) bool { return removed(m.ID) })
-	return append(commands, listAggregators(home.Aggregators, asAggregators(replicas), head, removed))
+	return append(commands, listAggregators(home.Aggregators, asAggregators(replicas, head), head, removed))
 }
 
 func logMembers(home *folder.Aggregator) (members []raftlog.Member) {

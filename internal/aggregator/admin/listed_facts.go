@@ -36,7 +36,19 @@ func planFacts(head *state.Head, next *placement.Inventory) (p factsPlan, _ erro
 	}
 	var err error
 	p.after, p.risks, err = tryFacts(head, p.edits)
+	p.risks = append(p.risks, labelRisk(head, p.edits)...)
 	return p, err
+}
+
+// labelsLevel is the command level of 0.5.0. Earlier releases ignored a file's further columns, so those may be private.
+const labelsLevel = 7
+
+// labelRisk names the columns that a whole list would show to readers for the first time, in a cluster that once ignored them.
+func labelRisk(head *state.Head, edits []facts.Edit) []string {
+	if names := head.Facts.NewLabels(edits); len(names) > 0 && head.OldestLevel() < labelsLevel {
+		return []string{fmt.Sprintf("it makes labels of the columns %q, which every reader can see, and which releases before 0.5.0 ignored", names)}
+	}
+	return nil
 }
 
 // tryFacts returns the table that some edits would make, and what an operator must accept of it. It reads the whole table.

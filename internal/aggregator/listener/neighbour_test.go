@@ -129,7 +129,9 @@ func TestALiarCannotDelayTheFirstConnectionsFromItsAddress(t *testing.T) {
 	}
 }
 
-// Without a pass or a ticket, its hello is one that the liar can send too. To admit them all would let the liar stall the windows.
+// Take two worlds with the same flood of hellos from one address, none with a pass or a ticket. In the first, one of them is an
+// honest caller's, and in the second all are the liar's. Only a handshake tells them apart. The honest one may be any of them,
+// so the first world needs every hello answered, and the second needs a bound on handshakes, or the liar stalls the windows.
 func TestLimitACallerWithoutAPassSharesTheCreditOfItsAddress(t *testing.T) {
 	t.Parallel()
 	onSite(t, func(s site) {

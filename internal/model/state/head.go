@@ -139,7 +139,7 @@ type Chain struct {
 type Aggregator struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
-	// Level is the KnownCommandLevel of the build that listed it. Only the replay of old logs needs it.
+	// Level is the KnownCommandLevel of the build that listed it, or of an earlier one: see Head.OldestLevel.
 	Level    int  `json:"level"`
 	NonVoter bool `json:"non_voter,omitempty"`
 	// Merger says that it has no log. It is then a NonVoter too.

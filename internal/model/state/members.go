@@ -57,3 +57,12 @@ func (h *Head) RemovedIndexes() (indexes []int) {
 func (a Aggregator) SamePlace(b Aggregator) bool {
 	return a.ID == b.ID && a.Address == b.Address && a.NonVoter == b.NonVoter
 }
+
+// OldestLevel returns the KnownCommandLevel of the oldest release that the cluster is known to have run. Each list of replicas passes it on.
+func (h *Head) OldestLevel() int {
+	oldest := KnownCommandLevel
+	for _, a := range h.Aggregators {
+		oldest = min(oldest, a.Level)
+	}
+	return oldest
+}

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -59,12 +61,21 @@ type Resume struct {
 	Through int64 `json:"through"`
 	// NowMS is the cluster's time, which gives the new numbers. An entry without it leaves them as they are.
 	NowMS int64 `json:"now_ms,omitempty"`
+	// By is the name under which an event records the restore. An entry without it makes none.
+	By string `json:"by,omitempty"`
 }
 
 // Kind implements Command.
 func (*Resume) Kind() Kind { return 2100 }
 
-func (r *Resume) apply(c *change) ([]byte, error) { return r.resume(c, c.raiseFloor) }
+func (r *Resume) apply(c *change) ([]byte, error) {
+	return r.resume(c, func(nowMS int64) error {
+		if err := c.raiseFloor(nowMS); err != nil || r.By == "" {
+			return err
+		}
+		return c.appendEvent(incident.Event{Type: incident.EventChanged, At: time.UnixMilli(nowMS).UTC(), By: r.By, Text: "restored the cluster from a backup"})
+	})
+}
 
 // countersResume is the retired kind of Resume, which skipped only the numbers of incidents, events and silences.
 type countersResume struct{ Resume }

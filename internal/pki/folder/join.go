@@ -46,6 +46,12 @@ func (o *Operator) MakesCollectorKeys() bool {
 	return err != nil
 }
 
+// UsesJoinTokens reports whether any collector may have joined, as far as this folder shows.
+func (o *Operator) UsesJoinTokens() bool {
+	_, err := os.Stat(filepath.Join(o.Tokens.dir, serialFile))
+	return err == nil || !o.MakesCollectorKeys()
+}
+
 // Joins reports whether a collector makes its own key, as far as this folder shows.
 func (o *Operator) Joins(collector string) bool {
 	held, err := identity.Load(CollectorDir(o.Dir, collector))
