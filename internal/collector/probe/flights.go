@@ -18,7 +18,7 @@ type flight struct {
 	turn        bool // it was sent in the member's turn
 	inSlot      bool // a train may have been running
 	excused     bool // and may have used up the modem's answers
-	unrouted    bool // it never left, since this machine has no route to its line
+	stalled     bool // its answer may have come, and been dropped, while the collector stood still
 }
 
 // probe sends a line a probe that counts, and reports whether it left.
@@ -43,7 +43,7 @@ func (p *Prober) launch(f flight) bool {
 		})
 		return false
 	}
-	f.sent, f.unrouted = p.now, err != nil
+	f.sent = p.now
 	p.makeRoom()
 	p.flights = append(p.flights, f)
 	return true
@@ -88,6 +88,19 @@ func (p *Prober) answered(a Answer) {
 	p.requeue(f.line)
 }
 
+// voidAwaited follows a stall that began after some moment. A probe that was well overdue by then still counts,
+// or a collector that stalls every few seconds would find no dead line. A measurement of a modem can wait.
+func (p *Prober) voidAwaited(began time.Duration) {
+	for i := range p.flights {
+		f := &p.flights[i]
+		awaited := max(f.line.patience(), stall)
+		if f.line.delay == 0 {
+			awaited = giveUp
+		}
+		f.stalled = f.stalled || f.train != nil || f.volley != nil || f.sent+awaited > began
+	}
+}
+
 // giveUp is shortly before TCP repeats a request.
 const giveUp = 900 * time.Millisecond
 
@@ -114,7 +127,7 @@ func (p *Prober) judge(ctx context.Context) {
 	for ; done < len(p.flights) && p.flights[done].sent+timeout <= p.now; done++ {
 		f := &p.flights[done]
 		p.watchLink(f)
-		void := !f.answered && f.sent < p.network.since
+		void := !f.answered && (f.stalled || f.sent < p.network.since)
 		if !void && !f.answered && p.network.worked <= f.sent {
 			break
 		}

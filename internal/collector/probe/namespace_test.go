@@ -206,3 +206,32 @@ func TestASessionThatAFirewallKeepsDeadIsLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestLinesWhoseRoutesAreAllWithdrawnLoseTheirProbes(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(role) == "" {
+		runInside(t)
+		return
+	}
+	shell(t, topology)
+	start := func() *recorder {
+		host := new(recorder)
+		host.aim("10.1.0.1", "10.1.0.3")
+		host.watch(0)
+		run(t, must.Get(New(host.config(ICMP, 20*time.Millisecond))))
+		return host
+	}
+	expect := func(host *recorder, when string, lost int) {
+		time.Sleep(timeout + time.Second)
+		if got := host.watch(time.Second); len(got.lost) != lost {
+			t.Errorf("%s: lost %v", when, got.lost)
+		}
+	}
+	host := start()
+	time.Sleep(time.Second)
+	shell(t, "ip route del 10.1.0.0/16")
+	expect(host, "with no route", 2)
+	expect(start(), "after a restart", 2)
+	shell(t, "ip link del near")
+	expect(host, "with no interface", 0)
+}

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,6 +18,9 @@ const checkAfter, checkPatience = time.Second, 900 * time.Millisecond
 // watchEvery spaces out the looks at its link while nothing answers.
 const watchEvery = 100 * time.Millisecond
 
+// sourceEvery is how often it notes which of its own addresses the answers come to.
+const sourceEvery = 5 * time.Second
+
 // A collector that hears no line has lost its path once others have seen nine tenths of them well for outvotedFor, and for
 // outvotedProbes of its probes at a fixed rate. Most of a committee holds an honest member, which would have found a real outage by then.
 const outvotedFor, outvotedProbes = 2 * time.Minute, 20
@@ -26,18 +30,21 @@ type network struct {
 	worked         time.Duration // when it was last seen to
 	since          time.Duration // Probes that were sent before this say nothing about their lines.
 	down           bool
-	answered       netip.AddrPort // the last address that answered
-	heard, watched time.Duration  // when an answer last came, and the link was last looked at
-	outvoted       time.Duration  // since when no line has answered while the cluster saw them well, or never
-	pathLost       bool           // that has lasted, so its losses say nothing until a line answers
-	check          chan bool      // gives the result of a check that is under way
+	source         netip.Addr    // this machine's address on the way to a line that answered
+	sourceAt       time.Duration // when that was looked up
+	heard, watched time.Duration // when an answer last came, and the link was last looked at
+	outvoted       time.Duration // since when no line has answered while the cluster saw them well, or never
+	pathLost       bool          // that has lasted, so its losses say nothing until a line answers
+	check          chan bool     // gives the result of a check that is under way
 }
 
 // networkAnswered takes an answer from a line.
 func (p *Prober) networkAnswered(from netip.AddrPort) {
 	p.networkWorked()
 	n := &p.network
-	n.outvoted, n.pathLost, n.answered, n.heard = never, false, from, p.now
+	if n.outvoted, n.pathLost, n.heard = never, false, p.now; p.now-n.sourceAt >= sourceEvery {
+		n.source, n.sourceAt = p.sourceFor(from), p.now
+	}
 }
 
 func (p *Prober) networkWorked() {
@@ -55,12 +62,10 @@ func (p *Prober) networkFailed() {
 	p.network.down, p.network.since = true, p.now
 }
 
-// linkOf returns an address on the link that a probe needed. If it had no route, that route may be the only one that is gone.
-func (p *Prober) linkOf(f *flight) netip.AddrPort {
-	if f.unrouted && p.network.answered.IsValid() {
-		return p.network.answered
-	}
-	return f.line.address
+// sourceFor returns this machine's address on the link that leads to a line, if it knows of one.
+// A dead node takes its lines' routes with it, so with no route it is the link on which answers last came.
+func (p *Prober) sourceFor(to netip.AddrPort) netip.Addr {
+	return cmp.Or(p.Transport.Source(to), p.network.source)
 }
 
 // watchLink looks at the link again before a probe is called lost on the word of a check alone.
@@ -70,7 +75,7 @@ func (p *Prober) watchLink(f *flight) {
 	if f.sent < n.since || n.heard > f.sent || p.now-n.watched < watchEvery {
 		return
 	}
-	if n.watched = p.now; !p.Transport.Linked(p.linkOf(f)) {
+	if n.watched = p.now; !p.Transport.Linked(p.sourceFor(f.line.address)) {
 		p.networkFailed()
 	}
 }
@@ -78,7 +83,7 @@ func (p *Prober) watchLink(f *flight) {
 // unrouted reports whether a probe failed for want of a route. A blackhole or prohibit route gives an error that has other causes too.
 func (p *Prober) unrouted(to netip.AddrPort, err error) bool {
 	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) ||
-		(errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EACCES)) && !p.Transport.Linked(to)
+		(errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EACCES)) && !p.Transport.Source(to).IsValid()
 }
 
 // check starts to find out whether the network works, when nothing has answered for checkAfter since a probe.
@@ -88,12 +93,12 @@ func (p *Prober) check(ctx context.Context) {
 	if p.network.check != nil || i == len(p.flights) || p.now-p.flights[i].sent < checkAfter {
 		return
 	}
-	address, result := p.linkOf(&p.flights[i]), make(chan bool, 1)
+	source, result := p.sourceFor(p.flights[i].line.address), make(chan bool, 1)
 	p.network.check = result
 	p.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, checkPatience)
 		defer cancel()
-		result <- p.Transport.Linked(address) && p.Host.Reachable(ctx)
+		result <- p.Transport.Linked(source) && p.Host.Reachable(ctx)
 	})
 }
 
@@ -125,24 +130,35 @@ func (p *Prober) lostItsPath() bool {
 	return n.pathLost
 }
 
-// interfaces gives a transport its Linked method.
+// interfaces gives a transport its Source and Linked methods.
 type interfaces struct{}
 
-func (interfaces) Linked(to netip.AddrPort) bool {
+func (interfaces) Source(to netip.AddrPort) netip.Addr {
 	// Dialling UDP picks a route, and sends nothing.
 	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to.Addr(), 1)))
 	if err != nil {
-		return false
+		return netip.Addr{}
 	}
 	defer route.Close()
-	all, _ := net.Interfaces() // With none to look at, the other check decides.
+	return route.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
+}
+
+func (interfaces) Linked(source netip.Addr) bool {
+	all, err := net.Interfaces()
+	if err != nil { // With none to look at, the other check decides.
+		return true
+	}
+	allRun := true
 	for _, link := range all {
 		addresses, _ := link.Addrs()
+		runs := link.Flags&net.FlagRunning != 0
 		for _, address := range addresses {
-			if own, ok := address.(*net.IPNet); ok && own.IP.Equal(route.LocalAddr().(*net.UDPAddr).IP) {
-				return link.Flags&net.FlagRunning != 0
+			if own, ok := address.(*net.IPNet); ok && own.IP.Equal(source.AsSlice()) {
+				return runs
+			} else if ok && own.IP.IsGlobalUnicast() {
+				allRun = allRun && runs
 			}
 		}
 	}
-	return true
+	return allRun && !source.IsValid()
 }

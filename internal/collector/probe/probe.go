@@ -150,8 +150,10 @@ type Transport interface {
 	Collect(visit func(Answer))
 	// Forget is called for each probe that has a number, in order, once its time is up. It may be called sooner too.
 	Forget(number uint64)
-	// Linked reports whether the interface that leads to an address has a link.
-	Linked(to netip.AddrPort) bool
+	// Source returns this machine's address on the route to another, or the zero address if there is no route.
+	Source(to netip.AddrPort) netip.Addr
+	// Linked reports whether the interface with one of those has a link. For the zero address, all that are in use must.
+	Linked(source netip.Addr) bool
 	Close()
 }
 
@@ -206,7 +208,7 @@ func New(config Config) (p *Prober, err error) {
 	}
 	return &Prober{
 		Config: config, fast: rate.NewLimiter(mostFast, 2*roundProbes), warning: rate.Sometimes{Interval: time.Minute},
-		network: network{worked: longAgo, heard: longAgo, watched: longAgo, outvoted: never},
+		network: network{worked: longAgo, heard: longAgo, watched: longAgo, sourceAt: longAgo, outvoted: never},
 	}, nil
 }
 
@@ -223,8 +225,9 @@ func (p *Prober) Round(ctx context.Context, now time.Time) time.Time {
 	if p.started.IsZero() {
 		p.started = now
 	}
+	last := p.now
 	if p.now = now.Sub(p.started); p.now-p.wake > stall {
-		p.network.since = p.now
+		p.voidAwaited(last)
 	}
 	targets, changed := p.Host.Targets() // The cluster's time is known once there are any.
 	if p.offset = time.Duration(p.Host.Now().UnixNano()) - p.now; changed {

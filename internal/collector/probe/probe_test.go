@@ -123,6 +123,7 @@ type world struct {
 	recorder
 	dead     func(netip.AddrPort) bool
 	noRoute  bool
+	linkDown bool
 	refuse   func(netip.AddrPort) error // if set, why a probe cannot be sent
 	delay    time.Duration
 	from     netip.Addr    // if set, who answers in place of the lines
@@ -177,27 +178,40 @@ func (w *world) Send(number uint64, to netip.AddrPort) error {
 
 func (w *world) Collect(visit func(Answer)) {
 	var pause time.Duration
+	var answers []Answer
 	w.change(func() {
 		if pause, w.pause = w.pause, 0; pause > 0 {
 			clear(w.underWay)
 		}
 		for number, due := range w.underWay {
 			if !due.at.After(time.Now()) {
-				visit(Answer{Number: number, From: due.from, Took: w.delay})
+				answers = append(answers, Answer{Number: number, From: due.from, Took: w.delay})
 				delete(w.underWay, number)
 			}
 		}
 	})
+	for _, answer := range answers {
+		visit(answer)
+	}
 	time.Sleep(pause)
 }
 
 func (*world) Forget(uint64) {}
 func (*world) Close()        {}
 
-func (w *world) Linked(to netip.AddrPort) bool {
+func (w *world) Source(to netip.AddrPort) (source netip.Addr) {
 	w.Lock()
 	defer w.Unlock()
-	return w.refuse == nil || w.refuse(to) == nil
+	if w.refuse == nil || w.refuse(to) == nil {
+		source = netip.MustParseAddr("192.0.2.1")
+	}
+	return source
+}
+
+func (w *world) Linked(netip.Addr) bool {
+	w.Lock()
+	defer w.Unlock()
+	return !w.linkDown
 }
 
 func sum[K comparable](byLine map[K]int) (total int) {
@@ -282,8 +296,13 @@ func TestALineWithNoRouteLosesItsProbes(t *testing.T) {
 				}
 				w.change(func() { w.refuse = func(netip.AddrPort) error { return failure } })
 				time.Sleep(2 * every)
-				if got := w.watch(10 * every); len(got.lost) > 0 {
+				if got := w.watch(10 * every); sum(got.lost) != 30 {
 					t.Errorf("%v, every %v: with no route to any line, lost %v", failure, every, got.lost)
+				}
+				w.change(func() { w.linkDown = true })
+				time.Sleep(2 * every)
+				if got := w.watch(10 * every); len(got.lost) > 0 {
+					t.Errorf("%v, every %v: with its own link down, lost %v", failure, every, got.lost)
 				}
 			})
 		}

@@ -129,10 +129,11 @@ func (m *member) Collect(visit func(probe.Answer)) {
 	})
 }
 
-func (m *member) Faulty() []string             { return m.c.faulty }
-func (*member) Learn(string, probe.Learnt)     {}
-func (*member) Reachable(context.Context) bool { return true }
-func (*member) Well(iter.Seq[string]) int      { return 0 }
-func (*member) Forget(uint64)                  {}
-func (*member) Linked(netip.AddrPort) bool     { return true }
-func (*member) Close()                         {}
+func (m *member) Faulty() []string               { return m.c.faulty }
+func (*member) Learn(string, probe.Learnt)       {}
+func (*member) Reachable(context.Context) bool   { return true }
+func (*member) Well(iter.Seq[string]) int        { return 0 }
+func (*member) Forget(uint64)                    {}
+func (*member) Source(netip.AddrPort) netip.Addr { return netip.IPv6Loopback() }
+func (*member) Linked(netip.Addr) bool           { return true }
+func (*member) Close()                           {}
