@@ -68,8 +68,8 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 	}
 	for line, address := range next.addresses() {
 		if was, kept := c.lineTable.index[next.lines[line]]; kept && address != "" && address != before[was] {
-			if began, voided := c.detector.ReaddressLate(line, since, now); voided && since.Before(now) {
-				void[next.lines[line]] = began
+			if from, voided := c.detector.ReaddressLate(line, since, now); voided && since.Before(now) {
+				void[next.lines[line]] = from
 			}
 		}
 	}

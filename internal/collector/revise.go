@@ -24,8 +24,9 @@ type reading struct {
 type verdict struct {
 	line int
 	p    float64
-	// unanswered says that it rests only on probes that were lost, perhaps at an old address.
+	// unanswered says that it rests only on probes, perhaps of an old address. Their trouble began at since, in Unix nanoseconds.
 	unanswered bool
+	since      int64
 }
 
 // keep holds a window's reading, and drops those that are of no more use. The caller holds the lock.
@@ -41,7 +42,7 @@ func (c *Collector) keep(window int64, duty *wire.Duty, values []float64) {
 			if since = cmp.Or(since, a.Schedule().End(window)); unanswered && len(a.Addresses) > 0 && since.After(r.silenced) {
 				r.silenced = since
 			}
-			r.notable = append(r.notable, verdict{line, p, unanswered})
+			r.notable = append(r.notable, verdict{line, p, unanswered, since.UnixNano()})
 		}
 	}
 	c.readings = append(c.readings, r)
@@ -55,14 +56,13 @@ func (r *reading) values() []float64 {
 	return values
 }
 
-// retract leaves some lines with no verdict in the kept windows that blamed them for a silence. It takes when each of those began.
+// retract leaves some lines with no verdict in the kept windows that blamed them for a silence. It takes from when on each one's silences are void.
 // The caller holds the lock.
 func (c *Collector) retract(silences map[string]time.Time) {
 	for i := 0; i < len(c.readings) && len(silences) > 0; i++ {
 		r, changed := &c.readings[i], false
-		end := r.lineTable.assignment.Schedule().End(r.window)
 		for j, v := range r.notable {
-			if began, void := silences[r.lineTable.lines[v.line]]; void && v.unanswered && began.Before(end) {
+			if from, void := silences[r.lineTable.lines[v.line]]; void && v.unanswered && v.since >= from.UnixNano() {
 				r.notable[j], changed = verdict{line: v.line, p: math.NaN()}, true
 			}
 		}

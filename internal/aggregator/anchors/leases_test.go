@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -59,6 +60,9 @@ func (c *carrier) alertsIn(windows int64) map[string]int64 {
 type leasing struct {
 	addresses sync.Map // by line
 	weak      sync.Map // the lines whose signal has collapsed
+	strangers sync.Map // the addresses at which some other modem answers
+	// percent has the poller write a share of lost pings, as Telegraf does.
+	percent bool
 }
 
 // poll probes a collector's targets, and reads their signals, every second.
@@ -80,7 +84,15 @@ func (l *leasing) poll(ctx context.Context, _ string, collector http.Handler) {
 			if _, weak := l.weak.Load(g.Labels.Line); weak {
 				margin = 5.5
 			}
-			fmt.Fprintf(&rows, "probe,line=%s success=%d\nsnr,line=%[1]s margin_db=%[3]f\n", g.Labels.Line, success, margin+float64(tick%7)/100)
+			if _, stranger := l.strangers.Load(g.Targets[0]); stranger {
+				success = 1
+			}
+			if l.percent {
+				fmt.Fprintf(&rows, "ping,line=%s percent_packet_loss=%d\n", g.Labels.Line, 100-100*success)
+			} else {
+				fmt.Fprintf(&rows, "probe,line=%s success=%d\n", g.Labels.Line, success)
+			}
+			fmt.Fprintf(&rows, "snr,line=%s margin_db=%f\n", g.Labels.Line, margin+float64(tick%7)/100)
 		}
 		collector.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/write", &rows))
 	}
@@ -103,6 +115,30 @@ func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
 		for length, lag := range map[time.Duration]time.Duration{16: 4, 60: 0} {
 			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) { leaseInAnOutage(t, 0, begin, length*time.Second, lag*time.Second) })
 		}
+	}
+}
+
+func TestNoSilenceOfAnOldAddressAlertsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		(&leasing{percent: seed%2 == 1}).run(t, 0, func(c *carrier, network *leasing) {
+			old, _ := network.addresses.Load("line-3")
+			edit, random := network.lease(2, "line-3"), rand.New(rand.NewPCG(seed, 0))
+			network.addresses.Delete("line-4")
+			reused := time.Duration(15+random.IntN(25)) * time.Second
+			if seed >= 2 {
+				time.AfterFunc(reused, func() { network.strangers.Store(old, true) })
+			}
+			if seed >= 4 {
+				time.AfterFunc(reused+time.Duration(2+random.IntN(15))*time.Second, network.strangers.Clear)
+			}
+			time.AfterFunc(time.Minute, c.crashFirst(3))
+			c.put(edit)
+			time.Sleep(2 * time.Minute)
+			if alerts := c.alertsIn(12); alerts["line-3"] > 0 || alerts["line-4"] < 11 {
+				c.t.Errorf("seed %d: the alerts are %v", seed, alerts)
+			}
+		})
 	}
 }
 
@@ -178,21 +214,24 @@ func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testi
 }
 
 func onLeases(t *testing.T, mergers int, test func(*carrier, *leasing)) {
+	new(leasing).run(t, mergers, test)
+}
+
+func (l *leasing) run(t *testing.T, mergers int, test func(*carrier, *leasing)) {
 	const lines = 12
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Mergers: mergers, Lines: lines, Collectors: 3, PerLine: 3, Log: io.Discard}, func(t *testing.T, cluster *simcluster.Cluster) {
-		network := new(leasing)
-		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), stops: map[string]func(){}, poller: network.poll, window: cluster.Schedule.At(time.Now())}
+		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), stops: map[string]func(){}, poller: l.poll, window: cluster.Schedule.At(time.Now())}
 		defer c.stopAll()
 		var all []string
 		for id := range lines {
 			all = append(all, fmt.Sprint("line-", id))
 		}
-		c.put(network.lease(1, all...))
+		c.put(l.lease(1, all...))
 		for _, name := range c.CollectorNames() {
 			c.start(name)
 		}
 		c.skip(2 * detect.WarmUp)
-		test(c, network)
+		test(c, l)
 	})
 }
 

@@ -18,68 +18,95 @@ const (
 // Readdress says that a line has just been given a new address. A fault that has been found stands until the line answers.
 func (d *Detector) Readdress(line int, now time.Time) { d.ReaddressLate(line, now, now) }
 
-// ReaddressLate is Readdress for news that the cluster may have held up since some time. A fault that is nothing
-// but a silence since then is void too. It returns when the silence that it has made void began, if there is one.
-func (d *Detector) ReaddressLate(line int, since, now time.Time) (began time.Time, void bool) {
+// ReaddressLate is Readdress for a line that may have left its old address at any time since some earlier one. A fault that probes
+// have found meanwhile is void too, whoever has answered there since. It returns from when on their troubles are void, if any are.
+func (d *Detector) ReaddressLate(line int, since, now time.Time) (from time.Time, void bool) {
 	d.beforeChange()
+	from = since.Add(-staleFor)
 	for m, s := range d.seriesOf(line) {
-		c := &s.Counts[limit]
-		if m.name != probeSuccess {
+		if m.liveness != proves {
 			continue
 		}
 		settled := now.Sub(time.Unix(0, s.addressedAt)) >= reconnecting
-		found := s.P > 0 && s.P <= alertAt || c.Lull.Doubt
-		foundMeanwhile := since.Before(now) && s.silentSince != 0 && s.HeldSince+d.buffer.length > max(s.silentSince, since.UnixNano())
+		found := s.P > 0 && s.P <= alertAt || s.Counts[limit].Lull.Doubt
+		foundMeanwhile := since.Before(now) && s.HeldSince+d.buffer.length > since.UnixNano()
 		if s.addressedAt = now.UnixNano(); !settled || found && !foundMeanwhile {
 			continue
 		}
-		s.voidFrom, s.voidUntil = since.Add(-staleFor).UnixNano(), now.Add(time.Second/10).UnixNano() // A probe's result is stamped a little ahead.
-		if !s.staleSilence() {
-			continue
-		}
-		if *c = (count{History: c.History}); s.P < 1 {
-			s.P = 0
-		}
-		if began, void = time.Unix(0, s.silentSince), true; found {
-			s.HeldSince, s.AlertedAt = 0, 0
+		void = true
+		s.voidFrom, s.voidUntil = from.UnixNano(), now.Add(time.Second/10).UnixNano() // A probe's result is stamped a little ahead.
+		if s.staleSilence() {
+			s.forgetSilence(found)
 		}
 	}
-	return began, void
+	return from, void
 }
 
-// staleSilence reports whether the line is silent, and its last change of address explains that.
+// forgetSilence drops the evidence of lost probes, and the fault that was found on it.
+func (s *series) forgetSilence(found bool) {
+	for check, c := range s.Counts {
+		s.Counts[check] = count{History: c.History}
+	}
+	if s.P < 1 {
+		s.P = 0
+	}
+	if found {
+		s.HeldSince, s.AlertedAt, s.Departed, s.Fault = 0, 0, false, fault{}
+	}
+}
+
+// staleSilence reports whether the line has fallen silent, and its last change of address explains that.
 func (s *series) staleSilence() bool { return s.silentSince != 0 && s.silentSince >= s.voidFrom }
 
-// Unanswered reports whether a line's verdict in the window that was just sealed rests on lost probes alone.
-// It also returns when the line fell silent, if that was in an earlier window.
+// Unanswered reports whether a line's verdict in the window that was just sealed rests on probes alone.
+// It also returns when their trouble began, if that was in an earlier window.
 func (d *Detector) Unanswered(line int) (since time.Time, alone bool) {
 	for i, cause := range d.Why(line) {
-		if probed := anchor.KeyOf(cause.Metric).Metric == probeSuccess; !probed && (i == 0 || cause.Alerting) {
+		id, known := d.ids[anchor.KeyOf(cause.Metric).Metric]
+		if probed := known && d.metrics[id].probed(); !probed && (i == 0 || cause.Alerting) {
 			return time.Time{}, false
 		}
 		alone = true
 	}
+	note := func(at int64) {
+		if began := time.Unix(0, at); since.IsZero() || began.Before(since) {
+			since = began
+		}
+	}
 	for _, r := range d.index[line].refs {
-		if m, s, _ := d.view(r); m.name == probeSuccess && s.silentSince != 0 {
-			since = time.Unix(0, s.silentSince)
+		m, s, _ := d.view(r)
+		if s.silentSince != 0 {
+			note(s.silentSince)
+		}
+		if m.probed() && s.HeldSince != 0 {
+			note(s.HeldSince + d.buffer.length - 1)
 		}
 	}
 	return since, alone
 }
 
 // unvoided follows the line's silences, and returns the samples but for those that were lost at an old address.
+// An answer ends a silence, unless that has become a fault which is not yet over.
 func (s *series) unvoided(m *metric, samples []sample, at moment) []sample {
-	if m.name != probeSuccess {
+	if m.liveness != proves {
 		return samples
+	}
+	if s.HeldSince == 0 && s.silenceBroken {
+		s.silentSince = 0
 	}
 	began, from, to := 0, 0, 0
 	for i, one := range samples {
-		if one.value != 0 {
-			s.silentSince, began = 0, i+1
+		if s.silenceBroken = m.failure(one.value) < 1; s.silenceBroken {
+			if began = i + 1; s.HeldSince == 0 {
+				s.silentSince = 0
+			}
 			continue
 		}
 		if s.silentSince = cmp.Or(s.silentSince, at.timeOf(one)); at.timeOf(one) <= s.voidUntil && s.staleSilence() {
-			from, to = began, i+1
+			if to == 0 {
+				from = began
+			}
+			to = i + 1
 		}
 	}
 	if from == to {

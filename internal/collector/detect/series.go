@@ -78,6 +78,8 @@ type series struct {
 
 	// See readdress.go. These are when its line last got an address, the time that this last made void, and when its present silence began, or 0.
 	addressedAt, voidFrom, voidUntil, silentSince int64
+	// silenceBroken says that its last probe was answered.
+	silenceBroken bool
 
 	// numberedAt is the time before which its samples may be another interface's: see renumber.go.
 	numberedAt int64
