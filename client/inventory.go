@@ -55,6 +55,8 @@ type LinePut struct {
 	Port   *string `json:"port,omitempty"`
 	// Address is IP or IP:PORT.
 	Address *string `json:"address,omitempty"`
+	// AddressSince is when the line got its address, in RFC 3339. Of two lines that list one address, it shows which has it now.
+	AddressSince string `json:"address_since,omitempty"`
 	// PingLimit is the pings a second that the line's modem answers.
 	PingLimit *float64          `json:"ping_limit,omitempty"`
 	Labels    map[string]string `json:"labels,omitempty"`
@@ -103,6 +105,8 @@ func (p *LinePut) take(name string, value json.RawMessage) error {
 		p.Port = &text
 	case "address":
 		p.Address = &text
+	case "address_since":
+		p.AddressSince = text
 	case "export_stamp":
 		p.ExportStamp = text
 	case "ping_limit":

@@ -109,7 +109,7 @@ func linePut(row placement.Row) client.LinePut {
 		return new(*cell)
 	}
 	put := client.LinePut{Line: row.Line, Region: kept(row.Region), Node: kept(row.Node), Port: kept(row.Port), Labels: map[string]string{}, ExportStamp: row.Stamp.String()}
-	if row.Address != nil {
+	if put.AddressSince = row.Since.String(); row.Address != nil {
 		put.Address = new(row.Address.String())
 	}
 	if row.PingLimit != nil {

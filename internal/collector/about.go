@@ -50,7 +50,7 @@ func (c *Collector) whyBlind(name string, line int, behind lags) string {
 	switch withheld := c.memory.Why(name); {
 	case c.lineTable.displaced[name]:
 		return "its address was given to another line"
-	case c.lineTable.shared[name] && c.detector.Probed(line):
+	case c.answeredByOthers(line):
 		return "other lines have its address too"
 	case behind[name] > 0:
 		return "its samples from Kafka are behind"

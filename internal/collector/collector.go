@@ -68,6 +68,7 @@ type Collector struct {
 	kafka    atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
 	stopped  atomic.Bool                       // the last save has begun
 	probing  atomic.Pointer[detect.Probing]
+	pings    atomic.Bool // its own probes are pings
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector

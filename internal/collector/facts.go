@@ -3,7 +3,6 @@ package collector
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
@@ -27,8 +26,11 @@ func (c *Collector) adoptFacts(a *wire.Assignment) bool {
 
 // takeFacts makes an assignment the table's own. It must have the table's lines.
 func (r *lineTable) takeFacts(a *wire.Assignment) {
-	r.assignment, r.displaced, r.shared = a, map[string]bool{}, map[string]bool{}
+	r.assignment, r.displaced, r.shared, r.sharedIP = a, map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, duty := range a.Duties() {
+		for _, name := range duty.SharedIP {
+			r.sharedIP[name] = true
+		}
 		for _, name := range duty.Displaced {
 			r.displaced[name] = true
 		}
@@ -44,15 +46,23 @@ func (r *lineTable) takeFacts(a *wire.Assignment) {
 // withholdShared leaves no verdict but a clear fault to a line that is probed at an address which it shares, since an answer may be another line's.
 // The caller holds the lock.
 func (c *Collector) withholdShared(values []float64) []float64 {
-	if len(c.lineTable.shared) > 0 {
+	if len(c.lineTable.shared)+len(c.lineTable.sharedIP) > 0 {
 		values = slices.Clone(values)
 	}
-	for name := range c.lineTable.shared {
-		if line := c.lineTable.index[name]; c.detector.Probed(line) && !memory.ClearFault(values[line]) {
-			values[line] = math.NaN()
+	for _, names := range []map[string]bool{c.lineTable.shared, c.lineTable.sharedIP} {
+		for name := range names {
+			if line := c.lineTable.index[name]; c.answeredByOthers(line) && !memory.ClearFault(values[line]) {
+				values[line] = math.NaN()
+			}
 		}
 	}
 	return values
+}
+
+// answeredByOthers reports whether the answers to a line's probes may be another line's. The caller holds the lock.
+func (c *Collector) answeredByOthers(line int) bool {
+	name := c.lineTable.lines[line]
+	return c.lineTable.shared[name] && c.detector.Probed(line) || c.lineTable.sharedIP[name] && (c.pings.Load() || c.detector.Pinged(line))
 }
 
 // voidOldAddresses tells the test of the lines that the next table gives new addresses.
@@ -61,16 +71,22 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 	if c.lineTable.assignment == nil {
 		return
 	}
-	before, now, void := c.lineTable.addresses(), c.now(), map[string]time.Time{}
-	since := now
+	before, leases, now, void := c.lineTable.addresses(), next.leases(), c.now(), map[string]retraction{}
+	unheardSince := now
 	if outage := c.uplink.Outage(); now.Sub(outage.To) < uplink.LongestFetch && outage.From.Before(now) {
-		since = outage.From
+		unheardSince = outage.From
 	}
 	for line, address := range next.addresses() {
-		if was, kept := c.lineTable.index[next.lines[line]]; kept && address != "" && address != before[was] {
-			if from, voided := c.detector.ReaddressLate(line, since, now); voided && since.Before(now) {
-				void[next.lines[line]] = from
-			}
+		if was, kept := c.lineTable.index[next.lines[line]]; !kept || address == "" || address == before[was] {
+			continue
+		}
+		moved := unheardSince
+		if leases[line].After(moved) && moved.Before(now) {
+			moved = leases[line]
+		}
+		r := retraction{leased: leases[line]}
+		if r.from, r.voids = c.detector.ReaddressLate(line, moved, now); unheardSince.Before(now) {
+			void[next.lines[line]] = r
 		}
 	}
 	c.retract(void)

@@ -64,3 +64,20 @@ func TestAnAnswerFromASharedAddressVouchesForNoLine(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPingIsBlindToPorts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 4))
+		a.Addresses, a.SharedIP = []string{"192.0.2.1:80", "192.0.2.1:81", "192.0.2.2:80", "192.0.2.3:80"}, []string{"L0", "L1"}
+		b := newBench(t, t.TempDir(), a)
+		for range 330 {
+			b.write("ping,line=L0 percent_packet_loss=0\nprobe,line=L1 success=1\nping,line=L2 percent_packet_loss=0\nprobe,line=L3 success=1")
+			time.Sleep(time.Second)
+		}
+		b.stop()
+		if last := b.reports[len(b.reports)-1]; !slices.Equal(last.NoData, []uint32{0}) {
+			t.Errorf("got %+v, want only L0 blind", last)
+		}
+	})
+}

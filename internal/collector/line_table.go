@@ -23,6 +23,8 @@ type lineTable struct {
 	wasAddressed bool
 	// shared lines have the same address as others, so no probe can show that they are well.
 	shared map[string]bool
+	// sharedIP is the same for pings alone, which have no port.
+	sharedIP map[string]bool
 }
 
 // addresses returns where to probe each line. A line with no address has an empty one.
@@ -31,6 +33,19 @@ func (r lineTable) addresses() []string {
 	for _, duty := range r.assignment.Duties() {
 		for position, address := range duty.Addresses[:min(len(duty.Addresses), len(duty.Lines))] {
 			all[r.index[duty.Lines[position]]] = address
+		}
+	}
+	return all
+}
+
+// leases returns when each line got its address, or the zero time if that is not known.
+func (r lineTable) leases() []time.Time {
+	all := make([]time.Time, len(r.lines))
+	for _, duty := range r.assignment.Duties() {
+		for position, since := range duty.AddressesSinceMS[:min(len(duty.AddressesSinceMS), len(duty.Lines))] {
+			if since != 0 {
+				all[r.index[duty.Lines[position]]] = time.UnixMilli(since)
+			}
 		}
 	}
 	return all

@@ -23,6 +23,7 @@ const askOthersAfter = 200 * time.Millisecond
 func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(ctx context.Context), _ error) {
 	host := &probeHost{Collector: c, dial: new(net.Dialer).DialContext}
 	host.limits.load(c)
+	c.pings.Store(method == probe.ICMP)
 	prober, err := probe.New(probe.Config{Method: method, Every: every, Probing: *c.probing.Load(), Host: host, Logger: c.logger})
 	host.prober = prober
 	return func(ctx context.Context) {

@@ -56,13 +56,26 @@ func (r *reading) values() []float64 {
 	return values
 }
 
-// retract leaves some lines with no verdict in the kept windows that blamed them for a silence. It takes from when on each one's silences are void.
-// The caller holds the lock.
-func (c *Collector) retract(silences map[string]time.Time) {
+// A retraction says which verdicts on a line's old address were not about the line.
+type retraction struct {
+	// If voids is set, the change of address explains the silences that began from then on.
+	from  time.Time
+	voids bool
+	// leased is when the line got its new address, if that is known. Even an older silence says nothing of a later window.
+	leased time.Time
+}
+
+func (r retraction) covers(v verdict, windowStart time.Time) bool {
+	return v.unanswered && (r.voids && !time.Unix(0, v.since).Before(r.from) || !r.leased.IsZero() && !windowStart.Before(r.leased))
+}
+
+// retract leaves some lines with no verdict in the kept windows that blamed them for a silence. The caller holds the lock.
+func (c *Collector) retract(silences map[string]retraction) {
 	for i := 0; i < len(c.readings) && len(silences) > 0; i++ {
 		r, changed := &c.readings[i], false
+		start := r.lineTable.assignment.Schedule().Start(r.window)
 		for j, v := range r.notable {
-			if from, void := silences[r.lineTable.lines[v.line]]; void && v.unanswered && v.since >= from.UnixNano() {
+			if silences[r.lineTable.lines[v.line]].covers(v, start) {
 				r.notable[j], changed = verdict{line: v.line, p: math.NaN()}, true
 			}
 		}

@@ -199,6 +199,9 @@ func readPut(put client.LinePut) (placement.Row, error) {
 	if maps.Copy(cells, put.Labels); put.ExportStamp != "" {
 		cells[placement.StampColumn] = put.ExportStamp
 	}
+	if put.AddressSince != "" {
+		cells["address_since"] = put.AddressSince
+	}
 	for i, cell := range []*string{put.Region, put.Node, put.Port, put.Address, limit} {
 		if column := placement.LineColumns[1+i].Name; cell != nil {
 			if _, twice := cells[column]; twice {
@@ -211,7 +214,7 @@ func readPut(put client.LinePut) (placement.Row, error) {
 }
 
 func aspectsOf(row placement.Row) state.Aspects {
-	set := when(row.Address != nil, state.AddressAspect) | when(row.PingLimit != nil, state.PingLimitAspect) | when(row.Labels != nil, state.LabelsAspect)
+	set := when(row.Address != nil || row.Since != 0, state.AddressAspect) | when(row.PingLimit != nil, state.PingLimitAspect) | when(row.Labels != nil, state.LabelsAspect)
 	return set | when(set == 0 || cmp.Or(row.Region, row.Node, row.Port) != nil, state.PlaceAspect)
 }
 

@@ -121,25 +121,30 @@ func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
 func TestNoSilenceOfAnOldAddressAlertsAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
-		(&leasing{percent: seed%2 == 1}).run(t, 0, func(c *carrier, network *leasing) {
-			old, _ := network.addresses.Load("line-3")
-			edit, random := network.lease(2, "line-3"), rand.New(rand.NewPCG(seed, 0))
-			network.addresses.Delete("line-4")
-			reused := time.Duration(15+random.IntN(25)) * time.Second
-			if seed >= 2 {
-				time.AfterFunc(reused, func() { network.strangers.Store(old, true) })
-			}
-			if seed >= 4 {
-				time.AfterFunc(reused+time.Duration(2+random.IntN(15))*time.Second, network.strangers.Clear)
-			}
-			time.AfterFunc(time.Minute, c.crashFirst(3))
-			c.put(edit)
-			time.Sleep(2 * time.Minute)
-			if alerts := c.alertsIn(12); alerts["line-3"] > 0 || alerts["line-4"] < 11 {
-				c.t.Errorf("seed %d: the alerts are %v", seed, alerts)
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { leaveAnAddress(t, seed) })
 	}
+}
+
+// From seed 2 on, a stranger is leased the old address. From 4 on, it leaves again.
+func leaveAnAddress(t *testing.T, seed uint64) {
+	(&leasing{percent: seed%2 == 1}).run(t, 0, func(c *carrier, network *leasing) {
+		old, _ := network.addresses.Load("line-3")
+		edit, random := network.lease(2, "line-3"), rand.New(rand.NewPCG(seed, 0))
+		network.addresses.Delete("line-4")
+		reused := time.Duration(15+random.IntN(25)) * time.Second
+		if seed >= 2 {
+			time.AfterFunc(reused, func() { network.strangers.Store(old, true) })
+		}
+		if seed >= 4 {
+			time.AfterFunc(reused+time.Duration(2+random.IntN(15))*time.Second, network.strangers.Clear)
+		}
+		time.AfterFunc(time.Minute, c.crashFirst(3))
+		c.put(edit)
+		time.Sleep(2 * time.Minute)
+		if alerts := c.alertsIn(12); alerts["line-3"] > 0 || alerts["line-4"] < 11 {
+			c.t.Errorf("seed %d: the alerts are %v", seed, alerts)
+		}
+	})
 }
 
 // The voters take the addresses at once, but no collector hears of them.
@@ -198,7 +203,7 @@ func leaseInAnOutage(t *testing.T, mergers int, begin func(*carrier) func(), len
 	})
 }
 
-// Its probes and its edit are just those of a line that was well at its new address throughout.
+// Its probes and its undated edit are just those of a line that was well at its new address throughout.
 func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		time.AfterFunc(time.Minute, c.crashFirst(2))
@@ -210,6 +215,26 @@ func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testi
 			c.t.Errorf("the alerts are %v", alerts)
 		}
 		c.wantStories(10, map[string]string{"line-3": `\?{6,7}\.+`})
+	})
+}
+
+func TestADatedLeaseKeepsTheAlertsOfALineThatDiedInAnOutage(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		dated := func(pool int, line string) client.LinePut {
+			put := network.lease(pool, line).Put[0]
+			put.AddressSince = time.Now().Format(time.RFC3339)
+			return put
+		}
+		time.AfterFunc(90*time.Second, c.crashFirst(2))
+		network.addresses.Delete("line-3")
+		time.Sleep(20 * time.Second)
+		moved := dated(2, "line-4")
+		time.Sleep(30 * time.Second)
+		c.put(client.InventoryEdit{Put: []client.LinePut{moved, dated(3, "line-3")}})
+		time.Sleep(2 * time.Minute)
+		if alerts := c.alertsIn(9); alerts["line-3"] < 4 || alerts["line-3"] > 6 || len(alerts) > 1 {
+			c.t.Errorf("line-3 was down for five windows, and the alerts are %v", alerts)
+		}
 	})
 }
 

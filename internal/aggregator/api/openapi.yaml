@@ -1585,6 +1585,8 @@ components:
         addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
         displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines have too. Report them under no_data, unless they have a clear fault. One that still has its address shares it, and counts only if you probe it."}
         nodes: {type: array, items: {type: string}, description: "The devices that the lines are on, each once."}
+        shared_ip: {type: array, items: {type: string}, description: "The lines that differ from others only in their ports. If you ping them, report them under no_data, unless they have a clear fault."}
+        addresses_since_ms: {type: array, items: {type: integer, format: int64}, description: "When each line got its address, in Unix milliseconds, or 0 if that is not known. Absent if none is."}
         ping_limits: {type: array, items: {type: number}, description: "The pings a second that each line's modem answers, or 0 if that is not known. Absent if none is."}
         faulty: {type: array, items: {type: string}, description: The lines that have an active fault.}
         accepted:
@@ -1663,6 +1665,7 @@ components:
         node: {type: string, nullable: true}
         port: {type: string, nullable: true}
         address: {type: string, nullable: true, description: "IP or IP:PORT."}
+        address_since: {type: string, nullable: true, description: "When the line got its address, in RFC 3339. Of two lines that list one address, it shows which has it now."}
         ping_limit: {type: number, nullable: true, description: "The pings a second that its modem answers, or 0 if that is not known."}
         labels: {$ref: '#/components/schemas/Labels'}
         export_stamp: {type: string, description: "That column of an export. With it, overwriting what has been edited since is a risk."}

@@ -87,6 +87,6 @@ func (c caller) abridge(duty *wire.Duty, active *state.ActiveEpoch, was wire.Hel
 	case wire.NodesDigest(active.Inventory.Nodes(lines[:kept])):
 		change.KeepsNodes, duty.Nodes = true, active.Inventory.Nodes(lines[kept:])
 	}
-	duty.Lines, duty.Addresses, duty.PingLimits = nil, nil, nil
+	duty.Lines, duty.Addresses, duty.AddressesSinceMS, duty.PingLimits = nil, nil, nil, nil
 	return change
 }

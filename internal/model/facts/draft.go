@@ -103,6 +103,9 @@ func (d *Draft) patched(r row, patch Patch) (_ row, err error) {
 	if r.retired, r.shelf = false, ""; patch.Address != nil && *patch.Address != r.address {
 		r.give(*patch.Address, d.header.Revision)
 	}
+	if r.redated(patch.Since) {
+		r.since = patch.Since
+	}
 	if patch.PingLimit != nil {
 		r.limit = *patch.PingLimit
 	}

@@ -12,6 +12,8 @@ type Patch struct {
 	Address   *Address
 	PingLimit *PingLimit
 	Labels    []Label
+	// Since dates the line's address, unless it is 0.
+	Since Since
 }
 
 // An Edit patches or retires a line.
@@ -29,7 +31,7 @@ type Edit struct {
 func (t *Table) Differs(line uint32, patch Patch) bool {
 	r := t.row(line)
 	return r.retired || patch.Address != nil && *patch.Address != r.address || patch.PingLimit != nil && *patch.PingLimit != r.limit ||
-		slices.ContainsFunc(patch.Labels, func(l Label) bool { return t.label(r, l.Name) != l.Value })
+		r.redated(patch.Since) || slices.ContainsFunc(patch.Labels, func(l Label) bool { return t.label(r, l.Name) != l.Value })
 }
 
 // PatchTo returns the patch that gives a line the facts that it has in another table.
@@ -37,6 +39,9 @@ func (t *Table) PatchTo(other *Table, line uint32) (patch Patch, differs bool) {
 	was, now := t.row(line), other.row(line)
 	if was.address != now.address || was.retired {
 		patch.Address = new(now.address)
+	}
+	if patch.Address != nil || was.redated(now.since) {
+		patch.Since = now.since
 	}
 	if was.limit != now.limit {
 		patch.PingLimit = new(now.limit)
@@ -51,7 +56,7 @@ func (t *Table) PatchTo(other *Table, line uint32) (patch Patch, differs bool) {
 			patch.Labels = append(patch.Labels, Label{name, value})
 		}
 	}
-	return patch, patch.Address != nil || patch.PingLimit != nil || patch.Labels != nil
+	return patch, patch.Address != nil || patch.Since != 0 || patch.PingLimit != nil || patch.Labels != nil
 }
 
 // NewLabels returns the names that some edits use, and no line has yet. It stops once they are too many.
@@ -99,7 +104,7 @@ func (t *Table) Amend(index *Index, revision uint64, edits []Edit) (Amendment, e
 		if err := d.edit(edit); err != nil {
 			return Amendment{}, err
 		}
-		if now := claimed(d.row(edit.Line)); now != before {
+		if now := claimed(d.row(edit.Line)); now != before || edit.Since != 0 {
 			moves[edit.Line] = move{claimed(t.row(edit.Line)), now}
 		}
 	}
@@ -144,6 +149,7 @@ const (
 	perLabel
 	shelves   = 1 << 33
 	hasFormer = 1 << 34
+	hasSince  = 1 << 35
 )
 
 // EncodeEdits writes, for each edit, its line, its flags, and then the facts that those announce.
@@ -162,6 +168,9 @@ func EncodeEdits(edits []Edit) (data []byte) {
 		}
 		if edit.Address != nil {
 			flags, facts = flags|hasAddress, edit.Address.appendTo(facts)
+		}
+		if edit.Since != 0 {
+			flags, facts = flags|hasSince, binary.AppendUvarint(facts, uint64(edit.Since))
 		}
 		if edit.PingLimit != nil {
 			flags, facts = flags|hasPingLimit, binary.AppendUvarint(facts, uint64(*edit.PingLimit))
@@ -184,6 +193,9 @@ func DecodeEdits(data []byte) (edits []Edit, _ error) {
 		}
 		if flags&hasAddress != 0 {
 			edit.Address = new(in.address())
+		}
+		if flags&hasSince != 0 {
+			edit.Since = Since(in.number())
 		}
 		if flags&hasPingLimit != 0 {
 			edit.PingLimit = new(PingLimit(in.number()))

@@ -1,7 +1,6 @@
 package facts
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -258,17 +256,4 @@ func FuzzDecoding(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestKnownIssueALineThatIsLeasedItsOldAddressStaysDisplaced(t *testing.T) {
-	got := leased("1 2", "1 1", "1")
-	knownbug.Shows(t, got != "B>A", "the address was last given to A, and the displacements are %s", got)
-}
-
-func TestKnownIssueAPingVouchesForEveryPortOfOneAddress(t *testing.T) {
-	draft := NewDraft()
-	must.Do(errors.Join(draft.Put(0, at("192.0.2.1:80")), draft.Put(1, at("192.0.2.1:81"))))
-	table := draft.Table()
-	got := table.MarkSharing(NewIndex(table), 1).Table.Target(0)
-	knownbug.Shows(t, got == Target{Address: table.Address(0)}, "a collector that pings is told only %+v", got)
 }

@@ -14,6 +14,9 @@ import (
 //
 // Lines that were given an address by the same change share it, since nothing tells them apart.
 // Its silence is a fault of them all, but an answer vouches for none.
+//
+// Putting the address that a line has already changes nothing, since a feed may send all its records again. Only the
+// times at which the leases began show that a line has been given its old address back. Where both lines state those, they decide.
 
 // An Index finds the lines that claim an IP address. It follows one table through its amendments,
 // and is not safe for concurrent use.
@@ -140,10 +143,10 @@ func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
 				continue
 			}
 			if r := d.row(link - 1); r.address.ip() == ip {
-				claims = append(claims, claim{link - 1, r})
+				claims = append(claims, claim{line: link - 1, row: r})
 			}
 		}
-		if len(claims) > 1 || len(claims) == 1 && (claims[0].takenBy != 0 || claims[0].shared) {
+		if len(claims) > 1 || len(claims) == 1 && (claims[0].takenBy != 0 || claims[0].shared || claims[0].sharedIP) {
 			d.settle(claims)
 		}
 	}
@@ -171,12 +174,32 @@ func (x *Index) relink(left map[[16]byte]bool, moves map[uint32]move) {
 type claim struct {
 	line uint32
 	row
+	// rank is the revision from which the claim counts.
+	rank uint64
+}
+
+// compare is positive if the claim is the later one.
+func (c claim) compare(other claim) int {
+	return cmp.Or(cmp.Compare(c.rank, other.rank), cmp.Compare(c.since, other.since))
+}
+
+// sortClaims puts the latest first. A dated lease outranks all that began before it, whenever those were put.
+func sortClaims(claims []claim) {
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(b.given, a.given)) })
+	var dated uint64
+	for i, c := range claims {
+		if claims[i].rank = c.given; c.since != 0 {
+			dated = max(dated, c.given)
+			claims[i].rank = dated
+		}
+	}
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(b.compare(a), cmp.Compare(a.line, b.line)) })
 }
 
 // settle compares all the claims to one IP address. Two different ports are
-// two addresses, as behind a shared gateway. An address with no port covers them all.
+// two addresses, as behind a shared gateway, except to a ping. An address with no port covers them all.
 func (d *Draft) settle(claims []claim) {
-	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(cmp.Compare(b.given, a.given), cmp.Compare(a.line, b.line)) })
+	sortClaims(claims)
 	latest := map[uint16]claim{} // by port
 	ownersOf, owners := map[uint16]int{}, 0
 	for i, c := range claims {
@@ -187,21 +210,23 @@ func (d *Draft) settle(claims []claim) {
 		owner := latest[port]
 		if bare, claimed := latest[0]; port == 0 {
 			owner = claims[0]
-		} else if claimed && bare.given > owner.given {
+		} else if claimed && bare.compare(owner) > 0 {
 			owner = bare
 		}
-		if claims[i].takenBy = owner.line + 1; owner.given == c.given {
+		if claims[i].takenBy = owner.line + 1; owner.compare(c) == 0 {
 			claims[i].takenBy = 0
 			ownersOf[port]++
 			owners++
 		}
 	}
-	for _, c := range claims {
+	tied := len(claims) > 1 && claims[0].compare(claims[1]) == 0
+	for i, c := range claims {
 		rivals := owners
 		if port := c.address.port(); port != 0 {
 			rivals = ownersOf[port] + ownersOf[0]
 		}
 		c.shared = d.header.SharingMarked && c.takenBy == 0 && rivals > 1
+		c.sharedIP = d.header.SharingMarked && c.takenBy == 0 && !c.shared && (i > 0 || tied)
 		d.set(c.line, c.row)
 	}
 }

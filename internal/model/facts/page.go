@@ -49,8 +49,10 @@ type row struct {
 	given, retargeted uint64
 	// takenBy is the id of the line that owns its address, plus one, or 0 if it is not displaced.
 	takenBy uint32
-	// shared says that other lines own its address too.
-	shared bool
+	// shared says that other lines own its address too. sharedIP says that a line with another port was given its IP address no earlier.
+	shared, sharedIP bool
+	// since is when its lease began.
+	since Since
 	// retired says that it owns no address. It keeps its Target, since it is watched for a few windows more.
 	retired bool
 	// shelf takes the place of a retired line's labels.
@@ -59,7 +61,13 @@ type row struct {
 
 // give makes the line the only owner of an address, until that is settled.
 func (r *row) give(address Address, revision uint64) {
-	r.address, r.given, r.takenBy, r.shared = address, revision, 0, false
+	r.address, r.given, r.since = address, revision, 0
+	r.takenBy, r.shared, r.sharedIP = 0, false, false
+}
+
+// redated reports whether a time is news about the line's lease.
+func (r row) redated(since Since) bool {
+	return since != 0 && since != r.since && r.address != Address{}
 }
 
 // competes reports whether the line lays claim to an address.
@@ -69,11 +77,15 @@ func (r row) target() Target {
 	if r.takenBy != 0 {
 		return Target{PingLimit: r.limit, Displaced: true}
 	}
-	return Target{Address: r.address, PingLimit: r.limit, Shared: r.shared}
+	return Target{Address: r.address, PingLimit: r.limit, Shared: r.shared, SharedIP: r.sharedIP, Since: r.since}
 }
 
-// A row's standing has retired in its lowest bit, then takenBy, and then this.
-const sharedBit = 1 << 33
+// A row's standing has retired in its lowest bit, then takenBy, and then these. With datedBit, since follows it.
+const (
+	sharedBit = 1 << (33 + iota)
+	sharedIPBit
+	datedBit
+)
 
 func (r row) encode() string {
 	if r == (row{}) {
@@ -86,9 +98,18 @@ func (r row) encode() string {
 	if r.shared {
 		standing |= sharedBit
 	}
+	if r.sharedIP {
+		standing |= sharedIPBit
+	}
+	if r.since != 0 {
+		standing |= datedBit
+	}
 	cell := r.address.appendTo(make([]byte, 0, 128))
 	for _, number := range [...]uint64{uint64(r.limit), r.given, r.retargeted, standing} {
 		cell = binary.AppendUvarint(cell, number)
+	}
+	if r.since != 0 {
+		cell = binary.AppendUvarint(cell, uint64(r.since))
 	}
 	return string(append(append(cell, r.labels...), r.shelf...))
 }
@@ -97,6 +118,9 @@ func decodeRow(cell string) row {
 	in := cursor{text: cell}
 	r := row{address: in.address(), limit: PingLimit(in.number()), given: in.number(), retargeted: in.number()}
 	standing := in.number()
+	if r.sharedIP = standing&sharedIPBit != 0; standing&datedBit != 0 {
+		r.since = Since(in.number())
+	}
 	r.takenBy, r.retired, r.labels = uint32(standing>>1), standing&1 != 0, labelList(in.text)
 	if r.shared = standing&sharedBit != 0; r.retired {
 		r.labels, r.shelf = "", in.text

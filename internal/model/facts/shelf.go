@@ -22,6 +22,7 @@ func (d *Draft) succeed(line, former uint32, keepsAddress bool) {
 	was := d.row(former)
 	if r := d.row(line); keepsAddress {
 		r.give(was.address, was.given)
+		r.since = was.since
 		d.set(line, r)
 	}
 	was.shelf = ""

@@ -194,6 +194,9 @@ type Target struct {
 	Displaced bool
 	// Shared says that an answer from the address may be another line's.
 	Shared bool
+	// SharedIP says the same of a ping, which has no port.
+	SharedIP bool
+	Since    Since
 }
 
 // Target returns a line's target.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/netip"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -54,6 +55,31 @@ func (a Address) String() string {
 		return ip.String()
 	}
 	return netip.AddrPortFrom(ip, a.port()).String()
+}
+
+// Since is when a line got its address, in Unix milliseconds. Zero is unknown.
+type Since int64
+
+// ParseSince reads a time with its zone. Empty text is unknown.
+func ParseSince(text string, now time.Time) (Since, error) {
+	if text == "" {
+		return 0, nil
+	}
+	at, err := time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(text, " ", "T", 1)))
+	if err != nil || at.Unix() <= 0 {
+		return 0, fmt.Errorf("address_since %.60q is not a time with its zone, like 2026-03-01T14:05:00Z; leave it empty if it is not known", text)
+	}
+	if at.Sub(now) > time.Minute { // It would keep the address from every line that really gets it meanwhile.
+		return 0, fmt.Errorf("address_since %.60q is in the future; check its zone, and the sender's clock", text)
+	}
+	return Since(at.UnixMilli()), nil
+}
+
+func (s Since) String() string {
+	if s == 0 {
+		return ""
+	}
+	return time.UnixMilli(int64(s)).UTC().Format(time.RFC3339Nano)
 }
 
 // A PingLimit is the pings a second that a line's modem answers, in thousandths. Zero is unknown.

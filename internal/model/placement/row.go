@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/support/table"
@@ -54,6 +55,8 @@ func (r *Row) set(v *rowValues, column, cell string, float func(string) (float64
 	case "address":
 		r.Address = &v.address
 		v.address, err = facts.ParseAddress(optional(cell))
+	case "address_since":
+		r.Since, err = facts.ParseSince(optional(cell), time.Now())
 	case "ping_limit":
 		r.PingLimit = &v.limit
 		v.limit, err = parsePingLimit(optional(cell), float)

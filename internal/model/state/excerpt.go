@@ -143,5 +143,8 @@ func (h *Head) Retargeted(active *ActiveEpoch, committee int, after uint64) (lin
 // LineFacts returns what a line's collectors are told of it.
 func (h *Head) LineFacts(name string, line uint32) wire.LineFacts {
 	target := h.Facts.Target(line)
-	return wire.LineFacts{Line: name, Address: target.Address.String(), PingLimit: target.PingLimit.PerSecond(), Displaced: target.Displaced || target.Shared}
+	return wire.LineFacts{
+		Line: name, Address: target.Address.String(), AddressSinceMS: int64(target.Since), PingLimit: target.PingLimit.PerSecond(),
+		Displaced: target.Displaced || target.Shared, SharedIP: target.SharedIP,
+	}
 }

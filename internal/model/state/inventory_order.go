@@ -139,7 +139,7 @@ func (c *change) orderEdit(g *guarded) (newerEdits, error) {
 func (n newerEdits) trim(line string, patch *facts.Patch) {
 	set := n[hashLine(line)]
 	if set&AddressAspect != 0 {
-		patch.Address = nil
+		patch.Address, patch.Since = nil, 0
 	}
 	if set&PingLimitAspect != 0 {
 		patch.PingLimit = nil

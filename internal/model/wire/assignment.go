@@ -27,6 +27,10 @@ type Duty struct {
 	// Displaced names the lines whose addresses other lines were given later. They have none in Addresses, and must not be called healthy.
 	// It also names those that share their addresses. They keep them, and no probe may show them healthy.
 	Displaced []string `json:"displaced,omitempty"`
+	// SharedIP names the lines that differ from others only in their ports. No ping may show them healthy.
+	SharedIP []string `json:"shared_ip,omitempty"`
+	// AddressesSinceMS has when each line got its address, or 0 if that is not known. It is left out if none is.
+	AddressesSinceMS []int64 `json:"addresses_since_ms,omitempty"`
 	// PingLimits has the pings a second that each line's modem answers, or 0 if that is not known. It is left out if none is.
 	PingLimits []float64 `json:"ping_limits,omitempty"`
 	// Nodes names the devices that the lines are on, each once.

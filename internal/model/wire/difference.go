@@ -45,7 +45,7 @@ func DecodeHeld(body []byte) (h Held, err error) {
 
 // A Difference is an assignment, less what a collector holds already.
 type Difference struct {
-	// Rest is the assignment. A duty that has a ListChange lacks Lines, Addresses and PingLimits.
+	// Rest is the assignment. A duty that has a ListChange lacks Lines, Addresses, AddressesSinceMS and PingLimits.
 	Rest Assignment `json:"rest"`
 	// Changes are for the present duty and the coming one. A duty with none is whole.
 	Changes [2]*ListChange `json:"changes"`
@@ -104,12 +104,13 @@ func (d *Difference) Apply(held *Assignment, checkFacts bool) (*Assignment, erro
 func (c *ListChange) fill(duty, old *Duty) {
 	duty.Lines = slices.Grow(without(old.Lines, c.Retired), len(c.Added))
 	duty.Addresses, duty.PingLimits = without(old.Addresses, c.Retired), without(old.PingLimits, c.Retired)
+	duty.AddressesSinceMS = without(old.AddressesSinceMS, c.Retired)
 	kept := len(duty.Lines)
 	for _, line := range c.Added {
 		duty.Lines = append(duty.Lines, line.Line)
 	}
 	set := func(position int, line LineFacts) {
-		line.Displaced = false // The duty came with all of those.
+		line.Displaced, line.SharedIP = false, false // The duty came with all of those.
 		duty.SetFacts(position, line)
 	}
 	for position, line := range c.Amended {
@@ -121,6 +122,7 @@ func (c *ListChange) fill(duty, old *Duty) {
 		set(kept+i, line)
 	}
 	duty.Addresses, duty.PingLimits = resized(duty.Addresses, len(duty.Lines)), resized(duty.PingLimits, len(duty.Lines))
+	duty.AddressesSinceMS = resized(duty.AddressesSinceMS, len(duty.Lines))
 	if c.KeepsNodes {
 		duty.Nodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Nodes, duty.Nodes))))
 	}

@@ -16,12 +16,14 @@ type Facts struct {
 	Lines []LineFacts `json:"lines"`
 }
 
-// LineFacts is a line's part of a Duty's Addresses, PingLimits and Displaced.
+// LineFacts is a line's part of a Duty's lists.
 type LineFacts struct {
-	Line      string  `json:"line"`
-	Address   string  `json:"address,omitempty"`
-	PingLimit float64 `json:"ping_limit,omitempty"`
-	Displaced bool    `json:"displaced,omitempty"`
+	Line           string  `json:"line"`
+	Address        string  `json:"address,omitempty"`
+	PingLimit      float64 `json:"ping_limit,omitempty"`
+	Displaced      bool    `json:"displaced,omitempty"`
+	SharedIP       bool    `json:"shared_ip,omitempty"`
+	AddressSinceMS int64   `json:"address_since_ms,omitempty"`
 }
 
 // Frame returns f as a whole frame.
@@ -46,9 +48,10 @@ func (a *Assignment) Amended(f Facts) *Assignment {
 	if len(f.Lines) == 0 {
 		return &amended
 	}
+	isTold := func(name string) bool { _, told := byName[name]; return told }
 	for _, d := range amended.Duties() {
-		d.Addresses, d.PingLimits = slices.Clone(d.Addresses), slices.Clone(d.PingLimits)
-		d.Displaced = slices.DeleteFunc(slices.Clone(d.Displaced), func(name string) bool { _, told := byName[name]; return told })
+		d.Addresses, d.PingLimits, d.AddressesSinceMS = slices.Clone(d.Addresses), slices.Clone(d.PingLimits), slices.Clone(d.AddressesSinceMS)
+		d.Displaced, d.SharedIP = slices.DeleteFunc(slices.Clone(d.Displaced), isTold), slices.DeleteFunc(slices.Clone(d.SharedIP), isTold)
 		for position, name := range d.Lines {
 			if line, told := byName[name]; told {
 				d.SetFacts(position, line)
@@ -63,10 +66,14 @@ func (a *Assignment) Amends(other *Assignment) bool {
 	return other != nil && a.fetched != nil && a.fetched == cmp.Or(other.fetched, other)
 }
 
-// SetFacts enters the facts of the line at a position, which must not be among the Displaced yet.
+// SetFacts enters the facts of the line at a position, which must not be in Displaced or SharedIP yet.
 func (d *Duty) SetFacts(position int, f LineFacts) {
 	setSparse(&d.Addresses, len(d.Lines), position, f.Address)
 	setSparse(&d.PingLimits, len(d.Lines), position, f.PingLimit)
+	setSparse(&d.AddressesSinceMS, len(d.Lines), position, f.AddressSinceMS)
+	if f.SharedIP {
+		d.SharedIP = append(d.SharedIP, f.Line)
+	}
 	if f.Displaced {
 		d.Displaced = append(d.Displaced, f.Line)
 	}
