@@ -20,5 +20,5 @@ A name counts before an object's id. When a dead modem is replaced, the old devi
 | Leave the newer values alone, and say so | Putting back an old file is the documented way to undo an edit. |
 | **A hash of each row as it was, and a risk if the line has changed** | It needs no stored state. It also shows a name that a spreadsheet has turned into a date. A change goes unseen once in 16 million. |
 
-**An address that is leased again to the line that had it.** Not fixed. Letting any put of a displaced line's address take it back would serve a feed of lease events.
-But a feed that sends all its records in batches would then hand the address to and fro, and the dead line would read healthy half the time. The edit must say when the lease began.
+**An address that is leased again to the line that had it.** Letting any put of a displaced line's address take it back would serve a feed of lease events.
+But a feed that sends all its records in batches would then hand the address to and fro, and the dead line would read healthy half the time. The edit must say when the lease began, [as it now can](bugs/leases-had-no-start.md).
