@@ -17,6 +17,8 @@ A dead committee gives the same input as one that is cut off, so it now defers e
 - No alert waits for the end of its list.
 - The log says which committees a list still waits for. The others are told a later `decided`, and drop their reports. Without that, collectors of 0.4.0 would have stayed a horizon behind in a storm, and JSON reporters would have repeated 90 reports.
 
+The choice has a price. In seed 492021 of the simulator, a move left two collectors that were cut off in a committee of seven with two liars. One window lost a clear fault.
+
 `complete` now has one meaning: no absent report could add an alert. So a liar who withholds the report on which a line hangs makes the list incomplete. It could as well have been an honest collector.
 
 ## Weak faults

@@ -6,6 +6,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
@@ -185,7 +186,7 @@ func (c *checker) count(epochs int) {
 	r := &c.result
 	r.Reports, r.Reads, r.Epochs, r.Faults = len(c.Reports), len(c.Reads), epochs, map[string]int{}
 	for _, f := range c.Faults {
-		if f.Name != record.Stopping {
+		if f.Name != record.Stopping && !strings.HasPrefix(f.Name, record.CutOff) {
 			r.Faults[f.Name]++
 		}
 		if f.Leader && f.Separates() && c.inFlight(f.Start) {

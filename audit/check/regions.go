@@ -21,10 +21,18 @@ func (c *checker) mayBeDark(collector string, w *window, sent ...record.Report) 
 	})
 }
 
+// cutOff reports whether a collector could reach no aggregator at some moment in which a window needed it.
+func (c *checker) cutOff(collector string, w *window) bool {
+	closed := c.Close(w.Number)
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return f.Start <= closed.Add(cutoff) && f.End >= closed.Add(-relinking) && f.Name == record.CutOff+collector
+	})
+}
+
 // darkDuring reports whether a collector may have been cut off for all of an epoch.
 func (c *checker) darkDuring(collector string, epoch uint64) bool {
 	for _, w := range c.windows {
-		if w.Epoch == epoch && !c.mayBeDark(collector, w) {
+		if w.Epoch == epoch && !c.mayBeDark(collector, w) && !c.cutOff(collector, w) {
 			return false
 		}
 	}

@@ -103,6 +103,9 @@ func (f Fault) Victims() []int {
 // Stopping names the time that a clean stop takes. It is the start of another fault, and does not count as one.
 const Stopping = "stopping"
 
+// CutOff and a collector's name, as a fault's name, say that a Split of the same time leaves it no aggregator. It does not count as a fault.
+const CutOff = "cut-off/"
+
 // SafeStop names the stop of an aggregator that the status had just called safe to stop.
 const SafeStop = "safe-stop"
 

@@ -36,7 +36,15 @@ func (r *run) anyCommittee() (names []string) {
 }
 
 func (r *run) cutOff(names []string) func() {
-	return r.partition("committee-cut-off", record.Split, nil, nil, simnet.Touching(names...))
+	undos := []func(){r.partition("committee-cut-off", record.Split, nil, nil, simnet.Touching(names...))}
+	for _, name := range names {
+		undos = append(undos, r.note(record.CutOff+name, record.None, nil, nil))
+	}
+	return func() {
+		for _, undo := range undos {
+			undo()
+		}
+	}
 }
 
 // loseCommittee cuts one off, and half the time fails an aggregator meanwhile.

@@ -114,3 +114,20 @@ func TestKnownIssueALiarCanSilenceItsCommitteesOldCollectorsInAStorm(t *testing.
 		knownbug.Shows(t, kept(0) > 30, "the liar's committee keeps %d reports", kept(0))
 	})
 }
+
+// Three liars hide a clear fault, and one of the four honest seats is cut off for 20 s.
+func TestKnownIssueAFaultThatHangsOnACutOffMinorityIsLost(t *testing.T) {
+	t.Parallel()
+	scenario(t, func(t *testing.T, r *rig) {
+		r.prompt(1, normal)
+		r.send(0, 0, 2*wire.Cutoff, strong(5))
+		for seat := 1; seat < seats; seat++ {
+			r.send(0, seat, 0, []fdr.Report{strong(5), normal}[seat/need])
+		}
+		got := r.result()
+		if len(got.found()) == 0 && (got.late.Complete || len(got.undecided) != 1) {
+			t.Error(got)
+		}
+		knownbug.Shows(t, len(got.found()) == 0, "%v", got)
+	})
+}
