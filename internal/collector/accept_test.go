@@ -97,3 +97,21 @@ func TestAnAcceptanceEndsAWeakAlert(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAcceptanceBetweenSlowPollsCoversNoNewFault(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, well := newBenchOn(t, "", nil), levels{"sync_rate_kbps": 80000, "snr_margin_db": 20.5}
+		poll := func(times int, l3 levels) (last []wire.Report) {
+			for range times {
+				last = b.feedLevels(1, well, l3)
+				b.feedLevels(3, nil, nil)
+			}
+			return last
+		}
+		poll(40, well)
+		wantStory(t, poll(5, levels{"sync_rate_kbps": 30000, "snr_margin_db": 20.5}), 3, `A`)
+		b.assign(acceptingL3())
+		wantStory(t, poll(30, levels{"sync_rate_kbps": 30000, "snr_margin_db": 6.5}), 3, `A`)
+	})
+}

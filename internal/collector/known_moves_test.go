@@ -54,7 +54,7 @@ func TestKnownIssueARepairAfterAnEvacuationIsBlindForLong(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAFaultThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
+func TestAFaultThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 	eachCase(t, map[string]string{
 		"tolerated": "metrics: {snr_margin_db: {tolerance: 15}}",
 		"ignored":   "metrics: {snr_margin_db: {ignore: true}}",
@@ -65,8 +65,7 @@ func TestKnownIssueAFaultThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
 		b.takeMetricConfig(mistake)
 		b.feedLevels(80, margin(20.5), margin(8.5))
 		b.takeMetricConfig("")
-		got := story(b.feedLevels(80, margin(20.5), margin(8.5)), 3)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "once the config is undone, a fall of 12 dB reads %s", got)
+		wantStory(t, b.feedLevels(80, margin(20.5), margin(8.5)), 3, `.?A+`)
 	})
 }
 

@@ -62,3 +62,27 @@ func TestASeriesThatOnlyDropsIsNotMissedAndItsFaultComesBack(t *testing.T) {
 		t.Errorf("with it again, p = %g", p)
 	}
 }
+
+func TestAFaultThatBeginsUnderAMistakenConfigAlertsOnceThatIsUndone(t *testing.T) {
+	t.Parallel()
+	for _, mistake := range []string{"tolerance: 15", "ignore: true", "scale: 0.1"} {
+		t.Run(mistake, func(t *testing.T) {
+			b := newBench(t, 10, Config{})
+			b.metric = "snr_margin_db"
+			b.quiet(60, b.around(20))
+			b.Reconfigure(must.Get(ParseConfig([]byte("metrics: {snr_margin_db: {" + mistake + "}}"))))
+			fallen := with(b.around(8), b.around(20))
+			if b.Ignores(b.metric) {
+				b.skip(80)
+			} else {
+				b.alertsOf(80, fallen)
+			}
+			must.Do(b.Load(saved(t, b.Detector)))
+			b.Reconfigure(Config{})
+			b.within(5, fallen)
+			b.alerting(50, fallen)
+			b.alertsOf(1, b.around(20))
+			b.quiet(50, b.around(20))
+		})
+	}
+}

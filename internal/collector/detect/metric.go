@@ -64,6 +64,7 @@ type metric struct {
 	several  bool // some line has more than one
 
 	shelf      shelf
+	undo       undo
 	savedUnder *terms // only while baselines are read, from version 8 on
 
 	tails  [2]tails

@@ -36,7 +36,7 @@ func (d *Detector) redefine(id MetricID, revised bool) {
 	m := d.metrics[id]
 	fresh := d.defineMetric(m.name, revised)
 	fresh.series, fresh.bindings, fresh.several, fresh.tails, fresh.scaled = m.series, m.bindings, m.several, m.tails, m.scaled
-	fresh.worded, fresh.shelf = m.worded, m.shelf
+	fresh.worded, fresh.shelf, fresh.undo = m.worded, m.shelf, m.undo
 	*m = *fresh
 	m.takeRole()
 	m.advance()

@@ -54,9 +54,11 @@ func termsOf(m profile.Meaning) terms {
 func (d *Detector) convert(id MetricID, was terms) {
 	m := d.metrics[id]
 	d.unshelve(id, was.Ignore)
-	m.shelf = d.shelve(m, was)
+	earlier := m.undo
+	m.shelf, m.undo = d.shelve(m, was), d.noteLevels(m, was)
 	d.redefine(id, m.revised)
 	m.conform(profile.Meaning{Metric: profile.Metric{Measures: was.Measures, States: was.States, Healthy: was.Healthy}})
+	d.restoreLevels(id, earlier)
 }
 
 // rearrange drops the series that the config ignores, and gives the others the labels that it names.

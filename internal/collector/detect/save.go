@@ -59,6 +59,7 @@ type savedMetric struct {
 	Terms    *terms
 	Worded   bool
 	Shelf    shelf
+	Undo     undo
 }
 
 // Save writes the lines, their baselines and the tails, but no waiting samples.
@@ -109,7 +110,7 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 	for _, m := range metrics {
 		saved := savedMetric{
 			Name: m.name, Tails: m.tails, Revised: m.revised, OfLabels: d.ofLabels[m.name], Scaled: m.scaled,
-			Terms: new(termsOf(m.config)), Worded: m.worded, Shelf: m.shelf,
+			Terms: new(termsOf(m.config)), Worded: m.worded, Shelf: m.shelf, Undo: m.undo,
 		}
 		if err := encoder.Encode(&saved); err != nil {
 			return err
@@ -161,7 +162,7 @@ func (d *Detector) Load(data []byte) error {
 		d.metrics[id] = d.newMetric(m.name)
 	}
 	for _, m := range metrics {
-		if m.config.Ignore && (m.savedUnder == nil || m.series.len()+len(m.shelf) == 0) {
+		if m.config.Ignore && (m.savedUnder == nil || m.series.len()+len(m.shelf)+len(m.undo.Levels) == 0) {
 			continue
 		}
 		if m.savedUnder == nil {
@@ -251,7 +252,7 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 	}
 	m := d.defineMetric(saved.Name, saved.Revised)
 	m.tails, m.scaled, m.rank = saved.Tails, saved.Scaled, saved.Rank
-	m.savedUnder, m.worded, m.shelf = saved.Terms, saved.Worded, saved.Shelf
+	m.savedUnder, m.worded, m.shelf, m.undo = saved.Terms, saved.Worded, saved.Shelf, saved.Undo
 	m.series.rows = make([]row, 0, count)
 	return m, decodeBatches(decoder, count, m.series.add)
 }

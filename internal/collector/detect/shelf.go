@@ -57,6 +57,7 @@ func (d *Detector) unshelve(id MetricID, wasIgnored bool) {
 func (d *Detector) clearShelves(line string) {
 	for _, m := range d.metrics {
 		delete(m.shelf, line)
+		delete(m.undo.Levels, line)
 	}
 }
 

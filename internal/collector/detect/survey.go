@@ -104,6 +104,12 @@ func (s Series) Counted() bool { return s.m.limited() && s.m.allowed() > linkAll
 // Alerting reports whether it has alerted, and has not been found well since.
 func (s Series) Alerting() bool { return s.series().HeldSince != 0 }
 
+// SeenWellDuring reports whether it has been polled, and found calm, since another series began to alert.
+func (s Series) SeenWellDuring(other Series) bool {
+	since := other.series().HeldSince
+	return since != 0 && s.Last.UnixNano() >= since && s.Calm()
+}
+
 // AlertedLately reports whether its last alert may be why its line has an active fault.
 func (s Series) AlertedLately() bool {
 	return s.series().AlertedAt != 0 && s.series().Reader.LastTime-s.series().AlertedAt < blameWindows*s.d.buffer.length

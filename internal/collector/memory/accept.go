@@ -14,7 +14,7 @@ import (
 // sample the acceptance stays pending, and applies to the next level that the series shows.
 //
 // That level could be a later fault's. So nothing is pending for a line that had no active fault,
-// nor for a series that has stopped, if the collector has seen the change in another.
+// nor, if the collector has seen the change in one series, for another that has stopped or has been seen well since.
 
 // unknownSerial stands for the last acceptance when the baselines do not say which they reflect.
 const unknownSerial = -1
@@ -70,12 +70,16 @@ func (m *Memory) acceptLine(name string, position int, faulty bool, given, recen
 	delete(m.offered, name)
 	delete(m.absent, name)
 	m.unsaved = true
+	unchanged := map[string]bool{}
+	for _, s := range all {
+		unchanged[s.Name] = slices.ContainsFunc(all, s.SeenWellDuring)
+	}
 	pending := &acceptance{Metrics: map[string]time.Time{}, Missed: !m.detector.AcceptAsOf(position, given)}
 	for _, s := range all {
 		if l != nil && !s.Own() && !s.Steady() && !s.Alerting() { // What it has learnt or inherited during the change may not be the present level.
 			s.Forget()
 		}
-		if stopped := recent.Sub(s.Last) > 2*s.Interval; faulty && s.Warm() && s.Last.Before(recent) && s.Last.Before(given) && (pending.Missed || !stopped) {
+		if stopped := recent.Sub(s.Last) > 2*s.Interval; faulty && !unchanged[s.Name] && s.Warm() && s.Last.Before(recent) && s.Last.Before(given) && (pending.Missed || !stopped) {
 			pending.Metrics[s.Name] = s.Last
 		}
 	}
