@@ -116,7 +116,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if m.errors() && told <= alertAt {
 		b.Lasting.yield()
 	} else if m.errors() {
-		b.Lasting.take(m, sorted, elapsed, at.dead)
+		b.Lasting.take(m, sorted, elapsed, s.Reader.Counter, at.dead)
 		if lasts := b.Lasting.chance(); warm && lasts < told {
 			if p = min(p, lasts); !b.Lasting.paused() {
 				told, s.Value, s.Expected = lasts, float64(b.Lasting.Last), b.Lasting.usual()

@@ -11,6 +11,8 @@ const (
 	errorSpan = time.Minute
 	// A series is tested once it has had firstSpans. Its usual rate follows about spanMemory of them.
 	firstSpans, spanMemory = 10, 240
+	// It takes loneSpans to show that even one error after a clean span is unusual.
+	loneSpans = 32
 	// A healthy spell begins in a span with a chance of at most spellBegins, and runs on into the next with one of at most spellGoesOn.
 	// Both are beyond the series' own share of bad spans. A fault spoils faultySpans of them.
 	spellBegins, spellGoesOn, faultySpans = 0.12, 0.25, 0.85
@@ -72,8 +74,8 @@ func (l *lasting) breaks(values []float64, few float64) (broke bool) {
 	return broke
 }
 
-// take adds a window's values, which cover so much time.
-func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead bool) {
+// take adds a window's values, which cover so much time. A counter's are rates.
+func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, counter, dead bool) {
 	sum := 0.0
 	for _, v := range values {
 		sum += min(max(v, 0), math.MaxUint32)
@@ -85,11 +87,16 @@ func (l *lasting) take(m *metric, values []float64, elapsed time.Duration, dead 
 	if l.Values == 0 || l.Seconds < 0.95*float32(cmp.Or(m.config.Span, errorSpan).Seconds()) {
 		return
 	}
+	errors := l.Sum
+	if counter {
+		errors *= l.Seconds / l.Values
+	}
 	l.Last, l.Sum, l.Values, l.Seconds = l.Sum/l.Values, 0, 0, 0
 	l.Broken = max(l.Broken, 1) - 1
 	l.WhileDead = (l.WhileDead + (l.Last-l.WhileDead)/4) * float32(oneIf(dead))
 	if !dead || !l.quiet() {
-		l.weigh(m)
+		lone := math.Round(float64(errors)) == 1 && l.Clean > 0 && l.Healthy.Spans < loneSpans
+		l.weigh(m, !lone && l.past(m, float64(l.Last)))
 	}
 }
 
@@ -116,8 +123,8 @@ func (l *lasting) paused() bool {
 	return l.Quiet > heldGaps*l.Pause || l.Clean > uint8(oneIf(l.Gaps)) || l.Broken > 0
 }
 
-func (l *lasting) weigh(m *metric) {
-	h, w, bad := &l.Healthy, &l.Waiting, l.past(m, float64(l.Last))
+func (l *lasting) weigh(m *metric, bad bool) {
+	h, w := &l.Healthy, &l.Waiting
 	w.Spans, w.Means, w.Bad = w.Spans+1, w.Means+l.Last, w.Bad+float32(oneIf(bad))
 	young := h.Spans < 2*firstSpans // Its usual rate may be far too low by chance.
 	l.Gaps = l.Gaps || bad && l.Clean > 0 && l.Clean < cleanSpans && l.Evidence > 0
