@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -85,4 +86,19 @@ func TestAFaultThatBeginsUnderAMistakenConfigAlertsOnceThatIsUndone(t *testing.T
 			b.quiet(50, b.around(20))
 		})
 	}
+}
+
+// Only the levels of gauges are noted at a change of config.
+func TestKnownIssueAFaultThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
+	t.Parallel()
+	b, flood := newBench(t, 10, Config{}), 0.0
+	b.metric = "ifInErrors"
+	s := running(func(line, _ int) float64 { return b.poisson(0.1 + flood*oneIf(line == 0)) })
+	b.quiet(60, s)
+	b.Reconfigure(Config{Others: MetricConfig{Ignore: true}})
+	flood = 20
+	b.skip(20)
+	b.Reconfigure(Config{})
+	healthy := b.healthyOf(100, s)
+	knownbug.Shows(t, healthy > 10, "once the config is undone, a flood of errors reads healthy in %d windows", healthy)
 }
