@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -43,5 +44,17 @@ func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 	})
 	if status := s.Status(t.Context()); status.Aggregators[0].Phase != raftlog.PhaseSuperseded || status.CollectorsHeard != 0 {
 		t.Errorf("%+v", status)
+	}
+}
+
+func TestAVoterThatIsACommitteesLastOwnerIsNotSafeToStop(t *testing.T) {
+	head := statetest.New(t, wire.Schedule{Window: time.Second}, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), 1000).Head()
+	last := int(head.Owners(0)[0]) - 1
+	rows := []client.AggregatorStatus{{Index: last, Voter: true, SafeToStop: true}}
+	if judgeOwnerStops(rows, map[int]bool{last: true, int(head.Owners(0)[1]) - 1: true}, head); !rows[0].SafeToStop {
+		t.Error("one of two owners may not stop")
+	}
+	if judgeOwnerStops(rows, map[int]bool{last: true}, head); rows[0].SafeToStop {
+		t.Error("the last owner may stop")
 	}
 }

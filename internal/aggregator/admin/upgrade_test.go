@@ -69,7 +69,7 @@ func TestRecordAFixture(t *testing.T) {
 	d.collapse("line-1", "line-150")
 	d.operate()
 	d.run("apply", "--lines", d.lineFile(2, 204), "--wait")
-	d.run("admin", "evacuate", "0", "--accept-risks", "--wait")
+	d.run("admin", "evacuate", "1", "--accept-risks", "--wait") // Committee 0 has the faulty line, whose anchor is to be stored.
 	d.run("admin", "revoke-token", "reader")
 	must.Get(d.operator.SetMetricConfig(t.Context(), "", "metrics:\n  uptime: {ignore: true}\n"))
 	d.run("admin", "enrol", "joiner")
@@ -119,7 +119,7 @@ func TestRecordAFixtureOfARestoreAndAnOutage(t *testing.T) {
 func (d *drill) recordFixture(dir string, retired []string, paths ...string) fixture {
 	t, status := d.T, must.Get(d.operator.Status(d.Context()))
 	f := fixture{Cluster: status.Cluster, Bodies: map[string]string{}}
-	if *oldBuild == "" {
+	if *oldBuild == "" || strings.Contains(*newFixture, "0fa74a9e") { // Earlier releases dropped those faults.
 		f.Retired = retired
 	}
 	for number := status.FirstWindow; number <= status.LastWindow; number += 5 {

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -96,4 +97,14 @@ func TestAGapCostsNoReadOfWhatIsAroundIt(t *testing.T) {
 			t.Errorf("%d acts are left: %v", len(acts), err)
 		}
 	}
+}
+
+func TestKnownIssueACorruptBlockOfAddressesOnEveryVoterFailsEveryBackup(t *testing.T) {
+	spares := func(from, to string) bool {
+		return state.NewStore(nil).Spares(raftlog.LostKeys{From: []byte(from), To: []byte(to)})
+	}
+	if !spares("a/1", "a/2") || !spares("incident/h/1", "incident/i/2") {
+		t.Fatal("a backup cannot go without anchors or incidents")
+	}
+	knownbug.Shows(t, !spares("facts/1", "facts/2"), "a backup cannot go without a block of addresses")
 }
