@@ -16,8 +16,13 @@ func checkReport(t *testing.T, store *state.Store) {
 		spells.Query{From: head.Schedule.Start(head.Oldest), To: head.Schedule.End(head.Last), By: spells.ByLine}))
 	lines, length := head.Current.Inventory, head.Schedule.Window.Milliseconds()
 	for _, row := range []int{0, 1, report.Len() / 2, report.Len() - 1} {
-		var want spells.Times
-		place, got := report.Row(row)
+		var got, want spells.Times
+		place, _ := report.Row(row)
+		for i := range report.Len() { // A line has a row for each of its places.
+			if other, at := report.Row(i); other.Line == place.Line {
+				got = spells.Times{Healthy: got.Healthy + at.Healthy, Faulty: got.Faulty + at.Faulty, Unmeasured: got.Unmeasured + at.Unmeasured, Silenced: got.Silenced + at.Silenced}
+			}
+		}
 		id, _ := lines.Lookup(place.Line)
 		must.Do(store.Sightings(lines.Namesakes(id), head.Oldest, head.Last+1, func(seen state.Sighting) bool {
 			switch {

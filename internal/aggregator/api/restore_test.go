@@ -32,7 +32,7 @@ func TestNumbersThatARestoreSkipsHaveNotExpired(t *testing.T) {
 func TestAReaderGetsTheAlertsOfAListThatARestoreCutShort(t *testing.T) {
 	c := start(t, apitest.Options{})
 	const first = apitest.First
-	for window := int64(first); window < first+3; window++ {
+	for window := first; window < first+3; window++ {
 		c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{1, 2}, 0), &state.AppendRecord{Window: window})
 	}
 	c.Commit(state.NewLate(first+1, []wire.Alert{{Line: 2, E: 200}}, false, false), new(state.Restore), &state.Resume{Through: first + 5})
