@@ -42,10 +42,11 @@ Three were fixed instead: AFallIsMissedOnlyUntilAQuickCacheIsKnown, ASmallStepIs
 | --- | --- |
 | An ordinary healthy line | AFaultInTheWarmUpBecomesTheBaseline, AModerateRiseWaitsToOutlastASpell, AShortOutageAtSlowPollsIsMissed, SomeLargeFaultsNeedASecondWindow, ALineIsHealthyAfterItsFirstOutage, ALongEnoughRunOfAnswersIsARepair, TrafficThatIsOftenIdleStopsUnseen, ASecondProbeThatWasNeverSeenToWorkIsTakenForUnused, AChangeThatItsPollerNeverDeliversIsUnseen, AFaultInALongSilenceThatEndsAtAnEarlierLevelIsUnseen |
 | A fault that must alert | ALineThatSettlesFromAUsualLevelToAPoorOneAlerts, AnAlertForPartialLossOutlastsItsRepair, ALineWhoseNewAddressComesLateAlertsUntilThen, AFloodedModemAlertsOnlyWhileMostMembersHearNothing. The last holds only for large floods, so small ones are a known issue. |
-| The opposite verdict, so blind is right | ALabelThatChangesWithAFaultCostsHalfAPoll, ALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed, ADeltaSumThatIsLeftOutIsNotTakenForZero, ALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted |
+| The opposite verdict, so blind is right | ALabelThatChangesWithAFaultCostsHalfAPoll, ALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed, ADeltaSumThatIsLeftOutIsNotTakenForZero, ALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted, ALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind, AnUndatedPutCannotWinAnAddressBack. The last two hold only for edits that do not date their leases. |
 | A liar for an honest collector, or the reverse | ACollectorThatIsCutOffFromItsLinesIsNamedAFlooder, ALiarThatHidesOnlyTwoFaultsIsNotNamed, ALiarThatReportsAStandingFaultIsNotNamedForHidingOthers |
+| An honest caller for a stranger | ACallerWithoutAPassSharesTheCreditOfItsAddress, AMadeUpCodeReachesTheProvider |
 | Messages that are only slow | LateListsWaitForADeadCommittee, ALabelCanBeReadLongAfterTheAlertsThatItCallsPublished, LeadersThatLastAMomentEachDeferALateList, StarvedAggregatorsDeferWindows, TheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff |
-| Another past with the same files | ASoleVoterWhoseWholeFolderGoesBackRunsAlone, ARemovedAggregatorsFolderShowsWhoSitsWhere, AFaultThatAnOlderBuildRetiredIsForgotten, ARestoreDropsAVoterThatAnOlderBuildTookBack, AnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent |
+| Another past with the same files | ASoleVoterWhoseWholeFolderGoesBackRunsAlone, ARemovedAggregatorsFolderShowsWhoSitsWhere, AFaultThatAnOlderBuildRetiredIsForgotten, ARestoreDropsAVoterThatAnOlderBuildTookBack, AnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent, WithEveryPinLostAReplacedKeyWorksUntilItsCollectorIsBack |
 | The same alerts from another cause | NoiseThatAPortSharesForFourWindowsPages, AWeakFaultOnSlowPollsPagesAgainForLinesThatShowLate, ALineThatShowsAnIncidentsFaultLateGetsItsOwnTicket, ASuddenRiseInModemsThatAreOffPagesEachEvening, AWideRelapseThatComesNodeByNodePagesAsNewOutagesWould, APortThatDiesLineByLinePagesOnlyOnceTenAreDown, AWeakReturnToPartOfAPortStaysAcknowledgedWhileTheRestOfItsIncidentIsDown. A page has no third answer such as blind. |
 
 ## A fix that failed

@@ -106,3 +106,32 @@ func TestKnownIssueLossThatBeginsInTheWarmUpIsFoundLate(t *testing.T) {
 	usually, early := missed(100), missed(17)
 	knownbug.Shows(t, early > 2*usually, "the loss reads healthy in %d windows, against %d if it begins later", early, usually)
 }
+
+// Polls are two minutes apart, and the step is three times the noise.
+func TestKnownIssueASmallStepAtSlowPollsIsLearnt(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	healthy := func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }
+	b.quiet(2400, every(120, healthy))
+	fallen := every(120, with(plus(healthy, -15), healthy))
+	b.alertsOf(1200, fallen)
+	passed := b.healthyOf(120, fallen)
+	knownbug.Shows(t, passed > 0, "100 polls after the step, %d of 120 windows are healthy", passed)
+}
+
+// All lines swing by a fifth each day. Line 0 also loses 70% of its level over three days.
+func TestKnownIssueASlowDecayOfAGaugeThatMovesOnMostLinesIsLearnt(t *testing.T) {
+	t.Parallel()
+	const day = 86400
+	b := newBench(t, 10, Config{})
+	healthy := func(line, second int) float64 {
+		return b.noisy(line, second) + 20*math.Sin(float64(line)+2*math.Pi*float64(second)/day)
+	}
+	s := every(60, with(func(line, second int) float64 {
+		return healthy(line, second) - 70*max(0, float64(second-day)/(3*day))
+	}, healthy))
+	b.quiet(day/10, s)
+	b.alertsOf(3*day/10, s)
+	passed := b.healthyOf(100, s)
+	knownbug.Shows(t, passed > 0, "%d of 100 windows are healthy at the end", passed)
+}
