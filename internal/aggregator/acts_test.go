@@ -102,3 +102,18 @@ func TestKnownIssueANewTokenLeavesNoEvent(t *testing.T) {
 		knownbug.Shows(t, !strings.Contains(record, "newcomer"), "a new operator's token read the committees, and the record is %s", record)
 	})
 }
+
+// Such edits share an event, which only counts their lines.
+func TestKnownIssueFrequentEditsDoNotRecordWhoSetAnAddress(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		for _, number := range []string{"1", "2", "3"} {
+			must.Get(c.Operator().EditInventory(t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: "line-" + number, Address: new("192.0.2." + number)}}}))
+		}
+		time.Sleep(11 * time.Minute)
+		record := string(must.Get(c.Operator().Raw(t.Context(), "/v1/activity")))
+		if !strings.Contains(record, "line-1") {
+			t.Fatalf("the first edit is not in the record %s", record)
+		}
+		knownbug.Shows(t, !strings.Contains(record, "line-2"), "the address of line-2 was set, and the record is %s", record)
+	})
+}

@@ -340,6 +340,21 @@ func TestLimitWithEveryPinLostAReplacedKeyWorksUntilItsCollectorIsBack(t *testin
 	})
 }
 
+// Take two worlds in which a collector goes off, and after 100 days its key asks for a certificate. In the first it is the
+// collector, which must come back by itself. In the second it is a thief with a copy of its folder. The requests are the same.
+func TestLimitACopiedKeyRenewsUntilItIsReplaced(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		thief := r.machine()
+		must.Do(os.CopyFS(thief.Dir, os.DirFS(r.joined(r.token("collector-0", time.Hour)).Dir)))
+		r.age(thief.Dir, -70*24*time.Hour)
+		if err := thief.Renew(t.Context()); err != nil {
+			t.Errorf("an expired certificate was not renewed: %v", err)
+		}
+		r.awaitServed(r.joined(r.token("collector-0", time.Hour)).Dir)
+		r.wantRefusal(thief.Renew(t.Context()), "a later token")
+	})
+}
+
 // run starts a collector that renews its certificate, and returns once it has a link.
 func (r joinRig) run(m join.Client, name string) (stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())
