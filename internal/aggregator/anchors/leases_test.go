@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -235,6 +237,19 @@ func TestADatedLeaseKeepsTheAlertsOfALineThatDiedInAnOutage(t *testing.T) {
 		if alerts := c.alertsIn(9); alerts["line-3"] < 4 || alerts["line-3"] > 6 || len(alerts) > 1 {
 			c.t.Errorf("line-3 was down for five windows, and the alerts are %v", alerts)
 		}
+	})
+}
+
+// Only reports that blame a line are held for the addresses that follow an outage.
+func TestKnownIssueAStrangerAnswersForADeadLineDuringAnOutage(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		old, _ := network.addresses.LoadAndDelete("line-3")
+		network.strangers.Store(old, true)
+		time.AfterFunc(time.Minute, c.crashFirst(2))
+		c.put(client.InventoryEdit{Put: []client.LinePut{{Line: "line-4", Address: new(old.(string)), AddressSince: time.Now().Format(time.RFC3339)}}})
+		time.Sleep(2 * time.Minute)
+		story := c.stories(10, "line-3")["line-3"]
+		knownbug.Shows(c.t, strings.Contains(story[3:], "."), "the dead line's windows are %s", story)
 	})
 }
 

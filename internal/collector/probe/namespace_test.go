@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -234,4 +235,18 @@ func TestLinesWhoseRoutesAreAllWithdrawnLoseTheirProbes(t *testing.T) {
 	expect(start(), "after a restart", 2)
 	shell(t, "ip link del near")
 	expect(host, "with no interface", 0)
+}
+
+func TestKnownIssueAProberThatStartsWithNoRouteBesideAnIdleInterfaceHasNoData(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(role) == "" {
+		runInside(t)
+		return
+	}
+	shell(t, topology+"ip route del 10.1.0.0/16; ip link add idle type veth; ip address add 10.3.0.1/24 dev idle")
+	var host recorder
+	host.aim("10.1.0.1")
+	host.watch(0)
+	run(t, must.Get(New(host.config(ICMP, 20*time.Millisecond))))
+	knownbug.Shows(t, len(host.watch(3*timeout).lost) == 0, "a line with no route loses no probe")
 }
