@@ -85,9 +85,29 @@ These are the seeds from 5001 to 5100 with a false alert, for 20 modems that ans
 | Measured | 10, 15, 25 | 0, 1, 10 |
 | Stated | 1, 2, 4 | 0, 0, 26 |
 
-So the known issue is back. The limit's test now requires no alert only at 10 and 2, and checks 25 and 4 on a seed that alerts.
+A check now has 400 pings. It keeps to 200 while a member has over 64 trains running, so that a wide outage does not queue for twice as long. A flood of that many lines therefore does as well as before.
+These are the unused seeds 9001 to 9100, and the mean time until 20 dead lines alert, with 5 and with 21 members:
 
-A stated limit is never passed, so it gets no check. Checks there would make it take a larger flood, at the cost of that promise. They were not tried.
+| the limit is | flood | check | seeds of 100 | a dead line alerts after |
+| --- | --- | --- | --- | --- |
+| Measured | 25 | 200 pings | 16 | 26 s, 63 s |
+| Measured | 25 | **400 pings** | 0 | 36 s, 72 s |
+| Stated | 4 | **None** | 27 | 43 s, 175 s |
+| Stated | 4 | 400 pings | 0 | 31 s, 60 s |
+
+The known issue stays: 50 pings a second alerted on 11 of 20 seeds, and 100 on all.
+
+Checks of stated limits work, and even find dead lines sooner. But a modem that was said to take 10 pings a second got 313 in a window, which `TestAStatedLimitIsNeverPassed` forbids. So they were not kept.
+
+Backing off did not cure a modem that turns very strict. These are false alerts on 20 lines with 21 members, summed over five seeds:
+
+| after two lost probes and an answer, a member | 1 answer a second | 2 |
+| --- | --- | --- |
+| **Goes on as it does now** | 268 | 111 |
+| Puts off its volley by at least half a turn | 226 | 79 |
+| Also keeps to its turns in a further silence | 220 | 74 |
+
+The last also found partial loss and fast flapping too late for their tests.
 
 A turn of exactly 26 s brought a member back at the same moment between two of the modem's answers, so most never got one. It is now 25.63 s.
 With a stated limit and a tenfold flood, false alerts fell from 1,381 to 22. With 3 members they rose from 15 to 65.

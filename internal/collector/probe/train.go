@@ -21,6 +21,8 @@ const (
 	// A check follows so many losses in a row, and waits at most checkAgain after one that was answered.
 	checkAfterLosses = 2
 	checkAgain       = 10 * time.Minute
+	// longestCheck is enough to win an answer from the strictest modem, against a flood at trainRate and the other members' checks.
+	longestCheck = 2 * longestTrain
 )
 
 // A calendar gives each seat in turn a slot for a train on one line. All members work it out alike,
@@ -180,8 +182,11 @@ func (l *line) checks() bool { return l.limited && l.measured && !l.eager }
 func (p *Prober) checkSilence(l *line) {
 	m := &l.modem
 	if l.checks() && l.unexcused >= checkAfterLosses && !l.answering() && !m.Deaf && m.train == nil && p.now >= m.checkAt && p.trains < mostTrains {
-		p.trains++
-		m.train, m.trainAt = &train{start: p.now, answered: make([]bool, longestTrain*trainRate/time.Second), check: true}, p.now
+		length := longestCheck
+		if p.trains++; 2*p.trains > mostTrains { // In a wide outage, other dead lines are waiting for theirs.
+			length = longestTrain
+		}
+		m.train, m.trainAt = &train{start: p.now, answered: make([]bool, length*trainRate/time.Second), check: true}, p.now
 	}
 }
 

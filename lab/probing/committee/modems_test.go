@@ -198,10 +198,21 @@ func TestKnownIssueAModemThatTurnsVeryStrictUnnoticedCanLookDead(t *testing.T) {
 	knownbug.Shows(t, alerts > 0, "%d alerts on healthy lines", alerts)
 }
 
-// Floods this small alert on only some seeds: a tenth with a measured limit, and a quarter with a stated one.
+// The members' own checks compete with the flood for the modem's answers.
+func TestOneMemberThatPingsAsFastAsATrainRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(5001); seed <= 5020; seed++ {
+		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
+		if s, _ := score(Config{Lines: lines, Seats: 5, Seed: seed, Liars: Liars{Ping: 25, From: 5 * time.Minute}}, 0, 20*time.Minute); s.False > 0 {
+			t.Errorf("seed %d: %d alerts on healthy lines", seed, s.False)
+		}
+	}
+}
+
+// With a stated limit, a flood this small alerts on only a quarter of the seeds.
 func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
 	t.Parallel()
-	for stated, flood := range map[bool]float64{false: 25, true: 4} {
+	for stated, flood := range map[bool]float64{false: 100, true: 4} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
 		s, _ := score(Config{Lines: lines, Seats: 5, Seed: 5013, StateLimits: stated, Liars: Liars{Ping: flood, From: 5 * time.Minute}}, 0, 20*time.Minute)
 		knownbug.Shows(t, s.False > 0, "%g pings a second: %d alerts on healthy lines", flood, s.False)
@@ -212,14 +223,14 @@ func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
 // That is a matter of chance, so only floods that alerted on none of 100 seeds are required to raise no alert.
 func TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing(t *testing.T) {
 	t.Parallel()
-	const check, turns = 200, 6 // the fewest lost pings for a dead line, with a measured limit and with a stated one
+	const check, turns = 400, 6 // the fewest lost pings for a dead line, with a measured limit and with a stated one
 	for _, c := range []struct {
 		flood  float64
 		needed int
 		seed   uint64
 		alerts bool
 	}{
-		{10, check, 120, false}, {25, check, 5013, true}, {100, check, 120, true}, {1000, check, 120, true},
+		{10, check, 120, false}, {25, check, 5013, false}, {100, check, 120, true}, {1000, check, 120, true},
 		{2, turns, 120, false}, {4, turns, 5013, true}, {25, turns, 120, true},
 	} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
