@@ -75,3 +75,32 @@ func TestKnownIssueAChangeOfStateInAMalformedPointIsLost(t *testing.T) {
 		knownbug.Shows(t, alerting+blind == 0, "a line that is down reads healthy")
 	})
 }
+
+// Some devices stamp a counter with the time at which it last changed.
+func TestAnErrorCounterThatStandsStillWithItsTimeBlindsNothing(t *testing.T) {
+	t.Parallel()
+	for rise, want := range []string{`\?{0,3}\.+`, `\?+`} {
+		synctest.Test(t, func(t *testing.T) {
+			b, changed := newBench(t, "", assignment(0, names(0, 1))), time.Now().Add(-time.Hour)
+			for i := range 15 {
+				b.write("port,line=L0 link_up=1")
+				b.write("ifInErrors,line=L0 value=%d %d", 7+rise*i, changed.UnixMilli())
+				time.Sleep(window)
+			}
+			wantStory(t, b.sent(), 0, want)
+		})
+	}
+}
+
+// The change is dated before the state that is held, as one would be that was only delivered out of order.
+func TestKnownIssueAChangeOfStateIsLostIfItsDevicesClockWentBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.write(`interface,line=L0 oper_status="UP"`)
+		b.wantRows(2, 0, 0, "port,x=1 link_up=1")
+		b.write(`interface,line=L0 oper_status="DOWN" %d`, time.Now().Add(-24*time.Hour).UnixMilli())
+		alerting, blind := b.send(5, always("port,x=1 link_up=1"))
+		knownbug.Shows(t, alerting+blind == 0, "a line that is down reads healthy")
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -310,4 +311,53 @@ func TestStatesAreKnownAfterCompactionOnlyIfTheirRecordsAreLeft(t *testing.T) {
 			})
 		}
 	}
+}
+
+// acceptedDown has L1 go down and be accepted. It returns an assignment that says so.
+func (p *plant) acceptedDown() *wire.Assignment {
+	p.setState(1, "", "UP")
+	p.warm()
+	p.setState(1, "", "DOWN")
+	wantStory(p.t, p.stream(4*window), 1, `A+`)
+	a := p.duty(0, 1, 2, 3)
+	a.Accepted = []wire.Acceptance{{Serial: time.Now().UnixMilli(), Lines: []string{"L1"}}}
+	p.assign(a)
+	wantStory(p.t, p.stream(3*window), 1, `\?+`)
+	return a
+}
+
+func TestReadingBackUndoesNoAcceptance(t *testing.T) {
+	t.Parallel()
+	for _, who := range []string{"the same collector", "a new one"} {
+		t.Run(who, func(t *testing.T) {
+			inPlant(t, fewNodes, func(p *plant) {
+				if a := p.acceptedDown(); who == "a new one" {
+					p.stop()
+					p.data = p.t.TempDir()
+					p.start(p.t, a)
+				} else {
+					p.stop()
+					p.start(p.t, p.duty(0, 1, 2, 3))
+				}
+				wantStory(p.t, p.stream(5*window), 1, `\?+`)
+				p.stop()
+				p.setState(1, "", "UP")
+				p.setState(1, "", "DOWN")
+				p.restartAfter(2 * time.Minute)
+				wantStory(p.t, p.stream(5*window), 1, `\?{0,2}A+`)
+			})
+		})
+	}
+}
+
+// The cluster forgets an acceptance after 7 days, and a topic may keep its records for longer.
+func TestKnownIssueANewCollectorAlertsForALinkThatWasAcceptedLongAgo(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		p.acceptedDown()
+		p.stop()
+		p.data = p.t.TempDir()
+		p.start(p.t, p.duty(0, 1, 2, 3))
+		got := story(p.stream(5*window), 1)
+		knownbug.Shows(p.t, strings.Contains(got, "A"), "an accepted line reads %s", got)
+	})
 }

@@ -28,8 +28,16 @@ func (d *Detector) AcceptAsOf(line int, given time.Time) (alerting bool) {
 		}
 		s.Retired = s.Until < (d.buffer.closed+1)*d.buffer.length
 	}
+	for _, r := range d.index[line].refs {
+		if m, o := d.bound(r); m.config.OnChange {
+			o.editRare().Settled = max(o.rare().Settled, min(o.Source.Newest.Time, given.UnixNano()))
+		}
+	}
 	return alerting
 }
+
+// SetAcceptances says when each line was last accepted, even before it came to this collector. That only limits what a stream's past can show.
+func (d *Detector) SetAcceptances(given map[string]time.Time) { d.acceptedAt = given }
 
 func (s *series) troubled() bool { return s.HeldSince != 0 || s.suspect() || s.faulty() }
 

@@ -95,6 +95,7 @@ type Detector struct {
 
 	marks       map[string][]mark // by line: see dropped.go
 	watchStates func(*StateChange)
+	acceptedAt  map[string]time.Time // by line: see SetAcceptances
 
 	paces map[string]paces // by line: see NotePace
 	// relabelled has each series' key before and after a change of config.

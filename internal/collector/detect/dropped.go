@@ -29,9 +29,9 @@ var whyDropped = map[Outcome]string{
 	Crowded: "the line has more metrics or series than can be tested: ignore some",
 }
 
-// noteOutcome sets or clears the mark of a stream, given what became of its sample of some time.
-func (d *Detector) noteOutcome(line int, st *Stream, at int64, result Outcome) {
-	switch result {
+// noteOutcome sets or clears the mark of a stream, given what became of its sample.
+func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result Outcome) {
+	switch at := one.Time; result {
 	case Taken, Delayed, Standby, Untrusted:
 		if len(d.marks) > 0 {
 			d.unmark(line, st)
@@ -41,8 +41,11 @@ func (d *Detector) noteOutcome(line int, st *Stream, at int64, result Outcome) {
 	case Late, Early, Invalid, Full:
 		m, s, o := d.view(st.ref)
 		replica, superseded := !o.fedBy(st) && st.id.Rest == o.Source.Rest, o.fedBy(st) && at <= o.Source.Newest.Time
+		repeated := st.oddities().dropped == one
+		st.odd.dropped = one
 		switch until := d.missedBy(st, at, s.Reader.Interval); {
 		case superseded && o.onChange(m):
+		case result == Late && repeated && m.errors() && m.config.Kind == Counter: // It has the time of its last change, and has counted nothing since.
 		case replica || superseded: // It matters only if the series gets no others.
 			o.editRare().untestedUntil = max(o.rare().untestedUntil, until)
 			d.forecast.void(line)

@@ -50,6 +50,8 @@ type rarities struct {
 	Gap     int64
 	// Unknown says that a change of the state may have been lost.
 	Unknown bool
+	// Settled is the time up to which its samples no longer show that its link is in use: see noteWorked.
+	Settled int64
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.

@@ -41,6 +41,7 @@ type oddities struct {
 	rival     stream.Rival
 	refusedIn int64 // the window of its refusal
 	droppedAt int64 // when a sample of it was last dropped
+	dropped   stream.Sample
 
 	// These are its value and the source's when it last contended, if it has.
 	own, source float64
@@ -120,7 +121,7 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	}
 	result := d.admit(line, st, stream.Sample{Time: at, Value: s.Value}, s, refusal)
 	if s.Freshness != stream.ReadBack {
-		d.noteOutcome(line, st, at, result)
+		d.noteOutcome(line, st, stream.Sample{Time: at, Value: s.Value}, result)
 	}
 	return result
 }

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
@@ -147,6 +148,9 @@ func (o *binding) onChange(m *metric) bool {
 func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness) Outcome {
 	m, o := d.bound(r)
 	last, own, at := o.Source.Newest, o.editRare(), s.Time
+	if own.Settled == 0 { // It is new, or was saved by a release that did not note acceptances.
+		own.Settled = max(1, last.Time)
+	}
 	open := (d.buffer.closed + 1) * d.buffer.length
 	if old := freshness != stream.Fresh || s.Time < open-int64(MaxDelay); old && d.buffer.closed != unopened {
 		if s.Time < last.Time || s.Time == last.Time && freshness == stream.ReadBack && !own.Unknown {
@@ -174,8 +178,13 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 }
 
 // noteWorked takes a state's sample that may never be tested. A link that it shows up is no unused port, so it alerts when it is down.
+// A sample from before an acceptance would undo that, so it shows nothing.
 func (d *Detector) noteWorked(r ref, past stream.Sample) {
-	if m, s, _ := d.view(r); s.Reach < justReached && m.role == linkState && past.Time != 0 && m.failure(past.Value) == 0 {
+	m, s, o := d.view(r)
+	if s.Reach >= justReached || m.role != linkState || m.failure(past.Value) != 0 {
+		return
+	}
+	if past.Time > o.rare().Settled && time.Unix(0, past.Time).After(d.acceptedAt[d.lines[o.Line]]) {
 		_, s, _ = d.at(r)
 		s.Reach = reached
 	}

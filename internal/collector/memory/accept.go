@@ -31,6 +31,7 @@ type acceptance struct {
 func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, recent time.Time) {
 	done, due := m.accepted, map[string]bool{} // whether each line was faulty
 	given := map[string]int64{}                // each line's latest serial
+	all := map[string]time.Time{}
 	m.accepted = max(done, 0)
 	for _, duty := range a.Duties() {
 		for _, accepted := range duty.Accepted {
@@ -40,6 +41,9 @@ func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, re
 				quiet[name] = true
 			}
 			for _, name := range accepted.Lines {
+				if at := time.UnixMilli(accepted.Serial); at.After(all[name]) {
+					all[name] = at
+				}
 				if left := m.absent[name]; left != nil && accepted.Serial > left.Accepted {
 					delete(m.absent, name)
 				}
@@ -49,6 +53,7 @@ func (m *Memory) Accept(a *wire.Assignment, index map[string]int, had []bool, re
 			}
 		}
 	}
+	m.detector.SetAcceptances(all)
 	for name, faulty := range due {
 		m.acceptLine(name, index[name], faulty, timeOfSerial(given[name], recent), recent)
 	}
