@@ -19,6 +19,7 @@ Each name lacks its `TestLimit` or `TestKnownIssue`.
 | --- | --- | --- |
 | TrafficThatComesBackLowerThanItHasEverBeenAlerts | TrafficThatComesBackLowerAlerts | Blind suits both worlds. |
 | AFirstSessionThatEndsLateOrInSilenceAlerts | TheEndOfAHouseholdsFirstLongDownloadAlerts | The same, and shorter downloads get it already. |
+| AnAlertForPartialLossOutlastsItsRepair | the same | Blind suits both a pause and a repair. |
 | CountersThatSwapTheirNumbersAlert | the same | Blind suits both worlds. |
 | ADelayThatIsRepairedInAMoveOfItsFaultsSizeAlertsUntilItIsAccepted | ADelayThatIsRepairedInAMoveOfItsSizeAlerts | Blind would keep the incident open. |
 | TheFirstLongBurstOfAFewLinesAlerts | ASmallNewCollectorsFirstBurstOfLossAlerts | A larger collector waits. The burst is now 5 s, since the old one of 10 s was a clear fault. |
@@ -41,10 +42,10 @@ Three were fixed instead: AFallIsMissedOnlyUntilAQuickCacheIsKnown, ASmallStepIs
 | the other world | tests |
 | --- | --- |
 | An ordinary healthy line | AFaultInTheWarmUpBecomesTheBaseline, AModerateRiseWaitsToOutlastASpell, AShortOutageAtSlowPollsIsMissed, SomeLargeFaultsNeedASecondWindow, ALineIsHealthyAfterItsFirstOutage, ALongEnoughRunOfAnswersIsARepair, TrafficThatIsOftenIdleStopsUnseen, ASecondProbeThatWasNeverSeenToWorkIsTakenForUnused, AChangeThatItsPollerNeverDeliversIsUnseen, AFaultInALongSilenceThatEndsAtAnEarlierLevelIsUnseen |
-| A fault that must alert | ALineThatSettlesFromAUsualLevelToAPoorOneAlerts, AnAlertForPartialLossOutlastsItsRepair, ALineWhoseNewAddressComesLateAlertsUntilThen, AFloodedModemAlertsOnlyWhileMostMembersHearNothing. The last holds only for large floods, so small ones are a known issue. |
+| A fault that must alert | ALineThatSettlesFromAUsualLevelToAPoorOneAlerts, ALineWhoseNewAddressComesLateAlertsUntilThen, AFloodedModemAlertsOnlyWhileMostMembersHearNothing. The last holds only for large floods, so small ones are a known issue. |
 | The opposite verdict, so blind is right | ALabelThatChangesWithAFaultCostsHalfAPoll, ALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed, ADeltaSumThatIsLeftOutIsNotTakenForZero, ALineWithNoAnchorStaysBlindAfterItsRepairUntilItIsAccepted, ALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind, AnUndatedPutCannotWinAnAddressBack. The last two hold only for edits that do not date their leases. |
 | A liar for an honest collector, or the reverse | ACollectorThatIsCutOffFromItsLinesIsNamedAFlooder, ALiarThatHidesOnlyTwoFaultsIsNotNamed, ALiarThatReportsAStandingFaultIsNotNamedForHidingOthers |
-| An honest caller for a stranger | ACallerWithoutAPassSharesTheCreditOfItsAddress, AMadeUpCodeReachesTheProvider |
+| An honest caller for a stranger | ACallerWithoutAPassSharesTheCreditOfItsAddress, AMadeUpCodeReachesTheProvider, ACopiedKeyRenewsUntilItIsReplaced. The last holds only while the owner is off, so the rest is a known issue. |
 | Messages that are only slow | LateListsWaitForADeadCommittee, ALabelCanBeReadLongAfterTheAlertsThatItCallsPublished, LeadersThatLastAMomentEachDeferALateList, StarvedAggregatorsDeferWindows, TheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff |
 | Another past with the same files | ASoleVoterWhoseWholeFolderGoesBackRunsAlone, ARemovedAggregatorsFolderShowsWhoSitsWhere, AFaultThatAnOlderBuildRetiredIsForgotten, ARestoreDropsAVoterThatAnOlderBuildTookBack, AnUpgradeFromVersion5ForgetsALevelOfUnderHalfThePresent, WithEveryPinLostAReplacedKeyWorksUntilItsCollectorIsBack |
 | The same alerts from another cause | NoiseThatAPortSharesForFourWindowsPages, AWeakFaultOnSlowPollsPagesAgainForLinesThatShowLate, ALineThatShowsAnIncidentsFaultLateGetsItsOwnTicket, ASuddenRiseInModemsThatAreOffPagesEachEvening, AWideRelapseThatComesNodeByNodePagesAsNewOutagesWould, APortThatDiesLineByLinePagesOnlyOnceTenAreDown, AWeakReturnToPartOfAPortStaysAcknowledgedWhileTheRestOfItsIncidentIsDown. A page has no third answer such as blind. |

@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The collectors of one committee, and two of another, come back long after the rest.
@@ -311,7 +312,7 @@ func TestALateListWaitsForALoneCollectorThatIsCatchingUp(t *testing.T) {
 }
 
 // A line of the first window hangs on a liar's report. It withholds that, and gains on the later windows for as long as they last.
-func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
+func TestKnownIssueALiarHoldsTheEndOfALateListUntilTheHorizon(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 10*time.Minute, func(t *testing.T, r *rig) {
 		resumed, first := time.Now(), r.window
 		for w := range time.Duration(100) {
@@ -328,6 +329,7 @@ func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
 		if got.took-outage > wire.Cutoff+time.Second || got.final > time.Duration(r.schedule.Horizon()+3)*r.schedule.Window {
 			t.Errorf("the set came %v after the outage, and the list %v", got.took-outage, got.final-outage)
 		}
+		knownbug.Shows(t, got.final-outage > 5*time.Minute, "the list ended %v after the outage, and 0.4.0 took at most five minutes", got.final-outage)
 	})
 }
 

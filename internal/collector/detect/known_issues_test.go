@@ -135,3 +135,16 @@ func TestKnownIssueASlowDecayOfAGaugeThatMovesOnMostLinesIsLearnt(t *testing.T) 
 	passed := b.healthyOf(100, s)
 	knownbug.Shows(t, passed > 0, "%d of 100 windows are healthy at the end", passed)
 }
+
+// The line is polled once a minute, and is down for two minutes in every fifteen.
+func TestKnownIssueRepeatedOutagesAtSlowPollsReadHealthyForLong(t *testing.T) {
+	t.Parallel()
+	b := newProbes(t, 20)
+	b.quiet(360, every(60, constant(1)))
+	s := every(60, with(func(_, second int) float64 { return oneIf(second%900 >= 120) }, constant(1)))
+	b.alertsOf(270, s)
+	healthy := b.healthyOf(90, s)
+	b.alert = alertAt
+	b.within(1000, s)
+	knownbug.Shows(t, healthy > 0, "%d of the 90 windows from its fourth outage on are healthy", healthy)
+}
