@@ -10,7 +10,6 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-
 // A renewal keeps the collector's key, so the 30 days of its certificate put no limit on a copy.
 func TestKnownIssueACopiedCollectorsKeyOutlivesItsRenewal(t *testing.T) {
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
