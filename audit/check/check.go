@@ -111,6 +111,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
+	c.collectKept()
 	c.collectEdits()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {

@@ -88,7 +88,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			if report.Sent <= w.decided().Add(c.slack) {
 				early = min(early, value)
 			}
-			if report.Sent <= w.final.Add(c.slack) {
+			if report.Sent <= max(w.final, w.cutShort).Add(c.slack) {
 				later = min(later, value)
 			}
 			weakest = max(weakest, value)
@@ -258,8 +258,8 @@ func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	if w.undecided != nil {
 		h.undecided = setOf(w.undecided.Lines)
 	}
-	if w.late != nil {
-		for _, alert := range w.late.Alerts {
+	if late := w.lateAlerts(); late != nil {
+		for _, alert := range late.Alerts {
 			h.late[alert.Line] = alert.E
 		}
 	}
@@ -278,8 +278,8 @@ func (h *hearing) fail(rule Rule, format string, args ...any) {
 
 // judgeLists checks what needs no report.
 func (h *hearing) judgeLists() {
-	if h.judgeAdmitted(h.window.Alerts); h.window.late != nil {
-		h.judgeAdmitted(slices.Concat(h.window.Alerts, h.window.late.Alerts))
+	if h.judgeAdmitted(h.window.Alerts); h.window.lateAlerts() != nil {
+		h.judgeAdmitted(slices.Concat(h.window.Alerts, h.window.lateAlerts().Alerts))
 	}
 	for line := range h.alerts {
 		if h.blind[line] {

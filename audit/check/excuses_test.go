@@ -108,6 +108,7 @@ func TestAHistoryShowsALostLateAlertOnlyUntilTheRestore(t *testing.T) {
 	restore := []string{"1102 1110 restore undone"}
 	tryExcuses(t, Explained, inDoubt, map[string]excuse{
 		"before the restore":      {faults: restore, after: history("bad", 1105), holds: true},
+		"before the backup":       {faults: restore, after: history("bad", 1101)},
 		"after it":                {faults: restore, after: history("bad", 1115)},
 		"a line that was decided": {faults: restore, after: history("ok", 1105)},
 		"with no restore":         {after: history("bad", 1105)},

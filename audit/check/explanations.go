@@ -27,7 +27,7 @@ func (c *checker) checkExplanations() {
 			quarantined[key] = now
 		case record.AskHistory:
 			c.checkHistory(read)
-		default:
+		case record.AskSuspects:
 			c.checkSuspects(read, framed)
 		}
 	}
@@ -71,12 +71,13 @@ func (c *checker) checkHistory(read record.Read) {
 	}
 }
 
-// alerted reports whether a history may say that its line alerted in a window. A restore can take a late list
-// that nobody has read. Until then any undecided line may have been on it, and afterwards none is.
+// alerted reports whether a history may say that its line alerted in a window. A restore can take a late list that
+// nobody has read. Between the backup and the restore, any undecided line may have been on it. An alert that is
+// shown before or after must be one that the restore kept.
 func (c *checker) alerted(w *window, history record.Read) bool {
 	if gone := c.sighting(w.Number, lateStage).gone; gone != 0 && !w.alerts(history.Line) {
-		if !c.undone(history.Began, record.Never, gone) {
-			return false
+		if !c.undone(history.Began, history.Ended, gone) {
+			return w.kept.alerts(history.Line)
 		} else if w.late == nil {
 			return w.undecided == nil || slices.Contains(w.undecided.Lines, history.Line)
 		}

@@ -44,6 +44,46 @@ func (c *checker) checkRestores() {
 	}
 }
 
+// collectKept wants every replica to have kept the same of each late list that a restore took.
+func (c *checker) collectKept() {
+	first := map[int64]record.Read{}
+	for _, read := range c.Explanations {
+		if read.Ask != record.AskKept {
+			continue
+		}
+		if before, known := first[read.Window]; known {
+			if before.Sum != read.Sum {
+				c.fail(SameBytes, read.Window, "aggregators %d and %d differ on what a restore kept of its late list", before.Replica, read.Replica)
+			}
+			continue
+		}
+		first[read.Window] = read
+		if w := c.windows[read.Window]; w != nil && read.Code == http.StatusOK {
+			w.kept = new(document)
+			c.parse(read, w.kept)
+			c.checkKept(w)
+		}
+	}
+}
+
+// checkKept wants a list that was cut short to admit it, and to have only alerts that the whole list had or could have had.
+func (c *checker) checkKept(w *window) {
+	if w.late == nil {
+		w.cutShort = c.sighting(w.Number, lateStage).gone
+	}
+	if w.kept.Complete {
+		c.fail(NotHidden, w.Number, "a restore cut its late list short, and the rest says that it is complete")
+	}
+	for _, a := range w.kept.Alerts {
+		switch {
+		case w.undecided != nil && !slices.Contains(w.undecided.Lines, a.Line):
+			c.fail(LateNamed, w.Number, "a restore kept %s as a late alert, and it was not undecided", a.Line)
+		case w.late != nil && !slices.Contains(w.late.Alerts, a):
+			c.fail(SameBytes, w.Number, "a restore kept %s as a late alert with e=%d, and the final list had no such alert", a.Line, a.E)
+		}
+	}
+}
+
 // predecessor returns the window whose digest w must carry, if it was read. Those that survive a restore skip the lost ones.
 func (c *checker) predecessor(w *window) *window {
 	number := w.Number - 1

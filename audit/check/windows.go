@@ -46,6 +46,9 @@ type window struct {
 	document
 	set, late        *document
 	blind, undecided *lineList
+	// kept has the alerts of a late list that a restore cut short, and cutShort is when it was found gone, if nobody read it whole.
+	kept     *document
+	cutShort record.Time
 	// committed is when its label says that its set was committed, and seen when the first reader had the set.
 	committed, seen record.Time
 	// final is when nothing more could be added to it, at the latest.
@@ -54,6 +57,9 @@ type window struct {
 
 // decided is when its set was fixed, at the latest.
 func (w *window) decided() record.Time { return min(w.committed, w.seen) }
+
+// lateAlerts returns the final late list, or else what a restore kept of it, or nil.
+func (w *window) lateAlerts() *document { return cmp.Or(w.late, w.kept) }
 
 // collectWindows parses the first answers.
 func (c *checker) collectWindows(first map[resource]record.Read) {

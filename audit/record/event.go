@@ -143,6 +143,8 @@ const (
 	AskSet       Ask = "set"
 	AskUndecided Ask = "undecided"
 	AskLate      Ask = "late"
+	// AskKept is what a restore kept of a late list that is gone.
+	AskKept Ask = "late/so-far"
 	// AskEvents is a page of the incidents' events. Its Read has no window.
 	AskEvents Ask = "events"
 	// These explain the windows. AskEvidence is of a line in a window, and AskHistory of a line.
