@@ -36,6 +36,9 @@ Example:
 }
 
 func (c backupCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if info, err := os.Stat(c.File); err == nil && !info.Mode().IsRegular() { // To read a pipe for an older backup would never end.
+		return fmt.Errorf("%s is not a regular file: name a file to save the backup as", c.File)
+	}
 	cluster, err := c.Cluster.connect(identity.Operator, logger)
 	if err != nil {
 		return err
