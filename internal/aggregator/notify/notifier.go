@@ -174,7 +174,7 @@ func (n *Notifier) update(ctx context.Context, reports []report) (_ *bulletin, n
 
 func (n *Notifier) changes(outbox state.Outbox, standings []standing, reports []report) (*state.SetNotices, error) {
 	changes := &state.SetNotices{Revision: outbox.Revision, Notices: map[incident.ID][]state.Notice{}}
-	p := planner{cluster: n.Cluster, head: n.Store.Head(), now: n.Now(), reports: reports}
+	p := planner{cluster: n.Cluster, head: n.Store.Head(), now: n.Now(), reports: reports, awaits: len(n.Targets) > 0}
 	tracked, err := n.Store.Tracked()
 	for _, s := range standings {
 		before := outbox.Notices[s.ID]

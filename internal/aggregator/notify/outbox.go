@@ -37,6 +37,7 @@ type planner struct {
 	head    *state.Head
 	now     time.Time
 	reports []report // of the Alertmanagers that can be reached
+	awaits  bool     // this aggregator has been given an Alertmanager
 }
 
 // plan returns what an incident's notices should be. It leaves those that it is given alone.
@@ -49,7 +50,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 			}
 		}
 		// A ticket begins only if it can be sent. A page waits for Alertmanager's return, even if its incident is over by then.
-		due := severity == incident.Critical || len(p.reports) > 0
+		due := severity == incident.Critical && p.awaits || len(p.reports) > 0
 		if s.wants(severity) && !s.doubt.covers(severity) && due && !slices.ContainsFunc(own, func(n state.Notice) bool { return n.Until.IsZero() }) {
 			own = append(own, p.begin(s, severity, own))
 		}
@@ -67,11 +68,14 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	n = p.witness(noticeLabels(p.cluster, s.ID, n), n)
 	// An acknowledgement that came and went between two looks calls for a new page too.
 	over := !s.wants(n.Severity) || n.Severity == incident.Critical && n.Repages != s.Repages || p.refused(s, n)
+	needless := n.Unsent && (s.State != incident.Resolved || s.Acknowledged != nil) // Someone knows, or another page takes its place.
 	switch {
+	case n.State == state.NoticeEnding && needless:
+		n.State = state.NoticeEnded
 	case !n.Until.IsZero():
 	case over && n.State == state.NoticeUnconfirmed: // It must not fire again for a fault that was repaired since the backup.
 		n.State, n.Until, n.Witnesses = state.NoticeEnded, p.until(s, n), nil
-	case over && n.Unsent && (s.State != incident.Resolved || s.Acknowledged != nil): // Someone knows, or another page takes its place.
+	case over && needless:
 		n.State, n.Until = state.NoticeEnded, p.until(s, n)
 	case over:
 		n.State, n.Until = state.NoticeEnding, p.until(s, n)

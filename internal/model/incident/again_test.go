@@ -172,3 +172,18 @@ func TestOneLinesBlipHidesNoReturn(t *testing.T) {
 		t.Errorf("%d pages: %q", s.pages(), s.titles())
 	}
 }
+
+func TestRepairsOfACutThatAlsoLeftAFewLinesBlindPageNobody(t *testing.T) {
+	t.Parallel()
+	for _, faulty := range []int{14, 30} {
+		for blind := 1; blind < 10; blind += 2 {
+			for left := 1; left < 10; left += 2 {
+				s, dark := newScene(t, 2*node), span(faulty, blind)
+				s.play(40, seen{clear: span(0, faulty), blind: dark})
+				if s.play(80, seen{clear: span(0, left), blind: dark}); s.pages() != 1 {
+					t.Errorf("%d pages with %d of %d lines left, and %d blind: %q", s.pages(), left, faulty, blind, s.titles())
+				}
+			}
+		}
+	}
+}

@@ -165,12 +165,19 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
 	case other == nil || c.Lines == 0:
-	case c.Kind == Fault && other.Severity != Critical && other.Lines < t.policy.PageLines:
-		return c.Lines+other.count(t.history.dark) >= t.policy.PageLines
+	case t.pagesWithSibling(c, c.Lines):
+		return true
 	case t.waitsFor(c, other):
 		return false
 	}
 	return c.Lines >= t.policy.PageLines || t.wholePortIsDark(c)
+}
+
+// pagesWithSibling reports whether so many lines of a fault, and the few blind ones of its place, are together enough to page.
+func (t *Tracker) pagesWithSibling(c *tracked, lines int) bool {
+	blind := t.sibling(c)
+	return c.Kind == Fault && blind != nil && blind.Severity != Critical && blind.Lines < t.policy.PageLines &&
+		lines+blind.count(t.history.dark) >= t.policy.PageLines
 }
 
 // sibling returns the incident that has the other kind of trouble in the same place, or nil.

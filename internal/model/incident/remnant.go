@@ -37,7 +37,7 @@ func (t *Tracker) handOverRemnants() {
 		if slices.ContainsFunc(clusters, func(left *cluster) bool {
 			samePlace := left.site.tier >= c.site.tier && left.scattered == c.Scattered
 			if left.lines < t.policy.PageLines {
-				return samePlace && c.Severity != Critical
+				return samePlace && (c.Severity != Critical || t.pagesWithSibling(c, left.lines))
 			}
 			return samePlace || !storm
 		}) {
