@@ -163,8 +163,8 @@ func TestOnlyAnIncidentThatIsWellSinceItsSilenceMayPageLater(t *testing.T) {
 	}
 }
 
-func TestOnlyALineThatCameAndWentMayTakeLongerToRecoverAfterItsSilence(t *testing.T) {
-	for runs, want := range map[int64][]Rule{3: {Paged}, 4: nil} {
+func TestALineThatCameAndWentIsExcusedNoLongerAfterItsSilence(t *testing.T) {
+	for _, runs := range []int64{3, 4} {
 		r := story(func(window int64, t *told) {
 			if ago := victim - 20 - window; ago >= 0 && ago < 2*runs && ago%2 == 0 {
 				t.alerts = []string{"bad", "ok"}
@@ -182,6 +182,6 @@ func TestOnlyALineThatCameAndWentMayTakeLongerToRecoverAfterItsSilence(t *testin
 				At: second(at), Live: []record.Page{{Incident: 1, Severity: "warning"}}, QuietLines: map[uint64][]string{1: {"ok"}},
 			})
 		}
-		expect(t, r, want...)
+		expect(t, r, Paged)
 	}
 }

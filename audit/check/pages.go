@@ -48,27 +48,8 @@ func (c *checker) unconfirmed(incident uint64, pager record.Pager) bool {
 func (c *checker) repaired(incident uint64, pager record.Pager) bool {
 	lines, last := pager.QuietLines[incident], c.LastClosed(pager.At)
 	return len(lines) > 0 && slices.ContainsFunc(c.Changes, func(lift record.Change) bool {
-		if lift.Kind != record.Lift || lift.Refused() || lift.Began > pager.At {
-			return false
-		}
-		lifted, waited := c.LastClosed(lift.Began), last-c.LastClosed(lift.Ended)
-		return (waited <= 3 || waited <= 21 && c.cameAndWent(lines, lifted)) && c.seenWell(lines, lifted+1, last)
-	})
-}
-
-// cameAndWent reports whether one of some lines had four runs of alerts in the 32 windows up to one. It needs 24 to recover.
-func (c *checker) cameAndWent(lines []string, through int64) bool {
-	return slices.ContainsFunc(lines, func(line string) bool {
-		runs, before := 0, false
-		for number := through - 31; number <= through; number++ {
-			w := c.windows[number]
-			now := w != nil && (w.alerts(line) || w.late.alerts(line))
-			if now && !before {
-				runs++
-			}
-			before = now
-		}
-		return runs >= 4
+		return lift.Kind == record.Lift && !lift.Refused() && lift.Began <= pager.At && last <= c.LastClosed(lift.Ended)+3 &&
+			c.seenWell(lines, c.LastClosed(lift.Began)+1, last)
 	})
 }
 

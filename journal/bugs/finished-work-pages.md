@@ -6,7 +6,7 @@
 
 **Cause.** A silence ended by the clock, and was judged by the last decided window, for all of an incident's lines together. Any doubt paged.
 
-**Fix.** Each line is excused until a window shows it unwell, from the last of its own silence on. A line that bounced during the work pages when it next fails.
+**Fix.** Each line is excused until a window shows it unwell, from the last of its own silence on. A line that bounced during the work pages when it next fails, or at once if it has failed four times in 32 windows.
 
 **Test.** `TestWorkPagesOnlyIfItOutlastsItsOwnSilence`.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -31,5 +32,17 @@ func TestKnownIssueAPageEndsAfterFourHoursWithoutContact(t *testing.T) {
 		c.Play(6, port...)
 		left := time.Until(m.find(critical).EndsAt)
 		knownbug.Shows(t, left < 24*time.Hour, "Alertmanager will tell the pager in %v that the port is repaired", left)
+	})
+}
+
+func TestKnownIssueFinishedWorkPagesIfItBouncedALineFourTimes(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
+		for range 4 {
+			c.Play(1, port...)
+			c.Play(1)
+		}
+		c.Play(40)
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
 	})
 }

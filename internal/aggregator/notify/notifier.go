@@ -254,5 +254,10 @@ func (n *Notifier) taken(i *incident.Incident) (bool, error) {
 		return false, nil
 	}
 	history, err := n.Store.IncidentEvents(i.ID)
-	return !incident.Renewed(history), err
+	if err != nil || !incident.Renewed(history) {
+		return true, err
+	}
+	// The history may be newer than the incident. Its news is then left to the next look, which would page for it again.
+	latest, err := n.Store.Incident(i.ID, n.Now())
+	return err != nil || latest.Repages != i.Repages, err
 }

@@ -107,7 +107,10 @@ func (p *planes) always(lines lineset.Bitmap) lineset.Bitmap {
 	return lines
 }
 
-// fitful returns a block's lines whose marks have come and gone four times.
+// FitfulRuns is how often a line must fail within Memory to be one that comes and goes.
+const FitfulRuns = 4
+
+// fitful returns a block's lines whose marks have come and gone FitfulRuns times.
 func (p *planes) fitful(block int) uint64 {
 	var before, once, twice, thrice, often uint64
 	for age := range Memory {

@@ -1,0 +1,37 @@
+package notify_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+)
+
+// The notifier is held at each of its readings of the clock in turn, while the news is committed.
+func TestNewsThatComesWhileTheNotifierReadsPagesOnce(t *testing.T) {
+	for reading := range int64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			c, node := incidentstest.New(t), incidentstest.Lines(0, 960, 1)
+			n, managers := newNotifier(t, c, "a")
+			var left atomic.Int64
+			committed := make(chan struct{})
+			n.Now = func() time.Time {
+				if left.Add(-1) == 0 {
+					<-committed
+				}
+				return time.Now()
+			}
+			c.Lead()
+			c.Go(n.Lead)
+			c.Play(3, port...)
+			left.Store(reading + 1)
+			c.Must(t, acknowledgement(1))
+			c.Play(1, node...)
+			close(committed)
+			c.Play(6, node...)
+			managers["a"].expect(t, []string{secondPage}, critical, secondPage)
+		})
+	}
+}
