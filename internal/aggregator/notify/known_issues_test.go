@@ -46,3 +46,18 @@ func TestKnownIssueFinishedWorkPagesIfItBouncedALineFourTimes(t *testing.T) {
 		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
 	})
 }
+
+// The page begins before any request has failed, so it counts as sent.
+func TestKnownIssueTheFirstPageThatFindsAlertmanagerAwayRingsLateThoughAcknowledged(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(2)
+		time.Sleep(9 * time.Second)
+		m.answer(http.StatusBadGateway)
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, port...)
+		m.answer(0)
+		c.Play(12, port...)
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
+	})
+}
