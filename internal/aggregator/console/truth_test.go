@@ -4,13 +4,16 @@ package console_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -74,4 +77,31 @@ func TestAReportThatIsRefusedCannotBeExported(t *testing.T) {
 	b.visit("report?from=2027-02-01T00:00&to=2027-01-01T00:00")
 	b.sees("before from")
 	b.until(`document.querySelector(".report .actions button").disabled`)
+}
+
+func TestTheSecondOfTwoWhoAcknowledgeAtOnceIsTold(t *testing.T) {
+	arrive := make(chan struct{}, 1)
+	defer close(arrive)
+	c := apitest.New(t, apitest.Options{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/2/acknowledge") {
+				<-arrive
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	c.Decide([]uint32{0, 500}, nil)
+	b := showing(t, c, "1")
+	b.activate("Acknowledge")
+	b.sees("acknowledged")
+	b.misses("had already taken")
+
+	b.visit("incident?id=2")
+	b.activate("Acknowledge")
+	c.Commit(&state.Acknowledge{Incident: 2, Stamp: incident.Stamp{By: "bo", At: c.Now()}})
+	arrive <- struct{}{}
+	b.sees("bo had already taken this incident.")
+	b.picture("taken-first")
+	b.activate("Close")
+	b.misses("had already taken")
 }
