@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/table"
@@ -13,13 +14,18 @@ import (
 // misspelt optional one would otherwise pass unnoticed. It returns the whole file.
 func warnOfUnused(warnings io.Writer, name string, file io.Reader, columns []table.Column) io.Reader {
 	var top bytes.Buffer
-	if unused := table.Unused(io.TeeReader(file, &top), columns); len(unused) > 0 {
+	unused, ofLines := table.Unused(io.TeeReader(file, &top), columns), &columns[0] == &placement.LineColumns[0]
+	unused = slices.DeleteFunc(unused, func(spelt string) bool {
+		column, _ := placement.ColumnName(spelt) // A name that it refuses stays.
+		return ofLines && (column == placement.StampColumn || column == "address_since")
+	})
+	if len(unused) > 0 {
 		known := make([]string, len(columns))
 		for i, column := range columns {
 			known[i] = column.Name
 		}
 		format := "warning: %s: ignoring the columns %.60q; those that Quorvet reads are %q\n"
-		if &columns[0] == &placement.LineColumns[0] {
+		if ofLines {
 			format = "note: %s: the columns %.60q are taken as labels, since they are none of %q\n"
 		}
 		fmt.Fprintf(warnings, format, name, unused, known)

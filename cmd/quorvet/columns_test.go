@@ -13,6 +13,7 @@ func TestColumnsThatAreNotReadAreNamed(t *testing.T) {
 		"Export\nLine ID;OLT;Port;regoin": `["OLT" "regoin"]`,
 		"line,node,node name":             `["node name"]`,
 		"line,,Node_ID,":                  "",
+		"line,Address Since,export_stamp": "",
 		"no,header":                       "",
 	} {
 		var warnings strings.Builder

@@ -56,6 +56,11 @@ func (s Sync) Plan(ctx context.Context, inventory iter.Seq2[client.Line, error])
 			named.err = fmt.Errorf("that line belongs to the sync %q", source)
 		}
 	}
+	for _, e := range listed.entries {
+		if e.err == nil && !e.found { // The cluster would refuse the whole edit.
+			e.err = placement.CheckNewLine(e.row.Line)
+		}
+	}
 	faulty, err := s.faultyLines()
 	if err != nil {
 		return Plan{}, err
@@ -125,7 +130,7 @@ func withFactsOf(line client.Line, row placement.Row) placement.Row {
 	if limit, stated := facts.NewPingLimit(line.PingLimit); stated && row.PingLimit == nil {
 		row.PingLimit = &limit
 	}
-	row.Labels = append(row.Labels, facts.Label{Name: FormerNameLabel, Value: line.Line})
+	row.Labels = append(row.Labels, facts.Label{Name: facts.FormerNameLabel, Value: line.Line})
 	for name, value := range line.Labels {
 		if !slices.ContainsFunc(row.Labels, func(l facts.Label) bool { return l.Name == name }) {
 			row.Labels = append(row.Labels, facts.Label{Name: name, Value: value})

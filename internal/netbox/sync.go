@@ -10,17 +10,15 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
 // The labels that a sync gives its lines.
 const (
-	// SourceLabel marks a line as one sync's. No other changes or retires it.
-	SourceLabel = "synced_from"
+	SourceLabel = facts.SourceLabel
 	// ObjectLabel has the path of the line's object, such as dcim/devices/7, which outlasts a change of its name.
 	ObjectLabel = "synced_object"
-	// FormerNameLabel has the name under which a renamed line's earlier history is.
-	FormerNameLabel = "former_name"
 )
 
 // A Sync makes a line of each object in a list.
@@ -72,6 +70,7 @@ func (s Sync) read(ctx context.Context) (listing, error) {
 				lacked[column] = err
 			case err != nil:
 				return err
+			case column != "line" && column != "address" && placement.IsSpreadsheetError(cell): // It was imported in place of a value.
 			default:
 				cells[column], filled[column] = cell, filled[column] || cell != ""
 			}

@@ -211,3 +211,16 @@ func TestAFieldThatOneObjectLacksIsLeftAlone(t *testing.T) {
 		t.Errorf("got %+v, %v", plan, err)
 	}
 }
+
+func TestWhatASpreadsheetLeftInNetBoxHoldsUpNothingElse(t *testing.T) {
+	t.Parallel()
+	s := newStandIn(t, 5)
+	s.sync.Columns, s.devices[4]["custom_fields"] = map[string]string{"node": "custom_fields.olt"}, object{"olt": "#N/A"}
+	for i, name := range []string{"4.91511E+11", "#N/A", "Grand Total", "Total"} {
+		s.devices[i]["name"] = name
+	}
+	plan := must.Get(s.plan(t, []client.Line{{Line: "Total"}}))
+	if len(plan.Skipped) != 3 || len(plan.Put) != 2 || plan.Put[0].Line != "Total" || plan.Put[1].Node != nil || plan.Put[1].Address == nil {
+		t.Errorf("got %+v", plan)
+	}
+}

@@ -70,6 +70,25 @@ func (p *patch) displaced(known *facts.Table, lines *placement.Inventory, revisi
 	}), lines.Name)
 }
 
+// renamed returns, by their new names, the lines that the patch retires and a put gives as its former name.
+// It leaves out the faulty ones, whose addresses it is a risk to hand on.
+func (p *patch) renamed(head *state.Head) map[string]uint32 {
+	lines, leaving, renamed := head.Newest().Inventory, map[string]uint32{}, map[string]uint32{}
+	for _, name := range p.retire {
+		if id, issued := lines.Lookup(name); issued && lines.Active(id) && !head.Faults.Has(id) {
+			leaving[name] = id
+		}
+	}
+	for _, row := range p.put {
+		for _, label := range row.Labels {
+			if id, leaves := leaving[label.Value]; leaves && label.Name == facts.FormerNameLabel {
+				renamed[row.Line] = id
+			}
+		}
+	}
+	return renamed
+}
+
 // plan returns what the patch changes of a head.
 func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryResult, err error) {
 	before := head.Newest().Inventory
@@ -78,6 +97,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	var edits []facts.Edit
 	var changed, unknown []string
 	var stamps paged.List[placement.Stamp]
+	renamed := p.renamed(head)
 	for i, row := range p.put {
 		var was placement.Place
 		id, issued := before.Lookup(row.Line)
@@ -106,10 +126,16 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		}
 		p.keys = p.keys.Add(row.Line, claim)
 		differs := head.Facts.Differs(id, row.Patch)
+		edit := facts.Edit{Line: id, Patch: row.Patch}
 		if issued && !known {
-			edits = append(edits, head.Facts.Returning(id, former, row.Patch))
-		} else if differs {
-			edits = append(edits, facts.Edit{Line: id, Patch: row.Patch})
+			edit = head.Facts.Returning(id, former, row.Patch)
+		}
+		if old, renames := renamed[row.Line]; renames && !known {
+			edit.Address = p.put[i].Address
+			edit = head.Facts.WithClaimOf(old, edit)
+		}
+		if differs || edit.Former != nil {
+			edits = append(edits, edit)
 		}
 		if known && (differs || placed) {
 			changed = append(changed, row.Line)

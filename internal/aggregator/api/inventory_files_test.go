@@ -149,3 +149,53 @@ func TestARetiredLineHasNoEvidenceSinceItIsNotWatched(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestNoRenameOrReturnChangesWhoOwnsAnAddress(t *testing.T) {
+	t.Parallel()
+	c, ana := withFacts(t)
+	must.Get(c.Replicas[0].Submit(t.Context(), &state.MarkSharing{}))
+	must.Get(c.Replicas[0].Submit(t.Context(), &state.TrackFaults{}))
+	c.Decide(nil, nil)
+	ana.put(200, `{"line":"L0","address":"192.0.2.200"},{"line":"L1","address":"192.0.2.200"},{"line":"L2","address":"192.0.2.4"}`)
+	editor, random, names := c.Client(identity.Editor), rand.New(rand.NewPCG(9, 10)), []string{"L0", "L1", "L2", "L3", "L4"}
+	read := func(name string) client.Line {
+		return all(t, editor.Inventory(t.Context(), client.LineQuery{Line: name}))[0]
+	}
+	standing := func() (each []string) {
+		for _, name := range names {
+			line := read(name)
+			each = append(each, fmt.Sprint(line.Address, " ", line.AddressShared, line.AddressTakenBy != ""))
+		}
+		return each
+	}
+	want := standing()
+	for round := range 60 {
+		at := random.IntN(len(names))
+		put := client.LinePut{Line: fmt.Sprint(string("LMNOP"[random.IntN(5)]), at), Labels: map[string]string{"former_name": names[at]}}
+		if random.IntN(2) == 0 {
+			put.Address = new(read(names[at]).Address)
+		}
+		edit := client.InventoryEdit{Retire: []string{names[at]}}
+		if put.Line == names[at] {
+			must.Get(editor.EditInventory(t.Context(), edit))
+			edit.Retire = nil
+		}
+		edit.Put, names[at] = client.LinePuts{put}, put.Line
+		must.Get(editor.EditInventory(t.Context(), edit))
+		for range random.IntN(4) {
+			c.Decide(nil, nil)
+		}
+		same(t, fmt.Sprint("round ", round), standing(), want)
+	}
+}
+
+func TestALineThatIsPutBackByHandBelongsToNoSync(t *testing.T) {
+	t.Parallel()
+	_, ana := withFacts(t)
+	ana.put(200, `{"line":"L1","synced_from":"netbox"}`)
+	ana.expect(200, http.MethodPatch, "/v1/inventory", `{"retire":["L1"]}`)
+	ana.put(200, `{"line":"L1"}`)
+	if got := ana.get(200, "/v1/inventory?line=L1"); !strings.Contains(got, `"labels":{"cable":"c1"}`) {
+		t.Error(got)
+	}
+}

@@ -94,9 +94,11 @@ func TestTheSecondOfTwoWhoAcknowledgeAtOnceIsTold(t *testing.T) {
 	b := showing(t, c, "1")
 	b.activate("Acknowledge")
 	b.sees("acknowledged")
+	b.misses("Acknowledge")
 	b.misses("had already taken")
 
 	b.visit("incident?id=2")
+	b.sees("line-500")
 	b.activate("Acknowledge")
 	c.Commit(&state.Acknowledge{Incident: 2, Stamp: incident.Stamp{By: "bo", At: c.Now()}})
 	arrive <- struct{}{}

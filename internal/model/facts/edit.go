@@ -23,7 +23,7 @@ type Edit struct {
 	Retire bool
 	// Shelve has a retirement keep the labels. Those that 0.5.0 logged drop them.
 	Shelve bool
-	// Former is the id with which a returning line was retired.
+	// Former is the id with which a returning or renamed line was retired.
 	Former *uint32
 }
 

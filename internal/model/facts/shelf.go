@@ -5,6 +5,14 @@ import "slices"
 // A retired line's labels wait on its shelf for its return. They are there by name, so that they take none of the
 // cluster's label numbers: each name and then its value, both after their lengths.
 
+// Two labels have a meaning.
+const (
+	// SourceLabel marks a line as one sync's. No other changes or retires it.
+	SourceLabel = "synced_from"
+	// FormerNameLabel has the name under which a renamed line's earlier history is.
+	FormerNameLabel = "former_name"
+)
+
 // shelve is Retire, but for keeping the labels.
 func (d *Draft) shelve(line uint32) {
 	shelf := []byte(d.row(line).shelf)
@@ -30,6 +38,7 @@ func (d *Draft) succeed(line, former uint32, keepsAddress bool) {
 }
 
 // Returning returns the edit that brings a retired line back under a new id. It is as it was, but for what a patch names.
+// It is no longer its sync's, which would retire it again.
 func (t *Table) Returning(line, former uint32, patch Patch) Edit {
 	was := t.row(former)
 	if patch.PingLimit == nil {
@@ -38,11 +47,24 @@ func (t *Table) Returning(line, former uint32, patch Patch) Edit {
 	named := patch.Labels
 	patch.Labels = slices.Clip(named)
 	for in := (cursor{text: was.shelf}); in.text != ""; {
-		if old := (Label{in.counted(), in.counted()}); !slices.ContainsFunc(named, func(l Label) bool { return l.Name == old.Name }) {
+		if old := (Label{in.counted(), in.counted()}); old.Name != SourceLabel && !slices.ContainsFunc(named, func(l Label) bool { return l.Name == old.Name }) {
 			patch.Labels = append(patch.Labels, old)
 		}
 	}
-	return Edit{Line: line, Patch: patch, Former: &former}
+	edit := Edit{Line: line, Patch: patch, Former: &former}
+	if was.shared || was.sharedIP || was.takenBy != 0 {
+		return t.WithClaimOf(former, edit)
+	}
+	return edit
+}
+
+// WithClaimOf has a new id carry on a former one's claim to its address, unless the edit gives another address.
+// A fresh claim would displace the other lines there, and take their answers for its own.
+func (t *Table) WithClaimOf(former uint32, edit Edit) Edit {
+	if edit.Address == nil || *edit.Address == t.row(former).address {
+		edit.Address, edit.Former = nil, &former
+	}
+	return edit
 }
 
 // Retiring returns the edit that retires a line, and keeps its facts for its return.

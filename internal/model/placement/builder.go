@@ -62,7 +62,7 @@ func (b *Builder) Add(name string, place Place) (uint32, error) {
 		return 0, err
 	}
 	if !active {
-		if err := checkNewLine(name); err != nil {
+		if err := CheckNewLine(name); err != nil {
 			return 0, err
 		}
 		if b.next.Len() >= MaxLines {

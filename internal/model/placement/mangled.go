@@ -12,16 +12,21 @@ var (
 	sumOfRows        = regexp.MustCompile(`(?i)^(grand )?totals?:?$`)
 )
 
-// checkCell refuses what a spreadsheet writes where a formula has failed. It is not an empty cell, which would remove a value.
+// IsSpreadsheetError reports whether a cell has what a spreadsheet writes where a formula has failed.
+func IsSpreadsheetError(cell string) bool {
+	return strings.HasPrefix(cell, "#") && spreadsheetError.MatchString(cell)
+}
+
+// checkCell refuses such an error. It is not an empty cell, which would remove a value.
 func checkCell(column, cell string) error {
-	if strings.HasPrefix(cell, "#") && spreadsheetError.MatchString(cell) {
+	if IsSpreadsheetError(cell) {
 		return fmt.Errorf("%s is the spreadsheet error %s: give a value, or leave it empty if there is none", column, cell)
 	}
 	return nil
 }
 
-// checkNewLine refuses a name that a spreadsheet has made up. A line that has such a name already keeps it.
-func checkNewLine(name string) error {
+// CheckNewLine refuses a name that a spreadsheet has made up. A line that has such a name already keeps it.
+func CheckNewLine(name string) error {
 	switch first := name[0]; {
 	case first >= '1' && first <= '9' && strings.Contains(name, "+") && roundedNumber.MatchString(name):
 		return fmt.Errorf("the name %q is a number that a spreadsheet has rounded: import that column as text", name)
