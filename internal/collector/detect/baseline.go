@@ -96,7 +96,11 @@ func (b *baseline) rejoin() (moved bool) {
 	return b.Rejoined == 0
 }
 
-func (b *baseline) move(to float64) { b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0 }
+func (b *baseline) move(to float64) {
+	if b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0; b.Home.Trip == returning {
+		b.Home.Trip = noTrip
+	}
+}
 
 // learn takes a healthy window, which came so long after the one before. It reports whether the level jumped.
 func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time.Duration) (jumped bool) {

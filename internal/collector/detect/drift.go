@@ -23,15 +23,46 @@ const (
 type home struct {
 	Level float64
 	Known bool
+	Trip  trip
+}
+
+// A trip is how far a gauge has come in a slow swing to its tether and back. A repair is a jump, so it completes none.
+type trip uint8
+
+const (
+	noTrip trip = iota
+	strayed
+	returning
+	cyclic // it swings by itself, as a temperature does, so neither rule applies
+)
+
+// followTrip takes a healthy window. It is only for a gauge of which nothing says that it should stand still.
+func (b *baseline) followTrip(m *metric) {
+	h := &b.Home
+	away := math.Abs(b.Level-h.Level) / m.settling(h.Level)
+	switch {
+	case !h.Known || !m.twoSided() || m.stated() || m.quantity == decibels:
+		h.Trip = noTrip
+	case h.Trip == cyclic:
+	case away >= 0.9*driftTolerances:
+		h.Trip = strayed
+	case h.Trip == strayed && away < 1:
+		h.Trip = noTrip
+	case h.Trip == strayed && away < 1.5:
+		h.Trip = returning
+	case h.Trip == returning && away < 0.5:
+		h.Trip = cyclic
+	}
 }
 
 // followHome takes a healthy window.
 func (b *baseline) followHome(m *metric, elapsed time.Duration) {
 	if h := &b.Home; !h.Known {
-		*h = home{b.Level * oneIf(b.Age >= WarmUp), b.Age >= WarmUp}
+		*h = home{Level: b.Level * oneIf(b.Age >= WarmUp), Known: b.Age >= WarmUp}
 	} else if m.improves(b.Level - h.Level) {
 		h.Level += (b.Level - h.Level) * min(float64(elapsed)/float64(rangeMemory), 0.01)
 	}
+	b.followTrip(m)
 }
 
 // atHome reports whether a baseline has hardly moved since it was warm.
@@ -47,7 +78,7 @@ func (y *reference) measurement(m *metric, s *series) bool {
 // tetherOf returns how far a baseline may drift from its home, or 0 for any distance.
 // A signal has a fixed level by design. Any other gauge has one if most lines keep theirs.
 func (y *reference) tetherOf(m *metric, s *series) float64 {
-	if h := &s.Baseline.Home; h.Known && (m.quantity == decibels || m.homebound) && y.measurement(m, s) {
+	if h := &s.Baseline.Home; h.Known && h.Trip != cyclic && (m.quantity == decibels || m.homebound) && y.measurement(m, s) {
 		return max(driftTolerances*max(m.settling(h.Level), y.noise), h.Level*oneIf(m.quantity == delay)) // A busy evening may double a delay.
 	}
 	return 0
@@ -119,7 +150,7 @@ func (t *sideTest) beginStep() {
 		side = low
 	}
 	margin := max(t.tolerance[side]+t.least, t.usual)
-	if math.Abs(move) <= margin || m.improves(move) {
+	if math.Abs(move) <= margin || m.improves(move) || b.Home.Trip == cyclic {
 		return
 	}
 	slow := mostSlowNoise(len(t.values))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 )
 
@@ -24,6 +25,9 @@ type Meaning struct {
 	Physical                   bool // it is a measurement, and not a count of things
 }
 
+// rateEnding is of a share or a rate whose words are not parted, as in lostPacketsPercent.
+var rateEnding = regexp.MustCompile(`(?i)(rate|ratio|pct|percent(age)?|persec(ond)?)$`)
+
 // Of returns a metric's meaning. So many bytes at the end of its name are known to come from labels.
 func (c Config) Of(name string, ofLabels int) Meaning {
 	m := Meaning{Stem: stemOf(name, ofLabels)}
@@ -41,7 +45,7 @@ func (c Config) Of(name string, ofLabels int) Meaning {
 		}
 	case found && m.Stated.allows(declared.Measures):
 		m.Profile, m.Metric = declared.profile, m.Stated.over(declared.rescaled(m.Stated.Scale))
-		m.LikelyCounter = declared.Kind == Counter || declared.Kind == Auto
+		m.LikelyCounter = declared.Kind == Counter || declared.Kind == Auto && !rateName.MatchString(m.Stem) && !rateEnding.MatchString(m.Stem)
 	default:
 		m.guess(name)
 	}

@@ -130,3 +130,24 @@ func TestRealNamesMeanTheSameInAnySpelling(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareOrARateOfBadPacketsIsNoCounter(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]bool{
+		"packets_lost_percent": false, "lost_packets_ratio": false, "dropped_packets_per_second": false, "rx_error_packets_rate": false, "lostPacketsPercent": false,
+		"rx_error_packets": true, "dropped_packets_total": true,
+	} {
+		if got := (Config{}).Of(name, 0).LikelyCounter; got != want {
+			t.Errorf("%s is likely a counter: %v", name, got)
+		}
+	}
+}
+
+func TestWhatComesWithEveryDownloadIsNoFailure(t *testing.T) {
+	t.Parallel()
+	for name := range strings.FieldsSeq("jnxCosQstatTailDropPkts cbQosREDRandomDropBytes etherStatsOversizePkts rx_oversize_packets tcp_retransmitted_bytes") {
+		if m := (Config{}).Of(name, 0); !m.Ignore && m.Measures != Traffic {
+			t.Errorf("%s is %s", name, m)
+		}
+	}
+}

@@ -3,12 +3,15 @@ version: 1
 metrics:
   "*{err,errs,error,errors,errored,crc,fcs,bad,corrupt,corrupted,uncorrected,uncorrectable}_{packets,pkts,octets,bytes}*":
     &errors {measures: errors, kind: auto}
-  "*{runt,jabber,undersize,oversize,malformed,invalid}_{packets,pkts}*": *errors
+  "*{runt,jabber,undersize,malformed,invalid}_{packets,pkts}*": *errors
   "*{packets,pkts,octets,bytes}_{,in_,out_,rx_,tx_,with_,received_,sent_}{err,crc,fcs,bad,corrupt}*": *errors
-  "*{drop,dropped,discard,discarded,lost,missed,failed,retransmit,retransmitted}_{packets,pkts,octets,bytes}*":
+  "*{drop,dropped,discard,discarded,lost,missed,failed}_{packets,pkts,octets,bytes}*":
     &failures {measures: failures, kind: auto}
-  "*{packets,pkts,octets,bytes}_{,in_,rx_,received_}{drop,discard,lost,missed,failed,retransmit}*": *failures
+  "*{packets,pkts,octets,bytes}_{,in_,rx_,received_}{drop,discard,lost,missed,failed}*": *failures
   "*corrected_{packets,pkts,octets,bytes}*": {measures: corrections, kind: auto}
+
+  # A queue drops what it cannot send whenever a subscriber fills the line.
+  "*{tail,wred,random}_{drop,dropped}_{pkts,octets,bytes}*": {ignore: true}
 
   # These went well.
   "*{unerrored,no_error,non_error,non_errored}_{packets,pkts,octets,bytes}*": {measures: traffic, kind: auto}
