@@ -150,3 +150,10 @@ func TestKnownIssueAnEarlyBurstDelaysALaterFloodOfErrors(t *testing.T) {
 	healthy := b.healthyOf(100, s)
 	knownbug.Shows(t, healthy > 15, "the flood reads healthy in %d windows", healthy)
 }
+
+func TestAStepOfThreeTimesAWhiteNoiseAlertsOnMostLines(t *testing.T) {
+	t.Parallel()
+	if found := stepsFound(t, 15); found < 15 {
+		t.Errorf("%d of 20 lines alerted", found)
+	}
+}
