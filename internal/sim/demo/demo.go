@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -110,10 +109,10 @@ func (r *run) start(ctx context.Context) (err error) {
 	if r.stage, err = r.Scenario.Load(r.cluster.Dir, true); err != nil {
 		return err
 	}
-	fmt.Fprintf(r.Progress, "Starting %s and %d collectors for %d lines, %d collectors a line. %d collectors lie (%s).\n",
-		display.Count(len(r.cluster.Aggregators), "aggregator"), r.Collectors, r.Lines, r.stage.Epoch.Rule.PerLine, r.stage.Lying.Count(), r.Scenario.Attack)
+	fmt.Fprintf(r.Progress, "Starting a cluster of %d, and %d collectors for %d lines, %d collectors a line. %d collectors lie (%s).\n",
+		len(r.cluster.Aggregators), r.Collectors, r.Lines, r.stage.Epoch.Rule.PerLine, r.stage.Lying.Count(), r.Scenario.Attack)
 	if mergers := len(r.cluster.Aggregators.Mergers()); mergers > 0 {
-		fmt.Fprintf(r.Progress, "The aggregators include %s, numbered last.\n", display.Count(mergers, "merger"))
+		fmt.Fprintf(r.Progress, "Mergers among its aggregators, numbered last: %d.\n", mergers)
 	}
 	r.warnOfOverload()
 	if _, err := r.cluster.Ready(ctx); err != nil {
