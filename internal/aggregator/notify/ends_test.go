@@ -313,14 +313,14 @@ func TestKnownIssueARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.
 					m.restart()
 				}
 				c.Play(6, port...)
-				if crashes {
-					m.expect(t, nil, critical, critical)
-				} else {
+				pages := 2
+				if !crashes {
 					m.with(func() {
-						pages := len(slices.DeleteFunc(slices.Clone(m.pages), func(name string) bool { return name != critical }))
-						knownbug.Shows(t, pages > 1, "an acknowledged fault has paged %d times", pages)
+						pages = len(slices.DeleteFunc(slices.Clone(m.pages), func(name string) bool { return name != critical }))
 					})
+					knownbug.Shows(t, pages > 1, "an acknowledged fault has paged %d times", pages)
 				}
+				m.expect(t, nil, slices.Repeat([]string{critical}, min(pages, 2))...)
 				m.expectOpen(t, warning)
 			})
 		})

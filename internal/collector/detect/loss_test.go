@@ -405,6 +405,13 @@ func TestKnownIssueASmallNewCollectorsFirstBurstOfLossAlerts(t *testing.T) {
 	b.sighted(3, constant(1))
 }
 
+func TestASmallNewCollectorAlertsOnALineThatIsDeadForAWindow(t *testing.T) {
+	b := newProbes(t, 2)
+	b.sighted(3, constant(1))
+	b.alerting(1, with(constant(0), constant(1)))
+	b.sighted(3, constant(1))
+}
+
 // alertsOnCommonBursts counts the alerts of 20 new collectors, whose lines all lose probes in bursts of 4 s.
 // One is late if two lines had each lost 3 to 6 in a row by 20 s before its window.
 func alertsOnCommonBursts(t *testing.T, lines int, config Config) (early, late int) {
