@@ -3,6 +3,7 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -247,10 +248,21 @@ func (r *run) changeInventory() {
 	}
 	path := filepath.Join(r.cluster.Dir, "lines.csv")
 	r.must(os.WriteFile(path, list, 0o600))
-	if output, err := r.cluster.Command("apply", r.cluster.Dir, "--lines", path, "--warm-up", "2s", "--accept-risks").CombinedOutput(); err != nil {
-		r.logger.Warn("the change of inventory was refused", "output", string(bytes.TrimSpace(output)))
+	var refusal bytes.Buffer
+	apply := r.cluster.Command("apply", r.cluster.Dir, "--lines", path, "--warm-up", "2s", "--accept-risks", "--json")
+	apply.Stderr = &refusal
+	output, err := apply.Output()
+	if err != nil {
+		r.logger.Warn("the change of inventory was refused", "output", string(bytes.TrimSpace(refusal.Bytes())))
 		return
 	}
+	var plan struct{ Epoch uint64 }
+	r.must(json.Unmarshal(output, &plan))
+	retired := record.Retirement{Epoch: plan.Epoch}
+	for line := range 40 * r.changes {
+		retired.Lines = append(retired.Lines, fmt.Sprint("line-", line))
+	}
+	r.retired = append(r.retired, retired)
 	r.note("inventory-change", record.None, nil, nil)()
 }
 

@@ -85,6 +85,7 @@ type run struct {
 	spoiled    int // disks that are bad, or were made so in this act
 	lost       []int
 	faults     record.Faults
+	retired    record.Retirements
 	violations []check.Violation
 }
 
@@ -184,7 +185,7 @@ func (r *run) perform() error {
 	}
 	stopping.Wait()
 	r.verify()
-	return r.faults.Save(r.recordDir())
+	return errors.Join(r.faults.Save(r.recordDir()), r.retired.Save(r.recordDir()))
 }
 
 // playActs reports whether the cluster is whole at the end.

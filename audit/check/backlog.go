@@ -156,21 +156,23 @@ func (c *checker) checkLateChain() {
 			newest = []string{late.Digest}
 			continue
 		}
+		// A window with no set is out of turn even if no fault excuses it. NotDeferred reports that.
+		missed := c.missed[number] || w.unranked() && late.Status == "deferred"
 		before, other := links[late.Previous], followed[late.Previous]
 		switch {
 		case other != nil && !c.undone(c.Close(other.Number), other.final, w.final):
 			c.fail(Chain, number, "its late list follows the same one as that of window %d", other.Number)
-		case before == nil && c.missed[number] && w.final > c.Close(c.Last+1): // That one may be after the record's last.
+		case before == nil && missed && w.final > c.Close(c.Last+1): // That one may be after the record's last.
 		case before == nil && slices.Contains(c.EarlierLists, late.Previous):
 			headless++
-		case before == nil && (headless > 0 || newest != nil && !c.missed[number] && !slices.Contains(newest, late.Previous)):
+		case before == nil && (headless > 0 || newest != nil && !missed && !slices.Contains(newest, late.Previous)):
 			c.fail(Chain, number, "the previous digest of its late list is not that of any list")
 		case before == nil:
 			headless++
-		case before.Number > number && !c.missed[number], c.sighting(before.Number, lateStage).absent > w.final && !c.undone(c.Close(number), w.final, record.Never):
+		case before.Number > number && !missed, c.sighting(before.Number, lateStage).absent > w.final && !c.undone(c.Close(number), w.final, record.Never):
 			c.fail(Chain, number, "its late list follows that of window %d, which ended later", before.Number)
 		}
-		if followed[late.Previous] = w; !c.missed[number] {
+		if followed[late.Previous] = w; !missed {
 			newest = []string{late.Digest}
 		} else if newest != nil {
 			newest = append(newest, late.Digest)

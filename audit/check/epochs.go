@@ -80,7 +80,23 @@ func (c *checker) epochs() map[uint64]*epoch {
 			c.checkSizes(number, epochs[number])
 		}
 	}
+	for _, retired := range c.Retired {
+		if e := epochs[retired.Epoch]; e != nil {
+			e.retire(retired)
+		}
+	}
 	return epochs
+}
+
+// retire takes an epoch's retired lines from the panels that never heard of it, and so went on testing them.
+func (e *epoch) retire(retired record.Retirement) {
+	gone := setOf(retired.Lines)
+	for _, p := range e.panels {
+		if _, heard := p.revisions[retired.Epoch]; !heard {
+			p.lines = slices.DeleteFunc(slices.Clone(p.lines), func(line string) bool { return gone[line] })
+		}
+	}
+	e.panels = slices.DeleteFunc(e.panels, func(p *panel) bool { return len(p.lines) == 0 })
 }
 
 // moves returns each move, in order, with the duties of the edits that followed it. A move can have a lower number than the edits before it.
@@ -208,8 +224,12 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 // mayBeUnheard reports whether an epoch is an edit that came and went while collectors may have been away.
 // A move is never excused, unless an edit may have come into force in its first window.
 func (c *checker) mayBeUnheard(number uint64, e *epoch) bool {
+	played := c.Last // Readers go on after the collectors have stopped.
+	for _, r := range c.Reports {
+		played = max(played, c.LastClosed(r.Sent))
+	}
 	for _, w := range c.windows {
-		if w.Epoch == number && (w.Number == e.moved && !c.mayBeEdited(w.Number) || c.undisturbed(w, w.committed)) {
+		if w.Epoch == number && (w.Number == e.moved && !c.mayBeEdited(w.Number) || w.Number <= played && c.undisturbed(w, w.committed)) {
 			return false
 		}
 	}

@@ -105,9 +105,10 @@ type Record struct {
 	Told                            []Told
 	Faults                          []Fault
 	Outages                         []Outage
+	Retired                         Retirements
 }
 
-// Load reads every recorder's file and every list of faults or outages in or under dir.
+// Load reads every recorder's file and every list of faults, outages or retired lines in or under dir.
 func Load(dir string) (*Record, error) {
 	r := &Record{Span: Span{Last: 1<<63 - 1}, Bodies: map[string]json.RawMessage{}}
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
@@ -117,6 +118,8 @@ func Load(dir string) (*Record, error) {
 			err = withFile(path, r.readFaults)
 		case filepath.Base(path) == OutagesFile:
 			err = withFile(path, r.readOutages)
+		case filepath.Base(path) == RetiredFile:
+			err = withFile(path, r.readRetired)
 		case strings.HasSuffix(path, Extension):
 			err = withFile(path, r.readEvents)
 		}

@@ -64,6 +64,6 @@ type LateList struct {
 	Complete bool
 	Status   Label
 	// Previous and Digest chain the lists of the windows that have undecided
-	// lines. Any other list is no link, and has the newest link's digest in both.
+	// lines. Any other list is no link, and has in both the digest of the last link before it that was not missed.
 	Previous, Digest Digest
 }
