@@ -27,6 +27,8 @@ type pingLimits struct {
 type savedPingLimits struct {
 	Version int                     `json:"version"`
 	Lines   map[string]probe.Learnt `json:"lines"`
+	// Link names the interface on which the lines last answered.
+	Link string `json:"link,omitempty"`
 }
 
 // load starts afresh if the file is damaged, since all of it can be measured again.
@@ -50,6 +52,12 @@ func (p *pingLimits) learn(line string, learnt probe.Learnt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.file.Lines[line], p.unsaved = learnt, true
+}
+
+func (p *pingLimits) learnLink(name string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.file.Link, p.unsaved = name, p.unsaved || name != p.file.Link
 }
 
 // keepOnly forgets the lines that have left.

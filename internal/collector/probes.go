@@ -24,7 +24,10 @@ func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(c
 	host := &probeHost{Collector: c, dial: new(net.Dialer).DialContext}
 	host.limits.load(c)
 	c.pings.Store(method == probe.ICMP)
-	prober, err := probe.New(probe.Config{Method: method, Every: every, Probing: *c.probing.Load(), Host: host, Logger: c.logger})
+	prober, err := probe.New(probe.Config{
+		Method: method, Every: every, Probing: *c.probing.Load(), Host: host, Logger: c.logger,
+		Link: host.limits.file.Link, KeepLink: host.limits.learnLink,
+	})
 	host.prober = prober
 	return func(ctx context.Context) {
 		var saving sync.WaitGroup

@@ -9,12 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -215,38 +215,52 @@ func TestLinesWhoseRoutesAreAllWithdrawnLoseTheirProbes(t *testing.T) {
 		return
 	}
 	shell(t, topology)
+	var kept atomic.Value
+	kept.Store("")
 	start := func() *recorder {
 		host := new(recorder)
 		host.aim("10.1.0.1", "10.1.0.3")
 		host.watch(0)
-		run(t, must.Get(New(host.config(ICMP, 20*time.Millisecond))))
+		config := host.config(ICMP, 20*time.Millisecond)
+		config.Link, config.KeepLink = kept.Load().(string), func(name string) { kept.Store(name) }
+		run(t, must.Get(New(config)))
 		return host
 	}
-	expect := func(host *recorder, when string, lost int) {
+	host := start()
+	expect := func(when string, lost int) {
+		restarted := start()
 		time.Sleep(timeout + time.Second)
-		if got := host.watch(time.Second); len(got.lost) != lost {
-			t.Errorf("%s: lost %v", when, got.lost)
+		for i, host := range []*recorder{host, restarted} {
+			if got := host.watch(time.Second); len(got.lost) != lost {
+				t.Errorf("%s, after %d restarts: lost %v", when, i, got.lost)
+			}
 		}
 	}
-	host := start()
-	time.Sleep(time.Second)
-	shell(t, "ip route del 10.1.0.0/16")
-	expect(host, "with no route", 2)
-	expect(start(), "after a restart", 2)
-	shell(t, "ip link del near")
-	expect(host, "with no interface", 0)
+	for kept.Load() == "" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	shell(t, "ip route del 10.1.0.0/16; ip link add idle type veth peer other; ip address add 10.3.0.1/24 dev idle")
+	expect("with no route, beside an idle interface", 2)
+	shell(t, "ip link set idle up; ip link set other up; ip link del near")
+	expect("with no interface", 0)
+	shell(t, "ip route add default dev idle")
+	expect("with no interface, and a default route", 0)
 }
 
-func TestKnownIssueAProberThatStartsWithNoRouteBesideAnIdleInterfaceHasNoData(t *testing.T) {
+// Either a dead node took the route that led through "near", or the lines are well behind an interface that has not come up.
+// The machine is the same in both, and this prober has never heard an answer.
+func TestLimitAProberThatNeverHadARouteHasNoData(t *testing.T) {
 	t.Parallel()
 	if os.Getenv(role) == "" {
 		runInside(t)
 		return
 	}
-	shell(t, topology+"ip route del 10.1.0.0/16; ip link add idle type veth; ip address add 10.3.0.1/24 dev idle")
+	shell(t, topology+"ip route del 10.1.0.0/16")
 	var host recorder
 	host.aim("10.1.0.1")
 	host.watch(0)
 	run(t, must.Get(New(host.config(ICMP, 20*time.Millisecond))))
-	knownbug.Shows(t, len(host.watch(3*timeout).lost) == 0, "a line with no route loses no probe")
+	if got := host.watch(2 * timeout); len(got.lost) > 0 {
+		t.Errorf("lost %v", got.lost)
+	}
 }

@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -32,6 +31,7 @@ type network struct {
 	down           bool
 	source         netip.Addr    // this machine's address on the way to a line that answered
 	sourceAt       time.Duration // when that was looked up
+	link           string        // the interface on which answers last came, perhaps in an earlier run
 	heard, watched time.Duration // when an answer last came, and the link was last looked at
 	outvoted       time.Duration // since when no line has answered while the cluster saw them well, or never
 	pathLost       bool          // that has lasted, so its losses say nothing until a line answers
@@ -43,7 +43,18 @@ func (p *Prober) networkAnswered(from netip.AddrPort) {
 	p.networkWorked()
 	n := &p.network
 	if n.outvoted, n.pathLost, n.heard = never, false, p.now; p.now-n.sourceAt >= sourceEvery {
-		n.source, n.sourceAt = p.sourceFor(from), p.now
+		n.sourceAt = p.now
+		p.noteSource(p.Transport.Source(from))
+	}
+}
+
+func (p *Prober) noteSource(source netip.Addr) {
+	n := &p.network
+	if !source.IsValid() || source == n.source {
+		return
+	}
+	if n.source, n.link = source, p.Transport.Interface(source); p.KeepLink != nil {
+		p.KeepLink(n.link)
 	}
 }
 
@@ -62,10 +73,18 @@ func (p *Prober) networkFailed() {
 	p.network.down, p.network.since = true, p.now
 }
 
-// sourceFor returns this machine's address on the link that leads to a line, if it knows of one.
-// A dead node takes its lines' routes with it, so with no route it is the link on which answers last came.
-func (p *Prober) sourceFor(to netip.AddrPort) netip.Addr {
-	return cmp.Or(p.Transport.Source(to), p.network.source)
+// linked reports whether the interface that leads to a line is up, and the one on which answers last came.
+// The route alone cannot tell: a dead node takes it away, and so does a dead interface, which may leave a default route in its place.
+func (p *Prober) linked(to netip.AddrPort, answeredOn string) bool {
+	if answeredOn != "" && !p.Transport.Linked(answeredOn) {
+		return false
+	}
+	source := p.Transport.Source(to)
+	if !source.IsValid() {
+		return answeredOn != ""
+	}
+	link := p.Transport.Interface(source)
+	return link == "" || link == answeredOn || p.Transport.Linked(link) // With none to look at, the other check decides.
 }
 
 // watchLink looks at the link again before a probe is called lost on the word of a check alone.
@@ -75,7 +94,7 @@ func (p *Prober) watchLink(f *flight) {
 	if f.sent < n.since || n.heard > f.sent || p.now-n.watched < watchEvery {
 		return
 	}
-	if n.watched = p.now; !p.Transport.Linked(p.sourceFor(f.line.address)) {
+	if n.watched = p.now; !p.linked(f.line.address, n.link) {
 		p.networkFailed()
 	}
 }
@@ -93,12 +112,12 @@ func (p *Prober) check(ctx context.Context) {
 	if p.network.check != nil || i == len(p.flights) || p.now-p.flights[i].sent < checkAfter {
 		return
 	}
-	source, result := p.sourceFor(p.flights[i].line.address), make(chan bool, 1)
+	address, link, result := p.flights[i].line.address, p.network.link, make(chan bool, 1)
 	p.network.check = result
 	p.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, checkPatience)
 		defer cancel()
-		result <- p.Transport.Linked(source) && p.Host.Reachable(ctx)
+		result <- p.linked(address, link) && p.Host.Reachable(ctx)
 	})
 }
 
@@ -130,7 +149,7 @@ func (p *Prober) lostItsPath() bool {
 	return n.pathLost
 }
 
-// interfaces gives a transport its Source and Linked methods.
+// interfaces gives a transport its Source, Interface and Linked methods.
 type interfaces struct{}
 
 func (interfaces) Source(to netip.AddrPort) netip.Addr {
@@ -143,22 +162,20 @@ func (interfaces) Source(to netip.AddrPort) netip.Addr {
 	return route.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
 }
 
-func (interfaces) Linked(source netip.Addr) bool {
-	all, err := net.Interfaces()
-	if err != nil { // With none to look at, the other check decides.
-		return true
-	}
-	allRun := true
+func (interfaces) Interface(source netip.Addr) string {
+	all, _ := net.Interfaces()
 	for _, link := range all {
 		addresses, _ := link.Addrs()
-		runs := link.Flags&net.FlagRunning != 0
 		for _, address := range addresses {
 			if own, ok := address.(*net.IPNet); ok && own.IP.Equal(source.AsSlice()) {
-				return runs
-			} else if ok && own.IP.IsGlobalUnicast() {
-				allRun = allRun && runs
+				return link.Name
 			}
 		}
 	}
-	return allRun && !source.IsValid()
+	return ""
+}
+
+func (interfaces) Linked(name string) bool {
+	link, err := net.InterfaceByName(name)
+	return err == nil && link.Flags&net.FlagRunning != 0
 }

@@ -89,6 +89,9 @@ type Config struct {
 	Probing detect.Probing
 	Host    Host
 	Logger  *slog.Logger
+	// Link names the interface on which an earlier run's answers last came. KeepLink, if set, is told this run's.
+	Link     string
+	KeepLink func(name string)
 	// Transport and Go, if set, take the place of the machine's sockets and of a new goroutine, as in a simulation.
 	Transport Transport
 	Go        func(func())
@@ -152,8 +155,10 @@ type Transport interface {
 	Forget(number uint64)
 	// Source returns this machine's address on the route to another, or the zero address if there is no route.
 	Source(to netip.AddrPort) netip.Addr
-	// Linked reports whether the interface with one of those has a link. For the zero address, all that are in use must.
-	Linked(source netip.Addr) bool
+	// Interface names the interface that has one of those, or returns "".
+	Interface(source netip.Addr) string
+	// Linked reports whether an interface exists, and has a link.
+	Linked(name string) bool
 	Close()
 }
 
@@ -208,7 +213,7 @@ func New(config Config) (p *Prober, err error) {
 	}
 	return &Prober{
 		Config: config, fast: rate.NewLimiter(mostFast, 2*roundProbes), warning: rate.Sometimes{Interval: time.Minute},
-		network: network{worked: longAgo, heard: longAgo, watched: longAgo, sourceAt: longAgo, outvoted: never},
+		network: network{link: config.Link, worked: longAgo, heard: longAgo, watched: longAgo, sourceAt: longAgo, outvoted: never},
 	}, nil
 }
 

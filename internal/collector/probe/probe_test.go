@@ -208,7 +208,9 @@ func (w *world) Source(to netip.AddrPort) (source netip.Addr) {
 	return source
 }
 
-func (w *world) Linked(netip.Addr) bool {
+func (*world) Interface(netip.Addr) string { return "eth0" }
+
+func (w *world) Linked(string) bool {
 	w.Lock()
 	defer w.Unlock()
 	return !w.linkDown

@@ -135,5 +135,6 @@ func (*member) Reachable(context.Context) bool   { return true }
 func (*member) Well(iter.Seq[string]) int        { return 0 }
 func (*member) Forget(uint64)                    {}
 func (*member) Source(netip.AddrPort) netip.Addr { return netip.IPv6Loopback() }
-func (*member) Linked(netip.Addr) bool           { return true }
+func (*member) Interface(netip.Addr) string      { return "lo" }
+func (*member) Linked(string) bool               { return true }
 func (*member) Close()                           {}
