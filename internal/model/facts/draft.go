@@ -100,7 +100,7 @@ func (d *Draft) set(line uint32, r row) {
 }
 
 func (d *Draft) patched(r row, patch Patch) (_ row, err error) {
-	if r.retired, r.shelf = false, ""; patch.Address != nil && *patch.Address != r.address {
+	if r.retired, r.shelf = false, ""; patch.Address != nil && *patch.Address != r.address && !r.outdates(patch.Since) {
 		r.give(*patch.Address, d.header.Revision)
 	}
 	if r.redated(patch.Since) {

@@ -12,7 +12,7 @@ type Patch struct {
 	Address   *Address
 	PingLimit *PingLimit
 	Labels    []Label
-	// Since dates the line's address, unless it is 0.
+	// Since dates the line's address, unless it is 0. The address is ignored if the line has a later one.
 	Since Since
 }
 
@@ -30,14 +30,14 @@ type Edit struct {
 // Differs reports whether a patch would change a line.
 func (t *Table) Differs(line uint32, patch Patch) bool {
 	r := t.row(line)
-	return r.retired || patch.Address != nil && *patch.Address != r.address || patch.PingLimit != nil && *patch.PingLimit != r.limit ||
+	return r.retired || patch.Address != nil && *patch.Address != r.address && !r.outdates(patch.Since) || patch.PingLimit != nil && *patch.PingLimit != r.limit ||
 		r.redated(patch.Since) || slices.ContainsFunc(patch.Labels, func(l Label) bool { return t.label(r, l.Name) != l.Value })
 }
 
 // PatchTo returns the patch that gives a line the facts that it has in another table.
 func (t *Table) PatchTo(other *Table, line uint32) (patch Patch, differs bool) {
 	was, now := t.row(line), other.row(line)
-	if was.address != now.address || was.retired {
+	if was.address != now.address && !was.outdates(now.since) || was.retired {
 		patch.Address = new(now.address)
 	}
 	if patch.Address != nil || was.redated(now.since) {

@@ -41,6 +41,34 @@ func TestAPingVouchesOnlyForTheLineWithTheLatestLease(t *testing.T) {
 	}
 }
 
+func TestDatedRecordsEndAlikeInAnyOrder(t *testing.T) {
+	t.Parallel()
+	putAll := func(records []Edit) *Table {
+		index := NewIndex(nil)
+		table := NewDraft().Table().MarkSharing(index, 1).Table
+		for i, record := range records {
+			table = must.Get(table.Amend(index, uint64(2+i), []Edit{record})).Table
+		}
+		return table
+	}
+	for seed := range uint64(50) {
+		random, records := rand.New(rand.NewPCG(seed, 0)), make([]Edit, 20)
+		for i := range records {
+			records[i] = Edit{Line: random.Uint32N(4), Patch: at(fmt.Sprint("192.0.2.", 1+random.IntN(3)))}
+			records[i].Since = Since(1 + i)
+		}
+		want := putAll(records)
+		random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+		got := putAll(records)
+		for _, r := range records {
+			_, listDiffers := got.PatchTo(putAll([]Edit{r}), r.Line)
+			if got.Target(r.Line) != want.Target(r.Line) || got.Differs(r.Line, r.Patch) || listDiffers {
+				t.Fatalf("seed %d, record %d: the target is %+v, and in order %+v", seed, r.Since, got.Target(r.Line), want.Target(r.Line))
+			}
+		}
+	}
+}
+
 func TestAPingVouchesForNoPortOfAGateway(t *testing.T) {
 	draft := NewDraft()
 	must.Do(draft.Put(0, at("192.0.2.1:80")))

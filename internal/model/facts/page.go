@@ -65,9 +65,12 @@ func (r *row) give(address Address, revision uint64) {
 	r.takenBy, r.shared, r.sharedIP = 0, false, false
 }
 
+// outdates reports whether a record is of a lease that began before the line's present one.
+func (r row) outdates(since Since) bool { return since != 0 && since < r.since }
+
 // redated reports whether a time is news about the line's lease.
 func (r row) redated(since Since) bool {
-	return since != 0 && since != r.since && r.address != Address{}
+	return since > r.since && r.address != Address{}
 }
 
 // competes reports whether the line lays claim to an address.
