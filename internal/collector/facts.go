@@ -44,19 +44,36 @@ func (r *lineTable) takeFacts(a *wire.Assignment) {
 }
 
 // withholdShared leaves no verdict but a clear fault to a line that is probed at an address which it shares, since an answer may be another line's.
+// But answers end the address's own outage, or its incident would stay open for good, and the next outage would page nobody.
 // The caller holds the lock.
-func (c *Collector) withholdShared(values []float64) []float64 {
+func (c *Collector) withholdShared(values []float64, news *memory.News) []float64 {
 	if len(c.lineTable.shared)+len(c.lineTable.sharedIP) > 0 {
 		values = slices.Clone(values)
 	}
 	for _, names := range []map[string]bool{c.lineTable.shared, c.lineTable.sharedIP} {
 		for name := range names {
-			if line := c.lineTable.index[name]; c.answeredByOthers(line) && !memory.ClearFault(values[line]) {
+			line := c.lineTable.index[name]
+			inOutage := c.lineTable.shared[name] && news.Fresh && news.Faulty.Has(uint32(line)) && !c.ownFaults[name]
+			if c.answeredByOthers(line) && !inOutage && !memory.ClearFault(values[line]) {
 				values[line] = math.NaN()
 			}
 		}
 	}
 	return values
+}
+
+// noteOwnFaults brings ownFaults up to date. The caller holds the lock.
+func (c *Collector) noteOwnFaults(news *memory.News) {
+	if !news.Told {
+		return
+	}
+	own := map[string]bool{}
+	for line, name := range c.lineTable.lines {
+		if news.Faulty.Has(uint32(line)) && (!c.lineTable.shared[name] || c.ownFaults[name]) {
+			own[name] = true
+		}
+	}
+	c.ownFaults = own
 }
 
 // answeredByOthers reports whether the answers to a line's probes may be another line's. The caller holds the lock.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestANewAddressIsATargetAtOnceAndVoidsAPollersLossesAtTheOld(t *testing.T) {
@@ -79,5 +80,55 @@ func TestOnlyAPingIsBlindToPorts(t *testing.T) {
 		if last := b.reports[len(b.reports)-1]; !slices.Equal(last.NoData, []uint32{0}) {
 			t.Errorf("got %+v, want only L0 blind", last)
 		}
+	})
+}
+
+// probeAll feeds probes of ten lines, of which the first few are silent.
+func (b *bench) probeAll(seconds, silent int) {
+	for range seconds {
+		for line := range 10 {
+			b.write("probe,line=L%d success=%d", line, map[bool]int{true: 1}[line >= silent])
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// afterSharedOutage has two faulty lines whose shared addresses now answer. L0 fell silent there, and L1 before it had that address.
+func afterSharedOutage(t *testing.T, data string) (*bench, *wire.Assignment) {
+	a := assignment(0, names(0, 10))
+	a.Addresses, a.Displaced = slices.Repeat([]string{"192.0.2.1"}, 10), []string{"L0"}
+	b := newBench(t, data, a)
+	b.probeAll(300, 0)
+	b.probeAll(30, 2)
+	b.tell(troubleOf([]uint32{0, 1}, nil))
+	b.probeAll(30, 2)
+	a = a.Amended(wire.Facts{To: 1, Lines: []wire.LineFacts{{Line: "L1", Address: "192.0.2.7", Displaced: true}}})
+	b.assign(a)
+	b.probeAll(120, 0)
+	return b, a
+}
+
+func TestAnswersEndASharedOutageButNoOlderFault(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := afterSharedOutage(t, t.TempDir())
+		b.wantLast(nil, []uint32{1})
+		b.tell(troubleOf([]uint32{1}, nil))
+		b.probeAll(30, 0)
+		b.wantLast(nil, []uint32{0, 1})
+	})
+}
+
+func TestKnownIssueARestartLetsASharedAddressEndAnOlderFault(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		data := t.TempDir()
+		b, a := afterSharedOutage(t, data)
+		b.stop()
+		b = newBench(t, data, a)
+		b.tell(troubleOf([]uint32{0, 1}, nil))
+		b.probeAll(120, 0)
+		sent := b.sent()
+		knownbug.Shows(t, !slices.Contains(sent[len(sent)-1].NoData, 1), "another line's answers make the dead L1 read healthy")
 	})
 }

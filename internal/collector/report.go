@@ -47,9 +47,11 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
-	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), c.newsFor(window))
+	values, news := c.detector.Seal(window), c.newsFor(window)
+	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
 	values = c.withholdBehind(values, behind)
-	values = c.withholdShared(values)
+	c.noteOwnFaults(news)
+	values = c.withholdShared(values, news)
 	duty := c.dutyFor(window)
 	c.keep(window, duty, values)
 	if len(duty.Lines) == 0 {

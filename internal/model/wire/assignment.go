@@ -25,7 +25,7 @@ type Duty struct {
 	// Addresses says where to probe each line: IP, IP:PORT, or empty. It is left out if no line has one.
 	Addresses []string `json:"addresses,omitempty"`
 	// Displaced names the lines whose addresses other lines were given later. They have none in Addresses, and must not be called healthy.
-	// It also names those that share their addresses. They keep them, and no probe may show them healthy.
+	// It also names those that share their addresses. They keep them, and no probe may show them healthy, except to end that address's outage.
 	Displaced []string `json:"displaced,omitempty"`
 	// SharedIP names the lines that differ from others only in their ports. No ping may show them healthy.
 	SharedIP []string `json:"shared_ip,omitempty"`
