@@ -15,15 +15,28 @@ import (
 // backlogPoll is how often a follower asks which missed windows' lists have ended.
 const backlogPoll = time.Second
 
+// partRounds is after how many of those polls it reads an open list again. There can be a whole horizon of them.
+const partRounds = 10
+
 // FollowLate is Follow for late lists. It yields one for every window, and most are empty.
 //
-// They come in order, but for the windows that an outage made the cluster miss. Those lists can stay open for
-// minutes, so each comes when it ends. To resume, start from the first window that you have not been given.
+// They come in order, but for the windows that an outage or a silent committee made the cluster miss. Those lists can
+// stay open for minutes, so each comes when it ends. To resume, start from the first window that you have not been given.
 // A list that a restore cut short comes as from [Client.LateOrKept].
 func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
+	return c.followLate(ctx, from, false)
+}
+
+// FollowLateAlerts is FollowLate, but no alert waits for a missed window's list to end.
+// Meanwhile it yields that list's new alerts, in parts that are Open. The final list has them all again.
+func (c *Client) FollowLateAlerts(ctx context.Context, from int64) iter.Seq2[*Late, error] {
+	return c.followLate(ctx, from, true)
+}
+
+func (c *Client) followLate(ctx context.Context, from int64, inParts bool) iter.Seq2[*Late, error] {
 	return func(yield func(*Late, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		f := &lateFollower{Client: c, found: make(chan lateOrError)}
+		f := &lateFollower{Client: c, found: make(chan lateOrError), inParts: inParts, given: map[int64]map[string]bool{}}
 		var both sync.WaitGroup
 		defer both.Wait()
 		defer cancel()
@@ -44,7 +57,10 @@ func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, er
 
 type lateFollower struct {
 	*Client
-	found chan lateOrError
+	found   chan lateOrError
+	inParts bool
+	// given has the lines of each open list that parts have had. Only followMissed uses it.
+	given map[int64]map[string]bool
 
 	mu sync.Mutex
 	// passed has the missed windows that followLive has left to followMissed, ascending.
@@ -102,7 +118,7 @@ func (f *lateFollower) followLive(ctx context.Context, from int64) {
 
 // followMissed reads the lists of the windows that were passed, once they have ended. It leaves outages for followLive to report.
 func (f *lateFollower) followMissed(ctx context.Context) {
-	for clock.Sleep(ctx, backlogPoll) == nil {
+	for round := int64(0); clock.Sleep(ctx, backlogPoll) == nil; round++ {
 		f.mu.Lock()
 		passed := slices.Clone(f.passed)
 		f.mu.Unlock()
@@ -120,9 +136,41 @@ func (f *lateFollower) followMissed(ctx context.Context) {
 				continue
 			}
 			f.offer(ctx, late, err)
+			delete(f.given, window)
 			f.mu.Lock()
 			f.passed = slices.DeleteFunc(f.passed, func(other int64) bool { return other == window })
 			f.mu.Unlock()
 		}
+		for _, window := range passed {
+			due := f.given[window] == nil || (window+round)%partRounds == 0
+			if f.inParts && due && slices.Contains(open, window) && f.offerPart(ctx, window) != nil {
+				break // A later round tries again.
+			}
+		}
 	}
+}
+
+// offerPart offers the alerts that an open list has gained.
+func (f *lateFollower) offerPart(ctx context.Context, window int64) error {
+	alerts, _, err := f.LateSoFar(ctx, window, 0, 0)
+	if err != nil {
+		return err
+	}
+	if f.given[window] == nil {
+		f.given[window] = map[string]bool{}
+	}
+	given := f.given[window]
+	if alerts = slices.DeleteFunc(alerts, func(a Alert) bool { return given[a.Line] }); len(alerts) == 0 {
+		return nil
+	}
+	part, err := f.unendedLate(ctx, window, alerts)
+	if err != nil {
+		return err
+	}
+	for _, alert := range alerts {
+		given[alert.Line] = true
+	}
+	part.Open = true
+	f.offer(ctx, part, nil)
+	return nil
 }

@@ -63,12 +63,14 @@ func (s *Set) MarshalJSON() ([]byte, error) {
 }
 
 // Late lists the undecided lines of a window that late reports made alerts. For a window that
-// was deferred without a set, it has all the alerts. It is final, and never changes.
+// was deferred without a set, it has all the alerts. Unless it is Open, it is final, and never changes.
 type Late struct {
 	Number int64        `json:"window"`
 	Start  time.Time    `json:"start"`
 	End    time.Time    `json:"end"`
 	Status WindowStatus `json:"status"`
+	// Open says that the list has not ended, and that these are only its newest alerts. Only [Client.FollowLateAlerts] yields such parts.
+	Open bool `json:"open,omitempty"`
 	// Complete is false if a report that never came could have added an alert.
 	Complete   bool `json:"complete"`
 	AlertCount int  `json:"alert_count"`
@@ -160,6 +162,11 @@ func (c *Client) keptLate(ctx context.Context, number int64) (*Late, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.unendedLate(ctx, number, alerts)
+}
+
+// unendedLate returns a list with some alerts, and no digest.
+func (c *Client) unendedLate(ctx context.Context, number int64, alerts []Alert) (*Late, error) {
 	set, err := c.Set(ctx, number, 0)
 	if err != nil {
 		return nil, err

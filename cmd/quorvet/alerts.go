@@ -49,7 +49,7 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	r := alertReader{cluster, display.NewWindowPrinter(os.Stdout, os.Stderr, c.Output.format()), logger}
 	switch {
 	case c.Follow && c.Late:
-		return printEach(r, cluster.FollowLate(ctx, number), r.printer.PrintLate)
+		return printEach(r, cluster.FollowLateAlerts(ctx, number), r.printer.PrintLate)
 	case c.Follow:
 		return r.follow(ctx, number)
 	case !c.Late && !c.Blind && !c.Undecided:
@@ -121,7 +121,9 @@ func (r alertReader) follow(ctx context.Context, from int64) error {
 			err := r.printer.Print(window)
 			if first {
 				first = false
-				both.Go(func() error { return printEach(r, r.cluster.FollowLate(ctx, window.Number), r.printer.MentionLate) })
+				both.Go(func() error {
+					return printEach(r, r.cluster.FollowLateAlerts(ctx, window.Number), r.printer.MentionLate)
+				})
 			}
 			return err
 		})

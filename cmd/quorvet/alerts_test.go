@@ -4,13 +4,16 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // stopAt collects output, and ends a command once that holds a text.
@@ -46,5 +49,43 @@ func TestAlertsShowsUndecidedLinesAndLateAlerts(t *testing.T) {
 	reader := alertReader{c.Client(identity.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
 	if err := reader.follow(ctx, apitest.First); err != nil || !strings.Contains(out.String(), "published after 40 ms: 48 alerts") {
 		t.Errorf("following printed %s: %v", out, err)
+	}
+}
+
+// A silent committee keeps the list open, while the others' late alerts come one by one.
+func TestFollowingPrintsLateAlertsBeforeTheirListEnds(t *testing.T) {
+	c := newTerminal(t)
+	const window = apitest.First + 1
+	add := func(line uint32, final bool) {
+		c.Commit(state.NewLate(window, apitest.Alerts([]uint32{line}), final, false))
+	}
+	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6, 7}, 0), &state.AppendRecord{Window: window}, &state.Miss{Window: window})
+	add(6, false)
+	patience, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	ctx, stop := context.WithCancel(patience)
+	out := &stopAt{text: "1 new late alert", stop: stop}
+	reader := alertReader{c.Client(identity.Reader), display.NewWindowPrinter(out, io.Discard, display.Text), slog.New(slog.DiscardHandler)}
+	if err := reader.follow(ctx, window); err != nil || !strings.Contains(out.String(), "line-6") {
+		t.Fatalf("following printed %s: %v", out, err)
+	}
+
+	var rows strings.Builder
+	var counts []int
+	printer := display.NewWindowPrinter(&rows, io.Discard, display.CSV)
+	for late, err := range reader.cluster.FollowLateAlerts(patience, window) {
+		must.Do(err)
+		must.Do(printer.PrintLate(late))
+		if counts = append(counts, len(late.Alerts)); !late.Open {
+			break
+		} else if len(counts) == 1 {
+			add(5, false)
+		} else {
+			add(7, true)
+		}
+	}
+	if !slices.Equal(counts, []int{1, 1, 3}) || strings.Count(rows.String(), "line-") != 3 {
+		t.Errorf("the parts and the list had %v alerts, and the rows are\n%s", counts, &rows)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/client"
@@ -29,12 +30,14 @@ type WindowPrinter struct {
 	out, notices io.Writer
 	format       Format
 	rows         rowWriter
+	// early has the lines of each open list that have had their rows in CSV.
+	early map[int64]map[string]bool
 }
 
 // NewWindowPrinter returns a printer. CSV has a row for each alert and so cannot
 // say that a window without alerts was blind or deferred: that goes to notices.
 func NewWindowPrinter(out, notices io.Writer, format Format) *WindowPrinter {
-	p := &WindowPrinter{out: out, notices: notices, format: format}
+	p := &WindowPrinter{out: out, notices: notices, format: format, early: map[int64]map[string]bool{}}
 	if format == CSV {
 		p.rows = newRowWriter(out, CSV, []string{"line", "e", "window", "start", "status"})
 	}
@@ -48,7 +51,30 @@ func (p *WindowPrinter) Print(w *client.Window) error {
 
 // PrintLate writes one late list, in the same way.
 func (p *WindowPrinter) PrintLate(l *client.Late) error {
-	return p.print(l, lateHeadline(l), !l.Complete, client.Summary{Number: l.Number, Start: l.Start, Status: l.Status}, l.Alerts)
+	alerts := l.Alerts
+	if p.format == CSV {
+		alerts = p.withoutRows(l)
+	}
+	return p.print(l, lateHeadline(l), !l.Complete, client.Summary{Number: l.Number, Start: l.Start, Status: l.Status}, alerts)
+}
+
+// withoutRows returns the alerts that no earlier part of a list had, since a row cannot say that it is a repeat.
+func (p *WindowPrinter) withoutRows(l *client.Late) []client.Alert {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	early := p.early[l.Number]
+	if !l.Open {
+		delete(p.early, l.Number)
+		return slices.DeleteFunc(slices.Clone(l.Alerts), func(a client.Alert) bool { return early[a.Line] })
+	}
+	if early == nil {
+		early = map[string]bool{}
+		p.early[l.Number] = early
+	}
+	for _, alert := range l.Alerts {
+		early[alert.Line] = true
+	}
+	return l.Alerts
 }
 
 // MentionLate adds a late list to printed windows, if it has news. In JSON and CSV every
@@ -97,6 +123,9 @@ func (p *WindowPrinter) print(object any, heading string, notable bool, of clien
 }
 
 func lateHeadline(l *client.Late) string {
+	if l.Open {
+		return fmt.Sprintf("window %d (%s): %s, and its list is still open", l.Number, when(l.Start), Count(l.AlertCount, "new late alert"))
+	}
 	return fmt.Sprintf("window %d (%s): %s, %s%s", l.Number, when(l.Start), Count(l.AlertCount, "late alert"), l.Status,
 		onlyIf(!l.Complete, ", incomplete because reports were lost"))
 }
