@@ -50,15 +50,12 @@ type testimony struct {
 // hear gathers what a panel sent about each of its lines.
 func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) []testimony {
 	lines := make([]testimony, len(p.lines))
-	// A report that is cut off misses the cutoff. It is owed all the same, unless most of its committee stayed connected.
-	connected := slices.DeleteFunc(slices.Clone(p.members), func(d *record.Duty) bool { return c.cutOff(d.Collector, w) })
 	for _, member := range p.members {
 		var sent []record.Report
 		for _, report := range reports[member.Collector] {
 			sent = append(sent, p.relist(report))
 		}
-		awaited := 2*len(connected) <= len(p.members) || slices.Contains(connected, member)
-		c.hearMember(w, member, sent, awaited && !c.mayBeAbsent(member.Collector, w, sent...), lines)
+		c.hearMember(w, member, sent, !c.mayBeAbsent(member.Collector, w, sent...), lines)
 	}
 	return lines
 }

@@ -270,3 +270,12 @@ func TestOnlyASeatThatIsDarkMayNeverHearOfAMove(t *testing.T) {
 		"it came back soon": {faults: []string{"900 1100 west dark"}, after: untold},
 	})
 }
+
+func TestACollectorThatIsCutOffExcusesNoLostFault(t *testing.T) {
+	cut := func(span string) []string { return []string{span + " " + record.CutOff + "a none"} }
+	tryExcuses(t, NotHidden, inDoubt, map[string]excuse{
+		"until before the close": {faults: cut("1080 1095")},
+		"after it has reported":  {faults: cut("1108 1130")},
+		"throughout":             {faults: cut("1080 1130")},
+	})
+}
