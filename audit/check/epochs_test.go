@@ -57,3 +57,15 @@ func TestAnEditAtAnotherTimeExcusesNoLineThatAMoveLeavesOut(t *testing.T) {
 		"an edit with the move": {faults: disturbed, after: short(put("x", first-1, 200, "new")), holds: true},
 	})
 }
+
+func TestOnlyACutThatLastsAnEpochExcusesAMemberUntold(t *testing.T) {
+	untold := func(r *record.Record) {
+		r.Tables = []record.Table{{Epoch: 1, PerLine: 3, Lines: 3, Committees: [][]string{{"a", "b", "c"}}}}
+		r.Duties = slices.DeleteFunc(r.Duties, func(d record.Duty) bool { return d.Collector == "c" })
+	}
+	tryExcuses(t, Seated, nil, map[string]excuse{
+		"all of it":         {faults: cutOff("900 never", "c"), after: untold, holds: true},
+		"most of it":        {faults: cutOff("1050 never", "c"), after: untold},
+		"another collector": {faults: cutOff("900 never", "b"), after: untold},
+	})
+}

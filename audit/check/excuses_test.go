@@ -271,11 +271,18 @@ func TestOnlyASeatThatIsDarkMayNeverHearOfAMove(t *testing.T) {
 	})
 }
 
+// cutOff returns the faults that leave some collectors no aggregator for a span of seconds.
+func cutOff(span string, collectors ...string) (faults []string) {
+	for _, name := range collectors {
+		faults = append(faults, span+" "+record.CutOff+name+" none")
+	}
+	return faults
+}
+
 func TestACollectorThatIsCutOffExcusesNoLostFault(t *testing.T) {
-	cut := func(span string) []string { return []string{span + " " + record.CutOff + "a none"} }
 	tryExcuses(t, NotHidden, inDoubt, map[string]excuse{
-		"until before the close": {faults: cut("1080 1095")},
-		"after it has reported":  {faults: cut("1108 1130")},
-		"throughout":             {faults: cut("1080 1130")},
+		"until before the close": {faults: cutOff("1080 1095", "a")},
+		"after it has reported":  {faults: cutOff("1108 1130", "a")},
+		"throughout":             {faults: cutOff("1080 1130", "a")},
 	})
 }
