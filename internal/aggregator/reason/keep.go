@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -18,8 +19,11 @@ const askedAtOnce = 8
 // perWindow is how many lines are asked about in a window. Each costs a frame to and from a whole committee.
 func perWindow(head *state.Head) int { return max(64, head.Current.Inventory.Count()/32_000) }
 
-// ripe returns the last window to ask about. That waits for its late alerts, but not until collectors have forgotten it.
+// ripe returns the last window to read for good. That waits for its late alerts, but not until collectors have forgotten it.
 func ripe(head *state.Head) int64 { return max(head.Settled(), head.Last-wire.EvidenceWindows/2) }
+
+// passed returns the last window to ask about. A missed list can stay open for a horizon, in which collectors may restart.
+func passed(head *state.Head) int64 { return max(ripe(head), min(head.Passed, head.Last)) }
 
 // Keeper commits why each spell of alerts began, while collectors still know. It is a duty of the leader.
 // The newest window goes first, so a storm's backlog does not keep a later fault from its reason.
@@ -32,10 +36,18 @@ type Keeper struct {
 	Yield func(context.Context) error
 }
 
-// A backlog has the lines that are yet to be asked about, in the windows up to read.
+// A cursor has the last window that it has read, and that window's faulty lines.
+type cursor struct {
+	read   int64
+	faulty []uint32
+}
+
+// A backlog has the lines that are yet to be asked about.
 type backlog struct {
-	read    int64
-	faulty  []uint32  // in that window
+	// ahead reads the windows that have passed and are not ripe. ripe reads them again, for the late alerts that came since.
+	ripe, ahead cursor
+	// early has the lines that ahead has noted in each of those windows, ascending.
+	early   map[int64][]uint32
 	windows []unasked // the last goes first
 	// again has the unanswered questions, by the window at which each is due.
 	again map[int64][]state.KeptReason
@@ -51,12 +63,13 @@ type unasked struct {
 // Run keeps reasons until ctx ends.
 func (k Keeper) Run(ctx context.Context) error {
 	head := k.Store.Head()
-	at := ripe(head)
-	b := &backlog{read: max(head.Oldest-1, at-wire.EvidenceWindows), kept: map[state.KeptReason]bool{}, again: map[int64][]state.KeptReason{}}
-	err := k.Store.ReasonsAround(b.read+1, func(r state.KeptReason) { b.kept[state.KeptReason{Window: r.Window, Line: r.Line}] = true })
+	at := passed(head)
+	b := &backlog{early: map[int64][]uint32{}, kept: map[state.KeptReason]bool{}, again: map[int64][]state.KeptReason{}}
+	b.ripe.read = max(head.Oldest-1, at-wire.EvidenceWindows)
+	err := k.Store.ReasonsAround(b.ripe.read+1, func(r state.KeptReason) { b.kept[state.KeptReason{Window: r.Window, Line: r.Line}] = true })
 	for err == nil {
-		if head, err = k.Store.Await(ctx, func(h *state.Head) bool { return ripe(h) > at }); err == nil {
-			at, err = ripe(head), k.round(ctx, b, head)
+		if head, err = k.Store.Await(ctx, func(h *state.Head) bool { return passed(h) > at }); err == nil {
+			at, err = passed(head), k.round(ctx, b, head)
 		}
 	}
 	return err
@@ -67,16 +80,9 @@ func (k Keeper) round(ctx context.Context, b *backlog, head *state.Head) error {
 	if err := clock.Sleep(ctx, min(head.Schedule.Window/2, time.Second)); err != nil {
 		return err
 	}
-	at, budget := ripe(head), perWindow(head)
-	for b.read < at {
-		if err := k.Yield(ctx); err != nil {
-			return err
-		}
-		trouble, err := k.Store.Trouble(b.read + 1)
-		if err != nil {
-			return err
-		}
-		b.add(trouble.Faulty, budget*wire.EvidenceWindows)
+	at, budget := passed(head), perWindow(head)
+	if err := k.read(ctx, b, head); err != nil {
+		return err
 	}
 	reasons := b.take(budget)
 	var questions errgroup.Group
@@ -93,7 +99,7 @@ func (k Keeper) round(ctx context.Context, b *backlog, head *state.Head) error {
 	err := questions.Wait()
 	for _, r := range reasons {
 		// Each wait is as long as all before it, so a line that has no reason costs only a few questions.
-		if due := 2*b.read - r.Window + 1; !r.Valid() && due < r.Window+wire.EvidenceWindows {
+		if due := 2*at - r.Window + 1; !r.Valid() && due < r.Window+wire.EvidenceWindows {
 			b.again[due] = append(b.again[due], r)
 		}
 	}
@@ -103,26 +109,56 @@ func (k Keeper) round(ctx context.Context, b *backlog, head *state.Head) error {
 	return err
 }
 
-// add takes the next window's faulty lines. It notes no more of them than can ever be asked about.
-func (b *backlog) add(faulty []uint32, most int) {
-	b.read++
-	next, before := unasked{window: b.read}, b.faulty
+// read notes the lines to ask about, in the windows that have ripened or passed since the last round.
+func (k Keeper) read(ctx context.Context, b *backlog, head *state.Head) error {
+	for max(b.ripe.read, b.ahead.read) < passed(head) || b.ripe.read < ripe(head) {
+		c := &b.ahead
+		if b.ripe.read < ripe(head) {
+			c = &b.ripe
+		} else if b.ahead.read <= b.ripe.read {
+			b.ahead = b.ripe
+		}
+		if err := k.Yield(ctx); err != nil {
+			return err
+		}
+		trouble, err := k.Store.Trouble(c.read + 1)
+		if err != nil {
+			return err
+		}
+		if c == &b.ahead && trouble.AllBlind { // Its alerts are still to come, so it ends no spell.
+			trouble.Faulty = c.faulty
+		}
+		b.add(c, trouble.Faulty, perWindow(head)*wire.EvidenceWindows)
+	}
+	return nil
+}
+
+// add takes the faulty lines of a cursor's next window. It notes no more of them than can ever be asked about.
+func (b *backlog) add(c *cursor, faulty []uint32, most int) {
+	c.read++
+	next, before := unasked{window: c.read}, c.faulty
 	for _, line := range faulty {
 		for len(before) > 0 && before[0] < line {
 			before = before[1:]
 		}
-		due := len(before) == 0 || before[0] != line || state.RenewsReason(b.read, line)
-		if due && len(next.lines) < most && !b.kept[state.KeptReason{Window: b.read, Line: line}] {
+		due := len(before) == 0 || before[0] != line || state.RenewsReason(c.read, line)
+		if due && len(next.lines) < most && !b.kept[state.KeptReason{Window: c.read, Line: line}] {
 			next.lines = append(next.lines, line)
 		}
 	}
-	b.faulty = faulty
+	c.faulty = faulty
+	if c == &b.ahead {
+		b.early[c.read] = next.lines
+	} else {
+		next.lines = lineset.Without(next.lines, b.early[c.read])
+		delete(b.early, c.read)
+	}
 	b.windows = append(b.windows, next)
-	for _, r := range b.again[b.read] { // They go behind every line that has not been asked about at all.
+	for _, r := range b.again[c.read] { // They go behind every line that has not been asked about at all.
 		b.windows = slices.Insert(b.windows, 0, unasked{r.Window, []uint32{r.Line}})
 	}
-	delete(b.again, b.read)
-	b.windows = slices.DeleteFunc(b.windows, func(u unasked) bool { return len(u.lines) == 0 || u.window <= b.read-wire.EvidenceWindows })
+	delete(b.again, c.read)
+	b.windows = slices.DeleteFunc(b.windows, func(u unasked) bool { return len(u.lines) == 0 || u.window <= c.read-wire.EvidenceWindows })
 }
 
 func (b *backlog) take(most int) (taken []state.KeptReason) {

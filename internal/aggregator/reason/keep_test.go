@@ -170,3 +170,35 @@ func TestKnownIssueMostLinesOfALargeStormKeepNoReasonOfTheirOwn(t *testing.T) {
 		knownbug.Shows(t, kept < lines, "%d of %d lines keep their reasons", kept, lines)
 	})
 }
+
+// A dead committee keeps every list open for a horizon, and collectors that restart meanwhile forget their reasons.
+func TestAMissedWindowDelaysNoQuestion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newKeeping(t, 300)
+		miss := func(faulty []wire.Alert) {
+			c.decide(faulty, 8)
+			c.Must(t, &state.Miss{Window: c.Head().Last})
+		}
+		stop := c.lead()
+		miss(alerts(7))
+		miss(alerts(7))
+		c.expect(7, 1, 0)
+		stop()
+		defer c.lead()()
+		c.stalled.Store(true)
+		miss(alerts(9))
+		miss(nil)
+		c.stalled.Store(false)
+		miss(nil)
+		c.expect(9, 2, 2)
+		c.Must(t, state.NewLate(firstWindow, alerts(8), false, false)) // The committee returns.
+		for window := int64(firstWindow); window <= c.Head().Last; window++ {
+			c.Must(t, state.NewLate(window, nil, true, true))
+		}
+		c.decide(nil)
+		if c.expect(8, 0, 0); c.asked.Load() != 4 {
+			t.Errorf("three spells and one stall took %d questions", c.asked.Load())
+		}
+	})
+}
