@@ -10,4 +10,4 @@
 
 **Test.** `TestReportsOutlastACrashInAnOutage`.
 
-**Cost.** One small file and two syncs a window, while a collector has a clear fault or its reports are awaited. No report waits for that. A report from before a restart is not corrected for an address that changed in the outage.
+**Cost.** One small file and two syncs a window, while a collector has a clear fault or its reports are awaited. No report waits for that. At first it [blamed old addresses](saved-report-blames-old-address.md).

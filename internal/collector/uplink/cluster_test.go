@@ -56,7 +56,8 @@ type node struct {
 	link         *tls.Conn // the newest
 	windows      []int64   // of the reports taken
 	copies       []int64
-	tips         []int // in each frame
+	pulled       wire.Findings // of the last answer to a pull
+	tips         []int         // in each frame
 }
 
 var order = []string{"a", "b", "c", "d", "e"}
@@ -218,8 +219,8 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		_, window, _, _ := wire.SplitReport(body)
 		n.copies = append(n.copies, window)
 	case wire.KindPulled:
-		if _, window, _, err := wire.SplitReport(body); err == nil {
-			n.windows = append(n.windows, window)
+		if _, window, findings, err := wire.SplitReport(body); err == nil {
+			n.windows, n.pulled = append(n.windows, window), slices.Clone(findings)
 		}
 	case wire.KindReport:
 		_, window, _, _ := wire.SplitReport(body)

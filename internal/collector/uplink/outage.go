@@ -50,7 +50,9 @@ func (u *Uplink) Correct(report wire.Report) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if p := u.find(report.Window); p != nil && p.epoch == report.Epoch {
-		p.frame = frame
+		if p.frame = frame; len(p.blamed) > 0 {
+			p.blamed = blame(u.Assignment().For(report.Window), report)
+		}
 		u.spool.wake()
 	}
 }
@@ -59,10 +61,13 @@ func (u *Uplink) Correct(report wire.Report) {
 // only cut off itself may speak of an outage too, but then the collector has other links. It needs u.mu.
 func (u *Uplink) noteOutage(l *link, status wire.Status) {
 	heard, now, a := u.heard, time.UnixMilli(status.NowMS), u.Assignment()
-	if u.heard = now; a == nil || u.hasLink() {
+	if u.heard = now; u.hasLink() || a == nil && !slices.ContainsFunc(u.pending, (*pending).mayBlameOldAddress) {
 		return
 	}
-	fetched := a.Revision >= status.Revision
+	if a == nil { // This run has probed nothing yet.
+		heard = now
+	}
+	fetched := a != nil && a.Revision >= status.Revision
 	if fetched && !l.resumed.After(heard) {
 		return
 	}
@@ -80,8 +85,11 @@ func (u *Uplink) noteOutage(l *link, status wire.Status) {
 // holds needs u.mu.
 func (u *Uplink) holds(p *pending) bool {
 	h := u.hold
-	if h == nil || !p.silenced.After(u.outage.From.Add(-addressDelay-lingering)) {
+	if h == nil || !p.mayBlameOldAddress() && !p.silenced.After(u.outage.From.Add(-addressDelay-lingering)) {
 		return false
+	}
+	if u.Assignment() == nil {
+		return true
 	}
 	now, closed := u.outage.To.Add(time.Since(h.relinked)), u.Assignment().Schedule().Close(p.window)
 	if now.Sub(h.resumed) < addressDelay {
@@ -104,6 +112,10 @@ func (u *Uplink) release(h *hold) {
 		if !p.held || u.holds(p) {
 			continue
 		}
+		if p.mayBlameOldAddress() {
+			p.retractReaddressed(u.Assignment().For(p.window))
+			u.spool.wake()
+		}
 		if p.held = false; slices.Contains(live, p) {
 			u.deliver(p)
 		}
@@ -117,6 +129,8 @@ func (u *Uplink) release(h *hold) {
 		u.hold = nil
 		return
 	}
-	h.fetched = h.fetched || u.Assignment().Revision >= h.revision || time.Since(h.relinked) > LongestFetch
+	if a := u.Assignment(); a != nil {
+		h.fetched = h.fetched || a.Revision >= h.revision || time.Since(h.relinked) > LongestFetch
+	}
 	time.AfterFunc(holdStep, func() { u.release(h) })
 }

@@ -20,7 +20,8 @@ import (
 )
 
 // The spool has a file for each report that the cluster may still need, so that a restart loses none. Sending never waits for it.
-// A file has a byte of format, when its silence began in milliseconds, the report, and a checksum of all those.
+// A file has a byte of format, when its silence began in milliseconds, the size of its
+// addresses, those, the report, and a checksum of it all.
 
 const (
 	spoolFormat = 1
@@ -48,19 +49,25 @@ func (s *spool) wake() {
 
 func encodeSpooled(p pending) []byte {
 	data := binary.BigEndian.AppendUint64([]byte{spoolFormat}, uint64(p.silenced.UnixMilli()))
+	data = append(binary.BigEndian.AppendUint32(data, uint32(len(p.blamed))), p.blamed...)
 	data = append(data, p.frame[wire.HeaderSize:]...)
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
 func decodeSpooled(data []byte) (*pending, error) {
-	const header = 9
+	const header = 13
 	end := len(data) - crc32.Size
-	if end < header || data[0] != spoolFormat || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+	if end < header || data[0] != spoolFormat || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) ||
+		binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
 		return nil, errors.New("it is damaged, or in a format that this build does not know")
 	}
-	epoch, window, _, err := wire.SplitReport(data[header:end])
+	start := header + int(binary.BigEndian.Uint32(data[9:]))
+	epoch, window, _, err := wire.SplitReport(data[start:end])
 	silenced := time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))
-	return &pending{window: window, epoch: epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, data[header:end]), inherited: true}, err
+	return &pending{
+		window: window, epoch: epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, data[start:end]),
+		inherited: true, blamed: data[header:start], held: start > header,
+	}, err
 }
 
 // loadSpool takes over the reports of the last run. One that cannot be read is given up, as if it had never been made.

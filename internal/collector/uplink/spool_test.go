@@ -1,8 +1,10 @@
 package uplink
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +36,34 @@ func TestReportsOutlastACrashInAnOutage(t *testing.T) {
 		c.send(12)
 		if time.Sleep(2 * spoolDelay); len(must.Get(os.ReadDir(crashed))) > 0 {
 			t.Error("reports on final windows are still on the disk")
+		}
+	})
+}
+
+// Two lines fall silent in an outage, and the collector restarts. 4 s after the outage, one of them turns out to have a new address.
+func TestASavedReportBlamesNoLineForItsOldAddress(t *testing.T) {
+	spool := t.TempDir()
+	duty := func(addresses ...string) *wire.Duty {
+		return &wire.Duty{Epoch: 2, FirstWindow: 1, Aggregators: order, Lines: []string{"moved", "dead"}, Addresses: addresses}
+	}
+	scenario(t, func(c *cluster) { c.spool, c.next = spool, duty("192.0.2.1", "192.0.2.2") }, func(_ *testing.T, c *cluster) {
+		c.kill(order...)
+		c.uplink.SendSilences(wire.Report{Epoch: 2, Window: 8, Report: fdr.Report{Lines: []uint32{0, 1}, P: []fdr.P{fdr.Strong, fdr.Strong}}}, time.Now())
+		synctest.Wait()
+	})
+	scenario(t, func(c *cluster) {
+		c.spool, c.next = spool, duty("192.0.2.1", "192.0.2.2")
+		c.resumed = wire.Frame(wire.KindResumed, binary.AppendVarint(nil, time.Now().Add(10*time.Second).UnixMilli())) // The play begins then.
+	}, func(t *testing.T, c *cluster) {
+		c.tell("a", wire.WindowFrame(wire.KindPull, 8))
+		time.Sleep(4 * time.Second)
+		c.locked(func() { c.next, c.revision = duty("192.0.2.9", "192.0.2.2"), c.revision+1 })
+		c.send(9) // Its answer tells of the revision.
+		time.Sleep(addressDelay)
+		var got fdr.Report
+		c.locked(func() { must.Do(c.nodes["a"].pulled.Decode(&got, 2)) })
+		if want := (fdr.Report{Lines: []uint32{1}, P: []fdr.P{fdr.Strong}, NoData: []uint32{0}}); !reflect.DeepEqual(got, want) {
+			t.Errorf("it reported %+v", got)
 		}
 	})
 }

@@ -113,6 +113,8 @@ type pending struct {
 	// spoolAt is when it should be on the disk, and inherited says that it is from there.
 	spoolAt   time.Time
 	inherited bool
+	// blamed has the addresses of its lines, if it blames a silence: see blame.go.
+	blamed []byte
 }
 
 // New returns an Uplink that connects once it runs.
@@ -241,6 +243,9 @@ func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), w
 	}
 	if a := u.Assignment(); a != nil {
 		wait = a.Turn(report.Window, wire.Copies*len(p.frame))
+		if u.config.Spool != "" && !silenced.IsZero() {
+			p.blamed = blame(a.For(report.Window), report)
+		}
 	}
 	return func() { u.submit(p) }, wait
 }
