@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestEachLineHasTheCommitteeThatIsListed(t *testing.T) {
@@ -68,4 +69,12 @@ func TestOnlyACutThatLastsAnEpochExcusesAMemberUntold(t *testing.T) {
 		"most of it":        {faults: cutOff("1050 never", "c"), after: untold},
 		"another collector": {faults: cutOff("900 never", "b"), after: untold},
 	})
+}
+
+// Nobody can tell that committee of its lines, so the record lacks them.
+func TestKnownIssueTheAuditMiscountsTheLinesOfACommitteeThatIsCutOff(t *testing.T) {
+	r := tellOfVictim(t, nil, cutOff("900 never", "d", "e", "f")...)
+	r.Tables = []record.Table{{Epoch: 1, PerLine: 3, Lines: 6, Committees: [][]string{{"a", "b", "c"}, {"d", "e", "f"}}}}
+	result := Check(r, 0)
+	knownbug.Shows(t, result.Broke(Seated), "%v", result.Violations)
 }
