@@ -36,3 +36,5 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | The earlier test: [candidates](detection-candidates.md), [faults as noise](detection-faults-as-noise.md), [second pass](detection-second-pass.md), [hidden tails](detection-hidden-tails.md), [faint faults](detection-faint-faults.md), [an outside trial](detection-outside-trial.md) | [detection-stated-null](detection-stated-null.md) | Healthy is stated, and not learnt from other lines. |
 | [collector-series](collector-series.md), [feed-series](feed-series.md) | [profiles-and-identity](profiles-and-identity.md) | A series is known by its labels, and never by its values. |
 | [suspects-framing](suspects-framing.md), option 3 | [suspects-hindsight](suspects-hindsight.md) | Later windows settle a contradiction. |
+| Fixes after 0.5.0 | [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [cost of the fixes after 0.5](cost-of-the-fixes-after-0.5.md), [edits end no fault](edits-end-no-fault.md), [limits sorted](limits-sorted.md), [room for answers](room-for-answers.md), [slow faults](slow-faults.md), [states and dropped samples](states-and-dropped-samples.md), [what a restore keeps](what-a-restore-keeps.md), [when a late list ends](when-a-late-list-ends.md) |
+| Their tests from outside | [core](core-fixes-tested.md), [detect](detect-fixes-tested.md), [feeds](feeds-fixes-tested.md), [inventory](inventory-fixes-tested.md), [pages](pages-fixes-tested.md), [probing](probing-fixes-tested.md), [recovery and access](recovery-and-access-fixes-tested.md) |
