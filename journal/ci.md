@@ -52,7 +52,11 @@ Four of its five reports were made within 43 ms of the close, and the fifth afte
 A frozen file system stops a save when it opens its file, before it takes the lock. A kernel that throttles writers stops it later.
 The failure came at about the time of the drill's sixth save, and a report takes the lock once more after the drill has timed it. So the third guess fits, though it is not proven to be what happened.
 
-A save now copies under the lock and writes without it (`TestASaveThatHangsInAWriteHoldsUpNoReport`). That costs the compressed file's size in memory, for a moment. The drill is unchanged.
+A save now copies under the lock and writes without it (`TestASaveThatHangsInAWriteHoldsUpNoReport`). That costs the compressed file's size in memory, for a moment.
+
+The drill later failed so again, at a load of about 120 on 32 cores. A committee's reports were made 4, 15, 25, 1,121 and 1,173 ms after the close, and the leader had only 6 of all 20 after 1 s.
+All of a drill's collectors share one process, so that process seems to have stood still from about 25 ms on. The drill timed a report when it was made, though its rule is about when it is sent.
+It now takes the collector's next write to a socket. Its limits are the same. That fits both failures, but neither could be repeated.
 
 ## Its length
 

@@ -107,9 +107,9 @@ func (d *drill) collect(name string) {
 	home, source := must.Get(folder.LoadCollector(folder.CollectorDir(d.Dir, name))), telemetry.Source{Seed: 1, Window: window, OneMetric: true}
 	var c *collector.Collector
 	c = must.Get(collector.New(collector.Config{
-		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses()}, Window: window, Test: telemetry.Config(),
+		Uplink: uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: d.sent.dialer(name)}, Window: window, Test: telemetry.Config(),
 		Data:     d.dataOf(name),
-		OnReport: func(r wire.Report) { d.sent.add(c.Uplink().Assignment(), r) },
+		OnReport: func(r wire.Report) { d.sent.add(name, c.Uplink().Assignment(), r) },
 		Answer:   d.answerForEarlierRelease,
 		Poll: func(number int64, lines []string, detector *detect.Detector) {
 			if _, starved := d.starved.Load(name); starved {

@@ -4,7 +4,9 @@ package admin_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -25,19 +27,56 @@ const prompt = 50 * time.Millisecond
 type sentReports struct {
 	mu  sync.Mutex
 	all []sentReport
+	// unwritten has, by collector, the positions of the reports that it has made since its last write.
+	unwritten map[string][]int
 }
 
 type sentReport struct {
 	wire.Report
 	duty  *wire.Duty
+	close time.Time
 	delay time.Duration
 }
 
-func (s *sentReports) add(a *wire.Assignment, r wire.Report) {
-	sent := sentReport{r, a.For(r.Window), time.Since(a.Schedule().Close(r.Window))}
+func (s *sentReports) add(collector string, a *wire.Assignment, r wire.Report) {
+	closed := a.Schedule().Close(r.Window)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.all = append(s.all, sent)
+	if s.unwritten == nil {
+		s.unwritten = map[string][]int{}
+	}
+	s.unwritten[collector] = append(s.unwritten[collector], len(s.all))
+	s.all = append(s.all, sentReport{r, a.For(r.Window), closed, time.Since(closed)})
+}
+
+// dialer times a collector's reports by its next write to any aggregator. None can have left before that,
+// and this process may be held up between making a report and writing it.
+func (s *sentReports) dialer(collector string) func(context.Context, string, string) (net.Conn, error) {
+	writing := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, at := range s.unwritten[collector] {
+			s.all[at].delay = time.Since(s.all[at].close)
+		}
+		delete(s.unwritten, collector)
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn.(*net.TCPConn), writing}, nil
+	}
+}
+
+type watchedConn struct {
+	*net.TCPConn
+	writing func()
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	c.writing()
+	return c.TCPConn.Write(p)
 }
 
 // of returns the reports on a window that name a revision since its move.
