@@ -56,7 +56,8 @@ A save now copies under the lock and writes without it (`TestASaveThatHangsInAWr
 
 The drill later failed so again, at a load of about 120 on 32 cores. A committee's reports were made 4, 15, 25, 1,121 and 1,173 ms after the close, and the leader had only 6 of all 20 after 1 s.
 All of a drill's collectors share one process, so that process seems to have stood still from about 25 ms on. The drill timed a report when it was made, though its rule is about when it is sent.
-It now takes the collector's next write to a socket. Its limits are the same. That fits both failures, but neither could be repeated.
+Timing it at the collector's next write was turned down by a second reader, since that would excuse a collector that holds its report back.
+So the drill adds only the time before that write in which a heartbeat shows that the whole process stood still. Its limits are the same. That fits both failures, but neither could be repeated.
 
 ## Its length
 

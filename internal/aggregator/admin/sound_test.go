@@ -33,30 +33,30 @@ type sentReports struct {
 
 type sentReport struct {
 	wire.Report
-	duty  *wire.Duty
-	close time.Time
-	delay time.Duration
+	duty          *wire.Duty
+	delay         time.Duration
+	made, written time.Time
 }
 
 func (s *sentReports) add(collector string, a *wire.Assignment, r wire.Report) {
-	closed := a.Schedule().Close(r.Window)
+	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unwritten == nil {
 		s.unwritten = map[string][]int{}
 	}
 	s.unwritten[collector] = append(s.unwritten[collector], len(s.all))
-	s.all = append(s.all, sentReport{r, a.For(r.Window), closed, time.Since(closed)})
+	s.all = append(s.all, sentReport{r, a.For(r.Window), now.Sub(a.Schedule().Close(r.Window)), now, now})
 }
 
-// dialer times a collector's reports by its next write to any aggregator. None can have left before that,
-// and this process may be held up between making a report and writing it.
+// dialer notes a collector's next write to any aggregator after each report, which cannot have left before that.
 func (s *sentReports) dialer(collector string) func(context.Context, string, string) (net.Conn, error) {
+	watchStalls()
 	writing := func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, at := range s.unwritten[collector] {
-			s.all[at].delay = time.Since(s.all[at].close)
+			s.all[at].written = time.Now()
 		}
 		delete(s.unwritten, collector)
 	}
@@ -142,6 +142,7 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 			if members++; slices.Contains(r.NoData, uint32(position)) {
 				continue
 			}
+			r.delay += stoodStill(r.made, r.written) // Any other wait before its write is the collector's own fault.
 			if delays = append(delays, r.delay); r.delay <= prompt {
 				onTime++
 				if i := slices.Index(r.Lines, uint32(position)); i >= 0 && r.P[i] >= fdr.Strong {
