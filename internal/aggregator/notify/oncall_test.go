@@ -376,3 +376,20 @@ func TestKnownIssueAPageThatIsSilencedInAlertmanagerNeverEndsAtThePager(t *testi
 		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
 	})
 }
+
+func TestAnOutageOfTheClusterProlongsNoLiftedSilence(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Must(t, silence(time.Hour, incident.Place{Node: "node-0"}))
+		c.Play(10, port...)
+		c.Play(2)
+		c.Must(t, &state.LiftSilence{ID: 1, Stamp: incident.Stamp{By: "ada", At: time.Now()}})
+		time.Sleep(45 * time.Second)
+		c.Must(t, &state.Defer{Through: c.Head().Last + 2, NowMS: time.Now().UnixMilli()})
+		c.Play(1)
+		m.with(func() {
+			if !slices.Contains(m.pages, critical) {
+				t.Errorf("the pages are %q", m.pages)
+			}
+		})
+	})
+}

@@ -57,18 +57,22 @@ func (r *repairs) finished(id incident.ID, silences []incident.Silence, onlyHeld
 	for until, held := range incident.HeldUntil(silences, lines, r.head.Current.Inventory) {
 		switch {
 		case until.After(r.now), until.IsZero() && onlyHeld:
-		case until.IsZero(), r.unwellSince(held, r.head.Schedule.At(until)-1), r.comeAndGo(held):
+		case until.IsZero(), r.unwellSince(held, until), r.comeAndGo(held):
 			return false
 		}
 	}
 	return true
 }
 
-// unwellSince reports whether any of some lines has been seen unwell from a window on. A window that cannot be read counts as that.
-func (r *repairs) unwellSince(lines lineset.Set, first int64) bool {
+// unwellSince reports whether any of some lines has been seen unwell since the last window of its silence. A window that cannot be read counts as that.
+// Whoever lifts a silence asks for pages again, so an outage then prolongs nothing.
+func (r *repairs) unwellSince(lines lineset.Set, until time.Time) bool {
+	first, lifted := r.head.Schedule.At(until)-1, slices.ContainsFunc(r.silences, func(s incident.Silence) bool {
+		return s.Lifted != nil && s.Lifted.At.Equal(until)
+	})
 	for window := r.head.Latest; window >= max(first, r.head.Latest-r.head.Schedule.Horizon()); window-- {
 		seen, err := r.read(window)
-		if err != nil || lines.CountIn(seen.faulty) > 0 || lines.CountIn(seen.blind) > 0 && !r.followsOutage(window) {
+		if err != nil || lines.CountIn(seen.faulty) > 0 || lines.CountIn(seen.blind) > 0 && (lifted || !r.followsOutage(window)) {
 			return true
 		}
 	}
