@@ -351,13 +351,45 @@ func TestReadingBackUndoesNoAcceptance(t *testing.T) {
 }
 
 // The cluster forgets an acceptance after 7 days, and a topic may keep its records for longer.
-func TestKnownIssueANewCollectorAlertsForALinkThatWasAcceptedLongAgo(t *testing.T) {
+func TestANewCollectorDoesNotAlertForALinkThatWasAcceptedLongAgo(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		down []time.Duration
+		want string
+	}{
+		"down for 8 days":        {[]time.Duration{8 * day}, `\?+`},
+		"and said to be so anew": {[]time.Duration{8 * day, day, time.Hour}, `\?+`},
+		"down for 6 days":        {[]time.Duration{6 * day}, `\?{0,2}A+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, fewNodes, func(p *plant) {
+				p.stop()
+				p.sayState("UP", 30*day)
+				for _, ago := range c.down {
+					p.sayState("DOWN", ago)
+				}
+				p.start(p.t, p.duty(0, 1, 2, 3))
+				wantStory(p.t, p.stream(5*window), 1, c.want)
+			})
+		})
+	}
+}
+
+// sayState streams L1's state, dated some time ago.
+func (p *plant) sayState(state string, ago time.Duration) {
+	p.say(0, "interface,line=L1 oper-status=%q %d", state, time.Now().Add(-ago).UnixNano())
+	p.stream(time.Minute)
+}
+
+// Records that are read back are put in the order of their dates, and not of their offsets.
+func TestKnownIssueAChangeThatIsReadBackIsLostIfItsDevicesClockWentBack(t *testing.T) {
 	inPlant(t, fewNodes, func(p *plant) {
-		p.acceptedDown()
 		p.stop()
-		p.data = p.t.TempDir()
+		p.sayState("UP", 0)
+		p.sayState("DOWN", 24*time.Hour)
 		p.start(p.t, p.duty(0, 1, 2, 3))
 		got := story(p.stream(5*window), 1)
-		knownbug.Shows(p.t, strings.Contains(got, "A"), "an accepted line reads %s", got)
+		knownbug.Shows(p.t, strings.HasSuffix(got, "."), "a line that is down reads %s", got)
 	})
 }

@@ -24,7 +24,7 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 	for i := range samples {
 		s := &samples[i]
 		result := c.observe(s, clusterTime(s.Time, now, skew, local), uptime)
-		if s.Freshness == stream.ReadBack { // It may be read many times.
+		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
 			continue
 		}
 		if result == late && s.Freshness == stream.Stale {

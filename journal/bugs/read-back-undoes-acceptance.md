@@ -10,4 +10,4 @@
 
 **Test.** `TestReadingBackUndoesNoAcceptance`.
 
-**Still open.** The cluster keeps an acceptance for 7 days. A collector that gets the line later alerts, if the topic still has the "up": `TestKnownIssueANewCollectorAlertsForALinkThatWasAcceptedLongAgo`. The same goes for the dead port that a line left when it moved to another device. Anchors could carry the time.
+**After 7 days** the cluster has forgotten an acceptance. So a record that shows the link down before then counts as one: `TestANewCollectorDoesNotAlertForALinkThatWasAcceptedLongAgo`, which failed before. A link that was never accepted still alerts by its anchor.

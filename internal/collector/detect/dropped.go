@@ -24,7 +24,7 @@ const sharedMark stream.Labels = "..."
 var whyDropped = map[Outcome]string{
 	Late:    "its samples come too late to be tested: check its poller's clock and backlog, or ignore it",
 	Early:   "its samples are dated in the future: check its poller's clock and precision",
-	Invalid: "its values are too large to be readings",
+	Invalid: "its samples are malformed, or too large to be readings",
 	Full:    "there was no room for its samples",
 	Crowded: "the line has more metrics or series than can be tested: ignore some",
 }

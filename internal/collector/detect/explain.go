@@ -102,7 +102,7 @@ func (d *Detector) WhyBlind(line int) string {
 func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weight int) {
 	current := s.current(o, end)
 	switch {
-	case o.rare().Unknown && !s.Retired:
+	case o.unsure() && !s.Retired:
 		return "a change of it may have been lost: have its device send it again, or accept the line", 9
 	case !current && s.HeldSince != 0:
 		return "it stopped while it was faulty: bring it back, or accept the line", 9

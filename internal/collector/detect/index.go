@@ -50,6 +50,9 @@ type rarities struct {
 	Gap     int64
 	// Unknown says that a change of the state may have been lost.
 	Unknown bool
+	// DoubtedAt is when a sample of it could not be taken, if none has come since. Previous is its sample before the newest.
+	DoubtedAt int64
+	Previous  stream.Sample
 	// Settled is the time up to which its samples no longer show that its link is in use: see noteWorked.
 	Settled int64
 	// LostFault is when the fault began during which it stopped, or 0.

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"math"
 	"reflect"
 	"slices"
@@ -69,7 +68,7 @@ func (st *Stream) oddities() *oddities {
 	return st.odd
 }
 
-// A Sample of a stream is a number, or else a word.
+// A Sample of a stream is a number, or else a word. NaN stands for one that could not be read.
 type Sample struct {
 	Time  time.Time
 	Value float64
@@ -91,7 +90,9 @@ func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 	if st.odd == nil {
 		return result
 	}
-	s.Value, s.Word = 1, ""
+	if !math.IsNaN(s.Value) {
+		s.Value, s.Word = 1, ""
+	}
 	for i := range st.odd.carried {
 		if carried := d.takeOwn(line, &st.odd.carried[i], s); result == Ignored {
 			result = carried
@@ -114,6 +115,9 @@ func (d *Detector) takeOwn(line int, st *Stream, s Sample) Outcome {
 	at, refusal := nanoseconds(s.Time)
 	if !valid(s.Value) {
 		refusal = Invalid
+	}
+	if math.IsNaN(s.Value) && !d.knows(st.Metric) && !d.givesOnChange(st.Metric, st.Labels) { // Its name may be as malformed as the rest.
+		return Ignored
 	}
 	if s.Freshness == stream.ReadBack && !d.givesOnChange(st.Metric, st.Labels) {
 		d.noteSkipped(line, st, at)
@@ -140,10 +144,15 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 			st.oddities().refusedIn = d.buffer.closed
 		}
 	}
-	if refusal = cmp.Or(st.refusal, refusal); refusal != Taken {
-		return refusal
+	if st.refusal != Taken {
+		return st.refusal
 	}
 	m, o := d.bound(st.ref)
+	if refusal != Taken && m.config.OnChange {
+		return d.takeState(line, st, stream.Sample{Time: one.Time, Value: math.NaN()}, s, refusal)
+	} else if refusal != Taken {
+		return refusal
+	}
 	if s.Freshness != stream.Fresh && !m.config.OnChange {
 		if _, own, _ := d.view(st.ref); own.Reach == untried && (st.odd == nil || st.odd.state == nil) {
 			d.noteWorked(st.ref, one)
@@ -164,7 +173,7 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 	case !counts:
 		return Ignored
 	case m.config.OnChange:
-		return d.takeState(line, st, one, s)
+		return d.takeState(line, st, one, s, Taken)
 	}
 	return d.deliver(st, one, s)
 }

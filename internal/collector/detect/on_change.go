@@ -1,18 +1,21 @@
 package detect
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // The newest sample of a state that is sent only on change is true of the present, however old, provided that no later one
-// has been missed. So such a state is in one of two conditions:
+// has been missed. So such a state is in one of three conditions:
 //
 //   - Held. Its newest value is tested again in each window in which its line is heard from.
 //   - Unknown. A change may have been lost. Its line is not healthy until a sample at least as new as the last has come.
+//   - Doubted. The last sample to arrive could not be taken, and may have been a change. Its line is not healthy until another arrives.
 
 // OnChange reports whether a stream gives a state that may be sent only when it changes, in its values or in a label. The test need not have met it.
 func (d *Detector) OnChange(st *Stream) bool {
@@ -98,26 +101,59 @@ type StateChange struct {
 // WatchStates has a function called for each sample of a state that is sent on change. It gets nil if the sample changed nothing.
 func (d *Detector) WatchStates(watch func(*StateChange)) { d.watchStates = watch }
 
-// takeState is deliver for such a state.
-func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample) Outcome {
-	_, o := d.bound(st.ref)
-	before, known := o.Source.Newest, o.Source.Newest.Time != 0 && !o.rare().Unknown
-	result := d.deliver(st, one, s)
-	m, o := d.bound(st.ref)
+// takeState is deliver for such a state. The sample may have been refused already.
+func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample, refusal Outcome) Outcome {
+	result, changed := d.changeState(st, one, s, refusal)
 	var change *StateChange
-	switch {
-	case known && one.Value == before.Value:
-	case result == Early || result == Full:
-		o.editRare().Unknown = true
-		fallthrough
-	case o.Source.Newest == one:
-		change = &StateChange{d.lines[line], st.Metric, st.OfLabels, st.Labels, st.Targeted, m.revised, one}
+	if changed {
+		change = &StateChange{d.lines[line], st.Metric, st.OfLabels, st.Labels, st.Targeted, d.metrics[st.ref.metric].revised, one}
 	}
 	if d.watchStates != nil {
 		d.watchStates(change)
 	}
 	return result
 }
+
+// changeState also reports whether the sample has changed what is known of its state.
+// One that is dated before the newest may have been overtaken on its way, or its device's clock may have gone back.
+func (d *Detector) changeState(st *Stream, one stream.Sample, s Sample, result Outcome) (_ Outcome, changed bool) {
+	_, o := d.bound(st.ref)
+	before, was := o.Source.Newest, o.rare()
+	if result == Taken {
+		result = d.deliver(st, one, s)
+	}
+	m, o := d.bound(st.ref)
+	own, newest, readBack := o.editRare(), o.Source.Newest, s.Freshness == stream.ReadBack
+	if newest != before {
+		own.Previous = before
+	}
+	refused, backdated := result == Early || result == Full || math.IsNaN(one.Value), one.Time < newest.Time
+	overtaken := backdated && own.Previous.Time != 0 && (one == own.Previous || one.Time > own.Previous.Time && own.Previous.Value == newest.Value)
+	switch {
+	case readBack && (backdated || one.Time < own.DoubtedAt):
+	case one.Value == newest.Value && newest.Time != 0, overtaken:
+		own.DoubtedAt = 0
+	case refused && readBack:
+		own.DoubtedAt = min(one.Time, d.present())
+	case refused, backdated && o.onChange(m):
+		own.DoubtedAt = max(d.present(), newest.Time+1)
+	}
+	if changed = (own.DoubtedAt == 0) != (was.DoubtedAt == 0); changed {
+		d.forecast.void(int(o.Line))
+	}
+	return result, changed || newest == one && (before.Time == 0 || was.Unknown || one.Value != before.Value)
+}
+
+// present returns the start of the open window, or 1 before the first.
+func (d *Detector) present() int64 {
+	if d.buffer.closed == unopened {
+		return 1
+	}
+	return (d.buffer.closed + 1) * d.buffer.length
+}
+
+// unsure reports whether the series is a state that is unknown or doubted.
+func (o *binding) unsure() bool { return o.Rare != nil && (o.Rare.Unknown || o.Rare.DoubtedAt != 0) }
 
 // RestoreState takes a change that an earlier run was sent, unless the saved baselines have it already.
 func (d *Detector) RestoreState(line int, change StateChange) {
@@ -129,8 +165,13 @@ func (d *Detector) RestoreState(line int, change StateChange) {
 	if d.begin(st); d.locate(line, st) != Taken {
 		return
 	}
-	if m, o := d.bound(st.ref); m.config.OnChange && o.Source.Newest != change.Sample && d.deliver(st, change.Sample, Sample{Freshness: stream.Stale}) == Early {
-		o.editRare().Unknown = true
+	m, o := d.bound(st.ref)
+	result := Taken
+	if o.Source.Newest == change.Sample || math.IsNaN(change.Value) {
+		result = Ignored
+	}
+	if m.config.OnChange {
+		d.changeState(st, change.Sample, Sample{Freshness: stream.Stale}, result)
 	}
 }
 
@@ -151,7 +192,10 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	if own.Settled == 0 { // It is new, or was saved by a release that did not note acceptances.
 		own.Settled = max(1, last.Time)
 	}
-	open := (d.buffer.closed + 1) * d.buffer.length
+	open := d.present()
+	if freshness != stream.Fresh && s.Time < open-int64(wire.AcceptanceLife) && m.role == linkState && m.failure(s.Value) > 0 { // The cluster may have forgotten that this was accepted.
+		own.Settled = max(own.Settled, s.Time)
+	}
 	if old := freshness != stream.Fresh || s.Time < open-int64(MaxDelay); old && d.buffer.closed != unopened {
 		if s.Time < last.Time || s.Time == last.Time && freshness == stream.ReadBack && !own.Unknown {
 			d.noteWorked(r, s)
@@ -224,7 +268,7 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 			again.offset = uint32(b.start>>at.shift-b.origin) + 1
 		}
 		stopped := o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
-		if known && !o.rare().Unknown && !isNew(sent[slot]) && isNew(again.offset) && !stopped {
+		if known && !o.unsure() && !isNew(sent[slot]) && isNew(again.offset) && !stopped {
 			samples = append(samples, again)
 		}
 	}

@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -46,6 +47,13 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 	added.Series, added.Time, added.Value, added.Word = s, t, value, word
 	if len(b.samples) == batchSize {
 		b.deliver()
+	}
+}
+
+// spoil tells the sink that a series has lost a sample, which may have shown a fault.
+func (b *batch) spoil(s *Series) {
+	if s.refusal == nil {
+		b.add(s, time.Time{}, math.NaN(), "")
 	}
 }
 

@@ -11,6 +11,7 @@ package feed
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ type Sample struct {
 	Word      string
 	Freshness stream.Freshness
 }
+
+// Spoilt reports whether the sample stands for one of a malformed point. It has no value, and no time of its own.
+func (s *Sample) Spoilt() bool { return math.IsNaN(s.Value) }
 
 // A Receipt counts the samples of a write that a sink did not keep.
 type Receipt struct {

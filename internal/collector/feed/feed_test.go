@@ -39,6 +39,9 @@ func (r *recorder) Take(samples []Sample, _ bool, _ *Receipt) {
 		if !s.Time.IsZero() {
 			at = fmt.Sprint(s.Time.UnixMilli())
 		}
+		if s.Spoilt() {
+			continue
+		}
 		if s.Word != "" {
 			r.words = append(r.words, s.Word)
 			continue
@@ -282,7 +285,7 @@ func (checker) Drop(Problem, int, string) {}
 
 func (c checker) Take(samples []Sample, _ bool, _ *Receipt) {
 	for _, s := range samples {
-		if len(s.Line) == 0 || len(s.Metric) == 0 || math.IsNaN(s.Value) {
+		if len(s.Line) == 0 || len(s.Metric) == 0 || s.Spoilt() && !s.Time.IsZero() {
 			c.Fatalf("yielded %+v", s)
 		}
 	}

@@ -127,20 +127,24 @@ func (p *gnmicParser) addValues(stamp, tags, values jsontext.Value) error {
 	if values == nil {
 		return errNoEvent
 	}
-	t, err := parseTime(bytes.TrimLeft(unquoted(stamp), "0"), time.Nanosecond) // 0 stands for no time.
-	if err != nil {
-		return fmt.Errorf("timestamp %.30s is not in whole nanoseconds", stamp)
+	t, undated := parseTime(bytes.TrimLeft(unquoted(stamp), "0"), time.Nanosecond) // 0 stands for no time.
+	if undated != nil {
+		undated = fmt.Errorf("timestamp %.30s is not in whole nanoseconds", stamp)
 	}
 	shared := extend(0, tags)
 	p.labels = p.labels[:0]
 	p.members.start(values)
-	return p.members.object(func(path []byte, value jsontext.Value) error {
+	return cmp.Or(undated, p.members.object(func(path []byte, value jsontext.Value) error {
 		s, err := p.series(extend(shared, path), path, tags)
-		if err == nil {
+		switch {
+		case err != nil:
+		case undated != nil:
+			p.spoil(s)
+		default:
 			p.addValue(s, t, value)
 		}
 		return err
-	})
+	}))
 }
 
 func (p *gnmicParser) series(key uint64, path []byte, tags jsontext.Value) (*Series, error) {

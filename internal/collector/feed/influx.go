@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -27,11 +29,12 @@ const (
 )
 
 // A point is one entry of line protocol. It is read whole before any of it is
-// used, so that a malformed entry yields nothing.
+// used, so that a malformed entry yields no reading.
 type point struct {
 	labels labels
 	fields []field
 	time   time.Time
+	tagged bool   // its tags have all been read
 	text   []byte // backs labels and fields, since the decoder reuses its buffer
 }
 
@@ -154,6 +157,7 @@ func (p *influxParser) decode(text []byte, above int, scanned []rowField) {
 				placed.Line += int64(above)
 			}
 			p.drop(Malformed, 1, func() string { return fmt.Sprintf("%.200s", err) })
+			p.spoilFields(text)
 			continue
 		}
 		same := slices.EqualFunc(p.point.fields, scanned, func(a field, b rowField) bool { return bytes.Equal(a.key, b.key) })
@@ -166,6 +170,27 @@ func (p *influxParser) decode(text []byte, above int, scanned []rowField) {
 			}
 			p.addField(p.enter(key, ls), p.point.time, f)
 		}
+	}
+}
+
+// fieldKey finds what may be a field's key, wherever its point's quotes and spaces have gone wrong.
+var fieldKey = regexp.MustCompile(`[ ,]((?:\\[ ,=]|[^ ,=])+)=`)
+
+var keyEscapes = strings.NewReplacer(`\ `, " ", `\,`, ",", `\=`, "=")
+
+// spoilFields names the series of the point that could not be read from some text, if its tags could be.
+func (p *influxParser) spoilFields(text []byte) {
+	if !p.point.tagged {
+		return
+	}
+	tags := len(p.point.labels[fieldIndex+1:])
+	keys := fieldKey.FindAllSubmatch(text, tags+maxFields)
+	if keys = keys[min(tags, len(keys)):]; p.charge(len(keys), p.point.cost()) != nil {
+		return
+	}
+	for _, key := range keys {
+		ls := p.point.labelsOf(&field{key: []byte(keyEscapes.Replace(string(key[1])))})
+		p.spoil(p.enter(ls.fingerprint(), ls))
 	}
 }
 
@@ -199,7 +224,7 @@ func (p *point) keep(text []byte) []byte {
 }
 
 func (p *point) read(d *lineprotocol.Decoder, unit time.Duration) error {
-	p.labels, p.fields, p.text = p.labels[:fieldIndex+1], p.fields[:0], p.text[:0]
+	p.labels, p.fields, p.text, p.tagged = p.labels[:fieldIndex+1], p.fields[:0], p.text[:0], false
 	measurement, err := d.Measurement()
 	if err != nil {
 		return err
@@ -208,6 +233,7 @@ func (p *point) read(d *lineprotocol.Decoder, unit time.Duration) error {
 	if err := p.readTags(d); err != nil {
 		return err
 	}
+	p.tagged = true
 	if err := p.readFields(d); err != nil {
 		return err
 	}

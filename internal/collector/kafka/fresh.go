@@ -154,7 +154,7 @@ func (f *freshFilter) siftOld(s *feed.Sample, line *hearing, now time.Time) (due
 
 // keep reports whether an old state now waits. With no room it goes to the host at once, which takes none that is older than one that it has.
 func (f *freshFilter) keep(states oldStates, s *feed.Sample) bool {
-	added, displaced := states.add(*s)
+	added, displaced := states.add(*s, f.host.Now())
 	f.superseded += displaced
 	return added
 }

@@ -1,10 +1,13 @@
 package kafka
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // These bound the old states that wait in one partition: their series, and the values of each.
@@ -23,10 +26,11 @@ type seriesName struct {
 
 // oldStates holds samples of states that are sent only on change, until all later records have been read.
 // Given to the test one by one, they would page for faults that are over. It has each series' last sample of each value, newest first.
+// Samples so old that their acceptance may be forgotten count apart, since they show how long a link has been down.
 type oldStates map[seriesName][]feed.Sample
 
 // add reports whether there was room for a sample, and how many others it has displaced.
-func (o oldStates) add(s feed.Sample) (added bool, displaced int) {
+func (o oldStates) add(s feed.Sample, now time.Time) (added bool, displaced int) {
 	name := seriesName{s.Line, streamName{s.Metric, s.Labels}}
 	before := o[name]
 	if before == nil && len(o) >= mostStates {
@@ -35,8 +39,12 @@ func (o oldStates) add(s feed.Sample) (added bool, displaced int) {
 	all := slices.Insert(before, 0, s)
 	slices.SortStableFunc(all, func(a, b feed.Sample) int { return b.Time.Compare(a.Time) })
 	kept := all[:0]
+	ancient := func(one feed.Sample) bool { return now.Sub(one.Time) > wire.AcceptanceLife }
 	for _, one := range all {
-		if len(kept) < mostValues && !slices.ContainsFunc(kept, func(k feed.Sample) bool { return k.Value == one.Value && k.Word == one.Word }) {
+		alike := func(k feed.Sample) bool {
+			return cmp.Compare(k.Value, one.Value) == 0 && k.Word == one.Word && ancient(k) == ancient(one)
+		}
+		if len(kept) < mostValues && !slices.ContainsFunc(kept, alike) {
 			kept = append(kept, one)
 		}
 	}

@@ -2,18 +2,13 @@ package state
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-const (
-	// MaxAccepted is how many lines one acceptance may name.
-	MaxAccepted = 20_000
-	// acceptanceLife is how long, at least, an acceptance waits for a collector that is down.
-	acceptanceLife = 7 * 24 * time.Hour
-)
+// MaxAccepted is how many lines one acceptance may name.
+const MaxAccepted = 20_000
 
 // Accept tells the collectors of some lines that their present behaviour is normal.
 type Accept struct {
@@ -73,7 +68,7 @@ func (a *Accept) applyWith(c *change, after func([]Acceptance) []Acceptance) ([]
 }
 
 func (a *Accept) outlives(old Acceptance) bool {
-	return a.AtMS-old.AtMS > acceptanceLife.Milliseconds()
+	return a.AtMS-old.AtMS > wire.AcceptanceLife.Milliseconds()
 }
 
 func (a *Accept) following(earlier []Acceptance) Acceptance {

@@ -26,6 +26,6 @@ func TestAcceptancesAreOrderedAndBounded(t *testing.T) {
 	want(first, second)
 	accept(200, 1, 1)
 	want(second, wire.Acceptance{Serial: 200, Lines: []string{"line-1"}})
-	accept(201+acceptanceLife.Milliseconds(), 4)
+	accept(201+wire.AcceptanceLife.Milliseconds(), 4)
 	want()
 }

@@ -1,5 +1,10 @@
 package wire
 
+import "time"
+
+// AcceptanceLife is how long, at least, an acceptance waits for a collector that is down.
+const AcceptanceLife = 7 * 24 * time.Hour
+
 // Acceptance is an operator's word that some lines have changed for good and
 // harmlessly, so that their collectors should learn them afresh.
 type Acceptance struct {
