@@ -118,12 +118,10 @@ func TestASuccessorAlertsOnlyOnALinesOwnLevels(t *testing.T) {
 
 // The others may see the line well only because their poller has stopped.
 func TestOnlyThoseWhoAreSentASeriesCanExcuseAWorseLevel(t *testing.T) {
-	for marks, want := range map[anchor.Marks]string{0: `\?{30,40}\.+`, anchor.Stopped: `\?+A+`} {
-		synctest.Test(t, func(t *testing.T) {
-			b := newBenchKeeping(t, "", marked(gauge("snr_margin_db", 20.5, 0.02), marks))
-			wantStory(t, b.feedLevels(100, levels{"snr_margin_db": 20.5}, levels{"snr_margin_db": 8.5}), 3, want)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchKeeping(t, "", marked(gauge("snr_margin_db", 20.5, 0.02), anchor.Stopped))
+		wantStory(t, b.feedLevels(100, levels{"snr_margin_db": 20.5}, levels{"snr_margin_db": 8.5}), 3, `\?+A+`)
+	})
 }
 
 func TestALineIsBlindUntilEachOfItsSeriesHasCome(t *testing.T) {

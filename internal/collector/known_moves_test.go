@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -70,7 +71,7 @@ func TestAFaultThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 }
 
 // The cluster has ended the fault, since the line read well while its metric was ignored.
-func TestKnownIssueAnIgnoredFaultThatMovesDoesNotAlertAgain(t *testing.T) {
+func TestAnIgnoredFaultThatMovesAlertsAgain(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const mistake = "metrics: {snr_margin_db: {ignore: true}}"
@@ -78,25 +79,34 @@ func TestKnownIssueAnIgnoredFaultThatMovesDoesNotAlertAgain(t *testing.T) {
 		old := newBenchOn(t, "", nil)
 		old.feedLevels(40, healthy, healthy)
 		wantStory(t, old.feedLevels(10, healthy, faulty), 3, `.{0,2}A+`)
+		stored := old.offered(0)
+		old.keeping(stored...)
+		old.answering(old.offered(3)...)
 		old.takeMetricConfig(mistake)
-		old.feedLevels(40, healthy, faulty)
-		b := successorOf(t, old)
-		b.tell(troubleOf(nil, nil))
+		wantStory(t, old.feedLevels(40, healthy, faulty), 3, `\.+`)
+		offered := old.offered(3)
+		old.stop()
+		b := newBenchKeeping(t, "", slices.DeleteFunc(stored, func(a anchor.Anchor) bool {
+			return !slices.ContainsFunc(offered, func(o anchor.Anchor) bool { return o.Key == a.Key })
+		})...)
 		b.takeMetricConfig(mistake)
-		b.feedLevels(40, healthy, faulty)
+		wantStory(t, b.feedLevels(40, healthy, faulty), 3, `\??\.+`)
 		b.takeMetricConfig("")
-		got := story(b.feedLevels(80, healthy, faulty), 3)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "once the config is undone, a fall of 12 dB reads %s", got)
+		b.tell(troubleOf(nil, l3))
+		reports := b.feedLevels(80, healthy, faulty)
+		wantStory(t, reports, 3, `\?{0,8}A+`)
+		wantStory(t, reports, 2, `\.+`)
 	})
 }
 
 // The other members pass the line, as they would if they had learnt the fault. Its anchor still has the healthy level.
-func TestKnownIssueANewCollectorBelievesOthersOverALinesAnchor(t *testing.T) {
+func TestOnlyARenewedAnchorExcusesAWorseLevel(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBenchKeeping(t, "", gauge("snr_margin_db", 20.5, 0.02))
-		got := story(b.feedLevels(100, margin(20.5), margin(8.5)), 3)
-		knownbug.Shows(t, strings.Contains(got, "."), "a line 12 dB under its anchor reads %s", got)
+		wantStory(t, b.feedLevels(200, margin(20.5), margin(8.5)), 3, `\?+`)
+		b.answering(gauge("snr_margin_db", 8.5, 0.02))
+		wantStory(t, b.feedLevels(60, margin(20.5), margin(8.5)), 3, `\?{0,10}\.+`)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -76,9 +75,7 @@ func (c *Collector) reconfigure(test detect.Config) {
 	c.generation++
 	c.configured = c.generation
 
-	known := c.memory.Save(0)
-	c.memory = memory.New(c.detector, c.config.Window)
-	c.memory.Restore(&known)
+	c.memory = c.memory.Reconfigured()
 	if a := c.lineTable.assignment; a != nil {
 		open := a.Schedule().LastClosed(c.now()) + 1
 		c.memory.Rewind(open, c.now())

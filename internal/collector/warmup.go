@@ -39,6 +39,7 @@ func (c *Collector) reportWarmup(news *memory.News) {
 					c.logger.Warn("a change waits for a metric that other collectors test: start its poller here, or ignore it in the config", "metric", lacks, "line", name)
 				})
 			}
+		case !c.config.LocalTest && c.memory.IgnoresAll(name): // Its region's config comes only with the move, and its anchors then judge it at once.
 		case !ready && sampled:
 			unready.Lines, unready.P = append(unready.Lines, uint32(position)), append(unready.P, 0)
 		case (!tested || math.IsNaN(values[was])) && (!sampled || c.memory.Doubt(name).Reason == ""):

@@ -40,13 +40,14 @@ type Exchange struct {
 
 	// Only Run uses these.
 	offers offers
-	turns  map[int]*turn // by committee
-	due    []bool        // by line: it is to be asked about
+	turns  map[int]*turn     // by committee
+	unmet  map[uint32]uint64 // by line: the seats whose last offers had a series that was not stored
+	due    []bool            // by line: it is to be asked about
 }
 
 // New returns an Exchange that asks nothing until it runs.
 func New(config Config) *Exchange {
-	return &Exchange{Config: config, polls: map[int]*poll{}, turns: map[int]*turn{}}
+	return &Exchange{Config: config, polls: map[int]*poll{}, turns: map[int]*turn{}, unmet: map[uint32]uint64{}}
 }
 
 // Run closes and opens polls after each window, until ctx ends.

@@ -194,17 +194,17 @@ func (x *Exchange) keep(ctx context.Context, head *state.Head, asked int64, line
 func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Line) {
 	t, lines, majority := x.turns[c], p.epoch.Committees[c].Lines, head.Current.Merger.Need()
 	excluded := head.Excluded(head.Current, c)
-	moved, heard := make([]uint8, len(lines)), 0
+	moved, heard := make([]uint64, len(lines)), 0
 	x.offers.reset()
 	for seat, answer := range p.answers {
 		if answer == nil || excluded>>seat&1 == 1 {
 			continue
 		}
 		heard++
-		x.offers.add(answer.Lines)
+		x.offers.add(seat, answer.Lines)
 		for _, position := range answer.Moved[:min(len(answer.Moved), len(lines)/64+1)].IDs() {
 			if int(position) < len(lines) {
-				moved[position]++
+				moved[position] |= 1 << seat
 			}
 		}
 	}
@@ -225,8 +225,9 @@ func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Li
 		x.due[lines[position]] = false
 	}
 	// A line is left alone while a majority have nothing new to say of it, so liars cannot make work.
+	// An offer that found no majority still counts as new, or liars could have the members asked one at a time.
 	for position, line := range lines {
-		x.due[line] = x.due[line] || review || heard-int(moved[position]) < majority
+		x.due[line] = x.due[line] || review || moved[position] != 0 && heard-bits.OnesCount64(moved[position]|x.unmet[line]) < majority
 	}
 	answered := slices.DeleteFunc(slices.Clone(p.question.Asked), func(position uint32) bool { return len(x.offers.of(position)) < majority })
 	if p.inPass && len(answered) > 0 { // Answers may be cut short to fit their frames.
@@ -247,6 +248,9 @@ func (x *Exchange) settle(head *state.Head, c int, p *poll) (changed []anchor.Li
 		b := ballot{offers: x.offers.of(answered[i]), majority: majority, faulty: head.Faults.Has(ids[i])}
 		b.unanimous = len(b.offers) == len(p.answers)-bits.OnesCount64(excluded)
 		agreed, waiting := b.agree(stored[i].Anchors)
+		if x.unmet[ids[i]] = x.offers.beyond(agreed); x.unmet[ids[i]] == 0 {
+			delete(x.unmet, ids[i])
+		}
 		line := anchor.Line{Number: ids[i]}
 		if b.measured(agreed) && (stored[i].Measurers != measurers || !slices.Equal(agreed, stored[i].Anchors)) {
 			line.Past = anchor.Familiar

@@ -138,7 +138,7 @@ func (c *check) onTrial(l *line, s detect.Series) bool {
 
 // awaited reports whether the line cannot be called healthy without a check's series.
 func (c *check) awaited(l *line) bool {
-	return c.anchor(l).Has(anchor.Blamed) || !c.told.Has(anchor.Stopped) && !c.excused && !l.restarted
+	return c.anchor(l).Has(anchor.Blamed) || !c.told.Has(anchor.Stopped) && !c.excused && !l.restarted && !l.reconfigured
 }
 
 // mayResume reports whether a series that had stopped before a restart is still waited for. It may have come back meanwhile, and shown the fault that nobody has explained.
@@ -162,7 +162,7 @@ func (c *check) reason(l *line, s detect.Series, started time.Time, window time.
 		return NoAnchor
 	case fit == detect.Outside || fit == detect.Misled:
 		return Outside
-	case fit == detect.Undecided:
+	case fit == detect.Undecided && !(l.reconfigured && a.Has(anchor.Stopped)): // Undoing a config must not blind every line for a poll.
 		return Recovering
 	}
 	now := *c
@@ -256,7 +256,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 		c.anchored, c.witnessed = true, true
 	case fit == detect.Misled, unknown && !s.Steady() && !s.Alerting() && c.calm.lasts(spell{levelPolls, levelPolls}):
 		s.Forget() // It was learnt during a fault that has ended.
-	case vouched && c.warmIn != 0 && news.Window >= c.warmIn && (unknown || c.outvoted > calmWindows):
+	case vouched && c.warmIn != 0 && news.Window >= c.warmIn && (unknown || c.outvoted > calmWindows && (foreign || l.contested || !s.Alerts(a, false))):
 		if c.done = s.Steady(); !c.done {
 			s.Forget()
 		}

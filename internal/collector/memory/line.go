@@ -12,6 +12,8 @@ import (
 type line struct {
 	// restarted says that all its series were Own before a restart.
 	restarted bool
+	// reconfigured says that the restart was a change of config. That may bring back a series which only its anchor can judge.
+	reconfigured bool
 	// since is the first window that the cluster's news must cover before the line can leave.
 	since int64
 
@@ -55,11 +57,11 @@ func (l *line) due(window int64, well, faulty bool) bool {
 	case window < l.askAt:
 		return false
 	case !l.answered:
-		return !l.restarted || !well
+		return !l.restarted || l.reconfigured || !well
 	case faulty && !l.settled(faulty):
 		return true
 	}
-	return window >= l.answeredIn+askAgainIfBlind && (l.past&anchor.New != 0 || l.sampled && l.doubt.Reason != "")
+	return window >= l.answeredIn+askAgainIfBlind && (l.past&anchor.New != 0 || !l.listed && !l.reported || l.sampled && l.doubt.Reason != "")
 }
 
 // settled reports whether the last answer says where any fault that the line has now is.
@@ -177,7 +179,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	l.well = news.Well(position)
 	faulty, blind := news.Faulty.Has(uint32(position)), news.Blind.Has(uint32(position))
 	covered := news.Told && news.Window >= l.since-1
-	if l.restarted && (l.clear || covered && news.Well(position)) {
+	if l.restarted && !l.reconfigured && (l.clear || covered && news.Well(position)) {
 		return true
 	}
 	if l.doubt = m.doubt(window, position, l, news); !l.answered {

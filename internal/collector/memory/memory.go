@@ -14,7 +14,8 @@
 // But one whose level depends on who measures it never does, and its line is blind while it is outside,
 // unless the collector's place does not explain that, or it has measured the fault beside those who had the line before.
 // In every state, an alert that cannot be a repair is reported.
-// And if the others see a line well without this collector, what it has learnt of that line becomes its own.
+// If the others see a line well without this collector, what it has learnt of that line becomes its own. But that does not
+// outweigh an anchor which holds wherever it is measured from, unless they have seen a repair, or most of its lines miss theirs too.
 //
 // A collector's place is how much further from its lines it is than their anchors say. It is known once most of its
 // other lines are well, and at least four. One line may be further still, by an allowance. A collector that has only
@@ -175,12 +176,19 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 	}
 	l.checks = slices.DeleteFunc(l.checks, func(c *check) bool { return l.listed || !c.unlisted })
 	for _, a := range answer.Anchors {
-		if !m.detector.Ignores(a.Metric) {
-			c := cmp.Or(before[a.Key], new(check))
-			c.renew(a)
-			l.checks = append(l.checks, c)
+		if m.detector.Ignores(a.Metric) { // The config may be undone, or be that of another region.
+			a.Marks = a.Marks&^anchor.Blamed | anchor.Stopped
 		}
+		c := cmp.Or(before[a.Key], new(check))
+		c.renew(a)
+		l.checks = append(l.checks, c)
 	}
+}
+
+// IgnoresAll reports whether a line has anchors, and only of metrics that the config ignores.
+func (m *Memory) IgnoresAll(name string) bool {
+	l := m.lines[name]
+	return l != nil && l.listed && !slices.ContainsFunc(l.checks, func(c *check) bool { return !m.detector.Ignores(c.told.Metric) })
 }
 
 // Withhold returns a window's p-values, without those that cannot be believed. cut is the largest that is reported.

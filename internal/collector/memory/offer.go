@@ -12,7 +12,7 @@ import (
 // An Own baseline learns nothing from a fault, so it is offered during one too. For any other series the stored level should stay.
 func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok bool) {
 	l := cmp.Or(m.lines[name], &line{restarted: true}) // One that is all Own has no checks.
-	if !l.answered && !l.restarted {
+	if !l.answered && (!l.restarted || l.reconfigured) {
 		return nil, false
 	}
 	m.survey, anchors = m.detector.SurveyInto(m.survey, position), m.anchors[:0]
@@ -33,7 +33,7 @@ func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok b
 	for _, c := range p.missing {
 		if !c.done {
 			a := c.passOn(l, 0)
-			a.Mark(anchor.Stopped, c.told.Has(anchor.Stopped) || c.awaited(l) && !slices.Contains(lacking, c))
+			a.Mark(anchor.Stopped, c.told.Has(anchor.Stopped) || (c.awaited(l) || l.reconfigured) && !slices.Contains(lacking, c))
 			anchors = append(anchors, a)
 		}
 	}

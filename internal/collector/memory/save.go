@@ -130,3 +130,13 @@ func (m *Memory) Restore(s *Saved) {
 		}
 	}
 }
+
+// Reconfigured returns the Memory for a Detector that has just got a new config. It starts over as after a restart, and asks about every line.
+func (m *Memory) Reconfigured() *Memory {
+	fresh := New(m.detector, m.window)
+	fresh.Restore(new(m.Save(0)))
+	for _, l := range fresh.lines {
+		l.reconfigured = l.restarted
+	}
+	return fresh
+}

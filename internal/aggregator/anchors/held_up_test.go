@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,12 +14,11 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Each region's config ignores the other's metric. A collector has only its present region's, so it drops every sample of its coming lines.
-func TestKnownIssueRegionalConfigsStallAChangeAcrossRegions(t *testing.T) {
+func TestRegionalConfigsStallNoChangeAcrossRegions(t *testing.T) {
 	metrics := map[string]string{"north": "snr_margin_db", "south": "rx_power_dbm"}
 	config := simcluster.Config{Aggregators: 1, LinesFile: []byte("line,region,node,port\n"), CollectorsFile: []byte("collector,region,reaches\n"), Log: io.Discard}
 	for i := range 24 { // The new key is random, and leaves all in their regions once in 343,000 times.
@@ -28,11 +28,16 @@ func TestKnownIssueRegionalConfigsStallAChangeAcrossRegions(t *testing.T) {
 	simcluster.Run(t, config, func(t *testing.T, cluster *simcluster.Cluster) {
 		c := &carrier{Cluster: cluster, t: t, operator: cluster.Operator(), stops: map[string]func(){}, window: cluster.Schedule.At(time.Now())}
 		defer c.stopAll()
+		var failed atomic.Bool
 		c.model = c.polled(func(line string, _ int64) map[string]float64 {
-			if strings.HasPrefix(line, "line-1") {
-				return map[string]float64{metrics["north"]: 20.5}
+			fall := 0.0
+			if failed.Load() && (line == "line-10" || line == "line-20") {
+				fall = 12
 			}
-			return map[string]float64{metrics["south"]: -20.5}
+			if strings.HasPrefix(line, "line-1") {
+				return map[string]float64{metrics["north"]: 20.5 - fall}
+			}
+			return map[string]float64{metrics["south"]: -10.5 - fall}
 		})
 		for region, metric := range metrics {
 			must.Get(c.operator.SetMetricConfig(t.Context(), region, fmt.Sprintf("{metrics: {%s: {bad: low}}, others: {ignore: true}}", metric)))
@@ -42,19 +47,23 @@ func TestKnownIssueRegionalConfigsStallAChangeAcrossRegions(t *testing.T) {
 		}
 		c.skip(2 * detect.WarmUp)
 		c.expect(1, nil, nil, nil)
+		failed.Store(true)
+		c.skip(5)
 		c.begin(client.ChangeRequest{Rotate: true, Batch: 8})
-		var progress client.ChangeProgress
-		for stalled := false; !stalled && !progress.Done; {
-			c.skip(10)
-			progress = must.Get(c.operator.Progress(t.Context()))
-			stalled = !progress.ReadyAt.IsZero() && time.Since(progress.ReadyAt) > 10*time.Minute
+		for !must.Get(c.operator.Progress(t.Context())).Done {
+			if alerts, _ := c.next(); !slices.Equal(alerts, []string{"line-10", "line-20"}) {
+				t.Fatalf("%v alert", alerts)
+			}
+			if p := must.Get(c.operator.Progress(t.Context())); !p.ReadyAt.IsZero() && time.Since(p.ReadyAt) > 10*time.Minute {
+				t.Fatalf("ten minutes after its warm-up, a step waits for %d collectors that are running and fed", p.WaitingFor.Count)
+			}
 		}
-		knownbug.Shows(t, progress.WaitingFor.Count > 0, "ten minutes after its warm-up, a step waits for %d collectors that are running and fed", progress.WaitingFor.Count)
+		c.expect(10, []string{"line-10", "line-20"}, nil, nil)
 	})
 }
 
 // The liar has the first member asked while only that one is fed. It then has nothing new to say once the second has levels too.
-func TestKnownIssueOneLiarKeepsAnchorsFromBeingStored(t *testing.T) {
+func TestOneLiarCannotKeepAnchorsFromBeingStored(t *testing.T) {
 	for name, stirs := range map[string]bool{"quiet": false, "stirring": true} {
 		t.Run(name, func(t *testing.T) {
 			onPlot(t, 3, 1, false, always(abstains), func(p *plot) {
@@ -77,9 +86,7 @@ func TestKnownIssueOneLiarKeepsAnchorsFromBeingStored(t *testing.T) {
 				p.moved.Store(nil)
 				p.restart(p.honest[0])
 				p.skip(60)
-				if _, blind := p.next(); stirs {
-					knownbug.Shows(p.t, len(blind) > 0, "a disk that is lost 15 minutes after the warm-up leaves %d lines blind", len(blind))
-				} else if len(blind) > 0 {
+				if _, blind := p.next(); len(blind) > 0 {
 					p.t.Errorf("%v are blind", blind)
 				}
 			})
