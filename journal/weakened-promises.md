@@ -63,10 +63,8 @@ In each of these a line is blind where 0.4.0 gave a verdict.
 | A series that stops, which may be its fault | `TestAnHeirMissesASeriesThatItsLinesCollectorsMissed`, `TestAnEarlyAnswerHidesNoSecondFault`, and three tests of interfaces |
 | 36 windows after an acceptance and lost disks, not 20 | `TestAnAcceptedLevelOutlivesTheLossOfEveryBaseline` |
 | One or two windows more after a repair | `TestALineThatWasRepairedDuringACrashIsSoonHealthy`, `TestARepairNearAnAlertingAnchorCounts`, and [two more](moves-known-issues.md#tests) |
-| Up to 90 windows after a loss in an evacuation, not 30 | `TestTheEndOfALossEndsNoFaultInALevelWhoseBaselineIsLost` |
 
-Two pass a line sooner. `TestAMetricThatHadStoppedAtTheLastSaveIsAwaited` waits 61 windows for a metric that nobody blames, not 80.
-`TestOnlyThoseWhoAreSentASeriesCanExcuseAWorseLevel` believes the others after 32 windows, where 0.4.0 waited for a new reserve.
+Three more have been put back: the 30 windows after a loss in an evacuation, the 80 for which a stopped metric is awaited, and [the renewed anchor](bugs/others-outvote-an-anchor.md).
 
 ## The 195 names that are gone
 

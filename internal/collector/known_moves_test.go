@@ -41,17 +41,15 @@ func TestKnownIssueADistantSuccessorLeavesAHealthyLineBlind(t *testing.T) {
 	})
 }
 
-// The committee was evacuated. The release 0.4.0 judged the repaired line after 30 windows.
-func TestKnownIssueARepairAfterAnEvacuationIsBlindForLong(t *testing.T) {
+// The committee was evacuated. Loss needs no baseline, so a collector that has found it can find its end too.
+func TestTheEndOfALossIsSeenAfterAnEvacuation(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, healthy := newBenchOn(t, "", nil), levels{"snr_margin_db": 20.5, "percent_packet_loss": 0}
 		b.tell(troubleOf(l3, l3))
 		b.answering(marked(gauge("snr_margin_db", 20.5, 0.02), anchor.Distrusted), marked(gauge("percent_packet_loss", 0, 0), anchor.Distrusted|anchor.Worked))
 		wantStory(t, b.feedLevels(12, healthy, levels{"snr_margin_db": 20.5, "percent_packet_loss": 80}), 3, `\?*A+`)
-		got := story(b.feedLevels(120, healthy, healthy), 3)
-		wantLetters(t, got, `.{90}\.+`)
-		knownbug.Shows(t, strings.ContainsAny(got[30:], "?A"), "the repaired line reads %s", got)
+		wantStory(t, b.feedLevels(120, healthy, healthy), 3, `.{30}\.+`)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 func TestTheEndOfALossEndsNoFaultInALevelWhoseBaselineIsLost(t *testing.T) {
 	t.Parallel()
 	for _, dead := range []bool{false, true} {
-		for own, want := range map[float64]string{8.5: `A{0,9}\?+`, 20.5: `.{90}\.+`} {
+		for own, want := range map[float64]string{8.5: `A{0,9}\?+`, 20.5: pick(dead, `.{90}\.+`, `.{30}\.+`)} {
 			data := t.TempDir()
 			synctest.Test(t, func(t *testing.T) {
 				start := func() *bench {

@@ -217,7 +217,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 	c.anchored = c.anchored && (fit != detect.Misled || c.witnessed) && (s.Warm() || a.Kind == anchor.NoLevel || !s.Leveled())
 	seen := l.seen[s.Name]
 	resumed := m.started.Sub(seen.followedTo) < briefWindows*m.window
-	c.witnessed = (c.anchored || !s.Leveled()) && (c.witnessed || resumed || l.clear && s.Alerting())
+	c.witnessed = (c.anchored || !s.Leveled() || s.Probes()) && (c.witnessed || resumed || l.clear && s.Alerting())
 	unknown := a.Has(anchor.Pending) && s.Leveled() && !l.founder
 	c.fitted = c.fitted || within && !onTrial && !own
 	if fit == detect.Outside && !own && (c.near && !l.moved || s.Fit(&c.told) == detect.Outside) {
