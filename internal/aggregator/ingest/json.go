@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -89,12 +88,12 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if edits, _ := active.EditsSince(committee, key.Epoch); live && len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
 		return nil, reports.Outdated(key, active.Revision(committee))
 	}
-	lister := cmp.Or(reports.Lister(in.Head(), active, committee, key.Epoch), active)
-	names, refusal := in.namer(lister, committee)
+	lister, theirs, _ := reports.Lister(in.Head(), active, c.id, key.Epoch)
+	names, refusal := in.namer(lister, theirs)
 	if refusal != nil {
 		return nil, refusal
 	}
-	listed, _ := lister.LinesAt(committee, key.Epoch)
+	listed, _ := lister.LinesAt(theirs, key.Epoch)
 	findings, err := report.findings(len(listed), positionsIn(names, listed), active.Merger.Cut())
 	if err != nil {
 		return nil, wire.Refuse(key.Window, http.StatusUnprocessableEntity, "bad report: %v", err)
@@ -103,7 +102,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	taken := &receipt{Window: key.Window, Decided: c.head.FinalFor(c.id), Revision: c.head.RevisionsOf(c.id).Latest()}
 	refusal = in.Reports.TakePosted(c.id, key, findings)
 	in.noteReport(c, key.Window, findings, refusal)
-	if refusal != nil || len(report.Why) == 0 || in.Reasons == nil {
+	if refusal != nil || len(report.Why) == 0 || lister.Move() != active.Move() || in.Reasons == nil {
 		return taken, refusal
 	}
 	if reasons, err := parseReasons(report.Why, positionsIn(names, active.Committees[committee].Lines)); err != nil {

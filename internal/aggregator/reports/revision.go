@@ -11,29 +11,36 @@ import (
 // been edited in between, the report counts as missing for the lines that it lacks, and stands for the others.
 // So no edit depends on how soon or how late collectors hear of it.
 
-// Lister returns the epoch that knows a committee's list at a revision, for a window of the active one, or nil. That is a later
-// epoch for a collector that has heard of an edit before it reported: its assignment no longer has the window's own list.
-func Lister(head *state.Head, active *state.ActiveEpoch, committee int, revision uint64) *state.ActiveEpoch {
-	if _, known := active.EditsSince(committee, revision); known {
-		return active
+// Lister returns the epoch that knows a collector's list at a revision, for a window of the active one, and its committee there. That is
+// a later epoch for a collector that has heard of a change before it reported: its assignment no longer has the window's own list.
+// If none knows the list, it returns the active one.
+func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, revision uint64) (_ *state.ActiveEpoch, committee int, known bool) {
+	knows := func(e *state.ActiveEpoch) (committee int, known bool) {
+		if committee, _, known = e.Seat(collector); known {
+			_, known = e.EditsSince(committee, revision)
+		}
+		return committee, known
+	}
+	if committee, known = knows(active); known {
+		return active, committee, true
 	}
 	for later := range head.Epochs {
-		if later.Number > active.Number && later.Move() == active.Move() {
-			if _, known := later.EditsSince(committee, revision); known {
-				return later
+		if later.Number > active.Number && (later.Move() == active.Move() || later.Number <= head.Current.Number) {
+			if theirs, known := knows(later); known {
+				return later, theirs, true
 			}
 		}
 	}
-	return nil
+	return active, committee, false
 }
 
 // checkRevision refuses a report whose positions this replica cannot interpret.
-func checkRevision(head *state.Head, active *state.ActiveEpoch, committee int, reported Key) *wire.Refusal {
-	if committee >= 0 && Lister(head, active, committee, reported.Epoch) != nil {
+func checkRevision(head *state.Head, active *state.ActiveEpoch, collector uint32, committee int, reported Key) *wire.Refusal {
+	if _, _, known := Lister(head, active, collector, reported.Epoch); committee >= 0 && known {
 		return nil
 	}
 	switch own := active.Revision(committee); {
-	case reported.Epoch > active.Number: // This replica may be the one that is behind.
+	case reported.Epoch > max(active.Number, head.Current.Number, head.Floor): // This replica may be behind, unless a restore has undone that epoch.
 		return wire.Refuse(reported.Window, http.StatusTooEarly, "window %d is in epoch %d, not %d", reported.Window, own, reported.Epoch)
 	case reported.Epoch == own:
 		return wire.Refuse(reported.Window, http.StatusUnprocessableEntity, "this collector has no lines in epoch %d", own)

@@ -64,3 +64,17 @@ func TestAReportOnTheLinesAfterAnEditStandsForAnEarlierWindow(t *testing.T) {
 		t.Errorf("it reads as %+v", got)
 	}
 }
+
+// A reporter that is told to send it again would never fetch its assignment.
+func TestAReportOnAnEpochThatARestoreUndidIsOutdated(t *testing.T) {
+	const window = 1000
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	head := *statetest.New(t, schedule, must.Get(placement.Synthetic(5, 3, 3, placement.Key{})), window).Head()
+	head.Floor = 5000
+	store := New(func() *state.Head { return &head }, func() time.Time { return schedule.Close(window) })
+	for epoch, want := range map[uint64]int{2: http.StatusUnprocessableEntity, 5001: http.StatusTooEarly} {
+		if _, _, _, refusal := store.Admit(0, Key{window, epoch}); refusal == nil || refusal.Code != want {
+			t.Errorf("epoch %d gets %v", epoch, refusal)
+		}
+	}
+}

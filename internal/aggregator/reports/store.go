@@ -5,7 +5,6 @@ package reports
 
 import (
 	"bytes"
-	"cmp"
 	"net/http"
 	"slices"
 	"sync"
@@ -165,7 +164,7 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	if !seated {
 		committee = -1
 	}
-	if refusal := checkRevision(head, active, committee, key); refusal != nil {
+	if refusal := checkRevision(head, active, collector, committee, key); refusal != nil {
 		return nil, 0, 0, refusal
 	}
 	return active, committee, seat, nil
@@ -203,7 +202,8 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	if refusal != nil {
 		return refusal
 	}
-	listed, _ := cmp.Or(Lister(s.head(), active, committee, key.Epoch), active).LinesAt(committee, key.Epoch)
+	lister, theirs, _ := Lister(s.head(), active, collector, key.Epoch)
+	listed, _ := lister.LinesAt(theirs, key.Epoch)
 	findings, err := findings.Relisted(listed, active.Committees[committee].Lines)
 	if key.Epoch = active.Number; err != nil {
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -210,11 +211,14 @@ func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {
 	if !refusal.Retryable() {
 		u.refused.Add(1)
 		u.config.Logger.Warn("report refused", "address", l.route.address, "window", refusal.Window, "code", refusal.Code, "reason", refusal.Reason)
-		return nil
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !slices.Contains(l.refused, refusal.Window) {
+	if p := u.find(refusal.Window); p != nil && refusal.Code == http.StatusUnprocessableEntity {
+		p.outdated = true
+		u.relistOutdated()
+	}
+	if refusal.Retryable() && !slices.Contains(l.refused, refusal.Window) {
 		l.refused = append(l.refused, refusal.Window)
 	}
 	return nil

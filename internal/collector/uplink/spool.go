@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,9 +23,11 @@ import (
 // The spool has a file for each report that the cluster may still need, so that a restart loses none. Sending never waits for it.
 // A file has a byte of format, when its silence began in milliseconds, the size of its
 // addresses, those, the report, and a checksum of it all.
+// Each list that those reports are on has a file too, with a name in each row, and a checksum.
 
 const (
 	spoolFormat = 1
+	listPrefix  = "lines-"
 	// spoolDelay is how long a report without a clear fault stays in memory only. By then most are no longer needed, which spares the disk.
 	spoolDelay = 3 * time.Second
 )
@@ -34,10 +37,28 @@ type spool struct {
 	dir string
 	// written has the frame in each window's file.
 	written map[int64][]byte
-	due     chan struct{}
+	// listed has the epochs whose lists have files.
+	listed map[uint64]bool
+	due    chan struct{}
 }
 
 func (s *spool) path(window int64) string { return filepath.Join(s.dir, strconv.FormatInt(window, 10)) }
+
+func (s *spool) listPath(epoch uint64) string {
+	return filepath.Join(s.dir, listPrefix+strconv.FormatUint(epoch, 10))
+}
+
+func withSum(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+// withoutSum returns nil for data that is damaged.
+func withoutSum(data []byte) []byte {
+	if end := len(data) - crc32.Size; end > 0 && binary.BigEndian.Uint32(data[end:]) == crc32.ChecksumIEEE(data[:end]) {
+		return data[:end]
+	}
+	return nil
+}
 
 // wake has the files brought up to date. It never blocks.
 func (s *spool) wake() {
@@ -50,15 +71,14 @@ func (s *spool) wake() {
 func encodeSpooled(p pending) []byte {
 	data := binary.BigEndian.AppendUint64([]byte{spoolFormat}, uint64(p.silenced.UnixMilli()))
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(p.blamed))), p.blamed...)
-	data = append(data, p.frame[wire.HeaderSize:]...)
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	return withSum(append(data, p.frame[wire.HeaderSize:]...))
 }
 
 func decodeSpooled(data []byte) (*pending, error) {
 	const header = 13
-	end := len(data) - crc32.Size
-	if end < header || data[0] != spoolFormat || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) ||
-		binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
+	data = withoutSum(data)
+	end := len(data)
+	if end < header || data[0] != spoolFormat || binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
 		return nil, errors.New("it is damaged, or in a format that this build does not know")
 	}
 	start := header + int(binary.BigEndian.Uint32(data[9:]))
@@ -72,20 +92,28 @@ func decodeSpooled(data []byte) (*pending, error) {
 
 // loadSpool takes over the reports of the last run. One that cannot be read is given up, as if it had never been made.
 func (u *Uplink) loadSpool() {
-	u.spool = spool{dir: u.config.Spool, written: map[int64][]byte{}, due: make(chan struct{}, 1)}
+	u.spool = spool{dir: u.config.Spool, written: map[int64][]byte{}, listed: map[uint64]bool{}, due: make(chan struct{}, 1)}
 	files, err := os.ReadDir(u.spool.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		u.config.Logger.Error("cannot read the saved reports", "error", err)
 	}
+	lists := map[uint64][]string{}
 	for _, file := range files {
 		path := filepath.Join(u.spool.dir, file.Name())
 		data, unread := os.ReadFile(path)
+		if epoch, err := strconv.ParseUint(strings.TrimPrefix(file.Name(), listPrefix), 10, 64); err == nil && path == u.spool.listPath(epoch) && withoutSum(data) != nil {
+			lists[epoch], u.spool.listed[epoch] = strings.Split(string(withoutSum(data)), "\n"), true
+			continue
+		}
 		p, err := decodeSpooled(data)
 		if err != nil || path != u.spool.path(p.window) { // A crash can leave a draft.
 			u.config.Logger.Warn("dropping a file that is no saved report", "file", path, "error", errors.Join(unread, err, os.Remove(path)))
 			continue
 		}
 		u.pending, u.spool.written[p.window] = append(u.pending, p), p.frame
+	}
+	for _, p := range u.pending {
+		p.lines = lists[p.epoch]
 	}
 	slices.SortFunc(u.pending, func(a, b *pending) int { return int(a.window - b.window) })
 }
@@ -133,6 +161,27 @@ func (s *spool) mirror(reports map[int64]pending) (failure error) {
 			return errors.Join(failure, err)
 		}
 		s.written[window] = p.frame
+	}
+	return errors.Join(failure, s.mirrorLists(reports))
+}
+
+// mirrorLists keeps the last list until a report is on another. A fault would otherwise have it written in every window.
+func (s *spool) mirrorLists(reports map[int64]pending) (failure error) {
+	needed := map[uint64]bool{}
+	for _, p := range reports {
+		if needed[p.epoch] = true; len(p.lines) == 0 || s.listed[p.epoch] {
+			continue
+		}
+		if err := durable.Replace(s.listPath(p.epoch), 0o666, durable.Bytes(withSum([]byte(strings.Join(p.lines, "\n"))))); err != nil {
+			return err
+		}
+		s.listed[p.epoch] = true
+	}
+	for epoch := range s.listed {
+		if len(needed) > 0 && !needed[epoch] {
+			failure = errors.Join(failure, os.RemoveAll(s.listPath(epoch)))
+			delete(s.listed, epoch)
+		}
 	}
 	return failure
 }

@@ -104,6 +104,9 @@ type pending struct {
 	window int64
 	epoch  uint64
 	frame  []byte
+	// lines is the list that it is on, if that is known. outdated says that an aggregator has refused that list.
+	lines    []string
+	outdated bool
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link
@@ -160,6 +163,9 @@ func (u *Uplink) Run(ctx context.Context) {
 		if a := u.Assignment(); a != announced && u.config.OnAssignment != nil {
 			announced = a
 			u.config.OnAssignment(a)
+			u.mu.Lock()
+			u.relistOutdated()
+			u.mu.Unlock()
 		}
 		select {
 		case <-ctx.Done():
@@ -243,6 +249,9 @@ func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), w
 	}
 	if a := u.Assignment(); a != nil {
 		wait = a.Turn(report.Window, wire.Copies*len(p.frame))
+		if duty := a.For(report.Window); duty.Epoch == report.Epoch {
+			p.lines = duty.Lines
+		}
 		if u.config.Spool != "" && !silenced.IsZero() {
 			p.blamed = blame(a.For(report.Window), report)
 		}

@@ -1,0 +1,49 @@
+package uplink
+
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A collector that was away may have missed a window's list of lines, which is no longer served. Its report is then refused as outdated.
+// So it puts that report on the list that it has now, line by line, and the aggregators take it for the lines that the window had.
+
+// relistOutdated leaves alone the reports that the collector makes again itself, from all that it measured. It needs u.mu.
+func (u *Uplink) relistOutdated() {
+	a := u.Assignment()
+	for _, p := range u.pending {
+		if !p.outdated || p.lines == nil || a == nil {
+			continue
+		}
+		if duty := a.For(p.window); duty.Epoch != p.epoch && (p.inherited || p.window < duty.FirstWindow) && p.relist(duty) {
+			u.deliver(p)
+			u.spool.wake()
+		}
+	}
+}
+
+// relist reports whether it could. A line that only the new list has gets no verdict.
+func (p *pending) relist(duty *wire.Duty) bool {
+	var old fdr.Report
+	_, _, findings, err := wire.SplitReport(p.frame[wire.HeaderSize:])
+	if err != nil || findings.Decode(&old, len(p.lines)) != nil {
+		return false
+	}
+	positions := make(map[string]uint32, len(p.lines))
+	for position, line := range p.lines {
+		positions[line] = uint32(position)
+	}
+	report := wire.Report{Epoch: duty.Epoch, Window: p.window}
+	for position, line := range duty.Lines {
+		was, listed := positions[line]
+		if _, blind := slices.BinarySearch(old.NoData, was); blind || !listed {
+			report.NoData = append(report.NoData, uint32(position))
+		} else if i, found := slices.BinarySearch(old.Lines, was); found {
+			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, old.P[i])
+		}
+	}
+	*p = pending{window: p.window, epoch: duty.Epoch, lines: duty.Lines, frame: wire.Frame(wire.KindReport, report.Encode()), inherited: p.inherited}
+	return true
+}
