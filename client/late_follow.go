@@ -20,7 +20,7 @@ const partRounds = 10
 
 // FollowLate is Follow for late lists. It yields one for every window, and most are empty.
 //
-// They come in order, but for the windows that an outage or a silent committee made the cluster miss. Those lists can
+// They come in order, but for the windows that an outage made the cluster miss. Those lists can
 // stay open for minutes, so each comes when it ends. To resume, start from the first window that you have not been given.
 // A list that a restore cut short comes as from [Client.LateOrKept].
 func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, error] {
@@ -29,6 +29,7 @@ func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, er
 
 // FollowLateAlerts is FollowLate, but no alert waits for a missed window's list to end.
 // Meanwhile it yields that list's new alerts, in parts that are Open. The final list has them all again.
+// After an incomplete list it yields the alerts of its addendum too, in further parts. Those can come until the horizon.
 func (c *Client) FollowLateAlerts(ctx context.Context, from int64) iter.Seq2[*Late, error] {
 	return c.followLate(ctx, from, true)
 }
@@ -64,7 +65,8 @@ type lateFollower struct {
 
 	mu sync.Mutex
 	// passed has the missed windows that followLive has left to followMissed, ascending.
-	passed []int64
+	passed  []int64
+	addenda []*watchedAddendum
 }
 
 type lateOrError struct {
@@ -75,6 +77,7 @@ type lateOrError struct {
 func (f *lateFollower) offer(ctx context.Context, late *Late, err error) {
 	select {
 	case f.found <- lateOrError{late, err}:
+		f.watchAddendum(late)
 	case <-ctx.Done():
 	}
 }
@@ -147,6 +150,7 @@ func (f *lateFollower) followMissed(ctx context.Context) {
 				break // A later round tries again.
 			}
 		}
+		f.offerAddenda(ctx, round)
 	}
 }
 
@@ -159,18 +163,25 @@ func (f *lateFollower) offerPart(ctx context.Context, window int64) error {
 	if f.given[window] == nil {
 		f.given[window] = map[string]bool{}
 	}
-	given := f.given[window]
-	if alerts = slices.DeleteFunc(alerts, func(a Alert) bool { return given[a.Line] }); len(alerts) == 0 {
+	if alerts = notGiven(alerts, f.given[window]); len(alerts) == 0 {
 		return nil
 	}
 	part, err := f.unendedLate(ctx, window, alerts)
 	if err != nil {
 		return err
 	}
-	for _, alert := range alerts {
+	part.Open = true
+	f.give(ctx, part, f.given[window])
+	return nil
+}
+
+func notGiven(alerts []Alert, given map[string]bool) []Alert {
+	return slices.DeleteFunc(alerts, func(a Alert) bool { return given[a.Line] })
+}
+
+func (f *lateFollower) give(ctx context.Context, part *Late, given map[string]bool) {
+	for _, alert := range part.Alerts {
 		given[alert.Line] = true
 	}
-	part.Open = true
 	f.offer(ctx, part, nil)
-	return nil
 }

@@ -69,9 +69,11 @@ type Late struct {
 	Start  time.Time    `json:"start"`
 	End    time.Time    `json:"end"`
 	Status WindowStatus `json:"status"`
-	// Open says that the list has not ended, and that these are only its newest alerts. Only [Client.FollowLateAlerts] yields such parts.
+	// Open says that these are only the newest alerts of a list that has not ended, or of its addendum. Only [Client.FollowLateAlerts] yields such parts.
 	Open bool `json:"open,omitempty"`
-	// Complete is false if a report that never came could have added an alert.
+	// Addendum says that they came after the list had ended.
+	Addendum bool `json:"addendum,omitempty"`
+	// Complete is false if a report that had not come could add an alert. If it does, [Client.Addendum] has that.
 	Complete   bool `json:"complete"`
 	AlertCount int  `json:"alert_count"`
 	// Previous and Digest chain the lists of the windows that had undecided lines, in the order in which they ended.
@@ -184,10 +186,14 @@ func (c *Client) readLate(ctx context.Context, path string, wait time.Duration) 
 	return late, err
 }
 
-// LateSoFar returns the late alerts that a window has so far, and whether they are final.
+// LateSoFar returns the alerts that a window's late list has so far, and whether they are final.
 // It waits up to wait for that, or for there to be more than after.
 func (c *Client) LateSoFar(ctx context.Context, number int64, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
-	body, err := c.read(ctx, fmt.Sprintf("/v1/windows/%d/late/so-far?after=%d&wait=%dms", number, after, wait.Milliseconds()), wait)
+	return c.readGrowing(ctx, number, "so-far", after, wait)
+}
+
+func (c *Client) readGrowing(ctx context.Context, number int64, list string, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
+	body, err := c.read(ctx, fmt.Sprintf("/v1/windows/%d/late/%s?after=%d&wait=%dms", number, list, after, wait.Milliseconds()), wait)
 	if err != nil {
 		return nil, false, err
 	}

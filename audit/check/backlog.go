@@ -7,13 +7,15 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// An outage, or a committee that is cut off, makes the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
+// An outage, or collectors that cannot reach it, make the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
 
 const (
 	// deferring is how long a working cluster may take to commit a window that is past its deadline.
 	deferring = 5 * time.Second
 	// lingering is how long a list may stay open while nothing fails, and no report is lacking.
 	lingering = 2 * time.Minute
+	// listPatience is how long after an outage one may wait for a report.
+	listPatience = 5 * time.Minute
 	// returning is how long a list waits for the rest of a committee, after one of its collectors has come back. That may take a cutoff to show.
 	returning = time.Minute + 2*cutoff
 )
@@ -49,8 +51,11 @@ func (w *window) lacksCommittee(e *epoch) bool {
 	})
 }
 
+// A silence reports whether too many collectors sent nothing on a window.
+type silence func(*window, *epoch, []record.Report) bool
+
 // heldUpInBulk reports whether most of a committee's reports can have missed a window's cutoff, which liars alone cannot bring about.
-func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report) bool {
+func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report, silent silence) bool {
 	w, closed := c.windows[number], c.Close(number)
 	if c.interrupted(number) {
 		return true
@@ -59,12 +64,19 @@ func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports m
 	if w == nil || epochs[w.Epoch] == nil || c.probed() {
 		return keptAway
 	}
-	return w.lacksCommittee(epochs[w.Epoch]) && (keptAway || c.halfSilent(w, epochs[w.Epoch], reports[number]))
+	return w.lacksCommittee(epochs[w.Epoch]) && (keptAway || silent(w, epochs[w.Epoch], reports[number]))
 }
 
-// findMissed notes the windows that may have been missed: those whose reports
-// were held up in bulk, and those that lacked a collector which had yet to come back from that.
+// findMissed notes the windows whose lists may have waited. A dead committee is no cause for that, though it leaves weak faults undecided.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
+	c.missed, _ = c.followAbsences(epochs, reports, c.nearlyAllSilent)
+	_, c.comingBack = c.followAbsences(epochs, reports, c.halfSilent)
+}
+
+// followAbsences returns the windows with deferred lists whose reports were held up in bulk, or that lacked
+// a collector which had yet to come back from that. It also returns all at whose close any had yet to.
+func (c *checker) followAbsences(epochs map[uint64]*epoch, reports map[int64][]record.Report, silent silence) (missed, comingBack map[int64]bool) {
+	missed, comingBack = map[int64]bool{}, map[int64]bool{}
 	var awayUntil, longest record.Time
 	var back map[string]bool
 	newest := c.Last
@@ -73,12 +85,12 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 	}
 	for number := c.First; number <= newest; number++ {
 		w, closed := c.windows[number], c.Close(number)
-		bulk := c.heldUpInBulk(number, epochs, reports)
+		bulk := c.heldUpInBulk(number, epochs, reports, silent)
 		if bulk || closed.Add(-c.slack) <= c.EarlierOpenUntil {
 			awayUntil, longest, back = closed.Add(returning), closed.Add(c.horizon()), map[string]bool{}
 		}
 		lacking := bulk
-		if c.comingBack[number] = closed <= min(awayUntil, longest); c.comingBack[number] && !bulk {
+		if comingBack[number] = closed <= min(awayUntil, longest); comingBack[number] && !bulk {
 			if !c.timeline.steady(closed.Add(-2*cutoff), closed.Add(deadline)) { // A new leader does not know who is back.
 				clear(back)
 			}
@@ -94,9 +106,10 @@ func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]recor
 		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0, !unread && w.late.Status != "deferred":
 		case unread && number <= c.Last && c.sighting(number, lateStage).gone == 0 && !c.interrupted(number):
 		default:
-			c.missed[number] = lacking
+			missed[number] = lacking
 		}
 	}
+	return missed, comingBack
 }
 
 // lacksOneAway reports whether a collector that is not back had sent no report that must have counted by the cutoff.
@@ -119,12 +132,12 @@ func (c *checker) checkBacklog(w *window) {
 	if from := w.committed.Add(-deferring - c.slack); from > due && quiet(from.Add(-cutoff), w.committed) {
 		c.fail(NotHeld, w.Number, "it was past its deadline while nothing failed, and was committed only at %v", w.committed)
 	}
-	// A list that lacks a report for good may wait until the horizon.
+	patience := lingering
 	if w.late != nil && !w.late.Complete {
-		due = due.Add(c.horizon())
+		patience = listPatience
 	}
 	open := c.sighting(w.Number, lateStage).absent
-	if from := open.Add(-lingering); from > due && quiet(from, open) {
+	if from := open.Add(-patience); from > due && quiet(from, open) {
 		c.fail(NotHeld, w.Number, "nothing failed, and its late list was still open at %v", open)
 	}
 }

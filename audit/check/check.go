@@ -107,11 +107,12 @@ type checker struct {
 func Check(r *record.Record, slack time.Duration) Result {
 	c := &checker{
 		Record: r, slack: slack, timeline: newTimeline(r),
-		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{}, missed: map[int64]bool{}, comingBack: map[int64]bool{},
+		windows: map[int64]*window{}, sightings: map[int64]*[stages]sighting{},
 	}
 	c.collectWindows(c.checkBytes())
 	c.checkRestores()
 	c.collectKept()
+	c.collectAddenda()
 	c.collectEdits()
 	epochs, reports := c.epochs(), map[int64][]record.Report{}
 	for _, report := range c.Reports {

@@ -210,7 +210,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 	}
 	h.judgeIncomplete()
 	if h.judgeFound(h.owed, 0, &w.document); w.late != nil { // Or a restore took the list.
-		c.result.MissedWeakFaults += h.judgeFound(h.owedLate, len(w.Alerts), w.late)
+		c.result.MissedWeakFaults += h.judgeFound(h.owedLate, len(w.Alerts), w.lateAlerts())
 	}
 	for line := range h.alerts {
 		h.fail(NotInvented, "%s alerts, and no collector was assigned it", line)
@@ -223,7 +223,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 
 // mayBeRetired reports whether an edit of which no collector heard in time can have taken a line that the window does not name.
 func (h *hearing) mayBeRetired(line string) bool {
-	return h.everRetired(line) && h.presence(line, h.window.Number) != present && !h.undecided[line] && !h.window.alerts(line) && !h.window.late.alerts(line)
+	return h.everRetired(line) && h.presence(line, h.window.Number) != present && !h.undecided[line] && !h.window.alerts(line) && !h.window.alertsLate(line)
 }
 
 // ownersOf returns a panel's owners, as its first reporter knew them.
@@ -304,6 +304,8 @@ func (h *hearing) judge(line string, t testimony) {
 		h.clear[line] = true
 		if h.result.ClearFaults++; !alerts && !late {
 			h.judgeLost(line)
+		} else if late {
+			h.judgeListed(line)
 		}
 	}
 	if t.couldBeClear >= need && !alerts && !h.undecided[line] && h.undecided != nil && !h.window.blind.All {
@@ -321,8 +323,8 @@ func (h *hearing) judge(line string, t testimony) {
 		h.judgeBlind(line, t)
 	}
 	mayBeWeak := t.timely < h.perLine && len(t.laterP)+h.perLine-t.timely >= need
-	h.lacking = h.lacking || (h.undecided[line] || h.window.blind.All) && !late && (t.settling < need || mayBeWeak || h.lateAstray != "")
-	if list := h.window.late; t.couldBeClear >= need && h.undecided[line] && !late && list != nil && list.Complete {
+	h.lacking = h.lacking || (h.undecided[line] || h.window.blind.All) && !h.window.late.alerts(line) && (t.settling < need || mayBeWeak || h.lateAstray != "")
+	if list := h.window.lateAlerts(); t.couldBeClear >= need && h.undecided[line] && !late && list != nil && list.Complete {
 		h.fail(NotHidden, "absent reports could have made %s a clear fault, and the late list says that it is complete", line)
 	}
 	if 3*(h.perLine-t.verdicts) >= h.perLine {

@@ -103,9 +103,10 @@ func (h *hearing) judgeLost(line string) {
 }
 
 // judgeIncomplete wants a late list that is incomplete to have lacked a report that matters.
+// If that was only cut off, the addendum must be complete.
 func (h *hearing) judgeIncomplete() {
 	w := h.window
-	if w.late != nil && !w.late.Complete && !h.lacking && !h.excuses(h.astray(w, nil, w.final)) {
+	if w.late != nil && !w.late.Complete && (!w.lateAlerts().Complete || !h.anyCutOff(w)) && !h.lacking && !h.excuses(h.astray(w, nil, w.final)) {
 		h.fail(NotHidden, "its late list is incomplete, though every undecided line had the reports to settle it")
 	}
 }

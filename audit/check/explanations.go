@@ -82,7 +82,7 @@ func (c *checker) alerted(w *window, history record.Read) bool {
 			return w.undecided == nil || slices.Contains(w.undecided.Lines, history.Line)
 		}
 	}
-	return w.alerts(history.Line) || w.late.alerts(history.Line)
+	return w.alerts(history.Line) || w.alertsLate(history.Line)
 }
 
 // checkSuspects wants no honest collector to be accused of anything but silence.

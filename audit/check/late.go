@@ -56,6 +56,11 @@ func (c *checker) timely(w *window, e *epoch, reports []record.Report) map[strin
 	return sent
 }
 
+// nearlyAllSilent reports whether four fifths of all seats sent none.
+func (c *checker) nearlyAllSilent(w *window, e *epoch, reports []record.Report) bool {
+	return 5*len(c.timely(w, e, reports)) <= len(e.panels)*e.perLine
+}
+
 // halfSilent reports whether half of some committee sent none.
 func (c *checker) halfSilent(w *window, e *epoch, reports []record.Report) bool {
 	sent := c.timely(w, e, reports)

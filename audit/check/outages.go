@@ -49,7 +49,7 @@ func (c *checker) checkOutages(w *window) {
 			}
 		}
 	}
-	alerts, faulty := slices.Concat(w.Alerts, w.late.Alerts), c.outOfOrder(c.Close(w.Number-1).Add(-lastLoss), closed)
+	alerts, faulty := slices.Concat(w.Alerts, w.lateAlerts().Alerts), c.outOfOrder(c.Close(w.Number-1).Add(-lastLoss), closed)
 	for _, a := range alerts {
 		h.falseAlerts += one(!faulty[a.Line])
 	}
@@ -70,7 +70,7 @@ func (c *checker) checkOutages(w *window) {
 // judgeDead takes a line that has been dead for a while, or that never answered.
 func (h *hearing) judgeDead(line string, unreachable bool) {
 	closed := h.Close(h.window.Number)
-	switch alerts := h.window.alerts(line) || h.window.late.alerts(line); {
+	switch alerts := h.window.alerts(line) || h.window.alertsLate(line); {
 	case unreachable:
 		if h.result.BlindLines++; !h.blind[line] || alerts {
 			h.fail(BlindNamed, "%s has never answered, and it alerts or is not named blind", line)

@@ -58,7 +58,7 @@ func (c *checker) seenWell(lines []string, from, through int64) bool {
 	for number := from; number <= through; number++ {
 		w := c.windows[number]
 		if w == nil || w.blind == nil || w.blind.All || slices.ContainsFunc(lines, func(line string) bool {
-			return w.alerts(line) || w.late.alerts(line) || slices.Contains(w.blind.Lines, line)
+			return w.alerts(line) || w.alertsLate(line) || slices.Contains(w.blind.Lines, line)
 		}) {
 			return false
 		}

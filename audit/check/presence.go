@@ -54,7 +54,7 @@ func (c *checker) checkInForce(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	named := slices.Clone(w.blind.Lines)
-	for _, a := range slices.Concat(w.Alerts, cmp.Or(w.late, new(document)).Alerts) {
+	for _, a := range slices.Concat(w.Alerts, cmp.Or(w.amended, w.late, new(document)).Alerts) {
 		named = append(named, a.Line)
 	}
 	for _, line := range named {
@@ -138,7 +138,7 @@ func (c *checker) mayBePinned(epochs map[uint64]*epoch, line string, edited, at 
 	}
 	alerts := func(number int64) bool {
 		w := c.windows[number]
-		return w != nil && (w.alerts(line) || w.late.alerts(line))
+		return w != nil && (w.alerts(line) || w.alertsLate(line))
 	}
 	for number := prepared - newWindows; number < latest && prepared < latest; number++ {
 		if min(number-prepared, latest-number) <= newWindows && alerts(number) && !alerts(number-1) && !c.stillExplained(line, number) {

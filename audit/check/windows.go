@@ -46,6 +46,8 @@ type window struct {
 	document
 	set, late        *document
 	blind, undecided *lineList
+	// amended is the late list along with its addendum, if that was read.
+	amended *document
 	// kept has the alerts of a late list that a restore cut short, and cutShort is when it was found gone, if nobody read it whole.
 	kept     *document
 	cutShort record.Time
@@ -58,8 +60,11 @@ type window struct {
 // decided is when its set was fixed, at the latest.
 func (w *window) decided() record.Time { return min(w.committed, w.seen) }
 
-// lateAlerts returns the final late list, or else what a restore kept of it, or nil.
-func (w *window) lateAlerts() *document { return cmp.Or(w.late, w.kept) }
+// lateAlerts returns the final late list with its addendum, or else what a restore kept of it, or nil.
+func (w *window) lateAlerts() *document { return cmp.Or(w.amended, w.late, w.kept) }
+
+// alertsLate reports whether a line is in the final late list, or in its addendum.
+func (w *window) alertsLate(line string) bool { return cmp.Or(w.amended, w.late).alerts(line) }
 
 // collectWindows parses the first answers.
 func (c *checker) collectWindows(first map[resource]record.Read) {

@@ -145,6 +145,8 @@ const (
 	AskLate      Ask = "late"
 	// AskKept is what a restore kept of a late list that is gone.
 	AskKept Ask = "late/so-far"
+	// AskAddendum is the late alerts that came after an incomplete list had ended.
+	AskAddendum Ask = "late/addendum"
 	// AskEvents is a page of the incidents' events. Its Read has no window.
 	AskEvents Ask = "events"
 	// These explain the windows. AskEvidence is of a line in a window, and AskHistory of a line.

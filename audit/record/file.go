@@ -182,7 +182,7 @@ func (r *Record) add(e Event) error {
 		r.Reports = append(r.Reports, *e.Report)
 	case e.Read != nil && e.Read.Ask == AskEvents:
 		r.EventReads = append(r.EventReads, *e.Read)
-	case e.Read != nil && slices.Contains([]Ask{AskEvidence, AskHistory, AskSuspects, AskKept}, e.Read.Ask):
+	case e.Read != nil && slices.Contains([]Ask{AskEvidence, AskHistory, AskSuspects, AskKept, AskAddendum}, e.Read.Ask):
 		r.Explanations = append(r.Explanations, *e.Read)
 	case e.Read != nil:
 		r.Reads = append(r.Reads, *e.Read)

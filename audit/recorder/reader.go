@@ -229,9 +229,11 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 
 func (r *readers) readParts(ctx context.Context, replica int, window int64) bool {
 	for _, ask := range parts {
-		code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, "")
+		code, body := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, "")
 		if ask == record.AskLate && code == http.StatusGone {
 			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskKept, Window: window, Final: true}, "")
+		} else if list := (struct{ Complete bool }{}); ask == record.AskLate && code == http.StatusOK && json.Unmarshal(body, &list) == nil && !list.Complete {
+			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskAddendum, Window: window, Final: true}, "")
 		}
 		if code != http.StatusOK && code != http.StatusGone {
 			return false

@@ -3,12 +3,12 @@ package simcluster_test
 import (
 	"io"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -32,9 +32,10 @@ func TestALeaderThatIsCutFromTheMergersGivesWay(t *testing.T) {
 
 func TestANewLeaderDoesNotTakeItsOwnAbsenceForTheMergers(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Mergers: 7, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		var dies atomic.Int64
-		dies.Store(1)
-		c.StartCollectors(hangingOnOne(committees(t, c)[0], &dies))
+		dead := committees(t, c)[0]
+		c.StartCollectors(func(name string, _ int64, _ []string) (fdr.Report, bool) {
+			return fdr.Report{}, !slices.Contains(dead, name)
+		})
 		time.Sleep(20 * time.Second)
 		leader := c.Leader()
 		for _, follower := range []int{(leader + 1) % firstMerger, (leader + 2) % firstMerger} {

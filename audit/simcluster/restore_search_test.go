@@ -2,15 +2,15 @@ package simcluster_test
 
 import (
 	"bytes"
+	"context"
 	"io"
-	"sync/atomic"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -45,22 +45,37 @@ func expectLateStatus(t *testing.T, c *simcluster.Cluster, want client.WindowSta
 	}
 }
 
-// hangingOnOne has one collector of a committee fall silent at some window, and another flood. So each line hangs on the silent one.
-func hangingOnOne(members []string, from *atomic.Int64) simcluster.Test {
-	return func(name string, window int64, lines []string) (fdr.Report, bool) {
-		if name == members[1] {
-			return storm(name, window, lines)
+// Until it returns, a committee that is cut off looks like a dead one. Neither defers a list, and the first loses no fault.
+func TestASilentCommitteeDefersNoListAndItsFaultsAreInTheAddendum(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors, seated := c.StartCollectors(storm), committees(t, c)
+		time.Sleep(15 * time.Second)
+		first, heal := c.Schedule.At(time.Now()), c.Network.Cut(simnet.Touching(seated[0]...))
+		expectLateStatus(t, c, client.Published)
+		list := must.Get(c.Operator().Late(t.Context(), first, 0))
+		if time.Sleep(time.Minute); list.Complete || collectors[seated[1][0]].Pending() > 2 {
+			t.Errorf("a collector of another committee keeps %d reports, and the list is %+v", collectors[seated[1][0]].Pending(), list)
 		}
-		return fdr.Report{}, name != members[0] || from.Load() == 0 || window < from.Load()
-	}
+		time.AfterFunc(15*time.Second, heal)
+		following, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		found := must.Get(c.Operator().Window(t.Context(), first)).AlertCount
+		for part, err := range c.Operator().FollowLateAlerts(following, first) {
+			if must.Do(err); part.Number == first {
+				found += part.AlertCount
+			}
+		}
+		if again := must.Get(c.Operator().Late(t.Context(), first, 0)); found != mergedLines || !reflect.DeepEqual(again, list) {
+			t.Errorf("a follower got %d of %d faults, and the list went from %+v to %+v", found, mergedLines, list, again)
+		}
+	})
 }
 
-func TestACollectorThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing.T) {
-	for name, election := range map[string]bool{"alone": false, "along with the leader": true} {
+func TestACommitteeThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing.T) {
+	for name, election := range map[string]bool{"after its first report": false, "along with the leader": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-				var dies atomic.Int64
-				c.StartCollectors(hangingOnOne(committees(t, c)[0], &dies))
+				collectors, dying := c.StartCollectors(storm), committees(t, c)[0]
 				time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())).Add(time.Second)))
 				backUp(t, c)()
 				// A restore skips the window that is under way.
@@ -68,19 +83,22 @@ func TestACollectorThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing
 					time.Sleep(13 * time.Second)
 					c.Aggregators[c.Leader()].Kill()
 				}
-				dies.Store(c.Schedule.At(time.Now()))
+				for _, name := range dying {
+					collectors[name].Stop()
+				}
 				expectLateStatus(t, c, client.Published)
 			})
 		})
 	}
 }
 
-func TestRemovingAMergerBesideADeadCollectorDefersNoList(t *testing.T) {
+func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
 	config := simcluster.Config{Aggregators: firstMerger, Mergers: 3, Lines: mergedLines, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
-		var dies atomic.Int64
-		dies.Store(1)
-		c.StartCollectors(hangingOnOne(committees(t, c)[0], &dies))
+		collectors := c.StartCollectors(storm)
+		for _, name := range committees(t, c)[0] {
+			collectors[name].Stop()
+		}
 		time.Sleep(40 * time.Second)
 		must.Do(c.Operator().ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: firstMerger}))
 		time.Sleep(10 * time.Second)
@@ -88,28 +106,36 @@ func TestRemovingAMergerBesideADeadCollectorDefersNoList(t *testing.T) {
 	})
 }
 
-// In one world a committee dies, and in the other it is cut off for a minute. Until it returns, the aggregators get the same input from
-// both. A list that ended by its deadline would lose the second world's faults, so the first world's cannot be published either.
-func TestLimitLateListsWaitForADeadCommittee(t *testing.T) {
-	for name, dead := range map[string]bool{"dead": true, "cut off": false} {
+// Mergers are added after the backup. At the restore, all collectors are started afresh but those of one committee, which are either
+// dead or trying those mergers. Until they arrive, the voters get the same input from both. Giving up on the second would lose faults.
+func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing.T) {
+	for name, dead := range map[string]bool{"dead": true, "searching": false} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-				collectors, seated := c.StartCollectors(storm), committees(t, c)
-				time.Sleep(15 * time.Second)
-				first, heal := c.Schedule.At(time.Now()), c.Network.Cut(simnet.Touching(seated[0]...))
-				for i := 0; dead && i < len(seated[0]); i++ {
-					collectors[seated[0][i]].Stop()
+				collectors, seated, restore := c.StartCollectors(storm), committees(t, c), backUp(t, c)
+				addGoneMergers(t, c)
+				for _, merger := range c.Aggregators[firstMerger:] {
+					merger.PowerOff()
 				}
-				time.Sleep(time.Minute)
-				if _, final, err := c.Operator().LateSoFar(t.Context(), first, 0, 0); final || err != nil {
-					t.Errorf("the list has ended: %v", err)
+				restore()
+				for i, members := range seated {
+					for _, name := range members {
+						if i > 0 || dead {
+							collectors[name].Stop()
+						}
+						if i > 0 {
+							c.StartCollector(name, storm)
+						}
+					}
 				}
-				if kept := collectors[seated[1][0]].Pending(); kept > 2 {
-					t.Errorf("a collector of another committee keeps %d reports", kept)
+				first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1
+				if time.Sleep(time.Until(c.Schedule.Start(first))); dead {
+					expectLateStatus(t, c, client.Deferred)
+					expectLateStatus(t, c, client.Published)
+					return
 				}
-				if heal(); !dead {
-					expectAlerts(t, c, first, first+6, mergedLines)
-				}
+				expectLateStatus(t, c, client.Deferred)
+				expectAlerts(t, c, first, first+3, mergedLines)
 			})
 		})
 	}

@@ -70,7 +70,7 @@ func (c alertsCommand) printList(ctx context.Context, r alertReader, number int6
 		if err != nil {
 			return err
 		}
-		return r.printer.PrintLate(late)
+		return r.withAddendum(ctx, late, r.printer.PrintLate)
 	}
 	read := r.cluster.Blind
 	if c.Undecided {
@@ -103,13 +103,25 @@ func (r alertReader) printWindow(ctx context.Context, number int64) error {
 	late, err := r.cluster.LateOrKept(ctx, window.Number, 0)
 	switch {
 	case err == nil:
-		return r.printer.MentionLate(late)
+		return r.withAddendum(ctx, late, r.printer.MentionLate)
 	case errors.Is(err, client.ErrNotFound):
 		r.printer.Notice(fmt.Sprintf("%v; --late waits for them", err))
 	default:
 		r.printer.Notice(fmt.Sprintf("its late alerts are not known: %v", err))
 	}
 	return nil
+}
+
+// withAddendum shows a list, and then the alerts that have come since it ended.
+func (r alertReader) withAddendum(ctx context.Context, list *client.Late, show func(*client.Late) error) error {
+	if err := show(list); err != nil || list.Complete {
+		return err
+	}
+	alerts, _, err := r.cluster.Addendum(ctx, list.Number, 0, 0)
+	if len(alerts) == 0 {
+		return err
+	}
+	return show(client.AddendumOf(list, alerts))
 }
 
 // follow prints each window, and each late list that has news.

@@ -78,7 +78,7 @@ func (s *Server) wireMetrics() {
 	gauge("disk_damaged", "1 while a corrupt block awaits repair.", func() float64 { return number(s.raftLog.Status().Damaged) })
 	auto.NewCounterFunc(prometheus.CounterOpts{Name: "disk_rebuilds_total", Help: "Damaged stores that were set aside, at the start too."},
 		func() float64 { return float64(s.raftLog.Rebuilds()) })
-	gauge("backlog_windows", "Missed windows whose late lists are still open.", func() float64 { return float64(len(s.store.Head().Missed)) })
+	gauge("backlog_windows", "Missed windows whose late lists are still open.", func() float64 { return float64(len(s.store.Head().Backlog())) })
 	gauge("undecided_seconds", "How long ago the oldest undecided window closed, or 0.", func() float64 {
 		if age, ok := s.undecidedFor(); ok {
 			return max(0, age.Seconds())

@@ -52,7 +52,7 @@ func (p *WindowPrinter) Print(w *client.Window) error {
 // PrintLate writes one late list, in the same way.
 func (p *WindowPrinter) PrintLate(l *client.Late) error {
 	alerts := l.Alerts
-	if p.format == CSV {
+	if p.format == CSV && !l.Addendum {
 		alerts = p.withoutRows(l)
 	}
 	return p.print(l, lateHeadline(l), !l.Complete, client.Summary{Number: l.Number, Start: l.Start, Status: l.Status}, alerts)
@@ -123,11 +123,14 @@ func (p *WindowPrinter) print(object any, heading string, notable bool, of clien
 }
 
 func lateHeadline(l *client.Late) string {
+	if l.Addendum {
+		return fmt.Sprintf("window %d (%s): %s, in its addendum", l.Number, when(l.Start), Count(l.AlertCount, "new late alert"))
+	}
 	if l.Open {
 		return fmt.Sprintf("window %d (%s): %s, and its list is still open", l.Number, when(l.Start), Count(l.AlertCount, "new late alert"))
 	}
 	return fmt.Sprintf("window %d (%s): %s, %s%s", l.Number, when(l.Start), Count(l.AlertCount, "late alert"), l.Status,
-		onlyIf(!l.Complete, ", incomplete because reports were lost"))
+		onlyIf(!l.Complete, ", incomplete because reports are missing"))
 }
 
 func headline(s client.Summary) string {

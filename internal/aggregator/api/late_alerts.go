@@ -15,7 +15,7 @@ import (
 var errMissed = errors.New("the window was missed")
 
 func lateAbsentOrMissed(h *state.Head, window int64) error {
-	if _, missed := h.FindMissed(window); missed {
+	if entry, missed := h.FindMissed(window); missed && !entry.Addendum {
 		return errMissed
 	}
 	return h.LateAbsent(window)
@@ -42,29 +42,37 @@ func (s *server) late(c *call) (any, error) {
 		return answer, err
 	}
 	number, head := c.pathNumber("number"), s.Store.Head()
-	if head.Current != nil && head.LateFinal(number) {
+	if head.Current != nil && head.ListFinal(number) {
 		return s.late(c)
 	}
 	open := refuse(http.StatusNotFound, "the late alerts of window %d are not final yet", number)
 	if _, missed := head.FindMissed(number); missed {
-		open.Backlog = convert(head.Missed, func(m state.MissedWindow) int64 { return m.Window })
+		open.Backlog = head.Backlog()
 	}
 	return nil, open
 }
 
-// lateSoFar serves a window's late alerts before they are final, once there are more than some number.
 func (s *server) lateSoFar(c *call) (any, error) {
+	return s.growingList(c, "late so far", s.Store.Late)
+}
+
+func (s *server) addendum(c *call) (any, error) {
+	return s.growingList(c, "addendum", s.Store.Addendum)
+}
+
+// growingList serves some of a window's late alerts before they are final, once there are more than some number.
+func (s *server) growingList(c *call, name string, read func(window int64) (*wire.LateList, error)) (any, error) {
 	number, after, wait := c.pathNumber("number"), c.number("after", 0), c.wait()
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
 	var list *wire.LateList
 	var failed error
-	var seen [4]int64
+	var seen [5]int64
 	_, err := s.await(c, wait, func(h *state.Head) bool {
-		if now := [4]int64{int64(h.LateSeq) + 1, h.Decided(), h.Passed, int64(h.MissedSeq)}; now != seen {
+		if now := [5]int64{int64(h.LateSeq) + 1, h.Decided(), h.Passed, int64(h.MissedSeq), int64(len(h.Missed))}; now != seen {
 			seen = now
-			list, failed = s.Store.Late(number)
+			list, failed = read(number)
 		}
 		if failed != nil {
 			return !errors.Is(failed, state.ErrUndecided)
@@ -75,7 +83,7 @@ func (s *server) lateSoFar(c *call) (any, error) {
 		return nil, err
 	}
 	// The list only grows, so its length tells its contents.
-	key := bodyKey{fmt.Sprint("late so far ", len(list.Alerts), list.Final), number, negotiate(c.Request)}
+	key := bodyKey{fmt.Sprint(name, len(list.Alerts), list.Final), number, negotiate(c.Request)}
 	return s.windowBody(c, key, func() (document, error) {
 		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,"complete":%t,`, number, list.Final, list.Complete)
 		return alertList(heading, len(list.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return list.Alerts[i] }), nil

@@ -15,8 +15,13 @@ import (
 func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan, error) {
 	head := s.Store.Head()
 	w := chainWalk{head: head, fold: sha256.New()}
-	from, to, err := s.Store.Unbroken(max(from, head.Oldest), min(through, head.Final)+1, true)
-	if w.From, w.Through, w.Final = from, to-1, head.Final; err != nil {
+	final := head.Passed
+	if backlog := head.Backlog(); len(backlog) > 0 {
+		final = min(final, backlog[0]-1)
+	}
+	final = max(final, head.Final)
+	from, to, err := s.Store.Unbroken(max(from, head.Oldest), min(through, final)+1, true)
+	if w.From, w.Through, w.Final = from, to-1, final; err != nil {
 		return w.ChainSpan, err
 	}
 	var walked []int64

@@ -33,7 +33,7 @@ func (s *server) summaries(c *call) (any, error) {
 			continue
 		}
 		var late *wire.LateList
-		if late, err = s.Store.Late(items[i].Number); err == nil {
+		if late, err = s.Store.LateAlerts(items[i].Number); err == nil {
 			items[i].LateAlerts = len(late.Alerts)
 		} else if errors.Is(err, state.ErrLost) || errors.Is(err, state.ErrExpired) {
 			err = nil

@@ -107,7 +107,7 @@ func (s *server) survey(window int64) (*glance.Area, error) {
 	if err != nil {
 		return nil, err
 	}
-	late, err := s.Store.Late(window)
+	late, err := s.Store.LateAlerts(window)
 	if errors.Is(err, state.ErrLost) {
 		late = new(wire.LateList)
 	} else if err != nil {

@@ -112,11 +112,25 @@ paths:
     get:
       operationId: lateAlertsSoFar
       tags: [reader]
-      summary: The late alerts that are committed so far. The list only grows.
+      summary: What the late list has so far. It only grows.
       parameters:
         - {$ref: '#/components/parameters/number'}
         - {$ref: '#/components/parameters/wait'}
         - {name: after, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "The wait ends once there are more alerts than this, or the list is final."}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/LateSoFar'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/late/addendum:
+    get:
+      operationId: lateAddendum
+      tags: [reader]
+      summary: The late alerts that came after an incomplete list had ended. They only grow.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+        - {name: after, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "The wait ends once there are more alerts than this, or no more can come."}
       responses:
         '200':
           description: OK
@@ -1032,7 +1046,7 @@ components:
         start: {type: string, format: date-time}
         end: {type: string, format: date-time}
         status: {type: string, enum: [published, deferred]}
-        complete: {type: boolean, description: "False if a report that never came could have added an alert."}
+        complete: {type: boolean, description: "False if a report that had not come could add an alert. If it does, that is in the addendum."}
         alert_count: {type: integer, format: int64}
         previous: {type: string}
         digest: {type: string, description: "The same as previous, if the window had no undecided line."}
@@ -1043,7 +1057,7 @@ components:
       properties:
         window: {type: integer, format: int64}
         final: {type: boolean}
-        complete: {type: boolean, description: "As in the final list. It is false until then, and for a list that a restore cut short."}
+        complete: {type: boolean, description: "True if no absent report could add an alert. It is false until final is true, and for a list that a restore cut short."}
         alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
     NamePage:
       type: object

@@ -57,6 +57,7 @@ func (s *server) routes() []route {
 		{get, "/v1/windows/{number}/undecided", readers, recovered, s.undecided},
 		{get, "/v1/windows/{number}/late", readers, recovered, s.late},
 		{get, "/v1/windows/{number}/late/so-far", readers, recovered, s.lateSoFar},
+		{get, "/v1/windows/{number}/late/addendum", readers, recovered, s.addendum},
 		{get, "/v1/names/{page}", readers, recovered, s.names},
 		{get, "/v1/windows/{number}/blind", readers, recovered, s.blind},
 		{get, "/v1/windows/{number}/alerts", readers, recovered, s.alerts},

@@ -84,7 +84,7 @@ func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page
 		}
 	}
 	undecided, undecidedErr := s.Store.Undecided(number)
-	late, err := s.Store.Late(number)
+	late, err := s.Store.LateAlerts(number)
 	if errors.Is(err, state.ErrLost) {
 		late, err = &wire.LateList{Final: true}, nil
 	}

@@ -188,7 +188,7 @@ func (p *pass) recall(window int64) error {
 	if p.count(w); p.abandoned > 0 {
 		return p.tracker.Recall(w, nil, p.epoch)
 	}
-	late, err := p.Store.Late(window)
+	late, err := p.Store.LateAlerts(window)
 	if gone(err) {
 		return p.tracker.Recall(w, nil, p.epoch)
 	} else if err != nil {

@@ -69,3 +69,13 @@ func (p *pulls) understand() {
 	defer p.mu.Unlock()
 	p.understood = true
 }
+
+// sentUnasked returns the newest window that the link has carried, if its collector sends the oldest first. Otherwise it is 0.
+func (l *link) sentUnasked() int64 {
+	l.pulls.mu.Lock()
+	defer l.pulls.mu.Unlock()
+	if l.pulls.understood {
+		return 0
+	}
+	return l.newest.Load()
+}

@@ -83,7 +83,7 @@ func (l *link) writeStatus(prefaced bool) {
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
 	head := l.Head()
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalFor(l.id.Load()), Revision: head.RevisionsOf(l.id.Load()).Latest()}
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalOnceSent(l.id.Load(), l.sentUnasked()), Revision: head.RevisionsOf(l.id.Load()).Latest()}
 	if !l.spare.Load() {
 		status.Faults = notice(head, l.id.Load())
 	}

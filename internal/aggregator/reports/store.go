@@ -309,7 +309,7 @@ func (s *Store) Sweep() (ended []Key) {
 			continue
 		}
 		if w.ended.IsZero() {
-			if w.ended = now; !w.unranked && (!missed || !head.Schedule.Overdue(key.Window, now)) {
+			if w.ended = now; !w.unranked && (!missed || entry.Addendum || !head.Schedule.Overdue(key.Window, now)) {
 				ended = append(ended, key)
 			}
 		}

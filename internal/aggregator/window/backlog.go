@@ -13,19 +13,21 @@ import (
 const (
 	// backlogPatience is how long a missed window's list gives collectors that have no report, since they may have yet to hear of an edit.
 	backlogPatience = time.Minute
+	// listPatience is how long it waits for any report. With a last turn, that is under five minutes. Its addendum takes the rest.
+	listPatience = 270 * time.Second
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
 	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
 	weakBudget = 4_000_000
 )
 
-// misses reports whether a live list stays open past its cutoff, since it needs a report that is held up.
+// misses reports whether a live list stays open past its cutoff, since it needs a report that had no cluster to go to.
 func (t *tally) misses(m moment) bool {
 	if cutShort := t.phase == open && m.interrupted() && !m.now.Before(m.closed.Add(wire.Cutoff)); t.phase != finished && !cutShort {
 		return false
 	}
 	for i := range t.committees {
-		if t.needs(i) && (m.interrupted() || t.committees[i].heldUp()) {
+		if t.needs(i) && (m.interrupted() || t.committees[i].lacks(t.committees[i].stranded)) {
 			return true
 		}
 	}
@@ -158,19 +160,19 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 	for _, missed := range head.Missed {
 		t := all.windows[keyOf(head, missed.Window)]
 		// The log would refuse to end a list before an earlier live one.
-		final := t.phase == ended && missed.Window <= head.Passed
+		final := (t.phase == ended || t.overstayed && !missed.Addendum && !t.complete()) && missed.Window <= head.Passed
 		if lines >= linesAtOnce || !t.settled || t.phase < resting || t.phase == pulling {
 			continue
 		}
 		if !final && t.found() == 0 {
-			if doubtful := t.doubtful(); len(doubtful) != t.narrowedTo {
-				commands, t.narrowedTo = append(commands, state.NewNarrow(missed.Window, doubtful)), len(doubtful)
+			if doubtful := t.doubtful(); len(doubtful) != missed.Narrowed() {
+				commands = append(commands, state.NewNarrow(missed.Window, doubtful))
 			}
 			continue
 		}
 		command := t.proposal(all.Clock.Now(), final, true)
 		commands, proposed, lines = append(commands, command), append(proposed, t), lines+t.found()
-		if final {
+		if final && !missed.Addendum {
 			lines += t.activeEpoch.Inventory.Len() / 4 // Its digest covers every undecided line.
 		}
 	}

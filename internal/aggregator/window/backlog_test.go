@@ -8,7 +8,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The collectors of one committee, and two of another, come back long after the rest.
@@ -48,7 +47,7 @@ func TestAMajorityThatComesAndGoesCommitsItsBacklog(t *testing.T) {
 			}
 			got := r.result()
 			alerted := r.alerted[r.line(1, 5)].Sub(r.closed())
-			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > time.Duration(r.schedule.Horizon()+3)*r.schedule.Window || len(got.found()) != committees-1 || got.late.Complete {
+			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > starts[7]+5*time.Minute || len(got.found()) != committees-1 || got.late.Complete {
 				t.Errorf("spells of %v from %v: %v, the first after %v", spell, starts, got, alerted)
 			}
 		})
@@ -312,7 +311,7 @@ func TestALateListWaitsForALoneCollectorThatIsCatchingUp(t *testing.T) {
 }
 
 // A line of the first window hangs on a liar's report. It withholds that, and gains on the later windows for as long as they last.
-func TestKnownIssueALiarHoldsTheEndOfALateListUntilTheHorizon(t *testing.T) {
+func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 10*time.Minute, func(t *testing.T, r *rig) {
 		resumed, first := time.Now(), r.window
 		for w := range time.Duration(100) {
@@ -326,10 +325,9 @@ func TestKnownIssueALiarHoldsTheEndOfALateListUntilTheHorizon(t *testing.T) {
 		}
 		r.window = first
 		got, outage := r.result(), resumed.Sub(r.closed())
-		if got.took-outage > wire.Cutoff+time.Second || got.final > time.Duration(r.schedule.Horizon()+3)*r.schedule.Window {
+		if got.took-outage > wire.Cutoff+time.Second || got.final-outage > 5*time.Minute {
 			t.Errorf("the set came %v after the outage, and the list %v", got.took-outage, got.final-outage)
 		}
-		knownbug.Shows(t, got.final-outage > 5*time.Minute, "the list ended %v after the outage, and 0.4.0 took at most five minutes", got.final-outage)
 	})
 }
 
@@ -410,7 +408,7 @@ func TestManyLiarsHoldNoSetAfterAnOutage(t *testing.T) {
 			t.Errorf("the first live window is %v", got)
 		}
 		r.window = first
-		if took := r.closed().Add(r.passed().took).Sub(resumed); took > time.Second {
+		if took := r.closed().Add(r.result().took).Sub(resumed); took > time.Second {
 			t.Errorf("the first set came %v after the outage", took)
 		}
 	})

@@ -81,8 +81,9 @@
 // that is announced after its window's close.
 //
 // A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the live
-// ones follow. Such a window is missed, and so is one that at its cutoff needs a report which liars alone cannot have
-// kept back: see [tally.misses].
+// ones follow. Such a window is missed, and so is one that at its cutoff needs a report which had no cluster to go
+// to: see [tally.misses]. Any other list ends at its cutoff. If it still needs a report, its window is missed from then on,
+// and further alerts go into its addendum. A list that has waited for [listPatience] ends in the same way.
 //
 // Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:
@@ -94,7 +95,7 @@
 //     collectors drop their reports.
 //
 // Later turns ask only for the seats that were missing, and for the rest if one of those has come. The leader itself
-// merges reports that are split between owners. A list ends when no report that it needs may still come: see
+// merges reports that are split between owners. A window ends when no report that it needs may still come: see
 // [backlog.mayGrow]. A tally holds nothing that the log and the reports cannot give again, so it starts afresh under a
 // new leader, or when a quarantine changes the seats.
 //
@@ -106,7 +107,7 @@
 //	gathering -> gathered, or resting at its deadline
 //	gathered  -> open, or resting at its deadline
 //	open      -> finished when no line is in doubt, or at the cutoff; missing if an outage came first
-//	finished  -> missing if it needs a report that is held up
+//	finished  -> missing if it needs a stranded seat; resting if it needs any other
 //	missing   -> resting
 //	resting   -> pulling
 //	pulling   -> resting or ended

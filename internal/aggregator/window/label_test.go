@@ -75,11 +75,7 @@ func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
 		scenario(t, func(t *testing.T, r *rig) {
 			r.at(scene.from, func() { r.trip.Store(uint64(scene.trip)) })
 			r.at(scene.until, func() { r.trip.Store(uint64(2 * hop)) })
-			if scene.from == 0 {
-				r.prompt(0, normal)
-			} else {
-				r.holdToCutoff()
-			}
+			r.prompt(min(1, int(scene.from)), normal) // A silent committee keeps the list open until the cutoff.
 			r.window++
 			r.prompt(0, normal)
 			r.window--
@@ -94,7 +90,7 @@ func TestNothingThatWasReadableInTimeIsDeferred(t *testing.T) {
 // so it may show nothing by the deadline, and "deferred" is the true label.
 func TestLimitLeadersThatLastAMomentEachDeferALateList(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
-		r.holdToCutoff()
+		r.prompt(1, normal)
 		for turn, at := uint64(1), wire.Cutoff; at < wire.Deadline; turn, at = turn+1, at+500*ms {
 			r.at(at, func() {
 				r.elect(0)

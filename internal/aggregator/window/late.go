@@ -128,14 +128,22 @@ func (t *tally) noteWeakAlerts(alerts []wire.Alert) {
 }
 
 // proposal returns the command that commits the alerts which have been found.
-func (t *tally) proposal(now time.Time, final, deferred bool) *state.Extend {
+// A final one ends the list or the addendum. A list that ends before its tally gets an addendum, unless it is complete.
+func (t *tally) proposal(now time.Time, final, deferred bool) state.Command {
 	found := t.late
 	if len(t.admitted) > 0 {
 		found = slices.Concat(found, t.admitted)
 	}
 	late := state.NewLate(t.key.Window, ascending(found, t.activeEpoch.Inventory.Len()), final, final && t.complete())
 	late.NowMS, late.Deferred = now.UnixMilli(), deferred
-	return &state.Extend{Late: *late, Listed: t.listed}
+	extend := &state.Extend{Late: *late, Listed: t.listed}
+	switch {
+	case !final:
+		return extend
+	case late.Complete, t.phase == ended:
+		return state.NewConclude(extend, nil)
+	}
+	return state.NewConclude(extend, t.doubtful())
 }
 
 // found counts the alerts that the log has yet to show.

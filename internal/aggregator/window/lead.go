@@ -207,7 +207,7 @@ func (all *tallies) readLists(t *tally, unranked bool) error {
 	if t.proposing || t.settled && t.reign == all.reign {
 		return nil
 	}
-	list, err := all.Store.Late(t.key.Window)
+	list, err := all.Store.LateAlerts(t.key.Window)
 	if err == nil {
 		t.settle(list.Alerts)
 		t.reign = all.reign

@@ -50,7 +50,7 @@ func TestAMomentWithoutALeaderLosesNoAnswer(t *testing.T) {
 			for seat := range need {
 				r.post(1, seat, 0, strong(5), uint64(2+seat%2))
 			}
-			if got := r.passed(); got.took > 800*ms || len(got.Alerts) != 1 {
+			if got := r.result(); got.took > 800*ms || len(got.Alerts) != 1 {
 				t.Errorf("from %v: %d alerts after %v", from, len(got.Alerts), got.took)
 			}
 		})

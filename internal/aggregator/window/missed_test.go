@@ -147,7 +147,7 @@ func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 			}
 		}()
 		for r.window = first; r.window < first+windows; r.window++ {
-			if got := r.result(); len(got.found()) != 1 || r.window > first+30 && len(got.Alerts) != 1 {
+			if got := r.result(); len(got.found()) != 1 || r.window > first+30 && (len(got.Alerts) != 1 || got.late.Status != wire.Published) {
 				t.Errorf("window %d: %v", r.window-first, got)
 			}
 		}
@@ -178,7 +178,7 @@ func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
 				}
 			}
 			r.window = first
-			got := r.result()
+			got := r.amended()
 			if took := got.final - outage; took < scene.final || took > scene.final+3*wire.Cutoff || len(got.found()) == 1 != scene.comes || got.late.Complete != scene.comes {
 				t.Errorf("%s: %v", name, got)
 			}
@@ -327,7 +327,7 @@ func TestAListThatIsHeldToTheHorizonKeepsItsWeakFaultsUnderANewLeader(t *testing
 			r.prompt(0, normal)
 		}
 		r.window = first
-		if got := r.result(); len(got.found()) != committees-1 || got.final < horizon || got.final > horizon+time.Minute {
+		if got := r.amended(); len(got.found()) != committees-1 || got.final < horizon || got.final > horizon+time.Minute {
 			t.Error(got)
 		}
 	})

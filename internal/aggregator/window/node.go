@@ -28,7 +28,7 @@ type Store interface {
 	Watch() (*state.Head, <-chan struct{})
 	Set(window int64) (*wire.Set, error)
 	Undecided(window int64) ([]uint32, error)
-	Late(window int64) (*wire.LateList, error)
+	LateAlerts(window int64) (*wire.LateList, error)
 }
 
 // Config joins a Node to its aggregator.

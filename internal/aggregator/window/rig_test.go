@@ -226,13 +226,15 @@ func (r *rig) commit(ctx context.Context, commands []state.Command) (err error) 
 			}
 		case *state.Extend:
 			r.noteLate(&c.Late)
+		case *state.Conclude:
+			r.noteLate(&c.Late)
 		}
 	}
 	return err
 }
 
 func (r *rig) noteLate(c *state.Late) {
-	for _, alert := range must.Get(r.Late(c.Window)).Alerts {
+	for _, alert := range must.Get(r.LateAlerts(c.Window)).Alerts {
 		if r.alerted[alert.Line].IsZero() {
 			r.alerted[alert.Line] = time.Now()
 		}
@@ -331,6 +333,13 @@ func (r *rig) passed() result {
 	return r.outcome(func(h *state.Head) bool { return h.Passed >= r.window })
 }
 
+// amended is result once the addendum has ended too. Its late alerts include the addendum's.
+func (r *rig) amended() result {
+	got := r.outcome(func(h *state.Head) bool { return h.LateFinal(r.window) })
+	r.locked(func() { got.late = must.Get(r.LateAlerts(r.window)) })
+	return got
+}
+
 // result is what became of a window.
 type result struct {
 	*wire.Record
@@ -342,7 +351,7 @@ type result struct {
 }
 
 func (r *rig) result() result {
-	return r.outcome(func(h *state.Head) bool { return h.LateFinal(r.window) })
+	return r.outcome(func(h *state.Head) bool { return h.ListFinal(r.window) })
 }
 
 func (r *rig) outcome(ready func(*state.Head) bool) (got result) {

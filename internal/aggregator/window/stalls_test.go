@@ -27,7 +27,7 @@ func TestTheCutoffLosesNoReportThatASlowHolderHas(t *testing.T) {
 func TestAHolderThatStallsAtTheCutoffDefersNoList(t *testing.T) {
 	for _, from := range []time.Duration{0, 9 * time.Second, wire.Cutoff} {
 		scenario(t, func(t *testing.T, r *rig) {
-			r.holdToCutoff()
+			r.prompt(1, normal)
 			r.freeze(from, 2)
 			if got := r.result(); got.late.Status != wire.Published || got.final > wire.Cutoff+lastWait+500*ms {
 				t.Errorf("stalled from %v: %+v after %v", from, got.late, got.final)
@@ -56,7 +56,7 @@ func TestCommitteesThatCannotReportAreNoSilentMajority(t *testing.T) {
 			r.Must(t, &state.Quarantine{Collectors: committee.Members})
 		}
 		r.prompt(committees-2, normal) // One more is dark.
-		if got := r.passed(); got.took > 500*ms {
+		if got := r.result(); got.took > 500*ms {
 			t.Errorf("it took %v", got.took)
 		}
 	})
@@ -84,7 +84,7 @@ func TestOverdueWindowsAreDeferredAtOnceHoweverManyElectionsFollow(t *testing.T)
 			for after, next := every, uint64(0); after < wire.Cutoff; after, next = after+every, next+1 {
 				time.AfterFunc(after, func() { r.elect(2 + next%4) })
 			}
-			if took := r.closed().Add(r.passed().took).Sub(resumed); took > time.Second {
+			if took := r.closed().Add(r.result().took).Sub(resumed); took > time.Second {
 				t.Errorf("with an election every %v, the first set came after %v", every, took)
 			}
 		})
@@ -136,7 +136,7 @@ func TestASlowCommitOfAnEarlierWindowDefersNoList(t *testing.T) {
 		r.at(7500*ms, func() { r.elect(2); r.trip.Store(uint64(2 * hop)) })
 		r.result()
 		r.window++
-		r.holdToCutoff()
+		r.prompt(1, normal)
 		r.at(5*time.Second, func() { r.elect(1) })
 		if got := r.result(); got.late.Status != wire.Published {
 			t.Errorf("%+v after %v", got.late, got.final)
@@ -154,7 +154,7 @@ func TestAQuarantineDuringAWindowDoesNotHoldIt(t *testing.T) {
 					r.locked(func() { r.Must(t, &state.Quarantine{Collectors: committee.Members[:1]}) })
 				}
 			})
-			if got := r.passed(); got.took > 500*ms || len(got.Alerts) != committees-1 {
+			if got := r.result(); got.took > 500*ms || len(got.Alerts) != committees-1 {
 				t.Errorf("in %d committees: %d alerts after %v", touched, len(got.Alerts), got.took)
 			}
 		})

@@ -85,7 +85,7 @@ func TestADeadSiteWithAggregatorsHoldsNoWindow(t *testing.T) {
 			}
 		}
 		for r.window = first + 2; r.window < first+5; r.window++ {
-			if got := r.passed(); got.took > 700*ms || len(got.Alerts) == 0 {
+			if got := r.result(); got.took > 700*ms || len(got.Alerts) == 0 {
 				t.Errorf("window %d had %d alerts after %v", r.window-first, len(got.Alerts), got.took)
 			}
 		}

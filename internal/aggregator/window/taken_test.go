@@ -247,7 +247,7 @@ func TestADeadCommitteeWithDeadOwnersIsSoonNotWaitedFor(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.loseOwners(3)
 		for _, limit := range []time.Duration{3 * time.Second, 3 * time.Second, time.Second} {
-			if got := r.passed(); got.took > limit || len(got.Alerts) != committees-1 || got.final > 13*time.Second {
+			if got := r.result(); got.took > limit || len(got.Alerts) != committees-1 || got.final > 13*time.Second {
 				t.Errorf("%d alerts after %v, and final after %v", len(got.Alerts), got.took, got.final)
 			}
 			r.window++
@@ -287,8 +287,8 @@ func TestANewLeaderHasNoDoubtOfALateAlertThatIsCommitted(t *testing.T) {
 		}
 		r.locked(func() {
 			r.drop = func(c state.Command) bool {
-				late, ok := c.(*state.Extend)
-				return ok && late.Final && r.leader.Load() == holder
+				_, ok := c.(*state.Conclude)
+				return ok && r.leader.Load() == holder
 			}
 		})
 		r.freeze(4*time.Second, holder)

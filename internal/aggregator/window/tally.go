@@ -30,11 +30,11 @@ const calmViewBytes = 256 << 10
 //	gathering → gathered → open → finished                  a live window
 //	    ↓          ↓         ↓       ↓
 //	    ↓          ↓         missing ←
-//	    ↓          ↓         ↓
+//	    ↓          ↓         ↓       ↓
 //	    → → → → → → → → → → resting ⇄ pulling → ended       a missed window
 //
 // The first two arrows down are taken when the window is deferred with no set: at its deadline, or if it holds up a live one.
-// The log decides between them all, so a new leader starts from gathering, open or resting.
+// The last is taken when the list ends with an addendum. The log decides between them all, so a new leader starts from gathering, open or resting.
 type tallyPhase int
 
 const (
@@ -52,7 +52,7 @@ const (
 	resting
 	// pulling has its turn: holders ask for its reports, and take them whatever the budget.
 	pulling
-	// ended has the final list of a missed window.
+	// ended has the final list or addendum of a missed window.
 	ended
 )
 
@@ -117,8 +117,8 @@ type committee struct {
 	weak   []evidence
 	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
 	awaited uint64
-	// arrived are the seats that holders have named ahead of their views, and away those that had yet to come back at the close.
-	arrived, away uint64
+	// arrived are the seats that holders have named ahead of their views, and away and stranded those that had yet to come back at the close.
+	arrived, away, stranded uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
 	// recounted says that its holders must be told which seats count now.
@@ -167,7 +167,7 @@ func (t *tally) recount(head *state.Head) (holds bool) {
 			if t.phase >= open {
 				return false
 			}
-			*c = committee{firstOwner: c.firstOwner, counted: counted, away: c.away, thin: c.thin, recounted: true}
+			*c = committee{firstOwner: c.firstOwner, counted: counted, away: c.away, stranded: c.stranded, thin: c.thin, recounted: true}
 			t.phase, t.calledAt = gathering, time.Time{}
 			for _, a := range t.holders {
 				a.held[i] = 0

@@ -19,8 +19,8 @@ type turns struct {
 	lean bool
 	// missedAt is when the tally first rested, turnAt when its last turn began, and dueAt when the next should.
 	missedAt, turnAt, dueAt time.Time
-	// narrowedTo is how many committees had doubts when this leader last told the log.
-	narrowedTo int
+	// overstayed says that its list has waited for listPatience, and has all that could be got.
+	overstayed bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
 	// ending says that nothing more is waited for. Any further turn only tidies up, and comes first. over says that none is left.
@@ -28,7 +28,7 @@ type turns struct {
 }
 
 func (t *tally) beginTurn(m moment, b *backlog) *request {
-	t.phase, t.byOwners = pulling, !t.ending && !t.turnAt.After(b.returnedAt) && m.now.Sub(t.missedAt) < backlogPatience
+	t.phase, t.byOwners = pulling, !t.ending && !t.turnAt.After(b.away.returnedAt) && m.now.Sub(t.missedAt) < backlogPatience
 	t.turnAt, t.calledAt = m.now, m.now
 	for _, a := range t.holders {
 		clear(a.held)
@@ -95,6 +95,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 	}
 	clear(t.holders)
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
+	t.overstayed = !split && !unasked && t.turnAt.After(later(b.beganAt.Add(wire.Cutoff), later(b.Since, m.closed).Add(listPatience)))
 	if t.over = t.ending && !split && !unasked; !t.ending && !split {
 		t.dueAt = m.now.Add(min(max(repeat, m.now.Sub(t.missedAt)/8), wire.Cutoff))
 	}

@@ -29,7 +29,7 @@ func TestADeadSiteHoldsNoWindowWhateverItsSize(t *testing.T) {
 			}
 			for r.window = first; r.window < first+5; r.window++ {
 				limit := map[bool]time.Duration{true: sudden, false: 500 * ms}[r.window < first+2]
-				if got := r.passed(); got.took > limit || len(got.Alerts) != 1 {
+				if got := r.result(); got.took > limit || len(got.Alerts) != 1 {
 					t.Errorf("%d seats alive: window %d had %d alerts after %v", alive, r.window-first, len(got.Alerts), got.took)
 				}
 			}
@@ -179,7 +179,7 @@ func TestAnAggregatorThatKnowsNoLeaderAnswersTheLastCall(t *testing.T) {
 		for i := seats; i < seats*committees; i++ {
 			r.post(i/seats, i%seats, 0, normal, 1)
 		}
-		if got := r.passed(); got.took > 600*ms {
+		if got := r.result(); got.took > 600*ms {
 			t.Errorf("beside a dead committee, the set took %v", got.took)
 		}
 	})
@@ -199,7 +199,7 @@ func TestOwnersWhoseCommitteesAreAllDeadAreSoonNotWaitedFor(t *testing.T) {
 			}
 		}
 		for r.window = first + 2; r.window < first+5; r.window++ {
-			if got := r.passed(); got.took > 700*ms || len(got.Alerts) != alive/seats {
+			if got := r.result(); got.took > 700*ms || len(got.Alerts) != alive/seats {
 				t.Errorf("window %d had %d alerts after %v", r.window-first, len(got.Alerts), got.took)
 			}
 		}
@@ -223,7 +223,7 @@ func TestOneQuickCommitteeDoesNotEndTheWaitForASlowFleet(t *testing.T) {
 func TestLimitTheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(committees-1, strong(3))
-		got := r.passed()
+		got := r.result()
 		if len(got.Alerts) != 1 || got.Status != wire.Published {
 			t.Fatalf("%+v", got.Record)
 		}

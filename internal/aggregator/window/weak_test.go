@@ -9,7 +9,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -54,10 +53,12 @@ func TestNoWayOfComingBackLosesAFault(t *testing.T) {
 				defer time.AfterFunc(upTo(3*time.Minute), func() { r.elect(leader) }).Stop()
 			}
 			r.locked(func() {
-				r.drop = func(c state.Command) bool { _, late := c.(*state.Extend); return late && random.IntN(4) == 0 }
+				r.drop = func(c state.Command) bool {
+					return (c.Kind() == new(state.Extend).Kind() || c.Kind() == new(state.Conclude).Kind()) && random.IntN(4) == 0
+				}
 			})
 			for r.window = first; r.window < first+windows; r.window++ {
-				if got := r.result(); len(got.found()) != committees*len(report.Lines) || !got.late.Complete {
+				if got := r.amended(); len(got.found()) != committees*len(report.Lines) || !got.late.Complete {
 					t.Fatalf("seed %d, window %d: %v", seed, r.window-first, got)
 				}
 			}
@@ -88,46 +89,34 @@ func TestAWeakFaultAlertsOnceLateOnesHaveLoweredTheThreshold(t *testing.T) {
 		for i := range seats * (committees - 1) {
 			r.send(i/seats, i%seats, 2*wire.Cutoff, strong(1, 2, 3, 4, 5))
 		}
-		if got := r.result(); len(got.Alerts) > 0 || !slices.Contains(got.found(), r.line(committees-1, 0)) || !got.late.Complete {
+		if got := r.amended(); len(got.Alerts) > 0 || !slices.Contains(got.found(), r.line(committees-1, 0)) || !got.late.Complete {
 			t.Error(got)
 		}
 	})
 }
 
 // In a storm, a collector of 0.4.0 sends nothing beyond about 30 windows after the last that it may drop.
-func TestKnownIssueALiarCanSilenceItsCommitteesOldCollectorsInAStorm(t *testing.T) {
+func TestALiarCannotSilenceItsCommitteesOldCollectorsInAStorm(t *testing.T) {
 	t.Parallel()
 	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
 		first := r.window
 		r.holdToCutoff()
+		back := r.schedule.At(time.Now())
 		for r.window < first+40 {
 			r.window++
 			r.prompt(0, normal)
 		}
-		r.passed()
-		kept := func(committee int) int64 {
-			return r.window - r.Head().FinalFor(r.activeEpoch.Committees[committee].Members[0])
+		for r.window = back; r.window <= first+40; r.window++ {
+			r.passed()
+			kept := func(committee int) int64 {
+				return r.window - max(back, r.Head().FinalOnceSent(r.activeEpoch.Committees[committee].Members[0], r.window))
+			}
+			if kept(0) > 30 || r.window > back+1 && kept(1) > 0 {
+				t.Errorf("of the reports since the outage, the liar's committee keeps %d, and another %d", kept(0), kept(1))
+			}
 		}
-		if kept(1) > 0 {
-			t.Fatalf("another committee keeps %d reports", kept(1))
+		if absent := r.activeEpoch.Committees[0].Members[seats-1]; r.Head().FinalOnceSent(absent, 0) >= first {
+			t.Error("an absent collector may drop the report that is needed")
 		}
-		knownbug.Shows(t, kept(0) > 30, "the liar's committee keeps %d reports", kept(0))
-	})
-}
-
-// Three liars hide a clear fault, and one of the four honest seats is cut off for 20 s.
-func TestKnownIssueAFaultThatHangsOnACutOffMinorityIsLost(t *testing.T) {
-	t.Parallel()
-	scenario(t, func(t *testing.T, r *rig) {
-		r.prompt(1, normal)
-		r.send(0, 0, 2*wire.Cutoff, strong(5))
-		for seat := 1; seat < seats; seat++ {
-			r.send(0, seat, 0, []fdr.Report{strong(5), normal}[seat/need])
-		}
-		got := r.result()
-		if len(got.found()) == 0 && (got.late.Complete || len(got.undecided) != 1) {
-			t.Error(got)
-		}
-		knownbug.Shows(t, len(got.found()) == 0, "%v", got)
 	})
 }

@@ -136,7 +136,7 @@ func TestAThirdOfTheFleetLostHoldsNoWindowAndHidesNoFault(t *testing.T) {
 				}
 			}
 		}
-		got := r.passed()
+		got := r.result()
 		for committee := range committees {
 			if line := r.line(committee, 5); slices.Contains(lines(got.Alerts), line) == slices.Contains(got.undecided, line) {
 				t.Errorf("line %d must either alert or be undecided", line)
@@ -281,8 +281,7 @@ func TestAListThatMayLackReportsSaysSo(t *testing.T) {
 			r.post(0, seat, time.Duration(seat/(need-1))*2*time.Second, strong(5), 2)
 		}
 		r.freeze(time.Second, 2)
-		passed := r.passed().final
-		if got := r.result(); got.late.Complete || len(got.found()) > 0 || !slices.Contains(got.undecided, r.line(0, 5)) || passed > wire.Cutoff+time.Second {
+		if got := r.result(); got.late.Complete || len(got.found()) > 0 || !slices.Contains(got.undecided, r.line(0, 5)) || got.final > wire.Cutoff+time.Second {
 			t.Errorf("%+v after %v", got.late, got.final)
 		}
 	})

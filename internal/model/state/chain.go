@@ -18,6 +18,7 @@ var chainCommands = []func() Command{
 	func() Command { return new(RankLate) },
 	func() Command { return new(Extend) },
 	func() Command { return new(Narrow) },
+	func() Command { return new(Conclude) },
 	func() Command { return new(hiddenDecide) },
 	func() Command { return new(timedAppendRecord) },
 	func() Command { return new(expiringAppendRecord) },
@@ -201,7 +202,7 @@ func (c *change) extend(record *wire.Record, expire func(window int64) error) er
 	}
 	h.Latest, h.Digest = record.Window, record.Digest
 	if h.Retention > 0 {
-		if err := expire(record.Window - h.Retention); err != nil {
+		if err := expire(h.Grace.allow(record.Window - h.Retention)); err != nil {
 			return err
 		}
 	}

@@ -112,13 +112,14 @@ type Chain struct {
 	// from the newest base. A new base is written when they add up to its size.
 	BlindSpent int `json:"blind_spent"`
 
-	// Final is the last window up to which every late list is final or lost. Collectors keep their reports until then.
+	// Final is the last window up to which every late list and addendum is final or lost. Collectors keep their reports until then.
 	Final int64 `json:"final"`
 	// Passed is the last window up to which that is so of all but the missed windows. Final <= Passed <= Decided.
 	Passed int64 `json:"passed,omitempty"`
-	// Open lists the windows that have undecided lines and no final list, ascending. Missed has some of them, and all up to Passed.
+	// Open lists the windows that have undecided lines and can still get alerts, ascending. Missed has some of them, and all up to Passed.
 	Open   []int64        `json:"open,omitempty"`
 	Missed []MissedWindow `json:"missed,omitempty"`
+	Grace  Grace          `json:"grace,omitzero"`
 	// MissedSeq counts the lists of missed windows that have ended.
 	MissedSeq uint64 `json:"missed_seq,omitempty"`
 	// LateSeq counts the commands that added late alerts.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -40,10 +41,12 @@ func (*Late) Kind() Kind { return 514 }
 
 func (l *Late) bulk() *[]byte { return &l.alerts }
 
-func (l *Late) apply(c *change) ([]byte, error) { return l.add(c, func([]uint32) {}) }
+func (l *Late) apply(c *change) ([]byte, error) {
+	return l.add(c, func([]uint32) {}, func() { c.head.shut(l.Window) })
+}
 
-// add passes on the lines whose faults the alerts make active.
-func (l *Late) add(c *change, faulty func(lines []uint32)) ([]byte, error) {
+// add passes on the lines whose faults the alerts make active. If l is final, ended says what becomes of the window.
+func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte, error) {
 	h := c.head
 	switch {
 	case !slices.Contains(h.Open, l.Window):
@@ -60,7 +63,7 @@ func (l *Late) add(c *change, faulty func(lines []uint32)) ([]byte, error) {
 	if err != nil || !lineset.Within(lines, undecided) {
 		return refuse("a late alert of window %d is not one of its undecided lines", l.Window)
 	}
-	before, err := readOpenList(c.tx, l.Window, limit)
+	before, err := c.lateAlerts(l.Window)
 	if err != nil {
 		return nil, err
 	}
@@ -78,12 +81,18 @@ func (l *Late) add(c *change, faulty func(lines []uint32)) ([]byte, error) {
 		faulty(lines)
 		c.tx.Append(streamLateNews, h.LateSeq, append(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), news...))
 	}
-	if l.Final {
+	switch entry, _ := h.FindMissed(l.Window); {
+	case entry.Addendum:
+		err = l.amend(c, added)
+	case l.Final:
 		l.close(c, alerts, packed, undecided)
-	} else if len(added) > 0 {
+	case len(added) > 0:
 		c.tx.Set(openListKey(l.Window), packed)
 	}
-	return nil, c.save(keyChain, h.Chain)
+	if l.Final {
+		ended()
+	}
+	return nil, errors.Join(err, c.save(keyChain, h.Chain))
 }
 
 func (l *Late) close(c *change, alerts []wire.Alert, packed []byte, undecided []uint32) {
@@ -93,16 +102,23 @@ func (l *Late) close(c *change, alerts []wire.Alert, packed []byte, undecided []
 		Status: label(h.Schedule, l.Window, l.NowMS, l.Deferred),
 	}}
 	link.Digest = link.Sum(h.Cluster, undecided, h.Current.Inventory.Name)
-	if at, missed := h.searchMissed(l.Window); missed {
-		h.Missed, h.MissedSeq = slices.Concat(h.Missed[:at], h.Missed[at+1:]), h.NumberAfter(h.MissedSeq)
+	if _, missed := h.searchMissed(l.Window); missed {
+		h.MissedSeq = h.NumberAfter(h.MissedSeq)
 		storeMissedLink(c.tx, h.MissedSeq, &link)
 	} else {
 		c.tx.Append(streamLate, uint64(l.Window), link.encode())
 	}
 	c.tx.Delete(openListKey(l.Window))
-	at := slices.Index(h.Open, l.Window)
-	h.Open, h.Passed = slices.Concat(h.Open[:at], h.Open[at+1:]), max(h.Passed, l.Window)
-	h.LateDigest, h.LateLast = link.Digest, l.Window
+	h.LateDigest, h.LateLast, h.Passed = link.Digest, l.Window, max(h.Passed, l.Window)
+}
+
+// shut has a window take no more alerts.
+func (h *Head) shut(window int64) {
+	if at, missed := h.searchMissed(window); missed {
+		h.Missed = slices.Concat(h.Missed[:at], h.Missed[at+1:])
+	}
+	at := slices.Index(h.Open, window)
+	h.Open = slices.Concat(h.Open[:at], h.Open[at+1:])
 	h.advanceFinal()
 }
 
@@ -116,7 +132,13 @@ func (h *Head) nextInTurn() int64 {
 	return math.MaxInt64
 }
 
-// LateFinal reports whether a window's late list is final, or lost.
+// ListFinal reports whether a window's late list is final, or lost. Its addendum may be open.
+func (h *Head) ListFinal(window int64) bool {
+	entry, missed := h.FindMissed(window)
+	return window <= h.Passed && (!missed || entry.Addendum)
+}
+
+// LateFinal reports whether a window can get no more late alerts.
 func (h *Head) LateFinal(window int64) bool {
 	_, missed := h.searchMissed(window)
 	return window <= h.Passed && !missed
@@ -152,14 +174,14 @@ func mergeAlerts(list, more []wire.Alert) (all, added []wire.Alert) {
 
 // loseUnfinished gives up what a backup caught half done, since the cluster that
 // was backed up may have finished it differently. A set that awaited its label is
-// kept, but never gets a record. A late list that was open keeps its alerts, but never gets a digest.
+// kept, but never gets a record. A late list that was open keeps its alerts, but never gets a digest. An addendum ends as it is.
 func (c *change) loseUnfinished() error {
 	h := c.head
 	h.LateLost = slices.Clone(h.LateLost)
 	for window := h.Final + 1; window <= h.Decided(); window++ {
-		if h.LateFinal(window) {
+		if h.ListFinal(window) {
 			continue
-		} else if window == h.Final+1 || h.LateFinal(window-1) {
+		} else if window == h.Final+1 || h.ListFinal(window-1) {
 			h.LateLost = append(h.LateLost, Span{From: window})
 		}
 		h.LateLost[len(h.LateLost)-1].Through = window

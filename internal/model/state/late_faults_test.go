@@ -7,7 +7,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func extend(window int64, listed int, lines ...uint32) *state.Extend {
@@ -69,17 +68,4 @@ func TestAReplicaThatStartsAmidBlindWindowsStoresTheSameFaults(t *testing.T) {
 	if !bytes.Equal(stored[0], stored[1]) {
 		t.Errorf("%x", stored)
 	}
-}
-
-// Beside a dead committee, every list is open for that long.
-func TestKnownIssueAListThatOutlastsTheRetentionExpiresAsItEnds(t *testing.T) {
-	r := newChain(t, 100)
-	r.Must(t, &state.Retain{Windows: 60}, deferThrough(firstWindow))
-	for range 90 {
-		leaveOpen(t, r)
-	}
-	r.Must(t, finalAfter(firstWindow, 15*time.Minute))
-	leaveOpen(t, r)
-	_, err := r.Late(firstWindow)
-	knownbug.Shows(t, state.Gone(err), "one window after its end: %v", err)
 }

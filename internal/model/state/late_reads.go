@@ -53,7 +53,7 @@ var ErrCutShort = fmt.Errorf("%w, but late/so-far has the alerts that the backup
 // It is ErrUndecided until the list is final. The other errors are those of Absent.
 func (h *Head) LateAbsent(window int64) error {
 	switch {
-	case h.Current == nil || !h.LateFinal(window):
+	case h.Current == nil || !h.ListFinal(window):
 		return ErrUndecided
 	case window >= h.Oldest && covers(h.LateKept, window):
 		return ErrCutShort
@@ -63,12 +63,12 @@ func (h *Head) LateAbsent(window int64) error {
 	return h.SetAbsent(window)
 }
 
-// Late returns a window's late alerts so far, and whether they are final. It
+// Late returns a window's late list so far, and whether it is final. It
 // fails as Head.SetAbsent does, or with ErrLost if a restore lost the list.
 // One that it cut short is final and incomplete, and has no digest.
 func (s *Store) Late(window int64) (*wire.LateList, error) {
 	head := s.Head()
-	absent, final := head.LateAbsent(window), head.LateFinal(window)
+	absent, final := head.LateAbsent(window), head.ListFinal(window)
 	if !final {
 		absent = head.SetAbsent(window)
 	}

@@ -26,11 +26,11 @@ func trimLate(tx raftlog.Tx, below int64) error {
 		return true
 	})
 	tx.Trim(streamLateNews, expired+1)
-	return errors.Join(err, scanErr, trimCutShort(tx, below))
+	return errors.Join(err, scanErr, trimUnchained(tx, below))
 }
 
-// trimCutShort deletes the alerts that restores have kept of the windows below one. No open list has expired.
-func trimCutShort(tx raftlog.Tx, below int64) error {
+// trimUnchained deletes the addenda of the windows below one, and what restores have kept of their lists. No open list has expired.
+func trimUnchained(tx raftlog.Tx, below int64) error {
 	var expired [][]byte
 	err := tx.Scan(openListKey(0), openListKey(below), false, func(key, _ []byte) bool {
 		expired = append(expired, bytes.Clone(key))

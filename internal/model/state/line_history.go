@@ -150,17 +150,17 @@ func (f *lineFinder) lookLate(into *Sighting) error {
 		return err
 	}
 	into.Undecided = true
-	late, openErr := f.reader.Get(openListKey(into.Window))
+	unchained, openErr := f.reader.Get(openListKey(into.Window))
 	link, err := readLateLink(f.reader, into.Window)
-	if link.Window == into.Window {
-		late = link.packed
-	}
-	if err = errors.Join(err, openErr); late == nil || err != nil {
-		return err
-	}
-	position, _, strengths, err := lineset.FindPacked(late, f.line)
-	if err == nil && position >= 0 && position < len(strengths) {
-		into.Alert, into.E = true, wire.Strength(strengths[position])
+	err = errors.Join(err, openErr)
+	for _, late := range [][]byte{link.packed, unchained} {
+		if late == nil || err != nil {
+			continue
+		}
+		position, _, strengths, malformed := lineset.FindPacked(late, f.line)
+		if err = malformed; err == nil && position >= 0 && position < len(strengths) {
+			into.Alert, into.E = true, wire.Strength(strengths[position])
+		}
 	}
 	return err
 }

@@ -7,16 +7,34 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// A window is missed if reports that it needs could not come by the cutoff. Its late list stays open
+// A window is missed if reports that it needs did not come by the cutoff. Its late list, or else its addendum, stays open
 // while they are fetched, and ends whenever that is done. No other window or list waits for it.
 
-// MissedWindow is a missed window whose late list is open.
+// MissedWindow is a missed window whose late list or addendum is open.
 type MissedWindow struct {
 	Window int64 `json:"window"`
 	// Unranked says that it was deferred without a set.
 	Unranked bool `json:"unranked,omitempty"`
 	// Committees is a packed set of those that may still have an alert to add. Without it, all may.
 	Committees []byte `json:"committees,omitempty"`
+	// Addendum says that its list has ended.
+	Addendum bool `json:"addendum,omitempty"`
+}
+
+// Narrowed returns how many committees it is known to wait for, or 0.
+func (m MissedWindow) Narrowed() int {
+	_, size, _, _ := lineset.FindPacked(m.Committees, 0)
+	return size
+}
+
+// Backlog returns the missed windows whose lists are open, ascending.
+func (h *Head) Backlog() (windows []int64) {
+	for _, missed := range h.Missed {
+		if !missed.Addendum {
+			windows = append(windows, missed.Window)
+		}
+	}
+	return windows
 }
 
 // Awaits reports whether the list may still need a committee's reports.
@@ -27,8 +45,15 @@ func (m MissedWindow) Awaits(committee int) bool {
 
 // FinalFor returns the last window up to which no list needs a collector's reports. Without
 // this, one dead committee would have the whole fleet keep and repeat a horizon of them.
-func (h *Head) FinalFor(collector uint32) int64 {
+func (h *Head) FinalFor(collector uint32) int64 { return h.FinalOnceSent(collector, 0) }
+
+// FinalOnceSent is FinalFor for a collector that sends no new reports while it keeps many old ones.
+// Those that it has sent, up to some window, are left to the aggregators to keep for an addendum.
+func (h *Head) FinalOnceSent(collector uint32, sent int64) int64 {
 	for _, missed := range h.Missed {
+		if missed.Addendum && missed.Window <= sent {
+			continue
+		}
 		if committee, _, seated := h.EpochFor(missed.Window).Seat(collector); missed.Committees == nil || seated && missed.Awaits(committee) {
 			return min(h.Passed, missed.Window-1)
 		}
@@ -94,11 +119,21 @@ func (m *Miss) apply(c *change) ([]byte, error) {
 	if !slices.Contains(h.Open, m.Window) {
 		return refuse("window %d has no open late list", m.Window)
 	}
-	if at, found := h.searchMissed(m.Window); !found {
-		h.Missed = slices.Insert(slices.Clone(h.Missed), at, MissedWindow{Window: m.Window})
+	entry, _ := h.FindMissed(m.Window)
+	entry.Window = m.Window
+	h.miss(entry)
+	return nil, c.save(keyChain, h.Chain)
+}
+
+// miss adds an entry to Missed, or replaces that of its window.
+func (h *Head) miss(entry MissedWindow) {
+	at, found := h.searchMissed(entry.Window)
+	if h.Missed = slices.Clone(h.Missed); found {
+		h.Missed[at] = entry
+	} else {
+		h.Missed = slices.Insert(h.Missed, at, entry)
 	}
 	h.advanceFinal()
-	return nil, c.save(keyChain, h.Chain)
 }
 
 // Narrow says which committees a missed window's list still waits for. It has all the alerts of the others.
@@ -158,8 +193,12 @@ type Extend struct {
 func (*Extend) Kind() Kind { return 2048 }
 
 func (e *Extend) apply(c *change) ([]byte, error) {
+	return e.extend(c, func() { c.head.shut(e.Window) })
+}
+
+func (e *Extend) extend(c *change, ended func()) ([]byte, error) {
 	if slices.Contains(c.head.Open, e.Window) {
-		list, err := readOpenList(c.tx, e.Window, c.head.Current.Inventory.Len())
+		list, err := c.lateAlerts(e.Window)
 		if err != nil {
 			return nil, err
 		}
@@ -167,5 +206,5 @@ func (e *Extend) apply(c *change) ([]byte, error) {
 			return refuse("window %d has %d late alerts, and was ranked with %d", e.Window, len(list), e.Listed)
 		}
 	}
-	return e.add(c, func(lines []uint32) { c.carryLateFaults(e.Window, lines) })
+	return e.add(c, func(lines []uint32) { c.carryLateFaults(e.Window, lines) }, ended)
 }

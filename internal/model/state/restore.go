@@ -118,7 +118,7 @@ func (c *change) noteCutShort() error {
 		switch last := len(h.LateKept) - 1; {
 		case err != nil:
 			return err
-		case alerts == nil:
+		case alerts == nil, h.ListFinal(window):
 		case last >= 0 && h.LateKept[last].Through == window-1:
 			h.LateKept[last].Through = window
 		default:

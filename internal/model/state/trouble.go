@@ -25,7 +25,7 @@ func (s *Store) Trouble(window int64) (Trouble, error) {
 	} else if err != nil {
 		return Trouble{}, err
 	}
-	late, err := s.Late(window)
+	late, err := s.LateAlerts(window)
 	if Gone(err) {
 		late = new(wire.LateList)
 	} else if err != nil {

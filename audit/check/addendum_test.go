@@ -1,0 +1,29 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/quorvet/quorvet/audit/record"
+)
+
+// addenda has each replica show one for the victim.
+func addenda(bodies ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		for replica, body := range bodies {
+			r.Bodies[body] = []byte(body)
+			r.Explanations = append(r.Explanations, record.Read{Replica: replica, Ask: record.AskAddendum, Window: victim, Ended: second(1200), Code: 200, Sum: body})
+		}
+	}
+}
+
+func TestOnlyAFailureMayKeepAClearFaultForTheAddendum(t *testing.T) {
+	const found = `{"complete":true,"alerts":[{"line":"bad","e":4096}]}`
+	incomplete, cut := func(t *told) { inDoubt(t); t.incomplete = true }, cutOff("1080 1130", "a")
+	tryExcuses(t, NotHidden, incomplete, map[string]excuse{
+		"cut off":        {faults: cut, after: addenda(`{}`, found), holds: true},
+		"nothing failed": {after: addenda(found)},
+		"never added":    {faults: cut, after: addenda(`{}`)},
+	})
+	tryExcuses(t, SameBytes, incomplete, map[string]excuse{"two differ": {faults: cut, after: addenda(found, `{"alerts":[{"line":"bad","e":8192}]}`)}})
+	tryExcuses(t, LateNamed, incomplete, map[string]excuse{"never undecided": {faults: cut, after: addenda(`{"alerts":[{"line":"ok","e":4096}]}`)}})
+}

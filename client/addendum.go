@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// Addendum is [Client.LateSoFar] for the alerts that came after a window's late list had ended, from
+// collectors that were cut off. Only an incomplete list gets any, and only until the horizon.
+func (c *Client) Addendum(ctx context.Context, number int64, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
+	return c.readGrowing(ctx, number, "addendum", after, wait)
+}
+
+// AddendumOf returns some alerts of a list's addendum as a part that follows the list.
+func AddendumOf(list *Late, alerts []Alert) *Late {
+	return &Late{Number: list.Number, Start: list.Start, End: list.End, Status: Deferred, Open: true, Addendum: true, AlertCount: len(alerts), Alerts: alerts}
+}
+
+// watchedAddendum is one that a follower has yet to see the end of.
+type watchedAddendum struct {
+	list  *Late
+	given map[string]bool
+}
+
+// watchAddendum takes a list that has just been yielded.
+func (f *lateFollower) watchAddendum(list *Late) {
+	if f.inParts && list != nil && !list.Open && !list.Complete {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.addenda = append(f.addenda, &watchedAddendum{AddendumOf(list, nil), map[string]bool{}})
+	}
+}
+
+// offerAddenda offers what the addenda whose round it is have gained.
+func (f *lateFollower) offerAddenda(ctx context.Context, round int64) {
+	f.mu.Lock()
+	watched := slices.Clone(f.addenda)
+	f.mu.Unlock()
+	for _, a := range watched {
+		if (a.list.Number+round)%partRounds != 0 {
+			continue
+		}
+		alerts, final, err := f.Addendum(ctx, a.list.Number, 0, 0)
+		if err != nil && !errors.Is(err, ErrGone) && !errors.Is(err, ErrNotFound) {
+			return // A later round tries again.
+		}
+		if alerts = notGiven(alerts, a.given); len(alerts) > 0 {
+			f.give(ctx, AddendumOf(a.list, alerts), a.given)
+		}
+		if final || err != nil {
+			f.mu.Lock()
+			f.addenda = slices.DeleteFunc(f.addenda, func(other *watchedAddendum) bool { return other == a })
+			f.mu.Unlock()
+		}
+	}
+}

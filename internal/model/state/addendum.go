@@ -1,0 +1,121 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
+)
+
+// A final late list never changes, and readers wait for it. So it does not wait for a collector that may be dead, or a liar.
+// If that collector was only cut off, the alerts that its reports prove go into the window's addendum. The window counts as
+// open and missed until the addendum ends. An addendum has no label and no digest. It is stored under the key that the open
+// list had, with one more byte if it has ended complete.
+
+// Conclude is an Extend that ends a window's late list, or its addendum if the list has ended already.
+type Conclude struct {
+	Extend
+	// Awaited, if set, opens an addendum. It is a packed set of the committees that may still have an alert to add.
+	Awaited []byte `json:"awaited,omitempty"`
+}
+
+// NewConclude returns the command for a final Extend. It opens an addendum for some ascending committees, if there are any.
+func NewConclude(last *Extend, awaited []uint32) *Conclude {
+	if len(awaited) == 0 {
+		return &Conclude{Extend: *last}
+	}
+	return &Conclude{*last, lineset.AppendPacked(nil, awaited)}
+}
+
+// Kind implements Command.
+func (*Conclude) Kind() Kind { return 2050 }
+
+func (e *Conclude) apply(c *change) ([]byte, error) {
+	h := c.head
+	entry, wasMissed := h.FindMissed(e.Window)
+	if !e.Final || e.Awaited != nil && (entry.Addendum || e.Complete) {
+		return refuse("window %d cannot have an addendum", e.Window)
+	}
+	return e.extend(c, func() {
+		if wasMissed {
+			h.Grace.cover(e.Window, h.Last)
+		}
+		if e.Awaited == nil {
+			h.shut(e.Window)
+			return
+		}
+		h.miss(MissedWindow{Window: e.Window, Unranked: entry.Unranked, Committees: e.Awaited, Addendum: true})
+	})
+}
+
+// amend adds alerts to an open addendum.
+func (l *Late) amend(c *change, added []wire.Alert) error {
+	before, err := readOpenList(c.tx, l.Window, c.head.Current.Inventory.Len())
+	alerts, _ := mergeAlerts(before, added)
+	if packed := wire.AppendAlerts(nil, alerts); l.Final && l.Complete {
+		c.tx.Set(openListKey(l.Window), append(packed, 1))
+	} else if len(added) > 0 {
+		c.tx.Set(openListKey(l.Window), packed)
+	}
+	return err
+}
+
+// lateAlerts returns all that an open window has.
+func (c *change) lateAlerts(window int64) ([]wire.Alert, error) {
+	limit := c.head.Current.Inventory.Len()
+	alerts, err := readOpenList(c.tx, window, limit)
+	if entry, _ := c.head.FindMissed(window); !entry.Addendum || err != nil {
+		return alerts, err
+	}
+	link, err := readLateLink(c.tx, window)
+	if err != nil {
+		return nil, err
+	}
+	listed, _, err := wire.DecodeAlerts(link.packed, limit)
+	alerts, _ = mergeAlerts(listed, alerts)
+	return alerts, err
+}
+
+// Addendum returns the late alerts that came after a window's list had ended. Final and Complete are as in LateAlerts.
+func (s *Store) Addendum(window int64) (*wire.LateList, error) {
+	_, addendum, err := s.lateInParts(window)
+	return addendum, err
+}
+
+// LateAlerts returns those of a window's list and its addendum together. They are Final once
+// no more can come, and Complete if no absent report could add one. It fails as Late does.
+func (s *Store) LateAlerts(window int64) (*wire.LateList, error) {
+	listed, all, err := s.lateInParts(window)
+	if err != nil {
+		return nil, err
+	}
+	if len(all.Alerts) > 0 {
+		listed, _ = mergeAlerts(listed, all.Alerts)
+	}
+	all.Alerts = listed
+	return all, nil
+}
+
+func (s *Store) lateInParts(window int64) (listed []wire.Alert, addendum *wire.LateList, err error) {
+	ended := s.Head().LateFinal(window) // What is read next can only be newer.
+	list, err := s.Late(window)
+	if err != nil {
+		return nil, nil, err
+	}
+	head := s.Head()
+	if !list.Final || list.Complete || errors.Is(head.LateAbsent(window), ErrCutShort) {
+		return list.Alerts, &wire.LateList{Window: window, Final: list.Final, Complete: list.Complete}, nil
+	}
+	addendum, err = view(s, func(r raftlog.Reader) (*wire.LateList, error) {
+		found := &wire.LateList{Window: window}
+		rest, err := r.Get(openListKey(window))
+		if rest != nil {
+			found.Alerts, rest, err = wire.DecodeAlerts(rest, head.Current.Inventory.Len())
+		}
+		found.Complete = len(rest) > 0
+		found.Final = ended || found.Complete
+		return found, errors.Join(err, stillKept(r, window))
+	})
+	return list.Alerts, addendum, err
+}
