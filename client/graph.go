@@ -18,7 +18,7 @@ type Graph struct {
 	// Series are those that a majority measured, in order of name. More says that there were too many to give all.
 	Series []GraphSeries `json:"series"`
 	More   bool          `json:"more,omitempty"`
-	// Spells are the line's alerts and blind times since From, newest first.
+	// Spells are the line's alerts, and its blind and unwatched times, since From, newest first.
 	Spells []Spell `json:"spells"`
 }
 

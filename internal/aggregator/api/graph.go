@@ -58,9 +58,7 @@ func (s *server) graph(c *call) (any, error) {
 	from, spells := head.Schedule.At(query.Spans()[0].From.Start()), []client.Spell{}
 	watchers, err := readingHistory(c.Context(), s, func() ([][]uint32, error) {
 		if err := s.Store.Sightings(ids, from, head.Last+1, func(seen state.Sighting) bool {
-			if !seen.Unwatched {
-				spells = extendSpells(spells, seen, head.Schedule)
-			}
+			spells = extendSpells(spells, seen, head.Schedule)
 			return c.Context().Err() == nil
 		}); err != nil {
 			return nil, err

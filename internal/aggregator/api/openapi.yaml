@@ -1334,7 +1334,7 @@ components:
         answered: {type: integer, format: int64, description: "How many of them had anything to show."}
         series: {type: array, items: {$ref: '#/components/schemas/GraphSeries'}, description: "Those that a majority measured, in order of name."}
         more: {type: boolean, description: "There were too many to give all. Ask for the rest with `metric`."}
-        spells: {type: array, items: {$ref: '#/components/schemas/Spell'}, description: "Its alerts and blind times since `from`, newest first."}
+        spells: {type: array, items: {$ref: '#/components/schemas/Spell'}, description: "Its alerts, and its blind and unwatched times, since `from`, newest first."}
     GraphSeries:
       type: object
       required: [metric, points]
