@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -111,4 +112,33 @@ func TestAnOutageThatEndsNearADeadlineLosesNoWeakFault(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFleetThatIsCutOffBeyondTheHorizonLosesNoFault(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Collectors: 3, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		first, heal := c.Schedule.At(time.Now())+1, c.Network.Cut(simnet.Touching(c.CollectorNames()...))
+		time.Sleep(time.Duration(c.Schedule.Horizon()+10) * c.Schedule.Window)
+		heal()
+		time.Sleep(time.Minute)
+		if alerts, final, err := c.Operator().Addendum(t.Context(), first, 0, 0); len(alerts) != mergedLines || !final {
+			t.Errorf("%d alerts, final %v: %v", len(alerts), final, err)
+		}
+	})
+}
+
+func TestAnOutageBeyondTheHorizonLosesNoFault(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		first, windows := c.Schedule.At(time.Now())+1, 2*c.Schedule.Horizon()+20
+		for _, a := range c.Aggregators {
+			a.Kill()
+		}
+		time.Sleep(time.Duration(windows) * c.Schedule.Window)
+		for _, a := range c.Aggregators {
+			a.Start()
+		}
+		time.Sleep(30 * time.Second)
+		expectAlerts(t, c, first, first+windows, mergedLines)
+	})
 }

@@ -232,7 +232,7 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
 	l.noteReport(c, window, findings, refusal)
 	schedule := c.head.Schedule
-	lately := window > schedule.LastClosed(l.Now())-2*schedule.Horizon() && (window > c.head.Final || c.meter.final.Allow())
+	lately := window > max(c.head.Final, schedule.LastClosed(l.Now())-schedule.ReportLife()) || window > schedule.LastClosed(l.Now())-2*schedule.Horizon() && c.meter.final.Allow()
 	// A report for which there is no room is pulled when there is. A refusal would have it sent again at once.
 	if quiet := refusal == nil || refusal.Code == http.StatusConflict || refusal.Code == http.StatusTooManyRequests; !quiet {
 		l.refuse(refusal)

@@ -34,7 +34,9 @@ func (s *Store) Pull(key Key, active *state.ActiveEpoch) {
 func (s *Store) Rest(key Key, needed func(committee int) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w := s.windows[key]; w != nil {
+	if w, head := s.windows[key], s.head(); w != nil && w.bytes == 0 && key.Window < head.Decided()-head.Schedule.Horizon() {
+		delete(s.windows, key) // There can be a thousand of them.
+	} else if w != nil {
 		w.pulled = false
 		for committee := range w.slots {
 			w.slots[committee].spent = !needed(committee)

@@ -112,14 +112,14 @@ func (s *Store) Over() int64 {
 	return lastOver(head, s.now())
 }
 
-// gone reports whether a window is beyond the horizon. One that has its set is not, since late alerts may rest on its reports.
+// gone reports whether a window is beyond the longest backlog. One that has its set is not, since late alerts may rest on its reports.
 func gone(head *state.Head, now time.Time, window int64) bool {
-	return window > head.Decided() && window < head.Schedule.LastClosed(now)-head.Schedule.Horizon()
+	return window > head.Decided() && window < head.Schedule.LastClosed(now)-head.Schedule.LongestBacklog()
 }
 
-// stale reports whether a window is beyond the horizon, and has no open late list that a report could add to.
+// stale reports whether a window is beyond the longest backlog, and has no open late list that a report could add to.
 func stale(head *state.Head, now time.Time, window int64) bool {
-	return window < head.Schedule.LastClosed(now)-head.Schedule.Horizon() && !slices.Contains(head.Open, window)
+	return window < head.Schedule.LastClosed(now)-head.Schedule.LongestBacklog() && !slices.Contains(head.Open, window)
 }
 
 // epochFor is Head.EpochFor, also for a final window that still takes reports. It is nil if this store never saw that epoch.
@@ -309,7 +309,7 @@ func (s *Store) Sweep() (ended []Key) {
 			continue
 		}
 		if w.ended.IsZero() {
-			if w.ended = now; !w.unranked && (!missed || entry.Addendum || !head.Schedule.Overdue(key.Window, now)) {
+			if w.ended = now; !w.unranked && (!missed || !head.Schedule.Overdue(key.Window, now)) {
 				ended = append(ended, key)
 			}
 		}

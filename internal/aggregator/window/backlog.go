@@ -35,7 +35,7 @@ func (t *tally) misses(m moment) bool {
 }
 
 // mayGrow reports whether a report that a missed window needs may still come, as of its last turn. That is so
-// until its collector says that it has none, or until the horizon, after which collectors drop it.
+// until its collector says that it has none, or until the horizon.
 func (b *backlog) mayGrow(t *tally, m moment) bool {
 	schedule := t.head.Schedule
 	switch {
@@ -45,7 +45,7 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 		return true
 	case t.turnAt.Before(later(b.Since, m.closed).Add(backlogPatience)):
 		return true
-	case t.key.Window < schedule.LastClosed(t.turnAt)-schedule.Horizon():
+	case max(t.key.Window, schedule.LastClosed(later(b.Since, b.UnreachedAt))) < schedule.LastClosed(t.turnAt)-schedule.Horizon(), t.key.Window < schedule.LastClosed(t.turnAt)-schedule.ReportLife():
 		return false
 	}
 	for i := range t.committees {
@@ -65,16 +65,21 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	}
 	m := at(head.Decided() + 1)
 	yielding := all.liveNeedsRoom(head, m)
-	var due []*tally
+	var due []int64
 	var busy bool
 	var weak, uncommitted int
 	for _, missed := range head.Missed {
-		t := all.tally(head, keyOf(head, missed.Window))
-		if yielding && t.phase != pulling { // Beside a dead committee there is a whole horizon of them.
+		t := all.windows[keyOf(head, missed.Window)]
+		if t != nil {
+			t = all.tally(head, t.key)
+		}
+		if t == nil || t.phase < resting {
+			if !all.parked[missed.Window].dueAt.After(m.now) {
+				due = append(due, missed.Window)
+			}
 			continue
 		}
-		if t.phase < resting {
-			due = append(due, t)
+		if yielding && t.phase != pulling { // Beside a dead committee there is a whole horizon of them.
 			continue
 		}
 		if t.phase == pulling {
@@ -92,10 +97,11 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		weak, uncommitted = weak+t.weakLines(), uncommitted+t.found()
 		switch {
 		case t.phase == resting && !t.over && !t.dueAt.After(m.now):
-			due = append(due, t)
+			due = append(due, missed.Window)
 		case t.phase == pulling:
 			busy = true
 		}
+		all.park(head, t, missed)
 	}
 	if yielding {
 		return
@@ -103,6 +109,18 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	all.proposeMissedLists(head)
 	if !busy && uncommitted <= linesPerBatch {
 		all.beginTurns(head, due, at)
+	}
+}
+
+// park frees the tally of a window that is older than the horizon, once the log has all that it found.
+// So the longest backlog takes no more of the leader's memory than a horizon does.
+func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) {
+	if missed.Window >= head.Decided()-head.Schedule.Horizon() || t.phase != resting || t.ending || t.overstayed && !missed.Addendum || !t.settled || t.found() > 0 {
+		return
+	}
+	if len(t.doubtful()) == missed.Narrowed() && !slices.ContainsFunc(t.committees, func(c committee) bool { return c.split }) {
+		all.parked[missed.Window] = turns{missedAt: t.missedAt, turnAt: t.turnAt, dueAt: t.dueAt}
+		delete(all.windows, t.key)
 	}
 }
 
@@ -129,16 +147,20 @@ func (all *tallies) liveNeedsRoom(head *state.Head, next moment) bool {
 }
 
 // beginTurns takes first the windows that are ending, then those that have waited longest, and of those the oldest.
-func (all *tallies) beginTurns(head *state.Head, due []*tally, at func(window int64) moment) {
-	place := func(t *tally) int64 {
-		if t.ending {
+func (all *tallies) beginTurns(head *state.Head, due []int64, at func(window int64) moment) {
+	place := func(window int64) int64 {
+		turns := all.parked[window]
+		if t := all.windows[keyOf(head, window)]; t != nil && t.ending {
 			return math.MinInt64
+		} else if t != nil && t.phase >= resting {
+			turns = t.turns
 		}
-		return t.turnAt.UnixMilli()
+		return turns.turnAt.UnixMilli()
 	}
-	slices.SortStableFunc(due, func(a, b *tally) int { return cmp.Compare(place(a), place(b)) })
+	slices.SortStableFunc(due, func(a, b int64) int { return cmp.Compare(place(a), place(b)) })
 	room := linesPerBatch
-	for i, t := range due[:min(len(due), windowsPerBatch)] {
+	for i, window := range due[:min(len(due), windowsPerBatch)] {
+		t := all.tally(head, keyOf(head, window))
 		if !all.inherit(head, t) {
 			continue
 		}
@@ -159,6 +181,9 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 	lines := 0
 	for _, missed := range head.Missed {
 		t := all.windows[keyOf(head, missed.Window)]
+		if t == nil {
+			continue
+		}
 		// The log would refuse to end a list before an earlier live one.
 		final := (t.phase == ended || t.overstayed && !missed.Addendum && !t.complete()) && missed.Window <= head.Passed
 		if lines >= linesAtOnce || !t.settled || t.phase < resting || t.phase == pulling {

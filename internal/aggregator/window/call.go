@@ -162,8 +162,11 @@ func (m moment) beyond(reached time.Time) time.Time {
 // If the outage has left a window little of its time, a set from the first wave would lose weak faults.
 // That window waits for the turnout even if it is then deferred, which loses none.
 func (t *tally) recoveredAt(m moment) time.Time {
-	// Every collector that is up has tried again within a longPatience.
-	turnedOut := later(m.beyond(t.turnedOutAt), m.resumed.Add(longPatience+soonestCall))
+	turnedOut := m.beyond(t.turnedOutAt)
+	// Every collector that is up has tried again within a longPatience. Only a whole committee is worth that wait, since liars cannot silence one.
+	if slices.ContainsFunc(t.committees, func(c committee) bool { return c.counted != 0 && c.merged == 0 }) {
+		turnedOut = later(turnedOut, m.resumed.Add(longPatience+soonestCall))
+	}
 	latest := m.closed.Add(wire.Deadline - lastWait)
 	if latest.Sub(m.resumed) < wire.Cutoff/2 {
 		return turnedOut

@@ -28,6 +28,8 @@ type comeback struct {
 	Term uint64
 	// Since is when the last outage ended. The others say until when any seat counts as away, and as stranded.
 	Since, AwayUntil, StrandedUntil time.Time
+	// UnreachedAt is the last close at which hardly any collector reached the cluster.
+	UnreachedAt time.Time
 }
 
 // absentees are the seats of one committee that have yet to come back, in the windows that close until some time.
@@ -71,6 +73,9 @@ func (b *backlog) resume(head *state.Head, resumed time.Time) {
 func (b *backlog) callRoll(t *tally, m moment) {
 	b.AwayUntil, b.StrandedUntil = time.Time{}, time.Time{}
 	unreached := t.phase == finished && t.unreached()
+	if unreached {
+		b.UnreachedAt = later(b.UnreachedAt, m.closed)
+	}
 	for i := range t.committees {
 		c := &t.committees[i]
 		silent := t.phase == finished && c.merged == 0 && t.needs(i)

@@ -18,22 +18,24 @@ func (t *tally) reopen(set []wire.Alert, undecided []uint32) {
 	t.doubt(func(lines []uint32) []uint32 { return positions(lines, undecided, named) })
 }
 
-// reopenUnranked is reopen for a window that was deferred with no set. Its committees share one list of all positions.
-func (t *tally) reopenUnranked() {
-	var every []uint32
-	t.doubt(func(lines []uint32) []uint32 {
-		for len(every) < len(lines) {
-			every = append(every, uint32(len(every)))
-		}
-		return every[:len(lines)]
-	})
+// reopenUnranked is reopen for a window that was deferred with no set.
+func (t *tally) reopenUnranked() { t.doubt(t.everyPosition) }
+
+// everyPosition returns all those of a committee. Committees share the list, or a horizon of silent windows would take gigabytes.
+func (t *tally) everyPosition(lines []uint32) []uint32 {
+	for len(t.every) < len(lines) {
+		t.every = append(t.every, uint32(len(t.every)))
+	}
+	return t.every[:len(lines)]
 }
 
 func (t *tally) doubt(among func(lines []uint32) []uint32) {
 	t.phase, t.calledAt = open, time.Time{}
 	for i := range t.committees {
-		c := &t.committees[i]
-		c.doubts, c.wanted, c.fetching = among(t.activeEpoch.Committees[i].Lines), false, false
+		c, lines := &t.committees[i], t.activeEpoch.Committees[i].Lines
+		if c.doubts, c.wanted, c.fetching = among(lines), false, false; len(c.doubts) == len(lines) {
+			c.doubts = t.everyPosition(lines)
+		}
 		if c.view != nil && len(c.doubts)+len(c.weak) > 0 {
 			t.resolve(i, c.view)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ type tallies struct {
 	*Node
 	windows map[reports.Key]*tally
 	backlog backlog
+	// parked has what is left of the missed windows' tallies that were freed.
+	parked map[int64]turns
 	// leadership is nil or over on a follower.
 	leadership context.Context
 	// reign counts the times that this node has begun to lead.
@@ -36,7 +39,7 @@ type tallies struct {
 }
 
 func (n *Node) lead(ctx context.Context) {
-	all := tallies{Node: n, windows: map[reports.Key]*tally{}, committed: make(chan func(), 3), outcomes: map[int64]*Outcome{}}
+	all := tallies{Node: n, windows: map[reports.Key]*tally{}, parked: map[int64]turns{}, committed: make(chan func(), 3), outcomes: map[int64]*Outcome{}}
 	defer unwind.Wait(&all.commits)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -52,6 +55,7 @@ func (n *Node) lead(ctx context.Context) {
 				delete(all.windows, key)
 			}
 		}
+		maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || head.LateFinal(window) })
 		if timer.Stop(); leading {
 			timer.Reset(all.step(head))
 		}
@@ -179,6 +183,10 @@ func (all *tallies) inherit(head *state.Head, t *tally) bool {
 	}
 	if missed && t.phase < resting {
 		t.phase, t.missedAt = resting, all.Clock.Now()
+		if turns, parked := all.parked[t.key.Window]; parked {
+			t.turns = turns
+			delete(all.parked, t.key.Window)
+		}
 		for i := range t.committees {
 			if c := &t.committees[i]; !entry.Awaits(i) {
 				c.endWeakDoubts(func(e evidence) bool { return e.highest != alreadyAlerts })

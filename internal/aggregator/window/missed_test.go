@@ -332,3 +332,24 @@ func TestAListThatIsHeldToTheHorizonKeepsItsWeakFaultsUnderANewLeader(t *testing
 		}
 	})
 }
+
+// Each committee has a weak fault in each window. One comes back only minutes after the others, and in two parts.
+func TestABacklogBeyondTheHorizonWaitsAHorizonFromTheOutagesEnd(t *testing.T) {
+	t.Parallel()
+	const windows = 110
+	scenarioOn(t, tenSeconds, windows*tenSeconds.Window, func(t *testing.T, r *rig) {
+		first, resumed := r.window, time.Now()
+		for ; r.window < first+windows+40; r.window++ {
+			r.prompt(1, weakFault())
+			for seat := range seats {
+				r.send(0, seat, max(0, resumed.Add(time.Duration(2+3*(seat/need))*time.Minute).Sub(r.closed())), weakFault())
+			}
+		}
+		defer time.AfterFunc(time.Minute, func() { r.elect(2) }).Stop()
+		for r.window = first; r.window < first+windows; r.window++ {
+			if got := r.amended(); !got.whole() {
+				t.Errorf("window %d: %v", r.window-first, got)
+			}
+		}
+	})
+}

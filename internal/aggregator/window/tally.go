@@ -98,8 +98,8 @@ type tally struct {
 	// reign is the last in which the tally was settled.
 	reign int
 	// confirmed says that a commit has succeeded since the list was finished.
-	confirmed bool
-	scratch   []uint32
+	confirmed      bool
+	scratch, every []uint32
 }
 
 // committee is the leader's knowledge of one. Each mask has a bit for each seat.

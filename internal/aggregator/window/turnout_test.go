@@ -91,7 +91,7 @@ func TestLiarsHoldNoBacklog(t *testing.T) {
 		for i := range seats * committees {
 			r.send(i/seats, i%seats, resumed.Sub(r.closed())+time.Duration(1-min(1, i%seats))*time.Duration(i)*50*ms, normal)
 		}
-		if took := r.closed().Add(r.result().took).Sub(resumed); took > longPatience+500*ms {
+		if took := r.closed().Add(r.result().took).Sub(resumed); took > 500*ms {
 			t.Errorf("the set came %v after the outage", took)
 		}
 	})

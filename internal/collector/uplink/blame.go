@@ -10,7 +10,8 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// A collector that has restarted cannot correct the reports of its last run. So one that blames a silence
+// A collector that has restarted cannot correct the reports of its last run, nor can any correct those beyond the horizon.
+// So one that blames a silence
 // is saved with the addresses of its lines, is held like any other, and then gives no verdict on those that have changed.
 
 // blameSize is the room for each line that a report names: a checksum of its name, and one of its address.
@@ -30,8 +31,8 @@ func blame(duty *wire.Duty, report wire.Report) (blamed []byte) {
 	return blamed
 }
 
-// mayBlameOldAddress reports whether it is from the last run, and has yet to be checked.
-func (p *pending) mayBlameOldAddress() bool { return p.inherited && len(p.blamed) > 0 }
+// mayBlameOldAddress reports whether it is such a report, and has yet to be checked.
+func (p *pending) mayBlameOldAddress() bool { return (p.inherited || p.aged) && len(p.blamed) > 0 }
 
 // retractReaddressed leaves the lines that have other addresses in a duty with no verdict.
 func (p *pending) retractReaddressed(duty *wire.Duty) {

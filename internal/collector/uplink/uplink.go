@@ -116,6 +116,8 @@ type pending struct {
 	// spoolAt is when it should be on the disk, and inherited says that it is from there.
 	spoolAt   time.Time
 	inherited bool
+	// aged says that it is older than the horizon, so that the collector can no longer correct it.
+	aged bool
 	// blamed has the addresses of its lines, if it blames a silence: see blame.go.
 	blamed []byte
 }
@@ -224,7 +226,7 @@ func (u *Uplink) ActiveFaults() (_ wire.ActiveFaults, window int64) {
 func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 
 // Send delivers a report, and keeps it for other aggregators until its window is
-// final or falls behind the schedule's horizon. It never blocks, and does not keep the report's slices.
+// final or too old for the cluster. It never blocks, and does not keep the report's slices.
 // It replaces a report on the same window under another epoch.
 func (u *Uplink) Send(report wire.Report) { u.SendSilences(report, time.Time{}) }
 
@@ -252,7 +254,7 @@ func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), w
 		if duty := a.For(report.Window); duty.Epoch == report.Epoch {
 			p.lines = duty.Lines
 		}
-		if u.config.Spool != "" && !silenced.IsZero() {
+		if !silenced.IsZero() {
 			p.blamed = blame(a.For(report.Window), report)
 		}
 	}
@@ -276,8 +278,7 @@ func (u *Uplink) submit(report *pending) {
 	}
 	u.pending = slices.Insert(u.pending, at, report)
 	if a := u.Assignment(); a != nil {
-		// A list that is held to the horizon is ranked just after it, and the leader may have to pull its reports again for that.
-		u.forget(report.window - a.Schedule().Horizon() - max(3, int64(time.Minute/a.Schedule().Window)))
+		u.trim(a.Schedule(), report.window)
 	}
 	u.deliver(report)
 	if u.config.Spool != "" {
@@ -297,6 +298,24 @@ func (u *Uplink) SendTo(rank int, report wire.Report) {
 		}
 		rank--
 	}
+}
+
+// agedBytes bounds the reports that are older than the horizon, which only a long outage leaves.
+const agedBytes = 32 << 20
+
+// trim drops the oldest reports, if the cluster cannot need them or they are beyond agedBytes.
+func (u *Uplink) trim(schedule wire.Schedule, newest int64) {
+	// A window is ranked once more as it ends, and the leader may have to pull its reports again for that.
+	over, room := newest-schedule.ReportLife()-max(3, int64(time.Minute/schedule.Window)), agedBytes
+	for _, p := range slices.Backward(u.pending) {
+		if p.aged = p.aged || p.window <= newest-schedule.Horizon(); !p.aged {
+			continue
+		}
+		if room -= len(p.frame) + len(p.blamed); room < 0 {
+			over = max(over, p.window)
+		}
+	}
+	u.forget(over)
 }
 
 // forget drops the reports up to and including a window.

@@ -81,25 +81,36 @@ func TestStartsPastAggregatorsThatNeverAnswer(t *testing.T) {
 	scenario(t, freeze, func(_ *testing.T, c *cluster) { c.wantLinks("bde") })
 }
 
-func TestAnOutageKeepsReportsWithinTheHorizon(t *testing.T) {
+func TestAnOutageKeepsReportsWhileTheClusterCanNeedThem(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.kill(order...)
 		synctest.Wait()
 		c.wantLinks("")
 		var kept []int64
-		for w := range int64(200) {
-			if c.send(w + 1); w+1 > 200-90-6 { // The horizon, and a minute.
+		for w := range int64(1300) {
+			if c.send(w + 1); w+1 > 1300-1080-90-6 { // The longest backlog, the horizon, and a minute.
 				kept = append(kept, w+1)
 			}
 		}
 		c.locked(func() { c.nodes["e"].down = false })
 		time.Sleep(maxBackoff + time.Millisecond)
-		c.wantWindows("e", 200, 199)
-		for w := range int64(200) {
+		c.wantWindows("e", 1300, 1299)
+		for w := range int64(1300) {
 			c.tell("e", wire.WindowFrame(wire.KindPull, w+1))
 		}
-		c.wantWindows("e", append([]int64{200, 199}, kept...)...)
+		c.wantWindows("e", append([]int64{1300, 1299}, kept...)...)
 	})
+}
+
+func TestReportsBeyondTheHorizonHaveABudget(t *testing.T) {
+	u, schedule, frame := New(Config{}), wire.Schedule{Window: 10 * time.Second}, make([]byte, agedBytes/10)
+	for window := range int64(200) {
+		u.pending = append(u.pending, &pending{window: window, frame: frame})
+		u.trim(schedule, window)
+	}
+	if len(u.pending) != 100 || u.pending[0].window != 100 {
+		t.Errorf("it keeps %d, from %d", len(u.pending), u.pending[0].window)
+	}
 }
 
 func TestOnlyRetryableRefusalsAreRetried(t *testing.T) {

@@ -44,10 +44,16 @@ func (s Schedule) LastOverdue(t time.Time) int64 {
 // Overdue reports whether a window's deadline has passed at t.
 func (s Schedule) Overdue(window int64, t time.Time) bool { return window <= s.LastOverdue(t) }
 
-// Horizon is how many missed windows keep their reports during an outage:
-// 90 windows, or five minutes if that is more. Older windows are deferred with
-// every line blind.
+// Horizon is for how many windows the cluster waits for a report: 90, or five minutes if
+// that is more. It counts from the close, or from the end of an outage that came in between.
 func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }
+
+// LongestBacklog is how many of an outage's last windows get their faults: 1,080, or the
+// horizon if that is more. Older ones are deferred with every line blind, and take no reports.
+func (s Schedule) LongestBacklog() int64 { return max(1080, s.Horizon()) }
+
+// ReportLife is the age, in windows, beyond which the cluster never waits for a report.
+func (s Schedule) ReportLife() int64 { return s.LongestBacklog() + s.Horizon() }
 
 // FirstAnnounceable returns the first window by whose close every collector has had time to hear of what is announced at some time.
 func (s Schedule) FirstAnnounceable(at time.Time) int64 {
