@@ -48,27 +48,28 @@ type Config struct {
 
 // A Collector turns samples into reports. It is a [feed.Sink], and safe for concurrent use.
 type Collector struct {
-	config   Config
-	logger   *slog.Logger
-	uplink   *uplink.Uplink
-	distrust *distrustKeeper
-	disk     disk
-	stateLog *stateLog
-	assigned chan struct{}  // signals a new assignment
-	adopted  chan struct{}  // and that it has been taken in
-	minutes  chan wire.Span // those that have ended, for the graphs
-	tally    tally
-	reasons  reasons
-	started  time.Time
-	onDisk   []byte                            // what the memory saved with the baselines; only save uses it
-	unsaved  unsaved                           // only saveRegularly uses it
-	faults   func() (wire.ActiveFaults, int64) // the uplink's
-	ask      func(wire.Anchors)                // likewise
-	now      func() time.Time                  // likewise
-	kafka    atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
-	stopped  atomic.Bool                       // the last save has begun
-	probing  atomic.Pointer[detect.Probing]
-	pings    atomic.Bool // its own probes are pings
+	config    Config
+	logger    *slog.Logger
+	uplink    *uplink.Uplink
+	distrust  *distrustKeeper
+	disk      disk
+	stateLog  *stateLog
+	sampleLog *sampleLog     // or nil
+	assigned  chan struct{}  // signals a new assignment
+	adopted   chan struct{}  // and that it has been taken in
+	minutes   chan wire.Span // those that have ended, for the graphs
+	tally     tally
+	reasons   reasons
+	started   time.Time
+	onDisk    []byte                            // what the memory saved with the baselines; only save uses it
+	unsaved   unsaved                           // only saveRegularly uses it
+	faults    func() (wire.ActiveFaults, int64) // the uplink's
+	ask       func(wire.Anchors)                // likewise
+	now       func() time.Time                  // likewise
+	kafka     atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
+	stopped   atomic.Bool                       // the last save has begun
+	probing   atomic.Pointer[detect.Probing]
+	pings     atomic.Bool // its own probes are pings
 
 	mu           sync.Mutex // guards what follows
 	detector     *detect.Detector
@@ -102,7 +103,7 @@ func New(config Config) (*Collector, error) {
 		config:   config,
 		logger:   logger,
 		disk:     disk(config.Data),
-		stateLog: openStateLog(disk(config.Data)),
+		stateLog: openStateLog(disk(config.Data)), sampleLog: newSampleLog(disk(config.Data)),
 		assigned: make(chan struct{}, 1),
 		adopted:  make(chan struct{}, 1),
 		minutes:  make(chan wire.Span),

@@ -3,6 +3,7 @@ package collector
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
@@ -79,7 +80,7 @@ func (c *Collector) noteOwnFaults(news *memory.News) {
 // answeredByOthers reports whether the answers to a line's probes may be another line's. The caller holds the lock.
 func (c *Collector) answeredByOthers(line int) bool {
 	name := c.lineTable.lines[line]
-	return c.lineTable.shared[name] && c.detector.Probed(line) || c.lineTable.sharedIP[name] && (c.pings.Load() || c.detector.Pinged(line))
+	return c.lineTable.shared[name] && c.detector.Probed(line) || c.lineTable.sharedIP[name] && c.pinged(line)
 }
 
 // voidOldAddresses tells the test of the lines that the next table gives new addresses.
@@ -102,9 +103,35 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 			moved = leases[line]
 		}
 		r := retraction{leased: leases[line]}
+		if c.detector.Probed(line) {
+			r.lost = r.leased
+		}
 		if r.from, r.voids = c.detector.ReaddressLate(line, moved, now); unheardSince.Before(now) {
 			void[next.lines[line]] = r
 		}
 	}
+	if unheardSince.Before(now) {
+		c.noteStrangers(next, unheardSince, void)
+	}
 	c.retract(void)
+}
+
+// noteStrangers adds the lines whose addresses have gone to others at some time since the collector last heard. The caller holds the lock.
+func (c *Collector) noteStrangers(next lineTable, unheardSince time.Time, void map[string]retraction) {
+	note := func(was, is map[string]bool, probed func(line int) bool) {
+		for name := range is {
+			if r := void[name]; !was[name] && probed(next.index[name]) {
+				r.lost = unheardSince
+				void[name] = r
+			}
+		}
+	}
+	note(c.lineTable.displaced, next.displaced, c.detector.Probed)
+	note(c.lineTable.shared, next.shared, c.detector.Probed)
+	note(c.lineTable.sharedIP, next.sharedIP, c.pinged)
+}
+
+// pinged reports whether a line's probes have no port. The caller holds the lock.
+func (c *Collector) pinged(line int) bool {
+	return c.pings.Load() || c.detector.Pinged(line)
 }

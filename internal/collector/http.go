@@ -33,7 +33,7 @@ type Feeds struct {
 // Handler serves the feeds, the assigned lines, health and metrics.
 func (c *Collector) Handler(feeds Feeds) http.Handler {
 	guarded := http.NewServeMux()
-	feed.Register(guarded, feeds.Naming, c)
+	feed.Register(guarded, feeds.Naming, loggingSink{c})
 	guarded.HandleFunc("GET /lines", c.withRoster(func(w http.ResponseWriter, r lineTable) {
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		_, _ = w.Write(r.text())

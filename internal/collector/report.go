@@ -17,6 +17,7 @@ func (c *Collector) report(window int64) {
 		c.send(report)
 		c.keepReasons()
 	}
+	c.sampleLog.drop(window)
 }
 
 // reportNoData reports on a window that is not tested, so that the cluster does not wait for it.
@@ -38,7 +39,7 @@ func (c *Collector) send(report wire.Report) {
 	if c.config.OnReport != nil {
 		c.config.OnReport(report)
 	}
-	c.uplink.SendSilences(report, c.silenced(report.Window))
+	c.uplink.SendSilences(report, c.probed(report.Window))
 }
 
 // test closes a window and returns its report, unless the collector had no lines in it.

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -31,7 +30,7 @@ func TestACollectorThatIsBehindReportsUnderTheDutyOfTheWindow(t *testing.T) {
 }
 
 // The link is down for part of one window, in which the collector restarts.
-func TestKnownIssueACrashLosesTheSamplesOfTheOpenWindow(t *testing.T) {
+func TestACrashLosesNoSamplesOfTheOpenWindow(t *testing.T) {
 	reported := map[bool]int{}
 	for _, crashes := range []bool{false, true} {
 		folders := map[bool]string{false: t.TempDir(), true: t.TempDir()}
@@ -54,8 +53,7 @@ func TestKnownIssueACrashLosesTheSamplesOfTheOpenWindow(t *testing.T) {
 			reported[crashes] = len(b.sent()[0].Lines)
 		})
 	}
-	if reported[false] != 1 {
-		t.Fatal("a clean restart reports no outlier")
+	if reported[false] != 1 || reported[true] != 1 {
+		t.Errorf("%d outliers are reported after a clean restart, and %d after a crash", reported[false], reported[true])
 	}
-	knownbug.Shows(t, reported[true] == 0, "%d outliers are reported after a crash", reported[true])
 }

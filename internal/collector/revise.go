@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -17,8 +18,8 @@ type reading struct {
 	lineTable lineTable
 	// notable has, by line table index, the p-values at or under the cut, and NaN for no verdict.
 	notable []verdict
-	// silenced is when the last of its unanswered lines fell silent, if it has any.
-	silenced time.Time
+	// probed is set if it has probed lines. It is when the last of them fell silent, or the window's start if that is later.
+	probed time.Time
 }
 
 type verdict struct {
@@ -37,10 +38,13 @@ func (c *Collector) keep(window int64, duty *wire.Duty, values []float64) {
 	r := reading{window: window, duty: duty, lineTable: c.lineTable}
 	cut := c.lineTable.cut()
 	for line, p := range values {
+		if r.probed.IsZero() && len(a.Addresses) > 0 && c.detector.Probed(line) {
+			r.probed = a.Schedule().Start(window)
+		}
 		if p <= cut || math.IsNaN(p) {
 			since, unanswered := c.detector.Unanswered(line)
-			if since = cmp.Or(since, a.Schedule().End(window)); unanswered && len(a.Addresses) > 0 && since.After(r.silenced) {
-				r.silenced = since
+			if since = cmp.Or(since, a.Schedule().End(window)); unanswered && len(a.Addresses) > 0 && since.After(r.probed) {
+				r.probed = since
 			}
 			r.notable = append(r.notable, verdict{line, p, unanswered, since.UnixNano()})
 		}
@@ -63,13 +67,16 @@ type retraction struct {
 	voids bool
 	// leased is when the line got its new address, if that is known. Even an older silence says nothing of a later window.
 	leased time.Time
+	// lost, if set, is from when on the answers at the old address may have been a stranger's.
+	lost time.Time
 }
 
 func (r retraction) covers(v verdict, windowStart time.Time) bool {
 	return v.unanswered && (r.voids && !time.Unix(0, v.since).Before(r.from) || !r.leased.IsZero() && !windowStart.Before(r.leased))
 }
 
-// retract leaves some lines with no verdict in the kept windows that blamed them for a silence. The caller holds the lock.
+// retract leaves some lines with no verdict in the kept windows that blamed them for a silence, or passed them on a stranger's answers.
+// The caller holds the lock.
 func (c *Collector) retract(silences map[string]retraction) {
 	for i := 0; i < len(c.readings) && len(silences) > 0; i++ {
 		r, changed := &c.readings[i], false
@@ -79,22 +86,40 @@ func (c *Collector) retract(silences map[string]retraction) {
 				r.notable[j], changed = verdict{line: v.line, p: math.NaN()}, true
 			}
 		}
-		if changed {
+		if r.retractAnswers(silences) || changed {
 			c.uplink.Correct(r.report())
 		}
 	}
+}
+
+// retractAnswers reports whether it has changed anything. A clear fault stands, since no stranger's answer makes one.
+func (r *reading) retractAnswers(retractions map[string]retraction) (changed bool) {
+	end := r.lineTable.assignment.Schedule().End(r.window)
+	for name, retraction := range retractions {
+		line, tested := r.lineTable.index[name]
+		if !tested || retraction.lost.IsZero() || !end.After(retraction.lost) {
+			continue
+		}
+		switch at, found := slices.BinarySearchFunc(r.notable, line, func(v verdict, line int) int { return v.line - line }); {
+		case !found:
+			r.notable, changed = slices.Insert(r.notable, at, verdict{line: line, p: math.NaN()}), true
+		case !memory.ClearFault(r.notable[at].p):
+			r.notable[at], changed = verdict{line: line, p: math.NaN()}, true
+		}
+	}
+	return changed
 }
 
 func (r *reading) report() wire.Report {
 	return wire.Report{Epoch: r.duty.Epoch, Window: r.window, Report: r.lineTable.findings(r.duty, r.values())}
 }
 
-// silenced returns that of a window's reading.
-func (c *Collector) silenced(window int64) time.Time {
+// probed returns that of a window's reading.
+func (c *Collector) probed(window int64) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.IndexFunc(c.readings, func(r reading) bool { return r.window == window }); i >= 0 {
-		return c.readings[i].silenced
+		return c.readings[i].probed
 	}
 	return time.Time{}
 }

@@ -14,6 +14,11 @@ func (c *Collector) Ready() bool { return c.currentLineTable().assignment != nil
 
 // Take passes samples to the test. The collector must know its lines.
 func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
+	c.take(samples, local, receipt, nil)
+}
+
+// take gives log, if that is set, each sample that waits for its window's close. States that are sent on change have a log of their own.
+func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receipt, log func(*feed.Sample, time.Time)) {
 	var counts [outcomeCount]int
 	var first [outcomeCount]*feed.Sample
 
@@ -23,7 +28,13 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 	c.route(samples)
 	for i := range samples {
 		s := &samples[i]
-		result := c.observe(s, clusterTime(s.Time, now, skew, local), uptime)
+		at := clusterTime(s.Time, now, skew, local)
+		result := c.observe(s, at, uptime)
+		if c.tookState {
+			receipt.Keep, c.tookState = c.stateLog.keep, false
+		} else if log != nil && (result == taken || result == delayed) {
+			log(s, at)
+		}
 		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
 			continue
 		}
@@ -33,9 +44,6 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 		if counts[result]++; first[result] == nil {
 			first[result] = s
 		}
-	}
-	if c.tookState {
-		receipt.Keep, c.tookState = c.stateLog.keep, false
 	}
 	c.mu.Unlock()
 

@@ -84,10 +84,14 @@ func (c *Collector) restore(config *uplink.Config) error {
 
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
 func (c *Collector) saveRegularly(ctx context.Context) {
+	endSampleLog := c.startSampleLog(ctx)
 	for windows := int64(2); !c.stopped.Load(); windows = min(2*windows, saveWindows) {
 		c.awaitSave(ctx, windows)
 		c.stopped.Store(ctx.Err() != nil)
 		err := c.save()
+		if c.stopped.Load() {
+			err = errors.Join(err, endSampleLog(err == nil))
+		}
 		c.mu.Lock()
 		if c.saveFailing = err != nil; c.saveFailing {
 			c.logger.Error("cannot save the baselines", "error", err)

@@ -18,7 +18,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/clock"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -240,8 +239,7 @@ func TestADatedLeaseKeepsTheAlertsOfALineThatDiedInAnOutage(t *testing.T) {
 	})
 }
 
-// Only reports that blame a line are held for the addresses that follow an outage.
-func TestKnownIssueAStrangerAnswersForADeadLineDuringAnOutage(t *testing.T) {
+func TestAStrangerDoesNotAnswerForADeadLineDuringAnOutage(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		old, _ := network.addresses.LoadAndDelete("line-3")
 		network.strangers.Store(old, true)
@@ -249,7 +247,9 @@ func TestKnownIssueAStrangerAnswersForADeadLineDuringAnOutage(t *testing.T) {
 		c.put(client.InventoryEdit{Put: []client.LinePut{{Line: "line-4", Address: new(old.(string)), AddressSince: time.Now().Format(time.RFC3339)}}})
 		time.Sleep(2 * time.Minute)
 		story := c.stories(10, "line-3")["line-3"]
-		knownbug.Shows(c.t, strings.Contains(story[3:], "."), "the dead line's windows are %s", story)
+		if strings.Contains(story[3:], ".") {
+			c.t.Errorf("the dead line's windows are %s", story)
+		}
 	})
 }
 

@@ -162,7 +162,7 @@ func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
 		final           time.Duration
 	}{
 		"it comes":    {comes: true, final: 10 * time.Minute},
-		"it never":    {final: 14 * time.Minute},
+		"it never":    {final: 15 * time.Minute},
 		"it has none": {saysNone: true, final: backlogPatience},
 	} {
 		scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
@@ -347,7 +347,7 @@ func TestABacklogBeyondTheHorizonWaitsAHorizonFromTheOutagesEnd(t *testing.T) {
 		}
 		defer time.AfterFunc(time.Minute, func() { r.elect(2) }).Stop()
 		for r.window = first; r.window < first+windows; r.window++ {
-			if got := r.amended(); !got.whole() {
+			if got := r.amended(); len(got.found()) != committees || !got.late.Complete {
 				t.Errorf("window %d: %v", r.window-first, got)
 			}
 		}

@@ -11,8 +11,7 @@ import (
 )
 
 // A collector that has restarted cannot correct the reports of its last run, nor can any correct those beyond the horizon.
-// So one that blames a silence
-// is saved with the addresses of its lines, is held like any other, and then gives no verdict on those that have changed.
+// So one that rests on probes is saved with the addresses of its lines, is held like any other, and then gives no verdict on those that have changed.
 
 // blameSize is the room for each line that a report names: a checksum of its name, and one of its address.
 const blameSize = 2 * crc32.Size

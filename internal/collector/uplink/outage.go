@@ -7,8 +7,8 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// No address can be put while most voters are down, so a line that gets a new one then looks dead. A report cannot be
-// taken back. So one that blames such a silence is held for a moment after the outage, in which the collector can correct it.
+// No address can be put while most voters are down, so a line that gets a new one then looks dead, and one whose address a stranger
+// gets looks well. A report cannot be taken back. So one that rests on probes is held for a moment after the outage, in which the collector can correct it.
 // A collector that has had no link has missed new addresses too, and holds such a report until it has fetched them.
 
 const (

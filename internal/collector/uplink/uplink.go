@@ -110,7 +110,7 @@ type pending struct {
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link
-	// silenced is when the newest silence that it blames began, and held says that no link may carry it yet: see outage.go.
+	// silenced is when the newest silence or answers that it rests on began, and held says that no link may carry it yet: see outage.go.
 	silenced time.Time
 	held     bool
 	// spoolAt is when it should be on the disk, and inherited says that it is from there.
@@ -230,7 +230,7 @@ func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 // It replaces a report on the same window under another epoch.
 func (u *Uplink) Send(report wire.Report) { u.SendSilences(report, time.Time{}) }
 
-// SendSilences is Send for a report that blames lines for not answering at their addresses. newest is when the last of them fell silent.
+// SendSilences is Send for a report that rests on probes of addresses. newest is when the last of its silences or answers began.
 func (u *Uplink) SendSilences(report wire.Report, newest time.Time) {
 	if send, wait := u.prepare(report, newest); wait > 0 {
 		time.AfterFunc(wait, send)

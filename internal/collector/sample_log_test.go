@@ -1,0 +1,43 @@
+package collector
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
+	data, torn := t.TempDir(), filepath.Join(t.TempDir(), "torn")
+	files := func() []string { return must.Get(filepath.Glob(filepath.Join(data, samplesFolder, "*"))) }
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 2))
+		b := newBench(t, data, a)
+		b.poll(3 * window)
+		time.Sleep(time.Until(a.Schedule().Close(a.Schedule().At(time.Now()) + 1).Add(window / 10)))
+		for value := range 3 {
+			b.write("noise,line=L%d,side=up db=%d", value%2, value)
+			time.Sleep(2 * samplesDelay)
+		}
+		if len(files()) != 1 {
+			t.Fatalf("the files are %v", files())
+		}
+		whole, want := must.Get(os.ReadFile(files()[0])), []float64{0, 1, 2}
+		for size := range len(whole) + 1 {
+			must.Do(os.WriteFile(torn, whole[:size], 0o666))
+			var got []float64
+			readSamples(torn, func(samples []feed.Sample) { got = append(got, samples[0].Value) })
+			if !slices.Equal(got, want[:len(got)]) || (len(got) == len(want)) != (size == len(whole)) {
+				t.Fatalf("%d of %d bytes give %v", size, len(whole), got)
+			}
+		}
+		if b.stop(); len(files()) > 0 {
+			t.Errorf("a clean stop leaves %v", files())
+		}
+	})
+}
