@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func (c *Collector) secure(listener net.Listener, address string, feeds Feeds) (
 	}
 	if feeds.CertFile == "" {
 		feeds.CertFile, feeds.KeyFile = c.disk.path(feedCertFile), c.disk.path(feedKeyFile)
-		if err := makeFeedCertificate(feeds, address); err != nil {
+		if err := cmp.Or(c.setAsideCertificate(), makeFeedCertificate(feeds, address)); err != nil {
 			return nil, fmt.Errorf("make a certificate for the feeds: %w", err)
 		}
 	}
@@ -47,6 +48,19 @@ func (c *Collector) secure(listener net.Listener, address string, feeds Feeds) (
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return own.Certificate(), nil },
 	})}, nil
+}
+
+// setAsideCertificate moves the collector's own certificate and key out of the way, if they are damaged.
+func (c *Collector) setAsideCertificate() error {
+	cert, certErr := c.disk.read(feedCertFile)
+	key, keyErr := c.disk.read(feedKeyFile)
+	if _, damage := tls.X509KeyPair(cert, key); damage == nil || cert == nil || keyErr != nil {
+		return cmp.Or(certErr, keyErr)
+	}
+	path := c.disk.path(feedCertFile)
+	c.logger.Error("the feeds' certificate or its key is damaged, so both are made anew: copy the new certificate to the pollers", "file", path, "kept_as", path+damagedSuffix)
+	_ = os.Rename(c.disk.path(feedKeyFile), c.disk.path(feedKeyFile+damagedSuffix)) // It may be missing.
+	return os.Rename(path, path+damagedSuffix)
 }
 
 // makeFeedCertificate leaves one that exists, since the pollers trust it.

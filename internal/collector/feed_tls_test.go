@@ -85,3 +85,16 @@ func TestTheFeedsOwnCertificateIsRenewedWithoutARestart(t *testing.T) {
 		t.Errorf("with half a key, a poller got %d", code)
 	}
 }
+
+func TestADamagedCertificateOfTheFeedsIsMadeAnew(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{feedCertFile, feedKeyFile} {
+		data := t.TempDir()
+		serveAsIfRemote(t, must.Get(New(Config{Data: data, Window: window})), Feeds{})
+		must.Do(os.Truncate(filepath.Join(data, name), 0))
+		ask := serveAsIfRemote(t, must.Get(New(Config{Data: data, Window: window})), Feeds{})
+		if code := ask("https", filepath.Join(data, feedCertFile), feedServerName); code != http.StatusOK {
+			t.Errorf("after %s was damaged, a poller with the new certificate got %d", name, code)
+		}
+	}
+}

@@ -313,3 +313,58 @@ func TestASendersFirstDeltaAfterItsRestartRaisesNoAlert(t *testing.T) {
 		})
 	}
 }
+
+// A sender's first delta may have a device's whole total, or a whole poll's count in a part of its time.
+func TestASenderThatKeepsRestartingChangesNoVerdict(t *testing.T) {
+	t.Parallel()
+	for _, wholeTotal := range []bool{false, true} {
+		for _, length := range []time.Duration{0, window / 2, window} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSumSender(t, "", "in.octets")
+				steady := s.count
+				s.run(60)
+				stopped := func(line int) int { return pick(line == 2, 0, steady(line)) }
+				s.count = stopped
+				s.run(10)
+				before, totals := len(s.sent()), s.totals
+				if wholeTotal {
+					s.count = func(line int) int { return totals[line] }
+				}
+				for range 6 {
+					time.Sleep(window / 3)
+					began := time.Now()
+					s.deliver(strings.ReplaceAll(s.next(), fmt.Sprint(began.UnixNano()), fmt.Sprint(began.Add(window-length).UnixNano())))
+				}
+				s.count = stopped
+				s.run(10)
+				wantStory(t, s.sent()[before:], 1, `[.?]+\.{7}`)
+				wantStory(t, s.sent()[before:], 2, `[A?]+A{7}`)
+			})
+		}
+	}
+}
+
+func TestALineIsBlindWithoutItsDeltasIfZeroWouldBeAFault(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]string{"in.octets": `\?+`, "crc.errors": `\.+`} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSumSender(t, t.TempDir(), name)
+			play := func(windows int, idle bool) {
+				for range windows {
+					if body := s.next(); !idle {
+						s.deliver(body)
+					}
+					s.write("port,line=L2 link_up=1")
+				}
+			}
+			play(40, false)
+			play(5, true)
+			wantStory(t, s.sent()[43:], 2, want)
+			s.restartCollector()
+			play(5, true)
+			wantStory(t, s.sent()[1:], 2, want)
+			play(5, false)
+			wantStory(t, s.sent()[8:], 2, `\.+`)
+		})
+	}
+}

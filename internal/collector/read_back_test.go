@@ -382,14 +382,30 @@ func (p *plant) sayState(state string, ago time.Duration) {
 	p.stream(time.Minute)
 }
 
-// Records that are read back are put in the order of their dates, and not of their offsets.
-func TestKnownIssueAChangeThatIsReadBackIsLostIfItsDevicesClockWentBack(t *testing.T) {
-	inPlant(t, fewNodes, func(p *plant) {
-		p.stop()
-		p.sayState("UP", 0)
-		p.sayState("DOWN", 24*time.Hour)
-		p.start(p.t, p.duty(0, 1, 2, 3))
-		got := story(p.stream(5*window), 1)
-		knownbug.Shows(p.t, strings.HasSuffix(got, "."), "a line that is down reads %s", got)
-	})
+func TestAChangeThatIsReadBackIsNotLostIfItsDevicesClockWentBack(t *testing.T) {
+	t.Parallel()
+	for name, between := range map[string]func(*plant){
+		"both are in the backlog":  func(*plant) {},
+		"the first is in the past": func(p *plant) { p.stream(16 * time.Minute) },
+		"the first has expired": func(p *plant) {
+			p.restartAfter(0)
+			p.warm()
+			time.Sleep(time.Second)
+			p.stop()
+			p.expire()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, fewNodes, func(p *plant) {
+				p.stop()
+				p.sayState("UP", 0)
+				between(p)
+				p.sayState("DOWN", 24*time.Hour)
+				p.restartAfter(0)
+				wantStory(p.t, p.stream(5*window), 1, `\?+`)
+				p.sayState("UP", 0)
+				p.wantThroughRestarts(nil)
+			})
+		})
+	}
 }

@@ -106,7 +106,7 @@ func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) o
 	if !known || r.generation != c.generation {
 		return unassigned
 	}
-	return detectorOutcomes[c.detector.Take(int(r.line), &r.stream, detect.Sample{Time: t, Value: s.Value, Word: s.Word, Arrived: uptime, Freshness: s.Freshness})]
+	return detectorOutcomes[c.detector.Take(int(r.line), &r.stream, detect.Sample{Time: t, Value: s.Value, Word: s.Word, Arrived: uptime, Freshness: s.Freshness, Follows: s.Follows})]
 }
 
 // Drop accounts for samples that a parser passed over.

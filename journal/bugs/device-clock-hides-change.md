@@ -10,7 +10,7 @@
 
 A backdated change is not simply believed, since a sender that empties its buffer newest first gives the same writes. It raises no doubt if it repeats the sample before the newest, or fills the gap between two equal ones. Taking the good fields of a bad point was rejected: a row that is cut short or badly quoted has no fields that are known to be good.
 
-Still open: records that are read back from Kafka are ordered by date (`TestKnownIssueAChangeThatIsReadBackIsLostIfItsDevicesClockWentBack`).
+Records that are read back from Kafka come in any order. So the consumer keeps each state's last record by offset, and tells the test if an earlier one had a later date. `TestAChangeThatIsReadBackIsNotLostIfItsDevicesClockWentBack` failed in all three cases. That date is saved, which adds about 50 bytes for each state to `kafka.json`.
 
 **Test.** `TestAChangeOfStateThatCannotBeTakenNeverLeavesItsLineHealthy` failed in all ten cases. `TestChangesThatAreRepeatedOrOvertakenBlindNothing` guards the other side, on 30 seeds.
 

@@ -42,7 +42,7 @@ type binding struct {
 	Rare    *rarities // nil for most
 }
 
-// rarities is what a binding needs only for a state, a rival or a sibling that has stopped.
+// rarities is what a binding needs only for a state, a sum of deltas, a rival or a sibling that has stopped.
 type rarities struct {
 	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see on_change.go.
 	Repeats uint8
@@ -55,6 +55,10 @@ type rarities struct {
 	Previous  stream.Sample
 	// Settled is the time up to which its samples no longer show that its link is in use: see noteWorked.
 	Settled int64
+	// Replaced says that the state goes on under other labels: see replaced.go.
+	Replaced bool
+	// Summed says that the series has been added up from deltas.
+	Summed bool
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.

@@ -76,6 +76,8 @@ type Sample struct {
 	// Arrived is when it did, by any steady clock.
 	Arrived   time.Duration
 	Freshness stream.Freshness
+	// Follows, if set, is the later time of a sample that was sent before this one, which is read back.
+	Follows int64
 }
 
 // Take is Observe for a sample with labels. It decides which of the line's series the sample is of, as package stream describes.
@@ -183,10 +185,10 @@ func (d *Detector) deliver(st *Stream, one stream.Sample, s Sample) Outcome {
 	switch m, o := d.bound(st.ref); {
 	case !o.Claimed:
 		return d.claim(st, one, s.Arrived)
+	case m.config.OnChange && (o.fedBy(st) || st.id.SameLeaf(*o.Source.Identity)):
+		return d.feedState(st.ref, one, s.Freshness)
 	case !o.fedBy(st):
 		return d.contend(st, one, s.Arrived)
-	case m.config.OnChange:
-		return d.feedState(st.ref, one, s.Freshness)
 	}
 	return d.feed(st.ref, one)
 }
@@ -202,7 +204,9 @@ func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
 			s.Reader.SwitchedAt = last.Time + 1
 		}
 	}
-	odd.based = true
+	if _, o := d.bound(st.ref); !odd.based {
+		o.editRare().Summed, odd.based = true, true
+	}
 	return odd.base
 }
 
@@ -324,7 +328,7 @@ func (d *Detector) matchRival(st *Stream, group []ref) bool {
 	}
 	telling := d.telling(group)
 	for _, r := range group {
-		if m, o := d.bound(r); o.Source.Selector(telling) == st.id.Selector(telling) && !o.onChange(m) {
+		if m, o := d.bound(r); o.Source.Selector(telling) == st.id.Selector(telling) && !o.onChange(m) || m.config.OnChange && st.id.SameLeaf(*o.Source.Identity) {
 			st.ref = r
 			return true
 		}

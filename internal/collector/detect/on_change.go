@@ -124,7 +124,10 @@ func (d *Detector) changeState(st *Stream, one stream.Sample, s Sample, result O
 	}
 	m, o := d.bound(st.ref)
 	own, newest, readBack := o.editRare(), o.Source.Newest, s.Freshness == stream.ReadBack
-	if newest != before {
+	readBack = readBack && (s.Follows == 0 || s.Follows != newest.Time) // Otherwise it is known to have been the last to arrive.
+	if newest != before && readBack {                                   // It may have been sent first.
+		own.Previous = stream.Sample{}
+	} else if newest != before {
 		own.Previous = before
 	}
 	refused, backdated := result == Early || result == Full || math.IsNaN(one.Value), one.Time < newest.Time
@@ -267,7 +270,7 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 		if again.offset != 0 && !isNew(again.offset) && o.onChange(m) { // The line's other metrics come later than its states do.
 			again.offset = uint32(b.start>>at.shift-b.origin) + 1
 		}
-		stopped := o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
+		stopped := o.rare().Replaced || o.rare().Repeats == pollRepeats && at.timeOf(again)-o.Source.Newest.Time > stoppedPolls*o.rare().Gap
 		if known && !o.unsure() && !isNew(sent[slot]) && isNew(again.offset) && !stopped {
 			samples = append(samples, again)
 		}

@@ -54,8 +54,13 @@ func (s *series) works(m *metric) bool {
 
 // missed reports whether a line cannot be called healthy without one of several series, which has stopped.
 // An interface or a channel that fails may vanish from a poll, while the others go on.
+// So does a delta of zero, which for traffic would have been a fault.
 func (s *series) missed(m *metric, o *binding, end int64) bool {
-	return o.sibling && !o.excused && s.works(m) && s.awaited(m, end)
+	return (o.sibling || o.hidesZero(m)) && !o.excused && s.works(m) && s.awaited(m, end)
+}
+
+func (o *binding) hidesZero(m *metric) bool {
+	return o.Rare != nil && o.Rare.Summed && m.config.Bad != High
 }
 
 // spare reports whether a sibling has stopped, and its line does not need it.
@@ -77,6 +82,9 @@ func (d *Detector) reviewSiblings(end int64) {
 		for slot := int32(0); m.several && int(slot) < len(m.bindings); slot++ {
 			if o := &m.bindings[slot]; o.sibling {
 				siblings, _ := d.siblings(int(o.Line), MetricID(id))
+				if m.config.OnChange {
+					d.reviewReplaced(ref{int32(id), slot}, siblings)
+				}
 				m.review(slot, siblings, end)
 				anyExpired = anyExpired || expired(m, m.at(slot), o)
 			}
@@ -139,7 +147,7 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 			s.Retired, its.Began = true, o.Began // It replaces only one.
 		}
 	}
-	o.excused = twin || !sent && !current
+	o.excused = twin || !sent && !current && !o.hidesZero(m)
 	if stale := end-s.Until > int64(retiredAfter); stale && sent && s.HeldSince == 0 && (twin || !s.works(m)) {
 		s.Retired = true
 	}

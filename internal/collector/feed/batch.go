@@ -17,6 +17,7 @@ type batch struct {
 	local bool
 	// undated is the time of samples that give none. If it is zero, the sink dates them.
 	undated time.Time
+	offset  int64 // of the record being read
 
 	samples []Sample
 	dropped [Ignored + 1]tally
@@ -44,7 +45,7 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 	// Filling it in place saves a copy that would stall the processor.
 	b.samples = append(b.samples, Sample{})
 	added := &b.samples[len(b.samples)-1]
-	added.Series, added.Time, added.Value, added.Word = s, t, value, word
+	added.Series, added.Time, added.Value, added.Word, added.Offset = s, t, value, word, b.offset
 	if len(b.samples) == batchSize {
 		b.deliver()
 	}

@@ -29,6 +29,10 @@ type Sample struct {
 	// Word is the start of a field that holds text, which may be a state. Value is then 0.
 	Word      string
 	Freshness stream.Freshness
+	// Offset is that of its record, in a stream.
+	Offset int64
+	// Follows is set for the last state that is read back of a series, if an earlier record has a later time. It is that time, in Unix nanoseconds.
+	Follows int64
 }
 
 // Spoilt reports whether the sample stands for one of a malformed point. It has no value, and no time of its own.

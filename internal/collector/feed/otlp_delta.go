@@ -32,18 +32,20 @@ const (
 
 // A total is the sum of a series' deltas.
 type total struct {
-	sum    float64
-	ends   [remembered]int64   // of the newest points that were counted, newest first
-	fills  [remembered]float64 // the rate at which the gap before each was made up for, or noGap
-	length int64               // of the newest point, or 0 if unknown
-	rate   float64             // of that point, by the nanosecond
-	usual  float64             // a running mean of the rates
-	moved  time.Time           // when it arrived
-	lead   int64               // the least by which a point has been ahead of this clock, or 0
-	late   float64             // the part of sum that overtaken points have added since
-	peak   float64             // the largest of them
-	undone bool                // points after the newest have been counted, but had wrong dates
-	level  bool                // the series is not monotonic, and has fallen
+	sum     float64
+	ends    [remembered]int64   // of the newest points that were counted, newest first
+	fills   [remembered]float64 // the rate at which the gap before each was made up for, or noGap
+	length  int64               // of the newest point, or 0 if unknown
+	rate    float64             // of that point, by the nanosecond
+	usual   float64             // a running mean of the rates
+	moved   time.Time           // when it arrived
+	lead    int64               // the least by which a point has been ahead of this clock, or 0
+	late    float64             // the part of sum that overtaken points have added since
+	peak    float64             // the largest of them
+	undone  bool                // points after the newest have been counted, but had wrong dates
+	chained int64               // the end of the last point that began just where the one before ended
+	opening int64               // the end of the last point that was taken for a new sender's first
+	level   bool                // the series is not monotonic, and has fallen
 }
 
 // totals are kept by a series' names and labels, so they outlast the catalogue and do not depend on the attributes' order.
@@ -74,6 +76,9 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 		p.reject(Malformed, m, "a delta needs its time")
 	case slices.Contains(t.ends[:], pt.end):
 		p.drop(Ignored, 1, func() string { return fmt.Sprintf("%.80q has a delta that was counted before", m.name) })
+	case t.opens(pt):
+		t.opening = pt.end
+		p.reject(Ignored, m, "a delta does not follow on from the last, as after a restart, so it may have counted for longer than it says")
 	case pt.end > t.ends[0]:
 		sum := t.add(pt, p.arrived)
 		if s.Sum == nil {
@@ -88,6 +93,17 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 	default:
 		p.reject(Ignored, m, "a delta came after newer ones, and cannot be counted now: send them in order, or as a cumulative sum")
 	}
+}
+
+// opens reports whether a point seems to be a restarted sender's first. That may have a device's whole total, so it is treated as lost.
+// A point that only follows lost ones keeps the sender's beat. After one long gap it does no harm, since no rate is taken.
+func (t *total) opens(pt otlpPoint) bool {
+	gap := pt.start - max(t.ends[0], t.opening)
+	if t.chained == 0 || t.undone || t.length == 0 || gap <= 0 || gap/longestGap > t.length && t.chained == t.ends[0] {
+		return pt.end == t.opening
+	}
+	slack, offBeat := t.length/10, gap%t.length
+	return max(pt.length()-t.length, t.length-pt.length(), min(offBeat, t.length-offBeat)) > slack || gap <= slack
 }
 
 // ahead returns how far a time is in the future, by the sender's clock.
@@ -115,6 +131,11 @@ func (t *total) remember(i int, end int64, fill float64) {
 func (t *total) add(pt otlpPoint, now time.Time) float64 {
 	since := pt.end - t.ends[0]
 	length, gap := t.measure(pt, since)
+	if pt.start == 0 {
+		t.chained = 0
+	} else if pt.start == t.ends[0] {
+		t.chained = pt.end
+	}
 	if lead := max(pt.end-now.UnixNano(), 0); t.ends[0] == 0 || lead < t.lead {
 		t.lead = lead
 	}

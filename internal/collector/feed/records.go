@@ -72,6 +72,9 @@ func (r *RecordReader) Read(record []byte, at time.Time) error {
 	return fmt.Errorf("%d malformed; the first: %s", bad.n, bad.first)
 }
 
+// SetOffset gives an offset to the samples that are read from now on.
+func (r *RecordReader) SetOffset(offset int64) { r.batch.offset = offset }
+
 // Flush delivers the samples that wait.
 func (r *RecordReader) Flush() {
 	_, _ = r.batch.finish() // A stream has no sender to tell.

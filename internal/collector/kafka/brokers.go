@@ -139,8 +139,9 @@ func (b *brokers) offsets(ctx context.Context, leader int32, partitions []int32,
 type chunk struct {
 	batches []byte
 	aborted aborted
-	end     int64 // of what may be read
-	written int64 // the end of all records, which is further if some wait behind an open transaction
+	end     int64  // of what may be read
+	written int64  // the end of all records, which is further if some wait behind an open transaction
+	cutAt   *int64 // where the log has been cut back to, if the broker says
 	err     error
 }
 
@@ -181,14 +182,15 @@ func (b *brokers) fetch(ctx context.Context, l *layout, leader int32, offsets ma
 	for _, topic := range answer.Topics {
 		for _, p := range topic.Partitions {
 			if _, asked := offsets[p.Partition]; asked {
+				var cutAt *int64
 				if p.ErrorCode == 0 && p.DivergingEpoch.Epoch >= 0 { // The log has been cut back, as after an unclean election.
-					p.ErrorCode = kerr.OffsetOutOfRange.Code
+					p.ErrorCode, cutAt = kerr.OffsetOutOfRange.Code, new(p.DivergingEpoch.EndOffset)
 				}
 				end := p.HighWatermark
 				if p.LastStableOffset >= 0 {
 					end = p.LastStableOffset
 				}
-				chunks[p.Partition] = chunk{p.RecordBatches, p.AbortedTransactions, end, p.HighWatermark, partitionError(p.Partition, p.ErrorCode)}
+				chunks[p.Partition] = chunk{p.RecordBatches, p.AbortedTransactions, end, p.HighWatermark, cutAt, partitionError(p.Partition, p.ErrorCode)}
 			}
 		}
 	}

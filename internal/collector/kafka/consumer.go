@@ -21,7 +21,7 @@
 //
 //   - What a jump skips is the partition's backlog, and is read next. If any such state is in use, its lines stay behind until then.
 //   - past.go reads back from where a partition was first followed, and dig.go finds partitions that have only old states.
-//   - states.go holds old states until the later records are read. If some cannot be, the host is told to forget the states.
+//   - states.go holds old states until the later records are read. If some cannot be, losses.go has the host forget the states.
 package kafka
 
 import (

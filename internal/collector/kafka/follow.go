@@ -139,7 +139,7 @@ func (r *round) readPresent(ctx context.Context) error {
 	for number, got := range chunks {
 		p := r.claimed[number]
 		if errors.Is(got.err, kerr.OffsetOutOfRange) {
-			err = cmp.Or(err, r.restart(ctx, number, p))
+			err = cmp.Or(err, r.restart(ctx, number, p, got.cutAt))
 			continue
 		}
 		if err = cmp.Or(err, got.err); got.err != nil {
@@ -157,18 +157,22 @@ func (r *round) readPresent(ctx context.Context) error {
 }
 
 // restart goes to the present in a partition that no longer has the offset: it has expired, or the log has been cut back.
-func (r *round) restart(ctx context.Context, number int32, p *partition) error {
+func (r *round) restart(ctx context.Context, number int32, p *partition, cutAt *int64) error {
 	now := r.host.Now()
 	offsets, err := r.following.seek(ctx, r.leader, []int32{number}, now.Add(-r.duty.freshFor(0)))
 	offset, known := offsets[number]
 	if !known {
 		return err
 	}
-	return r.readBackAfterLoss(ctx, number, p, offset)
+	return r.readBackAfterLoss(ctx, number, p, offset, gap{p.at.Offset, cutAt})
 }
 
 // readBackAfterLoss goes on from an offset, and reads what is left before it as if the partition had just been found.
-func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partition, offset int64) error {
+func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partition, offset int64, lost gap) error {
+	floor, err := r.endOf(ctx, number, lost)
+	if err != nil {
+		return err
+	}
 	now := r.host.Now()
 	recent, err := r.following.seek(ctx, r.leader, []int32{number}, now.Add(-longestPoll))
 	if from, known := recent[number]; known {
@@ -177,6 +181,7 @@ func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partitio
 		if r.loseRecords(number, p); offset != p.at.Offset {
 			p.skipTo(offset, now)
 		}
+		p.setFloor(floor, lost)
 		p.at.Epoch, p.Resume.cursor = nil, cursor{Offset: min(from, offset)}
 		p.backlog.from, p.backlog.to, p.past = from, offset, pastBefore(min(from, offset))
 	}
@@ -202,7 +207,7 @@ func (r *round) readBacklog(ctx context.Context) error {
 			p.backlog.from = next
 			r.mu.Unlock()
 		case got.err == nil || errors.Is(got.err, kerr.OffsetOutOfRange):
-			err = cmp.Or(err, r.readBackAfterLoss(ctx, number, p, p.at.Offset))
+			err = cmp.Or(err, r.readBackAfterLoss(ctx, number, p, p.at.Offset, gap{p.backlog.from, got.cutAt}))
 		default:
 			err = cmp.Or(err, got.err)
 		}
@@ -280,6 +285,7 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 			r.filter.keyless = keyless
 		}
 		bytes += one.size()
+		reader.SetOffset(one.offset)
 		if err := reader.Read(one.value, one.time()); err != nil && within.part == thePresent {
 			r.countBad(number, one.offset, err)
 		}

@@ -77,7 +77,7 @@ func (f *freshFilter) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt)
 func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
 	var line string
 	var t time.Time
-	var h *hearing
+	var h *carried
 	var newest bool
 	due := samples[:0]
 	f.all, f.superseded = f.all+int64(len(samples)), 0
@@ -97,14 +97,15 @@ func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
 	return due
 }
 
-// hear notes that a line has a sample of some time, and reports whether that is its newest. The hearing is nil for another collector's line.
-func (f *freshFilter) hear(line string, t, now time.Time) (h *hearing, newest bool) {
-	here := f.partition.Lines[line]
-	switch {
+// hear notes that a line has a sample of some time, and reports whether that is its newest. It returns nil for another collector's line.
+func (f *freshFilter) hear(line string, t, now time.Time) (here *carried, newest bool) {
+	switch here = f.partition.Lines[line]; {
 	case here == nil && !f.duty.hasLine(line):
 		return nil, false
+	case here == nil && f.part != thePresent:
+		return &carried{line: hearingOf(f.lines, line)}, false
 	case f.part != thePresent:
-		return hearingOf(f.lines, line), false
+		return here, false
 	case here == nil:
 		here = f.carry(f.partition, line, now)
 	}
@@ -114,19 +115,21 @@ func (f *freshFilter) hear(line string, t, now time.Time) (h *hearing, newest bo
 	if newest = here.line.note(t, now, f.duty.Window); newest {
 		here.line.arrive(now.Sub(t), now)
 	}
-	return here.line, newest
+	return here, newest
 }
 
 // siftPresent reports whether a sample is for the host now. Each series has a pace and a delay of its own, since each may have its own pipeline.
-func (f *freshFilter) siftPresent(s *feed.Sample, line *hearing, newest bool, now time.Time) (due bool) {
+func (f *freshFilter) siftPresent(s *feed.Sample, here *carried, newest bool, now time.Time) (due bool) {
+	line := here.line
 	own, age, isState := line.streamOf(s.Series), now.Sub(s.Time), f.isState(s.Series, f.duty)
 	if own.note(s.Time, now, f.duty.Window) {
 		own.arrive(age, now)
 	}
 	interval, usual := own.Interval, own.Usual
-	if isState { // The time between its changes is no pace.
-		interval, usual = line.Interval, max(usual, line.Usual)
-		f.carry(f.partition, s.Line, now).States = true
+	if here.Mixed = here.Mixed || !isState; isState { // The time between its changes is no pace.
+		if interval, usual = line.Interval, max(usual, line.Usual); !f.noteState(s, now) {
+			return false
+		}
 	}
 	if newest {
 		line.Behind = 0
@@ -141,15 +144,31 @@ func (f *freshFilter) siftPresent(s *feed.Sample, line *hearing, newest bool, no
 }
 
 // siftOld is siftPresent for the backlog and the past. Of other metrics than states, the host needs only to know that it has missed the latest.
-func (f *freshFilter) siftOld(s *feed.Sample, line *hearing, now time.Time) (due bool) {
+func (f *freshFilter) siftOld(s *feed.Sample, here *carried, now time.Time) (due bool) {
 	if s.Freshness = stream.ReadBack; !f.isState(s.Series, f.duty) {
-		own := line.streams[streamName{s.Metric, s.Labels}]
+		here.Mixed = true
+		own := here.line.streams[streamName{s.Metric, s.Labels}]
 		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest))
 	}
-	if f.carry(f.partition, s.Line, now).States = true; f.part == thePast {
+	if !f.noteState(s, now) {
+		return false
+	}
+	if f.part == thePast {
 		return !f.keep(f.partition.past.states, s)
 	}
 	return !f.keep(f.partition.waiting, s)
+}
+
+// noteState takes a sample of a state, and reports whether it can be trusted.
+func (f *freshFilter) noteState(s *feed.Sample, now time.Time) (trusted bool) {
+	here := f.carry(f.partition, s.Line, now)
+	if f.part == thePresent || !here.States {
+		here.States, here.Among = true, len(f.layout.Load().leaders)
+	}
+	if trusted = s.Offset >= max(f.partition.Floor, here.Floor); trusted {
+		here.tailOf(streamName{s.Metric, s.Labels}).note(s, now)
+	}
+	return trusted
 }
 
 // keep reports whether an old state now waits. With no room it goes to the host at once, which takes none that is older than one that it has.

@@ -32,6 +32,8 @@ type partition struct {
 	Among int                 `json:"among"`
 	Keys  map[string]*hearing `json:"keys"` // that name nodes
 	Lines map[string]*carried `json:"lines"`
+	// Floor is the offset below which no state is trusted: see losses.go.
+	Floor int64 `json:"floor,omitempty"`
 
 	at       place
 	foundAt  time.Time
@@ -70,6 +72,13 @@ func (p *partition) takeUpUnparsed() {
 type carried struct {
 	// States says that the partition has had a state of the line that is sent only on change.
 	States bool `json:"states,omitempty"`
+	// Among is how many partitions the topic had when the last of those was read. Mixed says that it has had other samples of the line too.
+	Among int  `json:"among,omitempty"`
+	Mixed bool `json:"mixed,omitempty"`
+	// Floor is like the partition's, for this line alone.
+	Floor int64 `json:"floor,omitempty"`
+	// Tails is by a hash of each state's series.
+	Tails map[uint64]*tail `json:"tails,omitempty"`
 
 	line   *hearing
 	lastAt time.Time

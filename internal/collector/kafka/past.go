@@ -92,7 +92,9 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 	if r.more = true; w.at >= w.to {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		w.states.deliver(r.host, func(string) bool { return r.partitions[number] == p })
+		w.states.deliver(r.host, p, func(line string) bool { // Another partition may have lost records meanwhile.
+			return r.partitions[number] == p && p.Lines[line] != nil && p.Lines[line].Floor < w.to
+		})
 		if w.stepBack(); p.stateAt != nil && w.to <= *p.stateAt {
 			p.stateAt = nil
 		}

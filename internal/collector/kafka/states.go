@@ -53,11 +53,14 @@ func (o oldStates) add(s feed.Sample, now time.Time) (added bool, displaced int)
 }
 
 // deliver gives the host the states of the lines for which a function holds. The earlier values only show whether a link has ever worked.
-func (o oldStates) deliver(host Host, due func(line string) bool) {
+func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) {
 	for name, samples := range o {
 		if due(name.line) {
 			for i := range samples[1:] {
 				samples[1+i].Freshness = stream.ReadBack
+			}
+			if here := p.Lines[name.line]; here != nil {
+				samples = here.tailOf(name.streamName).appendIfBackdated(samples)
 			}
 			host.Take(samples, false, new(feed.Receipt))
 			delete(o, name)
@@ -71,25 +74,9 @@ func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
 		return false
 	}
 	if p.lateBy(duty, c.host.Now()) == 0 && p.at.ReadAt.After(p.foundAt) {
-		p.waiting.deliver(c.host, func(line string) bool { return p.lineBehind(hearingOf(c.lines, line), duty) == 0 })
+		p.waiting.deliver(c.host, p, func(line string) bool { return p.lineBehind(hearingOf(c.lines, line), duty) == 0 })
 	}
 	return len(p.waiting) == 0
-}
-
-// loseRecords says that some of a partition's records will never be read. Any state that it carries may have changed in them. The caller holds the lock.
-func (c *Consumer) loseRecords(number int32, p *partition) {
-	var lines []string
-	for line, here := range p.Lines {
-		if here.States {
-			lines = append(lines, line)
-		}
-	}
-	clear(p.waiting)
-	if c.host.ForgetStates(lines); len(lines) > 0 {
-		c.lossLog.Do(func() {
-			c.logger.Warn("Kafka records were lost unread, so states that are sent on change are unknown until they come again", "partition", number, "lines", len(lines))
-		})
-	}
 }
 
 // knownStates has the host's answers to OnChange, which are slow to get.

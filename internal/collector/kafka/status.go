@@ -92,10 +92,13 @@ func (c *Consumer) restore(saved Saved) {
 			continue
 		}
 		p := c.follow(number, was.Resume)
-		p.Unnamed, p.Among = was.Unnamed, was.Among
+		p.Unnamed, p.Among, p.Floor = was.Unnamed, was.Among, was.Floor
 		maps.Copy(p.Keys, was.Keys)
 		for line, here := range was.Lines {
-			c.carry(p, line, c.host.Now()).States = saved.Version == 1 || here == nil || here.States
+			if saved.Version == 1 || here == nil {
+				here = &carried{States: true, Among: was.Among}
+			}
+			here.line, here.lastAt, p.Lines[line] = hearingOf(c.lines, line), c.host.Now(), here
 		}
 		p.hearAll(c.host.Now())
 	}

@@ -47,7 +47,10 @@ func (m Meaning) GivesState(label, value string) bool {
 	return m.Measures == State && (known || !vague) || m.Measures == Code && m.TakesText(value)
 }
 
+// NamesSubscription reports whether a label is the one in which gnmic names a subscription.
+func NamesSubscription(label string) bool { return Fold(label) == "subscriptionname" }
+
 // ShowsGNMI reports whether a label is one that Telegraf or gnmic gives to what a device streams. They name it after its subscription, which may be anything.
 func ShowsGNMI(label, value string) bool {
-	return Fold(label) == "subscriptionname" || label == "path" && (strings.Contains(value, "interface") || strings.HasPrefix(value, "#"))
+	return NamesSubscription(label) || label == "path" && (strings.Contains(value, "interface") || strings.HasPrefix(value, "#"))
 }

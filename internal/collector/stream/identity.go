@@ -122,6 +122,20 @@ func (id Identity) Respells(other Identity) bool {
 	return true
 }
 
+// SameLeaf reports whether two streams by gNMI give one value of a device under other labels. Its path fixes which keys it has,
+// so a label that only one of them has is none of those. Nor is the subscription's name.
+func (id Identity) SameLeaf(other Identity) bool {
+	byGNMI := false
+	for name, value := range id.Rest.All() {
+		its := other.Rest.Get(name)
+		if its != "" && its != value && !profile.NamesSubscription(name) {
+			return false
+		}
+		byGNMI = byGNMI || its != "" && profile.ShowsGNMI(name, value)
+	}
+	return byGNMI && id.Part == other.Part && id.Rest != other.Rest
+}
+
 // Numbered reports whether the stream's interface has only a number.
 func (id Identity) Numbered() bool { return strings.Contains(string(id.Part), "ifIndex=") }
 

@@ -62,6 +62,19 @@ func (src *Source) TakesTurns(r *Rival, s Sample) bool {
 	return r.turn > 0
 }
 
+// Relabelled reports whether the source took over from a stream whose labels differed from its own just as one set does from another.
+func (src *Source) Relabelled(from, to Labels) bool {
+	if src.Former == nil || from == to {
+		return false
+	}
+	for name := range (from + "," + to).All() {
+		if old, now := from.Get(name), to.Get(name); old != now && (src.Former.Rest.Get(name) != old || src.Rest.Get(name) != now) {
+			return false
+		}
+	}
+	return true
+}
+
 // A Rival is what another stream with the same declared labels has sent since the source was last heard.
 type Rival struct {
 	// Held is tested if the stream takes over, or gets a series of its own.

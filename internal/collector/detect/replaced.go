@@ -1,0 +1,30 @@
+package detect
+
+import "slices"
+
+// A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
+// replaces it or runs beside it. Its line's polled metrics can: it is replaced while one of them has had the same change of labels.
+
+// reviewReplaced follows each window, for such a state that has siblings.
+func (d *Detector) reviewReplaced(r ref, siblings []ref) {
+	m, o := d.bound(r)
+	heir := slices.IndexFunc(siblings, func(other ref) bool {
+		its := &m.bindings[other.slot]
+		return other != r && its.Source.Part == o.Source.Part && slices.ContainsFunc(d.index[o.Line].refs, func(polled ref) bool {
+			_, witness := d.bound(polled)
+			return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, its.Source.Rest)
+		})
+	})
+	if (heir >= 0) == o.rare().Replaced {
+		return
+	}
+	if o.editRare().Replaced = heir >= 0; heir < 0 {
+		return
+	}
+	s, next := m.at(r.slot), m.at(siblings[heir].slot)
+	if s.Reach >= justReached { // So a link that is down under its new labels is no unused port.
+		next.Reach = reached
+	}
+	s.forget()
+	s.Retired = true
+}

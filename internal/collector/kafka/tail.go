@@ -1,0 +1,49 @@
+package kafka
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// A tail is how the records of one state end in a partition. The last is not the newest by its date if its device's clock has gone back.
+type tail struct {
+	// Newest is the latest date so far that was not in the future, in Unix nanoseconds.
+	Newest int64 `json:"newest"`
+
+	last *feed.Sample
+}
+
+func (c *carried) tailOf(name streamName) *tail {
+	key := xxhash.Sum64String(name.metric + "{" + string(name.labels))
+	if c.Tails[key] == nil {
+		if c.Tails == nil || len(c.Tails) >= mostStreams {
+			c.Tails = map[uint64]*tail{}
+		}
+		c.Tails[key] = new(tail)
+	}
+	return c.Tails[key]
+}
+
+// note takes the records' samples in any order.
+func (t *tail) note(s *feed.Sample, now time.Time) {
+	if t.last == nil || s.Offset >= t.last.Offset {
+		t.last = new(*s)
+	}
+	if s.Time.Sub(now) < batching {
+		t.Newest = max(t.Newest, s.Time.UnixNano())
+	}
+}
+
+// appendIfBackdated adds the last sample if it is not the newest, so that the host learns in which order the two were sent.
+func (t *tail) appendIfBackdated(samples []feed.Sample) []feed.Sample {
+	if t.last == nil || t.last.Time.UnixNano() >= t.Newest {
+		return samples
+	}
+	last := *t.last
+	last.Freshness, last.Follows = stream.ReadBack, t.Newest
+	return append(samples, last)
+}

@@ -1,0 +1,61 @@
+package collector
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+)
+
+func TestAStateThatIsSentOnChangeOutlastsAChangeOfItsLabels(t *testing.T) {
+	t.Parallel()
+	const path = "path=/interfaces/interface/state"
+	for name, c := range map[string]struct {
+		before, after string
+		alone         bool // its counters keep theirs
+	}{
+		"a subscription's name": {"subscription_name=a", "subscription_name=b", true},
+		"one more tag":          {path, path + ",site=x", true},
+		"a tag's value":         {path + ",site=x", path + ",site=y", false},
+		"one more, not by gNMI": {"job=a", "job=a,site=y", false},
+	} {
+		for _, states := range [][]string{{"UP", "DOWN", "UP"}, {"DOWN", "UP", "DOWN"}, {"DOWN", "DOWN", "DOWN"}, {"UP", "UP", "DOWN"}} {
+			t.Run(fmt.Sprint(name, states), func(t *testing.T) {
+				data := t.TempDir()
+				synctest.Test(t, func(t *testing.T) {
+					b := newBench(t, data, assignment(0, names(0, 1)))
+					play := func(labels, state string) {
+						t.Helper()
+						b.write("interface,line=L0,%s oper_status=%q", labels, state)
+						counters := "interface," + pick(c.alone, c.before, labels) + " in_errors=7"
+						for range 2 {
+							b.send(2, always(counters))
+							b.wantRows(3, pick(state == "DOWN", 3, 0), 0, counters)
+							b.stop()
+							b = newBench(t, data, assignment(0, names(0, 1)))
+						}
+					}
+					play(c.before, "UP")
+					play(c.before, states[0])
+					play(c.after, states[1])
+					play(c.before, states[2])
+				})
+			})
+		}
+	}
+}
+
+func TestStatesThatDifferInAKeyStayApart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for _, change := range []struct {
+			index    int
+			state    string
+			alerting int
+		}{{1, "UP", 0}, {1, "DOWN", 3}, {2, "UP", 3}, {1, "UP", 0}, {3, "DOWN", 0}, {2, "DOWN", 3}} {
+			b.write("interface,line=L0,subscription_name=a,unit=%d oper_status=%q", change.index, change.state)
+			b.send(2, always("interface,subscription_name=a in_errors=7"))
+			b.wantRows(3, change.alerting, 0, "interface,subscription_name=a in_errors=7")
+		}
+	})
+}
