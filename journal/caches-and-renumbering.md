@@ -57,7 +57,7 @@ On the unused seed 73517, no story of counters in `lab/trial` is newly invalid, 
 | An interface takes another's `ifIndex` | Mending it after the test, which alerts for a window | Before the test, baselines follow their levels, if no single fault explains the change. |
 
 One case stays, since two situations give the same samples. Two counters swap their rates when their numbers are swapped, and also when traffic moves from a failed link to its backup.
-The line alerts: `TestLimitCountersThatSwapTheirNumbersAlert`. States and errors have no level to follow, so they stay with their number.
+The line is [blind](bugs/swapped-counters-alert.md). States and errors have no level to follow, so they stay with their number.
 
 ## Tests that changed
 

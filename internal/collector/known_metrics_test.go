@@ -1,15 +1,13 @@
 package collector
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-func TestKnownIssueACodeThatChangesSoonAfterItsWarmUpIsLearnt(t *testing.T) {
+func TestACodeThatChangesSoonAfterItsWarmUpAlerts(t *testing.T) {
 	t.Parallel()
 	changingAfter := func(windows int) (got string) {
 		synctest.Test(t, func(t *testing.T) {
@@ -23,6 +21,7 @@ func TestKnownIssueACodeThatChangesSoonAfterItsWarmUpIsLearnt(t *testing.T) {
 		return got
 	}
 	wantLetters(t, changingAfter(100), `.{0,3}A+`)
-	got := changingAfter(28)
-	knownbug.Shows(t, strings.HasSuffix(got, "."), "the line reads %s", got)
+	for windows := 20; windows < 45; windows++ {
+		wantLetters(t, changingAfter(windows), `.{0,7}A+`)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -493,10 +492,19 @@ func TestAFaultFollowsItsInterfaceToAnothersNumber(t *testing.T) {
 }
 
 // A link whose traffic goes to its backup gives the same samples, so the line should be blind.
-func TestKnownIssueCountersThatSwapTheirNumbersAlert(t *testing.T) {
+func TestCountersThatSwapTheirNumbersLeaveTheirLineBlind(t *testing.T) {
 	t.Parallel()
 	eachRenumbering(t, true, []float64{-24.5, -6}, []float64{-6, -24.5}, func(t *testing.T, got string) {
-		wantLetters(t, got, `.{0,10}[?A]+`)
-		knownbug.Shows(t, strings.Contains(got, "A"), "the healthy line reads %s", got)
+		wantLetters(t, got, `\.{0,2}\?+`)
+	})
+	wantRenumbering(t, true, []float64{-24.5, -6}, []float64{-6, -6}, `.{0,10}A+`)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(40, numbered(b, true, -24.5, -6))
+		swapped := numbered(b, true, -6, -24.5)
+		b.send(20, swapped)
+		b.acceptNow(0)
+		b.send(30, swapped)
+		wantLetters(t, story(b.sent()[42:], 0), `\?+\.+`)
 	})
 }

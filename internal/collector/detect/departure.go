@@ -356,6 +356,12 @@ func (t *sideTest) dead(v float64) bool {
 	return v == 0 && t.side == low && t.level > max(t.noise*oneIf(!t.neverZero), t.tolerance[low], 20*t.step)
 }
 
+// otherCode reports whether a move gives a new value to a code that has only had one. The code next door is as far as any.
+func (t *sideTest) otherCode(move float64) bool {
+	b := &t.series.Baseline
+	return t.m.status && move > t.least && b.Age >= WarmUp && b.Noise == 0 && !b.Fractional
+}
+
 // grade fills the buffers with how bad each value is, and with its rung.
 func (t *sideTest) grade() {
 	s, sign := t.series, signs[t.side]
@@ -365,7 +371,7 @@ func (t *sideTest) grade() {
 		move, z := sign*(v-t.anchor), sign*(v-t.level)*perNoise
 		if !s.Reader.Counter && noReading(v) && math.Abs(z) > wanderMargin {
 			move, z, t.glitch = MaxValue, MaxValue, true
-		} else if t.dead(v) {
+		} else if t.dead(v) || t.otherCode(move) {
 			z, t.glitch = max(z, deadScore), true
 		}
 		bad, doubt := t.judge(v, move)

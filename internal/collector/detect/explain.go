@@ -104,6 +104,8 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 	switch {
 	case o.unsure() && !s.Retired:
 		return "a change of it may have been lost: have its device send it again, or accept the line", 9
+	case o.rare().swapped:
+		return "it has changed rates with another ifIndex: if they were only numbered anew, accept the line, and send ifName", 9
 	case !current && s.HeldSince != 0:
 		return "it stopped while it was faulty: bring it back, or accept the line", 9
 	case !current && end <= o.rare().untestedUntil && o.Unlike >= unlikeFrom:

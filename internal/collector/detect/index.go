@@ -59,6 +59,8 @@ type rarities struct {
 	Replaced bool
 	// Summed says that the series has been added up from deltas.
 	Summed bool
+	// swapped says that it may have changed numbers with a sibling: see renumber.go.
+	swapped bool
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.

@@ -196,7 +196,8 @@ func (d *Detector) deliver(st *Stream, one stream.Sample, s Sample) Outcome {
 // baseOf returns what makes a summed total go on from its series' last. The feed's own starts from zero when the collector does.
 func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
 	odd := st.oddities()
-	if _, o := d.bound(st.ref); !odd.based && o.fedBy(st) && o.Source.Newest.Time != 0 {
+	_, o := d.bound(st.ref)
+	if !odd.based && o.fedBy(st) && o.Source.Newest.Time != 0 {
 		last := o.Source.Newest
 		if odd.base = last.Value + math.Round(st.Sum.Rate*float64(first.Time-last.Time)) - first.Value; !st.Sum.Rated {
 			d.beforeChange()
@@ -204,9 +205,7 @@ func (d *Detector) baseOf(st *Stream, first stream.Sample) float64 {
 			s.Reader.SwitchedAt = last.Time + 1
 		}
 	}
-	if _, o := d.bound(st.ref); !odd.based {
-		o.editRare().Summed, odd.based = true, true
-	}
+	o.editRare().Summed, odd.based = true, true
 	return odd.base
 }
 

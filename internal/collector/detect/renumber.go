@@ -18,13 +18,34 @@ func (d *Detector) followNumbers(end int64) {
 	d.Learn()
 	for id, m := range d.metrics {
 		for slot := int32(0); m.several && m.role == noRole && !m.errors() && int(slot) < m.series.len(); slot++ {
-			if s, o := m.at(slot), &m.bindings[slot]; o.sibling && o.Source.Numbered() && s.displaced(m, o, end) {
-				if siblings, _ := d.siblings(int(o.Line), MetricID(id)); m.renumber(slot, siblings, end) {
-					d.forecast.void(int(o.Line))
-				}
+			o := &m.bindings[slot]
+			if !o.sibling || !o.Source.Numbered() {
+				continue
+			}
+			siblings, _ := d.siblings(int(o.Line), MetricID(id))
+			if m.at(slot).displaced(m, o, end) && m.renumber(slot, siblings, end) {
+				d.forecast.void(int(o.Line))
+			}
+			if swapped := m.swapped(slot, siblings, end); swapped != o.rare().swapped {
+				o.editRare().swapped = swapped
+				d.forecast.void(int(o.Line))
 			}
 		}
 	}
+}
+
+// swapped reports whether two counters each have the other's usual rate. Their numbers may have been swapped, or traffic
+// may have left a failing link for its backup, so their line gets no verdict. One that has stopped altogether still alerts.
+func (m *metric) swapped(slot int32, siblings []ref, end int64) bool {
+	if s := m.at(slot); !s.Reader.Counter || math.Abs(s.newest(&m.bindings[slot], true)-s.Baseline.Level) <= m.tolerance(s.Baseline.Level) {
+		return false
+	}
+	hasRateOf := func(one, other int32) bool {
+		s, o, its := m.at(one), &m.bindings[one], m.at(other)
+		now := s.newest(o, true)
+		return s.Reader.Counter && now > 0 && s.works(m) && s.sent(o, end) && s.apart(m, now, s.Baseline.Level) && !its.apart(m, now, its.Baseline.Level)
+	}
+	return slices.ContainsFunc(siblings, func(r ref) bool { return r.slot != slot && hasRateOf(slot, r.slot) && hasRateOf(r.slot, slot) })
 }
 
 // lately returns where a series has been of late. Lasting says that it is a fault's level.

@@ -99,7 +99,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.unused = to.unused || current
 		return
 	}
-	if o.unsure() {
+	if o.unsure() || o.Rare != nil && o.Rare.swapped {
 		to.unknown = to.unknown || !s.Retired
 		return
 	}
