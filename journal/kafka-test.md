@@ -68,6 +68,13 @@ One stream ends in a partition as another begins. Its count of records is the sa
 
 So it stays a known issue. The manual's round of 250 polls is scaled up from these.
 
+## A state deep in another partition
+
+gnmic ends each key with its subscription. So the dig notes the endings of other nodes' keys, and reads at 1 MiB/s the partitions to which the hash in use would send its own nodes under them.
+`TestAnotherNodesKeyShowsWhereADeepStateIs` read healthy throughout before, and now alerts by its fourth window. Under an unknown hash, or if no other node has that ending, the known issue stays.
+
+To call a line blind until the dig ends was rejected. A plant that sends no such states would be blind for as long as the whole topic takes.
+
 ## Real programs
 
 Debian and conda-forge were asked again for Kafka, Telegraf, gnmic and the OpenTelemetry Collector, and had none. The sample configs have still not been run.

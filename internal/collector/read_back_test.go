@@ -256,6 +256,15 @@ func TestThePastOfAStreamByGNMIIsReadToItsStart(t *testing.T) {
 	inPlant(t, fewNodes, func(p *plant) { wantLetters(p.t, p.buried("", 16), `[.?]{0,4}A+`) })
 }
 
+func TestAnotherNodesKeyShowsWhereADeepStateIs(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		for range 48 { // Its partition has fewer records, and is searched first.
+			p.queued = append(p.queued, kgo.KeyStringRecord("olt-9:states", "#"+strings.Repeat("x", 900<<10)), kgo.KeyStringRecord("olt-0:states", ""))
+		}
+		wantLetters(p.t, p.buried(":states", 0), `[.?]{0,3}A+`)
+	})
+}
+
 func TestKnownIssueAStateDeepInAPartitionThatIsNotFollowedIsFoundLate(t *testing.T) {
 	inPlant(t, func(p *plant) {
 		fewNodes(p)

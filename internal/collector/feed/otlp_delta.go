@@ -131,9 +131,10 @@ func (t *total) remember(i int, end int64, fill float64) {
 func (t *total) add(pt otlpPoint, now time.Time) float64 {
 	since := pt.end - t.ends[0]
 	length, gap := t.measure(pt, since)
-	if pt.start == 0 {
+	switch pt.start {
+	case 0:
 		t.chained = 0
-	} else if pt.start == t.ends[0] {
+	case t.ends[0]:
 		t.chained = pt.end
 	}
 	if lead := max(pt.end-now.UnixNano(), 0); t.ends[0] == 0 || lead < t.lead {

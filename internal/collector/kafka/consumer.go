@@ -45,6 +45,8 @@ const (
 	tick = 500 * time.Millisecond
 	// layoutEvery is how often the brokers are asked for new partitions. After a failure they are asked at once.
 	layoutEvery = 30 * time.Second
+	// longestName bounds a node's. A key of colons would otherwise cost the square of its length.
+	longestName = 4096
 )
 
 // A Host is the collector that a consumer feeds.
@@ -78,7 +80,6 @@ func (d *Duty) hasLine(name string) bool {
 
 // nodeOf returns the part of a record's key that names one of the nodes, or nil. gnmic adds a port and a subscription after a colon.
 func (d *Duty) nodeOf(key []byte) []byte {
-	const longestName = 4096 // Without a bound, a key of colons would cost the square of its length.
 	for ; len(key) > 0; key = key[:max(0, bytes.LastIndexByte(key, ':'))] {
 		if len(key) <= longestName && d.Nodes[string(key)] {
 			return key

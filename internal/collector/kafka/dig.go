@@ -1,11 +1,13 @@
 package kafka
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -15,31 +17,53 @@ import (
 // freeDig is how many bytes a dig reads at once. It goes on only while a line lacks a state, with a byte for each of the collector's own.
 const freeDig = 32 << 20
 
+// mostSuffixes bounds how many endings of keys a dig learns.
+const mostSuffixes = 16
+
 // A dig searches the topic's past for states, since a key that carries nothing else may have no recent record to be found by.
-// It reads whole partitions, those with the fewest records first.
+// It reads whole partitions, those with the fewest records first. Other nodes' keys show what may follow a node's name,
+// such as a subscription. The partitions that such keys of its own nodes would be in are also read, at the pace of a followed one's past.
 type dig struct {
-	unsized map[int32]bool
-	left    map[int32]*span
+	suffixes map[string]bool
+	likely   map[int32]bool
+	unsized  map[int32]bool
+	left     map[int32]*span
 	// The dig may read on while spent is under freeDig, plus the own bytes since it began at ownBefore.
 	spent, ownBefore int64
 }
 
 func (s *search) beginDig() {
-	s.dig = dig{unsized: map[int32]bool{}, left: map[int32]*span{}, ownBefore: s.ownBytes.Load()}
+	s.dig = dig{suffixes: map[string]bool{}, unsized: map[int32]bool{}, left: map[int32]*span{}, ownBefore: s.ownBytes.Load()}
 	for number := range int32(len(s.layout.leaders)) {
 		s.dig.unsized[number] = true
+	}
+}
+
+// aimDig finds the likely partitions, by the hashes that are in use.
+func (s *search) aimDig(found *census) {
+	s.dig.likely = map[int32]bool{}
+	for i := range found.hashes {
+		for node := range s.duty.Nodes {
+			for suffix := range s.dig.suffixes {
+				s.dig.likely[int32(hashes[i]([]byte(node+suffix), len(s.layout.leaders)))] = true
+			}
+		}
 	}
 }
 
 // digOn reads one more answer, and reports whether it could.
 func (s *search) digOn(ctx context.Context) (more bool) {
 	d := &s.dig
-	if d.spent >= freeDig && (!s.duty.LacksStates || d.spent >= freeDig+s.ownBytes.Load()-d.ownBefore) {
+	unpaid := d.spent >= freeDig+s.ownBytes.Load()-d.ownBefore
+	if d.spent >= freeDig && !s.duty.LacksStates {
 		return false
 	}
 	s.sizeDig(ctx)
 	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(d.left)), func(number int32) bool { return !s.mayAsk(s.layout.leader(number)) })
-	if len(numbers) == 0 {
+	if unpaid {
+		numbers = slices.DeleteFunc(numbers, func(number int32) bool { return !d.likely[number] })
+	}
+	if len(numbers) == 0 || unpaid && !s.pastPace.AllowN(time.Now(), fetchBytes) {
 		return false
 	}
 	number := slices.MinFunc(numbers, func(a, b int32) int { return cmp.Compare(d.left[a].to-d.left[a].from, d.left[b].to-d.left[b].from) })
@@ -52,7 +76,10 @@ func (s *search) digOn(ctx context.Context) (more bool) {
 			return nil
 		}
 		if more = answered && got.err == nil; more {
-			if d.spent += int64(len(got.batches)); s.spotStates(number, got, left) || left.from >= left.to || len(got.batches) == 0 {
+			if !unpaid {
+				d.spent += int64(len(got.batches))
+			}
+			if s.spotStates(number, got, left) || left.from >= left.to || len(got.batches) == 0 {
 				delete(d.left, number)
 			}
 		}
@@ -90,6 +117,9 @@ func (s *search) spotStates(number int32, got chunk, left *span) (done bool) {
 	s.mu.Unlock()
 	reader := feed.NewRecordReader(s.config.Format, s.config.Naming, &spotter)
 	left.from = s.searching.eachRecord(got, left.from, func(r *record) {
+		if at := bytes.IndexByte(r.key, ':'); at >= 0 && len(r.key) <= longestName && len(s.dig.suffixes) < mostSuffixes {
+			s.dig.suffixes[string(r.key[at:])] = true
+		}
 		named := s.duty.nodeOf(r.key) != nil
 		if done || named && p != nil {
 			return

@@ -141,6 +141,7 @@ func (s *search) plan(now time.Time) {
 	s.span = s.poll + s.poll/5
 	s.noteMissing(&found, now)
 	s.hint(&found)
+	s.aimDig(&found)
 	s.sweep(&found, now)
 	s.sweepAfterMove(&found, now)
 	s.pay(&found)
