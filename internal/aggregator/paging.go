@@ -45,7 +45,8 @@ func (s *Server) wireAlertmanagers(holds *incidents.Holds) {
 	notifier := &notify.Notifier{
 		Targets: s.Alertmanagers, Cluster: s.Folder.ID, Console: "https://" + s.Folder.Address(), Link: s.linkedConsole(),
 		Schedule: s.Folder.Schedule, Store: s.store, Holds: holds, Barrier: s.Barrier, Commit: s.commit, Peers: pagingPeers{s},
-		Apart: func() bool { return s.raftLog.Status().Apart || s.contact.removed.Load() }, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
+		WatchdogFile: s.Folder.WatchdogPath,
+		Apart:        func() bool { return s.raftLog.Status().Apart || s.contact.removed.Load() }, Now: s.Now, Transport: s.Host.transport(), Logger: s.Logger,
 	}
 	pagingCall.Serve(s.mesh, func(context.Context, checkup) (paging, error) {
 		return paging{Paths: notifier.Paths(), Failing: notifier.Failing(), Dropping: notifier.Dropping()}, nil

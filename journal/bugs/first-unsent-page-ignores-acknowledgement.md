@@ -1,9 +1,9 @@
-# The first page that finds Alertmanager away rings late, even if acknowledged (open)
+# The first page that found Alertmanager away rang late, even if acknowledged
 
 **Found by** a tester of the paging fixes.
 
-**Cause.** It begins before any request has failed, so it is not marked as unsent. It then fires again, so that its end reaches the pager.
+**Cause.** It began before any request had failed, so it was not marked as unsent. It then fired again, so that its end would reach the pager.
 
-**Fix.** None yet. It needs to tell a refused connection from a request that may have arrived.
+**Fix.** It is unsent if every post of it found no connection, or got a 502 or 503. One that timed out may have arrived, and still fires again.
 
-**Test.** `TestKnownIssueTheFirstPageThatFindsAlertmanagerAwayRingsLateThoughAcknowledged`.
+**Test.** `TestTheFirstPageThatFindsAlertmanagerAwayIsDroppedOnceAcknowledged`.

@@ -223,6 +223,11 @@ func (p *pass) read(window int64) (w incident.Window, err error) {
 		w.Silences, err = p.Store.Silences()
 		w.Silences, w.Labels = incident.InForce(w.Silences, p.schedule.End(window)), p.Store.Head().Facts
 	}
+	for _, lost := range p.Store.Head().Lost {
+		if lost.Through < window {
+			w.Lost = lost.Through
+		}
+	}
 	switch {
 	case gone(err):
 		return incident.Window{}, nil

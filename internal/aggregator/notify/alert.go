@@ -20,8 +20,9 @@ import (
 
 const (
 	resend = 15 * time.Second
-	// lifetime is how long Alertmanager keeps an incident that is not sent again.
-	// It is long, since a cluster that is down knows of no recovery.
+	// forever is how long Alertmanager keeps an incident that is not sent again. It would tell the pager that the fault is over.
+	forever = 10 * 365 * 24 * time.Hour
+	// lifetime is how long an alert's end is remembered.
 	lifetime = 4 * time.Hour
 )
 

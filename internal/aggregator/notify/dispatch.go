@@ -3,7 +3,10 @@ package notify
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,16 +29,21 @@ type dispatch struct {
 	running  sync.WaitGroup
 	latest   atomic.Pointer[bulletin]
 	reported chan struct{} // yields a value when the reports have changed
+	began    time.Time
+	raised   *raisedAlerts // set for a watchdog
 
 	mu       sync.Mutex
 	own      []*receiver
 	borrowed map[loan]*receiver
 	asked    map[loan]time.Time // the latest Path.Asked
+	// turnedAway says, of each alert that it has posted, whether no attempt can have arrived.
+	turnedAway map[labels]bool
 }
 
 // connect starts a receiver for each target, which runs until ctx ends.
 func (n *Notifier) connect(ctx context.Context, confirm func(context.Context) error) *dispatch {
 	d := &dispatch{Notifier: n, confirm: confirm, reported: make(chan struct{}, 1), borrowed: map[loan]*receiver{}, asked: map[loan]time.Time{}}
+	d.began, d.turnedAway = time.Now(), map[labels]bool{}
 	for _, target := range n.Targets {
 		d.own = append(d.own, d.start(ctx, n.direct(target)))
 	}
@@ -58,6 +66,10 @@ func (d *dispatch) receivers() []*receiver {
 // offer replaces whatever the receivers have yet to be told. It never blocks.
 func (d *dispatch) offer(b *bulletin) {
 	d.latest.Store(b)
+	known := b.states()
+	d.mu.Lock()
+	maps.DeleteFunc(d.turnedAway, func(l labels, _ bool) bool { return known[l] == "" })
+	d.mu.Unlock()
 	for _, r := range d.receivers() {
 		signal(r.wake)
 	}
@@ -71,6 +83,34 @@ func (d *dispatch) reports() (reports []report) {
 		}
 	}
 	return reports
+}
+
+// contact is what a leader has learnt from its Alertmanagers.
+type contact struct {
+	reports    []report // of those that can be reached
+	connecting bool     // the leader is new, and others may be about to answer
+	turnedAway map[labels]bool
+}
+
+func (d *dispatch) contact() contact {
+	reports := d.reports()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	awaited := len(reports) < max(len(d.own), len(d.borrowed))
+	return contact{reports, awaited && time.Since(d.began) < resend, maps.Clone(d.turnedAway)}
+}
+
+// noteAttempt records how a post went. It cannot have arrived if it found no connection, or a proxy found no Alertmanager.
+func (d *dispatch) noteAttempt(alerts []alert, err error) {
+	refused, _ := errors.AsType[refusal](err)
+	failed, _ := errors.AsType[*net.OpError](err)
+	away := failed != nil && failed.Op == "dial" || refused.status == http.StatusBadGateway || refused.status == http.StatusServiceUnavailable
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, a := range alerts {
+		always, tried := d.turnedAway[a.Labels]
+		d.turnedAway[a.Labels] = away && (always || !tried)
+	}
 }
 
 // borrow keeps choosing among the peers' paths, until ctx ends.

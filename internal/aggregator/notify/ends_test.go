@@ -326,3 +326,17 @@ func TestKnownIssueARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.
 		})
 	}
 }
+
+func TestANewLeaderHearsFromEveryAlertmanagerBeforeItFiresAnEndedPageAgain(t *testing.T) {
+	withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
+		a, b := c.managers["a"], c.managers["b"]
+		c.Play(3, port...)
+		b.restart()
+		c.Must(t, acknowledgement(1))
+		c.Play(2, port...)
+		a.with(func() { a.delay = 100 * time.Millisecond })
+		c.failOver()
+		c.Play(9, port...)
+		a.expect(t, nil, critical)
+	})
+}

@@ -24,6 +24,7 @@ import (
 type alert struct {
 	Labels, Annotations         map[string]string
 	StartsAt, EndsAt, UpdatedAt time.Time
+	Status                      struct{ State string }
 }
 
 func (a alert) firing(now time.Time) bool { return a.EndsAt.After(now) }
@@ -108,7 +109,11 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	case m.postOnly:
 		return http.StatusForbidden
 	case call == "GET alerts":
-		answer = m.firing()
+		listed := m.firing()
+		for at, a := range listed {
+			listed[at].Status.State = map[bool]string{false: "active", true: "suppressed"}[m.mutes(a)]
+		}
+		answer = listed
 	case call == "GET silences":
 		answer = m.silences
 	case call == "GET status" && m.run == "":
@@ -154,10 +159,7 @@ func (m *manager) take(body io.Reader) int {
 func (m *manager) notify() {
 	for _, key := range slices.Sorted(maps.Keys(m.alerts)) {
 		a := m.alerts[key]
-		muted := slices.ContainsFunc(m.silences, func(s managerSilence) bool {
-			return !slices.ContainsFunc(s.Matchers, func(want matcher) bool { return a.Labels[want.Name] != want.Value })
-		})
-		switch past := m.now().Add(-flush); {
+		switch muted, past := m.mutes(a), m.now().Add(-flush); {
 		case a.firing(m.now()) && !muted && !m.told[key]:
 			m.told[key], m.open[key], m.pages = true, a.name(), append(m.pages, a.name())
 		case !a.firing(past) && !a.UpdatedAt.After(past):
@@ -167,6 +169,12 @@ func (m *manager) notify() {
 			}
 		}
 	}
+}
+
+func (m *manager) mutes(a alert) bool {
+	return slices.ContainsFunc(m.silences, func(s managerSilence) bool {
+		return !slices.ContainsFunc(s.Matchers, func(want matcher) bool { return a.Labels[want.Name] != want.Value })
+	})
 }
 
 func (m *manager) firing() []alert {

@@ -25,39 +25,38 @@ func TestKnownIssueAPageNeverEndsIfAlertmanagerCrashesWithItsEndUndelivered(t *t
 	})
 }
 
-func TestKnownIssueAPageEndsAfterFourHoursWithoutContact(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Play(3, port...)
-		m.answer(http.StatusBadGateway)
-		c.Play(6, port...)
-		left := time.Until(m.find(critical).EndsAt)
-		knownbug.Shows(t, left < 24*time.Hour, "Alertmanager will tell the pager in %v that the port is repaired", left)
-	})
-}
-
-func TestKnownIssueFinishedWorkPagesIfItBouncedALineFourTimes(t *testing.T) {
+// The other lines have not yet been well for long enough to leave the incident.
+func TestKnownIssueOneLineThatIsDownJustAfterSilencedWorkPages(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
-		for range 4 {
-			c.Play(1, port...)
-			c.Play(1)
-		}
-		c.Play(40)
-		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
+		c.Play(9, port...)
+		c.Play(40, port[0])
+		m.with(func() { knownbug.Shows(t, len(of("critical", m.pages)) > 0, "the pages are %q", m.pages) })
 	})
 }
 
-// The page begins before any request has failed, so it counts as sent.
-func TestKnownIssueTheFirstPageThatFindsAlertmanagerAwayRingsLateThoughAcknowledged(t *testing.T) {
+// Alertmanagers gossip what they have told their receivers, but not their alerts.
+func TestKnownIssueAGossipingAlertmanagerThatIsOutOfReachRingsAnEndedPageAgain(t *testing.T) {
+	withSite(t, []string{"a", "b"}, func(t *testing.T, c *site) {
+		a, b := c.managers["a"], c.managers["b"]
+		a.with(func() { b.told, b.open = a.told, a.open })
+		c.Play(3, port...)
+		b.answer(http.StatusBadGateway)
+		c.Must(t, acknowledgement(1))
+		c.Play(30, port...)
+		b.with(func() { knownbug.Shows(t, len(b.open) > 1, "the receivers still have %v", b.open) })
+	})
+}
+
+// From a line's third outage, its collectors give no verdict for some minutes after each repair. So it never leaves its incident.
+func TestKnownIssueAnAcknowledgementCoversTheNextOutageOfLinesThatWereBlindBetween(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Play(2)
-		time.Sleep(9 * time.Second)
-		m.answer(http.StatusBadGateway)
 		c.Play(3, port...)
 		c.Must(t, acknowledgement(1))
-		c.Play(3, port...)
-		m.answer(0)
-		c.Play(12, port...)
-		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
+		for range 40 {
+			c.Decide(nil, port, nil)
+		}
+		c.Play(10, port...)
+		m.with(func() { knownbug.Shows(t, len(of("critical", m.pages)) == 1, "the pages are %q", m.pages) })
 	})
 }

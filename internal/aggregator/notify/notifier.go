@@ -37,6 +37,8 @@ type Notifier struct {
 	Peers Peers
 	// Apart, if set, says that this aggregator is no part of the cluster, and so cannot see its windows.
 	Apart func() bool
+	// WatchdogFile, if set, keeps the watchdog's recent alerts across a restart.
+	WatchdogFile string
 	// Now is the cluster's time.
 	Now       func() time.Time
 	Transport http.RoundTripper // from NewTransport
@@ -138,7 +140,7 @@ func (n *Notifier) version() (v version, err error) {
 
 // send offers all current alerts, and returns how soon to do so again.
 func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
-	b, next, err := n.update(ctx, d.reports())
+	b, next, err := n.update(ctx, d.contact())
 	if n.unreadable.Store(err != nil); err != nil {
 		if ctx.Err() == nil {
 			n.Logger.Warn("cannot bring the outbox up to date", "error", err)
@@ -150,7 +152,7 @@ func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
 }
 
 // update commits what has changed of the notices, and returns them.
-func (n *Notifier) update(ctx context.Context, reports []report) (_ *bulletin, next time.Duration, err error) {
+func (n *Notifier) update(ctx context.Context, contact contact) (_ *bulletin, next time.Duration, err error) {
 	for {
 		outbox, err := n.Store.Outbox()
 		if err != nil {
@@ -160,7 +162,7 @@ func (n *Notifier) update(ctx context.Context, reports []report) (_ *bulletin, n
 		if err != nil {
 			return nil, 0, err
 		}
-		changes, err := n.changes(outbox, standings, reports)
+		changes, err := n.changes(outbox, standings, contact)
 		if err != nil {
 			return nil, 0, err
 		} else if len(changes.Notices) == 0 && outbox.Revision > 0 {
@@ -172,9 +174,9 @@ func (n *Notifier) update(ctx context.Context, reports []report) (_ *bulletin, n
 	}
 }
 
-func (n *Notifier) changes(outbox state.Outbox, standings []standing, reports []report) (*state.SetNotices, error) {
+func (n *Notifier) changes(outbox state.Outbox, standings []standing, contact contact) (*state.SetNotices, error) {
 	changes := &state.SetNotices{Revision: outbox.Revision, Notices: map[incident.ID][]state.Notice{}}
-	p := planner{cluster: n.Cluster, head: n.Store.Head(), now: n.Now(), reports: reports, awaits: len(n.Targets) > 0}
+	p := planner{cluster: n.Cluster, head: n.Store.Head(), now: n.Now(), contact: contact, awaits: len(n.Targets) > 0}
 	tracked, err := n.Store.Tracked()
 	for _, s := range standings {
 		before := outbox.Notices[s.ID]
@@ -189,10 +191,11 @@ func (n *Notifier) changes(outbox state.Outbox, standings []standing, reports []
 }
 
 func (n *Notifier) bulletin(outbox state.Outbox, standings []standing) *bulletin {
-	b := new(bulletin)
+	b := &bulletin{heard: map[labels]bool{}}
 	for _, s := range standings {
 		for _, notice := range outbox.Notices[s.ID] {
 			e := entry{n.alert(&s.Incident, notice), notice.State, notice.Witnesses}
+			b.heard[e.Labels] = notice.Heard
 			if s.held && e.state == state.NoticeFiring {
 				e.state = state.NoticeUnconfirmed // It too is neither sent nor ended.
 			}

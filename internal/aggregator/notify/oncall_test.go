@@ -16,7 +16,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -362,18 +361,6 @@ func TestLimitAWeakReturnToPartOfAPortStaysAcknowledgedWhileTheRestOfItsIncident
 		m.expect(t, nil, critical)
 		c.Play(1, port[:32]...)
 		m.expect(t, []string{secondPage}, critical, secondPage)
-	})
-}
-
-func TestKnownIssueAPageThatIsSilencedInAlertmanagerNeverEndsAtThePager(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Play(3, port...)
-		m.expect(t, []string{critical}, critical)
-		m.with(func() {
-			m.silences = append(m.silences, managerSilence{Matchers: []matcher{{Name: "incident", Value: "1"}}})
-		})
-		c.Play(40)
-		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
 	})
 }
 

@@ -36,8 +36,8 @@ type planner struct {
 	cluster string
 	head    *state.Head
 	now     time.Time
-	reports []report // of the Alertmanagers that can be reached
-	awaits  bool     // this aggregator has been given an Alertmanager
+	awaits  bool // this aggregator has been given an Alertmanager
+	contact
 }
 
 // plan returns what an incident's notices should be. It leaves those that it is given alone.
@@ -65,7 +65,11 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 }
 
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
-	n = p.witness(noticeLabels(p.cluster, s.ID, n), n)
+	l := noticeLabels(p.cluster, s.ID, n)
+	n = p.witness(l, n)
+	if n.State == state.NoticeFiring && n.Severity == incident.Critical && len(n.Witnesses) == 0 && len(p.reports) == 0 && p.turnedAway[l] {
+		n.Unsent = true // It began before Alertmanager was known to be away.
+	}
 	// An acknowledgement that came and went between two looks calls for a new page too.
 	over := !s.wants(n.Severity) || n.Severity == incident.Critical && n.Repages != s.Repages || p.refused(s, n)
 	needless := n.Unsent && (s.State != incident.Resolved || s.Acknowledged != nil) // Someone knows, or another page takes its place.
@@ -92,14 +96,19 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 func (p *planner) witness(l labels, n state.Notice) state.Notice {
 	first := len(n.Witnesses) == 0 && !n.Orphaned // No other run has paged, so these have nothing to make up for.
 	for _, r := range p.reports {
+		suppressed, listed := r.suppressed[l]
+		n.Heard = n.Heard || listed && !suppressed
 		switch witness := slices.Contains(n.Witnesses, r.run); {
+		case n.State == state.NoticeEnding && witness && suppressed && n.Heard: // It will not pass this end on.
+			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
+			n.Orphaned = true
 		case n.State == state.NoticeEnding && witness && r.outlived[l]:
 			n.State, n.Witnesses = state.NoticeEnded, nil
 		case n.State != state.NoticeEnded && !witness && (r.notified[l] || first && r.taken[l]):
 			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
 		}
 	}
-	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !witnessed(n.Witnesses, p.reports) {
+	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !p.connecting && !witnessed(n.Witnesses, p.reports) {
 		n.Witnesses, n.Orphaned = nil, true // It is to fire again. One that returns may have ended it already, and could not end it twice.
 	}
 	return n

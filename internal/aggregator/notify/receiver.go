@@ -29,6 +29,7 @@ const (
 // bulletin is all that an Alertmanager should know, with the pages first.
 type bulletin struct {
 	entries []entry
+	heard   map[labels]bool // the notices that a receiver may have open
 	// raised is a watchdog's alert, and is nil in a leader's bulletin.
 	raised *alert
 }
@@ -47,13 +48,16 @@ type report struct {
 	notified map[labels]bool // fired for notifyTime
 	outlived map[labels]bool // ended for settleTime
 	dropped  map[labels]bool // taken, and then not listed
+	// suppressed has each alert that it has listed, and whether that was then silenced or inhibited.
+	suppressed map[labels]bool
 }
 
 func (r *report) equal(other *report) bool {
 	if r == nil || other == nil {
 		return r == other
 	}
-	return r.run == other.run && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) && maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped)
+	return r.run == other.run && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) &&
+		maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.suppressed, other.suppressed)
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
@@ -76,8 +80,8 @@ type receiver struct {
 	repeats int
 	// fired and ended have when this run was first told so of each alert. No alert is in both.
 	fired, ended map[labels]time.Time
+	suppressed   map[labels]bool
 	migrated     bool
-	watched      watched
 }
 
 const delivering = "delivering alerts"
@@ -140,6 +144,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	run := r.identify(ctx)
 	if run != r.run {
 		r.run, r.fired, r.ended, r.migrated = run, map[labels]time.Time{}, map[labels]time.Time{}, false
+		r.suppressed = map[labels]bool{}
 		r.publish(&report{run: run})
 		return retry / 10, err // The alerts may have gone to the run before.
 	}
@@ -168,8 +173,9 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 		err = failure
 	}
 	r.remember(b, slices.Concat(live, again), ends)
+	r.noteSuppressed(b, shown)
 
-	now := &report{run: run, taken: early.taken}
+	now := &report{run: run, taken: early.taken, suppressed: maps.Clone(r.suppressed)}
 	var toNotify, toSettle time.Duration
 	now.notified, toNotify = older(r.fired, notifyTime)
 	now.outlived, toSettle = older(r.ended, settleTime)
@@ -216,7 +222,7 @@ func (b *bulletin) in(s state.NoticeState) (alerts []alert) {
 
 func (r *receiver) firing(alerts []alert) []alert {
 	for at := range alerts {
-		alerts[at].EndsAt = r.Now().Add(lifetime)
+		alerts[at].EndsAt = r.Now().Add(forever)
 	}
 	return alerts
 }
@@ -296,7 +302,8 @@ func (r *receiver) send(ctx context.Context, alerts []alert) (failure error) {
 				return err
 			}
 		}
-		if err := r.post(ctx, "alerts", batch); invalid(err) {
+		err := r.post(ctx, "alerts", batch)
+		if r.noteAttempt(batch, err); invalid(err) {
 			failure = err
 		} else if err != nil {
 			return err

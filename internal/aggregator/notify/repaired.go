@@ -57,7 +57,7 @@ func (r *repairs) finished(id incident.ID, silences []incident.Silence, onlyHeld
 	for until, held := range incident.HeldUntil(silences, lines, r.head.Current.Inventory) {
 		switch {
 		case until.After(r.now), until.IsZero() && onlyHeld:
-		case until.IsZero(), r.unwellSince(held, until), r.comeAndGo(held):
+		case until.IsZero(), r.unwellSince(held, until):
 			return false
 		}
 	}
@@ -77,24 +77,6 @@ func (r *repairs) unwellSince(lines lineset.Set, until time.Time) bool {
 		}
 	}
 	return false
-}
-
-// comeAndGo reports whether any of some lines has failed so often of late that the tracker takes no short pause for a repair.
-func (r *repairs) comeAndGo(lines lineset.Set) bool {
-	var before lineset.Set
-	failed := [incident.FitfulRuns + 1]lineset.Set{lines} // at least so many times
-	for window := max(r.head.First, r.head.Latest-incident.Memory+1); window <= r.head.Latest; window++ {
-		var now lineset.Set
-		if seen, err := r.read(window); err == nil {
-			now = lines.In(seen.faulty)
-		}
-		began := now.Without(before)
-		for times := incident.FitfulRuns; times > 0 && len(began) > 0; times-- {
-			failed[times] = failed[times].Union(began.In(failed[times-1].Word))
-		}
-		before = now
-	}
-	return len(failed[incident.FitfulRuns]) > 0
 }
 
 func (r *repairs) followsOutage(window int64) bool {

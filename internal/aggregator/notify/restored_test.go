@@ -12,11 +12,12 @@ import (
 )
 
 // restoringACut runs a test just after the restore of a port's incident, which Alertmanager does not have.
-func restoringACut(t *testing.T, test func(*testing.T, *incidentstest.Cluster, *manager)) {
+func restoringACut(t *testing.T, test func(*testing.T, *incidentstest.Cluster, *manager), beforeBackup ...state.Command) {
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)
 		stop := c.Lead()
 		c.Play(3, port...)
+		c.Must(t, beforeBackup...)
 		stop()
 		time.Sleep(time.Hour)
 		c.Must(t, &state.Restore{}, &state.Resume{Through: incidentstest.Schedule.At(time.Now()), NowMS: time.Now().UnixMilli()})
@@ -91,3 +92,38 @@ func TestARestoreNeitherEndsALaterPageTooSoonNorUsesItsNumberAgain(t *testing.T)
 		m.expect(t, []string{fresh}, critical, secondPage, critical, fresh)
 	})
 }
+
+// The port may have stayed down since the backup, or been repaired and failed again. Only the lost windows could tell.
+// The second needs a page, so the first gets one too.
+func TestLimitAnAcknowledgedFaultThatShowsAfterARestorePagesAgain(t *testing.T) {
+	t.Parallel()
+	for _, late := range []bool{false, true} {
+		restoringACut(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+			for range 2 {
+				if late {
+					c.Late(c.Undecided(port...), port...)
+				} else {
+					c.Play(1, port...)
+				}
+			}
+			page := fmt.Sprint(critical, " ", c.Head().Floor+1)
+			m.expect(t, []string{page}, page)
+			c.Must(t, acknowledgement(1))
+			c.Play(40, port...)
+			m.expect(t, nil, page)
+		}, acknowledgement(1), endedPage)
+	}
+}
+
+func TestAnAcknowledgedFaultThatWasRepairedSinceTheBackupPagesNobody(t *testing.T) {
+	t.Parallel()
+	restoringACut(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Decide(nil, port, nil)
+		c.Play(40, port[0])
+		m.expect(t, nil)
+	}, acknowledgement(1), endedPage)
+}
+
+var endedPage = &state.SetNotices{Notices: map[incident.ID][]state.Notice{
+	1: {{Name: "QuorvetFault", Severity: incident.Critical, Number: 1, State: state.NoticeEnded, From: time.Unix(1, 0), Until: time.Unix(2, 0)}},
+}}

@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,9 @@ import (
 type shownAlert struct {
 	alert
 	UpdatedAt time.Time `json:"updatedAt"`
+	Status    struct {
+		State string `json:"state"`
+	} `json:"status"`
 }
 
 // fromLeader is false for a watchdog's alert, which ends by itself, and for other programs' alerts.
@@ -53,6 +57,17 @@ func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 	return ends
 }
 
+// noteSuppressed remembers whether each alert was silenced or inhibited in Alertmanager, when that last listed it.
+// Such an alert reaches no receiver, so its time there starts afresh.
+func (r *receiver) noteSuppressed(b *bulletin, shown []shownAlert) {
+	for _, a := range shown {
+		r.suppressed[a.Labels] = a.Status.State == "suppressed"
+	}
+	known := b.states()
+	maps.DeleteFunc(r.suppressed, func(l labels, _ bool) bool { return known[l] == "" })
+	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool { return r.suppressed[l] && b.heard[l] })
+}
+
 // dropped returns the alerts that Alertmanager has just taken, and does not list. It does that at its limit for their name.
 func (r *receiver) dropped(ctx context.Context, sent []alert, shown []shownAlert) map[labels]bool {
 	dropped := labelsOf(sent)
@@ -73,20 +88,4 @@ func (r *receiver) noteDropped(ctx context.Context, alerts int) {
 		err = fmt.Errorf("it has dropped %d of them, as it does at its --alerts.per-alertname-limit", alerts)
 	}
 	r.note(ctx, keeping, err)
-}
-
-// sustain renews the alerts that no leader has sent for long. Otherwise
-// Alertmanager would take a long outage for their recovery.
-func (r *receiver) sustain(ctx context.Context) error {
-	shown, err := r.shown(ctx)
-	if err != nil {
-		return err
-	}
-	var renewed []alert
-	for _, a := range shown {
-		if a.fromLeader() && a.EndsAt.Sub(r.Now()) < lifetime/2 {
-			renewed = append(renewed, a.alert)
-		}
-	}
-	return r.send(ctx, r.firing(renewed))
 }

@@ -3,6 +3,7 @@ package notify_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -40,4 +41,33 @@ func TestAnIncidentThatKeptReturningHasOneLatePageUnlessSomeoneKnows(t *testing.
 			m.expect(t, nil, want...)
 		})
 	}
+}
+
+// The page begins before any request has failed.
+func TestTheFirstPageThatFindsAlertmanagerAwayIsDroppedOnceAcknowledged(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(2)
+		time.Sleep(9 * time.Second)
+		m.answer(http.StatusBadGateway)
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		c.Play(3, port...)
+		m.answer(0)
+		c.Play(12, port...)
+		m.expect(t, nil)
+		m.expectOpen(t, warning)
+	})
+}
+
+func TestAPageOutlastsAMonthWithoutContact(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		c.stop()
+		time.Sleep(30 * 24 * time.Hour)
+		m.expectOpen(t, critical, warning)
+		c.Must(t, acknowledgement(1))
+		c.failOver()
+		time.Sleep(time.Minute)
+		m.expectOpen(t, warning)
+	})
 }

@@ -31,6 +31,9 @@ const (
 func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64) {
 	d := n.connect(ctx, nil)
 	defer unwind.Wait(&d.running)
+	d.raised = n.loadRaised()
+	d.running.Go(func() { d.raised.keep(ctx) })
+	d.offer(&bulletin{})
 	stuck := stall{since: time.Now()}
 	patience := n.Schedule.Window + wire.Deadline
 	last, overdue := int64(0), time.Now().Add(patience+startup)
@@ -73,45 +76,6 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 		}
 		raised = a.Labels.Name
 	}
-}
-
-// watched is the last alert that a receiver has delivered for a watchdog, until its run has outlived the alert's end.
-type watched struct {
-	alert *alert
-	at    time.Time
-}
-
-// raise delivers a watchdog's bulletin, and returns how soon to do so again. Other aggregators may still be raising the
-// alert, so it is left to run out. If Alertmanager restarts meanwhile it is sent once more, or nothing would end its page.
-func (r *receiver) raise(ctx context.Context, b *bulletin) (next time.Duration, err error) {
-	a := b.raised
-	if a == nil && r.watched.alert == nil {
-		return lifetime, nil
-	} else if a == nil {
-		if err := r.probe(ctx); err != nil {
-			return 0, err
-		}
-		if r.identify(ctx) == r.run {
-			if time.Since(r.watched.at) > outageLifetime+settleTime {
-				r.watched = watched{}
-			}
-			return resend, nil
-		}
-		a = r.watched.alert
-	}
-	sent := *a
-	sent.EndsAt = r.Now().Add(outageLifetime)
-	if err := r.send(ctx, []alert{sent}); err != nil {
-		return 0, err
-	}
-	if r.watched = (watched{a, time.Now()}); b.raised != nil {
-		r.note(ctx, "keeping alerts firing", r.sustain(ctx))
-	}
-	if run := r.identify(ctx); run != r.run {
-		r.run = run
-		return retry, r.send(ctx, []alert{sent}) // It may have gone to the run before.
-	}
-	return 2 * resend, nil
 }
 
 // stall follows the last window whose changes to the incidents are committed.

@@ -3,6 +3,7 @@ package notify_test
 import (
 	"context"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -139,5 +140,28 @@ func TestAWatchdogsPageEndsThoughAlertmanagerCrashes(t *testing.T) {
 				m.expectOpen(t)
 			})
 		}
+	}
+}
+
+func TestAWatchdogsPageEndsThoughItsAggregatorRestartsToo(t *testing.T) {
+	for crashes, pages := range map[bool][]string{false: {outage}, true: {outage, outage}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := incidentstest.New(t)
+			n, managers := newNotifier(t, c, "a")
+			m := managers["a"]
+			n.WatchdogFile = filepath.Join(t.TempDir(), "watchdog.json")
+			stop := c.Go(func(ctx context.Context) { n.Watch(ctx, func(context.Context) int64 { return 0 }) })
+			for range 2 { // The second time, nothing is left to end.
+				time.Sleep(3 * time.Minute)
+				if stop(); crashes {
+					m.crash()
+				}
+				stop = c.Go(func(ctx context.Context) {
+					n.Watch(ctx, func(context.Context) int64 { return incidentstest.Schedule.LastClosed(time.Now()) })
+				})
+			}
+			m.expect(t, nil, pages...)
+			m.expectOpen(t)
+		})
 	}
 }

@@ -187,3 +187,20 @@ func TestRepairsOfACutThatAlsoLeftAFewLinesBlindPageNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewFaultyAndAFewBlindLinesThatFailAgainTogetherAreAnotherOutage(t *testing.T) {
+	t.Parallel()
+	cut := func(faulty int) seen { return seen{clear: span(0, faulty), blind: span(faulty, 16-faulty)} }
+	for _, faultyAtFirst := range []int{0, 8, 16} {
+		s := newTown(t)
+		s.play(3, cut(faultyAtFirst))
+		acknowledged := s.window
+		s.play(40, cut(faultyAtFirst))
+		if s.play(8, seen{}); s.saved[0].Struck > acknowledged {
+			t.Errorf("with %d faulty at first, one outage counts as two", faultyAtFirst)
+		}
+		if s.play(3, cut(8)); s.saved[0].Struck <= acknowledged {
+			t.Errorf("with %d faulty at first, the second outage is not seen: %q", faultyAtFirst, s.titles())
+		}
+	}
+}

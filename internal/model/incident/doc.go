@@ -25,7 +25,8 @@
 // # Scattered lines (scatter.go)
 //
 // They page if, within 5 minutes, there are 50 more than four times the last hour's usual number. For blind lines it is
-// 20 more, or 0.05% of the place. Scattered faults must also be a sixth of those that already stand, or a hundredth
+// 20 more, or 0.05% of the place. Those that have stayed blind for 2 minutes are also compared with their own usual number.
+// Scattered faults must also be a sixth of those that already stand, or a hundredth
 // within one window. The blind nodes of a dead committee have one cause, and are one incident.
 //
 // # Paging again (lifecycle.go, outages.go)

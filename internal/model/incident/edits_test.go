@@ -257,3 +257,48 @@ func TestANewRegionPagesOnlyIfHalfOfItIsNotEvenWarmingUp(t *testing.T) {
 		}
 	}
 }
+
+// moveAway begins an epoch in which the first lines of a town are on a new port of its other region.
+func (s *scene) moveAway(lines uint32) {
+	s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+		if line < lines {
+			*at = placement.Place{Region: "south", Node: "olt-4", Port: "spare"}
+		}
+		return true
+	})
+}
+
+func TestLinesThatWereMovedOutOfAnOutageFailInTheirNewPlace(t *testing.T) {
+	t.Parallel()
+	for kind, down := range ways {
+		for _, calm := range []int{10, 60} {
+			for _, moved := range []uint32{4, 16} {
+				s := newTown(t)
+				s.play(4, down(span(0, 128)))
+				s.play(8, down(span(16, 112)))
+				s.moveAway(moved)
+				s.play(calm, down(span(16, 112)))
+				s.play(4, down(append(span(0, int(moved)), span(16, 112)...)))
+				if got := s.holder(0); got.Scope.String() != "port south/olt-4/spare" || got.Paging() != (moved >= 10) {
+					t.Errorf("%s, %d lines, after %d windows: %q", kind, moved, calm, s.titles())
+				}
+			}
+		}
+	}
+}
+
+func TestAnIncidentThatComesBackAfterAMoveNamesTheNewPlace(t *testing.T) {
+	t.Parallel()
+	for _, lines := range []int{1, 16} {
+		for _, calm := range []int{8, 30} { // It is recovering, or resolved.
+			s := newTown(t)
+			s.play(4, seen{clear: span(0, lines)})
+			s.play(calm, seen{})
+			s.moveAway(uint32(lines))
+			s.play(2, seen{})
+			if s.play(1, seen{clear: span(0, 1)}); s.holder(0).Scope.Node != "olt-4" {
+				t.Errorf("%d lines, after %d windows: it is in %s", lines, calm, s.holder(0).Scope.Place)
+			}
+		}
+	}
+}

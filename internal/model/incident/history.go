@@ -11,6 +11,7 @@ type history struct {
 	alerts   planes
 	deferred past
 	clear    lineset.Bitmap // the lines whose alert in the newest window is decisive, or whose late one is
+	workedOn lineset.Bitmap // the lines whose last alert came under a silence
 
 	// These count published windows only. A deferred one says nothing about lines, since it is the cluster that could not see.
 	blind     planes
@@ -95,6 +96,14 @@ func (h *history) markClear(decisive float64) {
 	}
 }
 
+// markWork notes which of the latest alerts are of silenced lines.
+func (h *history) markWork(silenced lineset.Bitmap) {
+	h.workedOn = append(h.workedOn, make(lineset.Bitmap, max(0, len(silenced)-len(h.workedOn)))...)
+	for at, before := range h.workedOn {
+		h.workedOn[at] = before&^h.alerting.Word(at) | h.alerting.Word(at)&silenced.Word(at)
+	}
+}
+
 // reset returns an empty bitmap for so many ids, in the memory of another if that has room.
 func reset(b lineset.Bitmap, ids int) lineset.Bitmap {
 	if 64*len(b) < ids {
@@ -126,6 +135,15 @@ func (h *history) unsettled(at int) uint64 {
 
 // dark gives the lines that have no verdict.
 func (h *history) dark(at int) uint64 { return h.blind.word(at, 0) }
+
+// alertingLate gives the dark lines that have had a late alert in a recent window.
+func (h *history) alertingLate(at int) uint64 {
+	late := h.clear.Word(at)
+	for age := range recent {
+		late |= h.alerts.word(at, age) & h.blind.word(at, age)
+	}
+	return late & h.dark(at)
+}
 
 // gone gives the lines that have had a verdict, and have had none for longer than a blip.
 func (h *history) gone(at int) uint64 { return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) }
@@ -166,8 +184,10 @@ func (h *history) calm(at int) uint64 {
 	return ^(h.alerted(at) | h.unseen.Word(at))
 }
 
-// steady gives the lines that do not come and go, or have stopped doing so.
-func (h *history) steady(at int) uint64 { return ^(h.alerts.fitful(at) & h.alerts.any(at, restless)) }
+// steady gives the lines that do not come and go, or have stopped doing so. Silenced work may bounce a line as often as it likes.
+func (h *history) steady(at int) uint64 {
+	return ^(h.alerts.fitful(at) & h.alerts.any(at, restless)) | h.workedOn.Word(at)
+}
 
 // mending gives the lines that looked well or were undecided in the newest window. One that comes and goes needs a longer pause.
 func (h *history) mending(at int) uint64 {
@@ -176,6 +196,9 @@ func (h *history) mending(at int) uint64 {
 
 // A line is newly blind after so many windows without a verdict. One window is a blip.
 const shortestDark, longestDark = 2, young
+
+// lastingDark is after how many windows without a verdict a line has stayed blind.
+const lastingDark = 2 * recent
 
 // lost gives the lines that had verdicts, and have had none for between so many windows.
 // A modem that is always off has no verdicts to lose.

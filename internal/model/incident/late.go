@@ -15,6 +15,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert) []Change 
 	t.source = window
 	if !missed && age < Memory {
 		t.history.addLate(alerts, age, t.topology.Len())
+		t.history.markWork(t.silenced)
 	} else {
 		t.history.read(alerts, t.topology.Len())
 	}

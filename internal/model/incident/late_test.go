@@ -161,3 +161,23 @@ func TestAFaultInAnOutageIsRecordedThoughItsLinesAreBlindAfterwards(t *testing.T
 		t.Errorf("the last incident is %q", last.Title())
 	}
 }
+
+func TestLinesWhoseAlertsAllComeLateAreFaultyInTheTitle(t *testing.T) {
+	t.Parallel()
+	s, cut := newTown(t), span(0, 16)
+	expect := func(want string) {
+		t.Helper()
+		if got := s.holder(0).Headline(); got != want {
+			t.Fatalf("the title is %q, want %q", got, want)
+		}
+	}
+	s.play(1, seen{blind: cut})
+	for range 10 {
+		s.late(s.window, cut)
+		expect("16 lines faulty in port north/olt-0/p0")
+		s.play(1, seen{blind: cut})
+		expect("16 lines faulty in port north/olt-0/p0")
+	}
+	s.play(6, seen{blind: cut})
+	expect("0 lines faulty and 16 without data in port north/olt-0/p0, down from 16")
+}

@@ -48,6 +48,9 @@ func (t *Tracker) reopen(c *tracked) {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
 		c.Height = 0
 	}
+	if c.site.tier == tierLine { // It may have been moved since.
+		c.Scope = t.topology.scope(c.site, c.site.id)
+	}
 	c.back, c.Relapsed, c.LongestGap = true, t.source, max(c.LongestGap, t.window-c.Since)
 	c.State, c.Since, c.Ended = Open, t.window, time.Time{}
 	c.Flaps++
@@ -76,6 +79,9 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	c.ever = c.ever.Union(news)
 	c.Blind, c.Quiet = c.count(t.history.dark), 0
 	if c.Kind == Fault {
+		if c.Blind > 0 {
+			c.Blind -= c.count(t.history.alertingLate)
+		}
 		for _, p := range c.parts(math.MinInt64, func(at int) uint64 { return ^t.history.alerts.word(at, 0) }) {
 			c.Quiet += p.Lines.CountIn(t.history.quiet)
 		}

@@ -45,6 +45,24 @@ func (t *Tracker) struck(c *tracked) int64 {
 	return c.Struck
 }
 
+// strikeRestored takes trouble that shows after a restore for another outage. The lost windows may have held its repair.
+func (t *Tracker) strikeRestored(lost int64) {
+	since := t.window - lost
+	if lost == 0 || since > Memory {
+		return
+	}
+	for _, c := range t.cases {
+		if c.Severity != Critical || c.Lines == 0 || c.Struck > lost || c.Sampled() > lost {
+			continue
+		}
+		shows := lineset.Mask(t.history.dark)
+		if c.Kind == Fault {
+			shows = func(at int) uint64 { return t.history.alerts.any(at, int(since)) }
+		}
+		c.again = since == Memory || dominant(c.count(shows), c.Lines)
+	}
+}
+
 // firm gives the lines that have an incident's kind of trouble beyond doubt.
 func (t *Tracker) firm(c *tracked) lineset.Mask {
 	if c.Kind == Fault {
@@ -61,15 +79,38 @@ func (t *Tracker) outageLines(c *tracked) int {
 	return max(t.policy.PageLines, c.Size/200)
 }
 
-// recordStrike brings Struck up to date. A fault's page may stand for the blind lines of its place, so their outages count too.
+// recordStrike brings Struck up to date. A page may stand for both the faulty and the blind lines of its place, so both count.
 func (t *Tracker) recordStrike(c *tracked) {
-	c.Struck = t.struck(c)
-	if c.Kind != Fault || c.Severity != Critical {
+	if c.Struck = t.struck(c); c.again {
+		c.Struck = t.window
+	}
+	if c.Severity != Critical || c.Kind == Outage {
 		return
 	}
-	if blind := t.sibling(c); blind != nil && t.waitsFor(blind, c) {
-		c.Struck = max(c.Struck, t.struck(blind))
+	if other := t.sibling(c); other != nil {
+		if t.waitsFor(other, c) {
+			c.Struck = max(c.Struck, t.struck(other))
+		}
+		c.Struck = max(c.Struck, t.struckTogether(c, other))
 	}
+}
+
+// struckTogether returns when an outage began that is large enough only with the lines of an incident's sibling, or 0.
+func (t *Tracker) struckTogether(c, sibling *tracked) int64 {
+	var onsets []int64
+	for _, half := range []*tracked{c, sibling} {
+		lines := 0
+		for _, p := range half.parts(max(c.Struck, half.Struck), t.firm(half)) {
+			if lines += p.Lines.Len(); lines >= t.policy.PageLines {
+				return 0
+			}
+			onsets = append(onsets, slices.Repeat([]int64{p.Onset}, p.Lines.Len())...)
+		}
+	}
+	if slices.Sort(onsets); len(onsets) < t.outageLines(c) {
+		return 0
+	}
+	return onsets[len(onsets)-t.outageLines(c)]
 }
 
 // waitsFor reports whether a fault's page stands for the blind warning of its place.

@@ -13,6 +13,7 @@ type side struct {
 	*Tracker
 	kind     Kind
 	silenced bool
+	lasting  bool     // it has only lines that have been blind for lastingDark
 	leaving  *tracked // the incident that is being taken apart, if any
 }
 
@@ -91,8 +92,8 @@ func (s side) grouping(troubled lineset.Set) *grouping {
 	return g
 }
 
-// takeBack returns lines to the incidents that had them and are not over, the narrowest first. It returns the other lines.
-// They stay loose there, so a place within that fails again still pages.
+// takeBack returns lines to the incidents that had them and are not over, the narrowest first, unless they have been moved elsewhere.
+// It returns the other lines. They stay loose there, so a place within that fails again still pages.
 func (s side) takeBack(troubled lineset.Set, sure lineset.Mask) lineset.Set {
 	hosts := slices.DeleteFunc(slices.Clone(s.cases), func(c *tracked) bool {
 		waiting := c.State == Recovering && c.Kind == Fault && c.site.tier <= tierPort
@@ -106,7 +107,7 @@ func (s side) takeBack(troubled lineset.Set, sure lineset.Mask) lineset.Set {
 		ready.Include(troubled)
 	}
 	for _, c := range hosts {
-		lines := c.ever.In(ready.Word)
+		lines := c.ever.In(ready.Word).Where(func(line uint32) bool { return s.topology.from(c.site.tier, line) == c.site })
 		ready.Exclude(lines)
 		s.move(c, part{nil, Cohort{s.window, lines}})
 	}

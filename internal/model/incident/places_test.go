@@ -119,3 +119,40 @@ func TestAStormPagesThoughScatteredFaultsHaveJustDoneSo(t *testing.T) {
 		t.Errorf("%d pages, and the incidents are %q", s.pages(), s.titles())
 	}
 }
+
+func TestAFaultThatASilenceHadSplitPagesWhenThatEnds(t *testing.T) {
+	t.Parallel()
+	for _, before := range []int{0, 3} {
+		for _, lasts := range []int{3, 100} {
+			s, cut := newScene(t, 10*node), seen{clear: append(span(0, 7), span(port, 7)...)}
+			s.play(before, cut)
+			s.silences = silenceOf(incident.Place{Node: "node-0", Port: "port-0"})
+			s.play(lasts, cut)
+			s.silences = nil
+			if s.play(1, cut); !s.holder(0).Paging() || s.holder(0).Lines != 14 {
+				t.Errorf("silenced after %d windows, for %d: %q", before, lasts, s.titles())
+			}
+		}
+	}
+}
+
+func TestTheEndOfASilenceJoinsNoFaultsThatBeganFarApart(t *testing.T) {
+	t.Parallel()
+	s, both := newScene(t, 10*node), seen{clear: append(span(0, 7), span(port, 7)...)}
+	s.silences = silenceOf(incident.Place{Node: "node-0", Port: "port-0"})
+	s.play(40, seen{clear: span(0, 7)})
+	s.play(5, both)
+	s.silences = nil
+	if s.play(40, both); s.pages() > 0 {
+		t.Errorf("%q", s.titles())
+	}
+}
+
+func TestTheLastModemThatIsOffAfterSilencedWorkGetsATicket(t *testing.T) {
+	t.Parallel()
+	s := newTown(t)
+	s.silences = silenceOf(incident.Place{Node: "olt-0"})
+	s.play(6, seen{clear: span(0, 128)})
+	s.play(6, seen{clear: span(0, 1)})
+	s.expect("fault recovering critical node north/olt-0 0", "fault open warning line line-0 1")
+}

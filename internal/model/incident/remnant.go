@@ -24,7 +24,8 @@ func (t *Tracker) handOverRemnants() {
 		if c.Lines == 0 || c.Kind == Fault && c.Severity != Critical || !t.spent(c) || dominant(c.count(t.history.mending), c.Lines) {
 			continue
 		}
-		if c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young+int64(t.policy.Persist) {
+		finished := c.silenced && c.count(t.history.clear.Word) == c.Lines // Waiting would page for these as the silence ends.
+		if !finished && c.site.tier <= tierNode && c.Blind < c.Lines && t.window-c.Since <= young+int64(t.policy.Persist) {
 			continue // The other lines of a weak fault may be back with their next poll, and take some windows to be sure.
 		}
 		s := side{Tracker: t, kind: c.Kind, silenced: c.silenced}
@@ -50,12 +51,34 @@ func (t *Tracker) handOverRemnants() {
 // separateSilenced takes the silenced lines out of incidents that have others too. Planned work is then no part of a
 // cut's page, nor of its acknowledgement.
 func (t *Tracker) separateSilenced() {
-	t.sortSilenced()
+	freed := t.sortSilenced()
 	for _, c := range slices.Clone(t.cases) {
 		if t.silenced == nil || c.silenced || c.Scattered {
 			continue
 		}
 		side{Tracker: t, kind: c.Kind, silenced: true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
+	}
+	for _, c := range freed {
+		if c.Lines > 0 && c.Severity != Critical && !c.Scattered {
+			side{Tracker: t, kind: c.Kind}.rejoin(c)
+		}
+	}
+}
+
+// rejoin groups a warning whose silence has ended with the other small incidents of its time, if together they page.
+func (s side) rejoin(freed *tracked) {
+	from, through := freed.cohorts[0].Onset-young, freed.cohorts[0].Onset+young
+	var parts []part
+	for _, c := range s.cases {
+		if s.admits(c) && !c.Scattered && c.Lines < s.policy.PageLines {
+			parts = append(parts, c.parts(from, s.history.down)...)
+		}
+	}
+	clusters, _ := s.grouping(nil).clusters(slices.DeleteFunc(parts, func(p part) bool { return p.Onset >= through }), nil)
+	for _, c := range clusters {
+		if c.lines >= s.policy.PageLines && slices.ContainsFunc(c.parts, func(p part) bool { return p.from == freed }) {
+			s.house(c)
+		}
 	}
 }
 
@@ -75,10 +98,15 @@ func (s side) expel(c *tracked, parts []part) {
 	}
 }
 
-func (t *Tracker) sortSilenced() {
+// sortSilenced notes which incidents are silenced, and returns those that have ceased to be.
+func (t *Tracker) sortSilenced() (freed []*tracked) {
 	for _, c := range t.cases {
-		c.silenced = t.silenced != nil && c.count(t.silenced.Word) == c.Lines
+		was := c.silenced
+		if c.silenced = t.silenced != nil && c.count(t.silenced.Word) == c.Lines; was && !c.silenced {
+			freed = append(freed, c)
+		}
 	}
+	return freed
 }
 
 // regroup groups some lines of one incident by themselves. Those without data count as faults only where they would page.

@@ -21,6 +21,7 @@ func (t *Tracker) Recall(w Window, late []wire.Alert, epoch *placement.Epoch) er
 	err := t.enter(w, epoch)
 	if err == nil && !Missed(w.Summary) {
 		t.history.addLate(late, 0, t.topology.Len())
+		t.history.markWork(t.silenced)
 		t.history.markClear(t.decisive)
 	}
 	return err

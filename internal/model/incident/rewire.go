@@ -18,7 +18,11 @@ func (t *Tracker) rescope() {
 // for a while, and both are about as stricken. Lines in far healthier places have been moved: a few of those leave
 // the incident. If they are many, it takes the narrowest place that holds them all.
 func (t *Tracker) follow(c *tracked) {
-	if c.Lines == 0 || c.site == network {
+	if !c.State.Live() || c.site == network {
+		return
+	}
+	if c.Lines == 0 {
+		t.followRepaired(c)
 		return
 	}
 	lines := LinesOf(c.cohorts)
@@ -45,6 +49,19 @@ func (t *Tracker) follow(c *tracked) {
 	}
 	t.settle(c, home.site, home.line)
 	t.sides(c.Kind, func(s side) { s.expel(c, c.parts(math.MinInt64, away.In(s.covers).Word)) })
+}
+
+// followRepaired moves an incident that has no lines left, if all that it had have gone to one place of its tier.
+func (t *Tracker) followRepaired(c *tracked) {
+	lines := c.ever.In(t.active.Word)
+	if len(lines) == 0 {
+		return
+	}
+	first := lines.First()
+	to := t.topology.from(c.site.tier, first)
+	if t.topology.scope(to, first) != c.Scope && t.topology.widen(to, first, lines).tier == c.site.tier {
+		t.relocate(c, to, first)
+	}
 }
 
 // settle is relocate, if an edit has changed the scope.

@@ -11,9 +11,13 @@ import (
 type Usual struct {
 	Faults float64 `json:"faults"`
 	Blind  float64 `json:"blind"`
+	// Brief is the part of Blind that does not last.
+	Brief float64 `json:"brief,omitempty"`
 }
 
-func (u *Usual) fade() { u.Faults, u.Blind = u.Faults-u.Faults/usualSpan, u.Blind-u.Blind/usualSpan }
+func (u *Usual) fade() {
+	u.Faults, u.Blind, u.Brief = u.Faults-u.Faults/usualSpan, u.Blind-u.Blind/usualSpan, u.Brief-u.Brief/usualSpan
+}
 
 func (s side) usualRate() *float64 {
 	if s.kind == Blind {
@@ -28,7 +32,11 @@ func (s side) tooMany(at site) int {
 	if s.kind == Blind {
 		least = max(20, s.topology.size(at)/2000)
 	}
-	return max(least, s.policy.PageLines) + int(4*young**s.usualRate()*s.share(at))
+	usual := *s.usualRate()
+	if s.lasting {
+		usual -= s.usual.Brief
+	}
+	return max(least, s.policy.PageLines) + int(4*young*usual*s.share(at))
 }
 
 func (s side) share(at site) float64 {
@@ -56,7 +64,7 @@ func (c *tracked) gathers() bool { return c.Scattered && c.Severity != Critical 
 // scatter places the loose lines that belong to no cluster.
 func (s side) scatter(rest []part, g *grouping) {
 	var scattered []part
-	var fitful, newcomers lineset.Set
+	var fitful, newcomers, lasted lineset.Set
 	for _, p := range rest {
 		switch {
 		case p.from == nil && s.kind == Fault:
@@ -66,16 +74,23 @@ func (s side) scatter(rest []part, g *grouping) {
 		case p.from == nil:
 			p.Lines = s.joinPorts(p.Lines)
 			newcomers, scattered = p.Lines.In(s.history.lost(shortestDark, shortestDark)), append(scattered, p)
+			lasted = p.Lines.In(s.history.lost(lastingDark, lastingDark))
 		case p.from.Scattered || p.from.site.tier == tierLine:
 			scattered = append(scattered, p)
 		}
 	}
 	surge, scattered := s.surge(scattered)
+	if surge == nil && s.kind == Blind {
+		surge = s.lastingSurge(scattered)
+	}
 	if surge != nil {
 		s.houseSurge(surge)
 	}
 	if !s.silenced { // One surge should not hide the next, so it counts for little.
-		*s.usualRate() += float64(min(newcomers.Len(), s.tooMany(network))) / usualSpan
+		most := s.tooMany(network)
+		if *s.usualRate() += float64(min(newcomers.Len(), most)) / usualSpan; s.kind == Blind {
+			s.usual.Brief += float64(min(newcomers.Len(), most)-min(lasted.Len(), most)) / usualSpan
+		}
 	}
 	if s.kind == Fault {
 		s.list(scattered, nil)
@@ -83,6 +98,17 @@ func (s side) scatter(rest []part, g *grouping) {
 			s.gather(part{nil, Cohort{s.window, fitful}}) // A line that is always a little broken shows so before it is sure.
 		}
 	}
+}
+
+// lastingSurge judges the lines that have stayed blind by themselves, so that those which are only ever blind briefly cannot hide them.
+func (s side) lastingSurge(parts []part) *cluster {
+	s.lasting = true
+	var lasting []part
+	for _, p := range parts {
+		lasting = append(lasting, p.with(p.Lines.In(s.history.lost(lastingDark, longestDark))))
+	}
+	surge, _ := s.surge(lasting)
+	return surge
 }
 
 // joinPorts adds lines to the open incidents of their ports. It returns the others.

@@ -20,6 +20,8 @@ type Window struct {
 	Undecided []uint32
 	// Silences are those in force at its end.
 	Silences []Silence
+	// Lost is the last earlier window that a restore has lost, or 0.
+	Lost int64
 	// Labels are the lines' labels as they are now, if they have any.
 	Labels *facts.Table
 	// Warming, if set, returns those of a few blind lines whose collectors have samples, and are still learning from them.
@@ -102,6 +104,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	} else {
 		t.raiseOutage()
 	}
+	t.strikeRestored(w.Lost)
 	return t.changes(), nil
 }
 
@@ -126,6 +129,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.labels = nil, w.Labels
 	t.history.add(w, t.topology.Len(), t.decisive)
+	t.history.markWork(t.silenced)
 	return nil
 }
 

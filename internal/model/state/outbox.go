@@ -47,6 +47,8 @@ type Notice struct {
 	Witnesses []string `json:"witnesses,omitempty"`
 	// Unsent says that no Alertmanager has been within reach since it began.
 	Unsent bool `json:"unsent,omitempty"`
+	// Heard says that an Alertmanager has had it firing with no silence or inhibition, so a receiver may have it open.
+	Heard bool `json:"heard,omitempty"`
 	// Orphaned says that it has lost all its witnesses while it was ending.
 	Orphaned bool `json:"orphaned,omitempty"`
 }

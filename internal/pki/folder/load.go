@@ -35,6 +35,8 @@ type Aggregator struct {
 	// FirstEpochPath holds epoch 1, as placement.UnmarshalEpoch reads it. It is
 	// absent from aggregators that were added later.
 	FirstEpochPath string
+	// WatchdogPath has the alerts that it has lately raised by itself.
+	WatchdogPath string
 }
 
 // LoadAggregator reads DIR/aggregators/I, wherever it has been copied to.
@@ -51,6 +53,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 		RenewedPath:    filepath.Join(dir, "renewed.json"),
 		MembersPath:    filepath.Join(dir, "members.json"),
 		ReplicasPath:   filepath.Join(dir, "replicas.json"),
+		WatchdogPath:   filepath.Join(dir, "watchdog.json"),
 		TokenPath:      filepath.Join(dir, createTokenFile),
 		FirstEpochPath: filepath.Join(dir, firstEpochFile),
 	}

@@ -1,13 +1,9 @@
 package incident_test
 
-import (
-	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
-)
+import "testing"
 
 // Other scattered lines keep going blind for a minute each. Then 30 go blind for good.
-func TestKnownIssueUsualBlindnessHoldsBackThePageForScatteredLines(t *testing.T) {
+func TestUsualBlipsHoldBackNoPageForScatteredLinesThatStayBlind(t *testing.T) {
 	t.Parallel()
 	newPages := func(usual int) int {
 		s := newScene(t, 20*node)
@@ -22,5 +18,7 @@ func TestKnownIssueUsualBlindnessHoldsBackThePageForScatteredLines(t *testing.T)
 	if pages := newPages(0); pages != 1 {
 		t.Fatalf("in a calm network, they page %d times", pages)
 	}
-	knownbug.Shows(t, newPages(15) == 0, "30 lines have been blind for five minutes, and nobody is paged")
+	if pages := newPages(15); pages != 1 {
+		t.Errorf("amid blips, they page %d times", pages)
+	}
 }
