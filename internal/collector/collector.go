@@ -48,6 +48,9 @@ type Config struct {
 
 // A Collector turns samples into reports. It is a [feed.Sink], and safe for concurrent use.
 type Collector struct {
+	// unsavedAggregators holds the latest list that keepAggregators has yet to see.
+	unsavedAggregators chan []string
+
 	config    Config
 	logger    *slog.Logger
 	uplink    *uplink.Uplink
@@ -124,7 +127,9 @@ func New(config Config) (*Collector, error) {
 	if c.distrust, err = loadDistrust(c.disk, config.Uplink.Credentials, logger); err != nil {
 		return nil, err
 	}
+	c.unsavedAggregators = make(chan []string, 1)
 	config.Uplink.OnAssignment = func(a *wire.Assignment) {
+		c.noteAggregators(a.Aggregators)
 		c.distrust.tell(a)
 		select {
 		case c.assigned <- struct{}{}:
@@ -154,6 +159,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { c.uplink.Run(ctx) })
 	background.Go(func() { c.keepDistrust(ctx) })
+	background.Go(func() { c.keepAggregators(ctx) })
 	background.Go(func() { c.followMetricConfigs(ctx) })
 
 	if err := c.adoptNext(ctx, nil); err != nil || ctx.Err() != nil {

@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
@@ -35,8 +34,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A memo is what a collector remembers of its cluster.
 type memo struct {
 	Version int `json:"version"`
-	// Aggregators outlives the list in the collector's folder, all of which may be replaced in time.
-	Aggregators []string `json:"aggregators"`
+	// Aggregators is only read: 0.5.0 had no aggregatorsFile.
+	Aggregators []string `json:"aggregators,omitempty"`
 	// Addressed says that some line has had an address, so names are no targets.
 	Addressed bool `json:"addressed,omitempty"`
 	// Accepted is read only beside doubts of version 1, which lack their own.
@@ -75,11 +74,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 	if c.disk != "" {
 		config.Spool = c.disk.path(reportsFolder)
 	}
-	config.Seeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Seeds, known.Aggregators))))
-	if len(known.Aggregators) > 0 {
-		config.First = known.Aggregators[0]
-	}
-	return nil
+	return c.recallAggregators(config, known)
 }
 
 // saveRegularly saves between closes, where it delays no report, and once more when ctx ends.
@@ -140,7 +135,7 @@ func (c *Collector) snapshot() (s snapshot, err error) {
 	s.baselines, s.sum = baselines.Bytes(), crc32.Checksum(baselines.Bytes(), castagnoli)
 	saved := c.memory.Save(s.sum)
 	var memoErr, doubtsErr, pairErr error
-	s.memo, memoErr = json.Marshal(memo{Version: memoVersion, Aggregators: c.lineTable.assignment.Aggregators, Addressed: c.lineTable.wasAddressed})
+	s.memo, memoErr = json.Marshal(memo{Version: memoVersion, Addressed: c.lineTable.wasAddressed})
 	s.doubts, doubtsErr = json.Marshal(saved)
 	saved.Before = c.onDisk
 	s.doubtsPair, pairErr = json.Marshal(saved)
