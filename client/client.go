@@ -22,6 +22,7 @@ import (
 // Config says where a cluster is, and who is asking.
 type Config struct {
 	// Addresses are the aggregators' host:port. One is enough; list all to survive failures.
+	// If none answers a follower, the client goes on with the replicas that the cluster last named.
 	Addresses []string
 	// CA is the cluster's ca.pem. An aggregator that it or the cluster lists as removed is refused.
 	CA []byte
@@ -40,7 +41,7 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	addresses []string
+	addresses addressBook
 	token     string
 	timeout   time.Duration
 	logger    *slog.Logger
@@ -75,23 +76,23 @@ func New(config Config) (*Client, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Client{
-		addresses: slices.Clone(config.Addresses),
+		addresses: addressBook{asked: slices.Clone(config.Addresses)},
 		token:     config.Token,
 		timeout:   config.Timeout,
 		logger:    config.Logger,
 		names:     cmp.Or(config.Names, new(NameCache)),
 		http:      &http.Client{Transport: newTransport(config, roots)},
 	}
-	c.preferred.Store(rand.Int32N(int32(len(c.addresses)))) // Readers spread over the replicas.
+	c.preferred.Store(rand.Int32N(int32(len(config.Addresses)))) // Readers spread over the replicas.
 	return c, nil
 }
 
 // Addresses lists the aggregators that the client asks.
-func (c *Client) Addresses() []string { return slices.Clone(c.addresses) }
+func (c *Client) Addresses() []string { return slices.Clone(c.addresses.list()) }
 
 // Pin returns a client that asks only the aggregator at address. It shares c's connections.
 func (c *Client) Pin(address string) *Client {
-	return &Client{addresses: []string{address}, token: c.token, timeout: c.timeout, logger: c.logger, http: c.http, names: c.names}
+	return &Client{addresses: addressBook{asked: []string{address}, pinned: true}, token: c.token, timeout: c.timeout, logger: c.logger, http: c.http, names: c.names}
 }
 
 // Close drops idle connections.

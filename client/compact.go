@@ -128,19 +128,20 @@ type gathering struct {
 }
 
 func (c *Client) gatherParts(ctx context.Context, number int64, wait time.Duration) (setPart, error) {
-	count, start := min(len(c.addresses), maxParts), int(c.quickest.Load())
-	news := make(chan partNews, 2*count*len(c.addresses))
+	addresses := c.addresses.list()
+	count, start := min(len(addresses), maxParts), int(c.quickest.Load())
+	news := make(chan partNews, 2*count*len(addresses))
 	asking, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer cancel()
 
-	g := &gathering{client: c, parts: make([]wanted, count), broken: map[int]bool{}}
+	g := &gathering{client: c, parts: make([]wanted, count), broken: map[int]bool{}, failed: failures{addresses: addresses}}
 	g.send = func(index, replica int) {
 		path := fmt.Sprintf("/v1/windows/%d/set?part=%d&parts=%d&wait=%dms", number, index, count, wait.Milliseconds())
 		requests.Go(func() {
 			n := partNews{index: index, replica: replica}
-			answer, err := c.open(asking, c.addresses[replica], request{method: http.MethodGet, path: path, wait: wait, accept: CompactSetType})
+			answer, err := c.open(asking, addresses[replica], request{method: http.MethodGet, path: path, wait: wait, accept: CompactSetType})
 			if err == nil {
 				news <- n
 				n.setPart, err = c.readPart(answer)
@@ -150,7 +151,7 @@ func (c *Client) gatherParts(ctx context.Context, number int64, wait time.Durati
 		})
 	}
 	for index := range count {
-		g.ask(index, (start+index)%len(c.addresses))
+		g.ask(index, (start+index)%len(addresses))
 	}
 	return g.run(ctx, news)
 }
@@ -207,7 +208,7 @@ func (g *gathering) take(n partNews) (whole setPart, done bool, err error) {
 	}
 	if n.err != nil {
 		if !g.broken[n.replica] {
-			g.broken[n.replica], err = true, g.failed.add(g.client, n.replica, n.err)
+			g.broken[n.replica], err = true, g.failed.add(n.replica, n.err)
 		}
 		return whole, false, err
 	}
@@ -241,7 +242,7 @@ func (g *gathering) askAgain(index int) {
 		g.ask(index, g.idle[at])
 		g.idle = slices.Delete(g.idle, at, at+1)
 	} else if part.running == 0 {
-		others := rand.Perm(len(g.client.addresses))
+		others := rand.Perm(len(g.failed.addresses))
 		if at := slices.IndexFunc(others, usable); at >= 0 {
 			g.ask(index, others[at])
 		}

@@ -54,7 +54,7 @@ func decode[T any](body []byte, err error) (T, error) {
 // read returns a GET's body. If a replica dies mid-body, the next one is asked.
 func (c *Client) read(ctx context.Context, path string, wait time.Duration) ([]byte, error) {
 	var broken error
-	for range c.addresses {
+	for range c.addresses.list() {
 		answer, err := c.race(ctx, request{method: http.MethodGet, path: path, wait: wait})
 		if err != nil {
 			return nil, err
@@ -72,11 +72,11 @@ func (c *Client) read(ctx context.Context, path string, wait time.Duration) ([]b
 
 // maxHedged replicas include a healthy one while a third of them, which is one site in three, and one more are silent.
 // Every long poll ends up at that many, so it stops growing at 15 replicas.
-func (c *Client) maxHedged() int { return min(len(c.addresses), 15)/3 + 2 }
+func maxHedged(replicas int) int { return min(replicas, 15)/3 + 2 }
 
 // moveOn prefers the next replica.
 func (c *Client) moveOn() {
-	c.preferred.Store((c.preferred.Load() + 1) % int32(len(c.addresses)))
+	c.preferred.Store((c.preferred.Load() + 1) % int32(len(c.addresses.list())))
 }
 
 // attempt is what one replica made of a request.
@@ -94,26 +94,27 @@ type attempt struct {
 // become the preferred one, and its answer is dropped if it is large and the preferred one may yet
 // send it. That one gets hedgeAfter more. The readers then stay spread over the replicas in a storm.
 func (c *Client) race(ctx context.Context, r request) (*response, error) {
-	attempts := make(chan attempt, len(c.addresses))
+	addresses := c.addresses.list()
+	attempts := make(chan attempt, len(addresses))
 	running := map[int]context.CancelFunc{}
 	defer func() { abandon(running, attempts) }()
-	var failed failures
+	failed := failures{addresses: addresses}
 	hedge := time.NewTicker(hedgeAfter)
 	defer hedge.Stop()
 
 	first, asked := int(c.preferred.Load()), 0
 	var dropped []int
-	patient, atOnce := r.wait > 0, c.maxHedged()
+	patient, atOnce := r.wait > 0, maxHedged(len(addresses))
 	if r.costly {
 		atOnce = 1
 	}
 	for {
 		if len(dropped) > 0 && !patient {
-			running[dropped[0]], dropped = c.launch(ctx, dropped[0], r, attempts), dropped[1:]
-		} else if asked < len(c.addresses) && len(running) < atOnce && len(dropped) == 0 {
-			replica := (first + asked) % len(c.addresses)
+			running[dropped[0]], dropped = c.launch(ctx, addresses, dropped[0], r, attempts), dropped[1:]
+		} else if asked < len(addresses) && len(running) < atOnce && len(dropped) == 0 {
+			replica := (first + asked) % len(addresses)
 			asked++
-			running[replica] = c.launch(ctx, replica, r, attempts)
+			running[replica] = c.launch(ctx, addresses, replica, r, attempts)
 		}
 		if len(running) == 0 {
 			return nil, failed.err(ctx)
@@ -137,7 +138,7 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 				}
 				return a.answer, a.err
 			}
-			if err := failed.add(c, a.replica, a.err); err != nil {
+			if err := failed.add(a.replica, a.err); err != nil {
 				return nil, err
 			}
 		}
@@ -145,11 +146,11 @@ func (c *Client) race(ctx context.Context, r request) (*response, error) {
 }
 
 // launch starts an attempt, and returns the way to call it off.
-func (c *Client) launch(ctx context.Context, replica int, r request, attempts chan<- attempt) context.CancelFunc {
+func (c *Client) launch(ctx context.Context, addresses []string, replica int, r request, attempts chan<- attempt) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		began := time.Now()
-		answer, err := c.open(ctx, c.addresses[replica], r)
+		answer, err := c.open(ctx, addresses[replica], r)
 		if err != nil {
 			cancel()
 		} else {
@@ -175,11 +176,12 @@ func abandon(running map[int]context.CancelFunc, attempts <-chan attempt) {
 // write sends a change to one replica after another, for as long as it is
 // certain that none has taken it.
 func (c *Client) write(ctx context.Context, r request) ([]byte, error) {
-	var failed failures
+	addresses := c.addresses.list()
+	failed := failures{addresses: addresses}
 	first := int(c.preferred.Load())
-	for i := range c.addresses {
-		replica := (first + i) % len(c.addresses)
-		answer, err := c.open(ctx, c.addresses[replica], r)
+	for i := range addresses {
+		replica := (first + i) % len(addresses)
+		answer, err := c.open(ctx, addresses[replica], r)
 		if err == nil {
 			c.preferred.Store(int32(replica))
 			return answer.bytes()
@@ -187,7 +189,7 @@ func (c *Client) write(ctx context.Context, r request) ([]byte, error) {
 		if _, answered := errors.AsType[*Error](err); errors.Is(err, ErrUncertain) || answered && !errors.Is(err, ErrUnavailable) && !refusedLocally(err) {
 			return nil, err
 		}
-		if err := failed.add(c, replica, err); err != nil {
+		if err := failed.add(replica, err); err != nil {
 			return nil, err
 		}
 	}
@@ -196,15 +198,15 @@ func (c *Client) write(ctx context.Context, r request) ([]byte, error) {
 
 // failures says why each replica did not answer.
 type failures struct {
-	reasons []string
+	addresses, reasons []string
 	// refusers counts those that refused locally.
 	refusers int
 }
 
 // add returns a local refusal once most replicas have given one, since it is then the cluster's answer.
-func (f *failures) add(c *Client, replica int, err error) (final error) {
-	if f.reasons = append(f.reasons, c.addresses[replica]+": "+err.Error()); refusedLocally(err) {
-		if f.refusers++; 2*f.refusers > len(c.addresses) {
+func (f *failures) add(replica int, err error) (final error) {
+	if f.reasons = append(f.reasons, f.addresses[replica]+": "+err.Error()); refusedLocally(err) {
+		if f.refusers++; 2*f.refusers > len(f.addresses) {
 			return err
 		}
 	}
@@ -230,6 +232,7 @@ func (o *outage) endure(ctx context.Context, err error) {
 		o.since = time.Now()
 		o.client.logger.Warn("the cluster is not answering; still trying", "error", err)
 	}
+	o.client.addresses.update()
 	select {
 	case <-ctx.Done():
 	case <-time.After(retryAfter):

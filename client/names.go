@@ -81,7 +81,7 @@ func (c *Client) namesFor(ctx context.Context, version string, lines int) (*name
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	for range c.addresses {
+	for range c.addresses.list() {
 		table := n.table.Load()
 		if table.has(version, lines) {
 			return table, nil

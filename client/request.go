@@ -95,6 +95,9 @@ func (c *Client) open(ctx context.Context, address string, r request) (*response
 		return nil, err
 	}
 	answer.header, answer.body = in.Header, in.Body
+	if in.StatusCode/100 == 2 || in.StatusCode == http.StatusNotFound { // A replica that has left still answers 503.
+		c.addresses.hear(in.Header.Get(ReplicasHeader))
+	}
 	if in.StatusCode/100 == 2 {
 		return answer, nil
 	}

@@ -87,15 +87,16 @@ type AggregatorStatus struct {
 // Status asks any aggregator for its view. If that one is not a member, or
 // reaches only a minority, it takes the view of the one that reaches the most voters.
 func (c *Client) Status(ctx context.Context) (Status, error) {
+	addresses := c.addresses.list()
 	best, err := get[Status](ctx, c, "/v1/status")
-	if reached, voters := best.reach(); err != nil || len(c.addresses) == 1 || 2*reached > voters {
+	if reached, voters := best.reach(); err != nil || len(addresses) == 1 || 2*reached > voters {
 		return best, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, otherViewsTimeout)
 	defer cancel()
-	views := make([]Status, len(c.addresses))
+	views := make([]Status, len(addresses))
 	var asking sync.WaitGroup
-	for i, address := range c.addresses {
+	for i, address := range addresses {
 		asking.Go(func() { views[i], _ = c.Pin(address).Status(ctx) }) // One that fails reaches nobody.
 	}
 	asking.Wait()

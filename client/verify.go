@@ -151,7 +151,7 @@ func (v *verifier) compareLate(ctx context.Context, deepFrom int64) {
 
 // survey learns which replicas there are, and which windows each holds.
 func (v *verifier) survey(ctx context.Context) error {
-	statuses, err := v.enrol(ctx, v.client.addresses)
+	statuses, err := v.enrol(ctx, v.client.Addresses())
 	if len(statuses) == 0 {
 		return err
 	}

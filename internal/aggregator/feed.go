@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -70,6 +72,7 @@ const feedPause = 25 * time.Millisecond
 func (s *Server) wireFeeds(exchange *anchors.Exchange) {
 	feedSession.Serve(s.mesh, func(_ uint64, merger *peer.End[briefing, word]) { s.feed(merger, exchange) })
 	s.wireHandOver()
+	s.duties = append(s.duties, duty{"calling lost mergers", s.callLostMergers})
 	assignmentCall.Serve(s.mesh, atOnce(s.ingest.Assignment))
 	faultyCall.Serve(s.mesh, atOnce(s.ingest.Faulty))
 	namesCall.Serve(s.mesh, atOnce(s.ingest.Names))
@@ -81,6 +84,16 @@ func (s *Server) wireFeeds(exchange *anchors.Exchange) {
 		return relayed{Message: exchange.Take(s.store.Head(), question.Collector, *question.Message)}, nil
 	}))
 	alertedCall.Serve(s.mesh, atOnce(s.recentAlerts))
+}
+
+// callLostMergers tells the mergers that are not heard who the replicas are. All those that they know may have left while they were away.
+func (s *Server) callLostMergers(leading context.Context) error {
+	for clock.Tick(leading, contactEvery) == nil {
+		if lost := slices.DeleteFunc(asMembers(s.store.Head().Mergers()), func(m raftlog.Member) bool { return s.windows.Hears(m.ID) }); len(lost) > 0 {
+			s.swapAll(leading, lost, withoutPins)
+		}
+	}
+	return nil
 }
 
 func atOnce[Request, Reply any](answer func(Request) (Reply, error)) func(context.Context, Request) (Reply, error) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type follower struct {
 	replicas       atomic.Pointer[[]raftlog.Member]
 	polls          atomic.Pointer[map[int]*wire.Anchors]
 	storm, stopped atomic.Bool
+	// noting keeps replicas and its file in step.
+	noting sync.Mutex
 	// calls has a place for each call that is out. Each takes a connection.
 	calls chan struct{}
 }
@@ -195,13 +198,26 @@ func (f *follower) take(news *state.News) error {
 	if err := s.store.Take(news); err != nil || news.Setup == nil {
 		return err
 	}
-	if replicas := asMembers(s.store.Head().Replicas()); !slices.Equal(replicas, *f.replicas.Swap(&replicas)) {
+	f.setReplicas(asMembers(s.store.Head().Replicas()))
+	return nil
+}
+
+// redirect takes a leader's word for who the replicas are, unless a voter keeps this merger up to date.
+func (f *follower) redirect(replicas []raftlog.Member) {
+	if now := f.current.Load(); now == nil || now.Err() != nil {
+		f.setReplicas(replicas)
+	}
+}
+
+func (f *follower) setReplicas(replicas []raftlog.Member) {
+	f.noting.Lock()
+	defer f.noting.Unlock()
+	if s := f.node; !slices.Equal(replicas, *f.replicas.Swap(&replicas)) {
 		text, _ := json.Marshal(replicas) // This type always encodes.
 		if err := durable.Replace(s.Folder.ReplicasPath, 0o600, durable.Bytes(text)); err != nil {
 			s.Logger.Warn("cannot note the voters for the next start", "error", err)
 		}
 	}
-	return nil
 }
 
 // tend tells a voter which committees report here, and leaves it when another would be better.

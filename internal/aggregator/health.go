@@ -44,6 +44,8 @@ type health struct {
 	Stalled bool
 	// Uptime is how long the cluster has had a majority that takes reports, or 0 while there is no leader or this aggregator takes none.
 	Uptime time.Duration
+	// Unheard are the other voters whose heartbeats do not reach it.
+	Unheard []uint64
 }
 
 func (s *node) health(_ context.Context, ask checkup) (health, error) {
@@ -62,6 +64,7 @@ func (s *node) health(_ context.Context, ask checkup) (health, error) {
 		h.Heard = s.reports.Heard(head.Current)
 	}
 	h.Uptime = s.quorumUptime()
+	h.Unheard = slices.DeleteFunc(s.windows.Voters(), func(id uint64) bool { return id == s.id || s.windows.Hears(id) })
 	h.Stalled = h.Log.Serving && h.Log.Leader != 0 && s.contact.stalled()
 	if h.Wall = s.clock.Wall(); s.clock.Known() {
 		h.Now = s.Now()
@@ -159,13 +162,13 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		ask.Epoch, heard = active.Number, make([]uint64, len(active.Committees))
 	}
 	status := client.Status{Cluster: s.Folder.ID, Self: s.Folder.Index, Leader: int(own.Leader) - 1, Term: own.Term}
-	working, members := map[int]bool{}, s.everyone()
+	working, unheard, members := map[int]bool{}, map[int][]uint64{}, s.everyone()
 	slices.SortFunc(members, func(a, b raftlog.Member) int { return cmp.Compare(a.ID, b.ID) })
 	for i, answer := range healthCall.CallAll(ctx, s.mesh, idsOf(members), ask) {
 		m := members[i]
 		row := client.AggregatorStatus{Index: int(m.ID) - 1, Address: m.Address, Voter: m.Voter, Merger: head.IsMerger(m.ID)}
 		if answer.Err == nil {
-			working[row.Index] = answer.Reply.working()
+			working[row.Index], unheard[row.Index] = answer.Reply.working(), answer.Reply.Unheard
 			status.Warnings = append(status.Warnings, answer.Reply.describe(&row)...)
 			if key := answer.Reply.Key; key != "" && key != ownKey {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregators %d and %d have different token keys: copy token.key to both.", s.Folder.Index, row.Index))
@@ -182,7 +185,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		status.Aggregators = append(status.Aggregators, row)
 	}
 	describeSites(&status, head.Sites)
-	judgeStops(status.Aggregators, working)
+	judgeStops(status.Aggregators, working, unheard)
 	judgeOwnerStops(status.Aggregators, working, head)
 	for committee, seats := range heard {
 		if len(active.Committees[committee].Lines) > 0 {

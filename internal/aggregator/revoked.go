@@ -46,13 +46,18 @@ type entries struct {
 	validKeys
 	// Whole says that it has the pins, and asks for them in return. A fleet's take megabytes.
 	Whole bool `json:"whole,omitempty"`
+	// Replicas is set by a leader, for a merger that may know none of them.
+	Replicas []raftlog.Member `json:"replicas,omitempty"`
 }
 
 // The scopes of a swap.
 const withoutPins, withPins = false, true
 
 func (s *node) entries(whole bool) entries {
-	all := entries{s.revoked.all(), s.renewed.all(), whole}
+	all := entries{Revoked: s.revoked.all(), validKeys: s.renewed.all(), Whole: whole}
+	if status := s.source.Status(); status.Leader == s.id {
+		all.Replicas = status.Members
+	}
 	if !whole {
 		all.Pins = nil
 	}
@@ -110,6 +115,9 @@ func (s *node) serveSwap(conn net.Conn, who identity.Identity) {
 		return
 	}
 	saved := s.addEntries(theirs) == nil // keepRevocations tries again, and says why it fails.
+	if merger, ok := s.source.(*follower); ok && len(theirs.Replicas) > 0 {
+		merger.redirect(theirs.Replicas)
+	}
 	_ = json.NewEncoder(conn).Encode(swapAnswer{Held: s.entries(theirs.Whole), Saved: saved})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -63,31 +64,40 @@ func describeSites(status *client.Status, sites placement.Sites) {
 	}
 }
 
-// judgeStops says of each aggregator whether it alone may be stopped now, given the indexes of those that do all their work.
-// A voter may if the others are a majority. They then go on deciding, and are also enough to answer it when it starts again.
-func judgeStops(aggregators []client.AggregatorStatus, working map[int]bool) {
+// judgeStops says of each aggregator whether it alone may be stopped now. working has the indexes of those that do all their work,
+// and unheard the ids that each does not hear. A voter may if the others can elect a leader, and enough of them can answer it when it starts again.
+func judgeStops(aggregators []client.AggregatorStatus, working map[int]bool, unheard map[int][]uint64) {
+	var up, down []int
+	for _, a := range aggregators {
+		if a.Voter && working[a.Index] {
+			up = append(up, a.Index)
+		} else if a.Voter {
+			down = append(down, a.Index)
+		}
+	}
+	voters := len(up) + len(down)
+	majority := voters/2 + 1
 	for i := range aggregators {
-		a, voters, others := &aggregators[i], 0, 0
-		var down []int
-		for _, other := range aggregators {
-			if !other.Voter {
-				continue
+		a := &aggregators[i]
+		isSelf := func(index int) bool { return index == a.Index }
+		others, awaited := slices.DeleteFunc(slices.Clone(up), isSelf), slices.DeleteFunc(slices.Clone(down), isSelf)
+		reachesMost := func(from int) bool {
+			return len(slices.DeleteFunc(slices.Clone(others), func(to int) bool {
+				return slices.Contains(unheard[from], uint64(to)+1) || slices.Contains(unheard[to], uint64(from)+1)
+			})) >= majority
+		}
+		switch {
+		case !a.Voter:
+		case len(others) < majority:
+			a.UnsafeBecause = fmt.Sprintf("a majority is %d of %d voters, and it would leave %d at work", majority, voters, len(others))
+			if len(awaited) > 0 {
+				a.UnsafeBecause += fmt.Sprintf("; wait for voters %v", awaited)
 			}
-			switch voters++; {
-			case other.Index == a.Index:
-			case working[other.Index]:
-				others++
-			default:
-				down = append(down, other.Index)
-			}
+		case !slices.ContainsFunc(others, reachesMost):
+			a.UnsafeBecause = "too few of the other voters reach each other to elect a leader"
+		case working[a.Index] && !reachesMost(a.Index):
+			a.UnsafeBecause = "it reaches too few of the other voters to start again"
 		}
-		majority := voters/2 + 1
-		if a.SafeToStop = !a.Voter || others >= majority; a.SafeToStop {
-			continue
-		}
-		a.UnsafeBecause = fmt.Sprintf("a majority is %d of %d voters, and it would leave %d at work", majority, voters, others)
-		if len(down) > 0 {
-			a.UnsafeBecause += fmt.Sprintf("; wait for voters %v", down)
-		}
+		a.SafeToStop = a.UnsafeBecause == ""
 	}
 }

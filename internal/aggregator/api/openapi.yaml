@@ -6,6 +6,7 @@ info:
     Served by every aggregator. A 503 means "ask another": nothing was changed.
     A 504 means that a change may or may not have been committed.
     A list gives `next` while more follows; pass it back as `cursor`.
+    An answer to a valid token lists the addresses that serve this API in `Quorvet-Replicas`, separated by commas.
   license: {name: Apache-2.0}
 security: [{token: []}]
 tags:

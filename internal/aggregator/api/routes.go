@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -134,6 +135,8 @@ func (s *server) run(r route, c *call) (any, error) {
 		if err := s.authenticate(c, r.access); err != nil {
 			return nil, err
 		}
+		s.nameReplicas(c)
+		defer s.nameReplicas(c) // They may change during a long poll.
 	}
 	if s.isLastResort(r, c) {
 		return r.handle(c)
@@ -156,6 +159,15 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 	}
 	return r.handle(c)
+}
+
+// nameReplicas lets a reader that runs for long outlive the aggregators that it was given.
+func (s *server) nameReplicas(c *call) {
+	var addresses []string
+	for _, replica := range s.Store.Head().Replicas() {
+		addresses = append(addresses, replica.Address)
+	}
+	c.writer.Header().Set(client.ReplicasHeader, strings.Join(addresses, ","))
 }
 
 // isLastResort reports whether a request is for a backup of a replica that may never recover, since an
