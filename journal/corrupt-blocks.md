@@ -38,6 +38,13 @@ The ends of a hidden range are found byte by byte, with at most 512 reads for ea
 `TestVotersWithDifferentCorruptKeysGiveBackupsAndAreRepaired` replaces the test that was expected to fail.
 A store that has been set aside, because its replica could not run on it, still lends nothing.
 
+### Keys that no replica can read
+
+Anchors and incidents can be left out. Addresses cannot: their lines would go unprobed. Nor can active faults, which would be learnt as normal.
+But a replica that can make a backup has loaded both, so it encodes them again from memory into the patch. That also lets a salvage repair the store, with no restore.
+
+What remains is the few blocks that hold the settings and some twenty small tables, which in a small cluster is most blocks of keys. Several of those tables are only on the disk, such as the open late lists. Each needs its own rule for what its loss means, and none was written.
+
 ## Compression
 
 A cluster of 50,000 lines had a backup of 409,606 bytes. It is now 78,657, and `gzip -1` made the old one 84,670.

@@ -17,6 +17,18 @@ func (k keyRange) has(key []byte) bool { return !less(key, k.From) && less(key, 
 
 func (k keyRange) covers(other keyRange) bool { return k.has(other.From) && !less(k.To, other.To) }
 
+// without returns the parts of the range that lie before and after another.
+func (k keyRange) without(other keyRange) []keyRange {
+	parts := []keyRange{k, k}
+	if less(other.From, k.To) {
+		parts[0].To = other.From
+	}
+	if less(k.From, other.To) {
+		parts[1].From = other.To
+	}
+	return slices.DeleteFunc(parts, func(part keyRange) bool { return !less(part.From, part.To) })
+}
+
 // in returns the same range of the machine's keys in another space.
 func (k keyRange) in(space byte) keyRange {
 	return keyRange{keyIn(space, k.From[1:]), keyIn(space+k.To[0]-k.From[0], k.To[1:])}

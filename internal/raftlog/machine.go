@@ -60,6 +60,12 @@ type Holder interface {
 	Held(stream Stream, from, to uint64) iter.Seq2[uint64, []byte]
 }
 
+// KeyHolder is a Machine that can write a range of its keys again from memory. Those are then safe from a corrupt block too.
+type KeyHolder interface {
+	// HeldKeys gives every key in [from, to), with a value that loads as the stored one does. Nothing is applied meanwhile.
+	HeldKeys(give func(key, value []byte)) (from, to []byte, err error)
+}
+
 // Sparer is a Machine that can be restored without some of its keys. Otherwise keys that no replica can read fail a backup.
 type Sparer interface {
 	// Spares reports whether that is so of all the keys in a range.

@@ -72,7 +72,7 @@ func (r *replica) patchKeys(ctx context.Context, v *view, mayLose bool) (*patch,
 	head := r.head
 	r.patches = append(r.patches, p)
 	r.machineMu.Unlock()
-	for _, rest := range r.fill(ctx, p, head) {
+	for _, rest := range r.fillFromMemory(p, r.fill(ctx, p, head)) {
 		lost := LostKeys{rest.From[1:], rest.To[1:]}
 		if machine, ok := r.raftLog.cfg.Machine.(Sparer); !ok || !mayLose || !machine.Spares(lost) {
 			r.drop(p)
@@ -116,6 +116,30 @@ func (r *replica) fill(ctx context.Context, p *patch, head core.Head) []keyRange
 		}
 	}
 	return request.Want
+}
+
+// fillFromMemory takes what the machine holds of some ranges, and returns the rest of them.
+func (r *replica) fillFromMemory(p *patch, want []keyRange) (rest []keyRange) {
+	machine, holds := r.raftLog.cfg.Machine.(KeyHolder)
+	if !holds || len(want) == 0 {
+		return want
+	}
+	r.machineMu.Lock()
+	defer r.machineMu.Unlock()
+	space := want[0].From[0]
+	from, to, err := machine.HeldKeys(func(key, value []byte) {
+		if key = keyIn(space, key); slices.ContainsFunc(want, func(k keyRange) bool { return k.has(key) }) {
+			p.values[string(key)] = append([]byte{}, value...)
+		}
+	})
+	if err != nil {
+		r.log.Warn("could not take from memory the keys that this disk hides", "error", err)
+		return want
+	}
+	for _, k := range want {
+		rest = append(rest, k.without(keyRange{keyIn(space, from), keyIn(space, to)})...)
+	}
+	return rest
 }
 
 // keyRequest asks for keys as of an entry, or any later one. The answer is one frame, with a loan as JSON.

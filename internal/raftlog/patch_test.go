@@ -83,6 +83,20 @@ func (c *keyedCluster) expect(what string, read func(visit func(key, value []byt
 	}
 }
 
+// expectRepair waits until every voter has a new store, with all the keys.
+func (c *keyedCluster) expectRepair() {
+	for _, n := range c.nodes {
+		c.eventually("the repair begins", func() bool { return n.raftLog.Load().Rebuilds() > 0 })
+		n.awaitRepair()
+	}
+	c.agree()
+	for _, n := range c.nodes {
+		c.expect("a repaired store", func(visit func(key, value []byte) bool) error {
+			return n.raftLog.Load().replica.Load().read(func(v *view) error { return v.wholeKeys(visit) })
+		})
+	}
+}
+
 func (n *node) visitBackup(visit func(key, value []byte) bool) error {
 	var backup bytes.Buffer
 	if err := n.raftLog.Load().Backup(n.c.t.Context(), &backup); err != nil {
@@ -126,16 +140,7 @@ func TestVotersWithDifferentCorruptKeysGiveBackupsAndAreRepaired(t *testing.T) {
 				}
 			}
 			release()
-			for _, n := range c.nodes {
-				c.eventually("the repair begins", func() bool { return n.raftLog.Load().Rebuilds() > 0 })
-				n.awaitRepair()
-			}
-			c.agree()
-			for _, n := range c.nodes {
-				c.expect("a repaired store", func(visit func(key, value []byte) bool) error {
-					return n.raftLog.Load().replica.Load().read(func(v *view) error { return v.wholeKeys(visit) })
-				})
-			}
+			c.expectRepair()
 		})
 	}
 }
@@ -190,4 +195,25 @@ func TestABackupNamesTheSpareKeysThatAreCorruptOnEveryVoterAndHasTheRest(t *test
 		t.Errorf("one block took %d keys", lost)
 	}
 	c.expect("the backup", c.nodes[1].visitBackup)
+}
+
+// HeldKeys implements KeyHolder, for the keys of startWithKeys(t, "held").
+func (*journal) HeldKeys(give func(key, value []byte)) (from, to []byte, err error) {
+	for number := range keyCount {
+		give(fmt.Appendf(nil, "held%03d", number), keyValue(number, 1))
+	}
+	return []byte("held"), []byte("held999"), nil
+}
+
+func TestHeldKeysThatAreCorruptOnEveryVoterAreBackedUpAndRepaired(t *testing.T) {
+	c := startWithKeys(t, "held")
+	release := c.hold()
+	for _, n := range c.nodes {
+		n.flip(keyValue(40, 1))
+	}
+	for _, n := range c.nodes {
+		c.expect("a backup", n.visitBackup)
+	}
+	release()
+	c.expectRepair()
 }

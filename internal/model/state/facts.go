@@ -119,11 +119,15 @@ func indexFacts(known *facts.Table, epoch *ActiveEpoch) *facts.Index {
 }
 
 func (c *change) storeFacts() error {
-	for number, page := range c.head.Facts.Pages() {
-		c.tx.Set(tableFacts.key(uint64(number)), []byte(page))
-	}
 	c.head.factsUnstored = false
-	return c.save(keyFacts, c.head.Facts.Header())
+	return writeFacts(c.tx.Set, c.head.Facts)
+}
+
+func writeFacts(set func(key, value []byte), known *facts.Table) error {
+	for number, page := range known.Pages() {
+		set(tableFacts.key(uint64(number)), []byte(page))
+	}
+	return saveWith(set, keyFacts, known.Header())
 }
 
 // loadFacts follows the loading of the epochs. Up to 0.4.0 those held the addresses, and no table was stored.

@@ -66,17 +66,21 @@ func cutStamp(value []byte) (windows uint64, rest []byte, err error) {
 // setFaults replaces the active faults, and stores the blocks whose stored form no longer stands.
 func (c *change) setFaults(next *ActiveFaults, stands func(was, now *block) bool) {
 	before := c.head.Faults
-	if c.head.Faults = next; next == before {
-		return
+	if c.head.Faults = next; next != before {
+		next.write(c.tx.Set, c.tx.Delete, before, stands)
 	}
-	stamp := next.stamped()
-	if next.outlastsRetirement {
+}
+
+// write stores what differs from some earlier faults, which may be nil.
+func (f *ActiveFaults) write(set func(key, value []byte), remove func(key []byte), before *ActiveFaults, stands func(was, now *block) bool) {
+	stamp := f.stamped()
+	if f.outlastsRetirement {
 		stamp = append(stamp, 1)
 	}
-	c.tx.Set(keyFaults, stamp)
+	set(keyFaults, stamp)
 	raw, packed := make([]byte, blockBytes), make([]byte, s2.MaxEncodedLen(blockBytes))
-	for index := range next.blocks {
-		was, now := before.block(index), next.block(index)
+	for index := range f.blocks {
+		was, now := before.block(index), f.block(index)
 		if stands(was, now) {
 			continue
 		}
@@ -86,9 +90,9 @@ func (c *change) setFaults(next *ActiveFaults, stands func(was, now *block) bool
 			}
 		}
 		if key := numberedKey(prefixBlock, uint32(index)); now == &allWell {
-			c.tx.Delete(key)
+			remove(key)
 		} else {
-			c.tx.Set(key, append(next.stamped(), s2.Encode(packed, raw)...))
+			set(key, append(f.stamped(), s2.Encode(packed, raw)...))
 		}
 	}
 }

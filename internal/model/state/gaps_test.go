@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -99,12 +100,36 @@ func TestAGapCostsNoReadOfWhatIsAroundIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACorruptBlockOfAddressesOnEveryVoterFailsEveryBackup(t *testing.T) {
+func TestAddressesAndActiveFaultsAreHeldInMemory(t *testing.T) {
+	const lines = 1024
+	random, sound, mended := rand.New(rand.NewPCG(1, 2)), faultsReplica(t, lines, 6, 3), faultsReplica(t, lines, 6, 3)
+	describe := func(head *state.Head, line uint32) string {
+		f := head.Faults
+		return fmt.Sprint(head.LineFacts(head.Current.Inventory.Name(line), line), f.Has(line), f.Blind(line), f.Mended(line), f.Kept(line), f.Owed(line))
+	}
+	for step := range 40 {
+		line, windows := random.Uint32N(lines-1), random.IntN(12)
+		mended = mended.WithHeldKeys(t)
+		for _, r := range []*statetest.Replica{sound, mended} {
+			r.Must(t, statetest.Readdress(line, fmt.Sprint("10.0.0.", step%30)))
+			play(t, r, windows, []uint32{uint32(step / 2)}, []uint32{lines - 1})
+		}
+		for head, line := mended.Restarted(t).Head(), uint32(0); line < lines; line++ {
+			if got, want := describe(head, line), describe(sound.Head(), line); got != want {
+				t.Fatalf("at step %d, line %d has %s, want %s", step, line, got, want)
+			}
+		}
+	}
+}
+
+func TestKnownIssueACorruptBlockOfSettingsOnEveryVoterFailsEveryBackup(t *testing.T) {
 	spares := func(from, to string) bool {
 		return state.NewStore(nil).Spares(raftlog.LostKeys{From: []byte(from), To: []byte(to)})
 	}
 	if !spares("a/1", "a/2") || !spares("incident/h/1", "incident/i/2") {
 		t.Fatal("a backup cannot go without anchors or incidents")
 	}
-	knownbug.Shows(t, !spares("facts/1", "facts/2"), "a backup cannot go without a block of addresses")
+	from, to, err := state.NewStore(nil).HeldKeys(func(_, _ []byte) {})
+	held := err == nil && string(from) <= "setup" && "setup" < string(to)
+	knownbug.Shows(t, !held && !spares("setup", "setup0"), "a backup cannot go without the block of the settings")
 }

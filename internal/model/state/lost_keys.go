@@ -13,7 +13,22 @@ import (
 // Anchors and incidents take up most keys, and a cluster can go on without any of them. So a backup
 // leaves out those that a corrupt block hides, and its restore makes the rest agree with each other.
 
-// spared lists such keys. Anchors are the first of all.
+// The facts and the active faults take up most of the rest. They lie side by side, up to the incidents, and memory has them whole.
+const heldFrom, heldTo = "facts", "incident/"
+
+// HeldKeys implements raftlog.KeyHolder.
+func (s *Store) HeldKeys(give func(key, value []byte)) (from, to []byte, err error) {
+	head := s.Head()
+	if head.Faults != nil {
+		head.Faults.write(give, func([]byte) {}, nil, unchanged)
+	}
+	if head.Facts != nil {
+		err = writeFacts(give, head.Facts)
+	}
+	return []byte(heldFrom), []byte(heldTo), err
+}
+
+// spared lists the keys that a backup may lack. Anchors are the first of all.
 var spared = []struct{ from, to, what string }{
 	{"", string(keyAnchorNames), "some lines' anchors"},
 	{"incident/", "incident0", "some incidents or silences, or their details"},

@@ -11,9 +11,13 @@ import (
 const valueVersion = 1
 
 func (c *change) save(key []byte, value any) error {
+	return saveWith(c.tx.Set, key, value)
+}
+
+func saveWith(set func(key, value []byte), key []byte, value any) error {
 	text, err := json.Marshal(value)
 	if err == nil {
-		c.tx.Set(key, append([]byte{valueVersion}, text...))
+		set(key, append([]byte{valueVersion}, text...))
 	}
 	return err
 }

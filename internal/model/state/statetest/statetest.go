@@ -81,6 +81,19 @@ func (r *Replica) WithoutKeys(t testing.TB, lost raftlog.LostKeys) *Replica {
 	return backup.Restarted(t)
 }
 
+// WithHeldKeys is Restarted, from a backup that took from memory all the keys that it could.
+func (r *Replica) WithHeldKeys(t testing.TB) *Replica {
+	t.Helper()
+	held := NewDisk()
+	from, to, err := r.HeldKeys(held.Set)
+	if err != nil {
+		t.Fatal(err)
+	}
+	backup := r.WithoutKeys(t, raftlog.LostKeys{From: from, To: to})
+	maps.Copy(backup.disk.keys, held.keys)
+	return backup.Restarted(t)
+}
+
 // AlterKey replaces a key's stored value, which only a restart reads.
 func (r *Replica) AlterKey(key string, alter func([]byte) []byte) {
 	r.mu.Lock()
