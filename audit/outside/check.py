@@ -15,16 +15,16 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
 
+from check_people import PeopleChecker
 from liar import METRIC
+from record import OUTAGES, PARTS, Json
 from rig import alerting
-from world import FAULTY_DBM, HEALTHY_DBM, SURE, World
+from world import FAULTY_DBM, HEALTHY_DBM, SURE
 
-Json = dict[str, Any]
-OUTAGES = ("most", "aggregators", "all", "mergers", "stall")
+ALPHA = 0.05
 
 
 def digest(head: str, answer: Json, lines: Iterable[str]) -> str:
@@ -32,66 +32,14 @@ def digest(head: str, answer: Json, lines: Iterable[str]) -> str:
     return hashlib.sha256("".join(row + "\n" for row in [head, *rows]).encode()).hexdigest()
 
 
-class Checker:
-    def __init__(self, folder: Path) -> None:
-        self.events: dict[str, list[Json]] = defaultdict(list)
-        for row in (folder / "record.jsonl").read_text().split("\n")[:-1]:
-            event = json.loads(row)
-            self.events[event["kind"]].append(event)
-        self.setup, self.end = self.events["setup"][0], self.events["end"][0]
-        self.o, self.roles = self.setup["options"], self.setup["roles"]
-        self.world = World(self.o["seed"], self.setup["first"], self.o["window"])
-        self.windows, self.majority = range(self.setup["first"], self.end["last"] + 1), self.o["per_line"] // 2 + 1
-        self.horizon = max(300, 90 * self.o["window"])
-        self.text: dict[str, str] = {body["sha"]: body["text"] for body in self.events["body"]}
-        self.parsed: dict[str, Json] = {}
-        self.committee = {line: c for c in self.setup["committees"] for line in c["lines"] if line[-1] != "9"}
-        self.faults = [f | {"end": healed["t"]} for f, healed in zip(self.events["fault"], self.events["healed"], strict=True)]
-        self.faults += [{"group": "stall", "how": "", "nodes": list(self.roles), "t": s["began"], "end": s["t"]}
-                        for s in self.events["stall"]]
-        self.found: dict[str, list[str]] = defaultdict(list)
-        self.counts: Counter[str] = Counter()
-        self.first: dict[tuple[int, str], Json] = {}
-        self.last_404: dict[tuple[int, str], float] = defaultdict(float)
-        self.said = {(e["who"], e["window"]) for e in self.events["report"] + self.events["fed"]}
-
-    def expect(self, holds: object, rule: str, *detail: object) -> None:
-        self.counts[rule] += 1
-        if not holds:
-            self.found[rule].append(" ".join(self.story(d) if isinstance(d, int) and d in self.windows else str(d) for d in detail))
-
-    def body(self, read: Json) -> Json:
-        if read["sha"] not in self.parsed:
-            self.parsed[read["sha"]] = json.loads(self.text[read["sha"]])
-        return self.parsed[read["sha"]]
-
-    def answers(self, pattern: str) -> Iterator[tuple[Json, Json]]:
-        return ((r, self.body(r)) for r in self.events["read"] if r["code"] == 200 and re.match(pattern, r["path"]))
-
-    def get(self, window: int, part: str = "") -> Json:
-        return self.body(self.first[window, part])
-
-    def close(self, window: int) -> float:
-        return float((window + 1) * self.o["window"] + self.o["lag"])
-
-    def near(self, window: int, before: float, after: float) -> list[Json]:
-        return [f for f in self.faults if f["t"] <= self.close(window) + after and f["end"] >= self.close(window) - before]
-
-    def story(self, window: int) -> str:
-        at = self.close(window)
-        return f"{window} " + str([f"{f['group']}:{f['how']} {f['t'] - at:.1f}..{f['end'] - at:.1f}" for f in self.near(window, 25, 25)])
-
-    def states(self, window: int) -> dict[str, str]:
-        alerts = alerting(self.get(window)) | alerting(self.get(window, "/late"))
-        return dict.fromkeys(self.get(window, "/blind")["lines"], "blind") | dict.fromkeys(alerts, "alert")
-
+class Checker(PeopleChecker):
     def check_reads(self) -> None:
         reads = []
         for r in sorted(self.events["read"], key=lambda r: float(r["ended"])):
-            allowed = {"evidence": [410], "graph": [429]}.get(r["path"].split("?")[0], [])
+            allowed = {"evidence": [410], "windows": [410], "graph": [429]}.get(re.split("[/?]", r["path"])[0], [])
             self.expect(r["code"] in (200, 404, 503, 0, -1, *allowed), "A3 statuses", r["path"], self.text[r["sha"]])
             match = re.fullmatch(r"windows/(\d+|latest)(/[a-z]+|)", r["path"].split("?")[0])
-            if match and (r["code"] == 200 or (r["code"] == 404 and match[1] != "latest")):
+            if match and match[2] in PARTS and (r["code"] == 200 or (r["code"] == 404 and match[1] != "latest")):
                 key = (self.body(r)["window"] if match[1] == "latest" else int(match[1]), match[2])
                 reads.append((r, *key))
                 if r["code"] == 404:
@@ -108,59 +56,89 @@ class Checker:
                 if part == wanted and (r["code"] == 404 or "latest" in r["path"]):
                     self.expect(w - (r["code"] == 404) >= newest[bisect.bisect(seen, (r["began"], 0))], "B2 A2 in order", r)
 
+    def check_gone(self) -> None:
+        for r in self.events["read"]:
+            if r["code"] == 410 and (match := re.fullmatch(r"windows/(\d+)(/[a-z]+|)", r["path"])) and match[2] in PARTS:
+                w, seen = int(match[1]), self.first.get((int(match[1]), match[2]), {"ended": math.inf})["ended"]
+                lost = any(backup < seen and restore < r["ended"] and self.close(w) < restore + 60 for backup, restore in self.restores)
+                self.expect(lost or self.expired(w, r["ended"]), "O3 O9 only what is lost or expired is gone", r["path"], w)
+                self.expect(self.body(r)["next"] > w, "A3 410 gives the next", r)
+
+    def check_ranking(self, w: int) -> None:
+        """Repeats the test of internal/model/fdr/doc.go, for under 5,000 lines. Readers' e-values are up to an eighth too low."""
+        values = sorted(max(alert["e"] + 4, alert["e"] * 1.125) for alert in self.get(w)["alerts"])
+        healthy = 0.9 * self.o["lines"] - len(values)
+        self.expect(all(j / len(values) <= ALPHA * total / (healthy + j) for j, total in enumerate(itertools.accumulate(values), 1)),
+                    "B8 a set passes the global test", w)
+
     def check_window(self, w: int) -> None:
         record, alerts, late, blind = (self.get(w, part) for part in ("", "/set", "/late", "/blind"))
         undecided = self.get(w, "/undecided")["lines"]
         fields = ("window", "epoch", "status", "latency_ms", "alert_count", "blind_lines", "degraded_lines")
         head = f"quorvet-window/1 {self.setup['cluster']} {record['previous']}\n" + " ".join(str(record[f]) for f in fields)
         self.expect(record["digest"] == digest(head, record, [] if blind["all"] else blind["lines"]), "A4 digest", w)
-        self.expect(w == self.windows[0] or self.get(w - 1)["digest"] == record["previous"], "A4 chain", w)
+        self.expect((w - 1, "") not in self.first or self.get(w - 1)["digest"] == record["previous"], "A4 chain", w)
         head = (f"quorvet-late/1 {self.setup['cluster']} {late['previous']}\n"
                 f"{w} {late['status']} {json.dumps(late['complete'])} {late['alert_count']} {len(undecided)}")
         self.expect(not undecided or late["digest"] == digest(head, late, undecided), "A4 late digest", w)
-        self.expect(alerts["alerts"] == record["alerts"] and alerting(late) <= set(undecided) <= set(blind["lines"])
+        self.expect(alerts["alerts"] == record["alerts"] and alerting(late) | self.addenda[w] <= set(undecided) <= set(blind["lines"])
                     and alerting(alerts).isdisjoint(blind["lines"]), "C2 the lists agree", w)
+        self.expect(not (late["complete"] and self.addenda[w]), "C2 a complete list has no addendum", w)
         if record["status"] == "published":
             self.expect(record["latency_ms"] <= 15000 and self.last_404[w, "/set"] < self.close(w) + 15, "B4 on time", w)
-        if not any(f["group"] in OUTAGES or len(f["nodes"]) > 3 for f in self.near(w, 20, 15)):
+        if not any(f["group"] in (*OUTAGES, "committee") or len(f["nodes"]) > 3 for f in self.near(w, 20, 15)):
             self.expect(record["latency_ms"] < 3000, "C3 C4 C5 C7 C17 no waiting", record["latency_ms"], w)
             self.expect(late["status"] == "published", "NOTE a late list is deferred with most voters up", w)
 
     def check_late_so_far(self) -> None:
         earlier = defaultdict(list)
         for r, body in self.answers(r"windows/\d+/late/so-far"):
-            if (w := int(r["path"].split("/")[1])) in self.windows:
-                late, have = self.get(w, "/late"), alerting(body)
-                earlier[w].append((r["ended"], have))
-                self.expect(all(old <= have for at, old in earlier[w] if at < r["began"])
-                            and all(alert in late["alerts"] for alert in body["alerts"]), "A2 so-far only grows", r)
+            w, have = body["window"], alerting(body)
+            earlier[w].append((r["ended"], have))
+            self.expect(all(old <= have for at, old in earlier[w] if at < r["began"] and not self.undone(at, r["ended"])),
+                        "A2 O3 so-far only grows", r)
+            if (w, "/late") in self.first:
+                late = self.get(w, "/late")
+                self.expect(all(alert in late["alerts"] for alert in body["alerts"]), "A2 the final list has them all", r)
                 if late["status"] == "published" and r["began"] > self.close(w) + 15:
                     self.expect(have == alerting(late), "C16 a late list on time", w)
 
     def excused(self, w: int, honest: list[str]) -> bool:
-        """Whether a fault of an honest member may have cost its report (C8, and the known K3 and K4)."""
-        until = 10 if self.get(w, "/late")["status"] == "published" else self.horizon
-        return any(set(f["nodes"]) & set(honest) and f["how"] != "clock" for f in self.near(w, 3, 10)) or any(
-            set(f["nodes"]) & set(honest) and f["how"] in ("power", "stop", "wipe", "rollback") for f in self.near(w, 0, until))
+        """Whether a fault of an honest member may have cost its report (C8)."""
+        back = max((f["end"] for f in self.near(w, 3, 11)), default=0) + 15
+        in_time = back < self.close(w) + self.horizon and not any(self.close(w) < restore and backup < back for backup, restore in self.restores)
+        harmless = ("clock", "cut") if in_time and self.kept(w) else ("clock",)
+        return any(set(f["nodes"]) & set(honest) and f["how"] not in harmless for f in self.near(w, 3 + self.o["lag"], 11)) or any(
+            set(f["nodes"]) & set(honest) and f["how"] in ("wipe", "rollback") for f in self.near(w, 0, self.horizon))
+
+    def seen_dim(self, line: str, w: int) -> bool:
+        """Whether a line has lost light, and most of its committee has had five samples of that."""
+        spell = itertools.takewhile(lambda v: self.world.dim(self.committee[line]["kind"], line, v), itertools.count(w, -1))
+        fed = (v for v in spell if sum(line in self.said.get((name, v), ()) for name in self.roles) >= self.majority)
+        return len(list(itertools.islice(fed, 5))) == 5
 
     def check_line(self, line: str, w: int, state: str) -> None:
         kind, honest = self.committee[line]["kind"], self.committee[line]["honest"]
-        world, heard = self.world, sum((name, w) in self.said for name in honest) >= self.majority
+        if kind != "probed":
+            honest = [name for name, role in self.roles.items() if role != "liar" and line in self.said.get((name, w), ())]
+        world, heard = self.world, len(honest) >= self.majority
         record = self.get(w)
         if record["blind_lines"] and not self.get(w, "/set")["undecided_lines"] and record["latency_ms"] > 1000 * self.horizon:
             self.expect(state == "blind" and not self.get(w, "/late")["complete"], "C12 beyond the horizon", line, w)
             return
         lately = range(w - math.ceil(30 / self.o["window"]), w + 1)
-        if line[-1] not in "357" and kind != "json":
+        if not world.ever_faulty(line) and kind != "json":
             self.expect(state != "alert", f"B8 D1 G2 a healthy {kind} line does not alert", line, w)
         elif kind == "probed" and all(world.down(kind, line, v) for v in lately):
             self.expect(state != "healthy", "G4 a dead line never reads healthy", line, w)
             self.expect(state == "alert", "NOTE a dead probed line is only blind", line, w)
         elif kind != "probed" and world.down(kind, line, w) and heard:
             self.expect(state != "healthy", "C2 a clear fault never reads healthy", line, w)
-            if not self.excused(w, honest):
+            if line[-1] == "9":  # A report on a list from before it was last added says nothing of it.
+                self.expect(state == "alert", "NOTE an edited line's clear fault is only blind", line, w)
+            elif not self.excused(w, honest):
                 self.expect(state == "alert", f"C1 C9 C10 C14 a clear {kind} fault alerts", line, self.get(w, "/late")["complete"], w)
-        elif all(world.dim(kind, line, v) for v in range(w - 4, w + 1)):
+        elif self.seen_dim(line, w):
             self.expect(state != "healthy", "D4 D8 D11 D13 lost light never reads healthy", line, w)
             self.expect(state == "alert" or not heard, "NOTE lost light is only blind", line, w)
         elif world.weak(kind, line, w) and heard and max(world.p(name, line, w) for name in honest) < SURE:
@@ -169,34 +147,62 @@ class Checker:
             self.expect(state == "alert", rule, line, state, w)
 
     def check_lines(self) -> None:
-        states, shares = {w: self.states(w) for w in self.windows}, []
-        for w in self.windows:
-            for line in self.committee:
+        states, shares, unwatched = {w: self.states(w) for w in self.whole()}, [], self.unwatched()
+        for w in states:
+            for line in self.committee.keys() - unwatched[w]:
                 self.check_line(line, w, states[w].get(line, "healthy"))
             true = [self.world.faulty(c["kind"], line, w) for line, c in self.committee.items() if states[w].get(line) == "alert"]
             shares.append(true.count(False) / max(1, len(true)))
         print(f"mean false share {sum(shares) / len(shares):.4f}, counting alerts that outlast a repair")
         if len(shares) >= 200:
             self.expect(sum(shares) <= 0.05 * len(shares), "B3 false alerts")
-        for _, body in self.answers("history"):
-            if (line := body["place"]["line"]) in self.committee:
-                told = {w: s["state"] for s in body["items"] for w in self.windows if s["from_window"] <= w <= s["through_window"]}
-                for w in self.windows:
-                    self.expect(told.get(w) == states[w].get(line), "A9 history", line, told.get(w), w)
-        for _, body in self.answers("report"):
-            for row in (row for row in body["items"] if row["place"]["line"] in self.committee.keys() - {"L0"}):
-                spent = Counter(states[w].get(row["place"]["line"]) for w in self.windows)
+        gone = {int(r["path"].split("/")[1]) for r in self.events["read"] if r["final"] and r["code"] == 410}
+        histories = self.histories()
+        for line, told in histories.items():
+            for w in (w for w in states.keys() - gone if self.kept(w)):
+                self.expect(states[w].get(line) == (None if line in unwatched[w] else told.get(w)), "A9 history", line, told.get(w), w)
+        for _, body in self.answers("report") if not self.o["retain"] else []:
+            for row in (row for row in body["items"] if row["place"]["line"][-1] != "8"):
+                spent = Counter(histories[row["place"]["line"]].get(w) for w in self.windows)
                 self.expect([row[f"{name}_seconds"] / self.o["window"] for name in ("faulty", "unmeasured", "healthy")]
-                            == [spent["alert"], spent["blind"], spent[None]], "I13 report", row, spent)
+                            == [spent["alert"], spent["blind"] + spent["unwatched"], spent[None]], "I13 report", row, spent)
         for r, body in self.answers(r"incidents\?line="):
-            if (line := re.split("[=&]", r["path"])[1])[-1] == "7" and any(s.get(line) == "alert" for s in states.values()):
-                self.expect(body["items"], "I1 I10 a clear fault is in an incident", line)
+            if (line := re.split("[=&]", r["path"])[1])[-1] != "9":
+                kind = self.committee[line]["kind"]
+                clear = [w for w, state in histories[line].items() if state == "alert" and self.world.down(kind, line, w)]
+                self.expect(body["items"] or not clear, "I1 I10 a clear fault is in an incident", line, *clear[:1])
+                node = {f"{line[:-1]}{n}" for n in range(10)}
+                if any(node <= alerting(self.get(w)) for w in clear if w in states) and not self.o["people"]:
+                    self.expect(any(i["severity"] == "critical" for i in body["items"]), "I2 ten lines page", line, clear[0])
+        for _, body in self.answers(r"incidents\?limit") if self.world.once_within else []:
+            self.expect(all(i["state"] != "open" for i in body["items"]), "I4 incidents end", [i for i in body["items"] if i["state"] == "open"])
+
+    def whole(self) -> list[int]:
+        return [w for w in self.windows if all((w, part) in self.first for part in PARTS)]
+
+    def check_other_forms(self) -> None:
+        whole = set(self.whole())
+        listed = [item for _, body in self.answers(r"windows\?") for item in body["items"]]
+        for summary in listed + [body for _, body in self.answers(r"windows/\d+/summary")]:
+            if (w := summary["window"]) in whole:
+                self.expect(all(summary[key] == value for key, value in self.get(w).items() if key not in ("alerts", "start", "end"))
+                            and summary.get("late_alerts", 0) <= self.get(w, "/late")["alert_count"] + len(self.addenda[w]),
+                            "B1 summaries agree", summary)
+        for r, body in self.answers(r"windows/\d+/lines"):
+            if (w := int(r["path"].split("/")[1])) in whole and body["late_complete"] and not self.undone(self.first[w, "/late"]["ended"]):
+                told = {item["line"]: "alert" if item["state"] in ("alert", "late") else "blind" for item in body["items"]}
+                self.expect(told == self.states(w) and len(told) == len(body["items"]), "B1 a window's lines agree", w)
+        for _, body in self.answers("network"):
+            if (w := body["window"]) in whole:
+                total, states = body["whole"], Counter(self.states(w).values())
+                self.expect(self.get(w)["alert_count"] <= total["faulty_lines"] <= states["alert"]
+                            and total["faulty_lines"] + total["blind_lines"] == states.total(), "A1 the network agrees", total, states, w)
 
     def check_views(self) -> None:
         for _, body in self.answers("evidence"):
             line, w = body["line"], body["window"]
             for said in body["testimonies"]:
-                if self.roles[said["collector"]] == "json" and said["verdict"] != "missing":
+                if self.roles[said["collector"]] == "json" and said["verdict"] in ("normal", "outlier"):
                     p = self.world.p(said["collector"], line, w)
                     self.expect((said["collector"], w) in self.said and (p <= said["p"] <= 1.002 * p if "p" in said else p > 1e-4),
                                 "B5 evidence is what was sent", said, p, w)
@@ -219,37 +225,17 @@ class Checker:
                 bad = [cell for row in rows for cell in row if cell.startswith("=") or not cell.isprintable()]
                 self.expect(not bad and len(rows) == 1 + len(self.roles), "A13 the fleet's list is whole and safe", bad)
 
-    def check_changes(self) -> None:
-        numbered: dict[int, Json] = {}
-        for r, body in self.answers("events"):
-            for seq, event in enumerate(body["items"], 1 + int(re.findall(r"after=(\d+)", r["path"])[0])):
-                self.expect(event["seq"] == seq and numbered.setdefault(seq, event) == event, "A5 events", event)
-        inventory, codes = {f"L{n}" for n in range(self.o["lines"])}, {}
-        for change in self.events["change"]:
-            body = change["body"]
-            if change["path"] != "inventory":
-                codes[body.get("reason") or body["text"]] = change["code"]
-            elif change["code"] == 200:
-                inventory = inventory - set(body["retire"]) | {row["line"] for row in body["put"]}
-            self.expect(change["code"] in (200, 404, 0, -1, 503, 504), "NOTE a change was refused", change)
-        for _, body in self.answers("inventory"):
-            self.expect({item["line"] for item in body["items"]} == inventory, "P9 edits")
-        for _, body in self.answers("silences"):
-            self.expect(sorted(s["reason"] for s in body["items"]) == sorted(
-                name for name, code in codes.items() if code == 200 and name.startswith("silence")), "A6 silences are made once")
-        for text in (text for text in codes if text.startswith("note")):
-            noted = Counter(event["incident"] for event in numbered.values() if event["type"] == "noted" and text in event["text"])
-            made = max(noted.values(), default=0)  # A merged incident's note goes to its heir too.
-            self.expect(made == (codes[text] == 200), "A6 notes are made once", text, made, codes[text])
-
     def run(self, examples: int) -> bool:
         self.check_reads()
-        for w in self.windows:
+        self.check_gone()
+        for w in self.whole():
             self.check_window(w)
+            self.check_ranking(w)
+        self.check_other_forms()
         self.check_late_so_far()
         self.check_lines()
         self.check_views()
-        self.check_changes()
+        self.check_people()
         self.expect(not self.end["verify"] and not self.end["dead"], "A4 verify passes, and no process died", self.end)
         self.expect("granted" not in self.end.get("renewals", {}), "S7 forged renewals are refused")
         print(f"{len(self.windows)} windows,", {kind: len(self.events[kind]) for kind in ("fault", "read", "change", "stall")},

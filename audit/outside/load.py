@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import contextlib
 import hashlib
 import json
 import random
@@ -10,14 +11,17 @@ import signal
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
 from liar import Liar
-from rig import MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn
+from people import People
+from record import PARTS
+from rig import ALERTMANAGER, MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
 from world import World
 
-PARTS = ("", "/set", "/late", "/blind", "/undecided")
+CHANGERS = 4
 FAULTS = ("few:kill,few:stop,few:pause,few:cut,few:deaf,few:power,one:wipe,one:rollback,most:kill,most:pause,most:cut,"
           "aggregators:power,all:power,collectors:power,collectors:stop,collectors:pause,collectors:cut,"
           "collectors:wipe,collectors:rollback,collectors:clock,one:clock,liar:quarantine")
@@ -30,11 +34,14 @@ class Load:
         self.known: set[object] = set()
         self.roles: dict[str, str] = {}
         self.stopping = self.done = False
-        self.newest = 0
+        self.newest = self.archived = 0
+        self.turns, self.honest = threading.Semaphore(CHANGERS), list[list[str]]()
+        cluster.aggregator_flags = ["--alertmanager", "http://" + ALERTMANAGER]
         cluster.boot()
         for i, ahead in enumerate(options.clocks):
             cluster.set_clock(i, ahead)
-        self.world = World(options.seed, cluster.now_window() + 3 + int(12 / cluster.window), cluster.window)
+        self.world = World(options.seed, cluster.now_window() + 3 + int(12 / cluster.window), cluster.window, options.once * options.seconds)
+        self.people = People(self)
 
     # The record
 
@@ -92,10 +99,12 @@ class Load:
     def follow(self, node: int) -> None:
         client, window = Client(self.c, "reader"), self.world.first
         while not self.done:
-            code = self.read(client, node, f"windows/{window}/set?wait=1s").code
-            if code == 200:
+            a = self.read(client, node, f"windows/{window}/set?wait=1s")
+            if a.code == 200:
                 self.newest, window = max(self.newest, window), window + 1
-            elif code != 404:
+            elif a.code == 410:
+                window = a.json["next"]
+            elif a.code != 404:
                 time.sleep(0.3)
 
     def browse(self, node: int) -> None:
@@ -103,29 +112,37 @@ class Load:
         while not self.done:
             window = max(self.world.first, self.newest + 1 - int(pick.expovariate(0.15)))
             line = f"L{10 * pick.randrange(self.o.lines // 10) + pick.choice([3, 5, 5, 7, 0])}"
-            paths = [f"windows/{window}{part}" for part in (*PARTS, "/late/so-far", "/late/so-far")]
+            paths = [f"windows/{window}{part}" for part in (*PARTS, "/late/so-far", "/late/so-far", "/summary", "/lines?limit=10000")]
+            paths += [f"windows/{max(self.world.first, window - pick.randrange(90))}/late/{pick.choice(['so-far', 'addendum'])}",
+                      "inventory?line=L0", "network?region=north&limit=1000", "windows?late=true&limit=40"]
             paths += ["windows/latest", "windows/latest/set"] + [f"evidence?line={line}&window={window}"] * 4
             paths.append(pick.choice([f"graph?line={line}&minutes=20", "collectors", "suspects", "collectors?format=csv",
                                       f"events?limit=20&after={pick.randrange(300)}"]))
-            time.sleep(0.1 if self.read(client, node, pick.choice(paths)).code > 0 else 0.5)
+            time.sleep(0.15 if self.read(client, node, pick.choice(paths)).code > 0 else 0.5)
 
-    def operate(self) -> None:
-        """Makes one change at a time, and sends each again until it has a sure answer."""
-        client, pick, count = Client(self.c, "operator"), random.Random(self.o.seed), 0
-        while not self.stopping:
-            time.sleep(3 * pick.random())
-            count += 1
-            put, retire = (10 * n + 9 for n in pick.sample(range(self.o.lines // 10), 2))
-            path, method, body = pick.choice([
-                ("inventory", "PATCH", {"put": [self.c.row(put)], "retire": [f"L{retire}"]}),
-                ("silences", "POST", {"place": {"line": "L0"}, "seconds": 7200, "reason": f"silence {count}"}),
-                (f"incidents/{pick.randint(1, 12)}/notes", "POST", {"text": f"note {count}."})])
-            while True:
-                a = client.call(pick.choice(self.c.voters), path, body, method, 7, f"key-{count}" * (method == "POST"))
-                self.note("change", path=path, body=body, code=a.code, answer=a.text[:200])
-                if a.code not in (0, -1, 503, 504):
+    def archive(self) -> None:
+        """Reads each part of each window once, before it can expire or be lost."""
+        client, window, due = Client(self.c, "reader"), self.world.first, list[str]()
+        while not self.done:
+            due += [f"windows/{w}{part}" for w in range(window, self.newest + 1) for part in PARTS]
+            window, node, backlog = max(window, self.newest + 1), random.choice(self.c.voters), list[int]()
+            for path in list(due):
+                if path.endswith("/late") and int(path.split("/")[1]) in backlog:
+                    continue
+                if (a := self.read(client, node, path)).code in (200, 410):
+                    due.remove(path)
+                elif a.code == 404:
+                    backlog = a.json.get("backlog", backlog)
+                else:
                     break
-                time.sleep(0.5)
+            self.archived = min((int(path.split("/")[1]) for path in due), default=window) - 1
+            time.sleep(0.3)
+
+    @contextlib.contextmanager
+    def between_backups(self) -> Iterator[None]:
+        """Keeps a change from overlapping a backup, so that the record shows which ones a restore undoes."""
+        with self.turns:
+            yield
 
     def watch_machine(self) -> None:
         """Notes this script's own stalls, so that the cluster is not blamed for them."""
@@ -137,8 +154,11 @@ class Load:
 
     # Faults
 
-    def victims(self, group: str) -> list[Node]:
-        c, pick, leader = self.c, self.random, self.c.ask("status").get("leader")
+    def victims(self, group: str, pick: random.Random) -> list[Node]:
+        if group in ("committee", "honest"):
+            members: list[Node] = list(pick.choice(self.honest))
+            return members if group == "committee" else [pick.choice(members)]
+        c, leader = self.c, None if group in ("collectors", "liar") else self.c.ask("status").get("leader")
         voters = pick.sample(c.voters, len(c.voters))
         if pick.random() < 0.5:
             voters.sort(key=lambda i: bool(i != leader))
@@ -150,22 +170,30 @@ class Load:
             "liar": pick.sample([name for name, role in self.roles.items() if role == "liar"], min(1, self.o.liars))}
         return groups[group]
 
-    def fault(self, group: str, how: str) -> None:
-        c, pick, nodes = self.c, self.random, self.victims(group)
+    def fault(self, pick: random.Random, group: str, how: str) -> None:
+        c, nodes, number = self.c, self.victims(group, pick), pick.getrandbits(48)
         seconds = pick.choice(self.o.absences if group in ("one", "few", "collectors") else self.o.outages)
         sleep_until(c.close_of(c.now_window()) + pick.choice([0, 0.005, 0.1, 0.5, c.window - 0.05]))
-        self.note("fault", group=group, how=how, nodes=nodes, seconds=seconds)
+        self.note("fault", number=number, group=group, how=how, nodes=nodes, seconds=seconds)
         if how == "clock":  # It stays wrong. Only one voter's is at a time.
             for i in c.voters if group == "one" else []:
                 c.set_clock(i, 0)
             time.sleep(3)
-            for who in nodes:
+            for who in (who for who in nodes if self.roles.get(str(who)) != "probed"):  # The kernel stamps pings by the true clock.
                 c.set_clock(who, pick.choice([0.6, 1.5, 20, 200, 400, 1500]) * pick.choice([1, -1]))
             self.note("clocks", skews=c.skews)
         elif how == "rotate":  # Use it only where all the liars together are under half of a committee.
             c.cli("admin", "rotate", check=False)
         elif how == "quarantine":
-            c.operator.call(pick.choice(c.voters), pick.choice(["quarantine", "release"]), {"collectors": nodes})
+            self.people.change(Client(c, "operator"), "quarantine", {"collectors": nodes, "accept_blind_lines": self.o.lines})
+            time.sleep(seconds)
+            self.people.change(Client(c, "operator"), "release", {"collectors": nodes})
+        elif how == "restore":
+            self.restore(pick, seconds)
+        elif how == "freeze":
+            each(lambda who: c.freeze_disk(who, seconds), nodes)
+        elif group == "committee":
+            each(lambda who: self.silence(who, seconds + (seconds > 12) * pick.choice([0, 0, 8, 25])), nodes)
         elif how == "pause":
             each(c.pause, nodes)
             time.sleep(seconds)
@@ -176,8 +204,43 @@ class Load:
             each(lambda who: c.cut(who, []), nodes)
         else:
             self.restart(nodes, how, seconds)
-        c.await_voters()
-        self.note("healed")
+        if any(isinstance(who, int) for who in nodes):
+            c.await_voters()
+        self.note("healed", number=number)
+
+    def keep_failing(self, faults: str, end: float) -> None:
+        pick = random.Random(f"{self.o.seed} {faults}")
+        while faults and time.time() < end:
+            self.fault(pick, *pick.choice(faults.split(",")).split(":"))
+            time.sleep(pick.choice([0.5, 2, 5, 14]))
+
+    def silence(self, who: str, seconds: float) -> None:
+        self.c.muted.add(who)
+        self.c.cut(who, self.c.aggregators)
+        time.sleep(seconds)
+        self.c.cut(who, [])
+        self.c.muted.remove(who)
+
+    def restore(self, pick: random.Random, seconds: float) -> None:
+        c, file = self.c, self.c.dir / f"{time.time():.0f}.backup"
+        for _ in range(CHANGERS):
+            self.turns.acquire()
+        self.note("backup")
+        c.cli("backup", file)
+        self.turns.release(CHANGERS)
+        time.sleep(seconds)
+        each(c.kill, c.aggregators)
+        for i in c.voters:
+            c.replace_disk(i, None)
+        self.note("restore")
+        c.cli("restore", file, c.home(pick.choice(c.voters)))
+        c.boot()
+        self.retain()
+        c.ask("release", {"collectors": c.names})
+
+    def retain(self) -> None:
+        if self.o.retain:
+            self.c.cli("admin", "retain", f"{self.o.retain}s")
 
     def restart(self, nodes: list[Node], how: str, seconds: float) -> None:
         c, copies = self.c, {}
@@ -206,6 +269,7 @@ class Load:
             lines = Client(c, collector=members[0]).call(0, "assignment").json["lines"]
             self.random.shuffle(members)
             committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:]})
+            self.honest.append(members[self.o.liars:])
             for seat, name in enumerate(members):
                 role = self.roles[name] = "liar" if seat < self.o.liars else kind
                 if role == "liar":
@@ -224,11 +288,11 @@ class Load:
         """Reads everything again from one voter."""
         client, first = Client(self.c, "operator"), self.world.first
         start, end = (time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(w * self.c.window)) for w in (first, last + 1))
-        paths = [f"windows/{window}{part}" for window in range(first, last + 1) for part in PARTS]
+        paths = [f"windows/{window}{part}" for window in range(first, last + 1) for part in (*PARTS, "/late/addendum")]
         paths += [path + "limit=10000" for path in (
             "events?after=0&", "silences?all=true&", "inventory?", "incidents?", f"report?by=line&from={start}&to={end}&")]
         for n in range(node, self.o.lines, len(self.c.voters)):
-            paths += [f"history?line=L{n}&limit=10000", f"incidents?line=L{n}&limit=1"]
+            paths += [f"history?line=L{n}&limit=10000", f"incidents?line=L{n}&kind=fault"]
         for path in paths:
             self.read(client, node, path, final=True)
 
@@ -237,16 +301,17 @@ class Load:
         c.space(MODEMS)
         spawn(self.run_modems)
         liars = self.seat_collectors()
-        readers = [spawn(work, i) for i in c.voters for work in (self.follow, self.browse)] + [spawn(self.watch_machine)]
-        operator, end = spawn(self.operate), time.time() + self.o.seconds
+        readers = [spawn(work, i) for i in c.voters for work in (self.follow, self.browse)] + [spawn(self.watch_machine), spawn(self.archive)]
+        await_people, end = self.people.start(), time.time() + self.o.seconds
+        self.retain()
         time.sleep(self.o.calm)
-        while time.time() < end:
-            self.fault(*self.random.choice(self.o.faults.split(",")).split(":"))
-            time.sleep(self.random.choice([0.5, 2, 5, 14]))
+        overlapping = spawn(self.keep_failing, self.o.meanwhile, end)
+        self.keep_failing(self.o.faults, end)
+        overlapping.join()
+        time.sleep(90 if self.o.once else 20)
         self.stopping, last = True, c.now_window() + 1
-        operator.join()
-        for window in range(self.world.first, last + 1):
-            c.ask(f"windows/{window}/late", seconds=90 * c.window + 330)
+        await_people()
+        until("every late list", lambda: self.archived >= last, 90 * c.window + 330)
         time.sleep(3)
         self.done = True
         for reader in readers:
@@ -266,8 +331,10 @@ def run(_: bool) -> bool:
     parser.add_argument("--absences", type=float, nargs="+", default=[0.3, 1, 3, 6, 13], help="the seconds of lesser faults")
     parser.add_argument("--clocks", type=float, nargs="+", default=[], help="how far ahead the first voters' clocks are")
     parser.add_argument("--disks", action="store_true", help="use loop devices, so that power cuts lose unsynced writes")
+    parser.add_argument("--once", action="store_true", help="let no line fail twice, and end with a calm")
     defaults = {"voters": 5, "mergers": 0, "per-line": 5, "liars": 2, "lines": 240, "seconds": 300, "calm": 55, "seed": 1,
-                "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS}
+                "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS, "meanwhile": "",
+                "retain": 0, "people": "editor,responder,operator"}
     for flag, default in defaults.items():
         parser.add_argument("--" + flag, type=type(default), default=default, help=f"default: {default}")
     o = parser.parse_args()

@@ -25,7 +25,7 @@ from clocks import SkewedProcess
 
 BINARY = os.environ.get("QUORVET", "quorvet")
 PORT, FEED_PORT, FEED_TOKEN = 21400, 21480, "a-token-for-the-feeds-of-this-test"
-MODEMS = "modems"
+MODEMS, ALERTMANAGER = "modems", "10.77.0.1:21493"
 Node = int | str  # An aggregator's index, or a collector's name.
 
 
@@ -148,6 +148,9 @@ class Cluster:
         self.procs: dict[Node, SkewedProcess] = {}
         self.spaces: dict[Node, subprocess.Popen[bytes]] = {}
         self.skews: dict[Node, float] = {}
+        self.beside: list[subprocess.Popen[bytes]] = []
+        self.muted: set[Node] = set()  # JSON reporters that reach no aggregator.
+        self.aggregator_flags: list[str] = []
         self.dir.mkdir(exist_ok=True)
         rows = [",".join(self.row(0))] + [",".join(self.row(n).values()) for n in range(lines)]
         (self.dir / "lines.csv").write_text("\n".join(rows) + "\n")
@@ -165,7 +168,7 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         self.over = True
-        for process in [*self.procs.values(), *self.spaces.values()]:
+        for process in [*self.beside, *self.procs.values(), *self.spaces.values()]:
             process.kill()
             process.wait()
         if not self.keep:
@@ -216,10 +219,17 @@ class Cluster:
         command = [BINARY, "aggregator" if isinstance(who, int) else "collector", str(self.home(who)), *flags]
         if isinstance(who, str):
             command += ["--listen", f"{self.host(who)}:{FEED_PORT}", "--no-tls", "--token-file", f"{self.dir}/feed.token"]
+        else:
+            command += self.aggregator_flags
         if self.disks and not self.image(who).exists():
             self.replace_disk(who, None)
         with open(self.dir / f"{who}.log", "a") as log:
             self.procs[who] = SkewedProcess(command, self.skews.get(who, 0), self.space(who), log)
+
+    def run_beside(self, name: str, command: list[str], stdout: int | None = None) -> subprocess.Popen[bytes]:
+        with open(self.dir / f"{name}.log", "a") as log:
+            self.beside.append(process := subprocess.Popen(command, stdout=stdout or log, stderr=log))
+        return process
 
     def boot(self) -> None:
         for i in self.aggregators:
@@ -269,6 +279,11 @@ class Cluster:
             sh(f"umount '{data}'; rm '{image}'")
         sh(f"mv '{copy}' '{image}'" if copy else f"truncate -s 2G '{image}'; mkfs.ext4 -q -J size=8 -N 4096 '{image}'")
         sh(f"mkdir -p '{data}'; mount -o loop '{image}' '{data}'")
+
+    def freeze_disk(self, who: Node, seconds: float) -> None:
+        if not (data := self.home(who) / "data").is_mount():
+            raise HarnessError("only a disk of its own may be frozen: use --disks")
+        sh(f"fsfreeze -f '{data}'; sleep {seconds}; fsfreeze -u '{data}'")
 
     # The network
 
@@ -346,7 +361,7 @@ def keep_reporting(c: Cluster, name: str, content: Callable[[int, list[str]], di
         while c.close_of(newest + 1) <= time.time():
             newest += 1
             duties[newest], due[newest] = duty_of(newest), 0.0
-        ready = [w for w in due if due[w] <= time.time()]
+        ready = [w for w in due if due[w] <= time.time() and name not in c.muted]
         if not ready:
             sleep_until(min(c.close_of(newest + 1), time.time() + 0.1))
             continue

@@ -13,7 +13,7 @@ if __name__ == "__main__":
         began, ended = (int(fault[key] / c.o["window"]) - c.windows[0] for key in ("t", "end"))
         print(f"{began}..{ended} {fault['group']}:{fault['how']} {fault['nodes']}")
     print(" " * 6 + "".join(f"{n:<10}" for n in range(0, len(c.windows), 10)))
-    states = [c.states(w) for w in c.windows]
+    states = [c.states(w) if (w, "/late") in c.first else dict.fromkeys(c.committee, "?") for w in c.windows]
     for line in sys.argv[2:]:
         print(f"{line:6}" + "".join(".F"[c.world.faulty(c.committee[line]["kind"], line, w)] for w in c.windows))
         print(" " * 6 + "".join(state.get(line, ".")[0] for state in states))

@@ -1,7 +1,7 @@
 """What is truly wrong with each line. The load acts it out, and the checker judges by it.
 
-A line's last digit gives its part. 7 goes down, 5 loses light, 3 has weak faults, 9 is edited,
-and 1 and 2 have modems that answer 2 and 5 pings a second. Half of the 7s answer 5 a second too.
+A line's last digit gives its part. 7 goes down, 5 loses light, 3 has weak faults, 9 is edited and goes down, 8 is silenced,
+and 1 and 2 have modems that answer 2 and 5 pings a second. Half of the 7s answer 5 a second too. Every seventh node has outages.
 """
 import hashlib
 from dataclasses import dataclass
@@ -16,18 +16,31 @@ class World:
     seed: int
     first: int
     window: float
+    once_within: float = 0  # If set, lines and nodes fail only once in so many seconds, so that each fault needs its own incident.
 
     def draw(self, *key: object) -> float:
         return int.from_bytes(hashlib.blake2b(repr((self.seed, key)).encode(), digest_size=8).digest(), "big") / 2**64
 
     def spell(self, line: str, window: int, seconds: float, share: float) -> bool:
         age = (window - self.first) * self.window - max(CALM_START, 25 * self.window) - seconds * self.draw(line)
-        return age >= 0 and self.draw(line, age // seconds) < share
+        return not self.once_within and age >= 0 and self.draw(line, age // seconds) < share
+
+    def once(self, place: str, window: int, longest: float) -> bool:
+        age = (window - self.first) * self.window - CALM_START - (self.once_within - 2 * CALM_START) * self.draw(place)
+        return 0 <= age < self.window + longest * self.draw(place, "length")
 
     def down(self, kind: str, line: str, window: int) -> bool:
         """kind is that of the line's committee: json, fed or probed."""
+        if self.once_within:
+            return self.once(line, window, 6 * self.window) and line[-1] in "357" or (
+                int(line[1:]) // 10 % 7 == 6 and self.once(line[:-1], window, 60))
         seconds, share = (70, 0.3) if kind == "probed" else (2 * self.window, 0.2)
-        return line[-1] == "7" and self.spell(line, window, seconds, share)
+        if (node := int(line[1:]) // 10) % 7 == 6 and self.spell(f"n{node}", window, max(45, seconds), 0.3):
+            return True
+        return line[-1] in "79" and self.spell(line, window, seconds, share)
+
+    def ever_faulty(self, line: str) -> bool:
+        return line[-1] in "3579" or int(line[1:]) // 10 % 7 == 6
 
     def dim(self, kind: str, line: str, window: int) -> bool:
         return kind == "fed" and line[-1] == "5" and self.spell(line, window, 90, 0.4)

@@ -1,0 +1,85 @@
+"""A record of load.py, and the findings of the rules that have judged it."""
+from __future__ import annotations
+
+import json
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from rig import alerting
+from world import World
+
+Json = dict[str, Any]
+OUTAGES = ("most", "aggregators", "all", "mergers", "stall")
+PARTS = ("", "/set", "/late", "/blind", "/undecided")
+
+
+class Record:
+    def __init__(self, folder: Path) -> None:
+        self.events: dict[str, list[Json]] = defaultdict(list)
+        for row in (folder / "record.jsonl").read_text().split("\n")[:-1]:
+            event = json.loads(row)
+            self.events[event["kind"]].append(event)
+        self.setup, self.end = self.events["setup"][0], self.events["end"][0]
+        self.o, self.roles = self.setup["options"], self.setup["roles"]
+        self.world = World(self.o["seed"], self.setup["first"], self.o["window"], self.o.get("once", 0) * self.o["seconds"])
+        self.windows, self.majority = range(self.setup["first"], self.end["last"] + 1), self.o["per_line"] // 2 + 1
+        self.horizon = max(300, 90 * self.o["window"])
+        self.text: dict[str, str] = {body["sha"]: body["text"] for body in self.events["body"]}
+        self.parsed: dict[str, Json] = {}
+        self.committee = {line: c for c in self.setup["committees"] for line in c["lines"]}
+        healed = {event["number"]: event["t"] for event in self.events["healed"]}
+        self.faults = [f | {"end": healed[f["number"]]} for f in self.events["fault"]]
+        self.restores = [(b["t"], r["t"]) for b, r in zip(self.events["backup"], self.events["restore"], strict=True)]
+        self.faults += [{"group": "stall", "how": "", "nodes": list(self.roles), "t": s["began"], "end": s["t"]}
+                        for s in self.events["stall"]]
+        self.found: dict[str, list[str]] = defaultdict(list)
+        self.counts: Counter[str] = Counter()
+        self.first: dict[tuple[int, str], Json] = {}
+        self.addenda: dict[int, set[str]] = defaultdict(set)
+        for _, body in self.answers(r"windows/\d+/late/addendum"):
+            self.addenda[body["window"]] |= alerting(body)
+        self.last_404: dict[tuple[int, str], float] = defaultdict(float)
+        lists = {e["lines"]: set(self.text[e["lines"]].split()) for e in self.events["report"] + self.events["fed"]}
+        self.said: dict[tuple[str, int], set[str]] = {}  # The lines that every report or write on a window had.
+        for e in self.events["report"] + self.events["fed"]:
+            self.said[e["who"], e["window"]] = self.said.get((e["who"], e["window"]), lists[e["lines"]]) & lists[e["lines"]]
+
+    def expect(self, holds: object, rule: str, *detail: object) -> None:
+        self.counts[rule] += 1
+        if not holds:
+            self.found[rule].append(" ".join(self.story(d) if isinstance(d, int) and d in self.windows else str(d) for d in detail))
+
+    def body(self, read: Json) -> Json:
+        if read["sha"] not in self.parsed:
+            self.parsed[read["sha"]] = json.loads(self.text[read["sha"]])
+        return self.parsed[read["sha"]]
+
+    def answers(self, pattern: str) -> Iterator[tuple[Json, Json]]:
+        return ((r, self.body(r)) for r in self.events["read"] if r["code"] == 200 and re.match(pattern, r["path"]))
+
+    def get(self, window: int, part: str = "") -> Json:
+        return self.body(self.first[window, part])
+
+    def close(self, window: int) -> float:
+        return float((window + 1) * self.o["window"] + self.o["lag"])
+
+    def near(self, window: int, before: float, after: float) -> list[Json]:
+        return [f for f in self.faults if f["t"] <= self.close(window) + after and f["end"] >= self.close(window) - before]
+
+    def story(self, window: int) -> str:
+        at = self.close(window)
+        return f"{window} " + str([f"{f['group']}:{f['how']} {f['t'] - at:.1f}..{f['end'] - at:.1f}" for f in self.near(window, 25, 25)])
+
+    def states(self, window: int) -> dict[str, str]:
+        alerts = alerting(self.get(window)) | alerting(self.get(window, "/late")) | self.addenda[window]
+        return dict.fromkeys(self.get(window, "/blind")["lines"], "blind") | dict.fromkeys(alerts, "alert")
+
+    def undone(self, done: float, by: float = float("inf")) -> bool:
+        """Whether a restore before some time undid what was done at another."""
+        return any(backup < done < restore < by for backup, restore in self.restores)
+
+    def expired(self, window: int, at: float) -> bool:
+        return bool(self.o["retain"]) and at > self.close(window) + self.o["retain"] - 1
