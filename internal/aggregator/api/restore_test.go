@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
@@ -50,5 +51,37 @@ func TestAReaderGetsTheAlertsOfAListThatARestoreCutShort(t *testing.T) {
 			t.Errorf("a follower got %+v, %v", late, err)
 		}
 		break
+	}
+}
+
+func TestAFollowerSkipsNoListThatARestoreCutShort(t *testing.T) {
+	c := start(t, apitest.Options{})
+	const first, open = apitest.First, 12
+	for window := first; window < first+open; window++ {
+		c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{1, 2}, 0), &state.AppendRecord{Window: window})
+	}
+	kept := []int64{first + 3, first + 4, first + 8, first + open - 1}
+	for _, window := range kept {
+		c.Commit(state.NewLate(window, []wire.Alert{{Line: 2, E: 200}}, false, false))
+	}
+	const resumed = first + open + 5
+	c.Commit(new(state.Restore), &state.Resume{Through: resumed - 1})
+	c.Commit(state.NewDecide(resumed, 1, nil, nil, nil, 0), &state.AppendRecord{Window: resumed})
+	reader := c.Client(identity.Reader)
+	for from := first; from < resumed; from++ {
+		var got []int64
+		for late, err := range reader.FollowLate(t.Context(), from) {
+			if errors.Is(err, client.ErrGone) {
+				continue
+			} else if err != nil {
+				t.Fatal(err)
+			} else if late.Number == resumed {
+				break
+			}
+			got = append(got, late.Number)
+		}
+		if skipped, _ := slices.BinarySearch(kept, from); !slices.Equal(got, kept[skipped:]) {
+			t.Errorf("from %d, got %v, want %v", from, got, kept[skipped:])
+		}
 	}
 }

@@ -153,6 +153,11 @@ func nextWith(head *state.Head, from int64, absent absence) int64 {
 				through = min(through, span.Through)
 			}
 		}
+		for _, kept := range head.LateKept { // Those lie within the spans that were lost.
+			if from < kept.From {
+				through = min(through, kept.From-1)
+			}
+		}
 		from = through + 1
 	}
 	return from
