@@ -215,10 +215,32 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		}
 	}
 	assigned := len(lines)
-	miscounted := (assigned > table.Lines || assigned < table.Lines && !c.probed()) && !c.mayBeUnheard(table.Epoch, e)
+	known := assigned + c.untoldLines(table, e, lines)
+	miscounted := (known > table.Lines || known < table.Lines && !c.probed()) && !c.mayBeUnheard(table.Epoch, e)
 	if slices.Sort(lines); miscounted || len(slices.Compact(lines)) != assigned {
 		c.fail(Seated, 0, "epoch %d has %d lines, and its committees were given %d, or some line twice", table.Epoch, table.Lines, assigned)
 	}
+}
+
+// untoldLines counts the lines of committees that were cut off for a whole epoch. They are the unassigned ones that all its windows name blind.
+func (c *checker) untoldLines(table record.Table, e *epoch, assigned []string) int {
+	heard := func(name string) bool { return e.duties[name] != nil || !c.darkDuring(name, table.Epoch) }
+	if !slices.ContainsFunc(table.Committees, func(names []string) bool { return !slices.ContainsFunc(names, heard) }) {
+		return 0
+	}
+	var untold map[string]bool
+	told := setOf(assigned)
+	for _, w := range c.windows {
+		if w.Epoch != table.Epoch || w.blind == nil {
+			continue
+		}
+		blind := setOf(w.blind.Lines)
+		if untold == nil {
+			untold = maps.Clone(blind)
+		}
+		maps.DeleteFunc(untold, func(line string, _ bool) bool { return told[line] || !blind[line] })
+	}
+	return len(untold)
 }
 
 // mayBeUnheard reports whether an epoch is an edit that came and went while collectors may have been away.

@@ -1,11 +1,11 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/audit/record"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestEachLineHasTheCommitteeThatIsListed(t *testing.T) {
@@ -72,9 +72,21 @@ func TestOnlyACutThatLastsAnEpochExcusesAMemberUntold(t *testing.T) {
 }
 
 // Nobody can tell that committee of its lines, so the record lacks them.
-func TestKnownIssueTheAuditMiscountsTheLinesOfACommitteeThatIsCutOff(t *testing.T) {
-	r := tellOfVictim(t, nil, cutOff("900 never", "d", "e", "f")...)
-	r.Tables = []record.Table{{Epoch: 1, PerLine: 3, Lines: 6, Committees: [][]string{{"a", "b", "c"}, {"d", "e", "f"}}}}
-	result := Check(r, 0)
-	knownbug.Shows(t, result.Broke(Seated), "%v", result.Violations)
+func TestACommitteeThatIsCutOffForAnEpochHasTheLinesThatAreBlind(t *testing.T) {
+	listing := func(lines int) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Tables = []record.Table{{Epoch: 1, PerLine: 3, Lines: lines, Committees: [][]string{{"a", "b", "c"}, {"d", "e", "f"}}}}
+			for window := int64(first); window <= last; window++ {
+				r.Bodies[fmt.Sprint(record.AskBlind, window)] = fmt.Appendf(nil, `{"window":%d,"lines":["x","y","z"]}`, window)
+			}
+		}
+	}
+	all := cutOff("900 never", "d", "e", "f")
+	tryExcuses(t, Seated, nil, map[string]excuse{
+		"as many as are lacking": {faults: all, after: listing(6), holds: true},
+		"a line too many":        {faults: all, after: listing(5)},
+		"one that is not blind":  {faults: all, after: listing(7)},
+		"a member could hear":    {faults: cutOff("900 never", "d", "e"), after: listing(6)},
+		"it could hear at first": {faults: cutOff("1050 never", "d", "e", "f"), after: listing(6)},
+	})
 }

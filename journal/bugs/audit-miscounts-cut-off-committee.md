@@ -6,6 +6,6 @@
 
 **Cause.** The checker knows lines only from what collectors were told.
 
-**Fix.** None yet. Skipping the count would be less strict, so the record needs the number of lines in each committee.
+**Fix.** Such a committee's lines are those that no other was given, and that every window of the epoch names blind. The sum must still be exact, so a line that reads healthy with no committee is caught.
 
-**Test.** `TestKnownIssueTheAuditMiscountsTheLinesOfACommitteeThatIsCutOff`.
+**Test.** `TestACommitteeThatIsCutOffForAnEpochHasTheLinesThatAreBlind`. The earlier test's windows did not name those lines blind, so its record rightly still fails.
