@@ -3,25 +3,16 @@
 package chaos
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quorvet/quorvet/audit/keep"
 )
 
 func prepare(t *testing.T, mutant string) Config {
 	t.Helper()
-	dir, err := os.MkdirTemp("", "chaos")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { // A run in real time cannot be repeated, so a failure's record is all there is to go on.
-		if t.Failed() {
-			t.Log("the logs and the record are in", dir)
-		} else if err := os.RemoveAll(dir); err != nil {
-			t.Error(err)
-		}
-	})
+	dir := keep.OnFailure(t)
 	config, err := Build(dir, mutant)
 	if err != nil {
 		t.Fatal(err)

@@ -87,7 +87,7 @@ func (c *checker) followAbsences(epochs map[uint64]*epoch, reports map[int64][]r
 		w, closed := c.windows[number], c.Close(number)
 		bulk := c.heldUpInBulk(number, epochs, reports, silent)
 		if bulk || closed.Add(-c.slack) <= c.EarlierOpenUntil {
-			awayUntil, longest, back = closed.Add(returning), closed.Add(c.horizon()), map[string]bool{}
+			awayUntil, longest, back = closed.Add(returning), closed.Add(c.Horizon()), map[string]bool{}
 		}
 		lacking := bulk
 		if comingBack[number] = closed <= min(awayUntil, longest); comingBack[number] && !bulk {

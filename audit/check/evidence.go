@@ -187,7 +187,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 			untold = report.Collector
 		}
 	}
-	if w.committed.Sub(c.Close(w.Number)) > c.horizon() {
+	if w.committed.Sub(c.Close(w.Number)) > c.Horizon() {
 		c.result.Abandoned++
 	}
 	if untold != "" {

@@ -24,11 +24,6 @@ const (
 // relinking is how long collectors may take to agree on an owner, after one has failed or come back.
 const relinking = cutoff
 
-// horizon is for how long reports are kept.
-func (c *checker) horizon() time.Duration {
-	return max(5*time.Minute, 90*time.Duration(c.WindowMS)*time.Millisecond)
-}
-
 // astray returns how all the reports for some owners can have missed a window's set or late list, which was fixed at a time.
 // It is empty if they cannot.
 func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
@@ -36,7 +31,7 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 	from := closed.Add(-relinking)
 	switch {
 	// A list can stay open until the horizon. That excuses nothing if the cluster had a minute in which to fetch its reports.
-	case fixed.Sub(closed) > c.horizon() && !c.timeline.working(closed.Add(c.horizon()-time.Minute), closed.Add(c.horizon())):
+	case fixed.Sub(closed) > c.Horizon() && !c.timeline.working(closed.Add(c.Horizon()-time.Minute), closed.Add(c.Horizon())):
 		return Horizon
 	case c.timeline.marooned(from, fixed):
 		return Marooned

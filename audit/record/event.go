@@ -43,6 +43,8 @@ type Event struct {
 	Export  *Export  `json:"export,omitempty"`
 	Told    *Told    `json:"told,omitempty"`
 	Span    *Span    `json:"span,omitempty"`
+	// HeldUp marks another file's report, by its collector, its window and when it was sent.
+	HeldUp *Report `json:"held_up,omitempty"`
 }
 
 // Header begins each file, with what the cluster says of itself.
@@ -71,6 +73,11 @@ type Setup struct {
 	Founded []Row `json:"founded,omitempty"`
 	// Vantages has every collector's, if they have regions. No region may then need half of a committee's seats.
 	Vantages map[string]Vantage `json:"vantages,omitempty"`
+}
+
+// Horizon is for how long reports are kept.
+func (h Header) Horizon() time.Duration {
+	return max(5*time.Minute, 90*time.Duration(h.WindowMS)*time.Millisecond)
 }
 
 // Close returns when a window's reports are due.

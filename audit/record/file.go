@@ -83,6 +83,14 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.buffer.Flush(), w.file.Close())
 }
 
+type sending struct {
+	collector string
+	window    int64
+	at        Time
+}
+
+func (r Report) sending() sending { return sending{r.Collector, r.Window, r.Sent} }
+
 // Record is all that was written down about one run.
 type Record struct {
 	Header
@@ -91,6 +99,7 @@ type Record struct {
 	Duties  []Duty
 	Tables  []Table
 	Reports []Report
+	heldUp  map[sending]bool
 	// Reads are of windows, EventReads of the incidents' events, and Explanations of the rest.
 	Reads, EventReads, Explanations []Read
 	Bodies                          map[string]json.RawMessage
@@ -110,7 +119,7 @@ type Record struct {
 
 // Load reads every recorder's file and every list of faults, outages or retired lines in or under dir.
 func Load(dir string) (*Record, error) {
-	r := &Record{Span: Span{Last: 1<<63 - 1}, Bodies: map[string]json.RawMessage{}}
+	r := &Record{Span: Span{Last: 1<<63 - 1}, Bodies: map[string]json.RawMessage{}, heldUp: map[sending]bool{}}
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -125,6 +134,9 @@ func Load(dir string) (*Record, error) {
 		}
 		return err
 	})
+	for i, report := range r.Reports {
+		r.Reports[i].HeldUp = r.heldUp[report.sending()]
+	}
 	if err == nil && r.Cluster == "" {
 		err = fmt.Errorf("%s holds no *%s file", dir, Extension)
 	}
@@ -176,6 +188,8 @@ func (r *Record) add(e Event) error {
 		if r.Duties = append(r.Duties, *e.Duty); r.Vantages != nil {
 			r.Vantages[e.Duty.Collector] = e.Duty.Vantage // It may have been enrolled since.
 		}
+	case e.HeldUp != nil:
+		r.heldUp[e.HeldUp.sending()] = true
 	case e.Table != nil:
 		r.Tables = append(r.Tables, *e.Table)
 	case e.Report != nil:

@@ -63,7 +63,7 @@ type collector struct {
 // leave ends its playing, and its links once its last window is final.
 func (c *collector) leave() {
 	c.stop()
-	time.AfterFunc(settleTimeout, c.unlink)
+	time.AfterFunc(record.Header{WindowMS: c.uplink.Assignment().WindowMS}.Horizon()+settleTimeout, c.unlink)
 }
 
 // play reports each window from first on, until ctx ends, and waits for its late reports.

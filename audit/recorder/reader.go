@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
@@ -32,6 +33,8 @@ const (
 	pause = 100 * time.Millisecond
 	// hoppers is how many readers change replica at each request. One that meets a frozen replica waits there.
 	hoppers = 3
+	// settleTimeout is how long the last reads wait for a cluster that shows nothing new, or for a late list beyond the horizon.
+	settleTimeout = 2 * time.Minute
 )
 
 // parts are what can be read of a window, in the order in which they become final.
@@ -48,6 +51,8 @@ type readers struct {
 	first  int64
 	// seen has what some replica has shown, as a record.Read with only Ask and Window.
 	seen sync.Map
+	// news counts its entries.
+	news atomic.Int64
 }
 
 func newReaders(config Config, access *folder.Client, header record.Header, out *record.Writer, first int64) (*readers, error) {
@@ -242,8 +247,16 @@ func (r *readers) readParts(ctx context.Context, replica int, window int64) bool
 	return true
 }
 
-// await returns once some replica has shown all of each window up to one, or ctx ends.
+// await returns once some replica has shown all of each window up to one, or that cannot be expected any more, or ctx ends.
 func (r *readers) await(ctx context.Context, last int64) {
+	ctx, cancel := context.WithTimeout(ctx, r.header.Horizon()+settleTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for news := int64(-1); news != r.news.Load() && ctx.Err() == nil; pace.Sleep(ctx, settleTimeout) {
+			news = r.news.Load()
+		}
+	}()
 	for window := r.first; window <= last; window++ {
 		r.awaitLate(ctx, window)
 	}
@@ -276,7 +289,9 @@ func (r *readers) read(ctx context.Context, read record.Read, query string) (cod
 	read.Ended, read.Code = now(), code
 	if code == http.StatusOK {
 		read.Sum = r.out.Keep(body)
-		r.seen.Store(record.Read{Ask: read.Ask, Window: read.Window}, true)
+		if _, known := r.seen.LoadOrStore(record.Read{Ask: read.Ask, Window: read.Window}, true); !known {
+			r.news.Add(1)
+		}
 	}
 	if code != 0 {
 		r.out.Write(record.Event{Read: &read})

@@ -78,8 +78,6 @@ func (c Config) script() Script { return Script{Seed: c.Seed, Carrier: c.Carrier
 
 const (
 	startTimeout = 2 * time.Minute
-	// settleTimeout is how long after the end the last late list may take. A missed window's waits until the horizon for a silent collector.
-	settleTimeout = 17 * time.Minute
 	// margin is how long collectors play beyond the last window that is judged,
 	// since recorders do not end at the same instant.
 	margin = 2 * time.Second
@@ -162,9 +160,7 @@ func (c Config) record(ctx context.Context, access *folder.Client, header record
 	operating.Wait()
 	fleet.playing.Wait()
 
-	settling, cancel := context.WithTimeout(finishing, settleTimeout)
-	defer cancel()
-	if readers.await(settling, span.Last); c.hosts(0) {
+	if readers.await(finishing, span.Last); c.hosts(0) {
 		readers.sweep(finishing, span.Last)
 		span.EarlierLists = tips(readers.earlierLists(finishing))
 	}

@@ -82,6 +82,7 @@ type run struct {
 	leader     int
 	dark       darkness
 	faults     record.Faults
+	retired    record.Retirements
 	violations []check.Violation
 }
 
@@ -126,33 +127,37 @@ func Run(t *testing.T, start Runner, config Config, judge func(*testing.T, check
 		if err != nil {
 			t.Fatal(err, r.violations)
 		}
-		r.noteLosses(recorded)
-		recorded.Changes = append(recorded.Changes, r.bans...)
-		result := check.Check(recorded, slack)
+		r.supplement(recorded)
+		result := check.Check(must.Get(record.Load(r.recordDir())), slack)
 		result.Violations = append(result.Violations, r.violations...)
 		judge(t, result)
 	})
 }
 
-// noteLosses marks the reports that a lost packet held up on the way to their first owner.
-func (r *run) noteLosses(recorded *record.Record) {
+// supplement saves what no recorder saw, so that a kept record gets the same verdict. That is the
+// acts' quarantines, and the reports that a lost packet held up on the way to their first owner.
+func (r *run) supplement(recorded *record.Record) {
+	out := must.Get(record.Create(filepath.Join(r.recordDir(), "simulator"+record.Extension), recorded.Header))
+	for _, ban := range r.bans {
+		out.Write(record.Event{Change: &ban})
+	}
 	losses := map[simnet.Flow][]simnet.Loss{}
 	for _, loss := range r.Network.Losses() {
 		losses[loss.Flow] = append(losses[loss.Flow], loss)
 	}
-	for i := range recorded.Reports {
-		report := &recorded.Reports[i]
+	for _, report := range recorded.Reports {
 		if len(report.Owners) == 0 {
 			continue
 		}
 		flow := simnet.Flow{From: report.Collector, To: simcluster.Hosts(report.Owners[0])[0], Dialer: report.Collector}
-		report.HeldUp = slices.ContainsFunc(losses[flow], func(loss simnet.Loss) bool {
+		if slices.ContainsFunc(losses[flow], func(loss simnet.Loss) bool {
 			return record.At(loss.Written) <= report.Sent.Add(r.network.RoundTrip) && report.Sent < record.At(loss.Arrived)
-		})
-		if report.HeldUp {
-			r.logger.Info("a lost packet held up a report", "collector", report.Collector, "window", report.Window)
+		}) {
+			out.Write(record.Event{HeldUp: &record.Report{Collector: report.Collector, Window: report.Window, Sent: report.Sent}})
 		}
 	}
+	out.Write(record.Event{Span: &record.Span{First: recorded.First, Last: recorded.Last}})
+	must.Do(out.Close())
 }
 
 func draw[T any](r *run, from ...T) T { return from[r.random.IntN(len(from))] }
@@ -190,6 +195,7 @@ func (r *run) perform(newMergers int) {
 	time.Sleep(time.Minute)
 	stop()
 	must.Do(r.faults.Save(r.recordDir()))
+	must.Do(r.retired.Save(r.recordDir()))
 }
 
 // startRecorder returns once the collectors are connected.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/check"
+	"github.com/quorvet/quorvet/audit/keep"
 	"github.com/quorvet/quorvet/audit/simcluster"
 )
 
@@ -20,7 +21,7 @@ func TestShortRunsKeepThePromises(t *testing.T) {
 func keepThePromises(t *testing.T, runs map[string]Config) {
 	for name, config := range runs {
 		t.Run(name, func(t *testing.T) {
-			config.Dir = t.TempDir()
+			config.Dir = keep.OnFailure(t)
 			Run(t, simcluster.Run, config, func(t *testing.T, result check.Result) {
 				var report strings.Builder
 				result.Print(&report, 3)

@@ -41,10 +41,16 @@ func (r *run) changeInventory() {
 	list := linesFile(r.rows(20*r.changes, lines+25*r.changes))
 	operator := r.Operator(r.members...)
 	defer operator.Close()
-	if _, err := operator.Change(r.ctx, client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true}); err != nil {
+	plan, err := operator.Change(r.ctx, client.ChangeRequest{Lines: list, WarmUpMS: 2000, AcceptRisks: true})
+	if err != nil {
 		r.logger.Warn("the change of inventory was refused", "error", err)
 		return
 	}
+	retired := record.Retirement{Epoch: plan.Epoch}
+	for _, row := range r.rows(0, 20*r.changes) {
+		retired.Lines = append(retired.Lines, row.Line)
+	}
+	r.retired = append(r.retired, retired)
 	r.note("inventory-change", record.None, nil, nil)()
 }
 
