@@ -36,9 +36,8 @@ func (e *epoch) takes(w *window, r record.Report) bool {
 	return r.Epoch <= w.Epoch && slices.ContainsFunc(e.panels, func(p *panel) bool { return p.revisions[r.Epoch] != nil })
 }
 
-// relist returns a report with the positions of the panel's lines. It has no data on those that its duty lacked.
-func (p *panel) relist(r record.Report) record.Report {
-	listed := p.revisions[r.Epoch]
+// relist returns a report with the positions of the panel's lines. It has no data on those that its own list lacked.
+func (p *panel) relist(r record.Report, listed []string) record.Report {
 	if slices.Equal(listed, p.lines) {
 		return r
 	}

@@ -47,17 +47,36 @@ type testimony struct {
 	faulty bool
 }
 
-// hear gathers what a panel sent about each of its lines.
-func (c *checker) hear(w *window, p *panel, reports map[string][]record.Report) []testimony {
+// hear gathers what a panel sent about each of its lines. outdated has the reports of collectors that sent only one under an earlier move.
+func (c *checker) hear(w *window, e *epoch, p *panel, reports map[string][]record.Report, outdated map[string]record.Report) []testimony {
 	lines := make([]testimony, len(p.lines))
 	for _, member := range p.members {
 		var sent []record.Report
 		for _, report := range reports[member.Collector] {
-			sent = append(sent, p.relist(report))
+			sent = append(sent, p.relist(report, p.revisions[report.Epoch]))
 		}
-		c.hearMember(w, member, sent, !c.mayBeAbsent(member.Collector, w, sent...), lines)
+		_, behind := outdated[member.Collector]
+		c.hearMember(w, member, sent, !behind && !c.mayBeAbsent(member.Collector, w, sent...), lines)
+	}
+	for collector, report := range outdated {
+		if p.seats(collector) || e.duties[collector] == nil && len(p.members) < e.perLine {
+			c.hearOutdated(p, report, lines)
+		}
 	}
 	return lines
+}
+
+// hearOutdated lets a report back late alerts, for the lines that it names. A collector that returns puts it on its present list.
+func (c *checker) hearOutdated(p *panel, report record.Report, lines []testimony) {
+	at := slices.IndexFunc(c.Duties, func(d record.Duty) bool { return d.Collector == report.Collector && d.Epoch == report.Epoch })
+	if at < 0 {
+		return
+	}
+	for i, value := range spell(len(lines), p.relist(report, c.Duties[at].Lines)) {
+		if value <= c.Duties[at].Cut {
+			lines[i].laterP = append(lines[i].laterP, value)
+		}
+	}
 }
 
 // hearMember adds one collector's reports to the lines' testimony. counts says that it surely was not banned or cut off.
@@ -187,6 +206,12 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 			untold = report.Collector
 		}
 	}
+	outdated := map[string]record.Report{}
+	for _, report := range reports {
+		if name := report.Collector; !excluded[name] && byCollector[name] == nil && (c.cutOff(name, w) || c.mayBeDark(name, w) || !c.undisturbed(w, w.committed)) {
+			outdated[name] = report
+		}
+	}
 	if w.committed.Sub(c.Close(w.Number)) > c.Horizon() {
 		c.result.Abandoned++
 	}
@@ -199,7 +224,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		owners := ownersOf(p, byCollector)
 		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
 		revoked := max(0, e.perLine-len(p.members)) // Such a member keeps its seat, and is told of no new epoch.
-		for i, t := range c.hear(w, p, byCollector) {
+		for i, t := range c.hear(w, e, p, byCollector, outdated) {
 			if h.mayBeRetired(p.lines[i]) {
 				continue
 			}

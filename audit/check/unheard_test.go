@@ -57,3 +57,21 @@ func TestAnEditMustReachCollectorsWhileTheyRun(t *testing.T) {
 		"nothing failed":              {after: stopAfter(victim)},
 	})
 }
+
+func TestAReportUnderAnEarlierMoveBacksOnlyTheLinesThatItNamed(t *testing.T) {
+	under := func(lines ...string) func(*record.Record) {
+		return func(r *record.Record) {
+			for i := range r.Duties {
+				r.Duties[i].Announced = true
+			}
+			r.Duties = append(r.Duties, record.Duty{Collector: "b", FirstWindow: -1, Cut: 1e-3, Lines: lines})
+			reportsOf(func(r *record.Report) { r.Epoch = 0 }, "b")(r)
+		}
+	}
+	cut := cutOff("900 never", "b")
+	tryExcuses(t, NotInvented, func(t *told) { inDoubt(t); t.late = []string{"bad"} }, map[string]excuse{
+		"the same line":           {faults: cut, after: under("bad", "off", "other"), holds: true},
+		"another in its position": {faults: cut, after: under("other", "off", "bad")},
+		"nothing kept it away":    {after: under("bad", "off", "other")},
+	})
+}
