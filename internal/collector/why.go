@@ -19,6 +19,8 @@ type reasons struct {
 	recent wire.RecentReasons
 	// warming has the polling intervals of the lines that are warming up.
 	warming map[string]time.Duration
+	// paused has the lines that had no verdict in the last window, though they work again.
+	paused map[string]bool
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
 	slowed map[string]bool
 }
@@ -32,6 +34,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	if interval := r.warming[line]; window == wire.Now && interval > 0 {
 		return []wire.Reason{{Metric: wire.WarmingUp, Value: interval.Seconds()}}
 	}
+	if window == wire.Now && r.paused[line] {
+		return []wire.Reason{{Metric: wire.Paused}}
+	}
 	found, _ := r.recent.Find(window, line)
 	return found
 }
@@ -42,8 +47,12 @@ func (c *Collector) keepReasons() {
 	defer c.mu.Unlock()
 	r := &c.readings[len(c.readings)-1]
 	found := make([]wire.LineReason, 0, len(r.notable))
+	paused := map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
+			if c.detector.Paused(v.line) {
+				paused[r.lineTable.lines[v.line]] = true
+			}
 			continue
 		}
 		levels := c.detector.Why(v.line)
@@ -57,6 +66,7 @@ func (c *Collector) keepReasons() {
 	}
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
+	c.reasons.paused = paused
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }
 

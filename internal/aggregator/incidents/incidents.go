@@ -245,6 +245,9 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	}
 	read := time.Since(began)
 	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
+	w.Paused = func(lines lineset.Set) lineset.Set {
+		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })
+	}
 	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked

@@ -18,28 +18,38 @@ type wait struct{ first, last int64 }
 
 // warming returns those of some blind lines that a majority of their collectors are warming up on.
 func (p *pass) warming(ctx context.Context, lines lineset.Set) lineset.Set {
-	if p.WhyBlind == nil {
-		return nil
-	}
-	window, schedule, found := p.tracker.Last(), p.schedule, sync.Map{}
-	var asking sync.WaitGroup
+	window, inventory := p.tracker.Last(), p.epoch.Inventory
 	for line := range lines.All() {
-		region := p.epoch.Inventory.Place(line).Region
+		region := inventory.Place(line).Region
 		w := p.waits[region]
 		if window-w.last > incident.Memory {
 			w.first = window
 		}
 		p.waits[region] = wait{w.first, window}
+	}
+	return p.blindBecause(ctx, lines, func(line uint32, why wire.Reason) bool {
+		waited := time.Duration(window-p.waits[inventory.Place(line).Region].first) * p.schedule.Window
+		return why.Metric == wire.WarmingUp && waited.Seconds() < longestWarmUp*why.Value
+	})
+}
+
+// blindBecause asks why some lines have no verdicts, and returns those whose reasons suit.
+func (p *pass) blindBecause(ctx context.Context, lines lineset.Set, suits func(uint32, wire.Reason) bool) lineset.Set {
+	if p.WhyBlind == nil {
+		return nil
+	}
+	var found sync.Map
+	var asking sync.WaitGroup
+	for line := range lines.All() {
 		asking.Go(func() {
-			waited := time.Duration(window-w.first) * schedule.Window
-			if why := p.WhyBlind(ctx, line); why.Metric == wire.WarmingUp && waited.Seconds() < longestWarmUp*why.Value {
+			if suits(line, p.WhyBlind(ctx, line)) {
 				found.Store(line, true)
 			}
 		})
 	}
 	asking.Wait()
 	return lines.Where(func(line uint32) bool {
-		_, warming := found.Load(line)
-		return warming
+		_, suited := found.Load(line)
+		return suited
 	})
 }

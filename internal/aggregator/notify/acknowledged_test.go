@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -126,4 +127,33 @@ func TestAnAcknowledgementThatOvertakesAlertmanagersAnswerEndsThePagePromptly(t 
 		time.Sleep(5 * time.Second)
 		m.expect(t, nil, critical)
 	})
+}
+
+// blindBecause runs a test on a cluster whose collectors give one reason for every blind line.
+func blindBecause(t *testing.T, reason string, test func(*testing.T, *incidentstest.Cluster, *manager)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := incidentstest.New(t)
+		c.Runner.WhyBlind = func(context.Context, uint32) wire.Reason { return wire.Reason{Metric: reason} }
+		n, managers := newNotifier(t, c, "a")
+		c.Lead()
+		c.Go(n.Lead)
+		test(t, c, managers["a"])
+	})
+}
+
+func TestAFailureAfterBlindnessEndsAnAcknowledgementOnlyIfTheLinesHadWorked(t *testing.T) {
+	for reason, pages := range map[string][]string{wire.Paused: {critical, secondPage, thirdPage}, "": {critical}} {
+		for _, pause := range []int{6, 7, 8, 9, 10, 11, 60} {
+			blindBecause(t, reason, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+				for range 3 {
+					c.Play(8, port...)
+					c.Must(t, acknowledgement(1))
+					for range pause {
+						c.Decide(nil, port, nil)
+					}
+				}
+				m.expect(t, nil, pages...)
+			})
+		}
+	}
 }

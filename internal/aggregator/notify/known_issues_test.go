@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -48,15 +50,15 @@ func TestKnownIssueAGossipingAlertmanagerThatIsOutOfReachRingsAnEndedPageAgain(t
 	})
 }
 
-// From a line's third outage, its collectors give no verdict for some minutes after each repair. So it never leaves its incident.
-func TestKnownIssueAnAcknowledgementCoversTheNextOutageOfLinesThatWereBlindBetween(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
+// From a line's third outage, its collectors give no verdict for some minutes after each repair.
+func TestKnownIssueFinishedWorkPagesIfItBouncedItsLinesThreeTimes(t *testing.T) {
+	blindBecause(t, wire.Paused, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
 		c.Play(3, port...)
-		c.Must(t, acknowledgement(1))
 		for range 40 {
 			c.Decide(nil, port, nil)
 		}
-		c.Play(10, port...)
-		m.with(func() { knownbug.Shows(t, len(of("critical", m.pages)) == 1, "the pages are %q", m.pages) })
+		c.Play(40)
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
 	})
 }

@@ -81,6 +81,8 @@ type Incident struct {
 	Flapped int64 `json:"flapped_window,omitempty"`
 	// Struck is the window in which its latest outage began. See [Tracker.struck].
 	Struck int64 `json:"struck_window,omitempty"`
+	// Paused is the last window in which its lines were found to work, though they had no verdicts.
+	Paused int64 `json:"paused_window,omitempty"`
 
 	Quiet      int `json:"quiet_lines,omitempty"` // those of a fault's Lines that are not blind, and have not alerted within Memory
 	PeakOthers int `json:"peak_others,omitempty"` // up to 0.4.0: those of a fault's Peak that had joined it without data

@@ -102,7 +102,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
 	regrouped := c.moved || len(gained)+len(change.Left) > 0
-	if !regrouped && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles && c.Struck == was.Struck {
+	if !regrouped && !c.paused && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles && c.Struck == was.Struck {
 		return Change{}, false
 	}
 	if c.Updated, c.Size = t.now, max(c.Lines, t.topology.size(c.site)); c.Lines > 0 && (regrouped || c.Worst == nil) {

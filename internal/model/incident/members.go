@@ -27,6 +27,7 @@ type pending struct {
 	widened bool                  // its page stands for a wider place from now on
 	moved   bool                  // its scope has changed
 	whole   bool                  // its place was found to have one cause
+	paused  bool                  // its lines were found to be blind because they work again
 	again   bool                  // its trouble has shown for the first time since a restore
 	before  map[int64]lineset.Set // the cohorts that changed, as they were
 	heirs   lineset.Set           // the lines that it has taken back under new ids

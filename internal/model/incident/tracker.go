@@ -26,6 +26,8 @@ type Window struct {
 	Labels *facts.Table
 	// Warming, if set, returns those of a few blind lines whose collectors have samples, and are still learning from them.
 	Warming func(lineset.Set) lineset.Set
+	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
+	Paused func(lineset.Set) lineset.Set
 }
 
 // Missed reports whether a window says only that the cluster was out. Its faults come later, as late alerts.
@@ -95,6 +97,8 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.separateSilenced()
 	t.place(Fault)
 	if w.Status == wire.Published {
+		t.resumePaused()
+		t.notePauses(w.Paused)
 		t.handOverRemnants()
 		t.place(Blind)
 		t.placeSlow()

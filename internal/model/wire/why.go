@@ -22,10 +22,11 @@ const (
 )
 
 // A question about the window Now asks why a line has no verdict.
-// The only reason is WarmingUp, whose value is the seconds between the line's polls.
+// The value of WarmingUp is the seconds between the line's polls. Paused says that it works, but has failed too often to pass yet.
 const (
 	Now       = 0
 	WarmingUp = "warming up"
+	Paused    = "fault paused"
 )
 
 // A Why is an aggregator's question why a line was an outlier in a recent window, or a collector's answer.

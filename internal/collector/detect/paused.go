@@ -1,0 +1,13 @@
+package detect
+
+// Paused reports whether a line's latest samples are good, and it has no verdict because it has failed so often of late.
+func (d *Detector) Paused(line int) bool {
+	end := (d.buffer.closed + 1) * d.buffer.length
+	for _, r := range d.index[line].refs {
+		_, s, o := d.view(r)
+		if c := &s.Counts[limit]; c.Lull.Doubt && c.Run == 0 && s.current(o, end) {
+			return true
+		}
+	}
+	return false
+}

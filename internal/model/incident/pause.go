@@ -1,0 +1,60 @@
+package incident
+
+import (
+	"math"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// A line that keeps failing has no verdict for some minutes after each repair, so it stays in its incident.
+// Its next failure is another outage even so. A line whose poller was away looks the same, so its collectors are asked.
+
+// notePauses finds the pages whose lines have just gone blind because they work again.
+func (t *Tracker) notePauses(paused func(lineset.Set) lineset.Set) {
+	if paused == nil || t.window%recent != 0 {
+		return
+	}
+	const each, inAll = 3, 256
+	samples, asked := map[*tracked]lineset.Set{}, lineset.Set(nil)
+	for _, c := range t.cases {
+		if c.Kind != Fault || c.Severity != Critical || c.count(t.history.dark) == 0 || len(samples) >= inAll/each {
+			continue
+		}
+		lines := LinesOf(c.cohorts).In(func(at int) uint64 { return t.history.dark(at) & t.history.alerts.any(at, recent+1) })
+		if lines.Len() >= min(t.policy.PageLines, c.Lines) && len(lines) > 0 {
+			samples[c] = sampleOf(lines, each)
+			asked = asked.Union(samples[c])
+		}
+	}
+	if len(asked) == 0 {
+		return
+	}
+	found := paused(asked)
+	for c, sample := range samples {
+		if c.paused = 2*sample.CountIn(found.Word) > sample.Len(); c.paused {
+			c.Paused = t.window
+		}
+	}
+}
+
+// resumePaused gives a new onset to the lines that fail again, after such a pause has lasted for recent windows.
+func (t *Tracker) resumePaused() {
+	back := func(at int) uint64 {
+		lines := t.history.failing(at) &^ t.history.alerts.between(at, 1, recent+1)
+		for age := 1; age <= recent && lines != 0; age++ {
+			lines &= t.history.blind.word(at, age)
+		}
+		return lines
+	}
+	for _, c := range t.cases {
+		if c.Paused == 0 {
+			continue
+		}
+		for _, p := range c.parts(math.MinInt64, back) {
+			if p.Onset < c.Paused {
+				t.move(nil, p)
+				t.move(c, part{nil, Cohort{t.window, p.Lines}})
+			}
+		}
+	}
+}
