@@ -107,7 +107,8 @@ func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
 }
 
 // Mergers are added after the backup. At the restore, all collectors are started afresh but those of one committee, which are either
-// dead or trying those mergers. Until they arrive, the voters get the same input from both. Giving up on the second would lose faults.
+// dead or trying those mergers. Until they arrive, the voters get the same input from both. The second had no cluster to report to, so
+// its faults are promised in the list itself, which cannot change once it has ended.
 func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing.T) {
 	for name, dead := range map[string]bool{"dead": true, "searching": false} {
 		t.Run(name, func(t *testing.T) {
