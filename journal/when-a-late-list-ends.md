@@ -1,5 +1,7 @@
 # When a late list ends
 
+[An addendum](addendum.md) has since replaced the wait for a dead committee.
+
 ## The problem
 
 In 0.5.0 a list outlasted its cutoff for five causes, and gave up by three timers. A tester lost faults in three ways between those, each time with `complete: true`. The manual admitted four more.

@@ -1,11 +1,13 @@
-# A late list that outlasts the retention expires as it ends
+# A late list that outlasted the retention expired as it ended
 
 **Found by** reading the code, and shown by a tester of the fixes after 0.5.0.
 
-**How it showed.** With a dead committee, 1 s windows and a retention of 120, a follower missed 34 of 40 final lists. It had got their alerts in parts. In 0.5.0 a dead committee alone kept no list open.
+**How it showed.** With a dead committee, 1 s windows and a retention of 120, a follower missed 34 of 40 final lists.
 
-**Cause.** Retention counts from the window, and spares its list only while that is open.
+**Cause.** Retention counted from the window, and spared its list only while that was open.
 
-**Fix.** None yet, for lack of time. Expiry is part of logged commands, so a change needs a new kind of them.
+**Fix.** The new command that ends a list or an addendum notes how late that was, and expiry lags by as much.
 
-**Test.** `TestKnownIssueAListThatOutlastsTheRetentionExpiresAsItEnds`.
+**Test.** `TestAListOrAddendumIsKeptForTheRetentionAfterItEnds`.
+
+**Cost.** Windows expire in order, so those after such a list are kept longer too.

@@ -15,6 +15,8 @@ const (
 	backlogPatience = time.Minute
 	// listPatience is how long it waits for any report. With a last turn, that is under five minutes. Its addendum takes the rest.
 	listPatience = 270 * time.Second
+	// parkedRest is the time between the turns of a parked window, while no collector comes back.
+	parkedRest = 25 * time.Second
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
 	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
@@ -58,6 +60,20 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 	return false
 }
 
+// listWaits reports whether a missed window's list is to go on waiting, as of its last turn, and not leave that to its addendum.
+func (b *backlog) listWaits(t *tally, m moment) bool {
+	waited := t.turnAt.Sub(later(b.Since, m.closed))
+	if waited < backlogPatience || t.turnAt.Before(b.beganAt.Add(wire.Cutoff)) {
+		return true
+	}
+	for i := range t.committees {
+		if waited < listPatience && t.needs(i) && !b.staysSilent(i, t.committees[i].counted) {
+			return true
+		}
+	}
+	return false
+}
+
 // stepBacklog steps the missed windows' tallies, and starts the next batch of turns once the last is over.
 func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, members, voters []uint64) {
 	if len(head.Missed) == 0 {
@@ -74,7 +90,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
-			if !all.parked[missed.Window].dueAt.After(m.now) {
+			if p := all.parked[missed.Window]; !p.dueAt.After(m.now) && (all.backlog.away.returnedAt.After(p.turnAt) || m.now.Sub(p.turnAt) >= parkedRest) {
 				due = append(due, missed.Window)
 			}
 			continue

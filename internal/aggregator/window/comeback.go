@@ -110,6 +110,15 @@ func (r *roll) call(t *tally, m moment, committee int, gone bool, last *time.Tim
 	return seats
 }
 
+// staysSilent reports whether most of a committee is still away, although the rest has long shown that the cluster can be reached.
+func (b *backlog) staysSilent(committee int, counted uint64) bool {
+	if committee >= len(b.away.committees) {
+		return false
+	}
+	back := counted &^ b.away.committees[committee].seats
+	return back != 0 && !majority(back, counted) && b.stranded.committees[committee].seats == 0
+}
+
 // unreached reports whether over four fifths of a window's reports are absent. So many collectors hardly die together.
 func (t *tally) unreached() bool {
 	var seats, absent int

@@ -19,7 +19,7 @@ type turns struct {
 	lean bool
 	// missedAt is when the tally first rested, turnAt when its last turn began, and dueAt when the next should.
 	missedAt, turnAt, dueAt time.Time
-	// overstayed says that its list has waited for listPatience, and has all that could be got.
+	// overstayed says that its list has waited long enough, and has all that could be got.
 	overstayed bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
@@ -95,7 +95,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 	}
 	clear(t.holders)
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
-	t.overstayed = !split && !unasked && t.turnAt.After(later(b.beganAt.Add(wire.Cutoff), later(b.Since, m.closed).Add(listPatience)))
+	t.overstayed = !split && !unasked && !b.listWaits(t, m)
 	if t.over = t.ending && !split && !unasked; !t.ending && !split {
 		t.dueAt = m.now.Add(min(max(repeat, m.now.Sub(t.missedAt)/8), wire.Cutoff))
 	}

@@ -1,0 +1,13 @@
+# A collector's crash lost the samples of its open window
+
+**Found by** reading the manual, which admitted it.
+
+**How it showed.** A link was down for part of a window, and the collector crashed before the close. It reported no outlier.
+
+**Cause.** Only a clean stop saved those samples.
+
+**Fix.** Pollers' samples go to a file for each open window, in the background. The next run takes them again. Syncing before each write is confirmed was not built, since a slow disk would then stop every feed.
+
+**Test.** `TestACrashLosesNoSamplesOfTheOpenWindow`, `TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere`.
+
+**Cost.** BENCH A power cut can still lose them, and a crash those of its last 50 ms, its own probes, and sums of deltas.
