@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -22,6 +23,8 @@ const (
 	samplesFolder = "samples-1"
 	// samplesDelay is the least time between two writes.
 	samplesDelay = 50 * time.Millisecond
+	// pageSamples is the most that one page has, which keeps the encoder's buffers small.
+	pageSamples = 512
 	// mostUnwritten bounds the samples that wait for a disk that hangs.
 	mostUnwritten = 1 << 20
 )
@@ -147,27 +150,36 @@ func (l *sampleLog) clear() error { return os.RemoveAll(l.dir) }
 func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 	l.mu.Lock()
 	samples, reported := l.unwritten, l.reported
-	l.unwritten = nil
+	l.unwritten = make([]loggedSample, 0, len(samples))
 	l.mu.Unlock()
 	for _, s := range samples {
 		if files[s.window] == nil {
 			file, failed := os.Create(filepath.Join(l.dir, strconv.FormatInt(s.window, 10)))
-			if err = failed; err != nil {
+			if failed != nil {
+				err = failed
 				break
 			}
 			files[s.window] = &sampleFile{File: file, encoder: gob.NewEncoder(file), numbers: map[*feed.Series]int{}}
 		}
-		files[s.window].add(s)
+		if files[s.window].add(s); len(files[s.window].page.Series) == pageSamples {
+			err = cmp.Or(err, files[s.window].flush())
+		}
 	}
 	for window, f := range files {
 		if window <= reported {
 			err = errors.Join(err, f.Close(), os.Remove(f.Name()))
 			delete(files, window)
 		} else if len(f.page.Series) > 0 {
-			err, f.page = errors.Join(err, f.encoder.Encode(f.page)), samplePage{}
+			err = errors.Join(err, f.flush())
 		}
 	}
 	return err
+}
+
+func (f *sampleFile) flush() error {
+	p := f.page
+	f.page = samplePage{p.Subjects[:0], p.Names[:0], p.Series[:0], p.Times[:0], p.Values[:0], p.Words[:0]}
+	return f.encoder.Encode(p)
 }
 
 func (f *sampleFile) add(s loggedSample) {

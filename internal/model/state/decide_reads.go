@@ -139,7 +139,7 @@ func countUndecided(r raftlog.Reader, window int64) (int, error) {
 
 // stillKept fails if a window was trimmed since the caller looked at the head. A list that is gone would pass for an empty one.
 func stillKept(r raftlog.Reader, window int64) error {
-	var chain Chain
+	var chain struct{ Oldest int64 } // All of a Chain is slow to decode during a backlog.
 	err := load(r, keyChain, &chain)
 	if err == nil && window < chain.Oldest {
 		return ErrExpired
