@@ -51,3 +51,9 @@ func (c *checker) anyCutOff(w *window) bool {
 		return named && c.cutOff(collector, w)
 	})
 }
+
+// addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away.
+func (c *checker) addendumCut(w *window) bool {
+	closed := c.Close(w.Number)
+	return w.late != nil && !w.lateAlerts().Complete && !c.undisturbed(w, closed.Add(deadline)) && c.undone(closed, w.committed.Add(c.Horizon()), record.Never)
+}

@@ -24,14 +24,19 @@ const (
 // relinking is how long collectors may take to agree on an owner, after one has failed or come back.
 const relinking = cutoff
 
+// longestBacklog is for how long of an outage reports are kept.
+func (c *checker) longestBacklog() time.Duration {
+	return max(c.Horizon(), 1080*time.Duration(c.WindowMS)*time.Millisecond)
+}
+
 // astray returns how all the reports for some owners can have missed a window's set or late list, which was fixed at a time.
 // It is empty if they cannot.
 func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 	closed := c.Close(w.Number)
 	from := closed.Add(-relinking)
 	switch {
-	// A list can stay open until the horizon. That excuses nothing if the cluster had a minute in which to fetch its reports.
-	case fixed.Sub(closed) > c.Horizon() && !c.timeline.working(closed.Add(c.Horizon()-time.Minute), closed.Add(c.Horizon())):
+	// An outage that long excuses nothing if the cluster had a minute in which to fetch its reports.
+	case fixed.Sub(closed) > c.longestBacklog() && !c.timeline.working(closed.Add(c.longestBacklog()-time.Minute), closed.Add(c.longestBacklog())):
 		return Horizon
 	case c.timeline.marooned(from, fixed):
 		return Marooned
@@ -87,7 +92,7 @@ func (h *hearing) judgeLost(line string) {
 		excuse = h.lateAstray
 	}
 	switch {
-	case w.late == nil && h.blind[line]: // A restore took the list.
+	case (w.late == nil || h.addendumCut(w)) && h.blind[line]: // A restore took the list, or the rest of its addendum.
 	case excuse != Horizon && excuse != Marooned || !h.blind[line]:
 		h.fail(NotHidden, "%s is a clear fault and no alert (%s after %d ms, blind %v)", line, w.Status, w.LatencyMS, h.blind[line])
 	case w.late.Complete:

@@ -127,10 +127,11 @@ func TestWhatExcusesAClearFaultThatStaysUndecided(t *testing.T) {
 			}
 		}
 	}
-	outage := []string{"1102 1500 kill down 0,1"}
+	outage := []string{"1102 2300 kill down 0,1"}
 	tryExcuses(t, NotHidden, inDoubt, map[string]excuse{
-		"an outage beyond the horizon":    {faults: outage, after: final(400, "false"), holds: true},
-		"a list that says it is complete": {faults: outage, after: final(400, "true")},
+		"an outage beyond the horizon":    {faults: outage, after: final(400, "false")},
+		"one beyond the longest backlog":  {faults: outage, after: final(1200, "false"), holds: true},
+		"a list that says it is complete": {faults: outage, after: final(1200, "true")},
 		"a shorter outage":                {faults: outage, after: final(200, "false")},
 	})
 }
@@ -185,11 +186,11 @@ func TestAnIncompleteListMustHaveLackedAReport(t *testing.T) {
 	})
 }
 
-func TestASetBeyondTheHorizonMustAdmitTheFaultsThatItLost(t *testing.T) {
-	incomplete, outage := replace(`"complete":true`, `"complete":false`, record.AskLate), []string{"1100.5 1500 kill down 0,1"}
+func TestASetBeyondTheLongestBacklogMustAdmitTheFaultsThatItLost(t *testing.T) {
+	incomplete, outage := replace(`"complete":true`, `"complete":false`, record.AskLate), []string{"1100.5 2300 kill down 0,1"}
 	abandoned := func(t *told) {
 		inDoubt(t)
-		t.status, t.latency, t.seenAfter = "deferred", 400_000, 400*time.Second
+		t.status, t.latency, t.seenAfter = "deferred", 1_200_000, 1200*time.Second
 	}
 	tryExcuses(t, NotHidden, abandoned, map[string]excuse{
 		"it says so":  {faults: outage, after: incomplete, holds: true},

@@ -56,7 +56,7 @@ func (h *hearing) noteEvidence(line string, t testimony, cut float64) {
 		h.owed[line] = e
 	}
 	// Late reports are fetched from the collectors that can be reached.
-	astray := slices.Contains([]Excuse{Horizon, Marooned}, h.lateAstray)
+	astray := slices.Contains([]Excuse{Horizon, Marooned}, h.lateAstray) || h.addendumCut(h.window)
 	if e := h.leastEvidence(t.timelyP, cut); e > 0 && h.undecided[line] && !astray {
 		h.owedLate[line] = e
 	}

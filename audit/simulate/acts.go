@@ -285,7 +285,7 @@ func (r *run) losePager() {
 	undo()
 }
 
-// longOutage lasts for longer than reports are kept.
+// longOutage lasts for longer than the horizon.
 func (r *run) longOutage() { r.outage(16 * time.Minute) }
 
 // backlog leaves minutes of reports, often made without knowing of the last edit.

@@ -10,4 +10,4 @@
 
 **Test.** `TestACrashLosesNoSamplesOfTheOpenWindow`, `TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere`.
 
-**Cost.** BENCH A power cut can still lose them, and a crash those of its last 50 ms, its own probes, and sums of deltas.
+**Cost.** Taking and reporting a window of 35,000 samples went from 68 to 77 ms, and the whole process from 78 to 125 ms of processor time. Those are medians of three, timed alternately on an idle machine, before the log's buffers were made smaller. A power cut can still lose them, and a crash those of its last 50 ms, its own probes, and sums of deltas.

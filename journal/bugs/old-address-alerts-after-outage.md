@@ -12,4 +12,4 @@
 
 **Cost.** Partial loss or a longer delay that began in the outage, at an address that the line then left, is blind too.
 
-**Still open.** Reports that call a line healthy are not held after an outage. So a dead line reads healthy in its last sets, if another modem answers at its address: `TestKnownIssueAStrangerAnswersForADeadLineDuringAnOutage`.
+**Still open.** Reports that call a line healthy are not held after an outage. So a dead line reads healthy in its last sets, if another modem answers at its address: `TestKnownIssueAStrangerAnswersForADeadLineDuringAnOutage` (since [fixed](stranger-answers-in-an-outage.md)).
