@@ -39,7 +39,6 @@ func (t *tally) misses(m moment) bool {
 // mayGrow reports whether a report that a missed window needs may still come, as of its last turn. That is so
 // until its collector says that it has none, or until the horizon.
 func (b *backlog) mayGrow(t *tally, m moment) bool {
-	schedule := t.head.Schedule
 	switch {
 	case t.complete():
 		return false
@@ -47,7 +46,7 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 		return true
 	case t.turnAt.Before(later(b.Since, m.closed).Add(backlogPatience)):
 		return true
-	case max(t.key.Window, schedule.LastClosed(later(b.Since, b.UnreachedAt))) < schedule.LastClosed(t.turnAt)-schedule.Horizon(), t.key.Window < schedule.LastClosed(t.turnAt)-schedule.ReportLife():
+	case b.pastHorizon(t.head.Schedule, t.key.Window, t.turnAt):
 		return false
 	}
 	for i := range t.committees {
@@ -58,6 +57,11 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 		}
 	}
 	return false
+}
+
+func (b *backlog) pastHorizon(schedule wire.Schedule, window int64, at time.Time) bool {
+	last, reached := schedule.LastClosed(at), schedule.LastClosed(later(b.Since, b.UnreachedAt))
+	return max(window, reached) < last-schedule.Horizon() || window < last-schedule.ReportLife()
 }
 
 // listWaits reports whether a missed window's list is to go on waiting, as of its last turn, and not leave that to its addendum.
@@ -90,7 +94,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
-			if p := all.parked[missed.Window]; !p.dueAt.After(m.now) && (all.backlog.away.returnedAt.After(p.turnAt) || m.now.Sub(p.turnAt) >= parkedRest) {
+			if all.parkedIsDue(head.Schedule, missed.Window, m.now) {
 				due = append(due, missed.Window)
 			}
 			continue
@@ -138,6 +142,12 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 		all.parked[missed.Window] = turns{missedAt: t.missedAt, turnAt: t.turnAt, dueAt: t.dueAt}
 		delete(all.windows, t.key)
 	}
+}
+
+// parkedIsDue reports whether a window with no tally should have a turn. One that has had none should.
+func (all *tallies) parkedIsDue(schedule wire.Schedule, window int64, now time.Time) bool {
+	p, b := all.parked[window], &all.backlog
+	return !p.dueAt.After(now) && (b.away.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= parkedRest || b.pastHorizon(schedule, window, now))
 }
 
 // conclude ends a list that needs no more turns, once the log has all its alerts. One that has dropped its weak
