@@ -64,9 +64,9 @@ func (b *backlog) pastHorizon(schedule wire.Schedule, window int64, at time.Time
 	return max(window, reached) < last-schedule.Horizon() || window < last-schedule.ReportLife()
 }
 
-// listWaits reports whether a missed window's list is to go on waiting, as of its last turn, and not leave that to its addendum.
-func (b *backlog) listWaits(t *tally, m moment) bool {
-	waited := t.turnAt.Sub(later(b.Since, m.closed))
+// listWaits reports whether a missed window's list is to go on waiting, and not leave that to its addendum.
+func (b *backlog) listWaits(t *tally, now time.Time) bool {
+	waited := now.Sub(later(b.Since, t.head.Schedule.Close(t.key.Window)))
 	if waited < backlogPatience || t.turnAt.Before(b.beganAt.Add(wire.Cutoff)) {
 		return true
 	}
@@ -114,6 +114,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t.dropWeak()
 		}
 		t = all.conclude(head, t)
+		t.overstayed = t.thorough && !missed.Addendum && !all.backlog.listWaits(t, m.now)
 		weak, uncommitted = weak+t.weakLines(), uncommitted+t.found()
 		switch {
 		case t.phase == resting && !t.over && !t.dueAt.After(m.now):
@@ -135,7 +136,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 // park frees the tally of a window that is older than the horizon, once the log has all that it found.
 // So the longest backlog takes no more of the leader's memory than a horizon does.
 func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) {
-	if missed.Window >= head.Decided()-head.Schedule.Horizon() || t.phase != resting || t.ending || t.overstayed && !missed.Addendum || !t.settled || t.found() > 0 {
+	if missed.Window >= head.Decided()-head.Schedule.Horizon() || t.phase != resting || t.ending || t.overstayed || !t.settled || t.found() > 0 {
 		return
 	}
 	if len(t.doubtful()) == missed.Narrowed() && !slices.ContainsFunc(t.committees, func(c committee) bool { return c.split }) {
@@ -211,7 +212,7 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 			continue
 		}
 		// The log would refuse to end a list before an earlier live one.
-		final := (t.phase == ended || t.overstayed && !missed.Addendum && !t.complete()) && missed.Window <= head.Passed
+		final := (t.phase == ended || t.overstayed && !t.complete()) && missed.Window <= head.Passed
 		if lines >= linesAtOnce || !t.settled || t.phase < resting || t.phase == pulling {
 			continue
 		}

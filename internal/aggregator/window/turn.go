@@ -19,8 +19,8 @@ type turns struct {
 	lean bool
 	// missedAt is when the tally first rested, turnAt when its last turn began, and dueAt when the next should.
 	missedAt, turnAt, dueAt time.Time
-	// overstayed says that its list has waited long enough, and has all that could be got.
-	overstayed bool
+	// thorough says that its last turn got all that could be got, and overstayed that its list has also waited long enough.
+	thorough, overstayed bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
 	// ending says that nothing more is waited for. Any further turn only tidies up, and comes first. over says that none is left.
@@ -95,8 +95,8 @@ func (t *tally) endTurn(m moment, b *backlog) {
 	}
 	clear(t.holders)
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
-	t.overstayed = !split && !unasked && !b.listWaits(t, m)
-	if t.over = t.ending && !split && !unasked; !t.ending && !split {
+	t.thorough = !split && !unasked
+	if t.over = t.ending && t.thorough; !t.ending && !split {
 		t.dueAt = m.now.Add(min(max(repeat, m.now.Sub(t.missedAt)/8), wire.Cutoff))
 	}
 }
