@@ -21,6 +21,9 @@ Each run had one aggregator, three collectors and 20 lines, as processes in a ne
 - [An omitted delta read healthy](bugs/omitted-delta-reads-healthy.md), and [a restarting sender's alerted](bugs/restarting-delta-sender-alerts.md).
 - [A damaged certificate stopped the collector](bugs/damaged-feed-certificate-stops-collector.md).
 
+`lab/kafka -seconds 20` was timed alternately on an idle machine, three times before these fixes and three after. Any difference is within the noise.
+A sample by HTTP took 4.7 to 5.3 µs before and 4.5 to 5.1 after. By Kafka it took 2.7 to 5.9 and 2.1 to 6.6.
+
 ## Not settled
 
 - A line's only series of a gauge may stop, or turn to NaN, while it is healthy. The line is then judged by its other metrics.
