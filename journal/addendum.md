@@ -28,6 +28,8 @@ Ending all lists at the cutoff but an outage's own would have deleted the roll o
 
 At first that wait was the same for all. The case of a dead committee in an outage then timed out: 0.5.0 ended those lists after a minute. Now they end then too, if a minority of the committee is back, which shows that the cluster can be reached. A committee of which nothing is heard gets the 5 minutes.
 
+A collector of 0.4.0 is let off keeping the reports that it has sent. At first every link counted as such until it said otherwise. But a returning collector sends its live report before it says so, and a status in between would have made it drop its backlog. That was found by reading: see `TestOnlyACollectorThatSendsOldestFirstMayDropWhatAnAddendumAwaits`.
+
 ## Beyond the horizon
 
 The horizon now starts again after an outage, or a silence of four fifths of the fleet.

@@ -194,9 +194,8 @@ func (l *link) serveFrame() error {
 			}
 			l.describes.Store(len(body) > n && body[n]&wire.Describes != 0)
 			answersPulls := len(body) > n && body[n]&wire.AnswersPulls != 0
-			if l.Reports.SetAnswersPulls(c.id, answersPulls); answersPulls {
-				l.pulls.understand()
-			}
+			l.Reports.SetAnswersPulls(c.id, answersPulls)
+			l.pulls.hear(answersPulls)
 		}
 	case wire.KindFetch:
 		l.seen(c)

@@ -12,8 +12,8 @@ import (
 // one at a time, so that on a slow link at most one is ahead of a live report.
 type pulls struct {
 	mu sync.Mutex
-	// understood says that the collector has sent wire.AnswersPulls.
-	understood bool
+	// understood says that the collector has sent wire.AnswersPulls, and declined that it has sent its flags without that.
+	understood, declined bool
 	// waiting has yet to be asked for, and asked is the one for which an answer is due, or 0.
 	waiting []int64
 	asked   int64
@@ -64,17 +64,18 @@ func (l *link) pullAnswered() (due int64) {
 	return due
 }
 
-func (p *pulls) understand() {
+func (p *pulls) hear(answersPulls bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.understood = true
+	p.understood = p.understood || answersPulls
+	p.declined = !p.understood
 }
 
 // sentUnasked returns the newest window that the link has carried, if its collector sends the oldest first. Otherwise it is 0.
 func (l *link) sentUnasked() int64 {
 	l.pulls.mu.Lock()
 	defer l.pulls.mu.Unlock()
-	if l.pulls.understood {
+	if !l.pulls.declined {
 		return 0
 	}
 	return l.newest.Load()
