@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -29,31 +30,40 @@ func TestACollectorThatIsBehindReportsUnderTheDutyOfTheWindow(t *testing.T) {
 	})
 }
 
-// The link is down for part of one window, in which the collector restarts.
+// outliersAfterRestart has a link down for part of one window, in which the collector restarts. befall gets the folder that a crash leaves.
+func outliersAfterRestart(t *testing.T, crashes bool, befall func(folder string)) (reported int) {
+	folders := map[bool]string{false: t.TempDir(), true: t.TempDir()}
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 1))
+		b := newBench(t, folders[false], a)
+		for range 2 * warmUp / time.Second {
+			b.write("link,line=L0 up=1")
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Until(a.Schedule().End(a.Schedule().At(time.Now()))))
+		for range 60 {
+			time.Sleep(window / 100)
+			b.write("link,line=L0 up=0")
+		}
+		must.Do(os.CopyFS(folders[true], os.DirFS(folders[false])))
+		b.stop()
+		befall(folders[true])
+		b = newBench(t, folders[crashes], a)
+		time.Sleep(window)
+		reported = len(b.sent()[0].Lines)
+	})
+	return reported
+}
+
 func TestACrashLosesNoSamplesOfTheOpenWindow(t *testing.T) {
-	reported := map[bool]int{}
 	for _, crashes := range []bool{false, true} {
-		folders := map[bool]string{false: t.TempDir(), true: t.TempDir()}
-		synctest.Test(t, func(t *testing.T) {
-			a := assignment(0, names(0, 1))
-			b := newBench(t, folders[false], a)
-			for range 2 * warmUp / time.Second {
-				b.write("link,line=L0 up=1")
-				time.Sleep(time.Second)
-			}
-			time.Sleep(time.Until(a.Schedule().End(a.Schedule().At(time.Now()))))
-			for range 60 {
-				time.Sleep(window / 100)
-				b.write("link,line=L0 up=0")
-			}
-			must.Do(os.CopyFS(folders[true], os.DirFS(folders[false])))
-			b.stop()
-			b = newBench(t, folders[crashes], a)
-			time.Sleep(window)
-			reported[crashes] = len(b.sent()[0].Lines)
-		})
+		if reported := outliersAfterRestart(t, crashes, func(string) {}); reported != 1 {
+			t.Errorf("with a crash %v, %d outliers are reported", crashes, reported)
+		}
 	}
-	if reported[false] != 1 || reported[true] != 1 {
-		t.Errorf("%d outliers are reported after a clean restart, and %d after a crash", reported[false], reported[true])
-	}
+}
+
+func TestKnownIssueAPowerCutLosesTheSamplesOfTheOpenWindow(t *testing.T) {
+	reported := outliersAfterRestart(t, true, func(folder string) { must.Do(os.RemoveAll(disk(folder).path(samplesFolder))) }) // It is never synced.
+	knownbug.Shows(t, reported == 0, "%d outliers are reported after a power cut", reported)
 }
