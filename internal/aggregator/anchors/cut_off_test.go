@@ -50,7 +50,7 @@ func TestACommitteeThatIsCutOffLosesNoFaultToChangesThatItMissed(t *testing.T) {
 				}
 				heal()
 				time.Sleep(3 * time.Minute)
-				alerts := c.alertsIn(windows)
+				alerts := c.alertsIn(windows, "late/addendum")
 				for _, line := range c.faulty {
 					if alerts[line] != windows {
 						c.t.Errorf("%s alerts in %d of %d windows", line, alerts[line], windows)

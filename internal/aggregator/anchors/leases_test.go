@@ -43,10 +43,10 @@ func (c *carrier) crashFirst(aggregators int) (restart func()) {
 }
 
 // alertsIn counts each line's alerts, late ones too, in some windows after the last that was read.
-func (c *carrier) alertsIn(windows int64) map[string]int64 {
+func (c *carrier) alertsIn(windows int64, moreLists ...string) map[string]int64 {
 	alerts := map[string]int64{}
 	for window := c.window + 1; window <= c.window+windows; window++ {
-		for _, list := range []string{"set", "late"} {
+		for _, list := range append(moreLists, "set", "late") {
 			var answer struct{ Alerts []struct{ Line string } }
 			must.Do(json.Unmarshal(must.Get(c.operator.Raw(c.t.Context(), fmt.Sprintf("/v1/windows/%d/%s", window, list))), &answer))
 			for _, alert := range answer.Alerts {
