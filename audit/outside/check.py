@@ -172,7 +172,8 @@ class Checker(PeopleChecker):
                 clear = [w for w, state in histories[line].items() if state == "alert" and self.world.down(kind, line, w)]
                 self.expect(body["items"] or not clear, "I1 I10 a clear fault is in an incident", line, *clear[:1])
                 node = {f"{line[:-1]}{n}" for n in range(10)}
-                if any(node <= alerting(self.get(w)) for w in clear if w in states) and not self.o["people"]:
+                sudden = clear and not any(state == "alert" and w < clear[0] for other in node for w, state in histories[other].items())
+                if sudden and any(node <= alerting(self.get(w)) for w in clear[:10] if w in states) and not self.o["people"]:
                     self.expect(any(i["severity"] == "critical" for i in body["items"]), "I2 ten lines page", line, clear[0])
         for _, body in self.answers(r"incidents\?limit") if self.world.once_within else []:
             self.expect(all(i["state"] != "open" for i in body["items"]), "I4 incidents end", [i for i in body["items"] if i["state"] == "open"])

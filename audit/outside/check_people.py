@@ -110,6 +110,8 @@ class PeopleChecker(Record):
         for e in self.events["pager"]:
             if any(f["group"] in OUTAGES and f["t"] < e["t"] < f["end"] for f in self.faults):
                 since = {}
+            if any(isinstance(who, int) and abs(e["t"] - f[key]) < 3 for f in self.faults for who in f["nodes"] for key in ("t", "end")):
+                since = {alert: at for alert, at in since.items() if alert[0] == "lacks"}  # A new leader begins those 15 s again.
             if e["code"] != 200:
                 continue
             live = [i for i in self.body(e)["items"] if "silenced_by" not in i]
