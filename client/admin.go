@@ -290,6 +290,10 @@ func (c *Client) Retain(ctx context.Context, retention Retention) error {
 	return err
 }
 
+// backupPatience is how long an aggregator may take to begin a backup. It first reads all its keys, and searches round each corrupt block.
+// Others are asked meanwhile, and the connection's pings notice one that freezes.
+const backupPatience = 10 * time.Minute
+
 // Backup copies the cluster's whole state to w while it runs. With stale, an
 // aggregator that has lost its majority gives what it has.
 func (c *Client) Backup(ctx context.Context, w io.Writer, stale bool) (int64, error) {
@@ -297,10 +301,11 @@ func (c *Client) Backup(ctx context.Context, w io.Writer, stale bool) (int64, er
 	if stale {
 		path += "?stale=true"
 	}
-	answer, err := c.race(ctx, request{method: http.MethodGet, path: path})
+	answer, err := c.race(ctx, request{method: http.MethodGet, path: path, wait: backupPatience})
 	if err != nil {
 		return 0, err
 	}
 	defer answer.Close()
+	answer.patience = c.timeout + time.Minute
 	return io.Copy(w, answer)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func setAll(c *apitest.Cluster, condition apitest.Condition) {
@@ -155,5 +156,24 @@ func TestOnlyThisClustersAggregatorsGetTheToken(t *testing.T) {
 		if server.Close(); err == nil || !strings.Contains(err.Error(), "not an aggregator of this cluster") {
 			t.Errorf("%s: got %v", dir, err)
 		}
+	}
+}
+
+// An aggregator with corrupt blocks takes about a second for each before it sends anything.
+func TestABackupMayTakeLongerToBeginThanAnotherAnswer(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * time.Second
+	c := apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(timeout + time.Second)
+			_, _ = w.Write([]byte("whole"))
+		})
+	}})
+	access := must.Get(folder.LoadClient(c.Dir, identity.Operator))
+	operator := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: access.Token, Timeout: timeout}))
+	defer operator.Close()
+	var backup strings.Builder
+	if _, err := operator.Backup(t.Context(), &backup, false); err != nil || backup.String() != "whole" {
+		t.Errorf("got %q, %v", backup.String(), err)
 	}
 }
