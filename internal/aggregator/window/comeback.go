@@ -80,7 +80,11 @@ func (b *backlog) callRoll(t *tally, m moment) {
 		c := &t.committees[i]
 		silent := t.phase == finished && c.merged == 0 && t.needs(i)
 		c.away |= b.away.call(t, m, i, silent, &b.AwayUntil)
-		c.stranded |= b.stranded.call(t, m, i, silent && (unreached || t.orphaned(m, i)), &b.StrandedUntil)
+		orphaned := t.orphaned(m, i)
+		c.stranded |= b.stranded.call(t, m, i, silent && unreached || orphaned, &b.StrandedUntil)
+		if orphaned { // The reports that its mergers had named have gone with them.
+			c.stranded |= c.counted
+		}
 	}
 }
 
@@ -133,8 +137,12 @@ func (t *tally) unreached() bool {
 
 // orphaned reports whether a committee's owners are all mergers that have failed, or have only just returned.
 // One that started along with the voters does not count, since that was an outage.
+// Each collector finds another aggregator in its own time, so it does not matter how many already have.
 func (t *tally) orphaned(m moment, committee int) bool {
-	return !slices.ContainsFunc(t.linkedOwners(m, committee), func(id uint64) bool {
+	if t.phase == gathering && m.now.Sub(m.start) >= longestDetour {
+		return !slices.ContainsFunc(t.linkedOwners(m, committee), func(id uint64) bool { return !t.head.IsMerger(id) || !m.silent(id) })
+	}
+	return t.phase == finished && t.needs(committee) && !slices.ContainsFunc(t.linkedOwners(m, committee), func(id uint64) bool {
 		a := t.holders[id]
 		return !t.head.IsMerger(id) || !m.silent(id) && a != nil && (m.closed.Sub(a.started) > relinking || a.started.Sub(m.resumed) < wire.Cutoff)
 	})
