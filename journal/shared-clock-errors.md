@@ -24,6 +24,19 @@ A restore returns to the right time, and collectors follow it back.
 
 `audit/simcluster/time_test.go` has errors of a day in both directions, with none, one and all of the aggregators restarting.
 
+## A cluster that stays ahead
+
+This is still open. Three real voters ran 15 minutes ahead, and their clocks were then corrected. Faults that a poller on another machine wrote over HTTP went on alerting, since its time was the collectors' own.
+By its code, the Kafka consumer judges age by the cluster's time alone, and would call every sample stale.
+
+| option | why it was not built |
+| --- | --- |
+| Run the cluster's time slower until the clocks catch up | Repaying 15 minutes in 3 hours takes 8%. Counters' rates would be wrong by as much, and the default tolerance is a tenth. |
+| Let the consumer go by its machine's clock | One collector's slow clock would make a backlog look fresh. |
+| Tell collectors how far the voters' clocks are behind | Clocks that wrongly go back look the same, and would then blind lines whose pollers are right. Only the topic's newest timestamps tell the two apart. |
+
+The next thing to try is the last option, used only while those timestamps agree. The consumer must then survive its time going back.
+
 ## Restores
 
 A restore took revocations back to the backup's. A warning alone would leave a stolen token working until somebody acted, so each aggregator keeps them in a file outside its data, and commits again what the log lacks.

@@ -105,7 +105,7 @@ func TestAReplicaThatHasNotCaughtUpTakesOnlyAPeersTime(t *testing.T) {
 	})
 }
 
-// Pollers' samples carry the corrected time, so they look too old until a restore.
+// Samples from Kafka carry the corrected time, so they look too old until a restore.
 func TestKnownIssueAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(nil)
