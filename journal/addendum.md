@@ -46,4 +46,5 @@ Those sizes are worked out, and not measured. To go further, open windows need k
 
 - A program must read one more answer to hear of faults that collectors prove after the cutoff.
 - A liar on whose report a line hangs can keep addenda open. Its committee then keeps a horizon of reports, and a period's report is final 15 minutes later.
+- Each open window keeps its epoch. At 2 million lines that measured 1.2 MiB for an edit of 20 lines, so about 110 MiB on each replica if every window of a horizon has one.
 - A report that comes 5 to 15 minutes after an outage is now in the addendum, where 0.5.0 could have had it in the list.
