@@ -214,21 +214,29 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		}
 	}
 	assigned := len(lines)
-	known := assigned + c.untoldLines(table, e, lines)
-	miscounted := (known > table.Lines || known < table.Lines && !c.probed()) && !c.mayBeUnheard(table.Epoch, e)
+	miscounted := (assigned > table.Lines || assigned < table.Lines && !c.probed()) && !c.addsUpWithUntold(table, e) && !c.mayBeUnheard(table.Epoch, e)
 	if slices.Sort(lines); miscounted || len(slices.Compact(lines)) != assigned {
 		c.fail(Seated, 0, "epoch %d has %d lines, and its committees were given %d, or some line twice", table.Epoch, table.Lines, assigned)
 	}
 }
 
-// untoldLines counts the lines of committees that were cut off for a whole epoch. They are the unassigned ones that all its windows name blind.
-func (c *checker) untoldLines(table record.Table, e *epoch, assigned []string) int {
-	heard := func(name string) bool { return e.duties[name] != nil || !c.darkDuring(name, table.Epoch) }
-	if !slices.ContainsFunc(table.Committees, func(names []string) bool { return !slices.ContainsFunc(names, heard) }) {
-		return 0
+// addsUpWithUntold counts an epoch's lines if whole committees were cut off for all of it, and never heard of it.
+// Their lines are those that no other was given, and that all its windows name blind.
+func (c *checker) addsUpWithUntold(table record.Table, e *epoch) bool {
+	heard := func(name string) bool {
+		return !c.darkDuring(name, table.Epoch) || slices.ContainsFunc(c.Duties, func(d record.Duty) bool { return d.Collector == name && d.Epoch == table.Epoch })
+	}
+	away := slices.Concat(slices.DeleteFunc(slices.Clone(table.Committees), func(names []string) bool { return slices.ContainsFunc(names, heard) })...)
+	if len(away) == 0 {
+		return false
 	}
 	var untold map[string]bool
-	told := setOf(assigned)
+	told := map[string]bool{}
+	for _, p := range e.panels {
+		if !slices.ContainsFunc(away, p.seats) {
+			maps.Copy(told, setOf(p.lines))
+		}
+	}
 	for _, w := range c.windows {
 		if w.Epoch != table.Epoch || w.blind == nil {
 			continue
@@ -239,7 +247,7 @@ func (c *checker) untoldLines(table record.Table, e *epoch, assigned []string) i
 		}
 		maps.DeleteFunc(untold, func(line string, _ bool) bool { return told[line] || !blind[line] })
 	}
-	return len(untold)
+	return len(told)+len(untold) == table.Lines
 }
 
 // mayBeUnheard reports whether an epoch is an edit that came and went while collectors may have been away.

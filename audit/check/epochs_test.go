@@ -81,9 +81,21 @@ func TestACommitteeThatIsCutOffForAnEpochHasTheLinesThatAreBlind(t *testing.T) {
 			}
 		}
 	}
+	edited := func(lines int) func(*record.Record) {
+		return func(r *record.Record) {
+			listing(lines)(r)
+			for _, name := range r.Tables[0].Committees[1] {
+				r.Duties = append(r.Duties, record.Duty{Collector: name, Epoch: 1, Lines: []string{"retired", "x"}})
+			}
+			r.Tables[0].Epoch = 2
+			untoldEdit(r, victim)
+		}
+	}
 	all := cutOff("900 never", "d", "e", "f")
 	tryExcuses(t, Seated, nil, map[string]excuse{
 		"as many as are lacking": {faults: all, after: listing(6), holds: true},
+		"it missed an edit":      {faults: all, after: edited(6), holds: true},
+		"an edit lost a line":    {faults: all, after: edited(7)},
 		"a line too many":        {faults: all, after: listing(5)},
 		"one that is not blind":  {faults: all, after: listing(7)},
 		"a member could hear":    {faults: cutOff("900 never", "d", "e"), after: listing(6)},

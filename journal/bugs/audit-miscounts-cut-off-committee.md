@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes after 0.5.0.
 
-**How it showed.** Seed 492019 of the simulator breaks `seated`: 667 of 1,000 lines were given out. The record shows all of the third committee cut off before that epoch began.
+**How it showed.** Seed 492019 of the simulator breaks `seated`: 667 of 1,000 lines were given out. The record shows all of the third committee cut off before that epoch began. Seed 730003 showed the same for an edit.
 
 **Cause.** The checker knows lines only from what collectors were told.
 
