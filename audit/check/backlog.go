@@ -119,7 +119,7 @@ func (c *checker) lacksOneAway(w *window, e *epoch, reports []record.Report, bac
 	}
 	timely := c.timely(w, e, reports)
 	for collector := range e.duties {
-		if !back[collector] && !timely[collector] {
+		if !back[collector] && (!timely[collector] || c.cutOff(collector, w)) {
 			return true
 		}
 	}
