@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,9 +42,9 @@ func startRealCollector(c *simcluster.Cluster, name, data string) (stop func()) 
 		},
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error)
-	go func() { done <- running.Run(ctx) }()
-	return func() { cancel(); <-done }
+	var done sync.WaitGroup
+	done.Go(func() { _ = running.Run(ctx) })
+	return func() { cancel(); done.Wait() }
 }
 
 // The collectors go on measuring through an outage, a change of one seat, a restart of one, and a retirement of another line.

@@ -162,7 +162,7 @@ func (c *check) reason(l *line, s detect.Series, started time.Time, window time.
 		return NoAnchor
 	case fit == detect.Outside || fit == detect.Misled:
 		return Outside
-	case fit == detect.Undecided && !(l.reconfigured && a.Has(anchor.Stopped)): // Undoing a config must not blind every line for a poll.
+	case fit == detect.Undecided && (!l.reconfigured || !a.Has(anchor.Stopped)): // Undoing a config must not blind every line for a poll.
 		return Recovering
 	}
 	now := *c
