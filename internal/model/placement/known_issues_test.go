@@ -16,8 +16,8 @@ func anyCaptured(e *Epoch, lies func(collector uint32) bool) bool {
 	})
 }
 
-// The plan takes committees for independent, but liars who miss one are more likely to be in the other.
-func TestKnownIssueThePlanUnderstatesALargeChanceOfCapture(t *testing.T) {
+// Committees are not independent: liars who miss one are more likely to be in the other.
+func TestThePlanUnderstatesNoLargeChanceOfCapture(t *testing.T) {
 	const collectors, liars, perLine = 10, 4, 5
 	e, takeovers, captured := must.Get(Synthetic(100, collectors, perLine, Key{1})), combin.Combinations(collectors, liars), 0.0
 	for _, taken := range takeovers {
@@ -26,7 +26,9 @@ func TestKnownIssueThePlanUnderstatesALargeChanceOfCapture(t *testing.T) {
 		}
 	}
 	planned := must.Get(EvenFleet(collectors, collectors, 100).Size(perLine, float64(liars)/collectors)).Capture
-	knownbug.Shows(t, planned < captured-0.001, "%.1f%% of all takeovers capture a committee, and the plan says %.1f%%", 100*captured, 100*planned)
+	if planned < captured-1e-9 || planned > captured+0.001 {
+		t.Errorf("%.1f%% of all takeovers capture a committee, and the plan says %.1f%%", 100*captured, 100*planned)
+	}
 }
 
 // The attacker does not know the deal. It takes the collectors that reach the smallest region.

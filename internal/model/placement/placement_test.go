@@ -33,8 +33,8 @@ func hosted(sizes ...int) (collectors []Collector) {
 }
 
 func TestCaptureMatchesExactValues(t *testing.T) {
-	// From exact integer arithmetic: 1 - (1 - tail)^committees.
-	for k, want := range map[int]float64{9: 0.6929619979, 15: 0.02609685037, 21: 0.0007469029216} {
+	// From exact integer arithmetic: tail/q * (1 - (1 - q)^committees), where q is the tail with k liars taken out.
+	for k, want := range map[int]float64{9: 0.7033209608, 15: 0.02612428707, 21: 0.0007469440874} {
 		got := must.Get(EvenFleet(12000, 12000, 2_000_000).Size(k, 0.1)).Capture
 		if math.Abs(got/want-1) > 1e-8 {
 			t.Errorf("k=%d: capture %v, want %v", k, got, want)

@@ -44,6 +44,8 @@ type seating struct {
 	kinds   []kind
 	indexOf map[string]int // of kinds
 	drawing map[string]int // by origin, the committees that have members from it
+	// mostSeats is, by origin, the most that it holds in one committee.
+	mostSeats map[string]int
 }
 
 // A kind is the committees of one region that have one mix.
@@ -57,7 +59,7 @@ type kind struct {
 }
 
 func newSeating(f Fleet, k int) *seating {
-	return &seating{fleet: f, perLine: k, indexOf: map[string]int{}, drawing: map[string]int{}}
+	return &seating{fleet: f, perLine: k, indexOf: map[string]int{}, drawing: map[string]int{}, mostSeats: map[string]int{}}
 }
 
 func (t *seating) add(region string, m mix, lines float64) {
@@ -71,6 +73,7 @@ func (t *seating) add(region string, m mix, lines float64) {
 	t.kinds[at].lines += lines
 	for _, s := range m {
 		t.drawing[s.origin]++
+		t.mostSeats[s.origin] = max(t.mostSeats[s.origin], s.count)
 	}
 }
 
@@ -97,11 +100,22 @@ func (t *seating) threat(share float64) threat {
 	return th
 }
 
+// An attack lists the takeovers that may be used against a kind of committee.
+type attack interface{ against(kind) []takeover }
+
+func (t takeover) against(kind) []takeover { return []takeover{t} }
+
+func (th threat) against(k kind) []takeover {
+	if sum(k.mix, func(s seats) int { return th.hostsTaken[s.origin] }) < k.need { // A host has one seat at most.
+		return []takeover{th.collectors}
+	}
+	return []takeover{th.collectors, th.hosts}
+}
+
 // captureOfOne is the chance that one committee of a kind is captured.
-func (th threat) captureOfOne(k kind) float64 {
-	chance := th.collectors.captureOfOne(k)
-	if sum(k.mix, func(s seats) int { return th.hostsTaken[s.origin] }) >= k.need { // A host has one seat at most.
-		chance = max(chance, th.hosts.captureOfOne(k))
+func (th threat) captureOfOne(k kind) (chance float64) {
+	for _, taken := range th.against(k) {
+		chance = max(chance, taken.captureOfOne(k))
 	}
 	return chance
 }
@@ -129,12 +143,35 @@ func (t takeover) captureOfOne(k kind) (chance float64) {
 	return min(chance, 1)
 }
 
-// capture is the chance that any committee is captured, over all regions.
-func (t *seating) capture(attack interface{ captureOfOne(kind) float64 }) (chance float64) {
+// capture bounds from above the chance that any committee is captured, over all regions.
+//
+// That chance is the sum, over the committees, of the chance that one is captured and none before it is. A captured
+// committee leaves the others at least the liars that it has no seats for. They share those, so they all escape
+// no more often than independent committees would. In a large fleet the bound is within about a point.
+func (t *seating) capture(a attack) (bound float64) {
 	for _, k := range t.kinds {
-		chance += (1 - chance) * anyOf(k.count, attack.captureOfOne(k))
+		later := bound
+		for _, taken := range a.against(k) {
+			first, beside := taken.captureOfOne(k), t.besideACapture(taken, k).captureOfOne(k)
+			reached := float64(k.count) // the sum, over this kind, of the chance that all before one escape
+			if beside > 0 {
+				reached = anyOf(k.count, beside) / beside
+			}
+			bound = max(bound, first*reached+(1-anyOf(k.count, beside))*later)
+		}
 	}
-	return chance
+	return min(bound, 1)
+}
+
+// besideACapture returns the least that is left of a takeover for a kind, once another committee has only liars.
+func (t *seating) besideACapture(taken takeover, k kind) takeover {
+	left := takeover{}
+	for _, s := range k.mix {
+		u := taken[s.origin]
+		gone := min(u.liars, t.mostSeats[s.origin])
+		left[s.origin] = urn{u.size - gone, u.liars - gone}
+	}
+	return left
 }
 
 // seatable counts the collectors that can sit, one of a host to a committee.
