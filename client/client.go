@@ -99,7 +99,7 @@ func (c *Client) Pin(address string) *Client {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func newTransport(config Config, roots *x509.CertPool) http.RoundTripper {
-	dial, d := config.Dial, &distrustful{logger: config.Logger, listed: identity.DistrustIn(config.CA)}
+	dial, d := config.Dial, &distrustful{logger: config.Logger, listed: identity.DistrustIn(config.CA), roots: roots}
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}

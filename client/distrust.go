@@ -2,8 +2,8 @@ package client
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
-	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
@@ -12,16 +12,17 @@ import (
 )
 
 // distrustful is a transport that refuses the certificates of removed aggregators, and the old ones of renewed aggregators.
-// It learns of them from ca.pem, and from every answer. It stores nothing, since a thief could otherwise shut out the true cluster for good.
+// It learns of them from ca.pem, and from every answer that has a proof.
 type distrustful struct {
 	*http.Transport
 	logger *slog.Logger
 	listed identity.Distrust
+	roots  *x509.CertPool
 
 	mu     sync.Mutex
 	learnt identity.Distrust
-	// told is the header that was last read.
-	told string
+	// proof is the one that was last read.
+	proof string
 }
 
 func (d *distrustful) check(s tls.ConnectionState) error {
@@ -41,22 +42,27 @@ func (d *distrustful) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	}}
 	answer, err := d.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
-	if err == nil && d.learn(answer.Header.Get(identity.DistrustHeader)) {
+	if err == nil && d.learn(answer) {
 		d.CloseIdleConnections()
 	}
 	return answer, err
 }
 
-// learn reports whether a header was news.
-func (d *distrustful) learn(header string) bool {
+// learn reports whether an answer's proof was news.
+func (d *distrustful) learn(answer *http.Response) bool {
+	proof := answer.Header.Get(identity.ProofHeader)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if header == d.told {
+	if proof == "" || proof == d.proof || answer.TLS == nil {
+		return false
+	}
+	chains, err := answer.TLS.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: d.roots})
+	if err != nil {
 		return false
 	}
 	known := d.listed.With(d.learnt)
-	d.told, d.learnt = header, d.learnt.With(identity.ParseDistrust(header))
-	if maps.Equal(known, d.listed.With(d.learnt)) {
+	proven := identity.Proven(proof, chains[0][len(chains[0])-1], known)
+	if d.proof, d.learnt = proof, d.learnt.With(proven); known.Covers(proven) {
 		return false
 	}
 	d.logger.Warn("ca.pem is out of date: an aggregator has been removed or renewed since, so get the new file from the cluster's operator")

@@ -221,8 +221,14 @@ func (r *membership) record(ctx context.Context, members []folder.Member) error 
 	for ; len(r.leftOut) > 0; r.leftOut = r.leftOut[1:] {
 		var err error
 		index := r.leftOut[0].Index
+		step := client.Membership{Action: "remove", Index: index}
+		if len(members) == 1 { // Nobody would take the last aggregator's word alone.
+			if step.Notice, err = r.home.SignRemoval(index); err != nil {
+				return err
+			}
+		}
 		for _, other := range folder.Layout(members).Replicas() { // The one that leaves could not say how its own removal ended.
-			if err = r.cluster.Pin(other.Address).ChangeMembers(ctx, client.Membership{Action: "remove", Index: index}); !errors.Is(err, client.ErrUnavailable) {
+			if err = r.cluster.Pin(other.Address).ChangeMembers(ctx, step); !errors.Is(err, client.ErrUnavailable) {
 				break
 			}
 		}

@@ -44,14 +44,14 @@ func (s *Server) wireMembers() {
 			}
 		}
 		return err
-	}})
+	}}, duty{"proving which aggregators' certificates have ended", s.keepDistrustProved})
 	membersCall.Serve(s.mesh, func(ctx context.Context, change memberChange) (memberOutcome, error) {
 		err := s.changeMembers(ctx, change)
 		switch {
 		case err == nil && change.Step.Action != "remove":
 			return memberOutcome{}, nil
 		case err == nil:
-			if s.revokeRemoved(ctx) == nil {
+			if s.revokeRemoved(ctx) == nil && s.announceRemoval(ctx, change.Step) == nil {
 				return memberOutcome{}, s.SaveRevocations(ctx)
 			}
 			return memberOutcome{Again: true, Maybe: true}, nil
@@ -72,7 +72,7 @@ func (a *administration) ChangeMembers(ctx context.Context, step client.Membersh
 	if err := splitSite(&step); err != nil {
 		return state.Refusal(err.Error())
 	}
-	if err := s.checkAddress(step); err != nil {
+	if err := errors.Join(s.checkAddress(step), s.checkNotice(step)); err != nil {
 		return state.Refusal(err.Error())
 	}
 	if step.Action == "remove" {

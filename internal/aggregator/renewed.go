@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -160,6 +158,9 @@ func (a *administration) FinishRenewals(ctx context.Context, request client.Rene
 	if err := s.Barrier(ctx); err != nil {
 		return err
 	}
+	unguarded, cancel := context.WithTimeout(context.Background(), swapTimeout) // A request has only one command of its own.
+	defer cancel()
+	s.proveDistrust(unguarded, s.distrust(s.store.Head())) // Or keepDistrustProved does it.
 	return s.SaveRevocations(ctx)
 }
 
@@ -180,25 +181,4 @@ func (s *Server) checkRenewed(ctx context.Context, m raftlog.Member, renewals st
 		return state.Refusal(fmt.Sprintf("aggregator %d still uses its old certificate: copy its new key.pem and cert.pem to its machine first", m.ID-1))
 	}
 	return nil
-}
-
-// tellDistrust lets a reader learn from any aggregator which others not to trust, although its ca.pem is old.
-func (s *node) tellDistrust(next http.Handler) http.Handler {
-	type told struct {
-		head *state.Head
-		text string
-	}
-	var last atomic.Pointer[told]
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		head, known := s.store.Head(), last.Load()
-		if known == nil || known.head != head {
-			removed := slices.DeleteFunc(head.RemovedIndexes(), func(index int) bool { return index == s.Folder.Index || s.isMember(uint64(index)+1) })
-			known = &told{head, identity.NewDistrust(removed, head.RenewedAggregators()).String()}
-			last.Store(known)
-		}
-		if known.text != "" {
-			w.Header().Set(identity.DistrustHeader, known.text)
-		}
-		next.ServeHTTP(w, r)
-	})
 }

@@ -130,7 +130,7 @@ func New(config Config) (*Collector, error) {
 	c.unsavedAggregators = make(chan []string, 1)
 	config.Uplink.OnAssignment = func(a *wire.Assignment) {
 		c.noteAggregators(a.Aggregators)
-		c.distrust.tell(a)
+		c.distrust.save()
 		select {
 		case c.assigned <- struct{}{}:
 		default:

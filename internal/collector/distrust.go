@@ -7,7 +7,6 @@ import (
 	"maps"
 
 	"github.com/quorvet/quorvet/internal/collector/uplink"
-	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -19,17 +18,17 @@ const distrustFile = "distrust.json"
 // storedDistrust is the form of distrustFile.
 type storedDistrust struct {
 	Version int `json:"version"`
-	// Listed is what ca.pem distrusted at the time. A thief can tell a collector to distrust the true
+	// Listed is what ca.pem distrusted at the time. A thief of two keys can have a collector distrust the true
 	// aggregators, so the operator's word comes first: a ca.pem that has changed voids the file.
 	Listed identity.Distrust `json:"listed"`
 	Told   identity.Distrust `json:"told"`
 }
 
-// distrustKeeper passes each assignment's Distrust to the credentials and to the disk.
+// distrustKeeper stores what the credentials have heard to distrust.
 type distrustKeeper struct {
 	credentials *identity.Credentials
 	disk        disk
-	// told is the latest. Only the goroutine that calls tell uses it.
+	// told is the latest. Only the goroutine that calls save uses it.
 	told identity.Distrust
 	// unsaved holds the latest that is not on the disk yet.
 	unsaved chan identity.Distrust
@@ -55,14 +54,13 @@ func RecallDistrust(data string, credentials *identity.Credentials) error {
 	return err
 }
 
-// tell never waits for the disk.
-func (k *distrustKeeper) tell(a *wire.Assignment) {
-	told := identity.NewDistrust(a.Removed, a.Renewed)
+// save is called once the credentials have heard an assignment. It never waits for the disk.
+func (k *distrustKeeper) save() {
+	told := k.credentials.Told()
 	if maps.Equal(told, k.told) {
 		return
 	}
 	k.told = told
-	k.credentials.AlsoDistrust(told, "the assignment")
 	select {
 	case <-k.unsaved:
 	default:

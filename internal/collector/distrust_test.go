@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/uplink"
-	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -37,15 +35,16 @@ func TestARestartedCollectorStillRefusesARemovedAggregator(t *testing.T) {
 		}
 		c := start(authority.Cert, true, true, true)
 		go c.keepDistrust(t.Context())
-		c.distrust.tell(&wire.Assignment{Removed: []int{0}, Renewed: map[int]int64{1: identity.Issued(servers[1]) + 1}})
+		ended := identity.NewDistrust([]int{0}, map[int]int64{1: identity.Issued(servers[1]) + 1})
+		c.distrust.credentials.Hear(ended, must.Get(authority.SignNotice(ended)))
+		c.distrust.save()
 		synctest.Wait()
 		start(authority.Cert, false, false, true)
 		start(identity.NewDistrust([]int{2}, nil).AddTo(authority.Cert), true, true, false) // It was aggregator 2 that lied.
 	})
 }
 
-// An assignment is one aggregator's word. It would need the signatures of most voters.
-func TestKnownIssueAStolenAggregatorTurnsACollectorAgainstTheRest(t *testing.T) {
+func TestAStolenAggregatorTurnsNoCollectorAgainstTheRest(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		authority := must.Get(identity.NewAuthority("test"))
@@ -53,11 +52,16 @@ func TestKnownIssueAStolenAggregatorTurnsACollectorAgainstTheRest(t *testing.T) 
 		honest := must.Get(authority.Issue(identity.Identity{Role: identity.Aggregator, Name: "0"}, time.Hour))
 		c := must.Get(New(Config{Data: data, Window: window, Uplink: uplink.Config{Credentials: must.Get(identity.New(own, authority.Cert))}}))
 		go c.keepDistrust(t.Context())
-		c.distrust.tell(&wire.Assignment{Removed: []int{0, 1}}) // From the thief of aggregator 2.
+		thief := must.Get(identity.New(must.Get(authority.Issue(identity.Identity{Role: identity.Aggregator, Name: "2"}, time.Hour)), authority.Cert))
+		lie := identity.NewDistrust([]int{0, 1}, nil)
+		c.distrust.credentials.Hear(lie, must.Get(thief.SignNotice(lie))+" "+must.Get(thief.SignNotice(lie)))
+		c.distrust.save()
 		synctest.Wait()
 		restarted := must.Get(identity.New(own, authority.Cert))
 		must.Do(RecallDistrust(data, restarted))
 		err := restarted.ClientTLS("").VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{must.Get(identity.ParseCertificate(honest.Cert))}})
-		knownbug.Shows(t, err != nil, "after a restart, a true aggregator gave the error %v", err)
+		if err != nil {
+			t.Errorf("after a restart, a true aggregator gave the error %v", err)
+		}
 	})
 }

@@ -1624,6 +1624,7 @@ components:
             senders: {type: integer, format: int64, description: About how many collectors report to each aggregator.}
             non_voters: {type: array, items: {type: string}, description: Those of the aggregators that have no vote.}
             removed: {type: array, items: {type: integer}, description: The indexes of removed aggregators. Refuse a certificate that has one as its common name.}
+            proof: {type: string, description: "The signatures for removed and renewed, of two aggregators or the root key. Quorvet's own collector believes no more than they prove."}
             renewed: {type: object, additionalProperties: {type: integer, format: int64}, description: "By index, a time in Unix seconds. Refuse a certificate of that aggregator whose validity begins over 30 days before it."}
             decided: {type: integer, format: int64}
             revision: {type: integer, format: int64}
@@ -1849,6 +1850,7 @@ components:
         address: {type: string, description: "Needed to add one. Otherwise it must be that of the index, if it is given."}
         site: {type: string, description: "For add and set-site. It may also follow the address, as HOST:PORT@SITE. Without one, set-site takes the site away."}
         merger: {type: boolean, description: "For add: the aggregator is to have no log."}
+        notice: {type: string, description: "For remove: the root key's signature, which `quorvet admin remove-aggregator` adds if only one aggregator is left. Without it, that one cannot convince collectors and readers."}
     Retention:
       type: object
       required: [windows]

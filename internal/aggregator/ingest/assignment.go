@@ -13,7 +13,7 @@ import (
 func (c caller) assignment() *wire.Assignment {
 	h := c.head
 	a := &wire.Assignment{
-		Duty: *c.duty(h.Current), Revision: h.RevisionsOf(c.id).Latest(), Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(),
+		Duty: *c.duty(h.Current), Revision: h.RevisionsOf(c.id).Latest(), Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(), Proof: h.Notices.Proof(),
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
 		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / h.OwnerCount(),
 	}

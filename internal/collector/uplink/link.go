@@ -103,8 +103,8 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 			return err
 		}
 		// Nothing is sent before the first frame. An aggregator can be removed at any time, and answer at another's address.
-		if a := u.Assignment(); a != nil && len(a.Removed)+len(a.Renewed) > 0 {
-			if err := identity.NewDistrust(a.Removed, a.Renewed).Check(server, "the assignment"); err != nil {
+		if credentials, certified := u.config.Credentials.(*identity.Credentials); certified {
+			if err := credentials.CheckDistrust(server); err != nil {
 				return err
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
 // restoreAfter is how long every aggregator heard from must name an older
@@ -198,6 +199,9 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 	l.send(pingFrame) // The read deadline stands until a Status lifts it.
 	if u.outdatedBy(a.Revision) {
 		u.behind = time.Time{}
+		if credentials, certified := u.config.Credentials.(*identity.Credentials); certified {
+			credentials.Hear(identity.NewDistrust(a.Removed, a.Renewed), a.Proof)
+		}
 		u.assignment.Store(a)
 		u.followDuty()
 		u.nudge()

@@ -66,6 +66,8 @@ type Setup struct {
 	Revoked     map[string]Mark `json:"revoked,omitempty"`
 	// Removals has, by id, each aggregator that an operator has asked to remove. Once it is no member, it is revoked.
 	Removals map[uint64]Mark `json:"removals,omitempty"`
+	// Notices prove the removals and the finished renewals.
+	Notices Notices `json:"notices,omitzero"`
 	// MemberTurn counts the changes of members that have begun.
 	MemberTurn uint64 `json:"member_turn,omitempty"`
 	// Accepted holds the recent acceptances, oldest first.

@@ -13,6 +13,7 @@ import (
 var renewalCommands = []func() Command{
 	func() Command { return new(FinishRenewals) },
 	func() Command { return new(PinKeys) },
+	func() Command { return new(ProveDistrust) },
 }
 
 // renewalPrefix begins one key for each entry of Head.Renewals, since a fleet's would be too large to save with every change of the Setup.

@@ -56,6 +56,8 @@ type Assignment struct {
 	Removed []int `json:"removed,omitempty"`
 	// Renewed gives, by index, when an aggregator's oldest valid certificate was issued, in Unix seconds.
 	Renewed map[int]int64 `json:"renewed,omitempty"`
+	// Proof has the signatures for Removed and Renewed.
+	Proof string `json:"proof,omitempty"`
 	// Decided is the last window up to which no set or late list needs this collector's reports. Frames leave it to Status.
 	Decided int64 `json:"decided"`
 	// Revision grows whenever any assignment may have changed.

@@ -122,6 +122,11 @@ func (o *Operator) NextIndex() (next int) {
 // Distrust lists an aggregator as removed in ca.pem.
 func (o *Operator) Distrust(index int) error { return o.List(identity.NewDistrust([]int{index}, nil)) }
 
+// SignRemoval returns the root key's notice that an aggregator is removed, besides all that ca.pem lists.
+func (o *Operator) SignRemoval(index int) (string, error) {
+	return o.authority.SignNotice(identity.NewDistrust([]int{index}, identity.DistrustIn(o.authority.Cert)))
+}
+
 // List adds distrusted certificates to ca.pem: here, in the aggregators' folders that are here, and in every folder that is made or renewed from now on.
 func (o *Operator) List(distrust identity.Distrust) error {
 	return exclusively(o.Dir, func() error {

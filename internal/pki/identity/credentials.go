@@ -250,10 +250,5 @@ func (c *Credentials) verifyAggregator(state tls.ConnectionState) error {
 	if c.id.Role == Aggregator { // It goes by the cluster's own revocations.
 		return c.Watch(state)()
 	}
-	if told := c.told.Load(); told != nil {
-		if err := told.Check(state.PeerCertificates[0], told.source); err != nil {
-			return err
-		}
-	}
-	return c.distrust.Check(state.PeerCertificates[0], CAFile)
+	return c.CheckDistrust(state.PeerCertificates[0])
 }

@@ -17,8 +17,11 @@ const (
 	renewedPrefix = "Renewed aggregator:"
 )
 
-// DistrustHeader carries the cluster's Distrust on the API's answers.
-const DistrustHeader = "Quorvet-Distrust"
+// These carry the cluster's Distrust, and its proof, on the API's answers.
+const (
+	DistrustHeader = "Quorvet-Distrust"
+	ProofHeader    = "Quorvet-Distrust-Proof"
+)
 
 // Distrust says which aggregators' certificates no longer count, although they have not expired.
 // It gives, by index, the Issued of the oldest that does. No index is used twice, so it only grows.
@@ -44,6 +47,27 @@ func (d Distrust) With(more Distrust) Distrust {
 		all[index] = max(all[index], oldest)
 	}
 	return all
+}
+
+// Within returns what both distrust.
+func (d Distrust) Within(other Distrust) Distrust {
+	both := Distrust{}
+	for index, oldest := range d {
+		if oldest = min(oldest, other[index]); oldest > 0 {
+			both[index] = oldest
+		}
+	}
+	return both
+}
+
+// Covers reports whether d distrusts all that another does.
+func (d Distrust) Covers(other Distrust) bool {
+	for index, oldest := range other {
+		if d[index] < oldest {
+			return false
+		}
+	}
+	return true
 }
 
 // Removed returns the indexes of the aggregators that have left, in order.

@@ -1,0 +1,104 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// Collectors and readers learn from any aggregator which others not to trust, although their ca.pem is old.
+// They take no one aggregator's word for it, so the leader keeps two aggregators' signatures in the state.
+
+// noticeCall returns an aggregator's signature on what it distrusts itself. The caller has no say in that.
+const noticeCall peer.Method[bool, string] = "notice"
+
+func (s *node) signNotice(context.Context, bool) (string, error) {
+	return s.Folder.Credentials.SignNotice(s.distrust(s.store.Head()))
+}
+
+func (s *node) distrust(head *state.Head) identity.Distrust {
+	removed := slices.DeleteFunc(head.RemovedIndexes(), func(index int) bool { return index == s.Folder.Index || s.isMember(uint64(index)+1) })
+	return identity.NewDistrust(removed, head.RenewedAggregators())
+}
+
+// tellDistrust adds the distrust and its proof to every answer.
+func (s *node) tellDistrust(next http.Handler) http.Handler {
+	type told struct {
+		head        *state.Head
+		text, proof string
+	}
+	var last atomic.Pointer[told]
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		head, known := s.store.Head(), last.Load()
+		if known == nil || known.head != head {
+			known = &told{head, s.distrust(head).String(), head.Notices.Proof()}
+			last.Store(known)
+		}
+		if known.text != "" {
+			w.Header().Set(identity.DistrustHeader, known.text)
+			w.Header().Set(identity.ProofHeader, known.proof)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// keepDistrustProved runs on the leader.
+func (s *Server) keepDistrustProved(leading context.Context) (err error) {
+	var proved identity.Distrust
+	for ; err == nil; err = clock.Tick(leading, pulse) {
+		if wanted := s.distrust(s.store.Head()); !proved.Covers(wanted) && s.proveDistrust(leading, wanted) {
+			proved = wanted
+		}
+	}
+	return err
+}
+
+// proveDistrust reports whether the state's notices now prove all that is wanted.
+func (s *Server) proveDistrust(ctx context.Context, wanted identity.Distrust) bool {
+	notices := s.store.Head().Notices
+	suffice := func() bool { return s.Folder.Credentials.Proven(notices.Proof(), wanted).Covers(wanted) }
+	if suffice() {
+		return true
+	}
+	own, err := s.Folder.Credentials.SignNotice(wanted)
+	if err != nil {
+		return false
+	}
+	asking, cancel := context.WithTimeout(ctx, swapTimeout)
+	defer cancel()
+	for _, answer := range noticeCall.CallAll(asking, s.mesh, idsOf(s.everyone()), true) {
+		if notices.OfAggregators = own + " " + answer.Reply; len(answer.Reply) <= identity.MaxNotice && suffice() {
+			_, err := s.Submit(ctx, &state.ProveDistrust{Notices: state.Notices{OfAggregators: notices.OfAggregators}})
+			return err == nil
+		}
+	}
+	return false
+}
+
+// checkNotice refuses a step whose notice is not the root key's word for it.
+func (s *Server) checkNotice(step client.Membership) error {
+	removal := identity.NewDistrust([]int{step.Index}, nil)
+	if step.Notice != "" && (len(step.Notice) > identity.MaxNotice || !s.Folder.Credentials.Proven(step.Notice, nil).Covers(removal)) {
+		return errors.New("the notice does not prove this removal")
+	}
+	return nil
+}
+
+// announceRemoval runs on the leader, so that callers can hear of a removal as soon as it is confirmed.
+func (s *Server) announceRemoval(ctx context.Context, step client.Membership) error {
+	if step.Notice != "" {
+		if _, err := s.commit(ctx, &state.ProveDistrust{Notices: state.Notices{OfRoot: step.Notice}}); err != nil {
+			return err
+		}
+	}
+	s.proveDistrust(ctx, s.distrust(s.store.Head())) // Or keepDistrustProved does it.
+	return nil
+}

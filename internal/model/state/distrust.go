@@ -1,0 +1,29 @@
+package state
+
+import (
+	"cmp"
+	"strings"
+)
+
+// Notices prove to collectors and readers which aggregators' certificates have ended. See identity.Proven.
+type Notices struct {
+	OfAggregators string `json:"of_aggregators,omitempty"`
+	// OfRoot is for a cluster that is left with one aggregator.
+	OfRoot string `json:"of_root,omitempty"`
+}
+
+// Proof returns them as identity.Proven reads them.
+func (n Notices) Proof() string { return strings.TrimSpace(n.OfRoot + " " + n.OfAggregators) }
+
+// ProveDistrust replaces those of the Notices that it has.
+type ProveDistrust struct{ Notices }
+
+// Kind implements Command.
+func (*ProveDistrust) Kind() Kind { return 2440 }
+
+func (s *ProveDistrust) apply(c *change) ([]byte, error) {
+	h := c.head
+	h.Notices = Notices{cmp.Or(s.OfAggregators, h.Notices.OfAggregators), cmp.Or(s.OfRoot, h.Notices.OfRoot)}
+	h.reviseAll() // Assignments carry the proof.
+	return c.saveSetup()
+}

@@ -1,0 +1,42 @@
+package identity
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestOnlyTwoAggregatorsOrTheRootEndAnothersCertificate(t *testing.T) {
+	ca, foreign := must.Get(NewAuthority("test")), must.Get(NewAuthority("test"))
+	node := func(a *Authority, role Role, name string) *Credentials {
+		return must.Get(New(must.Get(a.Issue(Identity{role, name}, time.Hour)), a.Cert))
+	}
+	claim, removed := NewDistrust([]int{0, 1}, nil), NewDistrust([]int{3}, nil)
+	var notices []string // Only the first four count, and the first two as one.
+	for _, signer := range []interface {
+		SignNotice(Distrust) (string, error)
+	}{
+		node(ca, Aggregator, "1"), node(ca, Aggregator, "1"), node(ca, Aggregator, "2"), ca,
+		node(ca, Aggregator, "3"), node(ca, Collector, "4"), node(foreign, Aggregator, "5"), foreign,
+	} {
+		notices = append(notices, must.Get(signer.SignNotice(claim)))
+	}
+	collector, random := node(ca, Collector, "edge"), rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var proof []string
+		signed := map[int]bool{}
+		for range random.IntN(mostNotices + 1) {
+			at := random.IntN(len(notices))
+			proof, signed[at] = append(proof, notices[at]), true
+		}
+		collector.AlsoDistrust(removed, "test")
+		collector.Hear(claim.With(removed), strings.Join(proof, " "))
+		want, told := signed[3] || signed[2] && (signed[0] || signed[1]), collector.Told()
+		if (told[0] == never) != want || (told[1] == never) != want || !told.Covers(removed) {
+			t.Fatalf("the signers %v had it distrust %v", signed, told)
+		}
+	}
+}
