@@ -73,11 +73,12 @@ func (c *checker) excluded(w *window) map[string]bool {
 }
 
 // mayBeBanned reports whether a collector's reports may not count, at any time from a window's close until it was final.
+// If the collector was cut off, that lasts until its return.
 func (c *checker) mayBeBanned(collector string, w *window) bool {
 	var banned, released record.Time // the end of the last ban, and the start of the last release that was confirmed in time
 	for _, a := range c.Changes {
 		switch {
-		case a.Subject != collector || a.Refused() || a.Began > w.final.Add(c.slack):
+		case a.Subject != collector || a.Refused() || a.Began > w.final.Add(c.slack) && !c.cutOffUntil(collector, w, a.Began):
 		case a.Kind == record.Revoke:
 			return true
 		case a.Kind == record.Quarantine:

@@ -23,9 +23,13 @@ func (c *checker) mayBeDark(collector string, w *window, sent ...record.Report) 
 
 // cutOff reports whether a collector could reach no aggregator at some moment in which a window needed it.
 func (c *checker) cutOff(collector string, w *window) bool {
-	closed := c.Close(w.Number)
+	return c.cutOffUntil(collector, w, c.Close(w.Number))
+}
+
+// cutOffUntil is cutOff, for a collector that may still have had no link at some time.
+func (c *checker) cutOffUntil(collector string, w *window, until record.Time) bool {
 	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		return f.Start <= closed.Add(cutoff) && f.End >= closed.Add(-relinking) && f.Name == record.CutOff+collector
+		return f.Start <= c.Close(w.Number).Add(cutoff) && f.End >= until.Add(-relinking) && f.Name == record.CutOff+collector
 	})
 }
 

@@ -75,3 +75,16 @@ func TestAReportUnderAnEarlierMoveBacksOnlyTheLinesThatItNamed(t *testing.T) {
 		"nothing kept it away":    {after: under("bad", "off", "other")},
 	})
 }
+
+func TestAQuarantineBeforeACutOffCollectorReturnsVoidsItsReports(t *testing.T) {
+	quarantine := func(name string, at int64) func(*record.Record) {
+		return func(r *record.Record) { r.Changes = []record.Change{attempt(record.Quarantine, name, at, 200)} }
+	}
+	cut := cutOff("1095 1160", "a")
+	tryExcuses(t, NotHidden, func(t *told) { inDoubt(t); t.incomplete = true }, map[string]excuse{
+		"while it is away":  {faults: cut, after: quarantine("a", 1140), holds: true},
+		"after its return":  {faults: cut, after: quarantine("a", 1180)},
+		"of another":        {faults: cut, after: quarantine("b", 1140)},
+		"it was never away": {after: quarantine("a", 1140)},
+	})
+}
