@@ -6,37 +6,14 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
-
-func TestKnownIssueOneTokensSmallRequestsHaveNoLimit(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		const callers, each = 20, 200
-		var served atomic.Int64
-		var calls sync.WaitGroup
-		reader, began := c.Operator(), time.Now()
-		for range callers {
-			calls.Go(func() {
-				for range each {
-					if _, err := reader.Status(t.Context()); err == nil {
-						served.Add(1)
-					}
-				}
-			})
-		}
-		calls.Wait()
-		took := time.Since(began)
-		knownbug.Shows(t, served.Load() == callers*each && took < 2*time.Second, "one token was served %d times in %v", served.Load(), took)
-	})
-}
 
 // The manual allows a voter 120 bytes for each line that has no address. The cluster has a process of its own, so no other test adds to its heap.
 func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {

@@ -118,6 +118,7 @@ type server struct {
 	probes    singleflight.Group
 	// signInFailures paces their lines in the log.
 	signInFailures rate.Sometimes
+	paces          paces
 }
 
 // New returns the handler of the API and the console. Long polls end when

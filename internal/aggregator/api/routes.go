@@ -135,6 +135,11 @@ func (s *server) run(r route, c *call) (any, error) {
 		if err := s.authenticate(c, r.access); err != nil {
 			return nil, err
 		}
+		done, err := s.paces.admit(c)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
 		s.nameReplicas(c)
 		defer s.nameReplicas(c) // They may change during a long poll.
 	}
