@@ -52,12 +52,16 @@ func (c *Collector) keepAggregators(ctx context.Context) {
 			if slices.Equal(addresses, saved) {
 				continue
 			}
-			text, _ := json.Marshal(storedAggregators{1, addresses}) // This type always encodes.
-			if err := c.disk.write(aggregatorsFile, text); err != nil {
+			if err := c.saveAggregators(addresses); err != nil {
 				c.logger.Warn("cannot save the aggregators' addresses: copy the new cluster.json here before a restart", "error", err)
 				continue
 			}
 			saved = addresses
 		}
 	}
+}
+
+func (c *Collector) saveAggregators(addresses []string) error {
+	text, _ := json.Marshal(storedAggregators{1, addresses}) // This type always encodes.
+	return c.disk.write(aggregatorsFile, text)
 }

@@ -49,7 +49,7 @@ func TestOffersItsLines(t *testing.T) {
 		t.Errorf("targets %s, want %s", got, want)
 	}
 
-	if err := c.save(); err != nil {
+	if err := c.saveAggregators(a.Aggregators); err != nil {
 		t.Fatal(err)
 	}
 	next := uplink.Config{Seeds: []string{"old:1", "gone:1"}}
