@@ -99,7 +99,7 @@ func (p *planner) witness(l labels, n state.Notice) state.Notice {
 		suppressed, listed := r.suppressed[l]
 		n.Heard = n.Heard || listed && !suppressed
 		switch witness := slices.Contains(n.Witnesses, r.run); {
-		case n.State == state.NoticeEnding && witness && suppressed && n.Heard: // It will not pass this end on.
+		case n.State == state.NoticeEnding && suppressed && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
 			n.Orphaned = true
 		case n.State == state.NoticeEnding && witness && r.outlived[l]:

@@ -1,0 +1,52 @@
+package notify
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The leader sends nothing until its plan has stopped changing.
+func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 2))
+	maybe := func() bool { return random.IntN(2) == 0 }
+	for range 5000 {
+		p := planner{head: new(state.Head), now: time.Unix(100, 0), awaits: true}
+		s := &standing{Incident: incident.Incident{ID: 1, Kind: incident.Fault, State: incident.Open, Severity: incident.Critical}}
+		notices := p.plan(s, nil)
+		page := noticeLabels("", s.ID, notices[0])
+		some := func() map[labels]bool { return map[labels]bool{page: maybe()} }
+		for range 3 {
+			s.taken, p.contact = maybe(), contact{connecting: maybe(), turnedAway: some()}
+			for _, run := range []string{"a", "b", "c"} {
+				if maybe() {
+					p.reports = append(p.reports, report{run: run, taken: some(), notified: some(), outlived: some(), dropped: some(), suppressed: some()})
+				}
+			}
+			notices = planToRest(t, &p, s, notices)
+		}
+	}
+}
+
+func planToRest(t *testing.T, p *planner, s *standing, stored []state.Notice) []state.Notice {
+	t.Helper()
+	for range 10 {
+		planned := p.plan(s, stored)
+		if reflect.DeepEqual(planned, stored) {
+			return stored
+		}
+		stored = nil
+		if err := json.Unmarshal(must.Get(json.Marshal(planned)), &stored); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Fatalf("%+v keep changing after %+v", stored, p.contact)
+	return nil
+}
