@@ -1,30 +1,26 @@
-# Trying to break the fixes to the feeds
+# The test of the feeds' fixes
 
-Three collectors and an aggregator ran as processes, with kfake brokers and windows of 1 s. No real broker was used.
-
-## Found
-
-- [Reading back undid an acceptance](bugs/read-back-undoes-acceptance.md). Fixed, but for acceptances that the cluster has forgotten.
-- [An error counter that stood still blinded its line](bugs/still-counter-blinds.md). Fixed.
-- [A clock that goes back hides a change](bugs/device-clock-hides-change.md). Open, and older than the fixes.
+Each run had one aggregator and up to three collectors, as processes in a network namespace, with windows of 1 s. The senders were scripts, and the broker was kfake.
 
 ## What held
 
-- An upgrade from 0.5.0's data, with links that changed during it.
-- Damaged `kafka.json` and `states` files, a kill after direct writes, and a pause of 30 s with a flap in it.
-- Records that expired, with the collectors running and stopped. Only lines with states in a partition that lost records were blind.
-- A new collector on a topic that had grown between two changes of a state.
-- Two changes with one time, a change dated an hour ahead, and heartbeats with the time of the last change.
-- A wrong, an empty and then the right authority for Kafka, with no restart.
+- Seven kills of all collectors, for up to 70 s. No healthy line alerted, and the faulty one never read healthy. After the longest, the logged samples were counted as `late`, with a warning that blames the feed's clock.
+- Running collectors judged every line on a full disk, and while a write of the sample log hung.
+- gnmic's states outlasted an upgrade from 0.5.0, added partitions, kills, new leaders, and a resync with old dates. Lines were blind for 17 s after the topic grew.
 
-Compaction, cut logs, uneven transactions and TLS beyond loopback were not run. A clean restart cost one blind window, where 0.5.0 had none in two runs. Its cause was not looked for.
+## Found
+
+| bug | from the fixes? | now |
+| --- | --- | --- |
+| [Deltas that start a moment late are refused](bugs/late-starting-deltas-are-refused.md) | Yes | Fixed |
+| [The sample log's cost](bugs/sample-log-makes-garbage.md) | Yes | Mostly removed |
+| [No restart on a full disk](bugs/full-disk-stops-collectors-restart.md) | No | Fixed |
+| [A stopped gauge reads healthy](bugs/stopped-gauge-reads-healthy.md) | No | Fixed in part |
+| [Four cases that had no test](bugs/feeds-that-look-like-others.md) | Left by them | Open |
 
 ## The changed tests
 
-| test | verdict |
-| --- | --- |
-| `TestATransactionThatStaysOpenCountsAsLag` | Stricter. It had asserted the bug. |
-| `TestOffersItsLines`, `TestLabelsThatKeepChangingTakeBoundedMemory` | As strict. |
-| `TestKafkaIsReadOverTLSWithSASL` | As strict. An authority now implies TLS, and a plain password is still refused without it. |
-| `TestAMetricThatHadStoppedAtTheLastSaveIsAwaited`, `TestAChangeOfSeriesCostsNoVerdict` | Stricter than in 0.5.0. |
-| `TestLimitALabelThatChangesWithAFaultCostsHalfAPoll`, `TestLimitAChangeThatItsPollerNeverDeliversIsUnseen` | Both proofs hold: two worlds give the same input. |
+- The known issues that became plain tests all assert the right answer, at least as strictly: malformed points, both on clocks that go back, old acceptances, codes, swapped counters, crashes, and a stranger's answers.
+- The feeds' fuzz checker now allows NaN, but only in the undated sample that stands for a malformed point. That is sound.
+- `TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport` expects 15 minutes and not 14, since the horizon now counts from the outage's end. Its margin is the same.
+- `TestABacklogBeyondTheHorizonWaitsAHorizonFromTheOutagesEnd` had lost its check for blind lines. That is back for all but the last two windows, which are rightly published before their reports come.

@@ -74,7 +74,7 @@ func inPlant(t *testing.T, setUp func(*plant), test func(*plant)) {
 			setUp(p)
 		}
 		p.brokers = kfake.MustCluster(kfake.ListenFn(p.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(int32(p.partitions), topic))
-		defer p.brokers.Close()
+		defer func() { p.brokers.Close() }()
 		p.placeLeaders()
 		p.startProducer()
 		defer func() { p.producer.Close() }()

@@ -39,8 +39,8 @@ func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
 		return nil, fmt.Errorf("%w (if this collector is not running already, give it another address with --listen)", err)
 	}
 	secured, err := c.secure(listener, address, feeds)
-	if err == nil {
-		err = c.disk.write(addressFile, []byte(listener.Addr().String()+"\n"))
+	if taken := listener.Addr().String() + "\n"; err == nil && taken != string(recorded) { // A restart must work on a full disk.
+		err = c.disk.write(addressFile, []byte(taken))
 	}
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

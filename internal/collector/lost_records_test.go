@@ -2,13 +2,17 @@ package collector
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -86,4 +90,30 @@ func TestAStateIsUnknownIfRecordsAreLostWhereItsKeyMayHaveMoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The brokers come back from a copy of their data that has all which the collector had read, and not the change that followed.
+func TestKnownIssueAChangeThatKafkaLosesWhileItsCollectorIsOffIsUnseen(t *testing.T) {
+	data, older := t.TempDir(), t.TempDir()
+	inPlant(t, func(p *plant) { p.nodes, p.partitions = 4, 1 }, func(p *plant) {
+		restartBrokers := func(from string) {
+			p.brokers.Close()
+			p.brokers = kfake.MustCluster(kfake.ListenFn(p.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(1, topic), kfake.DataDir(from))
+			p.placeLeaders()
+			p.startProducer()
+		}
+		p.stop()
+		restartBrokers(data)
+		p.restartAfter(0)
+		p.setState(0, "", "UP")
+		p.warm()
+		p.stop()
+		restartBrokers(data)
+		must.Do(os.CopyFS(older, os.DirFS(data)))
+		p.setState(0, "", "DOWN")
+		restartBrokers(older)
+		p.restartAfter(0)
+		got := story(p.stream(5*window), 0)
+		knownbug.Shows(p.t, strings.HasSuffix(got, "."), "a line that is down reads %s", got)
+	})
 }

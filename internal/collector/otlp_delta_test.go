@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A sumSender writes one monotonic sum for each of 8 lines, as OTLP in JSON, once a window.
@@ -367,4 +369,40 @@ func TestALineIsBlindWithoutItsDeltasIfZeroWouldBeAFault(t *testing.T) {
 			wantStory(t, s.sent()[8:], 2, `\.+`)
 		})
 	}
+}
+
+// Such a sender reads its clock once for a delta's end, and again for the next one's start.
+func TestDeltasThatStartAMomentLateAreCounted(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{1, time.Millisecond, 16 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSumSender(t, "", "in.octets")
+			s.run(40)
+			steady := s.count
+			s.count = func(line int) int { return pick(line == 2, 0, steady(line)) }
+			for range 15 {
+				time.Sleep(late)
+				s.run(1)
+			}
+			wantStory(t, s.sent()[40:], 1, `\.+`)
+			wantStory(t, s.sent()[40:], 2, `.{0,3}A+`)
+		})
+	}
+}
+
+// Each restart takes just one poll, and its first delta has the device's whole total.
+func TestKnownIssueASenderOfDeltasWhoseRestartsKeepItsBeatAlerts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSumSender(t, "", "in.octets")
+		s.run(60)
+		totals := s.totals
+		s.count = func(line int) int { return totals[line] }
+		for range 8 {
+			time.Sleep(window)
+			s.run(1)
+		}
+		got := story(s.sent()[60:], 1)
+		knownbug.Shows(t, strings.Contains(got, "A"), "a healthy line reads %s", got)
+	})
 }

@@ -2,8 +2,11 @@ package collector
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAStateThatIsSentOnChangeOutlastsAChangeOfItsLabels(t *testing.T) {
@@ -57,5 +60,18 @@ func TestStatesThatDifferInAKeyStayApart(t *testing.T) {
 			b.send(2, always("interface,subscription_name=a in_errors=7"))
 			b.wantRows(3, change.alerting, 0, "interface,subscription_name=a in_errors=7")
 		}
+	})
+}
+
+func TestKnownIssueAStateThatAloneChangesALabelsValueIsHeldUnderTheOld(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, counters := newBench(t, "", assignment(0, names(0, 1))), always("interface,subscription_name=a in_errors=7")
+		b.write(`interface,line=L0,subscription_name=a,site=x oper_status="UP"`)
+		b.send(5, counters)
+		b.write(`interface,line=L0,subscription_name=a,site=y oper_status="DOWN"`)
+		b.send(10, counters)
+		got := story(b.sent(), 0)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line that is down reads %s", got)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -506,5 +507,18 @@ func TestCountersThatSwapTheirNumbersLeaveTheirLineBlind(t *testing.T) {
 		b.acceptNow(0)
 		b.send(30, swapped)
 		wantLetters(t, story(b.sent()[42:], 0), `\?+\.+`)
+	})
+}
+
+func TestKnownIssueACounterThatSwapsItsNumberWithAnIdleOneAlerts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(60, func(second int) []string {
+			busy := pick(second < 400, 1, 2)
+			return []string{fmt.Sprintf("if,ifIndex=%d ifHCInOctets=%d", busy, 1e6*second+b.random.IntN(1e4)), fmt.Sprintf("if,ifIndex=%d ifHCInOctets=0", 3-busy)}
+		})
+		got := story(b.sent()[40:], 0)
+		knownbug.Shows(t, strings.Contains(got, "A"), "the healthy line reads %s", got)
 	})
 }

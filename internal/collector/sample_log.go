@@ -26,7 +26,9 @@ const (
 	// pageSamples is the most that one page has, which keeps the encoder's buffers small.
 	pageSamples = 512
 	// mostUnwritten bounds the samples that wait for a disk that hangs.
-	mostUnwritten = 1 << 20
+	mostUnwritten = 1 << 18
+	// mostReused is the most samples for which room is kept between writes.
+	mostReused = 1 << 15
 )
 
 // A sampleLog keeps what pollers have written for the windows that are still open, so that a crash does not lose it.
@@ -34,6 +36,10 @@ const (
 type sampleLog struct {
 	dir string
 	due chan struct{}
+
+	// Only write uses these. It reuses them, since a collector has so little room for garbage that any is costly.
+	spareSamples []loggedSample
+	spareFile    *sampleFile
 
 	mu        sync.Mutex
 	unwritten []loggedSample
@@ -54,6 +60,7 @@ type sampleFile struct {
 	encoder *gob.Encoder
 	numbers map[*feed.Series]int
 	page    samplePage
+	failure error // after which nothing is added, since pages make no sense without those before
 }
 
 // A samplePage has some samples, in columns. They refer to series by the order in which the file's pages have named them.
@@ -150,16 +157,16 @@ func (l *sampleLog) clear() error { return os.RemoveAll(l.dir) }
 func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 	l.mu.Lock()
 	samples, reported := l.unwritten, l.reported
-	l.unwritten = make([]loggedSample, 0, len(samples))
+	l.unwritten, l.spareSamples = l.spareSamples, nil
 	l.mu.Unlock()
 	for _, s := range samples {
 		if files[s.window] == nil {
-			file, failed := os.Create(filepath.Join(l.dir, strconv.FormatInt(s.window, 10)))
+			file, failed := l.create(s.window)
 			if failed != nil {
 				err = failed
 				break
 			}
-			files[s.window] = &sampleFile{File: file, encoder: gob.NewEncoder(file), numbers: map[*feed.Series]int{}}
+			files[s.window] = file
 		}
 		if files[s.window].add(s); len(files[s.window].page.Series) == pageSamples {
 			err = cmp.Or(err, files[s.window].flush())
@@ -169,17 +176,38 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 		if window <= reported {
 			err = errors.Join(err, f.Close(), os.Remove(f.Name()))
 			delete(files, window)
+			l.spareFile = f
 		} else if len(f.page.Series) > 0 {
 			err = errors.Join(err, f.flush())
 		}
 	}
+	if clear(samples); cap(samples) <= mostReused {
+		l.spareSamples = samples[:0]
+	}
 	return err
 }
 
+func (l *sampleLog) create(window int64) (*sampleFile, error) {
+	file, err := os.Create(filepath.Join(l.dir, strconv.FormatInt(window, 10)))
+	if err != nil {
+		return nil, err
+	}
+	old := cmp.Or(l.spareFile, &sampleFile{numbers: map[*feed.Series]int{}})
+	l.spareFile = nil
+	clear(old.numbers)
+	return &sampleFile{File: file, encoder: gob.NewEncoder(file), numbers: old.numbers, page: old.page.emptied()}, nil
+}
+
+func (p *samplePage) emptied() samplePage {
+	return samplePage{p.Subjects[:0], p.Names[:0], p.Series[:0], p.Times[:0], p.Values[:0], p.Words[:0]}
+}
+
 func (f *sampleFile) flush() error {
-	p := f.page
-	f.page = samplePage{p.Subjects[:0], p.Names[:0], p.Series[:0], p.Times[:0], p.Values[:0], p.Words[:0]}
-	return f.encoder.Encode(p)
+	if f.failure == nil {
+		f.failure = f.encoder.Encode(&f.page)
+	}
+	f.page = f.page.emptied()
+	return f.failure
 }
 
 func (f *sampleFile) add(s loggedSample) {

@@ -41,3 +41,18 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 		}
 	})
 }
+
+// The collector gathers its garbage at every 5%, so a buffer for each write cost four times as much as all its other work.
+func TestTheSampleLogReusesItsBuffers(t *testing.T) {
+	l, files := &sampleLog{dir: t.TempDir()}, map[int64]*sampleFile{}
+	one := loggedSample{series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, window: 1}
+	buffers := map[*loggedSample]bool{}
+	for range 10 {
+		l.unwritten = append(l.unwritten, one)
+		buffers[&l.unwritten[0]] = true
+		must.Do(l.write(files))
+	}
+	if files[1].Close(); len(buffers) > 2 {
+		t.Errorf("ten writes took %d buffers", len(buffers))
+	}
+}

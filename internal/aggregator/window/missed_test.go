@@ -347,7 +347,7 @@ func TestABacklogBeyondTheHorizonWaitsAHorizonFromTheOutagesEnd(t *testing.T) {
 		}
 		defer time.AfterFunc(time.Minute, func() { r.elect(2) }).Stop()
 		for r.window = first; r.window < first+windows; r.window++ {
-			if got := r.amended(); len(got.found()) != committees || !got.late.Complete {
+			if got := r.amended(); len(got.found()) != committees || !got.late.Complete || r.window < first+windows-2 && !got.whole() { // The last two are published before their reports come.
 				t.Errorf("window %d: %v", r.window-first, got)
 			}
 		}

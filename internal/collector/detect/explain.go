@@ -131,7 +131,7 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 	case s.Reader.LastTime == 0 && !s.Retired:
 		return "none of its samples has been tested yet", 1
 	case !current && !s.Retired:
-		return "it has stopped", 1 + 3*int(oneIf(m.liveness != showsNothing))
+		return "it has stopped", 1 + 3*int(oneIf(m.liveness != showsNothing || s.vanished(m, o, end)))
 	case current && s.Baseline.Age >= seeds && s.neverLive(m):
 		return "it has only had the reading of a dead line", 3
 	case current && s.P == 0:

@@ -7,6 +7,9 @@ import "time"
 // Such a metric is no longer awaited after an acceptance, or once no line has had it for retiredAfter.
 const retiredAfter = 24 * time.Hour
 
+// Any other metric is no longer awaited once no line has had it for goneAfter and three polls.
+const goneAfter = 5 * time.Minute
+
 // A liveness is how directly a metric shows whether its line is up.
 type liveness uint8
 
@@ -39,6 +42,13 @@ func (v *verdict) noteLiveness(m *metric, s *series, current bool, end int64) {
 	} else if m.liveness > v.awaited && s.awaited(m, end) {
 		v.awaited = m.liveness
 	}
+}
+
+// vanished reports whether a line's only series of a metric, which has stopped, still comes for other lines. So it was not renamed or
+// switched off, and may be missing because the line has failed, as the light of a dark modem is. Errors may be sent only when there are any.
+func (s *series) vanished(m *metric, o *binding, end int64) bool {
+	goesOn := m.latest > s.Until && float32(end-m.latest) <= float32(goneAfter)+3*s.Reader.Interval
+	return goesOn && !o.sibling && !m.errors() && !o.rare().Summed && !m.config.OnChange && s.works(m) && s.awaited(m, end)
 }
 
 // unproven reports whether nothing shows any more that the line is up.

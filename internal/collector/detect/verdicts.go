@@ -103,7 +103,9 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.unknown = to.unknown || !s.Retired
 		return
 	}
-	to.noteLiveness(m, s, current, end)
+	if to.noteLiveness(m, s, current, end); !current && s.vanished(m, o, end) {
+		to.awaited = max(to.awaited, implies)
+	}
 	if s.late.end == end && current {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
 	}

@@ -26,6 +26,8 @@ const (
 	rewindAfter = time.Minute
 	// A date is wrong if it is wrongFrom ahead of its sender's clock, and the next is not.
 	wrongFrom = 5 * time.Second
+	// quickestRestart is less than any sender takes. A shorter gap between two deltas is only that between two readings of its clock.
+	quickestRestart = 50 * time.Millisecond
 	// largestTotal is that up to which a float64 counts ones.
 	largestTotal = 1 << 53
 )
@@ -99,7 +101,7 @@ func (p *otlpParser) delta(s *Series, m *otlpMetric, pt otlpPoint) {
 // A point that only follows lost ones keeps the sender's beat. After one long gap it does no harm, since no rate is taken.
 func (t *total) opens(pt otlpPoint) bool {
 	gap := pt.start - max(t.ends[0], t.opening)
-	if t.chained == 0 || t.undone || t.length == 0 || gap <= 0 || gap/longestGap > t.length && t.chained == t.ends[0] {
+	if t.chained == 0 || t.undone || t.length == 0 || gap < int64(quickestRestart) || gap/longestGap > t.length && t.chained == t.ends[0] {
 		return pt.end == t.opening
 	}
 	slack, offBeat := t.length/10, gap%t.length

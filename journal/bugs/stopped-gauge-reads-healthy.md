@@ -1,0 +1,15 @@
+# A line whose only gauge stops reads healthy
+
+**Found by** the second tester of the feeds, on real processes. 0.5.0 has it too.
+
+**How it showed.** A line's light was no longer sent, and its count of errors went on. It read healthy, though the manual says that a line is blind when a series stops.
+
+**Cause.** A lone series was missed only if it was alerting, or was a probe, link or delay. That was [on purpose](report-probe-stops-reads-healthy.md), since a renamed metric would blind the fleet.
+
+**Fix, in part.** It is also missed while other lines still have its metric, unless a probe, link or delay shows that the line is up.
+
+**Open.** A gauge that stops on all lines looks like a renamed one. One that stops beside a working link looks like one whose sender leaves out unchanged values. To blind those was not tried. Counts of errors, and a metric whose several series all stop, are not missed either.
+
+**Test.** `TestALineIsBlindOnceItsOnlySeriesOfAGaugeStops`, `TestAGaugeThatIsRenamedOnEveryLineBlindsNone`, and `TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy`.
+
+**Cost.** A metric that is dropped or renamed node by node blinds lines with no probe, link or delay, until about 5 minutes after the last node. `ignore` it first.
