@@ -79,7 +79,8 @@ func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent
 		if !errors.Is(err, state.ErrReplan) {
 			return plan, err
 		}
-		needed = max(needed, 2*time.Since(began))
+		// One slow try may have been a stall, and no later edit can take effect before this one.
+		needed = max(needed, min(2*time.Since(began), 8*needed))
 	}
 	return state.Plan{}, ctx.Err()
 }
