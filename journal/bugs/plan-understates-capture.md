@@ -11,3 +11,6 @@
 **Test.** `TestThePlanUnderstatesNoLargeChanceOfCapture`.
 
 **Cost.** In regions of 20 collectors the bound is loose: 89% where real deals give 69%. Small chances, which choose the committee size, barely move.
+
+**Later.** A second reader would not have `TestThePlansFiguresHoldForRealDeals` allow 25% for that, and put back 6%. Where the bound is over 3 points above the figure for independent committees, "capture if it lies" now comes from 2,500 seeded trial deals, plus 3 points, which is three standard errors or more.
+In the manual's fleet, one region went from 79.7% to 69.1%. Summing over each captured committee's exact members would need no sampling, but its terms double with each region in a committee, so it was not built. The figure that chooses the size is unchanged.

@@ -59,7 +59,7 @@ func (f Fleet) Exposure(k int, compromised float64) (Exposure, error) {
 	usual := t.threat(compromised)
 	for _, region := range slices.Sorted(maps.Keys(plans)) {
 		p := plans[region]
-		p.Region, p.BlindIfLost, p.CaptureIfLying = region, t.blindIfLost(region), t.capture(usual.with(region))
+		p.Region, p.BlindIfLost, p.CaptureIfLying = region, t.blindIfLost(region), t.closeCapture(usual.with(region))
 		x.Regions = append(x.Regions, *p)
 	}
 	x.AtRandom = t.evenOdds(inProportion(standing))

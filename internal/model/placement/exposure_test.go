@@ -43,21 +43,21 @@ func TestThePlansFiguresHoldForRealDeals(t *testing.T) {
 	for draw := range draws {
 		deals = append(deals, must.Get(dealt(v, collectors, k, Key{byte(draw), byte(draw >> 8)})))
 	}
-	// The plan gives a bound. It is looser where one committee can take most of a small region's liars.
-	check := func(what string, planned, slack float64, lies func() []bool) {
+	// The plan gives a bound, so it may be 6% too high, but never too low.
+	check := func(what string, planned float64, lies func() []bool) {
 		noise := 4 * math.Sqrt(planned*(1-planned)/draws)
-		if got := capturedShare(deals, lies); got > planned+noise || got < (1-slack)*planned-noise {
+		if got := capturedShare(deals, lies); got > planned+noise || got < 0.94*planned-noise {
 			t.Errorf("%s: %.3f of deals had a capture, and the plan says %.3f", what, got, planned)
 		}
 	}
 	fleet := FleetOf(collectors, v)
 	x := must.Get(fleet.Exposure(k, share))
-	check("a share of each region", must.Get(fleet.Size(k, share)).Capture, 0.06, func() []bool { return takeShares(collectors, share, "none") })
+	check("a share of each region", must.Get(fleet.Size(k, share)).Capture, func() []bool { return takeShares(collectors, share, "none") })
 	for _, region := range x.Regions {
-		check("all of "+region.Region, region.CaptureIfLying, 0.25, func() []bool { return takeShares(collectors, share, region.Region) })
+		check("all of "+region.Region, region.CaptureIfLying, func() []bool { return takeShares(collectors, share, region.Region) })
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	check("even odds at random", 0.5, 0.06, func() []bool {
+	check("even odds at random", 0.5, func() []bool {
 		lies := make([]bool, len(collectors))
 		for _, id := range random.Perm(len(lies))[:x.AtRandom] {
 			lies[id] = true
