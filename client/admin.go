@@ -190,7 +190,7 @@ type Membership struct {
 	Site string `json:"site,omitempty"`
 	// Merger has "add" add an aggregator that has no log.
 	Merger bool `json:"merger,omitempty"`
-	// Notice is the root key's signature on a "remove". Only if one aggregator is left do collectors and readers need it to believe the removal.
+	// Notice is the root key's signature on a "remove". Only if one voter is left do collectors and readers need it to believe the removal.
 	Notice string `json:"notice,omitempty"`
 }
 

@@ -222,7 +222,7 @@ func (r *membership) record(ctx context.Context, members []folder.Member) error 
 		var err error
 		index := r.leftOut[0].Index
 		step := client.Membership{Action: "remove", Index: index}
-		if len(members) == 1 { // Nobody would take the last aggregator's word alone.
+		if folder.Layout(members).Voters() < 2 { // The others may be down, and nobody would take one aggregator's word.
 			if step.Notice, err = r.home.SignRemoval(index); err != nil {
 				return err
 			}

@@ -151,3 +151,28 @@ func TestRemovingTheOldestAggregatorSpeaksOfCollectorsThatJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRootKeySignsARemovalThatLeavesOneVoter(t *testing.T) {
+	var c terminal
+	c = terminal{apitest.New(t, apitest.Options{Replicas: 2, Wrap: func(api http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/v1/status":
+				must.Do(json.NewEncoder(w).Encode(client.Status{Aggregators: []client.AggregatorStatus{
+					{Index: 0, Address: c.Replicas[0].Address, Serving: true, Voter: true},
+					{Index: 1, Address: c.Replicas[1].Address, Serving: true, Voter: true},
+					{Index: 2, Address: "127.0.0.1:1", Merger: true},
+				}}))
+			case "/v1/aggregators":
+				var step client.Membership
+				if must.Do(json.NewDecoder(r.Body).Decode(&step)); step.Notice == "" {
+					t.Error("the removal has no notice")
+				}
+				must.Do(json.NewEncoder(w).Encode(struct{}{}))
+			default:
+				api.ServeHTTP(w, r)
+			}
+		})
+	}}), t}
+	c.expect("admin remove-aggregator 0 "+c.Dir, "", "Removed aggregator 0")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 // Collectors and readers learn from any aggregator which others not to trust, although their ca.pem is old.
@@ -52,35 +54,58 @@ func (s *node) tellDistrust(next http.Handler) http.Handler {
 
 // keepDistrustProved runs on the leader.
 func (s *Server) keepDistrustProved(leading context.Context) (err error) {
+	const warnAfter = 10 // pulses
+	var checked state.Notices
 	var proved identity.Distrust
-	for ; err == nil; err = clock.Tick(leading, pulse) {
-		if wanted := s.distrust(s.store.Head()); !proved.Covers(wanted) && s.proveDistrust(leading, wanted) {
-			proved = wanted
+	for failures := 0; err == nil; err = clock.Tick(leading, pulse) {
+		head := s.store.Head()
+		switch wanted := s.distrust(head); {
+		case head.Notices == checked && proved.Covers(wanted):
+		case s.proveDistrust(leading, wanted):
+			checked, proved, failures = head.Notices, wanted, 0
+		default:
+			if failures++; failures == warnAfter {
+				s.Logger.Warn("no second aggregator confirms a removal or renewal, so collectors and readers need the new ca.pem to believe it; for a removal, run `quorvet admin remove-aggregator` again")
+			}
 		}
 	}
 	return err
 }
 
-// proveDistrust reports whether the state's notices now prove all that is wanted.
+// proveDistrust has the state's notices prove as much as it can, and reports whether that is all that is wanted.
 func (s *Server) proveDistrust(ctx context.Context, wanted identity.Distrust) bool {
-	notices := s.store.Head().Notices
-	suffice := func() bool { return s.Folder.Credentials.Proven(notices.Proof(), wanted).Covers(wanted) }
-	if suffice() {
+	provenBy := func(n state.Notices) identity.Distrust {
+		return s.Folder.Credentials.Proven(n.Proof(), wanted).Within(wanted)
+	}
+	held := s.store.Head().Notices
+	proven := provenBy(held)
+	if proven.Covers(wanted) {
 		return true
 	}
 	own, err := s.Folder.Credentials.SignNotice(wanted)
 	if err != nil {
 		return false
 	}
+	var better state.Notices
+	try := func(more state.Notices) {
+		if then := provenBy(held.With(better).With(more)); then.Covers(proven) && !proven.Covers(then) {
+			better, proven = better.With(more), then
+		}
+	}
+	if saved, err := os.ReadFile(s.Folder.NoticePath); err == nil { // A restored state may lack it.
+		try(state.Notices{OfRoot: string(saved)})
+	}
 	asking, cancel := context.WithTimeout(ctx, swapTimeout)
 	defer cancel()
 	for _, answer := range noticeCall.CallAll(asking, s.mesh, idsOf(s.everyone()), true) {
-		if notices.OfAggregators = own + " " + answer.Reply; len(answer.Reply) <= identity.MaxNotice && suffice() {
-			_, err := s.Submit(ctx, &state.ProveDistrust{Notices: state.Notices{OfAggregators: notices.OfAggregators}})
-			return err == nil
+		if len(answer.Reply) <= identity.MaxNotice {
+			try(state.Notices{OfAggregators: own + " " + answer.Reply})
 		}
 	}
-	return false
+	if better != (state.Notices{}) {
+		_, err = s.Submit(ctx, &state.ProveDistrust{Notices: better})
+	}
+	return err == nil && proven.Covers(wanted)
 }
 
 // checkNotice refuses a step whose notice is not the root key's word for it.
@@ -97,6 +122,9 @@ func (s *Server) announceRemoval(ctx context.Context, step client.Membership) er
 	if step.Notice != "" {
 		if _, err := s.commit(ctx, &state.ProveDistrust{Notices: state.Notices{OfRoot: step.Notice}}); err != nil {
 			return err
+		}
+		if err := durable.Replace(s.Folder.NoticePath, 0o600, durable.Bytes([]byte(step.Notice))); err != nil {
+			s.Logger.Warn("cannot keep the proof of a removal safe from a restore", "error", err)
 		}
 	}
 	s.proveDistrust(ctx, s.distrust(s.store.Head())) // Or keepDistrustProved does it.

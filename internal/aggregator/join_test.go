@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"io"
@@ -275,22 +274,8 @@ func TestAUsedJoinTokenStaysUsedThoughARestoreLostItsPin(t *testing.T) {
 
 // selfCertified returns a machine whose folder was made with a join token and an aggregator's key, and no word to the cluster.
 func (r joinRig) selfCertified(token string, aggregator int) join.Client {
-	m, stolen := r.machine(), must.Get(folder.LoadAggregator(folder.AggregatorDir(r.Dir, aggregator)))
-	offline := m
-	offline.Dial = func(context.Context, string, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			var request identity.Request
-			conn := tls.Server(far, stolen.Credentials.ServerTLS(join.Protocol))
-			must.Do(json.NewDecoder(conn).Decode(&request))
-			claim, _, err := stolen.Credentials.VerifyRequest(request, conn.ConnectionState())
-			chain := must.Get(stolen.Credentials.Certify(must.Get(claim, err), time.Now()))
-			must.Do(json.NewEncoder(conn).Encode(join.Answer{Chain: chain, Cluster: must.Get(folder.LoadCluster(r.Dir))}))
-		}()
-		return near, nil
-	}
-	must.Do(offline.Join(r.t.Context(), token))
+	m := r.machine()
+	must.Do(r.misled(m, aggregator, func(*join.Answer) {}).Join(r.t.Context(), token))
 	return m
 }
 

@@ -158,7 +158,7 @@ func (a *administration) FinishRenewals(ctx context.Context, request client.Rene
 	if err := s.Barrier(ctx); err != nil {
 		return err
 	}
-	unguarded, cancel := context.WithTimeout(context.Background(), swapTimeout) // A request has only one command of its own.
+	unguarded, cancel := context.WithTimeout(context.Background(), 2*swapTimeout) // A request has only one command of its own.
 	defer cancel()
 	s.proveDistrust(unguarded, s.distrust(s.store.Head())) // Or keepDistrustProved does it.
 	return s.SaveRevocations(ctx)

@@ -15,6 +15,11 @@ type Notices struct {
 // Proof returns them as identity.Proven reads them.
 func (n Notices) Proof() string { return strings.TrimSpace(n.OfRoot + " " + n.OfAggregators) }
 
+// With replaces those that newer has.
+func (n Notices) With(newer Notices) Notices {
+	return Notices{cmp.Or(newer.OfAggregators, n.OfAggregators), cmp.Or(newer.OfRoot, n.OfRoot)}
+}
+
 // ProveDistrust replaces those of the Notices that it has.
 type ProveDistrust struct{ Notices }
 
@@ -23,7 +28,7 @@ func (*ProveDistrust) Kind() Kind { return 2440 }
 
 func (s *ProveDistrust) apply(c *change) ([]byte, error) {
 	h := c.head
-	h.Notices = Notices{cmp.Or(s.OfAggregators, h.Notices.OfAggregators), cmp.Or(s.OfRoot, h.Notices.OfRoot)}
+	h.Notices = h.Notices.With(s.Notices)
 	h.reviseAll() // Assignments carry the proof.
 	return c.saveSetup()
 }

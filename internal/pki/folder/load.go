@@ -25,6 +25,8 @@ type Aggregator struct {
 	RevokedPath string
 	// RenewedPath is the same for the finished renewals.
 	RenewedPath string
+	// NoticePath is the same for the root key's signature on the removals.
+	NoticePath string
 	// MembersPath is where it keeps the latest list of aggregators, which outlives its data.
 	MembersPath string
 	// ReplicasPath is where a merger keeps the latest list of replicas.
@@ -51,6 +53,7 @@ func LoadAggregator(dir string) (*Aggregator, error) {
 		AlonePath:      filepath.Join(dir, aloneFile),
 		RevokedPath:    filepath.Join(dir, "revoked.json"),
 		RenewedPath:    filepath.Join(dir, "renewed.json"),
+		NoticePath:     filepath.Join(dir, "removed.notice"),
 		MembersPath:    filepath.Join(dir, "members.json"),
 		ReplicasPath:   filepath.Join(dir, "replicas.json"),
 		WatchdogPath:   filepath.Join(dir, "watchdog.json"),

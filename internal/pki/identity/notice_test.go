@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -39,4 +40,16 @@ func TestOnlyTwoAggregatorsOrTheRootEndAnothersCertificate(t *testing.T) {
 			t.Fatalf("the signers %v had it distrust %v", signed, told)
 		}
 	}
+}
+
+// A collector cannot tell how many voters there are, so it cannot ask for most of them.
+func TestKnownIssueTwoStolenAggregatorsTurnACollectorAgainstTheRest(t *testing.T) {
+	ca, lie := must.Get(NewAuthority("test")), NewDistrust([]int{0, 1, 2}, nil)
+	node := func(role Role, name string) *Credentials {
+		return must.Get(New(must.Get(ca.Issue(Identity{role, name}, time.Hour)), ca.Cert))
+	}
+	collector := node(Collector, "edge")
+	collector.Hear(lie, must.Get(node(Aggregator, "3").SignNotice(lie))+" "+must.Get(node(Aggregator, "4").SignNotice(lie)))
+	err := collector.CheckDistrust(node(Aggregator, "0").Leaf())
+	knownbug.Shows(t, err != nil, "a true aggregator gave the error %v", err)
 }

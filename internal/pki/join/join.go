@@ -63,7 +63,7 @@ func (c Client) Join(ctx context.Context, token string) error {
 	if joining == nil {
 		return err
 	}
-	var failure error
+	var refusal, failure error
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		for _, address := range shuffled(joining.Token.Addresses) {
 			cert, cluster, err := c.ask(ctx, address, joining.Applicant)
@@ -71,11 +71,14 @@ func (c Client) Join(ctx context.Context, token string) error {
 			case err == nil:
 				c.Logger.Info("joined the cluster", "collector", joining.Token.Collector, "cluster", cluster.ID)
 				return joining.Finish(cert, cluster)
-			case errors.Is(err, ErrRefused):
-				return errors.Join(err, joining.Abandon())
+			case errors.Is(err, ErrRefused): // The next is asked all the same, since this one's key may be stolen.
+				refusal = err
 			case ctx.Err() == nil || failure == nil:
 				failure = err
 			}
+		}
+		if refusal != nil {
+			return errors.Join(refusal, joining.Abandon())
 		}
 		c.Logger.Warn("cannot join yet", "collector", joining.Token.Collector, "error", failure)
 		if err := clock.Sleep(ctx, about(pause)); err != nil {
