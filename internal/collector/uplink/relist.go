@@ -17,7 +17,7 @@ func (u *Uplink) relistOutdated() {
 		if !p.outdated || p.lines == nil || a == nil {
 			continue
 		}
-		if duty := a.For(p.window); duty.Epoch != p.epoch && (p.inherited || p.window < duty.FirstWindow) && p.relist(duty) {
+		if duty := a.For(p.window); duty.Epoch != p.epoch && (p.inherited || p.aged || p.window < duty.FirstWindow) && p.relist(duty) {
 			u.deliver(p)
 			u.spool.wake()
 		}
@@ -44,6 +44,6 @@ func (p *pending) relist(duty *wire.Duty) bool {
 			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, old.P[i])
 		}
 	}
-	*p = pending{window: p.window, epoch: duty.Epoch, lines: duty.Lines, frame: wire.Frame(wire.KindReport, report.Encode()), inherited: p.inherited}
+	*p = pending{window: p.window, epoch: duty.Epoch, lines: duty.Lines, frame: wire.Frame(wire.KindReport, report.Encode()), inherited: p.inherited, aged: p.aged}
 	return true
 }
