@@ -118,7 +118,10 @@ func (r alertReader) withAddendum(ctx context.Context, list *client.Late, show f
 		return err
 	}
 	alerts, _, err := r.cluster.Addendum(ctx, list.Number, 0, 0)
-	if len(alerts) == 0 {
+	switch {
+	case errors.Is(err, client.ErrNotFound): // Aggregators of 0.5.0 have no addenda.
+		return nil
+	case len(alerts) == 0:
 		return err
 	}
 	return show(client.AddendumOf(list, alerts))
