@@ -36,12 +36,17 @@ func (c *checker) collectAddenda() {
 }
 
 // judgeListed takes a clear fault that is a late alert, and whose honest reports were all sent in time.
-// Only a failure may have kept it for the addendum.
+// Only what kept collectors from the cluster may have kept it for the addendum. An election or an outage may not.
 func (h *hearing) judgeListed(line string) {
-	w, closed := h.window, h.Close(h.window.Number)
-	if w.late != nil && !w.late.alerts(line) && h.undisturbed(w, closed.Add(deadline)) && !h.anyCutOff(w) {
+	if w := h.window; w.late != nil && !w.late.alerts(line) && !h.keptAway(h.Close(w.Number), w.final) && !h.anyCutOff(w) {
 		h.fail(NotHidden, "%s is a clear fault whose reports were in time, and is only in the addendum", line)
 	}
+}
+
+// keptAway reports whether collectors could not reach the cluster at some moment from one time to another, or had yet to link again.
+func (c *checker) keptAway(from, to record.Time) bool {
+	from = from.Add(-deadline)
+	return c.timeline.split(from, to) || c.timeline.marooned(from, to)
 }
 
 // anyCutOff is cutOff for any collector.
@@ -53,7 +58,11 @@ func (c *checker) anyCutOff(w *window) bool {
 }
 
 // addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away.
+// It cannot if the cluster had worked for long enough before the backup to fetch their reports.
 func (c *checker) addendumCut(w *window) bool {
 	closed := c.Close(w.Number)
-	return w.late != nil && !w.lateAlerts().Complete && !c.undisturbed(w, closed.Add(deadline)) && c.undone(closed, w.committed.Add(c.Horizon()), record.Never)
+	return w.late != nil && !w.lateAlerts().Complete && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return f.Effect == record.Undone && closed <= f.End && f.Start <= w.committed.Add(c.Horizon()) &&
+			c.keptAway(closed, w.final) && (f.Start < closed || !c.timeline.working(f.Start.Add(-returning), f.Start))
+	})
 }

@@ -16,14 +16,25 @@ func addenda(bodies ...string) func(*record.Record) {
 	}
 }
 
-func TestOnlyAFailureMayKeepAClearFaultForTheAddendum(t *testing.T) {
+func TestOnlyACutMayKeepAClearFaultForTheAddendum(t *testing.T) {
 	const found = `{"complete":true,"alerts":[{"line":"bad","e":4096}]}`
 	incomplete, cut := func(t *told) { inDoubt(t); t.incomplete = true }, cutOff("1080 1130", "a")
 	tryExcuses(t, NotHidden, incomplete, map[string]excuse{
 		"cut off":        {faults: cut, after: addenda(`{}`, found), holds: true},
 		"nothing failed": {after: addenda(found)},
+		"an election":    {faults: []string{"1101 1105 kill down 0"}, after: addenda(found)},
+		"an outage":      {faults: []string{"1101 1130 kill down 0,1"}, after: addenda(found)},
 		"never added":    {faults: cut, after: addenda(`{}`)},
 	})
 	tryExcuses(t, SameBytes, incomplete, map[string]excuse{"two differ": {faults: cut, after: addenda(found, `{"alerts":[{"line":"bad","e":8192}]}`)}})
 	tryExcuses(t, LateNamed, incomplete, map[string]excuse{"never undecided": {faults: cut, after: addenda(`{"alerts":[{"line":"ok","e":4096}]}`)}})
+}
+
+func TestARestoreEndsOnlyAnAddendumThatStillWaited(t *testing.T) {
+	const restore = "1400 1420 restore undone"
+	tryExcuses(t, NotHidden, func(t *told) { inDoubt(t); t.incomplete = true }, map[string]excuse{
+		"kept away until the backup": {faults: []string{"1090 1399 cut split", restore}, holds: true},
+		"back long before it":        {faults: []string{"1090 1130 cut split", restore}},
+		"only an election":           {faults: []string{"1101 1105 kill down 0", restore}},
+	})
 }

@@ -214,14 +214,15 @@ func (c *checker) checkTable(table record.Table, e *epoch) {
 		}
 	}
 	assigned := len(lines)
-	miscounted := (assigned > table.Lines || assigned < table.Lines && !c.probed()) && !c.addsUpWithUntold(table, e) && !c.mayBeUnheard(table.Epoch, e)
-	if slices.Sort(lines); miscounted || len(slices.Compact(lines)) != assigned {
+	miscounted := (assigned > table.Lines || assigned < table.Lines && !c.probed()) && !c.mayBeUnheard(table.Epoch, e)
+	if slices.Sort(lines); (miscounted || len(slices.Compact(lines)) != assigned) && !c.addsUpWithUntold(table, e) {
 		c.fail(Seated, 0, "epoch %d has %d lines, and its committees were given %d, or some line twice", table.Epoch, table.Lines, assigned)
 	}
 }
 
 // addsUpWithUntold counts an epoch's lines if whole committees were cut off for all of it, and never heard of it.
 // Their lines are those that no other was given, and that all its windows name blind.
+// Their old lists may have a line that was retired, and has come back in another committee.
 func (c *checker) addsUpWithUntold(table record.Table, e *epoch) bool {
 	heard := func(name string) bool {
 		return !c.darkDuring(name, table.Epoch) || slices.ContainsFunc(c.Duties, func(d record.Duty) bool { return d.Collector == name && d.Epoch == table.Epoch })
@@ -231,10 +232,16 @@ func (c *checker) addsUpWithUntold(table record.Table, e *epoch) bool {
 		return false
 	}
 	var untold map[string]bool
-	told := map[string]bool{}
+	told, listed := map[string]bool{}, map[string]bool{}
 	for _, p := range e.panels {
-		if !slices.ContainsFunc(away, p.seats) {
-			maps.Copy(told, setOf(p.lines))
+		current := !slices.ContainsFunc(away, p.seats)
+		for _, line := range p.lines {
+			if current && told[line] || listed[line] && !c.everRetired(line) {
+				return false
+			}
+			if listed[line] = true; current {
+				told[line] = true
+			}
 		}
 	}
 	for _, w := range c.windows {
