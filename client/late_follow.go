@@ -30,6 +30,7 @@ func (c *Client) FollowLate(ctx context.Context, from int64) iter.Seq2[*Late, er
 // FollowLateAlerts is FollowLate, but no alert waits for a missed window's list to end.
 // Meanwhile it yields that list's new alerts, in parts that are Open. The final list has them all again.
 // After an incomplete list it yields the alerts of its addendum too, in further parts. Those can come until the horizon.
+// So to resume, start from the first incomplete list whose [Client.Addendum] you have not seen final, and skip the alerts that you have.
 func (c *Client) FollowLateAlerts(ctx context.Context, from int64) iter.Seq2[*Late, error] {
 	return c.followLate(ctx, from, true)
 }

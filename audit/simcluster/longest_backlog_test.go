@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -36,4 +37,57 @@ func TestTheLongestBacklogLosesNoFaultAndHoldsNoWindow(t *testing.T) {
 		}
 		expectAlerts(t, c, live-c.Schedule.LongestBacklog(), live, mergedLines)
 	})
+}
+
+func TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Collectors: 3, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		first := c.Schedule.At(time.Now()) + 1
+		c.Aggregators[0].Kill()
+		time.Sleep(time.Duration(c.Schedule.LongestBacklog()+5) * c.Schedule.Window)
+		c.Aggregators[0].Start()
+		time.Sleep(time.Minute)
+		showsLostFaults(t, c, first)
+	})
+}
+
+func TestKnownIssueACommitteeThatIsCutOffBeyondTheHorizonLosesItsFirstFaults(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		first, heal := cutOffACommittee(t, c)
+		time.Sleep(time.Duration(c.Schedule.Horizon()) * c.Schedule.Window)
+		heal()
+		time.Sleep(time.Minute)
+		showsLostFaults(t, c, first)
+	})
+}
+
+func TestKnownIssueARestoreLosesTheFaultsThatAnAddendumAwaits(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		first, heal := cutOffACommittee(t, c)
+		backUp(t, c)()
+		heal()
+		time.Sleep(time.Minute)
+		showsLostFaults(t, c, first)
+	})
+}
+
+// cutOffACommittee starts a storm, and returns after the first minute of the cut.
+func cutOffACommittee(t *testing.T, c *simcluster.Cluster) (first int64, heal func()) {
+	c.StartCollectors(storm)
+	time.Sleep(15 * time.Second)
+	first, heal = c.Schedule.At(time.Now()), c.Network.Cut(simnet.Touching(committees(t, c)[0]...))
+	time.Sleep(time.Minute)
+	return first, heal
+}
+
+// showsLostFaults takes a window of a storm, which must at least admit its loss.
+func showsLostFaults(t *testing.T, c *simcluster.Cluster, window int64) {
+	t.Helper()
+	late := must.Get(c.Operator().Late(t.Context(), window, time.Minute))
+	added, final, err := c.Operator().Addendum(t.Context(), window, 0, 0)
+	found := must.Get(c.Operator().Window(t.Context(), window)).AlertCount + late.AlertCount + len(added)
+	if !final || found < mergedLines && late.Complete {
+		t.Fatalf("the list is %+v, and its addendum final %v: %v", late, final, err)
+	}
+	knownbug.Shows(t, found < mergedLines, "%d of %d faults are recorded", found, mergedLines)
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -21,12 +23,7 @@ func TestACommitteeThatIsCutOffLosesNoFaultToChangesThatItMissed(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 40, Collectors: 8, PerLine: 3}, oneMetric, 8, 0, func(c *carrier) {
 				ours, theirs, random := c.members(0), c.members(1), rand.New(rand.NewPCG(seed, 0))
-				c.data = map[string]string{}
-				for _, name := range ours {
-					c.data[name] = c.t.TempDir()
-				}
-				c.restart(ours...)
-				c.skip(40)
+				c.giveDisks(ours)
 				c.expect(1, c.faulty, nil, nil)
 				time.Sleep(time.Second)
 				heal := c.Network.Cut(func(f simnet.Flow) bool { return slices.Contains(ours, f.Dialer) })
@@ -59,4 +56,88 @@ func TestACommitteeThatIsCutOffLosesNoFaultToChangesThatItMissed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The move is announced in the committee's absence, and an outage keeps its windows open for longer than the horizon.
+func TestReportsBeyondTheHorizonAreMadeAgainForAMoveThatWasMissed(t *testing.T) {
+	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 8, PerLine: 3}, oneMetric, 8, 0, func(c *carrier) {
+		ours, theirs := c.members(0), c.members(1)
+		c.expect(1, c.faulty, nil, nil)
+		heal := c.Network.Cut(func(f simnet.Flow) bool { return slices.Contains(ours, f.Dialer) })
+		c.begin(client.ChangeRequest{Remove: theirs[:1], Force: true, Trust: true})
+		time.Sleep(8 * time.Minute)
+		restart := c.crashFirst(3)
+		time.Sleep(15 * time.Minute)
+		restart()
+		heal()
+		windows := c.Schedule.LastClosed(time.Now()) - c.window
+		time.Sleep(6 * time.Minute)
+		alerts := c.alertsIn(windows, "late/addendum")
+		for _, line := range c.faulty {
+			if alerts[line] != windows {
+				c.t.Errorf("%s alerts in %d of %d windows", line, alerts[line], windows)
+			}
+		}
+	})
+}
+
+func TestKnownIssueALineThatIsRetiredAndPutBackDuringACutLosesAlerts(t *testing.T) {
+	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 3, PerLine: 3}, oneMetric, 8, 0, func(c *carrier) {
+		line, heal := c.faulty[0], c.Network.Cut(simnet.Touching(c.CollectorNames()...))
+		c.put(client.InventoryEdit{Retire: []string{line}})
+		c.skip(4)
+		c.put(client.InventoryEdit{Put: []client.LinePut{{Line: line}}})
+		c.skip(4)
+		time.Sleep(time.Minute)
+		windows := c.Schedule.LastClosed(time.Now()) - c.window
+		heal()
+		time.Sleep(6 * time.Minute)
+		alerts := c.alertsIn(windows, "late/addendum")
+		if alerts[c.faulty[1]] != windows {
+			c.t.Errorf("in %d windows, the alerts are %v", windows, alerts)
+		}
+		knownbug.Shows(c.t, alerts[line] < windows, "it alerts in %d of %d windows", alerts[line], windows)
+	})
+}
+
+func TestKnownIssueAStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		c.giveDisks(c.CollectorNames())
+		old, _ := network.addresses.LoadAndDelete("line-3")
+		network.strangers.Store(old, true)
+		put, restart := client.LinePut{Line: "line-4", Address: new(old.(string)), AddressSince: time.Now().Format(time.RFC3339)}, c.crashFirst(2)
+		time.Sleep(time.Until(c.Schedule.Close(c.window + 6).Add(time.Second)))
+		c.restart(c.CollectorNames()...)
+		restart()
+		c.put(client.InventoryEdit{Put: []client.LinePut{put}})
+		story := c.stories(10, "line-3")["line-3"]
+		knownbug.Shows(c.t, strings.Contains(story[3:], "."), "the dead line's windows are %s", story)
+	})
+}
+
+func TestKnownIssueCollectorsThatRestartInAnOutageTestNothingUntilItEnds(t *testing.T) {
+	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 3, PerLine: 3}, oneMetric, 8, 0, func(c *carrier) {
+		c.giveDisks(c.CollectorNames())
+		restart := c.crashFirst(2)
+		time.Sleep(time.Until(c.Schedule.Close(c.window + 2).Add(time.Second)))
+		c.restart(c.CollectorNames()...)
+		time.Sleep(time.Minute)
+		restart()
+		time.Sleep(2 * time.Minute)
+		alerts := c.alertsIn(8, "late/addendum")[c.faulty[0]]
+		if alerts < 2 {
+			c.t.Error("the reports from before the restart are lost")
+		}
+		knownbug.Shows(c.t, alerts < 8, "a dead line alerts in %d of 8 windows", alerts)
+	})
+}
+
+// giveDisks restarts some collectors with data folders, and lets them learn their lines again.
+func (c *carrier) giveDisks(names []string) {
+	c.data = map[string]string{}
+	for _, name := range names {
+		c.data[name] = c.t.TempDir()
+	}
+	c.restart(names...)
+	c.skip(40)
 }

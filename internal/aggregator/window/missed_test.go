@@ -178,6 +178,9 @@ func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
 				}
 			}
 			r.window = first
+			if got := r.result(); got.final-outage > 5*time.Minute || got.late.Complete {
+				t.Errorf("%s: the list itself is %v", name, got)
+			}
 			got := r.amended()
 			if took := got.final - outage; took < scene.final || took > scene.final+3*wire.Cutoff || len(got.found()) == 1 != scene.comes || got.late.Complete != scene.comes {
 				t.Errorf("%s: %v", name, got)

@@ -2,6 +2,7 @@ package window
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,15 +164,7 @@ func TestAQuarantineDuringAWindowDoesNotHoldIt(t *testing.T) {
 
 // Aggregator 2 has applied nothing since before the epoch was announced. It sends heartbeats, and can answer no last call.
 func TestAFollowerThatIsAnEpochBehindIsNotWaitedFor(t *testing.T) {
-	scenario(t, func(t *testing.T, r *rig) {
-		r.hung[2].Store(r.Head())
-		r.prompt(0, normal)
-		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
-		r.window++
-		if got := r.passed(); got.took > wire.Cutoff+time.Second || got.final > wire.Cutoff+time.Second {
-			t.Errorf("with no report, the set took %v, and the list is %+v", got.took, got.late)
-		}
-	})
+	keepsItsCutoffs(t, func(*rig) {})
 }
 
 // Every aggregator is so short of processor time that its notes take 16 s. At the deadline the leader has heard the same
@@ -194,31 +187,43 @@ func TestLimitStarvedAggregatorsDeferWindows(t *testing.T) {
 	})
 }
 
-// Aggregator 2 hears of the epoch long after the others and the collectors, and then leads. No report comes.
+// Aggregator 2 hears of the epoch long after the others and the collectors, and then leads.
 func TestALeaderThatHeardOfAnEpochLateKeepsItsCutoffs(t *testing.T) {
-	scenario(t, func(t *testing.T, r *rig) {
-		r.hung[2].Store(r.Head())
-		r.prompt(0, normal)
-		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
-		r.window++
+	keepsItsCutoffs(t, func(r *rig) {
 		r.at(8*time.Second, func() { r.hung[2].Store(nil); r.elect(2) })
-		if got := r.passed(); got.Status != wire.Published || got.final > wire.Cutoff+time.Second {
-			t.Error(got)
-		}
 	})
 }
 
 // The same, but the others have just heard of the next epoch too, which says nothing of when they heard of this one.
 func TestALeaderThatHeardOfTwoEpochsAtOnceKeepsItsCutoffs(t *testing.T) {
-	scenario(t, func(t *testing.T, r *rig) {
-		r.hung[2].Store(r.Head())
-		r.prompt(0, normal)
-		r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnew\n")...) })
-		r.window++
+	keepsItsCutoffs(t, func(r *rig) {
 		r.at(7*time.Second, func() { r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), "line\nnewer\n")...) }) })
 		r.at(8*time.Second, func() { r.hung[2].Store(nil); r.elect(2) })
-		if got := r.passed(); got.Status != wire.Published || got.final > wire.Cutoff+time.Second {
-			t.Error(got)
-		}
 	})
+}
+
+// keepsItsCutoffs plays the first window of an epoch that aggregator 2 has not heard of. If no report comes,
+// the set waits until the cutoff, and the window is missed. If a line hangs on one report, the list waits as long.
+func keepsItsCutoffs(t *testing.T, meanwhile func(*rig)) {
+	for _, reported := range []bool{false, true} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.hung[2].Store(r.Head())
+			r.prompt(0, normal)
+			lines, outcome := []string{"line", "new"}, r.passed
+			if reported {
+				for _, id := range r.activeEpoch.Inventory.ActiveIDs() {
+					lines = append(lines, r.activeEpoch.Inventory.Name(id))
+				}
+			}
+			r.locked(func() { r.Must(t, statetest.ChangeLines(r.Head(), strings.Join(lines, "\n"))...) })
+			if r.window++; reported {
+				r.holdToCutoff()
+				outcome = r.result
+			}
+			meanwhile(r)
+			if got := outcome(); got.Epoch == 1 || got.Status != wire.Published || got.final > wire.Cutoff+time.Second || reported && got.late.Status != wire.Published {
+				t.Errorf("reported %v: %v", reported, got)
+			}
+		})
+	}
 }

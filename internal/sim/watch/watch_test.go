@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -32,6 +33,12 @@ func flawless(int, *client.Window, *[]client.Alert) bool { return true }
 
 // scoreReplicas scores two replicas that know the truth, and are perfect but for a flaw.
 func scoreReplicas(t *testing.T, form Form, flawed flaw) Result {
+	t.Helper()
+	return scoreAmended(t, form, flawed, false)
+}
+
+// scoreAmended is scoreReplicas, and can have the late alerts come in addenda.
+func scoreAmended(t *testing.T, form Form, flawed flaw, inAddenda bool) Result {
 	t.Helper()
 	dir := t.TempDir()
 	err := folder.Init(dir, folder.Options{
@@ -60,7 +67,12 @@ func scoreReplicas(t *testing.T, form Form, flawed flaw) Result {
 				return
 			}
 			window.AlertCount = len(window.Alerts)
-			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late, "late/so-far": map[string]any{"final": true, "alerts": late.Alerts}}[route])
+			addendum := map[string]any{"final": true}
+			if inAddenda {
+				addendum["alerts"], late.Alerts, late.Complete = late.Alerts, nil, false
+			}
+			soFar := map[string]any{"final": true, "alerts": late.Alerts}
+			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late, "late/so-far": soFar, "late/addendum": addendum}[route])
 		}))
 		t.Cleanup(server.Close)
 		access.Addresses = append(access.Addresses, server.Listener.Addr().String())
@@ -110,6 +122,14 @@ func TestLateAlertsCountExceptInThePromptRecall(t *testing.T) {
 	if len(got.Conflicts) != windows {
 		t.Errorf("replicas with other late alerts gave %q", got.Conflicts)
 	}
+}
+
+func TestKnownIssueTheScoreLeavesOutAddenda(t *testing.T) {
+	got := scoreAmended(t, JSON, func(_ int, window *client.Window, late *[]client.Alert) bool {
+		*late, window.Alerts = window.Alerts, nil
+		return true
+	}, true)
+	knownbug.Shows(t, got.LateAlerts < got.Faults, "it counts %d of %d alerts", got.LateAlerts, got.Faults)
 }
 
 func TestLatencyIsByTheClustersClock(t *testing.T) {

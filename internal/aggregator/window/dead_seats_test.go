@@ -1,0 +1,41 @@
+//go:build integration
+
+package window
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// Committee 0 has died in the outage. A live window has a late alert in another.
+func TestKnownIssueACommitteeThatDiesInAnOutageDefersLiveLists(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		live := r.schedule.At(time.Now()) + 1
+		for ; r.window <= live+30; r.window++ {
+			r.prompt(2, normal)
+			for seat := range seats {
+				r.send(1, seat, map[bool]time.Duration{true: 3 * time.Second}[r.window == live], strong(3))
+			}
+		}
+		r.window = live
+		got := r.result()
+		if got.took > time.Second || len(got.late.Alerts) != 1 || r.alerted[r.line(1, 3)].Sub(r.closed()) > wire.Cutoff || got.final > 5*time.Minute {
+			t.Error(got)
+		}
+		knownbug.Shows(t, got.late.Status != wire.Published, "%v", got)
+	})
+}
+
+func TestKnownIssueADeadMinorityKeepsAnOutagesListOpenForMinutes(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		outage := time.Since(r.closed())
+		r.holdToCutoff()
+		waited := r.result().final - outage
+		knownbug.Shows(t, waited > backlogPatience+wire.Cutoff, "it ends %v after the outage", waited)
+	})
+}
