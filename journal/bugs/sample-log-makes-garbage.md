@@ -10,4 +10,4 @@
 
 **Test.** `TestTheSampleLogReusesItsBuffers`.
 
-**Cost.** A sample took 1.2 µs in one run on a busy machine, where the two above took 3.5 and 0.77. With a hung write the collector grows from 26 to 38 MiB.
+**Cost.** Timed in the same way, a sample takes 1.03 µs (1.03 to 1.11), against 0.66 (0.57 to 0.71) before the log. With a hung write the collector grows from 26 to 38 MiB.
