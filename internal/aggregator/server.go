@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -52,6 +53,8 @@ type Server struct {
 	node
 	raftLog *raftlog.Log
 	admin   administration
+	// patience is how long the work in hand may pause this process, in nanoseconds.
+	patience atomic.Int64
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	// readerWhys paces the questions to collectors that readers cause.
@@ -93,7 +96,7 @@ func open(config Config) (*Server, error) {
 	s.raftLog, err = raftlog.Open(raftlog.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		MembersPath: s.Folder.MembersPath, Removed: s.isRemoved,
-		Machine: s.store, Busy: s.deciding, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
+		Machine: s.store, Busy: s.deciding, Patience: s.expectedPause, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
 		Dial: func(ctx context.Context, m raftlog.Member) (net.Conn, error) {
 			return s.dial(ctx, m, logProtocol, s.lineage)
 		},
@@ -112,6 +115,7 @@ func open(config Config) (*Server, error) {
 		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, s.inStorm) })
 	}
 	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
+	s.wirePauses()
 	s.wireKeeping()
 	s.wireRevocations()
 	s.wireReasons()

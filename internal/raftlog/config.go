@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,8 @@ type Config struct {
 	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is
 	// replaced sooner. A replica that starts causes one, and waits up to 2 s for the leader not to be busy. It must not block.
 	Busy func() bool
+	// Patience, if set, says how much longer than usual the work in hand may keep a replica silent. It must not block.
+	Patience func() time.Duration
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
 	// Pipe makes a pipe that is read in turn with the sockets. Nil means the operating system's.

@@ -4,7 +4,7 @@
 // # Elections
 //
 //   - The voters elect another leader at once if its connection closes, or if it is silent for 350 ms, or for 200 ms
-//     around a close. An overloaded replica waits longer.
+//     around a close. An overloaded replica waits longer, and a leader with heavy work can ask for up to 1.1 s more.
 //   - A leader hands over when it is stopped, or when its disk falls 300 ms behind.
 //   - If commits stall for 1 s while some voter has no leader, the others elect a new one, if they are a majority.
 //   - A replica's start brings one quick election, timed to miss the close.

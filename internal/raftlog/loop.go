@@ -64,6 +64,9 @@ func (r *replica) tick(last time.Time, limit int) time.Time {
 	if busy := r.raftLog.cfg.Busy; busy != nil {
 		r.node.SetBusy(busy())
 	}
+	if patience := r.raftLog.cfg.Patience; patience != nil {
+		r.node.SetPatience(patience())
+	}
 	now := time.Now()
 	due, tick := now.Sub(last)/core.TickInterval, r.node.Tick
 	if r.echo.overdue(now, time.Duration(r.node.WakeTicks())*core.TickInterval) {

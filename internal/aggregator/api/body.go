@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/cores"
 )
 
 const (
@@ -96,7 +97,7 @@ var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		// TLS guards the bytes, so they need no checksum. Only a bad option fails.
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 8)))
+			zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(min(cores.Count(), 8)))
 		return encoder
 	})
 )
@@ -129,7 +130,7 @@ func (d document) renderParts(as encoding, encode func(text []byte) []byte) *bod
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(b.parts)) - 1 {
+	for range min(cores.Count(), len(b.parts)) - 1 {
 		helpers.Go(work)
 	}
 	work()

@@ -3,11 +3,11 @@ package listener
 import (
 	"container/heap"
 	"math"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/cores"
 )
 
 const (
@@ -82,7 +82,7 @@ func newBudget(window time.Duration) *budget {
 func newBackgroundBudget() *budget { return startBudget(backgroundPerCore, backgroundHalfLife) }
 
 func startBudget(perCore float64, halfLife time.Duration) *budget {
-	b := &budget{cores: perCore * float64(runtime.GOMAXPROCS(0)), halfLife: halfLife, counted: time.Now()}
+	b := &budget{cores: perCore * float64(cores.Count()), halfLife: halfLife, counted: time.Now()}
 	b.timer = time.AfterFunc(0, func() { b.release(0) })
 	return b
 }

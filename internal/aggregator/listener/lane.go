@@ -1,11 +1,12 @@
 package listener
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/support/cores"
 )
 
 const (
@@ -41,7 +42,7 @@ type lane struct {
 }
 
 func newLane() *lane {
-	turns := max(1, runtime.GOMAXPROCS(0)/4)
+	turns := max(1, cores.Count()/4)
 	return &lane{
 		begin: make(chan struct{}, turns), finish: make(chan struct{}, turns),
 		nextSpare: make(chan struct{}, 1), limiter: rate.NewLimiter(rate.Inf, 0),

@@ -2,7 +2,6 @@ package window
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/cores"
 )
 
 // holderTick is the least time between a holder's steps. An old window is stepped less often.
@@ -215,7 +215,7 @@ func (all *holders) deliver(head *state.Head, leader uint64, last *delivery, tod
 func (all *holders) mergeAll(key reports.Key, picks []reports.Pick, merge func(reports.Pick) (packedView, error)) []packedView {
 	views := make([]packedView, len(picks))
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(cores.Count())
 	for i, pick := range picks {
 		group.Go(func() (err error) {
 			views[i], err = merge(pick)

@@ -41,8 +41,11 @@ type election struct {
 	// is the tick of its election.
 	leader  uint64
 	heardAt int
-	// gain shortens a follower's timers while its leader hurries. A leader does not hurry before the tick heavyUntil.
+	// gain shortens a follower's timers while its leader hurries, and is negative while that asks for patience.
+	// A leader does not hurry before the tick heavyUntil.
 	gain, heavyUntil int
+	// skipping says that a leader is leaving Raft unticked until its next heartbeat.
+	skipping bool
 	// campaignAt is the tick at which to stand.
 	campaignAt int
 	// deaf counts the calls of TickDeaf since the last Tick.

@@ -19,7 +19,9 @@ const (
 	heavyTicks = 100
 )
 
-func (n *Node) hurries() bool { return n.busy && n.now >= n.election.heavyUntil && n.leads() }
+func (n *Node) hurries() bool {
+	return n.busy && n.patience == 0 && n.now >= n.election.heavyUntil && n.leads()
+}
 
 // WakeTicks returns the most ticks that the driver may sleep for, or be behind with its sockets unnoticed.
 func (n *Node) WakeTicks() int {
@@ -47,10 +49,12 @@ func (n *Node) weighCommand(size int) {
 	n.election.heavyUntil = n.now + heavyTicks
 }
 
-// markHurry uses a heartbeat's index, which Raft leaves empty.
+// markHurry uses a heartbeat's index, and for patience its log term. Raft leaves both empty.
 func (n *Node) markHurry(heartbeat *pb.Message) {
 	if n.hurries() {
 		heartbeat.Index = new(uint64(1))
+	} else if n.patience > 0 {
+		heartbeat.LogTerm = new(uint64(n.patience))
 	}
 }
 
@@ -59,7 +63,9 @@ func (e *election) gainAfter(m *pb.Message) int {
 	switch {
 	case m.GetType() == pb.MsgHeartbeat && m.GetIndex() != 0:
 		return hurriedGainTicks
-	case m.GetType() != pb.MsgHeartbeat && m.GetFrom() == e.leader:
+	case m.GetType() == pb.MsgHeartbeat:
+		return -int(min(m.GetLogTerm(), mostPatienceTicks))
+	case m.GetFrom() == e.leader:
 		return e.gain
 	}
 	return 0

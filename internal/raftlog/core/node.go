@@ -70,6 +70,8 @@ type Node struct {
 	probed map[uint64]Point
 	// busy is the driver's word that an election would come at a bad time.
 	busy bool
+	// patience is the driver's word too, in ticks.
+	patience int
 	// reached is the last entry that Raft knows to be applied.
 	reached Point
 	// installed is the index of the last fetched state that Raft took.
@@ -141,11 +143,7 @@ func (n *Node) Tick() {
 		n.offerFetched()
 	}
 	if n.leads() {
-		n.raft.Tick()
-		if n.hurries() && n.now%hurriedBeatTicks == 0 {
-			n.beat()
-		}
-		n.watchDisk()
+		n.tickLeader()
 	} else {
 		n.tickElection()
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	// Earlier says that Binary is an earlier release, which cannot read what this one's init writes. Its
 	// own init then makes a synthetic cluster, from the options' counts, aggregators, window and size.
 	Earlier bool
-	// Cores, if set, is each aggregator's GOMAXPROCS. Pin also gives each that
+	// Cores, if set, is each aggregator's GOMAXPROCS. Pin instead gives each that
 	// many CPUs of its own, and keeps the other processes off them (Linux only).
 	Cores int
 	Pin   bool
@@ -211,7 +211,7 @@ func (c *Cluster) Start(index int) error {
 	}
 	member, _ := c.Member(index)
 	cmd := c.command(c.cpus.aggregators[index], member.Merger, args)
-	if c.config.Cores > 0 {
+	if c.config.Cores > 0 && !c.config.Pin {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.config.Cores))
 	}
 	process, err := c.Launch(fmt.Sprint("aggregator-", index), cmd)

@@ -19,7 +19,7 @@ type Result struct {
 	Edits
 	// KilledByHand counts the aggregators that something other than the demo killed.
 	KilledByHand int `json:"killed_by_hand"`
-	// Elections counts the terms that began while windows were being scored.
+	// Elections counts the terms that began while windows were being scored. A kill of the leader takes one, and a restart three.
 	Elections uint64 `json:"elections"`
 	// AggregatorCPU and FleetCPU are core-seconds for each window's length of
 	// the run, over all of their processes.
@@ -87,7 +87,7 @@ func (r *Result) Print(out io.Writer) {
 		fmt.Fprintf(out, "Edits         %d addresses changed and %d lines added; an edit's p99 was %.0f ms\n", r.AddressesChanged, r.LinesAdded, r.EditLatencyP99)
 	}
 	if r.AggregatorMemory > 0 {
-		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d elections\n",
+		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d new terms\n",
 			r.AggregatorCPU, r.AggregatorMemory, r.Elections)
 	}
 	if r.MergerMemory > 0 {
