@@ -27,7 +27,7 @@ Open: [reports that come too late](bugs/reports-that-come-too-late.md), [a resta
 | Audit: any failure excused a fault that was only in the addendum. | Too loose, since an election or an outage must leave it in the list. Now only collectors that were kept away excuse it. |
 | Audit: a restore may end an addendum. | Too loose, and untested. It excused a loss up to a horizon before the backup. Now the cluster must not have had 80 s in which to fetch the reports. The loss that remains is a known issue. |
 | Audit: a list may be incomplete for a line that its addendum has. | Right. That alert proves that the list lacked a report which mattered. |
-| Audit: reports under an earlier move, and the lines of a cut-off committee. | Right. Seed 496002 still broke `seated`, though its sums were right: a retired line had come back elsewhere, and was on the old list too. That record now passes. |
+| Audit: reports under an earlier move, and the lines of a cut-off committee. | Right. Seed 496002 still broke `seated`, though its sums were right: a retired line had come back elsewhere, and was on the old list too. That record now passes. A second reader agreed: a line on two present lists, or twice with no retirement, still fails. |
 | Three tests of late epochs no longer checked the list's label. | Put back, in a second scene where a line hangs on one report. With no report at all, a `complete` list was the bug. |
 | A majority that comes and goes, an open missed list, a follower's live lists, and a committee that dies after a restore. | Looser than in 0.5.0, and its workloads no longer pass. Two known-issue tests now show both delays after an outage. |
 | Tests that now read the list with its addendum. | As strict on faults. The one on the horizon now bounds the list itself too. |
