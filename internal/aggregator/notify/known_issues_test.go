@@ -8,8 +8,10 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The pager is slow to take the end, and Alertmanager crashes before it has.
@@ -61,4 +63,41 @@ func TestKnownIssueFinishedWorkPagesIfItBouncedItsLinesThreeTimes(t *testing.T) 
 		c.Play(40)
 		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
 	})
+}
+
+// In each case, no notice says that the page had rung before its silence.
+func TestKnownIssueSomePagesThatAreSilencedInAlertmanagerNeverEndAtThePager(t *testing.T) {
+	rewrite := func(t *testing.T, c *site, change func([]state.Notice) []state.Notice) {
+		c.stop()
+		outbox := must.Get(c.Outbox())
+		outbox.Notices[1] = change(outbox.Notices[1])
+		c.Must(t, (*state.SetNotices)(&outbox))
+		c.Play(20)
+		c.failOver()
+	}
+	for name, afterSilence := range map[string]func(*testing.T, *site){
+		outage: func(*testing.T, *site) {},
+		"lost in a restore": func(t *testing.T, c *site) {
+			rewrite(t, c, func([]state.Notice) []state.Notice { return nil })
+		},
+		"silenced under 0.5.0": func(t *testing.T, c *site) {
+			rewrite(t, c, func(notices []state.Notice) []state.Notice {
+				notices[0].Heard = false
+				return notices
+			})
+		},
+	} {
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			c.watch()
+			if c.Play(3, port...); name == outage {
+				time.Sleep(2 * time.Minute)
+			}
+			m.with(func() { m.silences = []managerSilence{{Matchers: []matcher{{Name: "severity", Value: "critical"}}}} })
+			afterSilence(t, c)
+			c.Play(60)
+			m.with(func() { m.silences = nil })
+			c.Play(20)
+			m.with(func() { knownbug.Shows(t, len(m.open) > 0, "%s: the receivers still have %v", name, m.open) })
+		})
+	}
 }
