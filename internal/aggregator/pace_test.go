@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -59,5 +60,32 @@ func TestOneTokensLongPollsAreBounded(t *testing.T) {
 			t.Errorf("%d of 4,100 were refused", refused.Load())
 		}
 		calls.Wait()
+	})
+}
+
+func TestARevocationEndsRequestsThatAwaitTheirTurn(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		var served atomic.Int64
+		var calls sync.WaitGroup
+		reader, operator := c.Client(identity.Reader), c.Operator()
+		who := must.Get(reader.Me(t.Context()))
+		must.Get(operator.Me(t.Context()))
+		for range 100 {
+			calls.Go(func() {
+				for {
+					if _, err := reader.Me(t.Context()); err != nil {
+						return
+					}
+					served.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		must.Do(operator.Revoke(t.Context(), client.Revocation{Role: who.Role, Name: who.Name}))
+		time.Sleep(10 * time.Millisecond) // Answers that were on their way arrive.
+		before := served.Load()
+		if calls.Wait(); before < 1500 || served.Load() != before {
+			t.Errorf("%d were served before the revocation, and %d after it", before, served.Load()-before)
+		}
 	})
 }

@@ -140,6 +140,9 @@ func (s *server) run(r route, c *call) (any, error) {
 			return nil, err
 		}
 		defer done()
+		if err := s.unrevoked(c); err != nil { // The token may have ended during the wait.
+			return nil, err
+		}
 		s.nameReplicas(c)
 		defer s.nameReplicas(c) // They may change during a long poll.
 	}
