@@ -21,13 +21,13 @@ func report(out io.Writer, results []result) error {
 	fmt.Fprintf(out, "\n%d of %d cases fail.\n", failing, len(results))
 
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprint(table, "\nstory\thealthy windows")
+	fmt.Fprint(table, "\nstory\thealthy windows\tblind")
 	for _, level := range levels {
 		fmt.Fprintf(table, "\tp <= %.0e", level)
 	}
 	fmt.Fprintln(table, "\tfault windows\tstill alarming\t")
 	for _, g := range groupBy(results, func(r result) string { return r.story.Name }) {
-		fmt.Fprintf(table, "%s\t%d", g.name, g.healthy)
+		fmt.Fprintf(table, "%s\t%d\t%d", g.name, g.healthy, g.blind.hits)
 		for i := range levels {
 			fmt.Fprintf(table, "\t%s", g.againstAllowance(i))
 		}

@@ -36,6 +36,7 @@ func (r ratio) short() bool { return float64(r.hits) < required*float64(r.tries)
 type tally struct {
 	healthy int              // verdicts on lines that had not yet failed
 	below   [len(levels)]int // those at or under each level
+	blind   ratio            // their polled windows that had none, after the first that had
 
 	first, byFourth ratio // faults that were certain in their first full window, and in any of the first four
 	held            ratio // full windows of faults that were certain
@@ -48,6 +49,7 @@ func (t *tally) add(other tally) {
 	for i, count := range other.below {
 		t.below[i] += count
 	}
+	t.blind.add(other.blind)
 	t.first.add(other.first)
 	t.byFourth.add(other.byFourth)
 	t.held.add(other.held)
@@ -95,7 +97,11 @@ func (s *score) addLine(at spot, verdicts []verdict, faults []fault, windowSecon
 }
 
 func (s *score) addHealthy(at spot, verdicts []verdict) {
+	warm := false
 	for window, v := range verdicts {
+		if warm = warm || !math.IsNaN(v.p); warm && v.polled {
+			s.blind.count(math.IsNaN(v.p))
+		}
 		if math.IsNaN(v.p) {
 			continue
 		}
