@@ -88,8 +88,7 @@ func TestAFaultThatBeginsUnderAMistakenConfigAlertsOnceThatIsUndone(t *testing.T
 	}
 }
 
-// Only the levels of gauges are noted at a change of config.
-func TestKnownIssueAFaultThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
+func TestAFloodThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 	t.Parallel()
 	b, flood := newBench(t, 10, Config{}), 0.0
 	b.metric = "ifInErrors"
@@ -100,5 +99,22 @@ func TestKnownIssueAFaultThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
 	b.skip(20)
 	b.Reconfigure(Config{})
 	healthy := b.healthyOf(100, s)
-	knownbug.Shows(t, healthy > 10, "once the config is undone, a flood of errors reads healthy in %d windows", healthy)
+	if healthy > 10 {
+		t.Errorf("once the config is undone, a flood of errors reads healthy in %d windows", healthy)
+	}
+}
+
+// Only the levels of gauges and errors are noted at a change of config.
+func TestKnownIssueAFallInTrafficThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
+	t.Parallel()
+	b, lost := newBench(t, 10, Config{}), 0.0
+	b.metric = "ifHCInOctets"
+	s := running(func(line, _ int) float64 { return math.Round(1e4 * b.noisy(0, 0) * (1 - lost*oneIf(line == 0))) })
+	b.quiet(60, s)
+	b.Reconfigure(Config{Others: MetricConfig{Ignore: true}})
+	lost = 0.9
+	b.skip(20)
+	b.Reconfigure(Config{})
+	healthy := b.healthyOf(100, s)
+	knownbug.Shows(t, healthy > 10, "once the config is undone, a tenth of the traffic reads healthy in %d windows", healthy)
 }

@@ -97,9 +97,7 @@ func (b *baseline) rejoin() (moved bool) {
 }
 
 func (b *baseline) move(to float64) {
-	if b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0; b.Home.Trip == returning {
-		b.Home.Trip = noTrip
-	}
+	b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0
 }
 
 // learn takes a healthy window, which came so long after the one before. It reports whether the level jumped.
@@ -117,7 +115,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 		b.pullAnchor(elapsed)
 		return false // It is running away, which the other lines do not.
 	}
-	if b.strays(m, y.tether, move) {
+	if b.strays(m, y, move) {
 		b.pullAnchor(elapsed)
 		return false
 	}

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -40,18 +41,105 @@ func TestADecayThatWasRepairedAlertsAgain(t *testing.T) {
 	}
 }
 
-// Until it has come back once, it looks like a decay. A signal's cycle is never learnt.
-func TestKnownIssueALargeDailyCycleAlerts(t *testing.T) {
+func TestALargeDailyCycleIsLearntFromItsFirstWholeSwing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		metric    string
+		level, by float64
+		hour      int // at which the collector starts
+	}{{"snr_margin_db", 18, -9, 0}, {"snr_margin_db", 18, -12, 4}, {"rx_power_dbm", -18, -8, 21}, {"attenuation_db", 20, 10, 12}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			b := newBench(t, 12, Config{})
+			b.metric, b.alert, b.window = c.metric, alertAt, 360*c.hour
+			s := b.swinging(c.level, c.by, 0.2)
+			b.alertsOf(windowsADay, s)
+			b.sighted(2*windowsADay, s)
+		})
+	}
+}
+
+func TestANoisyGaugesEveningRiseIsLearntFromTheFirst(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "level", alertAt
+	s := every(60, func(line, second int) float64 {
+		late := float64(second%86400-43200) / 9000
+		return (100 + 40*oneIf(line == 0)*math.Exp(-late*late)) * (1 + 0.05*b.random.NormFloat64())
+	})
+	b.alertsOf(windowsADay, s)
+	b.sighted(3*windowsADay, s)
+}
+
+func TestASignalsCycleHidesNoOtherFault(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hours int
+		fall  func(hour float64) float64
+	}{
+		"a deeper swing":        {12, func(hour float64) float64 { return hour / 2 }},
+		"a sudden fall":         {4, func(hour float64) float64 { return 5 * oneIf(hour > 3.9) }},
+		"a fade at other times": {23, func(hour float64) float64 { return 0.75 * max(hour-12, 0) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 12, Config{})
+			b.metric, b.alert = "snr_margin_db", alertAt
+			s := b.swinging(18, -9, 0.2)
+			b.alertsOf(windowsADay, s)
+			faulty := with(every(60, func(line, second int) float64 { return s(line, second) - c.fall(float64(second)/3600-24) }), s)
+			b.alertsOf(360*c.hours, faulty)
+			b.within(360, faulty)
+		})
+	}
+}
+
+func TestASwingThatDeepensDayByDayAlertsAgain(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "snr_margin_db", alertAt
-	s := b.swinging(18, -9, 0.2)
-	b.alertsOf(2*windowsADay, s)
-	alerts := b.alertsOf(windowsADay, s)
-	knownbug.Shows(t, alerts > 0, "%d windows of its third day alert", alerts)
+	b.alertsOf(windowsADay, b.swinging(18, -9, 0.2))
+	alerts := 0
+	for _, by := range []float64{-10.5, -12, -13.5, -15, -16.5} {
+		alerts += b.alertsOf(windowsADay, b.swinging(18, by, 0.2))
+	}
+	if alerts == 0 {
+		t.Error("a swing grew from 9 to 16.5 dB with no alert")
+	}
 }
 
-// Its rise is taken for a small step, so the baseline never follows it far enough to learn the cycle.
+// Until it has come back once, it looks like a decay. The line could be blind meanwhile.
+func TestKnownIssueTheFirstSwingOfALargeDailyCycleAlerts(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "snr_margin_db", alertAt
+	alerts := b.alertsOf(windowsADay, b.swinging(18, -9, 0.2))
+	knownbug.Shows(t, alerts > 0, "%d windows of its first day alert", alerts)
+}
+
+func TestKnownIssueADelayThatTreblesEveryDayAlertsAgain(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "rtt_ms", alertAt
+	s := b.swinging(20, 40, 0.2)
+	b.alertsOf(windowsADay, s)
+	alerts := b.alertsOf(windowsADay, s)
+	knownbug.Shows(t, alerts > 0, "%d windows of its second day alert", alerts)
+}
+
+// One swing frees a gauge with no bad direction for good. This one then loses 90% of its level in a day and a half.
+func TestKnownIssueASlowDecayOfAGaugeThatOnceSwungIsLearnt(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "level", alertAt
+	b.alertsOf(windowsADay, b.swinging(100, -60, 1))
+	s := every(60, func(line, second int) float64 {
+		return 100 + b.random.NormFloat64() - oneIf(line == 0)*min(60*float64(second-86400)/86400, 90)
+	})
+	b.alertsOf(2*windowsADay, s)
+	healthy := b.healthyOf(100, s)
+	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy at the end", healthy)
+}
+
+// Its first rise is taken for a small step.
 func TestKnownIssueANoisyGaugesEveningRiseAlerts(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 12, Config{})
@@ -62,4 +150,18 @@ func TestKnownIssueANoisyGaugesEveningRiseAlerts(t *testing.T) {
 	})
 	alerts := b.alertsOf(2*windowsADay, s)
 	knownbug.Shows(t, alerts > 0, "%d windows of two days alert", alerts)
+}
+
+// It trebles within a few hours, every evening.
+func TestKnownIssueAQuickDailyCycleAlertsEveryDay(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "cpu_percent", alertAt
+	s := every(60, func(line, second int) float64 {
+		late := float64(second%86400-43200) / 9000
+		return 10 + 20*oneIf(line == 0)*math.Exp(-late*late) + 0.3*b.random.NormFloat64()
+	})
+	b.alertsOf(windowsADay, s)
+	alerts := b.alertsOf(windowsADay, s)
+	knownbug.Shows(t, alerts > 0, "%d windows of its second day alert", alerts)
 }

@@ -72,6 +72,9 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		return 0, false
 	}
+	if read {
+		s.followCycle(m, elapsed)
+	}
 	t := sideTest{series: s, slot: at.slot, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	if t.polls = len(values); s.Reader.Counter && m.spanned() {
 		t.polls = max(t.polls, int(float32(elapsed)/s.Reader.Interval+0.5))
@@ -136,7 +139,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	doubtful = doubtful || t.afresh && told > alertAt || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
 	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !t.outage && !at.trial {
 		jumped := b.learn(m, &t.reference, sorted, elapsed)
-		if jumped {
+		if b.reelIn(m, &t.reference); jumped {
 			s.endExcursions()
 		}
 		shifted := jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3

@@ -23,36 +23,7 @@ const (
 type home struct {
 	Level float64
 	Known bool
-	Trip  trip
-}
-
-// A trip is how far a gauge has come in a slow swing to its tether and back. A repair is a jump, so it completes none.
-type trip uint8
-
-const (
-	noTrip trip = iota
-	strayed
-	returning
-	cyclic // it swings by itself, as a temperature does, so neither rule applies
-)
-
-// followTrip takes a healthy window. It is only for a gauge of which nothing says that it should stand still.
-func (b *baseline) followTrip(m *metric) {
-	h := &b.Home
-	away := math.Abs(b.Level-h.Level) / m.settling(h.Level)
-	switch {
-	case !h.Known || !m.twoSided() || m.stated() || m.quantity == decibels:
-		h.Trip = noTrip
-	case h.Trip == cyclic:
-	case away >= 0.9*driftTolerances:
-		h.Trip = strayed
-	case h.Trip == strayed && away < 1:
-		h.Trip = noTrip
-	case h.Trip == strayed && away < 1.5:
-		h.Trip = returning
-	case h.Trip == returning && away < 0.5:
-		h.Trip = cyclic
-	}
+	Cycle cycle
 }
 
 // followHome takes a healthy window.
@@ -62,7 +33,6 @@ func (b *baseline) followHome(m *metric, elapsed time.Duration) {
 	} else if m.improves(b.Level - h.Level) {
 		h.Level += (b.Level - h.Level) * min(float64(elapsed)/float64(rangeMemory), 0.01)
 	}
-	b.followTrip(m)
 }
 
 // atHome reports whether a baseline has hardly moved since it was warm.
@@ -75,19 +45,38 @@ func (y *reference) measurement(m *metric, s *series) bool {
 	return !s.Reader.Counter && m.role == noRole && !m.errors() && !m.volume && !y.count && !y.events && y.roam == 0
 }
 
-// tetherOf returns how far a baseline may drift from its home, or 0 for any distance.
+// tetherOf returns how far a baseline may drift from its home, beyond its cycle, or 0 if it need not stay there.
 // A signal has a fixed level by design. Any other gauge has one if most lines keep theirs.
 func (y *reference) tetherOf(m *metric, s *series) float64 {
-	if h := &s.Baseline.Home; h.Known && h.Trip != cyclic && (m.quantity == decibels || m.homebound) && y.measurement(m, s) {
+	if h := &s.Baseline.Home; h.Known && (m.quantity == decibels || m.homebound) && y.measurement(m, s) && !math.IsInf(s.swingTo(m, high), 1) {
 		return max(driftTolerances*max(m.settling(h.Level), y.noise), h.Level*oneIf(m.quantity == delay)) // A busy evening may double a delay.
 	}
 	return 0
 }
 
+// tetherTo returns the tether on one side, lengthened by a swing that is due.
+func (y *reference) tetherTo(m *metric, h *home, side int) float64 {
+	return max(y.tether, y.swing[side]*m.settling(h.Level)+y.tether/driftTolerances)
+}
+
+// reelIn draws a baseline back to its tether if it has followed a swing that did not end in time.
+func (b *baseline) reelIn(m *metric, y *reference) {
+	for _, side := range m.sides {
+		if h := &b.Home; y.tether > 0 && h.Cycle.Swings[side].Peak > 0 && y.swing[side] == 0 && !m.improves(signs[side]) && signs[side]*(b.Level-h.Level) > y.tether+y.tolerance[side] {
+			b.move(h.Level + signs[side]*y.tether)
+			b.Least, b.Most = min(h.Level, b.Level), max(h.Level, b.Level)
+		}
+	}
+}
+
 // strays reports whether a move would take a baseline further from its home than its tether allows.
-func (b *baseline) strays(m *metric, tether, move float64) bool {
+func (b *baseline) strays(m *metric, y *reference, move float64) bool {
+	side := high
+	if move < 0 {
+		side = low
+	}
 	away := b.Level - b.Home.Level
-	return tether > 0 && math.Abs(away) > tether && away*move > 0 && !m.improves(move)
+	return y.tether > 0 && away*move > 0 && !m.improves(move) && math.Abs(away) > y.tetherTo(m, &b.Home, side)
 }
 
 // cameHome reports whether a gauge whose baseline has drifted is back where it began. Either direction could be its bad one, but that is no fault.
@@ -150,7 +139,7 @@ func (t *sideTest) beginStep() {
 		side = low
 	}
 	margin := max(t.tolerance[side]+t.least, t.usual)
-	if math.Abs(move) <= margin || m.improves(move) || b.Home.Trip == cyclic {
+	if math.Abs(move) <= margin || m.improves(move) || t.swing[high]+t.swing[low] > 0 { // Neither way of a swing is a step.
 		return
 	}
 	slow := mostSlowNoise(len(t.values))

@@ -44,6 +44,7 @@ type reference struct {
 	// tether is how far it may drift from its home in all, or 0 for no limit. Only a homed series has a home.
 	tether float64
 	homed  bool
+	swing  [2]float64 // see swingTo
 	// harm is how far a healthy series may go, by side: its tolerance, or more if its noise cannot be vouched for.
 	harm [2]float64
 	// events marks a count of a few things, of which one matters. In any other series one step is no change.
@@ -74,9 +75,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	if b.Step == 0 {
 		y.step = max(unit, m.step, size/100)
 	} else if b.Steps < trustedSteps && (size > b.Step/10 || unit+m.step > 0) { // Its only steps so far may have been a fault's.
-		y.step = max(unit, min(b.Step, max(m.step, size/10)))
+		y.step = max(unit, min(b.Step, max(m.step, min(size/10, cmp.Or(m.coarse, size)), size/100)))
 	}
-	y.mostlyZero = !m.signed && (b.Zeros > 0.3 && (size < 3*max(y.step, b.Noise) || b.Idle) || b.Between)
+	y.mostlyZero = (!m.signed || s.Reader.Counter) && (b.Zeros > 0.3 && (size < 3*max(y.step, b.Noise) || b.Idle) || b.Between)
 	youth := 1 + 8/float64(b.Age)
 	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
 	timed := s.Reader.Counter && s.Reader.Span.timed(pace{poll: s.Reader.Interval, errors: !m.spanned()})
@@ -140,6 +141,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
 	y.homed, y.tether = y.measurement(m, s), y.tetherOf(m, s)
+	y.swing = [2]float64{s.swingTo(m, high), s.swingTo(m, low)}
 }
 
 // mayCountUse reports whether a series may be a count of calls. A whole number is none if its name gives it a unit, or if it stands still on most lines.

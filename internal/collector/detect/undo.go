@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A fault may begin while a mistaken config ignores or tolerates it. So the levels of a metric's healthy gauges are noted when its config changes.
-// If that change is undone within undoWithin, a gauge that has left its level is tested against it again. After that it may have drifted.
-// Counters and traffic are left out, since they move with the time of day.
+// A fault may begin while a mistaken config ignores or tolerates it. So the levels of a metric's healthy gauges and errors are noted when its config changes.
+// If that change is undone within undoWithin, a series that has left its level is tested against it again. After that it may have drifted.
+// Other counters and traffic are left out, since they move with the time of day.
 const undoWithin = 24 * time.Hour
 
 // An undo has the levels that were learnt under some terms, by line. It is saved with the baselines.
@@ -28,7 +28,7 @@ type notedLevel struct {
 func (d *Detector) noteLevels(m *metric, was terms) undo {
 	u := undo{was.Sum, m.latest, map[string][]notedLevel{}}
 	for slot, s := range m.series.all {
-		if o := m.bindings[slot]; s.Baseline.Home.Known && !s.troubled() && !s.Retired {
+		if o := m.bindings[slot]; (s.Baseline.Home.Known || m.errors() && s.Baseline.Age >= WarmUp) && !s.troubled() && !s.Retired {
 			u.Levels[d.lines[o.Line]] = append(u.Levels[d.lines[o.Line]], notedLevel{s.baseline(m), o, s.Selector, s.Own})
 		}
 	}
