@@ -11,3 +11,5 @@ Admitted in 0.5.0's manual.
 **Test.** `TestOneTokensFloodIsSlowedAndHoldsUpNoOther`, which was the known issue, and `TestOneTokensLongPollsAreBounded`.
 
 **Cost.** A lock and a map lookup for each request. Readers that share a token share its pace.
+
+**A bug in the fix.** An aggregator that was stopping answered 429, and not 503. `TestEveryActKeepsThePromises` found it, and `TestAnAggregatorThatStopsBlamesNoToken` now guards it.

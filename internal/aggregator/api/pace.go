@@ -41,7 +41,7 @@ func (ps *paces) admit(c *call) (done func(), _ error) {
 	}
 	if p.Wait(c.Context()) != nil {
 		done()
-		return nil, refuse(http.StatusTooManyRequests, "this token sends over %d requests a second", requestsPerSecond)
+		return nil, unavailable("this aggregator is stopping") // Or else the caller has gone.
 	}
 	return done, nil
 }
