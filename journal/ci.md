@@ -63,3 +63,11 @@ So the drill adds only the time before that write in which a heartbeat shows tha
 
 The whole had grown to over 12 minutes. Its longest parts were `internal/collector` under the race detector, and the integration tests of `aggregator/anchors`, at over 10 minutes each.
 The first is now dealt to several processes, and ends after 8 minutes. The second got a higher priority, which gained nothing that could be seen: the next run took 787 s, beside other work.
+
+## The drills go first
+
+Six of the admin package's drills failed in one CI run, and ten beside other work, all with reports that were late: some by seconds. They began together with every other lane's compiling.
+The whole package passed on a half-idle machine. Five of the drills were then run on that build and on 285c6a2c side by side, during the later part of a CI run.
+Both passed with no late report, in 301 and 292 core-seconds. So starvation is the likely cause, though it was not caught in the act.
+
+The drills now run before the other lanes start. No test changed, and CI takes about four minutes longer.
