@@ -117,3 +117,13 @@ func TestKnownIssueFrequentEditsDoNotRecordWhoSetAnAddress(t *testing.T) {
 		knownbug.Shows(t, !strings.Contains(record, "line-2"), "the address of line-2 was set, and the record is %s", record)
 	})
 }
+
+// The leader goes on to prove the removal, within the same request.
+func TestARemovalThatIsAskedOfTheLeaderIsOneEvent(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
+		must.Do(c.Operator(c.Leader()).ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: (c.Leader() + 1) % 5}))
+		if acts := actsOf(t, c); len(acts) != 1 {
+			t.Errorf("the acts are %q", acts)
+		}
+	})
+}

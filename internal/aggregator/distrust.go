@@ -103,7 +103,7 @@ func (s *Server) proveDistrust(ctx context.Context, wanted identity.Distrust) bo
 		}
 	}
 	if better != (state.Notices{}) {
-		_, err = s.Submit(ctx, &state.ProveDistrust{Notices: better})
+		_, err = s.commit(ctx, &state.ProveDistrust{Notices: better})
 	}
 	return err == nil && proven.Covers(wanted)
 }
