@@ -103,7 +103,7 @@ func (s *Server) proveDistrust(ctx context.Context, wanted identity.Distrust) bo
 		}
 	}
 	if better != (state.Notices{}) {
-		_, err = s.commit(ctx, &state.ProveDistrust{Notices: better})
+		_, err = s.Submit(ctx, &state.ProveDistrust{Notices: better})
 	}
 	return err == nil && proven.Covers(wanted)
 }
@@ -127,6 +127,9 @@ func (s *Server) announceRemoval(ctx context.Context, step client.Membership) er
 			s.Logger.Warn("cannot keep the proof of a removal safe from a restore", "error", err)
 		}
 	}
-	s.proveDistrust(ctx, s.distrust(s.store.Head())) // Or keepDistrustProved does it.
+	own, cancel := context.WithCancel(context.Background()) // The request's would make the proof a second event.
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	s.proveDistrust(own, s.distrust(s.store.Head())) // Or keepDistrustProved does it.
 	return nil
 }

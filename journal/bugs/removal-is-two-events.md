@@ -6,7 +6,7 @@ Found by CI. It came from the fix that has removals signed.
 
 **Cause.** If the leader itself was asked, it submitted its proof of the removal as part of the request, which made a second event.
 
-**Fix.** It commits the proof as its own duty.
+**Fix.** It submits the proof apart from the request.
 
 **Test.** `TestARemovalThatIsAskedOfTheLeaderIsOneEvent`.
 
