@@ -14,17 +14,18 @@ import (
 
 // The files of a collector's data folder.
 const (
-	baselinesFile = "baselines"
-	damagedFile   = baselinesFile + damagedSuffix
-	damagedSuffix = ".damaged"
-	doubtsFile    = "doubts.json"
-	kafkaFile     = "kafka.json"
-	graphsFolder  = "graphs"
-	linesFile     = "lines.txt"
-	memoFile      = "memo.json"
-	statesFile    = "states"
-	unsavedFile   = "unsaved"
-	addressFile   = "address"
+	assignmentFile = "assignment"
+	baselinesFile  = "baselines"
+	damagedFile    = baselinesFile + damagedSuffix
+	damagedSuffix  = ".damaged"
+	doubtsFile     = "doubts.json"
+	kafkaFile      = "kafka.json"
+	graphsFolder   = "graphs"
+	linesFile      = "lines.txt"
+	memoFile       = "memo.json"
+	statesFile     = "states"
+	unsavedFile    = "unsaved"
+	addressFile    = "address"
 )
 
 // A disk is the path of a data folder. The empty one keeps nothing.

@@ -72,7 +72,7 @@ func (c *Collector) restore(config *uplink.Config) error {
 		}
 	}
 	if c.disk != "" {
-		config.Spool = c.disk.path(reportsFolder)
+		config.Spool, config.AssignmentFile = c.disk.path(reportsFolder), c.disk.path(assignmentFile)
 	}
 	return c.recallAggregators(config, known)
 }

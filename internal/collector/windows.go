@@ -45,8 +45,8 @@ func (c *Collector) reportWindows(ctx context.Context) error {
 	}
 }
 
-// errSetBack says that the cluster's time has gone back by over a minute, as a restore can make it.
-var errSetBack = errors.New("the cluster's time was set back")
+// errSetBack says that the cluster's time has gone back by over a minute, as a restore can make it, or is not what the collector guessed at its start.
+var errSetBack = errors.New("the cluster's time was set back, or is not what this machine's clock gave")
 
 // rewind forgets all that is dated from a window on, here or in what an earlier run saved.
 func (c *Collector) rewind(window int64) {
@@ -88,7 +88,7 @@ func (c *Collector) await(ctx context.Context, due time.Time) error {
 	for ctx.Err() == nil {
 		var elapsed <-chan time.Time
 		wait := due.Sub(c.now())
-		if wait > c.config.Window+c.schedule().Lag+time.Minute {
+		if wait > c.config.Window+c.schedule().Lag+time.Minute || c.uplink.Misdated() {
 			return errSetBack
 		}
 		if wait > 0 {

@@ -4,8 +4,10 @@
 
 **How it showed.** A committee was restarted 45 s before the end of an outage, at 1 s windows. Its dead line had no alert in 42 windows.
 
-**Cause.** A collector starts to test only once an aggregator has given it its lines.
+**Cause.** A collector started to test only once an aggregator had given it its lines, and the time.
 
-**Fix.** None yet, and none tried. It would have to save its assignment, and do without the cluster's time.
+**Fix.** It saves its assignment, and how far its clock is from the cluster's. If a start gets no link within a second, it goes on from those: see [the decision](../start-without-a-cluster.md).
 
-**Test.** `TestKnownIssueCollectorsThatRestartInAnOutageTestNothingUntilItEnds`.
+**Test.** `TestCollectorsThatRestartInAnOutageGoOnTesting`, `TestAFaultThatBeginsAfterAPowerCutIsRecorded`, `TestReportsAfterARestartInAnOutageAreDatedByTheClustersTime`, `TestARevokedCollectorForgetsItsAssignment`.
+
+**Cost.** One more file, which is written whenever one of the collector's lines or addresses changes, at most every 2 s.

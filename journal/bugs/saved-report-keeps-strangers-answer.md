@@ -6,6 +6,8 @@
 
 **Cause.** A saved report has the addresses only of the lines that it blames.
 
-**Fix.** None yet. The saved list of lines needs all their addresses.
+**Fix.** The collector now saves its assignment. After an outage it compares that with the new one, and a saved report passes no line that has lost its address in between. So it is for reports beyond the horizon.
 
-**Test.** `TestKnownIssueAStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage`.
+**Test.** `TestNoStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage`.
+
+**Cost.** Every saved report that rests on probes waits for the assignment, and not only one that blames a line.

@@ -100,7 +100,7 @@ func TestKnownIssueALineThatIsRetiredAndPutBackDuringACutLosesAlerts(t *testing.
 	})
 }
 
-func TestKnownIssueAStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage(t *testing.T) {
+func TestNoStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		c.giveDisks(c.CollectorNames())
 		old, _ := network.addresses.LoadAndDelete("line-3")
@@ -111,11 +111,13 @@ func TestKnownIssueAStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage(
 		restart()
 		c.put(client.InventoryEdit{Put: []client.LinePut{put}})
 		story := c.stories(10, "line-3")["line-3"]
-		knownbug.Shows(c.t, strings.Contains(story[3:], "."), "the dead line's windows are %s", story)
+		if strings.Contains(story[3:], ".") {
+			c.t.Errorf("the dead line's windows are %s", story)
+		}
 	})
 }
 
-func TestKnownIssueCollectorsThatRestartInAnOutageTestNothingUntilItEnds(t *testing.T) {
+func TestCollectorsThatRestartInAnOutageGoOnTesting(t *testing.T) {
 	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 3, PerLine: 3}, oneMetric, 8, 0, func(c *carrier) {
 		c.giveDisks(c.CollectorNames())
 		restart := c.crashFirst(2)
@@ -124,12 +126,34 @@ func TestKnownIssueCollectorsThatRestartInAnOutageTestNothingUntilItEnds(t *test
 		time.Sleep(time.Minute)
 		restart()
 		time.Sleep(2 * time.Minute)
-		alerts := c.alertsIn(8, "late/addendum")[c.faulty[0]]
-		if alerts < 2 {
-			c.t.Error("the reports from before the restart are lost")
+		if alerts := c.alertsIn(8, "late/addendum")[c.faulty[0]]; alerts != 8 {
+			c.t.Errorf("a dead line alerts in %d of 8 windows", alerts)
 		}
-		knownbug.Shows(c.t, alerts < 8, "a dead line alerts in %d of 8 windows", alerts)
 	})
+}
+
+// A line dies after the power cut. Collectors then restart at random until the outage ends.
+func TestAFaultThatBeginsAfterAPowerCutIsRecorded(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			onLeases(t, 0, func(c *carrier, network *leasing) {
+				names, random := c.CollectorNames(), rand.New(rand.NewPCG(seed, 1))
+				c.giveDisks(names)
+				restart := c.crashFirst(3)
+				c.restart(names...)
+				network.addresses.Delete("line-3")
+				for window := range int64(12) {
+					time.Sleep(time.Until(c.Schedule.Close(c.window + 1 + window).Add(time.Second)))
+					if random.IntN(2) == 0 {
+						c.restart(names[random.IntN(len(names))])
+					}
+				}
+				restart()
+				time.Sleep(time.Minute)
+				c.wantStories(16, map[string]string{"line-3": "^.A+$", "line-4": `^[.?]+\.\.$`})
+			})
+		})
+	}
 }
 
 // giveDisks restarts some collectors with data folders, and lets them learn their lines again.

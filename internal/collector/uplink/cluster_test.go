@@ -19,6 +19,8 @@ import (
 
 // A cluster is five scripted aggregators, a to e in order of preference, on in-memory connections.
 type cluster struct {
+	assignmentFile string
+
 	spool  string
 	t      *testing.T
 	uplink *Uplink
@@ -86,7 +88,7 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	if prepare != nil {
 		prepare(c)
 	}
-	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, Spool: c.spool, OnAssignment: func(a *wire.Assignment) {
+	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	var running sync.WaitGroup

@@ -17,7 +17,7 @@ func (u *Uplink) onFacts(l *link, body []byte) error {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if amended := u.Assignment().Amended(facts); amended != nil {
+	if amended := u.fetched().Amended(facts); amended != nil {
 		u.assignment.Store(amended)
 		u.followDuty()
 		u.nudge()

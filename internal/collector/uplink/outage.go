@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -35,6 +36,7 @@ type hold struct {
 	relinked time.Time // by this machine's
 	revision uint64    // of the assignment, when it did
 	fetched  bool
+	before   *wire.Assignment // the last from before the Outage, or nil
 }
 
 // Outage returns the last one, or the zero Outage.
@@ -67,14 +69,19 @@ func (u *Uplink) noteOutage(l *link, status wire.Status) {
 	if a == nil { // This run has probed nothing yet.
 		heard = now
 	}
-	fetched := a != nil && a.Revision >= status.Revision
+	fetched := u.fetched() != nil && a.Revision >= status.Revision
 	if fetched && !l.resumed.After(heard) {
 		return
 	}
-	if u.hold == nil { // Or else it goes on from the last.
-		u.outage.From = heard
+	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: fetched, before: a}
+	if u.saved != nil {
+		h.before = u.saved.assignment
 	}
-	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: fetched}
+	if u.hold == nil {
+		u.outage.From = heard
+	} else { // It goes on from the last.
+		h.before = u.hold.before
+	}
 	u.outage.To, u.hold = now, h
 	for _, p := range u.pending {
 		p.held = p.held || u.holds(p)
@@ -88,7 +95,7 @@ func (u *Uplink) holds(p *pending) bool {
 	if h == nil || !p.mayBlameOldAddress() && !p.silenced.After(u.outage.From.Add(-addressDelay-lingering)) {
 		return false
 	}
-	if u.Assignment() == nil {
+	if u.Assignment() == nil || u.saved != nil && p.inherited {
 		return true
 	}
 	now, closed := u.outage.To.Add(time.Since(h.relinked)), u.Assignment().Schedule().Close(p.window)
@@ -107,13 +114,14 @@ func (u *Uplink) release(h *hold) {
 	if u.hold != h {
 		return
 	}
-	live := slices.Collect(u.live)
+	live, lost := slices.Collect(u.live), sync.OnceValue(func() map[string]time.Time { return lostAddresses(h.before, u.Assignment()) })
 	for _, p := range slices.Backward(u.pending) {
 		if !p.held || u.holds(p) {
 			continue
 		}
 		if p.mayBlameOldAddress() {
 			p.retractReaddressed(u.Assignment().For(p.window))
+			p.retractAnswers(u.Assignment().Schedule(), lost())
 			u.spool.wake()
 		}
 		if p.held = false; slices.Contains(live, p) {
@@ -129,7 +137,7 @@ func (u *Uplink) release(h *hold) {
 		u.hold = nil
 		return
 	}
-	if a := u.Assignment(); a != nil {
+	if a := u.fetched(); a != nil {
 		h.fetched = h.fetched || a.Revision >= h.revision || time.Since(h.relinked) > LongestFetch
 	}
 	time.AfterFunc(holdStep, func() { u.release(h) })

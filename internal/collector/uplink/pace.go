@@ -138,7 +138,7 @@ func (u *Uplink) rebuff(r *route) {
 		r.retry = time.Now()
 	}
 	// Any seed can give the assignment, and until then there is no report to lose. So the collector asks one after another.
-	if at := slices.Index(u.routes, r); at >= 0 && r.full && u.Assignment() == nil {
+	if at := slices.Index(u.routes, r); at >= 0 && r.full && u.fetched() == nil {
 		u.routes = append(slices.Delete(u.routes, at, at+1), r)
 		next := r.dialled.Add(jitter(longestQueue))
 		for _, other := range u.routes {

@@ -84,6 +84,9 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	if ctx.Err() != nil { // Hung up on meanwhile.
 		return false
 	}
+	if u.disowned = false; !u.clock.set {
+		u.redate(offset)
+	}
 	u.noteOutage(l, status)
 	opened := l.route.link == nil
 	if opened {
@@ -96,7 +99,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 	} else {
 		l.route.failures, l.route.rebuffed = 0, false // Not at the opening: a link that always fails then must back off too.
 	}
-	if l.patience = wire.LinkTimeout; u.Assignment() == nil {
+	if l.patience = wire.LinkTimeout; u.fetched() == nil {
 		l.patience = handshakeTimeout // A fleet that starts has every committee's assignment built at once.
 	}
 	l.await(u.fetching == l)
@@ -139,7 +142,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 
 // fetchIfStale asks l for the assignment if it has a better one, and no link has been asked.
 func (u *Uplink) fetchIfStale(l *link) {
-	held := u.Assignment()
+	held := u.fetched()
 	switch {
 	case held == nil || l.revision >= held.Revision:
 		u.behind = time.Time{}
@@ -185,7 +188,7 @@ func (u *Uplink) onDifference(l *link, body []byte) error {
 }
 
 func (u *Uplink) outdatedBy(revision uint64) bool {
-	held := u.Assignment()
+	held := u.fetched()
 	return held == nil || revision > held.Revision || !u.behind.IsZero() && time.Since(u.behind) >= restoreAfter
 }
 
@@ -198,7 +201,7 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 	u.fetching, u.fetchingFrom = nil, nil
 	l.send(pingFrame) // The read deadline stands until a Status lifts it.
 	if u.outdatedBy(a.Revision) {
-		u.behind = time.Time{}
+		u.behind, u.saved = time.Time{}, nil
 		if credentials, certified := u.config.Credentials.(*identity.Credentials); certified {
 			credentials.Hear(identity.NewDistrust(a.Removed, a.Renewed), a.Proof)
 		}

@@ -12,7 +12,7 @@ import (
 
 // relistOutdated leaves alone the reports that the collector makes again itself, from all that it measured. It needs u.mu.
 func (u *Uplink) relistOutdated() {
-	a := u.Assignment()
+	a := u.fetched()
 	for _, p := range u.pending {
 		if !p.outdated || p.lines == nil || a == nil {
 			continue

@@ -1,6 +1,13 @@
 package uplink
 
-import "strings"
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
 
 // Addresses lists the aggregators that the collector knows, in order of preference.
 func (u *Uplink) Addresses() (addresses []string) {
@@ -15,8 +22,15 @@ func (u *Uplink) Addresses() (addresses []string) {
 // Rejected tells whoever is waiting that an aggregator has turned down the collector's certificate.
 func (u *Uplink) Rejected() <-chan struct{} { return u.rejected }
 
-func (u *Uplink) noteRejection(err error) {
-	if strings.HasSuffix(err.Error(), "remote error: tls: bad certificate") { // crypto/tls exports no type for a peer's alert.
+func (u *Uplink) noteRejection(r *route, err error) {
+	rejected := strings.HasSuffix(err.Error(), "remote error: tls: bad certificate") // crypto/tls exports no type for a peer's alert.
+	if refusal, refused := errors.AsType[*wire.Refusal](err); rejected || refused && refusal.Code == http.StatusForbidden {
+		u.mu.Lock()
+		// One aggregator may only be behind.
+		u.disowned = !slices.ContainsFunc(u.routes, func(other *route) bool { return other != r && other.link != nil })
+		u.mu.Unlock()
+	}
+	if rejected {
 		select {
 		case u.rejected <- struct{}{}:
 		default: // The next dial will say so again.

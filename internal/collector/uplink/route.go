@@ -51,11 +51,11 @@ type route struct {
 func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	wanted, patience := wire.Owners, wire.LinkTimeout
-	if u.Assignment() == nil {
+	wanted, patience, untilRecall := wire.Owners, wire.LinkTimeout, u.recall()
+	if u.fetched() == nil {
 		wanted, patience = 1, seedPatience
 	}
-	now, wait := time.Now(), u.followDuty()
+	now, wait := time.Now(), min(untilRecall, u.followDuty())
 	reach := wanted + spares + u.strandedFor(now)
 	if !u.stranded.IsZero() {
 		wait = min(wait, wire.LinkTimeout)
@@ -67,7 +67,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		busy = busy || r.rebuffed && !r.mute
 		switch {
 		case linked >= wanted:
-			if u.Assignment() != nil { // Until then, any link may prove to be a preferred one.
+			if u.fetched() != nil { // Until then, any link may prove to be a preferred one.
 				r.close()
 			}
 		case r.link != nil:
@@ -135,7 +135,7 @@ func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 	links.Go(func() {
 		defer hangUp()
 		err := u.connect(ctx, r, spare)
-		u.noteRejection(err)
+		u.noteRejection(r, err)
 		if u.ended(ctx, r, err) {
 			u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", err)
 		}
@@ -200,7 +200,7 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 // followDuty orders the routes for the duty of the next report, and returns how long that holds.
 // A new duty may have other owners, so it begins when the lull after the old one's last window ends.
 func (u *Uplink) followDuty() time.Duration {
-	a, holds := u.Assignment(), time.Hour
+	a, holds := u.fetched(), time.Hour // The seeds may be newer than a recalled list.
 	if a == nil {
 		return holds
 	}

@@ -27,7 +27,9 @@ import (
 
 const (
 	spoolFormat = 1
-	listPrefix  = "lines-"
+	// guessedBit, in the byte of format, stands for pending.guessed.
+	guessedBit = 0x80
+	listPrefix = "lines-"
 	// spoolDelay is how long a report without a clear fault stays in memory only. By then most are no longer needed, which spares the disk.
 	spoolDelay = 3 * time.Second
 )
@@ -35,8 +37,8 @@ const (
 // spool is used only by keepSpool, once the Uplink runs.
 type spool struct {
 	dir string
-	// written has the frame in each window's file.
-	written map[int64][]byte
+	// written has what is in each window's file.
+	written map[int64]pending
 	// listed has the epochs whose lists have files.
 	listed map[uint64]bool
 	due    chan struct{}
@@ -69,7 +71,11 @@ func (s *spool) wake() {
 }
 
 func encodeSpooled(p pending) []byte {
-	data := binary.BigEndian.AppendUint64([]byte{spoolFormat}, uint64(p.silenced.UnixMilli()))
+	format := byte(spoolFormat)
+	if p.guessed {
+		format |= guessedBit
+	}
+	data := binary.BigEndian.AppendUint64([]byte{format}, uint64(p.silenced.UnixMilli()))
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(p.blamed))), p.blamed...)
 	return withSum(append(data, p.frame[wire.HeaderSize:]...))
 }
@@ -78,7 +84,7 @@ func decodeSpooled(data []byte) (*pending, error) {
 	const header = 13
 	data = withoutSum(data)
 	end := len(data)
-	if end < header || data[0] != spoolFormat || binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
+	if end < header || data[0]&^guessedBit != spoolFormat || binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
 		return nil, errors.New("it is damaged, or in a format that this build does not know")
 	}
 	start := header + int(binary.BigEndian.Uint32(data[9:]))
@@ -86,13 +92,13 @@ func decodeSpooled(data []byte) (*pending, error) {
 	silenced := time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))
 	return &pending{
 		window: window, epoch: epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, data[start:end]),
-		inherited: true, blamed: data[header:start], held: start > header,
+		inherited: true, blamed: data[header:start], held: !silenced.IsZero(), guessed: data[0]&guessedBit != 0,
 	}, err
 }
 
 // loadSpool takes over the reports of the last run. One that cannot be read is given up, as if it had never been made.
 func (u *Uplink) loadSpool() {
-	u.spool = spool{dir: u.config.Spool, written: map[int64][]byte{}, listed: map[uint64]bool{}, due: make(chan struct{}, 1)}
+	u.spool = spool{dir: u.config.Spool, written: map[int64]pending{}, listed: map[uint64]bool{}, due: make(chan struct{}, 1)}
 	files, err := os.ReadDir(u.spool.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		u.config.Logger.Error("cannot read the saved reports", "error", err)
@@ -110,7 +116,7 @@ func (u *Uplink) loadSpool() {
 			u.config.Logger.Warn("dropping a file that is no saved report", "file", path, "error", errors.Join(unread, err, os.Remove(path)))
 			continue
 		}
-		u.pending, u.spool.written[p.window] = append(u.pending, p), p.frame
+		u.pending, u.spool.written[p.window] = append(u.pending, p), *p
 	}
 	for _, p := range u.pending {
 		p.lines = lists[p.epoch]
@@ -139,7 +145,7 @@ func (u *Uplink) spoolable(all bool) map[int64]pending {
 	defer u.mu.Unlock()
 	reports := map[int64]pending{}
 	for _, p := range u.pending {
-		if all || !time.Now().Before(p.spoolAt) || u.spool.written[p.window] != nil {
+		if all || !time.Now().Before(p.spoolAt) || u.spool.written[p.window].frame != nil {
 			reports[p.window] = *p
 		}
 	}
@@ -154,13 +160,13 @@ func (s *spool) mirror(reports map[int64]pending) (failure error) {
 		}
 	}
 	for window, p := range reports {
-		if bytes.Equal(s.written[window], p.frame) {
+		if was := s.written[window]; bytes.Equal(was.frame, p.frame) && was.guessed == p.guessed {
 			continue
 		}
 		if err := durable.Replace(s.path(window), 0o666, durable.Bytes(encodeSpooled(p))); err != nil {
 			return errors.Join(failure, err)
 		}
-		s.written[window] = p.frame
+		s.written[window] = p
 	}
 	return errors.Join(failure, s.mirrorLists(reports))
 }

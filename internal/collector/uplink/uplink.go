@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -55,6 +56,8 @@ type Config struct {
 	NoFacts bool
 	// Spool, if set, is a folder in which reports outlast a restart.
 	Spool string
+	// AssignmentFile, if set, keeps the assignment for a start at which no aggregator answers.
+	AssignmentFile string
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -73,6 +76,7 @@ type Uplink struct {
 	luck       float64       // in [0, 1): this collector's place in waits that the fleet shares
 	wake       chan struct{} // tells Run that a link or the assignment changed
 	rejected   chan struct{} // see Rejected
+	misdated   atomic.Bool   // see Misdated
 
 	mu           sync.Mutex // guards what follows, and every route and link; never held during I/O
 	routes       []*route   // in order of preference
@@ -90,6 +94,9 @@ type Uplink struct {
 	fetching     *link            // the one link that has been asked for the assignment
 	fetchingFrom *wire.Assignment // the one from which it was asked for a difference, if any
 	behind       time.Time        // since when every Status has named an older revision than ours
+
+	saved    *savedAssignment // by the last run, until one is fetched
+	disowned bool             // the cluster has refused this collector since the last Status
 
 	heard  time.Time // the cluster's time in the last Status
 	outage Outage
@@ -116,10 +123,21 @@ type pending struct {
 	// spoolAt is when it should be on the disk, and inherited says that it is from there.
 	spoolAt   time.Time
 	inherited bool
+	// guessed says that its window is by a time which no aggregator has confirmed: see recall.go.
+	guessed bool
 	// aged says that it is older than the horizon, so that the collector can no longer correct it.
 	aged bool
 	// blamed has the addresses of its lines, if it blames a silence: see blame.go.
 	blamed []byte
+}
+
+// rewrite changes the report, unless it cannot be read.
+func (p *pending) rewrite(change func(*wire.Report)) {
+	report := wire.Report{Epoch: p.epoch, Window: p.window}
+	if _, _, findings, err := wire.SplitReport(p.frame[wire.HeaderSize:]); err == nil && findings.Decode(&report.Report, math.MaxInt32) == nil {
+		change(&report)
+		p.window, p.frame = report.Window, wire.Frame(wire.KindReport, report.Encode())
+	}
 }
 
 // New returns an Uplink that connects once it runs.
@@ -146,6 +164,9 @@ func New(config Config) *Uplink {
 	if config.Spool != "" {
 		u.loadSpool()
 	}
+	if config.AssignmentFile != "" {
+		u.loadAssignment()
+	}
 	return u
 }
 
@@ -157,6 +178,9 @@ func (u *Uplink) Run(ctx context.Context) {
 	defer timer.Stop()
 	if u.config.Spool != "" {
 		links.Go(func() { u.keepSpool(ctx) })
+	}
+	if u.config.AssignmentFile != "" {
+		links.Go(func() { u.keepAssignment(ctx) })
 	}
 
 	var announced *wire.Assignment
@@ -183,7 +207,7 @@ func (u *Uplink) Run(ctx context.Context) {
 func (u *Uplink) Assignment() *wire.Assignment { return u.assignment.Load() }
 
 // Now returns the cluster's time, which is known once there is an assignment.
-// It does not depend on this machine's wall clock.
+// Once an aggregator has answered, it does not depend on this machine's wall clock.
 func (u *Uplink) Now() time.Time { return u.clock.now() }
 
 // Linked returns the number of open links.
@@ -264,9 +288,10 @@ func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), w
 func (u *Uplink) submit(report *pending) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if report.window <= u.decided {
+	if report.window <= u.decided || u.misdated.Load() {
 		return
 	}
+	report.guessed = u.saved != nil && !u.clock.set
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
 		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.
 		return outrun || p.window == report.window && p.epoch != report.epoch
@@ -277,8 +302,12 @@ func (u *Uplink) submit(report *pending) {
 		at--
 	}
 	u.pending = slices.Insert(u.pending, at, report)
+	newest := report.window
+	if report.guessed { // A clock that is far ahead must not expire the last run's reports.
+		newest = u.pending[0].window + int64(len(u.pending)-1)
+	}
 	if a := u.Assignment(); a != nil {
-		u.trim(a.Schedule(), report.window)
+		u.trim(a.Schedule(), newest)
 	}
 	u.deliver(report)
 	if u.config.Spool != "" {

@@ -1,0 +1,176 @@
+package uplink
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/durable"
+)
+
+// A collector that starts, and reaches no aggregator, recalls its last assignment. From then on it is like one that was cut off.
+// It has to guess the cluster's time from its machine's. The first Status shows how wrong that was, and its reports are moved to their true windows.
+//
+// The file shows nothing that the key beside it could not fetch. It is deleted once the cluster refuses that key.
+
+const (
+	savedVersion = 1
+	// recallAfter is how long a start waits for a link, unless every aggregator fails sooner.
+	recallAfter = time.Second
+	// saveEvery is how often the file is brought up to date.
+	saveEvery = 2 * time.Second
+	// leastDrift is the change in the difference between the two clocks that is worth a save.
+	leastDrift = time.Second / 4
+)
+
+// savedAssignment is the form of Config.AssignmentFile, which ends with a checksum.
+type savedAssignment struct {
+	Version int
+	// Owner names the collector and its cluster, since a data folder can be copied.
+	Owner string
+	// At is the cluster's time at the save, and Skew how far that was ahead of this machine's.
+	At      time.Time
+	Skew    time.Duration
+	Seats   map[uint64]wire.Seat
+	Encoded []byte
+
+	assignment *wire.Assignment
+}
+
+func (u *Uplink) owner() string {
+	if credentials, certified := u.config.Credentials.(*identity.Credentials); certified {
+		return fmt.Sprint(credentials.Identity(), credentials.Founded().Unix())
+	}
+	return ""
+}
+
+// loadAssignment follows loadSpool. A collector can do without the file, as it does at its first start.
+func (u *Uplink) loadAssignment() {
+	data, err := os.ReadFile(u.config.AssignmentFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var saved savedAssignment
+	if json.Unmarshal(withoutSum(data), &saved) == nil && saved.Version == savedVersion && saved.Owner == u.owner() {
+		saved.assignment, err = assignments.decode(saved.Encoded)
+	}
+	if saved.assignment == nil {
+		u.config.Logger.Warn("going on without a saved assignment that is unreadable, or another collector's", "file", u.config.AssignmentFile, "error", err)
+		return
+	}
+	// A power cut can reset the machine's clock, and no window may be reported twice.
+	times := []time.Time{u.clock.local().Add(saved.Skew), saved.At}
+	if len(u.pending) > 0 {
+		times = append(times, saved.assignment.Schedule().Close(u.pending[len(u.pending)-1].window))
+	}
+	u.clock.offset.Store(int64(slices.MaxFunc(times, time.Time.Compare).Sub(u.clock.local())))
+	u.saved = &saved
+}
+
+// recall takes up the saved assignment if the time has come, and returns when to look again. It needs u.mu.
+func (u *Uplink) recall() time.Duration {
+	if u.saved == nil || u.Assignment() != nil || u.disowned || u.hasLink() {
+		return time.Hour
+	}
+	if left := recallAfter - time.Since(u.clock.origin); left > 0 && slices.ContainsFunc(u.routes, func(r *route) bool { return r.failures == 0 }) {
+		return left
+	}
+	u.tipping.mu.Lock()
+	u.tipping.seats = u.saved.Seats
+	u.tipping.mu.Unlock()
+	u.heard = u.saved.At
+	go u.config.Logger.Warn("no aggregator has answered: testing the lines of the last run until one does")
+	u.assignment.Store(u.saved.assignment)
+	return time.Hour
+}
+
+// fetched returns the assignment, unless it is recalled. It needs u.mu.
+func (u *Uplink) fetched() *wire.Assignment {
+	if u.saved != nil {
+		return nil
+	}
+	return u.Assignment()
+}
+
+// redate takes the clock's first true offset. It needs u.mu.
+func (u *Uplink) redate(offset time.Duration) {
+	var shift int64
+	if u.saved != nil {
+		window := u.saved.assignment.Schedule().Window
+		shift = int64((offset - time.Duration(u.clock.offset.Load())).Round(window) / window)
+	}
+	var last int64
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
+		if p.guessed && shift != 0 {
+			p.rewrite(func(report *wire.Report) { report.Window += shift })
+			p.inherited = true // The collector knows it by its old window.
+		}
+		repeated := p.guessed && p.window <= last
+		p.guessed, last = false, max(last, p.window)
+		return repeated
+	})
+	u.misdated.Store(shift != 0 && u.Assignment() != nil)
+	u.spool.wake()
+}
+
+// Misdated reports, once, that the time was guessed wrongly. The caller must start afresh from the present window. Until it has asked, its reports are dropped.
+func (u *Uplink) Misdated() bool { return u.misdated.Swap(false) }
+
+// keepAssignment saves once more when ctx ends.
+func (u *Uplink) keepAssignment(ctx context.Context) {
+	warning, ticker := rate.Sometimes{Interval: time.Minute}, time.NewTicker(saveEvery)
+	defer ticker.Stop()
+	var written savedAssignment
+	for stopping := false; !stopping; {
+		select {
+		case <-ctx.Done():
+			stopping = true
+		case <-ticker.C:
+		}
+		if err := u.saveAssignment(&written); err != nil {
+			warning.Do(func() { u.config.Logger.Error("cannot save the assignment for a restart in an outage", "error", err) })
+		}
+	}
+}
+
+func (u *Uplink) saveAssignment(written *savedAssignment) (err error) {
+	u.mu.Lock()
+	a, disowned, holding := u.fetched(), u.disowned, u.hold != nil
+	u.mu.Unlock()
+	next := savedAssignment{Version: savedVersion, At: u.Now(), assignment: a}
+	next.Skew = next.At.Sub(time.Now().Round(0))
+	switch {
+	case disowned:
+		*written = savedAssignment{}
+		return os.RemoveAll(u.config.AssignmentFile)
+	case a == nil, holding: // Held reports have yet to be corrected for what has changed.
+		return nil
+	case written.assignment != nil && (next.Skew-written.Skew).Abs() < leastDrift && reflect.DeepEqual(a.Duties(), written.assignment.Duties()):
+		return nil
+	}
+	u.tipping.mu.Lock()
+	next.Owner, next.Seats = u.owner(), maps.Clone(u.tipping.seats)
+	u.tipping.mu.Unlock()
+	if next.Encoded, err = wire.EncodeAssignment(a); err != nil {
+		return err
+	}
+	data, err := json.Marshal(next)
+	if err == nil {
+		err = durable.Replace(u.config.AssignmentFile, 0o600, durable.Bytes(withSum(data)))
+	}
+	if err == nil {
+		*written = next
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package uplink
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// afterARun returns the scene of a start in an outage, with the disk that an earlier run has left.
+func afterARun(t *testing.T, play func(*testing.T, *cluster)) func(*cluster) {
+	spool, file := t.TempDir(), filepath.Join(t.TempDir(), "assignment")
+	scenario(t, func(c *cluster) { c.spool, c.assignmentFile = spool, file }, play)
+	return func(c *cluster) {
+		c.spool, c.assignmentFile = spool, file
+		c.kill(order...)
+	}
+}
+
+// Each run's clock starts at the same time. The first reports on one window. The second starts 1,000 s later, whatever its clock says.
+func TestReportsAfterARestartInAnOutageAreDatedByTheClustersTime(t *testing.T) {
+	const later = 1000 * time.Second
+	for _, clockShows := range []time.Duration{later, later + 2*time.Second, 0, later - time.Minute, later + 20*time.Second, later + 9*time.Hour} {
+		var first int64
+		scene := afterARun(t, func(_ *testing.T, c *cluster) {
+			c.kill(order...)
+			first = c.uplink.Assignment().Schedule().LastClosed(time.Now())
+			c.send(first)
+		})
+		scenario(t, func(c *cluster) { scene(c); time.Sleep(clockShows) }, func(t *testing.T, c *cluster) {
+			for range 2 {
+				c.send(c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now().Add(time.Second)))
+				time.Sleep(10 * time.Second)
+			}
+			c.locked(func() { c.nodes["a"].down, c.nodes["a"].ahead = false, later-clockShows })
+			time.Sleep(10 * time.Second)
+			c.locked(func() { c.nodes["a"].windows = nil })
+			for window := range int64(110) {
+				c.tell("a", wire.WindowFrame(wire.KindPull, first+window))
+			}
+			c.wantWindows("a", first, first+100, first+101)
+			if wrong := (later - clockShows).Abs() > 5*time.Second; c.uplink.Misdated() != wrong || c.uplink.Pending() != 3 || c.fetches != 1 {
+				t.Errorf("a clock at %v leaves %d reports, after %d fetches", clockShows, c.uplink.Pending(), c.fetches)
+			}
+		})
+	}
+}
+
+func TestARevokedCollectorForgetsItsAssignment(t *testing.T) {
+	refusal := wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusForbidden, "revoked").Encode())
+	for refusers, kept := range map[string]bool{"a": true, "abc": false} {
+		scene := afterARun(t, func(t *testing.T, c *cluster) {
+			if mode := must.Get(os.Stat(c.assignmentFile)).Mode(); mode&0o077 != 0 {
+				t.Errorf("the file has mode %v", mode)
+			}
+			c.locked(func() {
+				for _, n := range c.nodes {
+					n.down = true
+				}
+			})
+			for _, name := range refusers {
+				c.tell(string(name), refusal)
+				time.Sleep(time.Millisecond)
+			}
+		})
+		scenario(t, scene, func(t *testing.T, c *cluster) {
+			if recalled := c.uplink.Assignment() != nil; recalled != kept {
+				t.Errorf("refused by %s, and recalled: %v", refusers, recalled)
+			}
+		})
+	}
+}
+
+func TestADamagedAssignmentIsNotRecalled(t *testing.T) {
+	scene := afterARun(t, func(*testing.T, *cluster) {})
+	scenario(t, func(c *cluster) { scene(c); must.Do(os.Truncate(c.assignmentFile, 40)) }, func(t *testing.T, c *cluster) {
+		if a := c.uplink.Assignment(); a != nil {
+			t.Errorf("it recalled %+v", a)
+		}
+	})
+}
