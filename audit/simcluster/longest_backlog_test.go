@@ -61,14 +61,43 @@ func TestKnownIssueACommitteeThatIsCutOffBeyondTheHorizonLosesItsFirstFaults(t *
 	})
 }
 
-func TestKnownIssueARestoreLosesTheFaultsThatAnAddendumAwaits(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		first, heal := cutOffACommittee(t, c)
-		backUp(t, c)()
-		heal()
-		time.Sleep(time.Minute)
-		showsLostFaults(t, c, first)
-	})
+func TestARestoreLosesNoFaultThatAnAddendumAwaits(t *testing.T) {
+	for name, scene := range map[string]struct {
+		mergers, restores int
+		age               time.Duration // of the backup
+		edits             bool
+	}{
+		"at once": {restores: 1}, "twice": {restores: 2}, "beyond the horizon": {restores: 1, age: 10 * time.Minute},
+		"mergers and edits": {restores: 1, mergers: 3, edits: true, age: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Mergers: scene.mergers, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				first, heal := cutOffACommittee(t, c)
+				edit := func(retired ...string) {
+					if scene.edits {
+						must.Get(c.Operator().EditInventory(t.Context(), client.InventoryEdit{Retire: retired}))
+					}
+					time.Sleep(scene.age)
+				}
+				for range scene.restores {
+					if scene.edits {
+						edit("line-1", "line-2", "line-3", "line-4")
+					}
+					restore := backUp(t, c)
+					edit("line-5", "line-6", "line-7", "line-8")
+					restore()
+					time.Sleep(scene.age + time.Duration(scene.restores-1)*time.Minute)
+				}
+				heal()
+				time.Sleep(time.Minute)
+				for window := first; window < first+4; window++ {
+					if found := recordedFaults(t, c, window); found != mergedLines {
+						t.Errorf("%d of %d faults are recorded in window %d", found, mergedLines, window-first)
+					}
+				}
+			})
+		})
+	}
 }
 
 // cutOffACommittee starts a storm, and returns after the first minute of the cut.
@@ -80,8 +109,14 @@ func cutOffACommittee(t *testing.T, c *simcluster.Cluster) (first int64, heal fu
 	return first, heal
 }
 
-// showsLostFaults takes a window of a storm, which must at least admit its loss.
 func showsLostFaults(t *testing.T, c *simcluster.Cluster, window int64) {
+	t.Helper()
+	found := recordedFaults(t, c, window)
+	knownbug.Shows(t, found < mergedLines, "%d of %d faults are recorded", found, mergedLines)
+}
+
+// recordedFaults takes a window of a storm, which must have ended, and must at least admit a loss.
+func recordedFaults(t *testing.T, c *simcluster.Cluster, window int64) int {
 	t.Helper()
 	late := must.Get(c.Operator().Late(t.Context(), window, time.Minute))
 	added, final, err := c.Operator().Addendum(t.Context(), window, 0, 0)
@@ -89,5 +124,5 @@ func showsLostFaults(t *testing.T, c *simcluster.Cluster, window int64) {
 	if !final || found < mergedLines && late.Complete {
 		t.Fatalf("the list is %+v, and its addendum final %v: %v", late, final, err)
 	}
-	knownbug.Shows(t, found < mergedLines, "%d of %d faults are recorded", found, mergedLines)
+	return found
 }

@@ -2,10 +2,10 @@
 
 **Found by** the author of the addendum, and shown by a tester of the fixes after 0.5.0.
 
-**How it showed.** Of 200 faults, none was recorded at the start of an outage of over 3 hours. With one committee cut off for 16 minutes, or until a restore, 133 were.
+**How it showed.** Of 200 faults, none was recorded at the start of an outage of over 3 hours. With one committee cut off for 16 minutes, 133 were.
 
-**Cause.** The list of open windows is stored with each command, so their number is bounded. A restore ends them all, since the old cluster may have added other alerts.
+**Cause.** The list of open windows is stored with each command, so their number is bounded.
 
 **Fix.** None yet. [The bound for outages](../addendum.md#beyond-the-horizon) was raised twelvefold. To go further, open windows need keys of their own.
 
-**Test.** `TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded`, `TestKnownIssueACommitteeThatIsCutOffBeyondTheHorizonLosesItsFirstFaults`, `TestKnownIssueARestoreLosesTheFaultsThatAnAddendumAwaits`.
+**Test.** `TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded`, `TestKnownIssueACommitteeThatIsCutOffBeyondTheHorizonLosesItsFirstFaults`.

@@ -61,6 +61,28 @@ func (l *Late) amend(c *change, added []wire.Alert) error {
 	return err
 }
 
+// keepOnlyAddenda shuts every other open window, and those of which a backup lacks something that a ranking needs.
+func (c *change) keepOnlyAddenda() error {
+	h := c.head
+	var open []int64
+	var kept []MissedWindow
+	for _, missed := range h.Missed {
+		if !missed.Addendum {
+			continue
+		}
+		_, setErr := loadRecord(c.tx, missed.Window)
+		_, undecidedErr := countUndecided(c.tx, missed.Window)
+		list, listErr := readLateLink(c.tx, missed.Window)
+		if err := errors.Join(setErr, undecidedErr, listErr); err == nil && list.Final {
+			open, kept = append(open, missed.Window), append(kept, missed)
+		} else if err != nil && !errors.Is(err, ErrLost) {
+			return err
+		}
+	}
+	h.Open, h.Missed = open, kept
+	return nil
+}
+
 // lateAlerts returns all that an open window has.
 func (c *change) lateAlerts(window int64) ([]wire.Alert, error) {
 	limit := c.head.Current.Inventory.Len()

@@ -20,7 +20,7 @@ func conclude(window int64, listed int, complete bool, awaited []uint32, alerts 
 func TestAnAddendumGrowsAndItsListNeverChanges(t *testing.T) {
 	listed, added := wire.Alert{Line: 5, E: 200}, wire.Alert{Line: 3, E: 190}
 	for name, end := range map[string]state.Command{
-		"complete": conclude(firstWindow, 2, true, nil), "incomplete": conclude(firstWindow, 2, false, nil), "restored": new(state.Restore),
+		"complete": conclude(firstWindow, 2, true, nil), "incomplete": conclude(firstWindow, 2, false, nil), "restored": conclude(firstWindow, 2, false, nil),
 	} {
 		r := newChain(t, 100)
 		r.Must(t, conclude(leaveOpen(t, r, 3, 5, 7), 0, false, []uint32{0}, listed))
@@ -31,6 +31,13 @@ func TestAnAddendumGrowsAndItsListNeverChanges(t *testing.T) {
 		r.Must(t, &state.Extend{Late: *more, Listed: 1})
 		if open := must.Get(r.Addendum(firstWindow)); open.Final || len(r.Head().Backlog()) > 0 || r.Head().Final >= firstWindow {
 			t.Errorf("%s: %+v, with %+v", name, open, r.Head().Chain)
+		}
+		if name == "restored" {
+			r.Must(t, new(state.Restore))
+			if must.Get(r.Addendum(firstWindow)).Final {
+				t.Error("a restore has ended the addendum")
+			}
+			r.Must(t, &state.Resume{Through: later})
 		}
 		r.Must(t, end)
 		want := &wire.LateList{Window: firstWindow, Alerts: []wire.Alert{added}, Final: true, Complete: name == "complete"}

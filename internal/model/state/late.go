@@ -174,7 +174,8 @@ func mergeAlerts(list, more []wire.Alert) (all, added []wire.Alert) {
 
 // loseUnfinished gives up what a backup caught half done, since the cluster that
 // was backed up may have finished it differently. A set that awaited its label is
-// kept, but never gets a record. A late list that was open keeps its alerts, but never gets a digest. An addendum ends as it is.
+// kept, but never gets a record. A late list that was open keeps its alerts, but never gets a digest.
+// An addendum has none, so it stays open for the reports that collectors still hold.
 func (c *change) loseUnfinished() error {
 	h := c.head
 	h.LateLost = slices.Clone(h.LateLost)
@@ -186,7 +187,9 @@ func (c *change) loseUnfinished() error {
 		}
 		h.LateLost[len(h.LateLost)-1].Through = window
 	}
-	h.Open, h.Missed = nil, nil
+	if err := c.keepOnlyAddenda(); err != nil {
+		return err
+	}
 	if h.advanceFinal(); h.unlabelled == nil {
 		return c.save(keyChain, h.Chain)
 	}
