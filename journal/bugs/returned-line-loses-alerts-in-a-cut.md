@@ -4,8 +4,10 @@
 
 **How it showed.** A dead line was only blind in the last 16 windows of the cut, and their lists or addenda said `complete`.
 
-**Cause.** A report on a list from before a line was last added says nothing of it. The newest reports seem to be sent before the collector has its new list, and the first report stands.
+**Cause.** A line that is put back gets a new id, and aggregators matched an earlier list by id. The newest reports are sent before the collector has its new list, and the first report stands.
 
-**Fix.** None yet. Holding every report for the new list would slow each return after any edit.
+**Fix.** Aggregators match by name the lines that only one of the two lists has. That also serves JSON reporters and older collectors. Holding every report for the new list would have slowed each return after any edit. A line that comes back in another committee is new to that one, and is blind until it has been told of the line.
 
-**Test.** `TestKnownIssueALineThatIsRetiredAndPutBackDuringACutLosesAlerts`.
+**Test.** `TestALineThatIsRetiredAndPutBackDuringACutLosesNoAlert`.
+
+**Cost.** A merger asks its voter for those names, if a report has missed both a retirement and an addition.

@@ -13,7 +13,6 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -81,23 +80,27 @@ func TestReportsBeyondTheHorizonAreMadeAgainForAMoveThatWasMissed(t *testing.T) 
 	})
 }
 
-func TestKnownIssueALineThatIsRetiredAndPutBackDuringACutLosesAlerts(t *testing.T) {
-	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 3, PerLine: 3}, oneMetric, 8, 0, func(c *carrier) {
-		line, heal := c.faulty[0], c.Network.Cut(simnet.Touching(c.CollectorNames()...))
-		c.put(client.InventoryEdit{Retire: []string{line}})
-		c.skip(4)
-		c.put(client.InventoryEdit{Put: []client.LinePut{{Line: line}}})
-		c.skip(4)
-		time.Sleep(time.Minute)
-		windows := c.Schedule.LastClosed(time.Now()) - c.window
-		heal()
-		time.Sleep(6 * time.Minute)
-		alerts := c.alertsIn(windows, "late/addendum")
-		if alerts[c.faulty[1]] != windows {
-			c.t.Errorf("in %d windows, the alerts are %v", windows, alerts)
-		}
-		knownbug.Shows(c.t, alerts[line] < windows, "it alerts in %d of %d windows", alerts[line], windows)
-	})
+func TestALineThatIsRetiredAndPutBackDuringACutLosesNoAlert(t *testing.T) {
+	for _, mergers := range []int{0, 3} {
+		t.Run(fmt.Sprint(mergers, " mergers"), func(t *testing.T) {
+			onCarrier(t, simcluster.Config{Lines: 40, Collectors: 3, PerLine: 3, Mergers: mergers}, oneMetric, 8, 0, func(c *carrier) {
+				line, heal := c.faulty[0], c.Network.Cut(simnet.Touching(c.CollectorNames()...))
+				for range 1 + mergers/3 {
+					c.put(client.InventoryEdit{Retire: []string{line}})
+					c.skip(4)
+					c.put(client.InventoryEdit{Put: []client.LinePut{{Line: line}}})
+					c.skip(4)
+				}
+				time.Sleep(time.Minute)
+				windows := c.Schedule.LastClosed(time.Now()) - c.window
+				heal()
+				time.Sleep(6 * time.Minute)
+				if alerts := c.alertsIn(windows, "late/addendum"); alerts[c.faulty[1]] != windows || alerts[line] != windows || len(alerts) != len(c.faulty) {
+					c.t.Errorf("in %d windows, the alerts are %v", windows, alerts)
+				}
+			})
+		})
+	}
 }
 
 func TestNoStrangerAnswersForADeadLineIfItsCollectorsRestartInAnOutage(t *testing.T) {
@@ -150,7 +153,10 @@ func TestAFaultThatBeginsAfterAPowerCutIsRecorded(t *testing.T) {
 				}
 				restart()
 				time.Sleep(time.Minute)
-				c.wantStories(16, map[string]string{"line-3": "^.A+$", "line-4": `^[.?]+\.\.$`})
+				c.window++ // It died in that one.
+				if alerts := c.alertsIn(14, "late/addendum"); alerts["line-3"] != 14 || len(alerts) != 1 {
+					c.t.Errorf("in 14 windows, the alerts are %v", alerts)
+				}
 			})
 		})
 	}

@@ -21,6 +21,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -105,7 +106,11 @@ type meter struct {
 
 // New returns an ingest server.
 func New(config Config) *Server {
-	return &Server{Config: config, assignments: assignments{voter: config.Voter}, budget: listener.Compute}
+	in := &Server{Config: config, assignments: assignments{voter: config.Voter}, budget: listener.Compute}
+	if in.Reports != nil {
+		in.Reports.Names = cmp.Or[Voter](in.Voter, in).Names
+	}
+	return in
 }
 
 // Links returns how many collectors' frame connections are open.

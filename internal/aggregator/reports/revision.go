@@ -2,7 +2,9 @@ package reports
 
 import (
 	"net/http"
+	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -32,6 +34,33 @@ func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, revis
 		}
 	}
 	return active, committee, false
+}
+
+// asListed returns a window's lines under the ids that they have on a report's list. A line that is retired
+// and put back gets another id, but a collector that missed both edits has tested it all along.
+func (s *Store) asListed(lines, listed []uint32) ([]uint32, error) {
+	if s.Names == nil || len(lines) == 0 || len(listed) == 0 || &lines[0] == &listed[0] {
+		return lines, nil
+	}
+	lacking, spare := lineset.Without(lines, listed), lineset.Without(listed, lines)
+	if len(lacking) == 0 || len(spare) == 0 {
+		return lines, nil
+	}
+	names, err := s.Names(slices.Concat(spare, lacking))
+	if err != nil {
+		return nil, err
+	}
+	ids, renamed := make(map[string]uint32, len(spare)), slices.Clone(lines)
+	for i, line := range spare {
+		ids[names[i]] = line
+	}
+	for i, line := range lacking {
+		if id, found := ids[names[len(spare)+i]]; found {
+			position, _ := slices.BinarySearch(lines, line)
+			renamed[position] = id
+		}
+	}
+	return renamed, nil
 }
 
 // checkRevision refuses a report whose positions this replica cannot interpret.

@@ -26,6 +26,9 @@ const (
 
 // Store is safe for concurrent use.
 type Store struct {
+	// Names, if set, returns those of some lines. Set it before the first report.
+	Names func(lines []uint32) ([]string, error)
+
 	head  func() *state.Head
 	now   func() time.Time
 	grown chan struct{}
@@ -204,7 +207,11 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	}
 	lister, theirs, _ := Lister(s.head(), active, collector, key.Epoch)
 	listed, _ := lister.LinesAt(theirs, key.Epoch)
-	findings, err := findings.Relisted(listed, active.Committees[committee].Lines)
+	lines, err := s.asListed(active.Committees[committee].Lines, listed)
+	if err != nil {
+		return wire.Refuse(key.Window, http.StatusServiceUnavailable, "cannot look up the lines of an earlier list: send the report again")
+	}
+	findings, err = findings.Relisted(listed, lines)
 	if key.Epoch = active.Number; err != nil {
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
 	}

@@ -98,7 +98,7 @@ func (f Findings) Blind() int {
 	return blind
 }
 
-// Relisted turns findings on one list of line ids into findings on another. Both are ascending.
+// Relisted turns findings on one list of line ids into findings on another. The first is ascending.
 // A line that only the second has gets no data.
 func (f Findings) Relisted(from, to []uint32) (Findings, error) {
 	if len(from) == len(to) && (unsafe.SliceData(from) == unsafe.SliceData(to) || slices.Equal(from, to)) {
@@ -119,10 +119,13 @@ func (f Findings) Relisted(from, to []uint32) (Findings, error) {
 	return AppendFindings(nil, &r), nil
 }
 
-// seek moves an index of an ascending list on to a value, and reports whether the list has it.
+// seek moves an index of an ascending list to a value, and reports whether the list has it.
 func seek(list []uint32, at *int, value uint32) bool {
-	for *at < len(list) && list[*at] < value {
+	if *at < len(list) && list[*at] < value {
 		*at++
+	}
+	if *at < len(list) && list[*at] < value || *at > 0 && list[*at-1] >= value { // It is mostly the next.
+		*at, _ = slices.BinarySearch(list, value)
 	}
 	return *at < len(list) && list[*at] == value
 }
