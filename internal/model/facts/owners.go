@@ -129,7 +129,46 @@ func (t *Table) MarkSharing(x *Index, revision uint64) Amendment {
 		}
 	}
 	x.settle(d, concerned)
+	t.markRetired(d)
 	return d.amendment()
+}
+
+// markRetired marks the retired lines that had shared an IP address, so that they keep their claims if they return.
+func (t *Table) markRetired(d *Draft) {
+	// Lines share one if a single change gave it to them, or if each has a port.
+	type group struct {
+		ip     [16]byte
+		given  uint64
+		byPort bool
+	}
+	groups := func(r row) [2]group {
+		both := [2]group{{ip: r.address.ip(), given: r.given}, {ip: r.address.ip(), byPort: true}}
+		if r.address.port() == 0 {
+			both[1] = both[0]
+		}
+		return both
+	}
+	retired := map[group][]uint32{}
+	for line, r := range t.rows {
+		if r.retired && r.address != (Address{}) {
+			for _, g := range groups(r) {
+				retired[g] = append(retired[g], line)
+			}
+		}
+	}
+	for other, r := range t.rows {
+		for _, g := range groups(r) {
+			if len(retired[g]) == 0 {
+				continue
+			}
+			retired[g] = slices.DeleteFunc(retired[g], func(line uint32) bool {
+				marked := d.row(line)
+				marked.sharedIP = marked.sharedIP || line != other
+				d.set(line, marked)
+				return marked.sharedIP
+			})
+		}
+	}
 }
 
 // settle works out who owns each of some IP addresses.
