@@ -49,7 +49,7 @@ Owners can still fail just after they have answered. The leader cannot tell that
 [Two restarts beside a dead voter](bugs/core-known-k25-restart-stops-all.md) and [a label that is read late](bugs/core-empty-late-list-published-late.md) were looked at again. Each has two histories that look the same and need different answers.
 
 - A record in the machine's memory could vouch for a disk after a mere restart of the process. The objection that the aggregator may have run elsewhere since can be met: one of the two voters that stayed up must have seen that start.
-  It was not built. It needs state outside the folder and a new proof of the guard, and is no help after a reboot.
+  It was [built later](witnessed-starts.md). It is no help after a reboot.
 - An empty late list could be served with its set. But its label would then be chosen before the set's own commit, which can be just as late.
 
 ## Tests that changed

@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/must"
+	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
 // Aggregator is one machine, and the aggregator that it may be running.
@@ -31,6 +32,7 @@ type Aggregator struct {
 	Disk *Disk
 
 	cluster *Cluster
+	memory  *volatile.Simulated
 	// offset and syncTime are durations.
 	offset, syncTime atomic.Int64
 	// process is nil while it does not run.
@@ -52,7 +54,7 @@ type process struct {
 // NewAggregator adds a machine with an empty disk. It has no folder, and is no member.
 func (c *Cluster) NewAggregator() *Aggregator {
 	index := len(c.Aggregators)
-	a := &Aggregator{Index: index, Host: Hosts(index)[0], Disk: NewDisk(), cluster: c}
+	a := &Aggregator{Index: index, Host: Hosts(index)[0], Disk: NewDisk(), cluster: c, memory: new(volatile.Simulated)}
 	a.Address = a.Host + ":7400"
 	c.Aggregators = append(c.Aggregators, a)
 	return a
@@ -74,9 +76,10 @@ func (a *Aggregator) Start() {
 		Folder:            a.folder(), Data: dataDir, Listener: p.sockets.Listen(a.Address), Alertmanagers: []notify.Target{alertmanager},
 		Logger: slog.New(muted{c.logger.Handler(), &p.killed}).With("aggregator", a.Index),
 		Host: aggregator.Host{
-			Dial: p.sockets.Dial,
-			FS:   a.Disk.mount(func() { a.awaitSync(p) }),
-			Wall: func() time.Time { return clock.Wall().Add(time.Duration(a.offset.Load())) },
+			Dial:   p.sockets.Dial,
+			FS:     a.Disk.mount(func() { a.awaitSync(p) }),
+			Memory: a.memory,
+			Wall:   func() time.Time { return clock.Wall().Add(time.Duration(a.offset.Load())) },
 			Pipe: func() (io.ReadCloser, io.WriteCloser, error) {
 				out, in := io.Pipe()
 				return out, in, nil
@@ -129,13 +132,16 @@ func (a *Aggregator) Stop() {
 func (a *Aggregator) Kill() { a.crash((*simnet.Process).Kill, (*Disk).Copy) }
 
 // PowerOff ends it without a word to its peers. Its disk loses what was not synced.
-func (a *Aggregator) PowerOff() { a.crash((*simnet.Process).PowerOff, (*Disk).Synced) }
+func (a *Aggregator) PowerOff() {
+	a.crash((*simnet.Process).PowerOff, (*Disk).Synced)
+	a.memory = new(volatile.Simulated)
+}
 
 func (a *Aggregator) crash(disconnect func(*simnet.Process), remains func(*Disk) *Disk) {
 	if p := a.process; p != nil {
 		p.killed.Store(true)
 		disconnect(p.sockets)
-		a.Disk, a.process = remains(a.Disk), nil
+		a.Disk, a.memory, a.process = remains(a.Disk), a.memory.Copy(), nil
 		p.stop()
 	}
 }

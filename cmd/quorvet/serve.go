@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
 type aggregatorCommand struct {
@@ -77,6 +78,11 @@ func (c aggregatorCommand) serve(ctx context.Context, logger *slog.Logger) error
 	}
 	if config.Listener, err = net.Listen("tcp", cmp.Or(c.Listen, home.ListenAddress(net.LookupIP))); err != nil {
 		return err
+	}
+	if !home.IsMerger() {
+		if config.Host.Memory, err = volatile.Open(fmt.Sprint(home.ID, "-", home.Index)); err != nil {
+			logger.Warn("cannot keep a note in the machine's memory, so a restart will be taken for a reboot", "error", err)
+		}
 	}
 	return aggregator.Run(ctx, config)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
 // Host is what an aggregator uses of the machine that it runs on. A field that is
@@ -19,6 +20,8 @@ type Host struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// FS holds the data folder.
 	FS vfs.FS
+	// Memory outlives the process but not the machine's run. If it is nil, there is none.
+	Memory volatile.Cell
 	// Wall is the machine's clock, which may be wrong.
 	Wall func() time.Time
 	// Pipe makes a pipe that is read in turn with the sockets.

@@ -96,7 +96,7 @@ func open(config Config) (*Server, error) {
 	s.raftLog, err = raftlog.Open(raftlog.Config{
 		Dir: s.Data, Cluster: s.Folder.ID, ID: s.id, Members: logMembers(s.Folder), TokenPath: s.Folder.TokenPath,
 		MembersPath: s.Folder.MembersPath, Removed: s.isRemoved,
-		Machine: s.store, Busy: s.deciding, Patience: s.expectedPause, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe,
+		Machine: s.store, Busy: s.deciding, Patience: s.expectedPause, Logger: s.Logger, FS: s.Host.FS, Pipe: s.Host.Pipe, Memory: s.Host.Memory,
 		Dial: func(ctx context.Context, m raftlog.Member) (net.Conn, error) {
 			return s.dial(ctx, m, logProtocol, s.lineage)
 		},

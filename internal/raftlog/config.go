@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
 // Member is one replica of the log. Its ID is at least 1.
@@ -39,12 +40,14 @@ type Config struct {
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
 	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is
-	// replaced sooner. A replica that starts causes one, and waits up to 2 s for the leader not to be busy. It must not block.
+	// replaced sooner. A replica that starts may cause one, and waits up to 2 s for the leader not to be busy. It must not block.
 	Busy func() bool
 	// Patience, if set, says how much longer than usual the work in hand may keep a replica silent. It must not block.
 	Patience func() time.Duration
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
+	// Memory, if set, outlives the process but not the machine's run. With it a restart can prove that its disk has lost nothing.
+	Memory volatile.Cell
 	// Pipe makes a pipe that is read in turn with the sockets. Nil means the operating system's.
 	Pipe   func() (io.ReadCloser, io.WriteCloser, error)
 	Logger *slog.Logger

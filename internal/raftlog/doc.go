@@ -7,7 +7,7 @@
 //     around a close. An overloaded replica waits longer, and a leader with heavy work can ask for up to 1.1 s more.
 //   - A leader hands over when it is stopped, or when its disk falls 300 ms behind.
 //   - If commits stall for 1 s while some voter has no leader, the others elect a new one, if they are a majority.
-//   - A replica's start brings one quick election, timed to miss the close.
+//   - A start that cannot prove its disk, as after a reboot, brings one quick election, timed to miss the close.
 //   - A leader that cannot reach any of some committee's mergers gives way, after about 7 s, to a voter that can.
 //
 // A leader that loses its place waits up to 2 s to learn whether a change was committed, and only then calls it
@@ -21,6 +21,9 @@
 // A starting replica makes sure that no earlier leader can still commit, which needs no clock. It takes the latest list
 // of voters that any other tells it, or that of members.json. Unless most voters have stayed up, it gives unknown
 // members 1 s to call. lab/recovery checks every state of a small model of this.
+//
+// A mere restart of the process needs none of that. The machine's memory says how far its last run had written, and the
+// voters that stayed up say that no other run came in between.
 //
 // A repair copies everything from one peer. If every voter is damaged or empty, a replica copies its own store instead,
 // and takes from its peers what it cannot read. So does a backup.

@@ -21,30 +21,37 @@ import (
 // is one whose deletion was lost.
 func linkKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{spaceChain}, n) }
 
+// chainEnd names a store's latest batch: how many there have been, and the run that wrote it, which is its link's value.
+type chainEnd struct{ Links, Run uint64 }
+
+func (s *store) chainEnd() chainEnd {
+	s.order <- struct{}{}
+	defer func() { <-s.order }()
+	return s.end
+}
+
 // link adds the next link to a batch. Batches must be stored in that order.
 func (s *store) link(b *pebble.Batch) {
-	_ = b.Set(linkKey(s.nextLink), nil, nil)
-	if s.nextLink > 1 {
-		_ = b.Delete(linkKey(s.nextLink-1), nil)
+	_ = b.Set(linkKey(s.end.Links), binary.AppendUvarint(nil, s.run), nil)
+	if s.end.Links > 1 {
+		_ = b.Delete(linkKey(s.end.Links-1), nil)
 	}
-	s.nextLink++
+	s.end = chainEnd{s.end.Links + 1, s.run}
 }
 
 func (s *store) checkChain() error {
 	var links []uint64
 	from, to := span(spaceChain)
-	err := (&view{store: s, source: s.db}).scan(from, to, false, func(key, _ []byte) bool {
+	err := (&view{store: s, source: s.db}).scan(from, to, false, func(key, value []byte) bool {
 		links = append(links, binary.BigEndian.Uint64(key[1:]))
+		run, _ := binary.Uvarint(value)
+		s.end = chainEnd{links[len(links)-1] + 1, run}
 		return true
 	})
-	if err != nil || len(links) == 0 {
-		return err
-	}
-	if links[0] != 0 || len(links) > 2 {
+	if err == nil && len(links) > 0 && (links[0] != 0 || len(links) > 2) {
 		return fmt.Errorf("%w: some of its writes are missing", ErrDamaged)
 	}
-	s.nextLink = links[len(links)-1] + 1
-	return nil
+	return err
 }
 
 // checkManifest must come before pebble.Open, which takes a corrupt record of

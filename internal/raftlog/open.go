@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 	"github.com/quorvet/quorvet/internal/raftlog/mesh"
+	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
 // Open reads the data folder and loads the machine. The caller must then call
@@ -23,6 +24,9 @@ func Open(cfg Config) (*Log, error) {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Memory == nil {
+		cfg.Memory = new(volatile.Simulated)
 	}
 	members, err := openMembersFile(cfg.MembersPath, cfg.Cluster)
 	if err != nil {

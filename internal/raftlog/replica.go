@@ -76,10 +76,14 @@ func newReplica(l *Log, s *store) (*replica, error) {
 			return nil, err
 		}
 	}
-	cfg := core.Config{ID: l.cfg.ID, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
+	cfg := core.Config{ID: l.cfg.ID, Previous: r.previousRun(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
 	l.recollect(&cfg)
 	if r.node, err = core.New(cfg, stored); err != nil {
 		return nil, s.classify(err)
+	}
+	s.run = r.node.Start()
+	if err := r.leaveTrace(s.chainEnd()); err != nil {
+		return nil, err
 	}
 	if r.echo, err = newEcho(l.cfg.Pipe); err != nil {
 		return nil, err

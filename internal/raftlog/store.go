@@ -62,10 +62,12 @@ type store struct {
 	// oldest has the first item of each stream that has not expired.
 	oldest [256]atomic.Uint64
 	large  largeKeys
-	// order is held from numbering a batch until its place is fixed, and guards nextLink.
+	// order is held from numbering a batch until its place is fixed, and guards end.
 	// It may be held across a sync, and waiting for a sync.Mutex would stop simulated time.
-	order    chan struct{}
-	nextLink uint64
+	order chan struct{}
+	end   chainEnd
+	// run is the start of the replica that writes, if one does.
+	run uint64
 	// lastIndex is that of the stored log. Only the writer of the log uses it.
 	lastIndex uint64
 }

@@ -38,7 +38,11 @@ func (r *replica) write(writes []core.Write) error {
 func (r *replica) sync(writes []core.Write) error {
 	if slices.ContainsFunc(writes, func(w core.Write) bool { return w.Sync }) {
 		r.keepSoon.Stop()
+		end := r.store.chainEnd()
 		if err := r.store.sync(); err != nil {
+			return err
+		}
+		if err := r.leaveTrace(end); err != nil {
 			return err
 		}
 	}

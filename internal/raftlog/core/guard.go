@@ -25,6 +25,7 @@ import (
 //
 // The node then copies that log. Until its own disk reaches the floor it stays
 // suspect and takes no part in Raft: it neither votes, stands nor acknowledges.
+// All this is left out if the start is witnessed.
 type guard struct {
 	n *Node
 
@@ -171,7 +172,9 @@ func (g *guard) receive(m Message) {
 		return
 	}
 	g.answers[m.From] = a
-	if g.quorate() {
+	if g.floor == nil && g.witnessed() {
+		g.lift()
+	} else if g.quorate() {
 		g.advance()
 	}
 }
@@ -243,6 +246,11 @@ func (g *guard) catchUp() {
 		g.copier.ask()
 		return
 	}
+	g.lift()
+}
+
+func (g *guard) lift() {
+	n := g.n
 	n.guard = nil
 	if n.election.campaignAt < n.now+retryTicks {
 		n.campaignIn(retryTicks)

@@ -8,8 +8,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // scripted is voter 1 of five, on a disk that stores at once. The test plays its peers.
@@ -241,17 +239,4 @@ func TestAnswerNamesAMembershipThatIsCommittedButNotApplied(t *testing.T) {
 	if membership := s.sent[len(s.sent)-1].Answer.Membership; len(membership.Members) != 4 {
 		t.Fatalf("it answered with %+v", membership)
 	}
-}
-
-// Two suspects and the silent voter are a majority, and may have committed what the two sound voters never saw.
-// They cannot yet show that their disks are the ones that they last ran on.
-func TestKnownIssueTwoRestartsWithOneVoterDownWaitForIt(t *testing.T) {
-	s := newScripted(t)
-	s.now = callTicks
-	for range 10 {
-		s.answer(Answer{Start: 1, Term: 7, Last: s.log.last()}, 2, 3)
-		s.answer(Answer{Start: 1, Term: 7, Last: s.log.last(), Suspect: true}, 4)
-	}
-	status := s.Status()
-	knownbug.Shows(t, status.Polling && slices.Contains(status.WaitingFor, 5), "four of five voters are up, and wait for %v", status.WaitingFor)
 }

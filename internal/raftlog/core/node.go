@@ -19,6 +19,8 @@ type Config struct {
 	Remembered Remembered
 	// Removed, if set, says that a replica is known to have left for good, though a restore may have brought it back.
 	Removed func(id uint64) bool
+	// Previous, if not 0, is the Start of an earlier run of which the disk is known to hold every synced write.
+	Previous uint64
 	// Rand must give a different sequence at each start.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -46,7 +48,8 @@ type Node struct {
 	// now counts ticks.
 	now int
 	// heard holds the tick of each peer's latest Raft message.
-	heard map[uint64]int
+	heard   map[uint64]int
+	watches map[uint64]watch
 
 	// guard is nil once the disk is known to hold all that the replica ever acknowledged.
 	guard    *guard
@@ -117,7 +120,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
-	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, receipts: map[uint64]Receipt{}, probed: map[uint64]Point{}}
+	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, watches: map[uint64]watch{}, receipts: map[uint64]Receipt{}, probed: map[uint64]Point{}}
 	n.appended, n.synced = log.last(), log.last().Index
 	n.start = n.nonce()
 	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
@@ -125,6 +128,9 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	n.recall()
 	return n, nil
 }
+
+// Start tells this run of the replica from every other.
+func (n *Node) Start() uint64 { return n.start }
 
 // nonce returns a random number that is never 0.
 func (n *Node) nonce() uint64 { return n.cfg.Rand.Uint64() | 1 }
@@ -135,6 +141,8 @@ func (n *Node) Tick() {
 	n.election.deaf = 0
 	if n.guard != nil {
 		n.guard.tick()
+	} else {
+		n.tickWatches()
 	}
 	if n.survey != nil {
 		n.tickSurvey()
@@ -181,6 +189,7 @@ func (n *Node) Receive(m Message) {
 	case m.Answer != nil:
 		if m.Lineage == n.log.head.Lineage {
 			n.learn(m.Answer.Membership)
+			n.noteAnswer(m.From, m.Answer)
 		}
 		if n.guard != nil {
 			n.guard.receive(m)
@@ -243,6 +252,9 @@ func (n *Node) established() bool { return n.leads() && n.reached.Term == n.term
 
 func (n *Node) send(m Message) {
 	m.From, m.Lineage = n.cfg.ID, n.log.head.Lineage
+	if m.Poll != nil && m.Poll.Start == 0 {
+		m.Poll.Start = n.start
+	}
 	if m.To == n.cfg.ID {
 		n.Receive(m)
 		return
@@ -269,12 +281,17 @@ func (n *Node) collect() {
 			n.roleChanged(ready.RaftState)
 		}
 		n.barriers.learn(ready.ReadStates)
+		var requests []*pb.Message
 		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case m.GetType() == pb.MsgVote:
+				requests = append(requests, m)
+			case m.GetTo() == raft.LocalAppendThread:
+				// A request for votes waits for the disk too. After a crash, the node could otherwise stand again in that term, with less of a log.
+				m.Responses = append(requests, m.Responses...)
 				n.sendBehindProbes(m.GetEntries())
 				n.queueWrite(m, ready.MustSync)
-			case raft.LocalApplyThread:
+			case m.GetTo() == raft.LocalApplyThread:
 				n.queueSteps(m.GetEntries()) // Only what a majority has durably committed.
 			default:
 				n.lightenProbe(m)

@@ -4,6 +4,8 @@ package core
 type Poll struct {
 	// Nonce names the round, so that a late answer to another is not counted.
 	Nonce uint64 `json:"nonce"`
+	// Start is the sender's, as in Answer.
+	Start uint64 `json:"start,omitempty"`
 	// Raise is a term that the replica must durably reach before it answers.
 	Raise uint64 `json:"raise,omitempty"`
 	// After, if not 0, asks for the entries that follow that index.
@@ -26,6 +28,8 @@ type Answer struct {
 	// Start tells this run of the replica from every other.
 	Start uint64 `json:"start"`
 	Term  uint64 `json:"term"`
+	// Previous, if not 0, is the Start of the run that came straight before the one that polled.
+	Previous uint64 `json:"previous,omitempty"`
 	// Last ends the log. It is zero if the disk is empty.
 	Last Point `json:"last"`
 	// Membership is the latest that the replica knows to be committed.
@@ -47,6 +51,7 @@ func (a Answer) empty() bool { return a.Last.Index == 0 }
 // receivePoll queues the answer behind every write so far, its own raise
 // included, so that it covers all that the node has acknowledged in earlier terms.
 func (n *Node) receivePoll(m Message) {
+	n.notePoll(m.From, m.Poll.Start)
 	if m.Lineage == n.log.head.Lineage {
 		n.learn(m.Poll.Membership)
 	}
@@ -68,6 +73,7 @@ func (n *Node) answer(poll Message) {
 		Nonce:      poll.Poll.Nonce,
 		Start:      n.start,
 		Term:       n.log.hard.GetTerm(),
+		Previous:   n.testimony(poll),
 		Last:       n.log.last(),
 		Membership: n.log.committedMembership(),
 		Origin:     n.log.head.Origin,

@@ -32,7 +32,7 @@ func (w *world) run() (failure any) {
 }
 
 // simulate plays schedules on all cores, and passes each outcome to report, one at a time.
-func simulate(count uint64, f flaw, report func(seed uint64, w *world, failure any)) {
+func simulate(count uint64, f flaw, report func(seed uint64, w *world, failure any), changes ...func(*world)) {
 	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // The heap is tiny, and nearly all of it garbage.
 	var next atomic.Uint64
 	var mu sync.Mutex
@@ -41,6 +41,9 @@ func simulate(count uint64, f flaw, report func(seed uint64, w *world, failure a
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
 				w := newWorld(*firstSeed+i, f)
+				for _, change := range changes {
+					change(w)
+				}
 				if *schedules == 1 {
 					w.trace = func(format string, args ...any) { fmt.Printf(format+"\n", args...) }
 				}

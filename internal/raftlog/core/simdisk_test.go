@@ -14,6 +14,8 @@ type image struct {
 	Stored
 	// state is the whole state machine: a hash of every command applied.
 	state uint64
+	// mark names the last write that had to be synced.
+	mark mark
 }
 
 var stateTable = crc64.MakeTable(crc64.ISO)

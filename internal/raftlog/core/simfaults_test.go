@@ -123,6 +123,7 @@ func (w *world) loseDisk(h *host) {
 	h.crash(1 + w.rand.IntN(pick(w.rand, 3, 40)))
 	backups := h.disk.backups
 	h.disk.put(pick(w.rand, backups[0], pick(w.rand, backups...), backups[len(backups)-1]), true)
+	h.revert()
 	w.tracef("host %d is back at %+v", h.id, h.disk.current().Applied)
 	h.forgetful = true
 	w.seen.lostDisks++

@@ -18,6 +18,7 @@ type host struct {
 	wakeAt, diskAt int
 	// forgetful says that the disk has lost something, and has not caught up yet.
 	forgetful bool
+	memory
 
 	// writes wait for the disk, and buffered for their sync.
 	writes, buffered []Write
@@ -44,7 +45,7 @@ type host struct {
 func (h *host) start() {
 	cfg := Config{
 		ID: h.id, Rand: rand.New(rand.NewPCG(h.w.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
-		PieceBytes: 32, KeepEntries: h.w.keep,
+		PieceBytes: 32, KeepEntries: h.w.keep, Previous: h.previous(),
 	}
 	for _, peer := range h.w.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.id)
@@ -58,10 +59,13 @@ func (h *host) start() {
 	}
 	h.fenceOwed, h.mustHold, h.termBefore = h.w.fenceOwed, h.w.committed, h.highestTerm
 	h.node, h.owed = node, map[uint64]uint64{1: h.w.lastApplied}
+	h.mark = h.disk.current().mark
+	h.run = node.start
 }
 
 func (h *host) crash(downFor int) {
 	h.w.tracef("host %d is down for %d", h.id, downFor)
+	h.snapshot()
 	h.node, h.writes, h.buffered, h.steps, h.fetch, h.staged = nil, nil, nil, nil, 0, nil
 	h.wakeAt, h.diskAt = h.w.now+downFor, 0
 	if h.w.chance(0.7) {
@@ -118,7 +122,7 @@ func (h *host) tick() {
 func (h *host) write() {
 	w := h.writes[0]
 	h.writes, h.buffered = h.writes[1:], append(h.buffered, w)
-	h.disk.put(h.disk.current().write(w, h.ready), w.Install != nil && h.w.flaw != noSync)
+	h.disk.put(h.marked(h.disk.current().write(w, h.ready), w), w.Install != nil && h.w.flaw != noSync)
 	if w.Install != nil {
 		h.w.seen.installs++
 		h.w.checkState(h)
@@ -132,6 +136,7 @@ func (h *host) sync() {
 	h.buffered = h.buffered[1:]
 	if w.Sync && h.w.flaw != noSync {
 		h.disk.put(h.disk.current(), true)
+		h.mark = h.disk.current().mark
 	}
 	h.highestTerm = max(h.highestTerm, w.Hard.GetTerm())
 	h.w.fenceOwed = max(h.w.fenceOwed, h.highestTerm)
@@ -176,6 +181,7 @@ func (h *host) drain() {
 		h.forgetful = false
 	}
 	h.w.noteCommit(h)
+	h.notePromises()
 	h.w.checkFence(h)
 	h.w.checkStatus(h)
 	promised := false

@@ -16,6 +16,7 @@ const (
 	noFlaw flaw = iota
 	noGuard
 	noSync
+	noWitnesses
 )
 
 // world is a simulated cluster and its network. A seed fixes all that happens in it.
@@ -28,6 +29,8 @@ type world struct {
 	flights map[int][]Message
 	// blocked holds, for each direction, the tick until which it delivers nothing.
 	blocked map[[2]uint64]int
+	// remembers gives the hosts a memory that outlives their processes.
+	remembers bool
 	// calm stops all faults.
 	calm  bool
 	trace func(string, ...any)
@@ -57,12 +60,12 @@ type record struct {
 }
 
 // coverage counts the events that a run is meant to include.
-type coverage struct{ commands, installs, changes, lostDisks, strays, elections int }
+type coverage struct{ commands, installs, changes, lostDisks, strays, elections, resumptions int }
 
 func (c *coverage) add(d coverage) {
 	*c = coverage{
 		c.commands + d.commands, c.installs + d.installs, c.changes + d.changes,
-		c.lostDisks + d.lostDisks, c.strays + d.strays, c.elections + d.elections,
+		c.lostDisks + d.lostDisks, c.strays + d.strays, c.elections + d.elections, c.resumptions + d.resumptions,
 	}
 }
 
@@ -145,7 +148,7 @@ func (w *world) tick() {
 			if w.trace != nil {
 				w.tracef("%d->%d %v %+v %+v %+v", m.From, m.To, m.Raft, m.Poll, m.Answer, m.Receipt)
 			}
-			h.node.Receive(m)
+			h.receive(m)
 			h.drain()
 		case h.node != nil:
 			w.deliverIn(h.wakeAt-w.now, m)

@@ -1,0 +1,60 @@
+package volatile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func memoryDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "quorvet-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
+	return dir
+}
+
+func TestAValueOutlivesItsWriterButNotACopy(t *testing.T) {
+	dir := memoryDir(t)
+	cell := must.Get(openIn(dir, "a"))
+	if cell.Load() != nil {
+		t.Fatal("a new cell has a value")
+	}
+	must.Do(cell.Store([]byte("old")))
+	saved := must.Get(os.ReadFile(filepath.Join(dir, "a")))
+	time.Sleep(2 * storeTime)
+	if got := must.Get(openIn(dir, "a")).Load(); string(got) != "old" {
+		t.Fatalf("it holds %q", got)
+	}
+	must.Do(cell.Store([]byte("new")))
+	must.Do(os.WriteFile(filepath.Join(dir, "a"), saved, 0o600))
+	if got := cell.Load(); got != nil {
+		t.Fatalf("a copy that was put back gives %q", got)
+	}
+}
+
+func TestAFolderThatOthersCanChangeIsRefused(t *testing.T) {
+	open, link := memoryDir(t), filepath.Join(memoryDir(t), "link")
+	must.Do(os.Chmod(open, 0o777))
+	must.Do(os.Symlink(memoryDir(t), link))
+	for _, dir := range []string{open, link} {
+		if _, err := openIn(dir, "a"); err == nil {
+			t.Errorf("%s was taken", dir)
+		}
+	}
+}
+
+func TestIdleCellsAreRemoved(t *testing.T) {
+	dir, then := memoryDir(t), time.Now().Add(-2*keptFor)
+	must.Get(openIn(dir, "idle"))
+	must.Get(openIn(dir, "used"))
+	must.Do(os.Chtimes(filepath.Join(dir, "idle"), then, then))
+	must.Get(openIn(dir, "very new"))
+	if left := must.Get(os.ReadDir(dir)); len(left) != 2 || left[0].Name() != "used" {
+		t.Fatalf("%v are left", left)
+	}
+}
