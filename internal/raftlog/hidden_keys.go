@@ -29,6 +29,22 @@ func (k keyRange) without(other keyRange) []keyRange {
 	return slices.DeleteFunc(parts, func(part keyRange) bool { return !less(part.From, part.To) })
 }
 
+// outside returns the parts of some ranges that lie in none of the others.
+func outside(ranges []keyRange, others ...keyRange) []keyRange {
+	for _, other := range others {
+		var rest []keyRange
+		for _, k := range ranges {
+			rest = append(rest, k.without(other)...)
+		}
+		ranges = rest
+	}
+	return ranges
+}
+
+func anyHas(ranges []keyRange, key []byte) bool {
+	return slices.ContainsFunc(ranges, func(k keyRange) bool { return k.has(key) })
+}
+
 // in returns the same range of the machine's keys in another space.
 func (k keyRange) in(space byte) keyRange {
 	return keyRange{keyIn(space, k.From[1:]), keyIn(space+k.To[0]-k.From[0], k.To[1:])}

@@ -72,6 +72,12 @@ type Sparer interface {
 	Spares(LostKeys) bool
 }
 
+// Mirrorer is a Machine whose keys are few, outside some ranges. Each replica keeps a copy of those few in memory, safe from a corrupt block.
+type Mirrorer interface {
+	// Unmirrored yields the start and the end of each such range.
+	Unmirrored() iter.Seq2[string, string]
+}
+
 // LostKeys is a range of a machine's keys that a backup could not read, from From up to but not including To. An empty To is the end.
 type LostKeys struct {
 	From []byte `json:"from"`

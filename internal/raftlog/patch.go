@@ -31,8 +31,9 @@ import (
 // The replica's machineMu guards it.
 type patch struct {
 	ranges []keyRange
-	// values has nil for a key that was deleted.
+	// values has nil for a key that was deleted, unless the patch is whole: it has had every key from the start.
 	values map[string][]byte
+	whole  bool
 	// lost is what no replica gave, and a backup goes without.
 	lost []LostKeys
 }
@@ -51,9 +52,11 @@ func (p *patch) note(batch *pebble.Batch) {
 		switch {
 		case !more:
 			return
-		case !slices.ContainsFunc(p.ranges, func(k keyRange) bool { return k.has(key) }):
+		case !anyHas(p.ranges, key):
 		case kind == pebble.InternalKeyKindSet:
 			p.values[string(key)] = append([]byte{}, value...)
+		case p.whole:
+			delete(p.values, string(key))
 		default:
 			p.values[string(key)] = nil
 		}
@@ -72,7 +75,7 @@ func (r *replica) patchKeys(ctx context.Context, v *view, mayLose bool) (*patch,
 	head := r.head
 	r.patches = append(r.patches, p)
 	r.machineMu.Unlock()
-	for _, rest := range r.fillFromMemory(p, r.fill(ctx, p, head)) {
+	for _, rest := range r.fillFromMemory(p, r.fillFromMirror(p, r.fill(ctx, p, head))) {
 		lost := LostKeys{rest.From[1:], rest.To[1:]}
 		if machine, ok := r.raftLog.cfg.Machine.(Sparer); !ok || !mayLose || !machine.Spares(lost) {
 			r.drop(p)
@@ -119,7 +122,7 @@ func (r *replica) fill(ctx context.Context, p *patch, head core.Head) []keyRange
 }
 
 // fillFromMemory takes what the machine holds of some ranges, and returns the rest of them.
-func (r *replica) fillFromMemory(p *patch, want []keyRange) (rest []keyRange) {
+func (r *replica) fillFromMemory(p *patch, want []keyRange) []keyRange {
 	machine, holds := r.raftLog.cfg.Machine.(KeyHolder)
 	if !holds || len(want) == 0 {
 		return want
@@ -128,7 +131,7 @@ func (r *replica) fillFromMemory(p *patch, want []keyRange) (rest []keyRange) {
 	defer r.machineMu.Unlock()
 	space := want[0].From[0]
 	from, to, err := machine.HeldKeys(func(key, value []byte) {
-		if key = keyIn(space, key); slices.ContainsFunc(want, func(k keyRange) bool { return k.has(key) }) {
+		if key = keyIn(space, key); anyHas(want, key) {
 			p.values[string(key)] = append([]byte{}, value...)
 		}
 	})
@@ -136,10 +139,7 @@ func (r *replica) fillFromMemory(p *patch, want []keyRange) (rest []keyRange) {
 		r.log.Warn("could not take from memory the keys that this disk hides", "error", err)
 		return want
 	}
-	for _, k := range want {
-		rest = append(rest, k.without(keyRange{keyIn(space, from), keyIn(space, to)})...)
-	}
-	return rest
+	return outside(want, keyRange{keyIn(space, from), keyIn(space, to)})
 }
 
 // keyRequest asks for keys as of an entry, or any later one. The answer is one frame, with a loan as JSON.
@@ -237,7 +237,7 @@ func (r *replica) readPatched(p *patch, f func(*view) error) error {
 	r.machineMu.Lock()
 	return r.store.read(func(v *view) error {
 		if slices.Contains(r.patches, p) { // Otherwise a peer's state has been installed since.
-			v.patch = patch{p.ranges, maps.Clone(p.values), p.lost}
+			v.patch = patch{ranges: p.ranges, values: maps.Clone(p.values), lost: p.lost}
 		}
 		r.machineMu.Unlock()
 		return f(v)

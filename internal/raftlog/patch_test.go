@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -205,8 +207,35 @@ func (*journal) HeldKeys(give func(key, value []byte)) (from, to []byte, err err
 	return []byte("held"), []byte("held999"), nil
 }
 
+func (*journal) Unmirrored() iter.Seq2[string, string] {
+	return maps.All(map[string]string{"": "mirrored", "mirrored999": "\xff"})
+}
+
 func TestHeldKeysThatAreCorruptOnEveryVoterAreBackedUpAndRepaired(t *testing.T) {
-	c := startWithKeys(t, "held")
+	startWithKeys(t, "held").expectRescue()
+}
+
+func TestMirroredKeysThatAreCorruptOnEveryVoterAreBackedUpAndRepaired(t *testing.T) {
+	c, random := startWithKeys(t, "mirrored"), rand.New(rand.NewPCG(1, 2))
+	for version := range 9 {
+		from := 41 + random.IntN(10)
+		c.write(from, from+random.IntN(5), version%3)
+		if n := c.nodes[uint64(1+version/3)]; version%3 == 1 {
+			hook := n.machine.hook.Load()
+			n.stop()
+			n.start()
+			n.machine.hook.Store(hook)
+			c.agree()
+		}
+	}
+	c.write(41, 42, 0)
+	for _, n := range c.nodes {
+		n.compact()
+	}
+	c.expectRescue()
+}
+
+func (c *keyedCluster) expectRescue() {
 	release := c.hold()
 	for _, n := range c.nodes {
 		n.flip(keyValue(40, 1))

@@ -41,10 +41,11 @@ type replica struct {
 	// staged installs the state that was last fetched.
 	staged atomic.Pointer[pebble.Batch]
 
-	// machineMu is held while the machine is called, and guards head and patches.
+	// machineMu is held while the machine is called, and guards head, patches and mirror.
 	machineMu sync.Mutex
 	head      core.Head
 	patches   []*patch
+	mirror    patch
 
 	// The rest belongs to the goroutine that owns the node.
 	node      *core.Node
@@ -97,6 +98,7 @@ func (r *replica) loadMachine() error {
 	if err := r.store.read(func(v *view) error { return v.load(machine) }); err != nil {
 		return fmt.Errorf("load the applied state: %w", err)
 	}
+	r.loadMirror()
 	machine.Publish()
 	return nil
 }

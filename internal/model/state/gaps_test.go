@@ -13,7 +13,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -122,14 +121,16 @@ func TestAddressesAndActiveFaultsAreHeldInMemory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACorruptBlockOfSettingsOnEveryVoterFailsEveryBackup(t *testing.T) {
-	spares := func(from, to string) bool {
-		return state.NewStore(nil).Spares(raftlog.LostKeys{From: []byte(from), To: []byte(to)})
+func TestEveryKeyThatIsNotMirroredIsHeldOrCanBeSpared(t *testing.T) {
+	store := state.NewStore(nil)
+	spares := func(from, to string) bool { return store.Spares(raftlog.LostKeys{From: []byte(from), To: []byte(to)}) }
+	if !spares("a/1", "a/2") || !spares("incident/h/1", "incident/i/2") || spares("setup", "setup0") {
+		t.Fatal("a backup should go without anchors or incidents, and never without the settings")
 	}
-	if !spares("a/1", "a/2") || !spares("incident/h/1", "incident/i/2") {
-		t.Fatal("a backup cannot go without anchors or incidents")
+	heldFrom, heldTo, err := store.HeldKeys(func(_, _ []byte) {})
+	for from, to := range raftlog.Mirrorer(store).Unmirrored() {
+		if held := err == nil && string(heldFrom) <= from && to <= string(heldTo); !held && !spares(from, to) {
+			t.Errorf("a corrupt block of the keys from %q fails every backup", from)
+		}
 	}
-	from, to, err := state.NewStore(nil).HeldKeys(func(_, _ []byte) {})
-	held := err == nil && string(from) <= "setup" && "setup" < string(to)
-	knownbug.Shows(t, !held && !spares("setup", "setup0"), "a backup cannot go without the block of the settings")
 }

@@ -3,6 +3,8 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -31,6 +33,7 @@ func (s *Store) HeldKeys(give func(key, value []byte)) (from, to []byte, err err
 // spared lists the keys that a backup may lack. Anchors are the first of all.
 var spared = []struct{ from, to, what string }{
 	{"", string(keyAnchorNames), "some lines' anchors"},
+	{prefixAbsent, "anchors-absent0", "the ages of some retired lines' anchors"},
 	{"incident/", "incident0", "some incidents or silences, or their details"},
 }
 
@@ -46,6 +49,15 @@ func DescribeLostKeys(lost raftlog.LostKeys) string {
 
 // Spares implements raftlog.Sparer.
 func (*Store) Spares(lost raftlog.LostKeys) bool { return DescribeLostKeys(lost) != "" }
+
+// Unmirrored implements raftlog.Mirrorer. So every key is held, spared or mirrored.
+func (*Store) Unmirrored() iter.Seq2[string, string] {
+	ranges := map[string]string{heldFrom: heldTo}
+	for _, keys := range spared {
+		ranges[keys.from] = keys.to
+	}
+	return maps.All(ranges)
+}
 
 // mendIncidents drops the incidents that have lost their own row or their lines, and indexes the rest afresh.
 // A fault that lasts then opens another. Counters that were lost go on from Setup.Floor.
