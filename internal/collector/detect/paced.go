@@ -48,6 +48,8 @@ type Pace struct {
 	Lately  float64
 	// Lossy says that such a modem has lost too many probes of late to be called healthy.
 	Lossy bool
+	// Proven is the evidence of partial loss that such a modem's limit cannot explain, which is a fault.
+	Proven float64
 	// Unchecked says that the prober has yet to make sure that the modem answers no pings at all. Its silence is no fault until then.
 	Unchecked bool
 	// Unproven says that the committee's own pings may explain the line's partial loss, which is no fault until they cannot.
@@ -168,7 +170,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	chances := float64(len(badness))
 	silent := min(1.5*math.Exp(-float64(c.Outage)), 12*chances*math.Exp(-float64(outage)))
 	partial := 8 * chances * math.Exp(-float64(loss))
-	if silent <= partialAt || partial <= partialAt && !pace.Limited { // There partial loss never alerts, so no repair need be proved.
+	if silent <= partialAt || partial <= partialAt && !pace.Limited { // There the prober says how long a doubt lasts.
 		c.Lull.alert()
 	}
 	p = 1
@@ -178,7 +180,10 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	if partial <= partialAt && !pace.Limited && !pace.Unproven {
 		p = min(p, partial)
 	}
-	return p, partial <= partialAt || pace.Lossy
+	if proven := 8 * math.Exp(-pace.Proven); proven <= silenceAt { // Beside liars who hide it, a weak p-value would read as healthy.
+		p = min(p, proven)
+	}
+	return p, partial <= partialAt || pace.Lossy || pace.Proven > likelyEvidence
 }
 
 // weighProbe takes one probe, and returns the evidence that then stands for silence and for partial loss.

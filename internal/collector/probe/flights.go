@@ -16,6 +16,7 @@ type flight struct {
 	took        time.Duration
 	answered    bool
 	turn        bool // it was sent in the member's turn
+	escort      bool // it left right behind the one before it
 	inSlot      bool // a train may have been running
 	excused     bool // and may have used up the modem's answers
 	stalled     bool // its answer may have come, and been dropped, while the collector stood still
@@ -28,6 +29,9 @@ func (p *Prober) probe(l *line, turn bool) bool {
 		l.tips.moved = longAgo
 	} else {
 		l.overdueAt = never
+	}
+	if left && turn {
+		p.escort(l)
 	}
 	if left && l.mayVolley() {
 		p.listening = max(p.listening, l.overdueAt)
@@ -76,7 +80,9 @@ func (p *Prober) answered(a Answer) {
 	if !f.answered {
 		return
 	}
+	f.line.escorts.noteOrder(withEscorts(p.flights[i:]))
 	switch p.noteAnswer(f.line); {
+	case f.escort:
 	case f.volley != nil:
 		f.line.spare.hearVolley(f.round, p.now)
 	case f.train != nil:
@@ -135,7 +141,7 @@ func (p *Prober) judge(ctx context.Context) {
 		switch {
 		case f.train != nil:
 			p.judgePing(f, void || f.line.index < 0)
-		case f.line.index < 0:
+		case f.line.index < 0 || f.escort:
 		case f.volley != nil:
 			f.volley.judge(f.round, f.answered, void)
 			p.finishVolley(f.line)
@@ -143,7 +149,7 @@ func (p *Prober) judge(ctx context.Context) {
 			f.line.overdue = 0
 			p.requeue(f.line)
 		default:
-			p.give(f)
+			p.give(withEscorts(p.flights[done:]))
 		}
 	}
 	p.flights, p.first = p.flights[done:], p.first+uint64(done)
@@ -153,13 +159,14 @@ func (p *Prober) judge(ctx context.Context) {
 	}
 }
 
-// give adds a probe's result to those of this round.
-func (p *Prober) give(f *flight) {
+// give takes a probe and its escorts, and adds its result to those of this round.
+func (p *Prober) give(group []flight) {
+	f := &group[0]
 	l, troubled := f.line, f.line.troubled
 	r := Result{Line: l.Line, Time: time.Unix(0, int64(f.sent+timeout+calmRound+p.offset)), Lost: !f.answered}
 	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
-	if r.Pace, tell = l.judge(f, p.Probing); f.answered && f.took > 0 {
+	if r.Pace, tell = l.judge(group, p.Probing); f.answered && f.took > 0 {
 		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)
 		if r.Pace.Raised = l.floor.doubtful(p.Probing.Swell); l.floor.swollen() { // One more probe for each result is one in about 3 s, which misses no rest of the queue.
 			l.left = max(l.left, 1)
@@ -171,6 +178,7 @@ func (p *Prober) give(f *flight) {
 	if l.troubled != troubled {
 		p.bookTrain(l)
 	}
+	p.judgeTrial(f)
 	p.checkSilence(l)
 	p.requeue(l)
 }

@@ -29,6 +29,8 @@ type floor struct {
 	above int
 	// looks is how many more probes should come fast, to see whether the floor rises, or that it has.
 	looks int
+	// overlong says that the delay has been well above the floor for longer than one swell. Only close probes can tell whether it is several.
+	overlong bool
 }
 
 type low struct {
@@ -65,6 +67,7 @@ func (f *floor) add(at, delay, swell time.Duration) (_ time.Duration, young bool
 	} else if f.since, f.above = min(f.since, at), f.above+1; at-f.since >= swell/4 { // Most swells are over by then.
 		f.looks = max(f.looks, 1)
 	}
+	f.overlong = at-f.since >= swell
 	return least, f.probes < floorProbes || at-f.began < swell
 }
 

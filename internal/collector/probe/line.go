@@ -24,9 +24,11 @@ const (
 
 // A line is one member's view of a line, and decides when to probe it. It is probed in each of its turns, and between them:
 //
+//   - during the trial of a stated limit;
 //   - while it is silent, until the fault is found;
 //   - after each answer, while a fault is found or its repair is unsettled;
 //   - while it seems to have slight loss, which takes hundreds of probes to show;
+//   - once its delay has seemed raised for longer than one swell;
 //   - on credit, after a loss or a tip, while partial loss or a longer delay is suspected, or if only the others see a fault.
 //
 // Probes between turns are at least the budget's pace apart.
@@ -34,9 +36,12 @@ type line struct {
 	Target
 	address netip.AddrPort
 	hash    uint64
+	pinged  bool // by ICMP, whose echoes all take one path
 	budget
-	modem modem
-	spare spare
+	modem   modem
+	spare   spare
+	trial   trial
+	escorts *escorts // or nil, until it has had some
 
 	wake  time.Duration // when it next needs attention
 	index int           // in the queue, or -1 once it is no longer a target
@@ -98,6 +103,8 @@ func (l *line) urgency() (urgent, costs bool) {
 	switch {
 	case l.step() == l.turn, l.spare.untried && l.spare.worth < 0:
 		return false, false
+	case l.trial.open:
+		return l.sent < l.trial.until, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
 	case l.resting() && !silent:
@@ -106,7 +113,7 @@ func (l *line) urgency() (urgent, costs bool) {
 		return true, false
 	case l.losses.Found():
 		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false
-	case l.losses.Slight() && !l.limited:
+	case l.losses.Slight() && !l.limited, l.floor.overlong:
 		return true, false
 	}
 	return l.credit > 0 && (l.left > 0 || l.watching || l.limited && l.recent.lossy || l.floor.rising() || l.faulty && l.answering() && 2*l.credit > mostCredit), true
@@ -159,12 +166,14 @@ func (l *line) noteAnswer(sent, took time.Duration) {
 	}
 }
 
-// judge takes a probe whose time is up, and returns what the test must know of it, and whether the others should look too.
-func (l *line) judge(f *flight, law detect.Probing) (_ detect.Pace, tell bool) {
+// judge takes a probe whose time is up, with its escorts. It returns what the test must know of it, and whether the others should look too.
+func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bool) {
+	f := &group[0]
 	lost := !f.answered
 	// A tip may have been timed to a harmless burst, so it counts as a loss just before the probe that it moved.
-	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: l.checks() && !l.modem.Deaf}
+	pace := detect.Pace{Every: l.turn, Since: f.sent - max(l.lostAt, f.tipAt), Limited: l.limited, Unchecked: l.mayBeFlooded()}
 	pace.Rested, l.judged = f.sent-l.judged, f.sent
+	unexcused := pace
 	if pace.Afresh, l.modem.fell = l.modem.fell, false; f.excused {
 		pace.Since = 0
 	}
@@ -179,7 +188,8 @@ func (l *line) judge(f *flight, law detect.Probing) (_ detect.Pace, tell bool) {
 	pace.Lately = l.recent.lately()
 	l.losses.Add(lost, pace, law)
 	l.remember(f, law.Chance(pace))
-	pace.Lossy = l.limited && l.recent.lossy
+	l.judgeEscorts(group, unexcused, law)
+	pace.Lossy, pace.Proven = l.limited && l.recent.lossy, l.escorts.proven(f.sent)
 	pace.Unproven = l.ownDoing(f, pace, law)
 
 	tell = repaired && !pace.Unproven || again && l.watching && !l.losses.Found()

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -344,12 +343,28 @@ func TestACollectorThatIsOutvotedOnAllItsLinesStopsBlamingThem(t *testing.T) {
 	})
 }
 
-// The break is beyond the collector's own link, and leaves its way to the aggregators whole.
-func TestKnownIssueACollectorThatLosesItsPathToItsLinesBlamesThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 20)
-		w.change(func() { w.dead = func(netip.AddrPort) bool { return true } })
-		got := w.watch(10 * time.Second)
-		knownbug.Shows(t, len(got.lost) > 0, "%d of 20 working lines lose their probes", len(got.lost))
-	})
+// In one world all the lines are dead. In the other they work, but a filter beyond the collector's own link drops what it sends to them.
+// Every packet meets the same fate in both, so a reference address would too, and the aggregators are reached in both. If most of the committee
+// stands behind the filter, the cluster's word is the same as well. The first world is the worst of outages and must alert, so the second does.
+func TestLimitACommitteeThatLosesOnlyItsPathToItsLinesBlamesThem(t *testing.T) {
+	lines := netip.MustParsePrefix("10.0.0.0/24")
+	play := func(linesWork, filtered bool) (got counts, sent []time.Time) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 20)
+			w.change(func() {
+				w.dead = func(to netip.AddrPort) bool { return lines.Contains(to.Addr()) && (filtered || !linesWork) }
+			})
+			got = w.watch(2 * outvotedFor)
+			w.change(func() { sent = slices.Clone(w.sent) })
+		})
+		return got, sent
+	}
+	outage, sentInOutage := play(false, false)
+	filter, sentToFilter := play(true, true)
+	if !slices.Equal(sentInOutage, sentToFilter) || !maps.Equal(outage.answered, filter.answered) {
+		t.Errorf("the worlds differ: %v answer in the outage, and %v behind the filter", outage.answered, filter.answered)
+	}
+	if neither, _ := play(true, false); len(outage.lost) != 20 || !maps.Equal(outage.lost, filter.lost) || len(neither.lost) > 0 {
+		t.Errorf("lost: %v in the outage, %v behind the filter, and %v with neither", outage.lost, filter.lost, neither.lost)
+	}
 }

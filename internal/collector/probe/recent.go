@@ -2,14 +2,15 @@ package probe
 
 import "math"
 
-// A member has too few probes of a limited modem to be sure of partial loss soon. But such loss never alerts: it only
-// withholds the member's verdict, and a line is blind only once a majority withhold theirs. So each needs only its part of the evidence.
+// A member has too few probes of a limited modem to be sure of partial loss soon. Until its escorts prove the loss, it only
+// withholds its verdict, and a line is blind only once a majority withhold theirs. So each needs only its part of the evidence.
 const (
 	// blindEvidence is the logarithm of the odds that a majority must have between them, for a line that loses lossyShare.
 	blindEvidence = 16
 	lossyShare    = 0.2
 	// A member keeps at most spareEvidence beyond its part, which about 27 answers use up.
-	spareEvidence = 6
+	// A first loss is mostly chance, so it gets only firstSpare, which one probe and its escorts use up.
+	spareEvidence, firstSpare = 6, 1
 	// A silence of fewer than outageLosses is partial loss.
 	outageLosses = 3
 	// shareMemory is about how many probes make up a line's recent share of losses.
@@ -50,7 +51,16 @@ func (r *recent) lose(chance float64, inRow, seats int) {
 		r.outage = nil
 	}
 	r.share += (1 - r.share) / shareMemory
-	r.evidence = min(r.evidence+math.Log(1-lossyShare+lossyShare/chance), partOfEvidence(seats)+spareEvidence)
+	r.weighLoss(chance, seats)
+}
+
+// weighLoss adds the evidence of a lost ping.
+func (r *recent) weighLoss(chance float64, seats int) {
+	spare := float64(spareEvidence)
+	if r.evidence == 0 {
+		spare = firstSpare
+	}
+	r.evidence = min(r.evidence+math.Log(1-lossyShare+lossyShare/chance), partOfEvidence(seats)+spare)
 }
 
 // answer takes an answered probe. Again says that the one before it was answered too.
@@ -59,6 +69,11 @@ func (r *recent) answer(again bool, seats int) {
 		r.record, r.outage = *r.outage, nil
 	}
 	r.share -= r.share / shareMemory
+	r.weighAnswer(seats)
+}
+
+// weighAnswer takes away that of an answered one.
+func (r *recent) weighAnswer(seats int) {
 	if r.evidence = max(r.evidence+math.Log(1-lossyShare), 0); r.outage == nil {
 		r.lossy = r.evidence > partOfEvidence(seats)
 	}

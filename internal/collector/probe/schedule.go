@@ -66,6 +66,7 @@ func (p *Prober) aim(targets []Target) {
 		l := old[target.Line]
 		if l == nil || l.address != address {
 			fresh := newLine(target.Line)
+			fresh.pinged = p.Method == ICMP
 			if fresh.modem.Learnt = target.Learnt; l != nil {
 				fresh.modem.Learnt, fresh.tips, fresh.floor, fresh.left = l.modem.Learnt, l.tips, l.floor, 1
 				fresh.modem.Deaf = false
@@ -120,12 +121,15 @@ func (p *Prober) replan(l *line) {
 		l.turn, l.pace = 5*l.turn, 5*l.turn
 	}
 	if !l.limited {
-		l.restUntil = longAgo
+		if l.restUntil = longAgo; l.escorts != nil {
+			*l.escorts = escorts{}
+		}
 	}
 	if l.turn != before {
 		l.turnAt, l.fastAt = p.slot(p.now, l.turn, l.phase()), never
 	}
 	p.bookTrain(l)
+	l.bookTrial(p.now)
 	l.book(p.clock)
 }
 

@@ -35,6 +35,8 @@ type Fault struct {
 	From, Until time.Duration
 	Loss        float64
 	Delay       time.Duration
+	// Back says that it is the answers that are lost, so the modem has spent them.
+	Back bool
 	// Flap, if set, has it come and go, each for so long.
 	Flap time.Duration
 }
@@ -124,7 +126,10 @@ func (l *Line) Ping(at time.Duration) (delay time.Duration, answered bool) {
 	if l.Fault.Covers(at) {
 		fault = l.Fault
 	}
-	if l.Mute || l.bursts.covers(at) || l.random.Float64() < l.single || l.random.Float64() < fault.Loss || !l.mayAnswer(at) {
+	if l.Mute || l.bursts.covers(at) || l.random.Float64() < l.single {
+		return 0, false
+	}
+	if lost := l.random.Float64() < fault.Loss; lost && !fault.Back || !l.mayAnswer(at) || lost {
 		return 0, false
 	}
 	delay = l.Delay + time.Duration(0.2*l.random.Float64()*float64(l.Delay)) + fault.Delay

@@ -55,6 +55,8 @@ type Config struct {
 	Liars     Liars
 	Leases    Leases
 	NoTips    bool
+	// Reordered is the chance that a ping overtakes one that left just before it.
+	Reordered float64
 	// Every is the members' fixed time between probes, if any. StateLimits has the inventory give each modem's limit.
 	Every       time.Duration
 	StateLimits bool

@@ -113,9 +113,23 @@ func (m *member) Send(number uint64, to netip.AddrPort) error {
 	if to.Addr() != m.c.address(line, m.c.Now) {
 		return nil
 	}
+	ahead := m.sentJustNow(to.Addr())
+	if ahead != nil && m.c.Reordered > 0 && m.c.random.Float64() < m.c.Reordered {
+		ahead.Number, number = number, ahead.Number
+	}
 	if delay, answered := m.c.Lines[line].Ping(m.c.Now); answered {
-		m.unheard[line] = 0
+		if m.unheard[line] = 0; ahead != nil { // They wait in the same queues.
+			delay = ahead.Took
+		}
 		m.answers = append(m.answers, comingAnswer{probe.Answer{Number: number, From: to.Addr(), Took: delay}, m.c.Now + delay})
+	}
+	return nil
+}
+
+// sentJustNow returns the answer to the last ping that left for an address at this very moment, or nil.
+func (m *member) sentJustNow(to netip.Addr) *comingAnswer {
+	if n := len(m.answers); n > 0 && m.answers[n-1].From == to && m.answers[n-1].at-m.answers[n-1].Took == m.c.Now {
+		return &m.answers[n-1]
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func TestALimitedModemIsNotHealthyBetweenItsOutages(t *testing.T) {
 	}
 }
 
-func TestLossOnALimitedModemIsBlindAfterAboutAMinuteUntilItsRepair(t *testing.T) {
+func TestLossOnALimitedModemIsNotHealthyAfterAboutAMinuteUntilItsRepair(t *testing.T) {
 	t.Parallel()
 	for _, seats := range []int{3, 21} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
@@ -76,7 +76,7 @@ func TestLossOnALimitedModemIsBlindAfterAboutAMinuteUntilItsRepair(t *testing.T)
 		if blind := firstOf(run, Blind, 3*time.Minute); len(blind) < len(lines) || blind[len(lines)/2] > 90*time.Second {
 			t.Errorf("%d seats: the lines go blind after %v", seats, blind)
 		}
-		if verdicts := tally(run, 12*time.Minute); 100*verdicts[Healthy] > verdicts[Blind] || verdicts[Alert] > 0 {
+		if verdicts := tally(run, 12*time.Minute); 100*verdicts[Healthy] > verdicts[Blind] {
 			t.Errorf("%d seats: the later verdicts that are healthy, blind and alerting are %v", seats, verdicts)
 		}
 		tally(run, 15*time.Minute)
@@ -94,7 +94,7 @@ func hiddenLoss(modem access.Modem) (blind []time.Duration, later [Alert + 1]int
 	return firstOf(run, Blind, 15*time.Minute), tally(run, 10*time.Minute)
 }
 
-func TestLossOnALimitedModemStaysBlindThoughLiarsHideIt(t *testing.T) {
+func TestLossOnALimitedModemIsNotHealthyThoughLiarsHideIt(t *testing.T) {
 	t.Parallel()
 	for _, modem := range []access.Modem{{Rate: 5, Burst: 20}, {Rate: 10, Burst: 5}} {
 		if _, later := hiddenLoss(modem); 100*later[Healthy] > later[Blind] {
@@ -104,13 +104,13 @@ func TestLossOnALimitedModemStaysBlindThoughLiarsHideIt(t *testing.T) {
 }
 
 // A member that has lost no probe sees a healthy line. Each of 11 must lose one, in turns 26 s apart, which takes 8 turns at the median.
-func TestKnownIssuePartialLossOnALimitedModemNeverAlerts(t *testing.T) {
+func TestKnownIssuePartialLossOnTheStrictestModemAlertsLate(t *testing.T) {
 	t.Parallel()
 	blind, later := hiddenLoss(access.Modem{Rate: 1, Burst: 5})
-	if len(blind) < 20 || blind[10] < 3*time.Minute || blind[10] > 7*time.Minute || 10*later[Healthy] > later[Blind] {
+	if len(blind) < 20 || blind[10] < 3*time.Minute || blind[10] > 7*time.Minute || later[Healthy] > 0 {
 		t.Errorf("the lines go blind after %v, and the later verdicts are %v", blind, later)
 	}
-	knownbug.Shows(t, later[Healthy] > 0 || later[Alert] == 0, "after 15 minutes of 30%% loss, %d verdicts are healthy and %d alert", later[Healthy], later[Alert])
+	knownbug.Shows(t, later[Alert] == 0, "after 25 minutes of 30%% loss, %d verdicts alert", later[Alert])
 }
 
 // Beside ten such liars, a line is blind while any one member doubts it.
@@ -122,8 +122,7 @@ func TestAChanceLossOnALimitedModemIsSoonCleared(t *testing.T) {
 	}
 }
 
-// The aim is under 1%. A shorter doubt would let the same liars hide real loss for longer.
-func TestKnownIssueLiarsBlindHealthyLinesWithLimitedModems(t *testing.T) {
+func TestLiarsBlindUnderOnePercentOfANetworkThroughItsLimitedModems(t *testing.T) {
 	t.Parallel()
 	lines := access.New(5*len(access.Modems), access.Mix{}, 129)
 	for i := range lines {
@@ -132,26 +131,8 @@ func TestKnownIssueLiarsBlindHealthyLinesWithLimitedModems(t *testing.T) {
 	_, run := score(Config{Lines: lines, Seats: 21, Seed: 129, Liars: Liars{Frame: true}}, 0, trained)
 	verdicts := tally(run, 30*time.Minute)
 	blind := access.Usual.Limited * float64(verdicts[Blind]) / float64(verdicts[Healthy]+verdicts[Blind])
-	knownbug.Shows(t, blind > 0.01, "these lines alone leave %.1f%% of a usual network blind", 100*blind)
-}
-
-// The queue empties for a second in every minute, which some member's probes miss. It sees what a lasting delay shows.
-func TestKnownIssueLiarsFrameALineWhoseQueueSwells(t *testing.T) {
-	t.Parallel()
-	for modem, quietMinutes := range map[access.Modem]int{{}: 1, {Rate: 1, Burst: 5}: 7} {
-		lines := linesWith(modem)
-		_, run := score(Config{Lines: lines, Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
-		var alerts []int
-		for range 10 {
-			for i := range lines {
-				lines[i].Fault = access.Fault{From: run.Now, Until: run.Now + 59*time.Second, Delay: 100 * time.Millisecond}
-			}
-			alerts = append(alerts, tally(run, time.Minute)[Alert])
-		}
-		if slices.Max(alerts[:quietMinutes]) > 0 {
-			t.Errorf("%+v: the alerts of each minute are %v", modem, alerts)
-		}
-		knownbug.Shows(t, slices.Max(alerts) > 0, "%+v: healthy lines have %v alerts in each minute", modem, alerts)
+	if blind > 0.01 || verdicts[Alert] > 0 {
+		t.Errorf("these lines alone leave %.1f%% of a usual network blind, and have %d alerts", 100*blind, verdicts[Alert])
 	}
 }
 
@@ -209,10 +190,21 @@ func TestOneMemberThatPingsAsFastAsATrainRaisesNoAlert(t *testing.T) {
 	}
 }
 
-// With a stated limit, a flood this small alerts on only a quarter of the seeds.
+func TestASmallFloodRaisesNoAlertUnderAStatedLimit(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(5001); seed <= 5020; seed++ {
+		for _, seats := range []int{3, 5} {
+			lines := linesWith(access.Modem{Rate: 1, Burst: 5})
+			if s, _ := score(Config{Lines: lines, Seats: seats, Seed: seed, StateLimits: true, Liars: Liars{Ping: 4, From: 5 * time.Minute}}, 0, 20*time.Minute); s.False > 0 {
+				t.Errorf("%d seats, seed %d: %d alerts on healthy lines", seats, seed, s.False)
+			}
+		}
+	}
+}
+
 func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
 	t.Parallel()
-	for stated, flood := range map[bool]float64{false: 100, true: 4} {
+	for stated, flood := range map[bool]float64{false: 100, true: 25} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
 		s, _ := score(Config{Lines: lines, Seats: 5, Seed: 5013, StateLimits: stated, Liars: Liars{Ping: flood, From: 5 * time.Minute}}, 0, 20*time.Minute)
 		knownbug.Shows(t, s.False > 0, "%g pings a second: %d alerts on healthy lines", flood, s.False)
@@ -231,7 +223,7 @@ func TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing(t *testing.T) {
 		alerts bool
 	}{
 		{10, check, 120, false}, {25, check, 5013, false}, {100, check, 120, true}, {1000, check, 120, true},
-		{2, turns, 120, false}, {4, turns, 5013, true}, {25, turns, 120, true},
+		{2, turns, 120, false}, {4, turns, 5013, false}, {25, turns, 120, true},
 	} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
 		run, alerts := New(Config{Lines: lines, Seats: 5, Seed: c.seed, StateLimits: c.needed == turns, Liars: Liars{Ping: c.flood, From: 5 * time.Minute}}), 0

@@ -1,9 +1,11 @@
 package committee
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -37,6 +39,60 @@ func TestSwellsOfAQueueAreNotTakenForOne(t *testing.T) {
 				t.Errorf("%d alerts on healthy lines", alerts)
 			}
 		})
+	}
+}
+
+// So many swells use up a member's credit. It must still look closely before it takes them for one.
+func TestLiarsFrameNoLineWhoseQueueKeepsSwelling(t *testing.T) {
+	t.Parallel()
+	for rest, minutes := range map[time.Duration]int{time.Second: 10, 3 * time.Second: 20} {
+		lines, alerts := linesWith(access.Modem{}), 0
+		_, run := score(Config{Lines: lines, Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
+		for range minutes {
+			for i := range lines {
+				lines[i].Fault = access.Fault{From: run.Now, Until: run.Now + time.Minute - rest, Delay: 100 * time.Millisecond}
+			}
+			alerts += tally(run, time.Minute)[Alert]
+		}
+		if alerts > 0 {
+			t.Errorf("rests of %v: %d alerts on healthy lines", rest, alerts)
+		}
+	}
+}
+
+// In one world the delay has risen for good. In the other the queue empties twice a minute, but never as one member's probe passes.
+// That member's results are the same for ever, and it must report the first world, or ten liars could hide it. Ten liars then make a majority with it in the second.
+// Probes at other times, or a longer wait, cannot help: short enough rests fit between any probes, and this modem answers only two a minute for each member.
+func TestLimitAQueueThatEmptiesOnlyBetweenAMembersProbesAlertsBesideLiars(t *testing.T) {
+	t.Parallel()
+	const period, rest, judgedAfter = 30 * time.Second, time.Second, 2100 * time.Millisecond
+	play := func(fault func(now time.Duration) (from, until time.Duration)) (seen []probe.Result, alerts []int) {
+		lines := linesWith(access.Modem{Rate: 1, Burst: 5})[:1]
+		_, run := score(Config{Lines: lines, Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
+		run.OnProbe = func(seat int, r probe.Result) {
+			if seat == run.members[run.Seats-1].seat {
+				seen = append(seen, r)
+			}
+		}
+		for range 20 {
+			from, until := fault(run.Now)
+			lines[0].Fault = access.Fault{From: from, Until: until, Delay: 100 * time.Millisecond}
+			alerts = append(alerts, tally(run, period)[Alert])
+		}
+		return seen, alerts
+	}
+	lasting, rightly := play(func(now time.Duration) (_, _ time.Duration) { return now, now + 2*period })
+	swelling, wrongly := play(func(now time.Duration) (_, _ time.Duration) {
+		if slices.ContainsFunc(lasting, func(r probe.Result) bool { return (r.Time.Sub(epoch) - judgedAfter - now).Abs() < 2*rest }) {
+			return now, now + period - rest
+		}
+		return now + rest, now + 2*period
+	})
+	if len(lasting) == 0 || !slices.Equal(lasting, swelling) {
+		t.Errorf("the member's results differ: %v and %v", lasting, swelling)
+	}
+	if slices.Max(rightly) == 0 || slices.Max(wrongly) == 0 || slices.Max(wrongly[:14]) > 0 {
+		t.Errorf("the alerts of each half minute are %v for the lasting delay, and %v for the swells", rightly, wrongly)
 	}
 }
 

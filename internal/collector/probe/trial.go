@@ -1,0 +1,55 @@
+package probe
+
+import "time"
+
+// A low limit that the operator states may be too high, and a volley would exceed it. So the members try it together, as soon
+// as they are told of it: all go at full speed, which the modem must bear in any outage, and then keep to their turns.
+// A member that loses most of its probes at the first speed, and hardly any at the second, measures the modem instead.
+const (
+	trialLasts = 50 * time.Second
+	// A trial needs trialProbes at full speed, and afterwards a lead of trialTurns answers, which a faulty line seldom gives.
+	trialProbes, trialTurns = 7, 12
+)
+
+// A trial is a member's of the latest limit that was stated for a line.
+type trial struct {
+	limit   float64
+	until   time.Duration // when the members slow down
+	lead    int           // of its lost probes over the answered ones, until then
+	answers int           // since then, less some for each loss
+	open    bool          // it has no result yet, so the committee's own speed may explain a silence
+}
+
+// bookTrial begins one, if the line's budget rests on a limit that has had none.
+func (l *line) bookTrial(now time.Duration) {
+	switch {
+	case l.measured || !l.limited || l.pace == l.turn || trialProbes*l.pace > trialLasts || l.Coming:
+		l.trial.open = false
+	case l.rate != l.modem.Stated && l.rate != l.trial.limit:
+		l.trial = trial{limit: l.rate, until: now + trialLasts, open: true}
+	}
+}
+
+// judgeTrial takes a probe whose time is up.
+func (p *Prober) judgeTrial(f *flight) {
+	l, t := f.line, &f.line.trial
+	switch {
+	case !t.open:
+	case f.sent < t.until && f.answered:
+		t.lead--
+	case f.sent < t.until:
+		t.lead++
+	case !f.answered && f.sent < t.until+l.turn: // Some members may have yet to slow down.
+	case !f.answered:
+		t.answers -= trialTurns / 2
+		t.open = t.answers >= -trialTurns/2 && l.losses.Silent() < 2
+	case t.lead <= 0:
+		t.open, l.modem.Learnt = false, Learnt{Rate: t.limit, Stated: t.limit}
+		p.Host.Learn(l.Line, l.modem.Learnt)
+	case t.answers == trialTurns:
+		p.disbelieve(l)
+	default:
+		l.modem.fell = t.answers == 0
+		t.answers++
+	}
+}
