@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/memory"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -114,14 +115,20 @@ func (r *reading) report() wire.Report {
 	return wire.Report{Epoch: r.duty.Epoch, Window: r.window, Report: r.lineTable.findings(r.duty, r.values())}
 }
 
-// probed returns that of a window's reading.
-func (c *Collector) probed(window int64) time.Time {
+// probed returns that of a window's reading, and when each silence in it began.
+func (c *Collector) probed(window int64) (silences uplink.Silences) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.IndexFunc(c.readings, func(r reading) bool { return r.window == window }); i >= 0 {
-		return c.readings[i].probed
+		r := &c.readings[i]
+		silences = uplink.Silences{Newest: r.probed, Began: map[string]time.Time{}}
+		for _, v := range r.notable {
+			if v.unanswered {
+				silences.Began[r.lineTable.lines[v.line]] = time.Unix(0, v.since)
+			}
+		}
 	}
-	return time.Time{}
+	return silences
 }
 
 // revise returns new reports for the kept windows that the assignment puts in another epoch:

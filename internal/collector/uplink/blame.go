@@ -15,43 +15,72 @@ import (
 // So one that rests on probes is saved with the addresses of its lines, is held like any other, and then gives no verdict on those that have changed.
 // Nor does it pass a line whose address a stranger may have had.
 
-// blameSize is the room for each line that a report names: a checksum of its name, and one of its address.
-const blameSize = 2 * crc32.Size
+// Silences says how a report rests on probes.
+type Silences struct {
+	// Newest is when the last of its silences or answers began.
+	Newest time.Time
+	// Began has when the trouble began on each line that it blames on probes alone.
+	Began map[string]time.Time
+}
+
+// A silence is a line that a report blames on probes alone. Name and Address are checksums.
+type silence struct {
+	Position, Name, Address uint32
+	// BeganMS is when its trouble began, and HeardMS when the collector last knew its addresses to be right.
+	BeganMS, HeardMS int64
+}
 
 func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 
-// blame returns those checksums, or nil if the duty is not the report's, or has no addresses.
-func blame(duty *wire.Duty, report wire.Report) (blamed []byte) {
+// blame encodes a report's silences. It returns nil if the duty is not the report's, or has no addresses.
+func blame(duty *wire.Duty, report wire.Report, began map[string]time.Time, heard time.Time) []byte {
+	var silences []silence
 	for _, position := range report.Lines {
 		if duty.Epoch != report.Epoch || int(position) >= len(duty.Addresses) {
 			return nil
 		}
-		blamed = binary.BigEndian.AppendUint32(blamed, checksum(duty.Lines[position]))
-		blamed = binary.BigEndian.AppendUint32(blamed, checksum(duty.Addresses[position]))
+		if at, silent := began[duty.Lines[position]]; silent {
+			silences = append(silences, silence{position, checksum(duty.Lines[position]), checksum(duty.Addresses[position]), at.UnixMilli(), heard.UnixMilli()})
+		}
 	}
+	blamed, _ := binary.Append(nil, binary.BigEndian, silences) // This type always encodes.
 	return blamed
+}
+
+func (p *pending) silences() []silence {
+	silences := make([]silence, len(p.blamed)/binary.Size(silence{}))
+	_, _ = binary.Decode(p.blamed, binary.BigEndian, silences) // They fit.
+	return silences
 }
 
 // mayBlameOldAddress reports whether it is such a report, and has yet to be checked.
 func (p *pending) mayBlameOldAddress() bool { return (p.inherited || p.aged) && !p.silenced.IsZero() }
 
-// retractReaddressed leaves the lines that have other addresses in a duty with no verdict.
-func (p *pending) retractReaddressed(duty *wire.Duty) {
-	addresses := map[uint32][]uint32{} // Two names can have one checksum.
-	for i, address := range duty.Addresses {
-		name := checksum(duty.Lines[i])
-		addresses[name] = append(addresses[name], checksum(address))
+// retractReaddressed leaves no verdict to the lines whose silences a new address explains.
+// It does not explain one that began well before the line can have moved, until the new lease.
+func (p *pending) retractReaddressed(a *wire.Assignment) {
+	silences := p.silences()
+	if p.blamed = nil; len(silences) == 0 {
+		return
 	}
-	blamed := p.blamed
-	p.blamed = nil
+	duty, start := a.For(p.window), a.Schedule().Start(p.window).UnixMilli()
+	positions := map[uint32][]int{} // Two names can have one checksum.
+	for i := range duty.Addresses {
+		name := checksum(duty.Lines[i])
+		positions[name] = append(positions[name], i)
+	}
 	p.rewrite(func(report *wire.Report) {
-		if len(blamed) != blameSize*len(report.Lines) {
-			return
-		}
-		for i, position := range slices.Backward(slices.Clone(report.Lines)) {
-			sums := blamed[i*blameSize:]
-			if now := addresses[binary.BigEndian.Uint32(sums)]; now != nil && !slices.Contains(now, binary.BigEndian.Uint32(sums[crc32.Size:])) {
-				retract(report, position)
+		for _, s := range slices.Backward(silences) {
+			now := positions[s.Name]
+			if now == nil || slices.ContainsFunc(now, func(i int) bool { return checksum(duty.Addresses[i]) == s.Address }) {
+				continue
+			}
+			var leased int64
+			if now[0] < len(duty.AddressesSinceMS) {
+				leased = duty.AddressesSinceMS[now[0]]
+			}
+			if s.BeganMS >= max(s.HeardMS, leased)-(addressDelay+lingering).Milliseconds() || leased != 0 && start >= leased {
+				retract(report, s.Position)
 			}
 		}
 	})

@@ -46,15 +46,23 @@ func (u *Uplink) Outage() Outage {
 	return u.outage
 }
 
+// heardOfAddresses returns when the collector last knew them to be right.
+func (u *Uplink) heardOfAddresses() time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.hold != nil {
+		return u.outage.From
+	}
+	return u.heard
+}
+
 // Correct replaces a report for the links that have yet to carry it.
 func (u *Uplink) Correct(report wire.Report) {
 	frame := wire.Frame(wire.KindReport, report.Encode())
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if p := u.find(report.Window); p != nil && p.epoch == report.Epoch {
-		if p.frame = frame; len(p.blamed) > 0 {
-			p.blamed = blame(u.Assignment().For(report.Window), report)
-		}
+		p.frame = frame
 		u.spool.wake()
 	}
 }
@@ -66,11 +74,11 @@ func (u *Uplink) noteOutage(l *link, status wire.Status) {
 	if u.heard = now; u.hasLink() || a == nil && !slices.ContainsFunc(u.pending, (*pending).mayBlameOldAddress) {
 		return
 	}
-	if a == nil { // This run has probed nothing yet.
+	if heard.IsZero() { // No run is known to have probed since.
 		heard = now
 	}
 	fetched := u.fetched() != nil && a.Revision >= status.Revision
-	if fetched && !l.resumed.After(heard) {
+	if fetched && !l.resumed.After(heard) && u.hold == nil {
 		return
 	}
 	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: fetched, before: a}
@@ -114,13 +122,17 @@ func (u *Uplink) release(h *hold) {
 	if u.hold != h {
 		return
 	}
+	if u.linked() == 0 { // The cluster has failed again before addresses could be put, so the outage goes on.
+		time.AfterFunc(holdStep, func() { u.release(h) })
+		return
+	}
 	live, lost := slices.Collect(u.live), sync.OnceValue(func() map[string]time.Time { return lostAddresses(h.before, u.Assignment()) })
 	for _, p := range slices.Backward(u.pending) {
 		if !p.held || u.holds(p) {
 			continue
 		}
 		if p.mayBlameOldAddress() {
-			p.retractReaddressed(u.Assignment().For(p.window))
+			p.retractReaddressed(u.Assignment())
 			p.retractAnswers(u.Assignment().Schedule(), lost())
 			u.spool.wake()
 		}

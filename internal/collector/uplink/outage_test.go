@@ -27,7 +27,7 @@ func TestAReportOfANewSilenceWaitsForAddressesAfterAnOutage(t *testing.T) {
 				c.kill(order...)
 				back := time.Now().Add(30 * second)
 				window := c.uplink.Assignment().Schedule().At(time.Now())
-				c.uplink.SendSilences(wire.Report{Epoch: 1, Window: window}, back.Add(-s.silent))
+				c.uplink.SendSilences(wire.Report{Epoch: 1, Window: window}, Silences{Newest: back.Add(-s.silent)})
 				time.Sleep(time.Until(back))
 				c.locked(func() {
 					c.resumed = wire.Frame(wire.KindResumed, binary.AppendVarint(nil, back.Add(-s.ended).UnixMilli()))
@@ -61,8 +61,30 @@ func TestASlowFetchTakesNoReportPastItsCutoff(t *testing.T) {
 		schedule := c.uplink.Assignment().Schedule()
 		window := schedule.LastClosed(time.Now()) + 1
 		time.Sleep(time.Until(schedule.Close(window)))
-		c.uplink.SendSilences(wire.Report{Epoch: 1, Window: window}, time.Now())
+		c.uplink.SendSilences(wire.Report{Epoch: 1, Window: window}, Silences{Newest: time.Now()})
 		time.Sleep(wire.Cutoff - 2*time.Second)
+		c.wantWindows("a", window)
+	})
+}
+
+func TestAnOutageGoesOnThroughASpellTooShortToPutAddresses(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		began, window := time.Now(), c.uplink.Assignment().Schedule().At(time.Now())
+		for spell := range 3 {
+			c.kill(order...)
+			if spell == 0 {
+				c.uplink.SendSilences(wire.Report{Epoch: 1, Window: window}, Silences{Newest: began})
+			}
+			time.Sleep(time.Minute)
+			c.locked(func() {
+				c.nodes["a"].down, c.resumed = false, wire.Frame(wire.KindResumed, binary.AppendVarint(nil, time.Now().UnixMilli()))
+			})
+			time.Sleep(4 * time.Second)
+			if c.wantWindows("a"); c.uplink.Outage().From.After(began) {
+				t.Errorf("in spell %d, the outage is %v", spell, c.uplink.Outage())
+			}
+		}
+		time.Sleep(addressDelay)
 		c.wantWindows("a", window)
 	})
 }

@@ -75,7 +75,12 @@ func (u *Uplink) loadAssignment() {
 		times = append(times, saved.assignment.Schedule().Close(u.pending[len(u.pending)-1].window))
 	}
 	u.clock.offset.Store(int64(slices.MaxFunc(times, time.Time.Compare).Sub(u.clock.local())))
-	u.saved = &saved
+	u.saved, u.heard = &saved, saved.At
+	for _, p := range u.pending {
+		if silences := p.silences(); len(silences) > 0 {
+			u.heard = time.UnixMilli(max(u.heard.UnixMilli(), silences[0].HeardMS))
+		}
+	}
 }
 
 // recall takes up the saved assignment if the time has come, and returns when to look again. It needs u.mu.
@@ -89,7 +94,6 @@ func (u *Uplink) recall() time.Duration {
 	u.tipping.mu.Lock()
 	u.tipping.seats = u.saved.Seats
 	u.tipping.mu.Unlock()
-	u.heard = u.saved.At
 	go u.config.Logger.Warn("no aggregator has answered: testing the lines of the last run until one does")
 	u.assignment.Store(u.saved.assignment)
 	return time.Hour

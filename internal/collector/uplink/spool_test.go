@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,29 +42,35 @@ func TestReportsOutlastACrashInAnOutage(t *testing.T) {
 	})
 }
 
-// Two lines fall silent in an outage, and the collector restarts. 4 s after the outage, one of them turns out to have a new address.
+// Lines fall silent in an outage, and the collector restarts. 4 s after the outage, most turn out to have new addresses.
 func TestASavedReportBlamesNoLineForItsOldAddress(t *testing.T) {
 	spool := t.TempDir()
-	duty := func(addresses ...string) *wire.Duty {
-		return &wire.Duty{Epoch: 2, FirstWindow: 1, Aggregators: order, Lines: []string{"moved", "dead"}, Addresses: addresses}
+	old := &wire.Duty{
+		Epoch: 2, FirstWindow: 1, Aggregators: order, Addresses: strings.Fields("::1 ::2 ::3 ::4 ::5 ::6"),
+		Lines: []string{"moved", "dead", "moved as leased", "dead until leased", "dead before the outage", "weak"},
 	}
-	scenario(t, func(c *cluster) { c.spool, c.next = spool, duty("192.0.2.1", "192.0.2.2") }, func(_ *testing.T, c *cluster) {
+	moved := *old
+	scenario(t, func(c *cluster) { c.spool, c.next = spool, old }, func(_ *testing.T, c *cluster) {
 		c.kill(order...)
-		c.uplink.SendSilences(wire.Report{Epoch: 2, Window: 8, Report: fdr.Report{Lines: []uint32{0, 1}, P: []fdr.P{fdr.Strong, fdr.Strong}}}, time.Now())
+		time.Sleep(time.Minute)
+		now := time.Now()
+		began := map[string]time.Time{"moved": now, "dead": now, "moved as leased": now, "dead until leased": now, "dead before the outage": now.Add(-time.Hour)}
+		moved.Addresses, moved.AddressesSinceMS = strings.Fields("::11 ::2 ::13 ::14 ::15 ::16"), []int64{2: now.UnixMilli() + 2000, 3: now.UnixMilli() + 50_000, 5: 0}
+		c.uplink.SendSilences(wire.Report{Epoch: 2, Window: 8, Report: fdr.Report{Lines: []uint32{0, 1, 2, 3, 4, 5}, P: slices.Repeat([]fdr.P{fdr.Strong}, 6)}}, Silences{now, began})
 		synctest.Wait()
 	})
 	scenario(t, func(c *cluster) {
-		c.spool, c.next = spool, duty("192.0.2.1", "192.0.2.2")
+		c.spool, c.next = spool, old
 		c.resumed = wire.Frame(wire.KindResumed, binary.AppendVarint(nil, time.Now().Add(10*time.Second).UnixMilli())) // The play begins then.
 	}, func(t *testing.T, c *cluster) {
 		c.tell("a", wire.WindowFrame(wire.KindPull, 8))
 		time.Sleep(4 * time.Second)
-		c.locked(func() { c.next, c.revision = duty("192.0.2.9", "192.0.2.2"), c.revision+1 })
+		c.locked(func() { c.next, c.revision = &moved, c.revision+1 })
 		c.send(9) // Its answer tells of the revision.
 		time.Sleep(addressDelay)
 		var got fdr.Report
-		c.locked(func() { must.Do(c.nodes["a"].pulled.Decode(&got, 2)) })
-		if want := (fdr.Report{Lines: []uint32{1}, P: []fdr.P{fdr.Strong}, NoData: []uint32{0}}); !reflect.DeepEqual(got, want) {
+		c.locked(func() { must.Do(c.nodes["a"].pulled.Decode(&got, 6)) })
+		if want := (fdr.Report{Lines: []uint32{1, 3, 4, 5}, P: slices.Repeat([]fdr.P{fdr.Strong}, 4), NoData: []uint32{0, 2}}); !reflect.DeepEqual(got, want) {
 			t.Errorf("it reported %+v", got)
 		}
 	})

@@ -252,11 +252,11 @@ func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 // Send delivers a report, and keeps it for other aggregators until its window is
 // final or too old for the cluster. It never blocks, and does not keep the report's slices.
 // It replaces a report on the same window under another epoch.
-func (u *Uplink) Send(report wire.Report) { u.SendSilences(report, time.Time{}) }
+func (u *Uplink) Send(report wire.Report) { u.SendSilences(report, Silences{}) }
 
-// SendSilences is Send for a report that rests on probes of addresses. newest is when the last of its silences or answers began.
-func (u *Uplink) SendSilences(report wire.Report, newest time.Time) {
-	if send, wait := u.prepare(report, newest); wait > 0 {
+// SendSilences is Send for a report that rests on probes of addresses.
+func (u *Uplink) SendSilences(report wire.Report, silences Silences) {
+	if send, wait := u.prepare(report, silences); wait > 0 {
 		time.AfterFunc(wait, send)
 	} else {
 		send()
@@ -265,11 +265,11 @@ func (u *Uplink) SendSilences(report wire.Report, newest time.Time) {
 
 // Prepare encodes a report now, and returns the rest of Send. A large report should wait for this collector's turn.
 func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
-	return u.prepare(report, time.Time{})
+	return u.prepare(report, Silences{})
 }
 
-func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), wait time.Duration) {
-	p := &pending{window: report.Window, epoch: report.Epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, report.Encode())}
+func (u *Uplink) prepare(report wire.Report, silences Silences) (send func(), wait time.Duration) {
+	p := &pending{window: report.Window, epoch: report.Epoch, silenced: silences.Newest, frame: wire.Frame(wire.KindReport, report.Encode())}
 	if u.config.Spool != "" && !slices.ContainsFunc(report.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
 		p.spoolAt = time.Now().Add(spoolDelay)
 	}
@@ -278,8 +278,8 @@ func (u *Uplink) prepare(report wire.Report, silenced time.Time) (send func(), w
 		if duty := a.For(report.Window); duty.Epoch == report.Epoch {
 			p.lines = duty.Lines
 		}
-		if !silenced.IsZero() {
-			p.blamed = blame(a.For(report.Window), report)
+		if len(silences.Began) > 0 {
+			p.blamed = blame(a.For(report.Window), report, silences.Began, u.heardOfAddresses())
 		}
 	}
 	return func() { u.submit(p) }, wait
