@@ -33,13 +33,17 @@ func (f *lateFollower) watchAddendum(list *Late) {
 	}
 }
 
+// addendaPerRound bounds a follower's requests. A committee that is silent for hours keeps a thousand addenda open.
+const addendaPerRound = 20
+
 // offerAddenda offers what the addenda whose round it is have gained.
 func (f *lateFollower) offerAddenda(ctx context.Context, round int64) {
 	f.mu.Lock()
 	watched := slices.Clone(f.addenda)
 	f.mu.Unlock()
+	rounds := int64(max(partRounds, len(watched)/addendaPerRound))
 	for _, a := range watched {
-		if (a.list.Number+round)%partRounds != 0 {
+		if (a.list.Number+round)%rounds != 0 {
 			continue
 		}
 		alerts, final, err := f.Addendum(ctx, a.list.Number, 0, 0)

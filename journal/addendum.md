@@ -42,6 +42,29 @@ The horizon now starts again after an outage, or a silence of four fifths of the
 
 Those sizes are worked out, and not measured. To go further, open windows need keys of their own.
 
+## One bound for a committee and an outage
+
+A single committee that was cut off still lost all but its last 15 minutes.
+
+| option | outcome |
+| --- | --- |
+| Wait 1,080 windows for any absent report | Not built. One liar could keep every window open for 3 hours. |
+| End on time, and open an addendum again when a report comes | Not built. Readers stop at `final`. |
+| Start the horizon again whenever half of a committee is silent | Chosen. Liars alone cannot cause that. |
+
+So a dead committee keeps up to 1,170 windows open. Their turns slow down to one in 2 minutes, and a follower reads about 20 addenda a second at most. The rule pauses while over 90 epochs are kept, or an edit in every window would take 1.4 GB, as worked out from the figure below.
+
+## When an outage's list ends
+
+A dead minority kept an outage's list open for 270 s.
+
+| option | outcome |
+| --- | --- |
+| End it at the cutoff, like any other | Not built, for the reason under "Which lists still wait". So a committee that dies in an outage still defers a minute of live lists: at their deadline it looks just like one that is back after 36 s. |
+| After a minute, wait only for committees with no view | Failed two tests. With collectors returning over 3 minutes, all 8 lists ended incomplete. So did one that hung on a lone collector with a backlog. |
+| Wait a minute from the last new report | Failed the second of those: that collector was sending reports which no list needed. |
+| That, or while an absent collector shows life, or none of its committee does | Chosen. |
+
 ## What it costs
 
 - A program must read one more answer to hear of faults that collectors prove after the cutoff.

@@ -3,6 +3,7 @@
 package simcluster_test
 
 import (
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -51,14 +52,29 @@ func TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded(t
 	})
 }
 
-func TestKnownIssueACommitteeThatIsCutOffBeyondTheHorizonLosesItsFirstFaults(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 1, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		first, heal := cutOffACommittee(t, c)
-		time.Sleep(time.Duration(c.Schedule.Horizon()) * c.Schedule.Window)
-		heal()
-		time.Sleep(time.Minute)
-		showsLostFaults(t, c, first)
-	})
+func TestACommitteeThatIsCutOffBeyondTheHorizonLosesNoFault(t *testing.T) {
+	for _, windows := range []int64{90, 200} {
+		t.Run(fmt.Sprint(windows), func(t *testing.T) {
+			elects := windows == 90
+			simcluster.Run(t, simcluster.Config{Aggregators: map[bool]int{false: 1, true: 3}[elects], Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				first, heal := cutOffACommittee(t, c)
+				time.Sleep(time.Duration(windows) * c.Schedule.Window)
+				if elects {
+					c.Aggregators[c.Leader()].Kill()
+					time.Sleep(2 * time.Minute)
+				}
+				expectLateStatus(t, c, client.Published)
+				last := c.Schedule.LastClosed(time.Now())
+				heal()
+				time.Sleep(time.Minute)
+				for window := first; window <= last; window++ {
+					if found := recordedFaults(t, c, window); found != mergedLines {
+						t.Fatalf("%d of %d faults are recorded in window %d", found, mergedLines, window-first)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestARestoreLosesNoFaultThatAnAddendumAwaits(t *testing.T) {

@@ -6,6 +6,6 @@
 
 **Cause.** The list of open windows is stored with each command, so their number is bounded.
 
-**Fix.** None yet. [The bound for outages](../addendum.md#beyond-the-horizon) was raised twelvefold. To go further, open windows need keys of their own.
+**Fix.** In part. [The bound](../addendum.md#beyond-the-horizon) was raised twelvefold, and is now [the same for one committee](../addendum.md#one-bound-for-a-committee-and-an-outage). To go further, open windows need keys of their own.
 
-**Test.** `TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded`, `TestKnownIssueACommitteeThatIsCutOffBeyondTheHorizonLosesItsFirstFaults`.
+**Test.** `TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded` shows what is left. `TestACommitteeThatIsCutOffBeyondTheHorizonLosesNoFault` shows the fix.

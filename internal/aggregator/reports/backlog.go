@@ -34,13 +34,18 @@ func (s *Store) Pull(key Key, active *state.ActiveEpoch) {
 func (s *Store) Rest(key Key, needed func(committee int) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w, head := s.windows[key], s.head(); w != nil && w.bytes == 0 && key.Window < head.Decided()-head.Schedule.Horizon() {
+	w, head, useful := s.windows[key], s.head(), false
+	if w == nil {
+		return
+	}
+	w.pulled = false
+	for committee := range w.slots {
+		slot := &w.slots[committee]
+		slot.spent = !needed(committee)
+		useful = useful || slot.seats != 0 && (!slot.spent || key.Window >= head.Decided()-wire.EvidenceWindows)
+	}
+	if !useful && key.Window < head.Decided()-head.Schedule.Horizon() {
 		delete(s.windows, key) // There can be a thousand of them.
-	} else if w != nil {
-		w.pulled = false
-		for committee := range w.slots {
-			w.slots[committee].spent = !needed(committee)
-		}
 	}
 }
 
@@ -117,6 +122,9 @@ func (s *Store) shed(head *state.Head, now time.Time) {
 			continue
 		}
 		for committee := range w.slots {
+			if w.slots[committee].findings == nil {
+				continue
+			}
 			slot, half := &w.slots[committee], quota(head, w.activeEpoch, committee)/2
 			for seat, findings := range slot.findings {
 				collector := w.activeEpoch.Committees[committee].Members[seat]

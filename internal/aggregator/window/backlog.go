@@ -15,8 +15,8 @@ const (
 	backlogPatience = time.Minute
 	// listPatience is how long it waits for any report. With a last turn, that is under five minutes. Its addendum takes the rest.
 	listPatience = 270 * time.Second
-	// parkedRest is the time between the turns of a parked window, while no collector comes back.
-	parkedRest = 25 * time.Second
+	// While no collector comes back, the time between a parked window's turns grows from the first of these to the second.
+	parkedRest, longestRest = 25 * time.Second, 2 * time.Minute
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
 	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
@@ -65,17 +65,13 @@ func (b *backlog) pastHorizon(schedule wire.Schedule, window int64, at time.Time
 }
 
 // listWaits reports whether a missed window's list is to go on waiting, and not leave that to its addendum.
+// It does while collectors are still coming back.
 func (b *backlog) listWaits(t *tally, now time.Time) bool {
 	waited := now.Sub(later(b.Since, t.head.Schedule.Close(t.key.Window)))
 	if waited < backlogPatience || t.turnAt.Before(b.beganAt.Add(wire.Cutoff)) {
 		return true
 	}
-	for i := range t.committees {
-		if waited < listPatience && t.needs(i) && !b.staysSilent(i, t.committees[i].counted) {
-			return true
-		}
-	}
-	return false
+	return waited < listPatience && (t.expectant || now.Sub(later(b.grewAt, b.stranded.returnedAt)) < backlogPatience)
 }
 
 // stepBacklog steps the missed windows' tallies, and starts the next batch of turns once the last is over.
@@ -148,7 +144,8 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 // parkedIsDue reports whether a window with no tally should have a turn. One that has had none should.
 func (all *tallies) parkedIsDue(schedule wire.Schedule, window int64, now time.Time) bool {
 	p, b := all.parked[window], &all.backlog
-	return !p.dueAt.After(now) && (b.away.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= parkedRest || b.pastHorizon(schedule, window, now))
+	rest := min(max(parkedRest, now.Sub(p.missedAt)/40), longestRest)
+	return !p.dueAt.After(now) && (b.away.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(schedule, window, now))
 }
 
 // conclude ends a list that needs no more turns, once the log has all its alerts. One that has dropped its weak

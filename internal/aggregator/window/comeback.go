@@ -28,7 +28,7 @@ type comeback struct {
 	Term uint64
 	// Since is when the last outage ended. The others say until when any seat counts as away, and as stranded.
 	Since, AwayUntil, StrandedUntil time.Time
-	// UnreachedAt is the last close at which hardly any collector reached the cluster.
+	// UnreachedAt is the last close at which most of some committee did not reach the cluster. The horizon counts from then.
 	UnreachedAt time.Time
 }
 
@@ -51,6 +51,8 @@ type backlog struct {
 	// beganAt is when this leader took over, or the last outage ended if that was later.
 	beganAt        time.Time
 	away, stranded roll
+	// grewAt is when a missed window last got a report that its earlier turns had not.
+	grewAt time.Time
 }
 
 func (b *backlog) begin(at time.Time, from comeback) {
@@ -73,12 +75,14 @@ func (b *backlog) resume(head *state.Head, resumed time.Time) {
 func (b *backlog) callRoll(t *tally, m moment) {
 	b.AwayUntil, b.StrandedUntil = time.Time{}, time.Time{}
 	unreached := t.phase == finished && t.unreached()
-	if unreached {
-		b.UnreachedAt = later(b.UnreachedAt, m.closed)
-	}
+	// Each open window keeps its epoch in memory, so one dead committee must not hold every edit of hours.
+	affordable := unreached || int64(len(t.head.Earlier)) <= t.head.Schedule.Horizon()
 	for i := range t.committees {
 		c := &t.committees[i]
 		silent := t.phase == finished && c.merged == 0 && t.needs(i)
+		if silent && affordable {
+			b.UnreachedAt = later(b.UnreachedAt, m.closed)
+		}
 		c.away |= b.away.call(t, m, i, silent, &b.AwayUntil)
 		orphaned := t.orphaned(m, i)
 		c.stranded |= b.stranded.call(t, m, i, silent && unreached || orphaned, &b.StrandedUntil)
@@ -112,15 +116,6 @@ func (r *roll) call(t *tally, m moment, committee int, gone bool, last *time.Tim
 		*last = later(*last, a.until)
 	}
 	return seats
-}
-
-// staysSilent reports whether most of a committee is still away, although the rest has long shown that the cluster can be reached.
-func (b *backlog) staysSilent(committee int, counted uint64) bool {
-	if committee >= len(b.away.committees) {
-		return false
-	}
-	back := counted &^ b.away.committees[committee].seats
-	return back != 0 && !majority(back, counted) && b.stranded.committees[committee].seats == 0
 }
 
 // unreached reports whether over four fifths of a window's reports are absent. So many collectors hardly die together.

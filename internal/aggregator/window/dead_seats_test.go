@@ -30,12 +30,13 @@ func TestKnownIssueACommitteeThatDiesInAnOutageDefersLiveLists(t *testing.T) {
 	})
 }
 
-func TestKnownIssueADeadMinorityKeepsAnOutagesListOpenForMinutes(t *testing.T) {
+func TestADeadMinorityKeepsAnOutagesListOpenForOnlyAMinute(t *testing.T) {
 	t.Parallel()
 	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
 		outage := time.Since(r.closed())
 		r.holdToCutoff()
-		waited := r.result().final - outage
-		knownbug.Shows(t, waited > backlogPatience+wire.Cutoff, "it ends %v after the outage", waited)
+		if waited := r.result().final - outage; waited > backlogPatience+wire.Cutoff {
+			t.Errorf("it ends %v after the outage", waited)
+		}
 	})
 }

@@ -83,7 +83,7 @@
 // A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the live
 // ones follow. Such a window is missed, and so is one that at its cutoff needs a report which had no cluster to go
 // to: see [tally.misses]. Any other list ends at its cutoff. If it still needs a report, its window is missed from then on,
-// and further alerts go into its addendum. A list that has waited for [listPatience] ends in the same way.
+// and further alerts go into its addendum. So does one that [backlog.listWaits] gives up on.
 //
 // Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:

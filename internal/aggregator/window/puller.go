@@ -114,10 +114,16 @@ func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
 			continue
 		}
 		reachable, behind, none := all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch), all.Reports.None(key)
+		alive := slices.Clone(reachable)
 		for _, pick := range slices.Concat(behind, none) {
 			reachable[pick.Committee] &^= pick.Seats
 		}
 		todo := p.step(now, all.Reports.Held(key, p.activeEpoch), reachable)
+		for _, w := range p.wants {
+			if seats := alive[w.Committee] &^ w.Merged; p.answered && seats != 0 {
+				todo.arrived = append(todo.arrived, reports.Pick{Committee: w.Committee, Seats: seats})
+			}
+		}
 		all.ask(key, p.activeEpoch, todo.ask)
 		all.deliver(head, p.leader, &delivery{Key: key, None: none}, todo, func(pick reports.Pick) (packedView, error) {
 			counted := p.wants[slices.IndexFunc(p.wants, func(w want) bool { return w.Committee == pick.Committee })].Counted

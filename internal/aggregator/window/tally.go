@@ -118,6 +118,7 @@ type committee struct {
 	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
 	awaited uint64
 	// arrived are the seats that holders have named ahead of their views, and away and stranded those that had yet to come back at the close.
+	// In a turn, holders name all that they have lately heard from.
 	arrived, away, stranded uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ type turns struct {
 	missedAt, turnAt, dueAt time.Time
 	// thorough says that its last turn got all that could be got, and overstayed that its list has also waited long enough.
 	thorough, overstayed bool
+	// absent is the fewest needed reports that any turn has lacked, or 0 before the first.
+	absent int
+	// expectant says that its last turn lacked the report of a collector that is alive, or of a committee that may have yet to find the cluster.
+	expectant bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
 	// ending says that nothing more is waited for. Any further turn only tidies up, and comes first. over says that none is left.
@@ -36,7 +41,7 @@ func (t *tally) beginTurn(m moment, b *backlog) *request {
 	room := linesPerFetch
 	for i := range t.committees {
 		c := &t.committees[i]
-		c.wanted = t.needs(i)
+		c.wanted, c.arrived = t.needs(i), 0
 		if c.fetching = c.split && room > 0; c.fetching {
 			room -= len(t.activeEpoch.Committees[i].Lines)
 		}
@@ -84,7 +89,8 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		t.mergeFetched(i)
 	}
 	t.rankWeak()
-	split, unasked := false, false
+	split, unasked, absent := false, false, 0
+	t.expectant = false
 	for i := range t.committees {
 		c, held := &t.committees[i], uint64(0)
 		for _, a := range t.holders {
@@ -92,7 +98,15 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		}
 		c.split, c.fetching = t.needs(i) && majority(held, c.counted) && !c.covers(held), false
 		split, unasked = split || c.split, unasked || t.needs(i) && (t.byOwners || !c.wanted)
+		if t.needs(i) {
+			answered := c.known | c.merged | c.none
+			absent, t.expectant = absent+count(c.counted&^answered), t.expectant || answered == 0 || c.arrived&c.counted&^answered != 0
+		}
 	}
+	if absent < t.absent {
+		b.grewAt = m.now
+	}
+	t.absent = min(absent, cmp.Or(t.absent, absent))
 	clear(t.holders)
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
 	t.thorough = !split && !unasked
