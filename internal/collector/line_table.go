@@ -100,8 +100,11 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 		c.detector.SetLines(r.lines)
 		c.generation++
 	}
-	c.voidOldAddresses(r)
 	r.wasAddressed = c.lineTable.wasAddressed
+	if before := c.uplink.BeforeOutage(); starting && before != nil { // The baselines have the silences of its addresses.
+		c.lineTable = newLineTable(before)
+	}
+	c.voidOldAddresses(r)
 	c.lineTable = r
 	if starting {
 		c.running = c.now()

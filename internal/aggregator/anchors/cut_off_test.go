@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -160,6 +161,56 @@ func TestAFaultThatBeginsAfterAPowerCutIsRecorded(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its collectors are back before the aggregators, with them, or after the edit.
+func TestALineThatMovesInAnOutageDoesNotAlertIfItsCollectorsRestart(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			onLeases(t, 0, func(c *carrier, network *leasing) {
+				random := rand.New(rand.NewPCG(seed, 2))
+				pause := func(most time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(most)))) }
+				c.giveDisks(c.CollectorNames())
+				restart, edit := c.crashFirst(3), network.lease(2, "line-3")
+				time.Sleep(40 * time.Second)
+				pause(c.Schedule.Window)
+				for _, name := range c.CollectorNames() {
+					c.stops[name]()
+				}
+				steps := []func(){restart, func() { c.put(edit) }}
+				for _, step := range slices.Insert(steps, int(seed), func() { c.restart(c.CollectorNames()...) }) {
+					step()
+					pause(time.Second)
+				}
+				time.Sleep(2 * time.Minute)
+				if alerts := c.alertsIn(12, "late/addendum"); len(alerts) > 0 {
+					c.t.Errorf("the alerts are %v", alerts)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueAddressesThatChangeWhileDisksStallMisleadCollectors(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		stall := func(length time.Duration) {
+			for _, a := range c.Aggregators {
+				a.SetSyncTime(length)
+			}
+		}
+		old, _ := network.addresses.LoadAndDelete("line-5")
+		network.strangers.Store(old, true)
+		edit := network.lease(2, "line-3")
+		edit.Put = append(edit.Put, client.LinePut{Line: "line-4", Address: new(old.(string))})
+		stall(time.Minute)
+		time.Sleep(time.Minute - time.Second)
+		stall(0)
+		c.put(edit)
+		time.Sleep(2 * time.Minute)
+		alerts := c.alertsIn(10)["line-3"]
+		story := c.stories(10, "line-5")["line-5"]
+		knownbug.Shows(c.t, alerts > 0 || strings.Contains(story[3:], "."), "the line that moved alerts in %d windows, and the dead one's are %s", alerts, story)
+	})
 }
 
 // giveDisks restarts some collectors with data folders, and lets them learn their lines again.

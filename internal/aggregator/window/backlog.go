@@ -71,7 +71,7 @@ func (b *backlog) listWaits(t *tally, now time.Time) bool {
 	if waited < backlogPatience || t.turnAt.Before(b.beganAt.Add(wire.Cutoff)) {
 		return true
 	}
-	return waited < listPatience && (t.expectant || now.Sub(later(b.grewAt, b.stranded.returnedAt)) < backlogPatience)
+	return waited < listPatience && t.expectant
 }
 
 // stepBacklog steps the missed windows' tallies, and starts the next batch of turns once the last is over.

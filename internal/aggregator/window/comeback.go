@@ -51,12 +51,12 @@ type backlog struct {
 	// beganAt is when this leader took over, or the last outage ended if that was later.
 	beganAt        time.Time
 	away, stranded roll
-	// grewAt is when a missed window last got a report that its earlier turns had not.
-	grewAt time.Time
+	// grewAt has, by committee, when a missed window last got an answer that its earlier turns had not.
+	grewAt map[int]time.Time
 }
 
 func (b *backlog) begin(at time.Time, from comeback) {
-	*b = backlog{comeback: from, beganAt: at, away: roll{assumed: from.AwayUntil, returnedAt: at}, stranded: roll{assumed: from.StrandedUntil}}
+	*b = backlog{comeback: from, beganAt: at, grewAt: map[int]time.Time{}, away: roll{assumed: from.AwayUntil, returnedAt: at}, stranded: roll{assumed: from.StrandedUntil}}
 }
 
 // resume takes the end of the last outage. A cluster's first start is none.

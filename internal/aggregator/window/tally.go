@@ -131,6 +131,9 @@ type committee struct {
 
 	// The rest is for a missed window. none are the seats that have said that they have no report.
 	none uint64
+	// answered are the seats that had reported, or said so, by the end of the last turn. turned says that there was one.
+	answered uint64
+	turned   bool
 	// split says that holders together had more than any view in the last turn. fetched has what they have sent on in this one.
 	split   bool
 	fetched reports.Batch

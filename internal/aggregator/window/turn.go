@@ -1,7 +1,6 @@
 package window
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,9 +21,7 @@ type turns struct {
 	missedAt, turnAt, dueAt time.Time
 	// thorough says that its last turn got all that could be got, and overstayed that its list has also waited long enough.
 	thorough, overstayed bool
-	// absent is the fewest needed reports that any turn has lacked, or 0 before the first.
-	absent int
-	// expectant says that its last turn lacked the report of a collector that is alive, or of a committee that may have yet to find the cluster.
+	// expectant says that its last turn lacked reports of a committee that is still coming back.
 	expectant bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
@@ -89,7 +86,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		t.mergeFetched(i)
 	}
 	t.rankWeak()
-	split, unasked, absent := false, false, 0
+	split, unasked := false, false
 	t.expectant = false
 	for i := range t.committees {
 		c, held := &t.committees[i], uint64(0)
@@ -98,21 +95,25 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		}
 		c.split, c.fetching = t.needs(i) && majority(held, c.counted) && !c.covers(held), false
 		split, unasked = split || c.split, unasked || t.needs(i) && (t.byOwners || !c.wanted)
-		if t.needs(i) {
-			answered := c.known | c.merged | c.none
-			absent, t.expectant = absent+count(c.counted&^answered), t.expectant || answered == 0 || c.arrived&c.counted&^answered != 0
-		}
+		t.expectant = b.comingBack(i, c, m.now) && t.needs(i) || t.expectant
 	}
-	if absent < t.absent {
-		b.grewAt = m.now
-	}
-	t.absent = min(absent, cmp.Or(t.absent, absent))
 	clear(t.holders)
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
 	t.thorough = !split && !unasked
 	if t.over = t.ending && t.thorough; !t.ending && !split {
 		t.dueAt = m.now.Add(min(max(repeat, m.now.Sub(t.missedAt)/8), wire.Cutoff))
 	}
+}
+
+// comingBack takes a committee at the end of a turn. It is still coming back if none of it has answered,
+// if one of it has lately done so, or if one that has not is alive, and so may be working through its backlog.
+func (b *backlog) comingBack(index int, c *committee, now time.Time) bool {
+	answered := c.known | c.merged | c.none
+	if c.turned && answered&^c.answered != 0 {
+		b.grewAt[index] = now
+	}
+	c.turned, c.answered = true, c.answered|answered
+	return answered == 0 || now.Sub(b.grewAt[index]) < backlogPatience || c.arrived&c.counted&^answered != 0
 }
 
 // collect keeps the reports that a holder has sent on, until the turn is over.

@@ -46,6 +46,16 @@ func (u *Uplink) Outage() Outage {
 	return u.outage
 }
 
+// BeforeOutage returns the last assignment from before an Outage whose reports are still held, or nil. It may be the last run's.
+func (u *Uplink) BeforeOutage() *wire.Assignment {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.hold == nil {
+		return nil
+	}
+	return u.hold.before
+}
+
 // heardOfAddresses returns when the collector last knew them to be right.
 func (u *Uplink) heardOfAddresses() time.Time {
 	u.mu.Lock()
