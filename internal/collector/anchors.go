@@ -16,6 +16,7 @@ const mostQuestions = 4
 
 // askForAnchors needs the lock.
 func (c *Collector) askForAnchors(window int64, news *memory.News) {
+	c.memory.NoteShared(c.lineTable.shared, c.lineTable.index, news) // It needs that for the answers.
 	a := c.lineTable.assignment
 	for _, duty := range a.Duties() {
 		for asked := range slices.Chunk(c.memory.Due(window, duty.Lines, c.lineTable.index, news, mostQuestions*wire.MaxAsked), wire.MaxAsked) {

@@ -80,7 +80,6 @@ type Collector struct {
 	memory       *memory.Memory
 	running      time.Time // since when, by the cluster's time
 	readings     []reading
-	ownFaults    map[string]bool // the lines whose active faults began while they shared no address
 	skew         skew
 	generation   int32 // grows whenever the lines or the metric config change
 	configured   int32 // the generation that began with this metric config

@@ -54,27 +54,13 @@ func (c *Collector) withholdShared(values []float64, news *memory.News) []float6
 	for _, names := range []map[string]bool{c.lineTable.shared, c.lineTable.sharedIP} {
 		for name := range names {
 			line := c.lineTable.index[name]
-			inOutage := c.lineTable.shared[name] && news.Fresh && news.Faulty.Has(uint32(line)) && !c.ownFaults[name]
+			inOutage := c.lineTable.shared[name] && news.Fresh && news.Faulty.Has(uint32(line)) && c.memory.FailedWhileShared(name)
 			if c.answeredByOthers(line) && !inOutage && !memory.ClearFault(values[line]) {
 				values[line] = math.NaN()
 			}
 		}
 	}
 	return values
-}
-
-// noteOwnFaults brings ownFaults up to date. The caller holds the lock.
-func (c *Collector) noteOwnFaults(news *memory.News) {
-	if !news.Told {
-		return
-	}
-	own := map[string]bool{}
-	for line, name := range c.lineTable.lines {
-		if news.Faulty.Has(uint32(line)) && (!c.lineTable.shared[name] || c.ownFaults[name]) {
-			own[name] = true
-		}
-	}
-	c.ownFaults = own
 }
 
 // answeredByOthers reports whether the answers to a line's probes may be another line's. The caller holds the lock.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
@@ -119,16 +120,51 @@ func TestAnswersEndASharedOutageButNoOlderFault(t *testing.T) {
 	})
 }
 
-func TestKnownIssueARestartLetsASharedAddressEndAnOlderFault(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		data := t.TempDir()
-		b, a := afterSharedOutage(t, data)
-		b.stop()
-		b = newBench(t, data, a)
+func TestASharedAddressEndsOnlyItsOwnOutageWhoeverAsksIt(t *testing.T) {
+	succeeded := func(marks anchor.Marks) func(*testing.T, *bench, string, *wire.Assignment) *bench {
+		return func(t *testing.T, old *bench, _ string, a *wire.Assignment) *bench {
+			old.stop()
+			b := newBenchWith(t, "", a, nil)
+			for _, position := range old.everyLine() {
+				offered := old.offered(position)
+				for i := range offered {
+					offered[i].Marks |= marks
+				}
+				b.store([]uint32{position}, offered)
+			}
+			return b
+		}
+	}
+	type story struct {
+		next  func(t *testing.T, old *bench, data string, a *wire.Assignment) *bench
+		blind []uint32
+	}
+	eachCase(t, map[string]story{
+		"restarted": {func(t *testing.T, old *bench, data string, a *wire.Assignment) *bench {
+			old.stop()
+			return newBench(t, data, a)
+		}, []uint32{1}},
+		"reconfigured": {func(_ *testing.T, old *bench, _ string, _ *wire.Assignment) *bench {
+			old.takeMetricConfig("metrics: {other: {ignore: true}}")
+			return old
+		}, []uint32{1}},
+		"replaced":  {succeeded(0), []uint32{1}},
+		"evacuated": {succeeded(anchor.Distrusted), []uint32{0, 1}},
+	}, func(t *testing.T, data string, c story) {
+		old, a := afterSharedOutage(t, data)
+		b := c.next(t, old, data, a)
 		b.tell(troubleOf([]uint32{0, 1}, nil))
 		b.probeAll(120, 0)
+		b.wantLast(nil, c.blind)
+	})
+}
+
+// L0's modem may have died during the outage, and the answers be another line's. It should be blind, and its incident should end all the same.
+func TestKnownIssueTheEndOfASharedOutageVouchesForEveryLine(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := afterSharedOutage(t, t.TempDir())
 		sent := b.sent()
-		knownbug.Shows(t, !slices.Contains(sent[len(sent)-1].NoData, 1), "another line's answers make the dead L1 read healthy")
+		knownbug.Shows(t, !slices.Contains(sent[len(sent)-1].NoData, 0), "L0 reads healthy")
 	})
 }

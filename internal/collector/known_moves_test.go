@@ -107,29 +107,3 @@ func TestOnlyARenewedAnchorExcusesAWorseLevel(t *testing.T) {
 		wantStory(t, b.feedLevels(60, margin(20.5), margin(8.5)), 3, `\?{0,10}\.+`)
 	})
 }
-
-// Each collector has two pollers of its own, whose series differ only in the pollers' names. L3 fails as the old collector dies.
-func TestKnownIssueAMoveLearnsAFaultInSeriesWithOtherLabels(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		old := newBenchOn(t, "", nil)
-		old.feedWays(40, "instance", []string{"1", "2"}, twoWays, twoWays)
-		got := story(successorOf(t, old).feedWays(70, "instance", []string{"3", "4"}, twoWays, levels{"3": 18, "4": 8}), 3)
-		knownbug.Shows(t, strings.Contains(got, "."), "a fall of 20 dB reads %s", got)
-	})
-}
-
-// twoWays has a line's two healthy levels, under their old labels and their new ones.
-var twoWays = levels{"1": 18, "2": 28, "3": 18, "4": 28}
-
-func TestKnownIssueAFaultWhoseLabelsChangeInAMoveStaysBlindAfterItsRepair(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		old := newBenchOn(t, "", nil)
-		old.feedWays(40, "ifIndex", []string{"1", "2"}, twoWays, twoWays)
-		wantStory(t, old.feedWays(10, "ifIndex", []string{"1", "2"}, twoWays, levels{"1": 18, "2": 8}), 3, `.?A+`)
-		got := story(heirOf(t, old, nil).feedWays(100, "ifIndex", []string{"3", "4"}, twoWays, twoWays), 3)
-		wantLetters(t, got, `[^A]+`)
-		knownbug.Shows(t, !strings.HasSuffix(got, "."), "back at its old levels, the line reads %s", got)
-	})
-}

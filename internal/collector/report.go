@@ -51,7 +51,6 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	values, news := c.detector.Seal(window), c.newsFor(window)
 	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
 	values = c.withholdBehind(values, behind)
-	c.noteOwnFaults(news)
 	values = c.withholdShared(values, news)
 	duty := c.dutyFor(window)
 	c.keep(window, duty, values)

@@ -10,7 +10,6 @@ import (
 
 func TestANewConfigPassesNoFaultWhateverTheLastWindowShowed(t *testing.T) {
 	t.Parallel()
-	const unseen = "the last save is older than the fault"
 	a := assignment(0, names(0, 20))
 	for name, stop := range map[string]func(b *bench, data string){
 		"the poller stops first": func(b *bench, _ string) {
@@ -24,7 +23,7 @@ func TestANewConfigPassesNoFaultWhateverTheLastWindowShowed(t *testing.T) {
 			b.stop()
 			newBenchFor(b.t, data, a, detect.Low).stop()
 		},
-		unseen: func(b *bench, _ string) { b.stop() },
+		"the last save is older than the fault": func(b *bench, _ string) { b.stop() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			data := t.TempDir()
@@ -33,11 +32,7 @@ func TestANewConfigPassesNoFaultWhateverTheLastWindowShowed(t *testing.T) {
 				b.poll(warmUp)
 				stop(b, data)
 				newBenchFor(t, data, a, unheard).stop()
-				if name == unseen {
-					meetFaulty(t, data, detect.Both)
-				} else {
-					meetShelved(t, data)
-				}
+				meetShelved(t, data)
 			})
 		})
 	}

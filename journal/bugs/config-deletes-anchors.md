@@ -13,4 +13,4 @@ A coming line whose anchors are all ignored needs no warm-up. Giving such a coll
 
 **Cost.** A change of config has every collector fetch its anchors once. A step no longer waits for a missing poller of a collector that changes regions in this way; the next step does.
 
-**Still open.** A tester of this fix showed three older cases on real programs. A state that is sent on change is not awaited after an undo and a move. A tolerated level is learnt by new collectors. And only the last config's levels are kept for an undo. No fix was tried: `TestKnownIssueUndoingAConfigDoesNotBringBackEveryFault`.
+**Later.** A tester of this fix showed [three older cases](undone-config-missed-faults.md) on real programs.

@@ -10,4 +10,4 @@ Found in the list of known issues.
 
 **Tests.** `TestAFloodThatBeginsUnderAMistakenConfigIsNotLearnt`.
 
-**Still open.** Traffic is left out, since it moves with the time of day: `TestKnownIssueAFallInTrafficThatBeginsUnderAMistakenConfigIsLearnt`.
+**Later.** Traffic was left out [at first](undone-config-missed-faults.md).

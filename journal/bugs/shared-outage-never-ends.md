@@ -13,4 +13,4 @@ Undoing the earlier fix would have made a dead modem there read healthy for good
 
 **Cost.** After each such outage, a dead modem there reads healthy for about 32 windows. Then the lines open a new incident for having no data.
 
-**Still open.** A collector knows where a fault began only while it runs: `TestKnownIssueARestartLetsASharedAddressEndAnOlderFault`.
+**Later.** A collector knew where a fault began [only while it ran](restart-ends-fault-at-shared-address.md).

@@ -2,9 +2,9 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -104,17 +104,29 @@ func TestAFloodThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 	}
 }
 
-// Only the levels of gauges and errors are noted at a change of config.
-func TestKnownIssueAFallInTrafficThatBeginsUnderAMistakenConfigIsLearnt(t *testing.T) {
+// Meanwhile the other lines' traffic has halved or trebled, as it does with the time of day.
+func TestAFallInTrafficThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 	t.Parallel()
-	b, lost := newBench(t, 10, Config{}), 0.0
-	b.metric = "ifHCInOctets"
-	s := running(func(line, _ int) float64 { return math.Round(1e4 * b.noisy(0, 0) * (1 - lost*oneIf(line == 0))) })
-	b.quiet(60, s)
-	b.Reconfigure(Config{Others: MetricConfig{Ignore: true}})
-	lost = 0.9
-	b.skip(20)
-	b.Reconfigure(Config{})
-	healthy := b.healthyOf(100, s)
-	knownbug.Shows(t, healthy > 10, "once the config is undone, a tenth of the traffic reads healthy in %d windows", healthy)
+	for name, mistake := range map[string]Config{"ignored": {Others: MetricConfig{Ignore: true}}, "tolerated": tolerant(1e5)} {
+		t.Run(name, func(t *testing.T) {
+			b, times := newBench(t, 10, Config{}), slices.Repeat([]float64{1}, 10)
+			b.metric = "ifHCInOctets"
+			s := running(func(line, _ int) float64 { return math.Round(1e2 * b.noisy(0, 0) * times[line]) })
+			b.quiet(60, s)
+			b.Reconfigure(mistake)
+			if copy(times, []float64{0.1, 0.5, 3}); b.Ignores(b.metric) {
+				b.skip(20)
+			} else {
+				b.quiet(60, s)
+			}
+			must.Do(b.Load(saved(t, b.Detector)))
+			b.Reconfigure(Config{})
+			for window := range 100 {
+				p := b.next(s)
+				if window > 2 && !(p[0] <= clearAt) || slices.ContainsFunc(p[1:], func(p float64) bool { return p <= alertAt }) {
+					t.Fatalf("window %d has %v", window, p)
+				}
+			}
+		})
+	}
 }

@@ -250,6 +250,9 @@ func (s Series) Remember(a *anchor.Anchor) {
 	if m.config.Local() {
 		return
 	}
+	if s.Alerts(a, false) {
+		s.noteAnchor(l)
+	}
 	least, most := l.Usual-l.Below, l.Usual+l.Above
 	if start := min(max(b.Anchor, least), most); !m.improves(b.Anchor-start) && math.Abs(b.Anchor-start) > b.Noise {
 		b.Anchor, b.Lead = start, 0

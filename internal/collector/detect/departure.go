@@ -56,7 +56,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	if read {
 		b.Last = (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
 	}
-	if read && s.fellEarly(m, previous, sorted) {
+	if read && (s.settleRecalled() || s.fellEarly(m, previous, sorted)) {
 		return 0, false
 	}
 	if b.Age < seeds {

@@ -182,6 +182,12 @@ func (d *Detector) Ignores(name string) bool {
 	return d.meaning(name).Ignore
 }
 
+// HoldsState reports whether a metric is tested, and sent only when it changes.
+func (d *Detector) HoldsState(name string) bool {
+	config := d.meaning(name)
+	return config.OnChange && !config.Ignore
+}
+
 // Observe takes one sample that has no labels, in any order. Of two with the same line, metric and time, one counts.
 func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
 	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !valid(v) {

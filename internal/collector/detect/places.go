@@ -29,9 +29,7 @@ func (d *Detector) countPlaces() {
 		p.latest = max(p.latest, m.latest)
 	}
 	for _, m := range d.metrics {
-		if p.latest-m.undo.At > int64(undoWithin) {
-			m.undo = undo{}
-		}
+		m.undo.expire(p.latest)
 		if !m.named && !m.config.Ignore {
 			p.taken, p.kept = p.taken+int(oneIf(!d.idle(m))), p.kept+1
 		}

@@ -33,12 +33,13 @@ func (d *Detector) Reconfigure(config Config) {
 // terms say under which meaning a metric's series were learnt. They are saved with those,
 // so that a config which changes across a restart does just what it would have done without one.
 type terms struct {
-	Sum      uint64 // of the whole meaning
-	Ignore   bool
-	OnChange bool
-	Measures profile.Measure
-	States   map[string]float64
-	Healthy  []float64
+	Sum       uint64 // of the whole meaning
+	Ignore    bool
+	OnChange  bool
+	Measures  profile.Measure
+	States    map[string]float64
+	Healthy   []float64
+	Tolerance Tolerance
 }
 
 func termsOf(m profile.Meaning) terms {
@@ -47,18 +48,18 @@ func termsOf(m profile.Meaning) terms {
 		limit = *m.Limit
 	}
 	m.Limit, m.Stated.Limit = nil, nil
-	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.OnChange, m.Measures, m.States, m.Healthy}
+	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.OnChange, m.Measures, m.States, m.Healthy, m.Tolerance}
 }
 
 // convert brings a metric's series from earlier terms to those of the present config.
 func (d *Detector) convert(id MetricID, was terms) {
 	m := d.metrics[id]
 	d.unshelve(id, was.Ignore)
-	earlier := m.undo
-	m.shelf, m.undo = d.shelve(m, was), d.noteLevels(m, was)
+	m.shelf = d.shelve(m, was)
+	d.noteLevels(m, was)
 	d.redefine(id, m.revised)
 	m.conform(profile.Meaning{Metric: profile.Metric{Measures: was.Measures, States: was.States, Healthy: was.Healthy}})
-	d.restoreLevels(id, earlier)
+	d.restoreLevels(id, was)
 }
 
 // rearrange drops the series that the config ignores, and gives the others the labels that it names.

@@ -237,9 +237,10 @@ func (t *sideTest) drifted() bool {
 
 // fellFar reports whether traffic is further under the least level that it has had than noise may excuse.
 func (t *sideTest) fellFar() bool {
-	s, b := t.series, &t.series.Baseline
-	return t.m.config.Bad != High && b.Least > 0 && b.Last < (1-mostFall)*b.Least && (s.Reader.Counter || t.m.volume)
+	return t.series.traffic(t.m) && farUnder(t.series.Baseline.Last, t.series.Baseline.Least)
 }
+
+func farUnder(level, least float64) bool { return least > 0 && level < (1-mostFall)*least }
 
 // improves reports whether a move is known to be for the better.
 func (m *metric) improves(move float64) bool {

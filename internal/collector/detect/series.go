@@ -67,6 +67,7 @@ type series struct {
 	Longest   float32 // seconds of its longest departure that has ended
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
+	Recalled  bool    // it is traffic that has its baseline from before it was ignored, and no level since: see undo.go
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Own       bool    // its baseline is known not to have been learnt during a fault: see package memory
 	OnLoan    bool    // it has taken over from a series that stopped, and has not been healthy since

@@ -86,6 +86,9 @@ func (s Series) SetOwn(own bool) { s.series().Own = own }
 // Current reports whether the series' samples are coming.
 func (s Series) Current() bool { return s.series().Until >= (s.d.buffer.closed+1)*s.d.buffer.length }
 
+// Level returns that of its last window.
+func (s Series) Level() float64 { return s.series().Baseline.Last }
+
 // Leveled reports whether it is tested against a baseline, as a link is not.
 func (s Series) Leveled() bool { return len(s.m.sides) > 0 }
 
@@ -141,7 +144,7 @@ func (s Series) Anchor() (a anchor.Anchor, _ bool) {
 	a.Mark(anchor.Pending, s.Learning())
 	a.Mark(anchor.Stopped, s.Stopped)
 	if s.Warm() && (own.faulty() || !own.fitful(m)) {
-		l, y := own.baseline(m), own.lastReference(m)
+		l, y := s.handedOn(), own.lastReference(m)
 		tolerance := math.Inf(1)
 		for _, side := range m.sides {
 			tolerance = min(tolerance, max(y.bound, y.harm[side]+y.least))

@@ -39,6 +39,10 @@ type check struct {
 	vote int
 	// unlisted says that the cluster has no anchors for the line, so the collector has made this one up.
 	unlisted bool
+	// guessed says that its series has other labels than its anchor: see relabelled.go.
+	guessed bool
+	// unheard says that it is of a state that is sent on change, and has been ignored. Nobody knows that until it is sent again.
+	unheard bool
 	// series is the name under which its samples have come, if any have.
 	series   string
 	anchored bool // it is tested against the anchor
@@ -71,6 +75,8 @@ type sighting struct {
 	Spells  int  `json:"spells,omitempty"`
 	Windows int  `json:"windows,omitempty"`
 	Out     bool `json:"out,omitempty"`
+	// Ignored says that the config ignored its metric, by which it is then listed, while its line was being checked.
+	Ignored bool `json:"ignored,omitempty"`
 	// followedTo is the time of its last sample before a restart, if it had lately alerted.
 	followedTo time.Time
 }
@@ -119,6 +125,7 @@ func (c *check) adjusted(l *line) anchor.Anchor {
 	if a.Has(anchor.Blamed) {
 		a.Sizes[anchor.Fault] = cmp.Or(a.Sizes[anchor.Fault], c.fault)
 	}
+	a.Mark(anchor.Distrusted, a.Has(anchor.Distrusted) || c.guessed)
 	// A place is known after a poll of the other lines, if at all.
 	a.Mark(anchor.Near, !l.moved && (c.near || c.place == nil && c.watched.polls < 2))
 	c.place.move(&a)
@@ -138,7 +145,7 @@ func (c *check) onTrial(l *line, s detect.Series) bool {
 
 // awaited reports whether the line cannot be called healthy without a check's series.
 func (c *check) awaited(l *line) bool {
-	return c.anchor(l).Has(anchor.Blamed) || !c.told.Has(anchor.Stopped) && !c.excused && !l.restarted && !l.reconfigured
+	return c.anchor(l).Has(anchor.Blamed) || c.unheard || !c.told.Has(anchor.Stopped) && !c.excused && !l.restarted && !l.reconfigured
 }
 
 // mayResume reports whether a series that had stopped before a restart is still waited for. It may have come back meanwhile, and shown the fault that nobody has explained.
@@ -272,7 +279,7 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 // Either its earlier collectors are finding it, or it has lasted and is too large for this collector's place, or for any.
 func (c *check) knownFault(l *line, s detect.Series) float32 {
 	switch {
-	case c.told.Has(anchor.Distrusted):
+	case c.told.Has(anchor.Distrusted), c.guessed:
 	case l.watched && !c.shifted && c.told.Has(anchor.Blamed):
 		return c.anchor(l).Sizes[anchor.Fault]
 	case s.Alerting():

@@ -107,11 +107,12 @@ func (l *line) pair(all []detect.Series) pairing {
 			i, found = sole[c.told.Metric]
 		}
 		if found && i >= 0 && p.checks[i] == nil {
-			p.checks[i] = c
+			p.checks[i], c.guessed = c, false
 		} else {
 			p.missing = append(p.missing, c)
 		}
 	}
+	p.guess(l)
 	for i, s := range all {
 		if !l.listed && p.checks[i] == nil {
 			p.checks[i] = &check{unlisted: true, told: anchor.Anchor{Key: s.Key, Marks: anchor.Pending}}
@@ -124,24 +125,13 @@ func (l *line) pair(all []detect.Series) pairing {
 
 // mayBeMissing reports whether a series that seems new to everybody may turn out to have an anchor.
 // It gets the labels that tell it from another only when that one has come too.
-func (p pairing) mayBeMissing(s detect.Series) bool {
+func (p *pairing) mayBeMissing(s detect.Series) bool {
 	return slices.ContainsFunc(p.missing, func(c *check) bool { return !c.done && !c.told.Has(anchor.Stopped) && c.told.Metric == s.Key.Metric })
 }
 
-// lacking returns the missing checks that the line cannot be called healthy without. One that is not blamed is let
-// off if its metric has got a working series that is new to everybody for each that is missing, as by a renaming.
-func (p pairing) lacking(l *line) []*check {
-	awaited := slices.DeleteFunc(slices.Clone(p.missing), func(c *check) bool { return c.done || !c.awaited(l) })
-	short := map[string]int{}
-	for _, c := range awaited {
-		short[c.told.Metric]++
-	}
-	for i, s := range p.all {
-		if p.checks[i] == nil && short[s.Key.Metric] > 0 && s.Current() && s.Calm() {
-			short[s.Key.Metric]--
-		}
-	}
-	return slices.DeleteFunc(awaited, func(c *check) bool { return short[c.told.Metric] == 0 && !c.anchor(l).Has(anchor.Blamed) })
+// lacking returns the missing checks that the line cannot be called healthy without.
+func (p *pairing) lacking(l *line) []*check {
+	return slices.DeleteFunc(slices.Clone(p.missing), func(c *check) bool { return c.done || !c.awaited(l) })
 }
 
 // lasting orders the reasons by how much they need an operator.
@@ -205,7 +195,10 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 			c.locate(l, s, m.placeFor(l, s, &c.told))
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
-		if !s.Own() && (c == nil && !p.mayBeMissing(s) || c != nil && c.done) {
+	}
+	p.endGuessesTogether()
+	for i, s := range p.all {
+		if c := p.checks[i]; !s.Own() && (c == nil && !p.mayBeMissing(s) || c != nil && c.done) {
 			s.SetOwn(true)
 			m.unsaved = true
 		}

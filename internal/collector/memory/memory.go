@@ -33,7 +33,8 @@
 // After a restart a series is still Own, but the collector may have missed a fault's onset. So it asks about
 // the lines that are not well, and calls none healthy until each series that the cluster blames has been calm.
 //
-// line.go and check.go have the rules, place.go where the collector is, offer.go what the collector gives the cluster, and accept.go what an acceptance does.
+// line.go and check.go have the rules, relabelled.go which anchor a series with new labels gets, place.go where the collector is,
+// offer.go what the collector gives the cluster, and accept.go what an acceptance does.
 package memory
 
 import (
@@ -73,6 +74,8 @@ type Memory struct {
 	names   anchor.Names      // of those
 	places  places
 
+	shared, wellShared map[string]bool // see shared.go
+
 	// offer reuses these, since each poll asks it about every line.
 	survey  []detect.Series
 	anchors []anchor.Anchor
@@ -84,7 +87,7 @@ type Memory struct {
 
 // New returns a Memory that knows no line.
 func New(detector *detect.Detector, window time.Duration) *Memory {
-	return &Memory{detector: detector, window: window, places: newPlaces(), lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}}
+	return &Memory{detector: detector, window: window, places: newPlaces(), lines: map[string]*line{}, pending: map[string]*acceptance{}, absent: map[string]*absence{}, offered: map[string][]byte{}, wellShared: map[string]bool{}}
 }
 
 // Move comes before the Detector's SetLines. It returns whether each of the lines was there before.
@@ -163,6 +166,7 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 		return
 	}
 	answer = m.recall(name, answer)
+	answer.Anchors = m.takeShared(name, l, answer)
 	wasOpen := l.open
 	l.open = answer.Past&anchor.Unexplained != 0 || slices.ContainsFunc(answer.Anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Blamed) })
 	l.contested = l.contested || l.open && !l.answered && !l.restarted
@@ -178,8 +182,12 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 	for _, a := range answer.Anchors {
 		if m.detector.Ignores(a.Metric) { // The config may be undone, or be that of another region.
 			a.Marks = a.Marks&^anchor.Blamed | anchor.Stopped
+			l.seen[a.Metric] = sighting{Ignored: true}
 		}
 		c := cmp.Or(before[a.Key], new(check))
+		if c.unheard = l.seen[a.Metric].Ignored && m.detector.HoldsState(a.Metric); c.unheard {
+			a.Mark(anchor.Stopped, false)
+		}
 		c.renew(a)
 		l.checks = append(l.checks, c)
 	}
@@ -323,7 +331,8 @@ func (m *Memory) Ready(position int) (ready bool, lacks string) {
 	all := m.detector.Survey(position)
 	l := m.lines[m.detector.Lines()[position]]
 	if l != nil {
-		if lacking := l.pair(all).lacking(l); len(lacking) > 0 {
+		p := l.pair(all)
+		if lacking := p.lacking(l); len(lacking) > 0 {
 			return false, lacking[0].told.Metric
 		}
 	}

@@ -37,6 +37,9 @@ func (m *Memory) offer(position int, name string) (anchors []anchor.Anchor, ok b
 			anchors = append(anchors, a)
 		}
 	}
+	if m.wellShared[name] && len(anchors) > 0 {
+		anchors = append(anchors, sharedAnchor)
+	}
 	m.anchors = anchors
 	return anchor.Sort(anchors), true
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// Version is that of Saved. Versions 1 to 4 are read as oldDoubts says.
-const Version = 5
+// Version is that of Saved. Versions 1 to 4 are read as oldDoubts says. Version 5 lacks WellShared, and Ignored in Seen.
+const Version = 6
 
 // Saved says how far one file of baselines can be believed. Anchors are not saved, but asked for again.
 type Saved struct {
@@ -28,6 +28,8 @@ type Saved struct {
 	Misfits   map[string]int         `json:"misfits,omitempty"`
 	// Seen is by line, and then by series.
 	Seen map[string]map[string]sighting `json:"seen,omitempty"`
+	// WellShared lists the lines that have had no fault at some time since they began to share their addresses.
+	WellShared []string `json:"well_shared,omitempty"`
 	oldDoubts
 }
 
@@ -55,7 +57,7 @@ func (o oldDoubts) contested() []string {
 // Save returns what goes with a file of baselines. It shares memory with m.
 func (m *Memory) Save(baselines uint32) Saved {
 	s := Saved{Version: Version, Baselines: baselines, Accepted: m.accepted, Pending: m.pending, Absent: m.absent, Places: m.places.known, Seen: map[string]map[string]sighting{}}
-	s.Misfits = maps.Clone(m.places.misfits)
+	s.Misfits, s.WellShared = maps.Clone(m.places.misfits), slices.Sorted(maps.Keys(m.wellShared))
 	for name, l := range m.lines {
 		for _, c := range l.checks {
 			if c.vote != 0 && !c.done { // It votes again after a restart.
@@ -84,7 +86,7 @@ func (s Saved) About(baselines uint32, accepted *int64) *Saved {
 		s.Baselines, s.Accepted = baselines, *cmp.Or(accepted, new(int64(unknownSerial)))
 	}
 	if s.Version >= 1 && s.Version <= Version && s.Baselines == baselines {
-		if s.Version < Version {
+		if s.Version < 5 {
 			s.Unchecked, s.Contested = s.unchecked(), s.contested()
 		}
 		s.Version, s.Before, s.oldDoubts = Version, nil, oldDoubts{}
@@ -106,6 +108,9 @@ func (m *Memory) Restore(s *Saved) {
 	m.accepted = s.Accepted
 	maps.Copy(m.places.known, s.Places)
 	maps.Copy(m.places.misfits, s.Misfits)
+	for _, name := range s.WellShared {
+		m.wellShared[name] = true
+	}
 	for name, a := range s.Absent {
 		if a != nil {
 			m.absent[name] = a
@@ -124,6 +129,9 @@ func (m *Memory) Restore(s *Saved) {
 				seen.followedTo = one.Last
 				l.seen[one.Name] = seen
 			}
+		}
+		for _, seen := range l.seen {
+			l.reconfigured = l.reconfigured || l.restarted && seen.Ignored
 		}
 		if m.lines[name] = l; s.Pending[name] != nil {
 			m.pending[name] = s.Pending[name]
