@@ -10,34 +10,41 @@ import (
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-// The new collector is 10 ms further from every line. L3's delay has risen by another 35 ms, which more than doubles it.
-func TestKnownIssueARiseInDelayJustBeforeAMoveIsLearnt(t *testing.T) {
+// The new collector is further from every line. L3's delay has more than doubled besides.
+func TestADelayThatDoublesJustBeforeAMoveIsNotLearnt(t *testing.T) {
 	t.Parallel()
-	got := storyOfAnUnseenRise(t, "rtt_ms", 30.5, 65.5)
+	for others, own := range map[float64]float64{30.5: 65.5, 27.5: 60.5, 40.5: 88.5} {
+		wantLetters(t, storyOfAnUnseenRise(t, "rtt_ms", others, own), `[^.]+`)
+	}
+}
+
+// The new collector is 10 ms further from every line. L3's delay has risen by another 20 ms.
+func TestKnownIssueASmallRiseInDelayJustBeforeAMoveIsLearnt(t *testing.T) {
+	t.Parallel()
+	got := storyOfAnUnseenRise(t, "rtt_ms", 30.5, 50.5)
 	knownbug.Shows(t, strings.Contains(got, "."), "the slow line reads %s", got)
 }
 
-// The old collectors are dead. L3 works, but a filter keeps this collector's probes from it.
-func TestKnownIssueASuccessorBlamesALineThatItCannotReach(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+// The old collectors are dead. Either L3 has died with them, or it works and a filter keeps its new collectors' probes from it alone.
+// Anchors, news and samples are the same for ever. A dead line that has worked is a clear fault, and must alert. So the other does too.
+func TestLimitASuccessorBlamesALineThatItCannotReach(t *testing.T) {
+	type world struct{ works, reachable float64 }
+	eachCase(t, map[string]world{"dead": {0, 1}, "filtered": {1, 0}}, func(t *testing.T, _ string, w world) {
 		b := newBenchKeeping(t, "", worked("probe_success"))
 		b.tell(troubleOf(nil, b.everyLine()))
-		got := story(b.feedLevels(40, levels{"probe_success": 1}, levels{"probe_success": 0}), 3)
-		knownbug.Shows(t, strings.Contains(got, "A"), "a line that it has never reached reads %s", got)
+		wantStory(t, b.feedLevels(40, levels{"probe_success": 1}, levels{"probe_success": w.works * w.reachable}), 3, `\?{0,20}A+`)
 	})
 }
 
-// The old collectors were 40 ms from the line, and are dead. This one is 100 ms from it.
-func TestKnownIssueADistantSuccessorLeavesAHealthyLineBlind(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+// The old collectors were 40 ms from the line, and are dead. No other line has an anchor, so none shows how far this collector is from them.
+// Either it is 60 ms further away, or the line has a fault of 60 ms. Anchors, news and samples are the same for ever, so any verdict is wrong in one world.
+func TestLimitADistantSuccessorLeavesAHealthyLineBlind(t *testing.T) {
+	type world struct{ further, fault float64 }
+	eachCase(t, map[string]world{"healthy": {further: 60}, "faulty": {fault: 60}}, func(t *testing.T, _ string, w world) {
 		b := newBenchOn(t, "", nil)
 		b.tell(troubleOf(nil, l3))
 		b.answering(gauge("rtt_ms", 40.5, 0.02))
-		got := story(b.feedLevels(100, rtt(100), rtt(100)), 3)
-		wantLetters(t, got, `[^A]+`)
-		knownbug.Shows(t, !strings.HasSuffix(got, "."), "a line as quick as its neighbours reads %s", got)
+		wantStory(t, b.feedLevels(100, rtt(100), rtt(40+w.further+w.fault)), 3, `\?+`)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // eachCase runs each in a bubble of its own, with a data folder.
@@ -229,18 +228,24 @@ func TestAnHeirNeverPassesABlamedFaultThatIsWithinItsAnchorsNoise(t *testing.T) 
 	})
 }
 
-// If every line is lower by the same amount, the cause is the place of the collector. One line alone may have a fault.
-func TestKnownIssueAnUndeclaredMetricThatASuccessorMeasuresLowerIsBlind(t *testing.T) {
-	eachCase(t, map[string]float64{"on all lines": 40.5, "on one": 60.5}, func(t *testing.T, _ string, others float64) {
-		b := newBenchKeeping(t, "", gauge("ping_ttl", 60.5, 0.02))
-		b.tell(troubleOf(nil, l3))
-		got := story(b.feedLevels(60, levels{"ping_ttl": others}, levels{"ping_ttl": 40.5}), 3)
-		if others != 40.5 {
-			wantLetters(t, got, `\?+`)
-			return
+// Every line is lower by the same amount, and the others see all but L3 well. So the cause is the place of the collector. One line alone may have a fault.
+func TestAnUndeclaredMetricThatASuccessorMeasuresLowerOnAllLinesIsHealthy(t *testing.T) {
+	type story struct {
+		others, own float64
+		blind       bool // the other lines have nobody to judge them either
+		want        string
+	}
+	eachCase(t, map[string]story{
+		"on all lines":      {40.5, 40.5, false, `\?+\.+`},
+		"on one":            {60.5, 40.5, false, `\?+`},
+		"further on one":    {40.5, 20.5, false, `\?+`},
+		"it may be a storm": {40.5, 40.5, true, `\?+`},
+	}, func(t *testing.T, _ string, c story) {
+		b := newBenchKeeping(t, "", gauge("hop_limit", 60.5, 0.02))
+		if b.tell(troubleOf(nil, l3)); c.blind {
+			b.tell(troubleOf(nil, b.everyLine()))
 		}
-		wantLetters(t, got, `[^A]+`)
-		knownbug.Shows(t, got[len(got)-1] != '.', "a healthy line reads %s", got)
+		wantStory(t, b.feedLevels(60, levels{"hop_limit": c.others}, levels{"hop_limit": c.own}), 3, c.want)
 	})
 }
 

@@ -39,7 +39,9 @@ func (d *Detector) AcceptAsOf(line int, given time.Time) (alerting bool) {
 // SetAcceptances says when each line was last accepted, even before it came to this collector. That only limits what a stream's past can show.
 func (d *Detector) SetAcceptances(given map[string]time.Time) { d.acceptedAt = given }
 
-func (s *series) troubled() bool { return s.HeldSince != 0 || s.suspect() || s.faulty() }
+func (s *series) troubled() bool {
+	return s.HeldSince != 0 || s.suspect() || s.faulty() || s.Baseline.Rate.Rise.unhealthy()
+}
 
 // noteTrouble follows a window's test. It takes whether the series was well before, and the time of its sample then.
 func (s *series) noteTrouble(m *metric, wasWell bool, before int64) {

@@ -47,6 +47,7 @@ type common struct {
 	habits [checks]habits
 	hints  hints
 	kinds  kinds
+	trips  trips
 
 	latest  int64   // the time of their last sample
 	slowest float32 // the longest polling interval that any has confirmed
@@ -95,6 +96,7 @@ func (m *metric) advance() {
 		c.latest, c.slowest = max(c.latest, s.Reader.LastTime), max(c.slowest, s.Reader.Interval*float32(oneIf(!s.Reader.Unconfirmed)))
 		c.kinds.add(&s.Reader)
 		c.hints.add(s)
+		c.trips.add(s)
 		if uses.add(s); b.keptAlive() { // Its swings are no noise of the steady lines.
 			continue
 		}

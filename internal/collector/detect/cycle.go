@@ -7,6 +7,8 @@ import (
 
 // The way out of a daily cycle looks like a decay, or a slight step. Only the way back tells them apart: a repair is a jump.
 // So every window of a gauge is followed here, also while it alerts, and a swing that was slow both ways loosens the rules of drift.go.
+// A cycle turns within half a day, and is home within a whole one. Until then a first swing has no verdict: see await.go.
+// After that it is a fault, even in a gauge that drift.go lets go anywhere: see stray.go.
 
 const (
 	oneDay = 24 * time.Hour
@@ -16,11 +18,22 @@ const (
 	tripBegins, tripCounts = 0.5, 0.9 * driftTolerances
 	// A swing may come swingSlack earlier in the day than the last one, and end as much later.
 	swingSlack = 3 * time.Hour
+	// A first swing is between these many tolerances deep. A shallower trip may be a slight step.
+	shallowestSwing, deepestSwing = driftTolerances, 7
+	// It moves by at most swingSpeed tolerances in an hour.
+	swingSpeed = 1.5
+	// It is clearly on its way back by turnsWithin.
+	turnsWithin = 13 * time.Hour
+	// No swing is jumpTolerances from its smoothed level, beyond its noise, in jumpWindows in a row.
+	jumpTolerances, jumpWindows = 0.6, 2
 )
 
 // A cycle is what a gauge has shown of its swings.
 type cycle struct {
 	Away   float32 // the smoothed distance from home, in tolerances
+	Record record
+	Slow   float32 // the same, over about anchorMemory
+	Freed  bool    // see frees
 	Trip   trip
 	Swings [2]swing // the last to each side
 }
@@ -31,6 +44,9 @@ type trip struct {
 	Peak      float32 // as Away
 	Out, Back float32 // seconds in the middle of each way
 	Alerted   bool
+	Jumps     uint8 // windows in a row that were far from the smoothed level. It stays at jumpWindows.
+	Told      bool  // it has alerted while it was unlike a swing
+	Strayed   bool  // it has outlasted any cycle
 }
 
 // A swing went Peak tolerances from home between two times.
@@ -43,24 +59,30 @@ type swing struct {
 func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	b := &s.Baseline
 	c, now := &b.Home.Cycle, s.Reader.LastTime
-	// A delay may double as it is. More would hide its decay for days.
-	if !b.Home.Known || m.stated() || c.frees(m) || m.quantity == delay && !m.twoSided() {
+	if !b.Home.Known || m.stated() {
 		return
 	}
 	elapsed = min(elapsed, slowLeg/4) // A gap shows no slowness.
-	c.Away += finite(((b.Last-b.Home.Level)/m.settling(b.Home.Level) - float64(c.Away)) * min(float64(elapsed)/float64(tripSmoothing), 0.5))
+	if c.Trip.Jumps < jumpWindows {
+		jump := math.Abs(b.fromHome(m)-float64(c.Away)) * m.settling(b.Home.Level)
+		c.Trip.Jumps = (c.Trip.Jumps + 1) * uint8(oneIf(jump > jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step)))
+	}
+	c.Away += finite((b.fromHome(m) - float64(c.Away)) * min(float64(elapsed)/float64(tripSmoothing), 0.5))
+	c.Slow += finite((float64(c.Away) - float64(c.Slow)) * float64(elapsed) / float64(anchorMemory))
+	c.Record.follow(max(c.Away, -c.Away), elapsed)
 	side := high
 	if c.Trip.Peak < 0 || c.Trip.Peak == 0 && c.Away < 0 {
 		side = low
 	}
 	t, sign := &c.Trip, float32(signs[side])
 	away, peak, slow := sign*c.Away, sign*t.Peak, float32(slowLeg.Seconds())
-	if away < max(tripBegins, peak/4) {
-		if peak >= tripCounts && t.Out >= slow && t.Back >= slow {
+	if withheld := s.Fault.Probation > 0 && t.Alerted && !t.Told; away < max(tripBegins, peak/4) && !withheld {
+		if peak >= tripCounts && t.Out >= slow && t.Back >= slow && !t.Strayed {
 			if last := c.Swings[side].Peak; last > 0 && !t.Alerted { // Or a fault that deepens day by day would never alert.
 				peak = last
 			}
 			c.Swings[side] = swing{t.From, now, peak}
+			c.Freed = c.Freed || time.Duration(now-t.From) >= oneDay/2
 		}
 		*t = trip{}
 		return
@@ -71,25 +93,36 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	t.Peak, t.Alerted = sign*max(peak, away), t.Alerted || s.faulty()
 	t.Out += float32(elapsed.Seconds() * oneIf(peak < tripCounts))
 	t.Back = (t.Back + float32(elapsed.Seconds())) * float32(oneIf(away < 0.75*peak))
+	s.recallStray(m)
+}
+
+// fromHome returns by how many tolerances the last level is over its home.
+func (b *baseline) fromHome(m *metric) float64 {
+	return (b.Last - b.Home.Level) / m.settling(b.Home.Level)
 }
 
 // swingTo returns how many tolerances from its home a gauge's cycle may have taken it by now, on one side.
 // A cycle might hide a fault that comes with every rain. So it holds only as far, at the same hours, and for a few days.
 func (s *series) swingTo(m *metric, side int) float64 {
 	all := &s.Baseline.Home.Cycle.Swings
-	if m.stated() || all[high].Peak+all[low].Peak == 0 {
+	// A delay may double as it is. More would hide its decay for days.
+	if m.stated() || all[high].Peak+all[low].Peak == 0 || m.quantity == delay && !m.twoSided() {
 		return 0
 	}
 	if s.Baseline.Home.Cycle.frees(m) {
 		return math.Inf(1)
 	}
-	last := all[side]
-	since := time.Duration(s.Reader.LastTime-last.From) + swingSlack
+	return s.Baseline.Home.Cycle.due(side, s.Reader.LastTime)
+}
+
+// due returns the depth of the last swing to one side if it is the time for another, or else 0.
+func (c *cycle) due(side int, now int64) float64 {
+	last := c.Swings[side]
+	since := time.Duration(now-last.From) + swingSlack
 	return float64(last.Peak) * oneIf(since < rangeMemory && since%oneDay < time.Duration(last.Until-last.From)+2*swingSlack)
 }
 
 // frees reports whether a gauge with no bad direction has swung for most of a day. It may be a temperature, which follows the weather anywhere.
 func (c *cycle) frees(m *metric) bool {
-	up, down := c.Swings[high], c.Swings[low]
-	return time.Duration(max(up.Until-up.From, down.Until-down.From)) >= oneDay/2 && m.twoSided() && m.quantity != decibels
+	return c.Freed && m.twoSided() && m.quantity != decibels
 }

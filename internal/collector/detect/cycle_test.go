@@ -106,27 +106,55 @@ func TestASwingThatDeepensDayByDayAlertsAgain(t *testing.T) {
 	}
 }
 
-// Until it has come back once, it looks like a decay. The line could be blind meanwhile.
-func TestKnownIssueTheFirstSwingOfALargeDailyCycleAlerts(t *testing.T) {
+// Until it has come back once, it looks like a decay, so the line is blind.
+func TestTheFirstSwingOfALargeDailyCycleDoesNotAlert(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, 12, Config{})
-	b.metric, b.alert = "snr_margin_db", alertAt
-	alerts := b.alertsOf(windowsADay, b.swinging(18, -9, 0.2))
-	knownbug.Shows(t, alerts > 0, "%d windows of its first day alert", alerts)
+	for _, c := range []struct {
+		metric    string
+		level, by float64
+		hour      int // at which the collector starts
+	}{{"snr_margin_db", 18, -9, 0}, {"snr_margin_db", 18, -12, 4}, {"snr_margin_db", 18, -12, 0}, {"rx_power_dbm", -18, -8, 21}, {"attenuation_db", 20, 10, 23}} {
+		b := newBench(t, 12, Config{})
+		b.metric, b.alert, b.window = c.metric, alertAt, 360*c.hour
+		if alerts := b.alertsOf(windowsADay, b.swinging(c.level, c.by, 0.2)); alerts > 0 {
+			t.Errorf("%v: %d windows of its first day alert", c, alerts)
+		}
+	}
 }
 
-func TestKnownIssueADelayThatTreblesEveryDayAlertsAgain(t *testing.T) {
+func TestAFirstSwingHidesNoFault(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, 12, Config{})
-	b.metric, b.alert = "rtt_ms", alertAt
-	s := b.swinging(20, 40, 0.2)
-	b.alertsOf(windowsADay, s)
-	alerts := b.alertsOf(windowsADay, s)
-	knownbug.Shows(t, alerts > 0, "%d windows of its second day alert", alerts)
+	for name, c := range map[string]struct {
+		level   func(hours float64) float64 // from noon on
+		windows int
+	}{
+		"it sticks":            {func(float64) float64 { return 9 }, 4 * 360},
+		"it turns, and sticks": {func(hours float64) float64 { return 9 + min(hours, 1) }, 15 * 360},
+		"it falls at once":     {func(float64) float64 { return 4 }, 30},
+		"it falls faster":      {func(hours float64) float64 { return 9 - 6*hours }, 360},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 12, Config{})
+			b.metric, b.alert = "snr_margin_db", alertAt
+			s := b.swinging(18, -9, 0.2)
+			b.alertsOf(9*360, s)
+			b.blind(3*360, s)
+			faulty := with(every(60, func(_, second int) float64 { return c.level(float64(second)/3600-12) + 0.2*b.random.NormFloat64() }), s)
+			b.within(c.windows, faulty)
+			b.alerting(100, faulty)
+		})
+	}
 }
 
-// One swing frees a gauge with no bad direction for good. This one then loses 90% of its level in a day and a half.
-func TestKnownIssueASlowDecayOfAGaugeThatOnceSwungIsLearnt(t *testing.T) {
+func TestADelayThatTreblesEveryDayDoesNotAlert(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric = "rtt_ms"
+	b.quiet(4*windowsADay, b.swinging(20, 40, 0.2))
+}
+
+// One swing frees a gauge with no bad direction from its tether. This one then loses 90% of its level in a day and a half.
+func TestASlowDecayOfAGaugeThatOnceSwungIsNotLearnt(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "level", alertAt
@@ -136,11 +164,13 @@ func TestKnownIssueASlowDecayOfAGaugeThatOnceSwungIsLearnt(t *testing.T) {
 	})
 	b.alertsOf(2*windowsADay, s)
 	healthy := b.healthyOf(100, s)
-	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy at the end", healthy)
+	if healthy > 0 {
+		t.Errorf("%d of 100 windows are healthy at the end", healthy)
+	}
 }
 
-// Its first rise is taken for a small step.
-func TestKnownIssueANoisyGaugesEveningRiseAlerts(t *testing.T) {
+// Its first rise looks like a small step.
+func TestANoisyGaugesFirstEveningRiseDoesNotAlert(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "level", alertAt
@@ -149,19 +179,42 @@ func TestKnownIssueANoisyGaugesEveningRiseAlerts(t *testing.T) {
 		return (100 + 40*oneIf(line == 0)*math.Exp(-late*late)) * (1 + 0.05*b.random.NormFloat64())
 	})
 	alerts := b.alertsOf(2*windowsADay, s)
-	knownbug.Shows(t, alerts > 0, "%d windows of two days alert", alerts)
+	if alerts > 0 {
+		t.Errorf("%d windows of two days alert", alerts)
+	}
 }
 
-// It trebles within a few hours, every evening.
-func TestKnownIssueAQuickDailyCycleAlertsEveryDay(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 12, Config{})
-	b.metric, b.alert = "cpu_percent", alertAt
-	s := every(60, func(line, second int) float64 {
+// busyEvenings has line 0 treble within a few hours, every day.
+func (b *bench) busyEvenings() signal {
+	return every(60, func(line, second int) float64 {
 		late := float64(second%86400-43200) / 9000
 		return 10 + 20*oneIf(line == 0)*math.Exp(-late*late) + 0.3*b.random.NormFloat64()
 	})
-	b.alertsOf(windowsADay, s)
-	alerts := b.alertsOf(windowsADay, s)
-	knownbug.Shows(t, alerts > 0, "%d windows of its second day alert", alerts)
+}
+
+func TestAQuickDailyCycleAlertsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "cpu_percent", alertAt
+	b.alertsOf(windowsADay, b.busyEvenings())
+	b.quiet(3*windowsADay, b.busyEvenings())
+}
+
+func TestKnownIssueTheFirstSwingOfAQuickCycleAlerts(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "cpu_percent", alertAt
+	alerts := b.alertsOf(windowsADay, b.busyEvenings())
+	knownbug.Shows(t, alerts > 0, "%d windows of its first day alert", alerts)
+}
+
+func TestADelayThatSticksAtTheTopOfItsSwingAlertsThatDay(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric, b.alert = "rtt_ms", alertAt
+	s := b.swinging(20, 40, 0.2)
+	b.alertsOf(windowsADay*3/2, s)
+	stuck := with(b.swinging(60, 0, 0.2), s)
+	b.within(6*360, stuck)
+	b.alerting(windowsADay, stuck)
 }

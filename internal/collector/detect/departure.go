@@ -23,6 +23,8 @@ const (
 	deadScore = 200
 	// A tail of loneAfter samples says whether single ones spike.
 	loneAfter = 2000
+	// A poller waits at least timeoutTimes as long as a healthy line takes to answer.
+	timeoutTimes = 10
 )
 
 // An excursion is what a series remembers of one side of its baseline.
@@ -73,7 +75,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		return 0, false
 	}
 	if read {
-		s.followCycle(m, elapsed)
+		s.followCycle(m, min(elapsed, 2*max(time.Duration(at.length), time.Duration(s.Reader.Interval))))
 	}
 	t := sideTest{series: s, slot: at.slot, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	if t.polls = len(values); s.Reader.Counter && m.spanned() {
@@ -144,6 +146,9 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		shifted := jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
+	}
+	if told <= suspectAt && t.awaitsADay() {
+		return 0, true
 	}
 	if s.habitual(m) || paused {
 		return 0, s.Departed || doubtful
@@ -411,7 +416,7 @@ func (t *sideTest) size(found peaks) (p, rarest float64) {
 	m, tails, samples := t.m, t.tails(), float64(len(t.values))
 	// One sample may be a glitch. It counts only if it is all that there is, and something says that healthy ones do not spike.
 	// A cache or an unseen restart can make one rate of a counter wrong.
-	lone := samples == 1 && !t.glitch && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter && (m.errors() || !t.series.Reader.Counter))
+	lone := samples == 1 && !t.glitch && !t.mayBeTimeout() && (m.config.Tolerance.Stated || !t.events && tails.Samples > loneAfter && (m.errors() || !t.series.Reader.Counter))
 	kept := t.stated > 2*t.noise && m.role == noRole && !m.habits[t.side].strays &&
 		(m.config.Tolerance.Stated || !t.events && m.quantity != corrections && t.series.Counts[t.side].History.Healthy.Bad == 0)
 	drift, perNoise := signs[t.side]*(t.level-t.anchor), 1/t.noise
@@ -433,4 +438,9 @@ func (t *sideTest) size(found peaks) (p, rarest float64) {
 		}
 	}
 	return p, rarest
+}
+
+// mayBeTimeout reports whether the window's first value may be how long a poller waited for a probe that was lost.
+func (t *sideTest) mayBeTimeout() bool {
+	return t.m.quantity == delay && !t.m.stated() && !t.series.Paced && t.values[0] > timeoutTimes*t.level
 }

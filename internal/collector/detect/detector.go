@@ -19,7 +19,9 @@
 //     paced.go takes the law of the collector's own probes from the prober. lull.go says when a line that had partial loss is healthy again.
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.
+//     rise.go withholds the verdict on one that is too slight for either.
 //   - drift.go keeps a baseline from following a slow decay, or a small step. cycle.go tells those from a daily cycle.
+//     await.go says what has no verdict until a day has shown which it is, and stray.go finds the decays that are left.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
 //
@@ -37,8 +39,8 @@
 //
 // docs/detection.md has the rules as an operator meets them. It leaves out these:
 //
-//   - An alert for partial loss ends after four of the usual gaps between losses, or 4% of its age if that is less. The line is healthy after about 20.
-//   - After two outages within 30 minutes, or three that are each within about 200 polls, a line is blind for 2 to 10 of the gaps between them.
+//   - An alert for partial loss ends after four of the usual gaps between losses. The line is healthy after about 20.
+//   - After two outages within 5 minutes, or three that are each within about 200 polls, a line is blind for 2 to 10 of the gaps between them.
 //   - Traffic that is back higher after a fall is healthy, by up to a sixth for every 10 minutes of the fall, and at most twice as high.
 //   - After an improvement, a return to the old level is healthy until the new one has lasted as long, or a day.
 //   - If many lines keep alerting on a metric with no tolerance, they are blind instead, unless one stays away eight

@@ -15,7 +15,8 @@ const (
 	stepShare = 0.8
 	// Its p-value is multiplied by stepCost, so that it takes little of the risk.
 	stepCost = 10
-	// With windows that are further apart than slowestStep, a daily cycle would pass for a step.
+	// With windows that are further apart than slowestStep, a daily cycle would pass for a step. So it counts only where
+	// most lines have none, and has no verdict until it has lasted a day.
 	slowestStep = 90 * time.Second
 )
 
@@ -29,7 +30,7 @@ type home struct {
 // followHome takes a healthy window.
 func (b *baseline) followHome(m *metric, elapsed time.Duration) {
 	if h := &b.Home; !h.Known {
-		*h = home{Level: b.Level * oneIf(b.Age >= WarmUp), Known: b.Age >= WarmUp}
+		h.Level, h.Known = b.Level*oneIf(b.Age >= WarmUp), b.Age >= WarmUp
 	} else if m.improves(b.Level - h.Level) {
 		h.Level += (b.Level - h.Level) * min(float64(elapsed)/float64(rangeMemory), 0.01)
 	}
@@ -95,6 +96,7 @@ type slightStep struct {
 	Evidence float32
 	Back     uint8 // by how many the windows that are nearer to From have lately outnumbered the rest
 	Idle     uint8 // windows that have left no Evidence
+	Since    int64 // when it was found, or 0 if another test or collector was first
 	Found    bool  // it has alerted
 }
 
@@ -126,9 +128,15 @@ func (t *sideTest) testStep() float64 {
 	if !step.Found && p <= alertAt {
 		b.move(step.From)
 		t.measure(t.m, s, t.values)
-		step.Found = true
+		if step.Found = true; !s.Departed {
+			step.Since = s.Reader.LastTime
+		}
 	}
-	return max(p, oneIf(step.Back > 0))
+	return max(p, oneIf(step.Back > 0 || !step.Found && t.slowlyPolled()))
+}
+
+func (t *sideTest) slowlyPolled() bool {
+	return max(t.window, time.Duration(t.series.Reader.Interval)) > slowestStep
 }
 
 // beginStep starts the count if the window is past the tolerance.
@@ -144,7 +152,7 @@ func (t *sideTest) beginStep() {
 	}
 	slow := mostSlowNoise(len(t.values))
 	white := b.Age > 2*WarmUp && m.slow < slow && b.Wander < 1.25*slow*b.Noise
-	if !white || max(t.window, time.Duration(s.Reader.Interval)) > slowestStep || s.Fault.Probation > 0 || m.erratic || m.shifts > 0 || m.quantity == delay || !t.measurement(m, s) {
+	if !white || t.slowlyPolled() && !m.homebound || s.Fault.Probation > 0 || m.erratic || m.shifts > 0 || m.quantity == delay || !t.measurement(m, s) {
 		return
 	}
 	b.Slight = slightStep{From: t.anchor, Size: finite(signs[side] * margin), Margin: finite(signs[side] * margin)}

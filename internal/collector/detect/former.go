@@ -56,7 +56,7 @@ func (b *baseline) goBack(y *reference) (jumped bool) {
 		}
 		b.Stood, b.Former = b.Former.Seconds, former{}
 	}
-	b.Least, b.Most, b.Home = b.Level, b.Level, home{}
+	b.Least, b.Most, b.Home = b.Level, b.Level, home{Cycle: cycle{Swings: b.Home.Cycle.Swings}}
 	return true
 }
 

@@ -3,8 +3,6 @@ package detect
 import (
 	"math"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // afterAFall has line 0's traffic fall to a tenth for so many windows, and come back at some times its old rate.
@@ -37,13 +35,17 @@ func TestTrafficThatComesBackHigherThanItCanHaveGrownAlerts(t *testing.T) {
 	}
 }
 
-// Demand has shrunk during the fault. A partial repair gives the same samples, so the line should be blind.
-func TestKnownIssueTrafficThatComesBackLowerAlerts(t *testing.T) {
+// Demand has shrunk during the fault. A partial repair gives the same samples, so the line is blind until a whole day has shown no more.
+func TestTrafficThatComesBackLowerAlertsOnlyAfterADay(t *testing.T) {
 	t.Parallel()
 	b, s := afterAFall(t, 400, 0.8)
 	alerts := b.alertsOf(200, s)
 	if healthy := b.healthyOf(20, s); healthy > 0 {
 		t.Errorf("what may be a partial repair reads healthy in %d windows", healthy)
 	}
-	knownbug.Shows(t, alerts > 0, "%d of 200 windows alert after the repair", alerts)
+	if alerts > 0 {
+		t.Errorf("%d of 200 windows alert after the repair", alerts)
+	}
+	b.within(windowsADay, s)
+	b.alerting(100, s)
 }

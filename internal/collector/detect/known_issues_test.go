@@ -68,16 +68,6 @@ func TestKnownIssueATrunkThatOnceSurgedIsTestedOnlyForAStop(t *testing.T) {
 	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy at a tenth of the traffic", healthy)
 }
 
-func TestKnownIssueAPollersFirstTimeoutAlerts(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 20, Config{})
-	b.metric, b.alert = "rtt_ms", alertAt
-	healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
-	b.quiet(300, polled(healthy))
-	alerts := b.alertsOf(1, polled(with(constant(5000), healthy)))
-	knownbug.Shows(t, alerts > 0, "one timeout, given as a delay of 5 s, alerts in %d windows", alerts)
-}
-
 func TestKnownIssueARestartingCounterThatWasTakenForAGaugeAlerts(t *testing.T) {
 	t.Parallel()
 	b, total := newBench(t, 1, Config{}), 0.0
@@ -107,44 +97,13 @@ func TestKnownIssueLossThatBeginsInTheWarmUpIsFoundLate(t *testing.T) {
 	knownbug.Shows(t, early > 2*usually, "the loss reads healthy in %d windows, against %d if it begins later", early, usually)
 }
 
-// Polls are two minutes apart, and the step is three times the noise.
-func TestKnownIssueASmallStepAtSlowPollsIsLearnt(t *testing.T) {
+// One bad poll in so short a history has the test allow nearly half of them to be bad.
+func TestKnownIssueAnEarlyBurstDelaysALaterFloodOfErrors(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, 20, Config{})
-	healthy := func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }
-	b.quiet(2400, every(120, healthy))
-	fallen := every(120, with(plus(healthy, -15), healthy))
-	b.alertsOf(1200, fallen)
-	passed := b.healthyOf(120, fallen)
-	knownbug.Shows(t, passed > 0, "100 polls after the step, %d of 120 windows are healthy", passed)
-}
-
-// All lines swing by a fifth each day. Line 0 also loses 70% of its level over three days.
-func TestKnownIssueASlowDecayOfAGaugeThatMovesOnMostLinesIsLearnt(t *testing.T) {
-	t.Parallel()
-	const day = 86400
-	b := newBench(t, 10, Config{})
-	healthy := func(line, second int) float64 {
-		return b.noisy(line, second) + 20*math.Sin(float64(line)+2*math.Pi*float64(second)/day)
-	}
-	s := every(60, with(func(line, second int) float64 {
-		return healthy(line, second) - 70*max(0, float64(second-day)/(3*day))
-	}, healthy))
-	b.quiet(day/10, s)
-	b.alertsOf(3*day/10, s)
-	passed := b.healthyOf(100, s)
-	knownbug.Shows(t, passed > 0, "%d of 100 windows are healthy at the end", passed)
-}
-
-// The line is polled once a minute, and is down for two minutes in every fifteen.
-func TestKnownIssueRepeatedOutagesAtSlowPollsReadHealthyForLong(t *testing.T) {
-	t.Parallel()
-	b := newProbes(t, 20)
-	b.quiet(360, every(60, constant(1)))
-	s := every(60, with(func(_, second int) float64 { return oneIf(second%900 >= 120) }, constant(1)))
-	b.alertsOf(270, s)
-	healthy := b.healthyOf(90, s)
-	b.alert = alertAt
-	b.within(1000, s)
-	knownbug.Shows(t, healthy > 0, "%d of the 90 windows from its fourth outage on are healthy", healthy)
+	b := newBench(t, 1, Config{})
+	b.metric = "ifInErrors"
+	s := every(30, running(func(_, second int) float64 { return 5000 * oneIf(second == 900 || second >= 1170) }))
+	b.alertsOf(117, s)
+	healthy := b.healthyOf(100, s)
+	knownbug.Shows(t, healthy > 15, "the flood reads healthy in %d windows", healthy)
 }

@@ -51,14 +51,16 @@ func TestLimitALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T) {
 }
 
 // A household that starts a download gives the same samples, but not for a whole day.
-func TestKnownIssueALastingRiseOfAnErraticMetricIsMissed(t *testing.T) {
+func TestALastingRiseOfAnErraticMetricIsNotHealthy(t *testing.T) {
 	b := newBench(t, 20, Config{})
 	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
 	b.quiet(100, polled(idle))
 	risen := polled(with(plus(idle, 6e5), idle))
 	b.alertsOf(8640, risen)
 	healthy := b.healthyOf(100, risen)
-	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy after a day at a thousand times the level", healthy)
+	if healthy > 0 {
+		t.Errorf("%d of 100 windows are healthy after a day at a thousand times the level", healthy)
+	}
 }
 
 // A download gives the same samples until it ends, and must not alert.
@@ -115,14 +117,19 @@ func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.
-func TestKnownIssueASlightRiseOfRareErrorsIsMissed(t *testing.T) {
+func TestASlightRiseOfRareErrorsIsNotHealthy(t *testing.T) {
 	b, times := erring(t)
 	b.alertsOf(400, times(4))
 	healthy := 0
 	for _, p := range b.next(times(4))[:erringFaults] {
 		healthy += int(oneIf(p > alertAt))
 	}
-	knownbug.Shows(t, healthy > 0, "%d of %d lines read healthy after an hour at four times their errors", healthy, erringFaults)
+	if healthy > 0 {
+		t.Errorf("%d of %d lines read healthy after an hour at four times their errors", healthy, erringFaults)
+	}
+	b.Accept(0)
+	b.alertsOf(WarmUp+2, times(4))
+	b.sighted(100, times(4))
 }
 
 // The release 341c992 called each of these clear in its first window. Healthy lines have such windows too: a glitch, or a run of spikes.

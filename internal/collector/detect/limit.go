@@ -99,7 +99,8 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 		}
 		return w
 	})
-	if p <= alertAt {
+	// At slow polls, loss that keeps coming back may be hours short of an alert. Its line is not healthy meanwhile.
+	if p <= alertAt || p <= suspectAt && c.Lull.Pauses > 0 && s.Reader.Interval >= float32(slowPoll) {
 		c.Lull.alert()
 	} else if p > suspectAt {
 		s.calmAt = s.Reader.LastTime

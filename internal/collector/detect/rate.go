@@ -37,6 +37,7 @@ type errorRate struct {
 	Slight, Risen       float32    // evidence of a slight fault, against healthyTimes and learntTimes
 	// Seen and Expected are the errors of a fault that has alerted, and what a healthy line would have had. Expected is 0 if there is none.
 	Seen, Expected float32
+	Rise           rise
 	Vouched        bool // another collector found it steady
 }
 
@@ -118,6 +119,9 @@ func (r *errorRate) test(m *metric, s *series, values []float64, outage bool) fl
 	r.Risen *= float32(oneIf(steady))
 	for _, v := range values {
 		count := min(max(v*scale, 0), math.MaxUint32)
+		if steady || r.Rise.Evidence > 0 {
+			r.Rise.follow(count, interval, r.Errors/max(r.Seconds, 1))
+		}
 		if errors += count; !steady {
 			continue
 		}

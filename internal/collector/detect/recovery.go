@@ -49,6 +49,7 @@ type fault struct {
 	Under         bool    // its level is under the baseline
 	Unsteady      bool    // it has come back during its probation
 	Trickle       trickle
+	MostlyBack    int64 // since when a fall of traffic has been, or 0
 	// Stayed says that its last level was where it Stands. If not, LeftAt is the time of the last sample that was, or 0.
 	Stayed bool
 	LeftAt int64

@@ -136,7 +136,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 	use := s.use(m)
 	y.mostlyZero, y.neverZero = y.mostlyZero || use == oftenIdle, b.keptAlive()
-	if m.erratic || use > steadyUse {
+	if m.erratic && !b.Home.Cycle.Trip.Strayed || use > steadyUse {
 		y.harm = [2]float64{high: math.Inf(1), low: size}
 	}
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)

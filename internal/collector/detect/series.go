@@ -175,7 +175,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.Baseline.learnStep(before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m)
+	unsure := pace.Raised || s.mayHideFall(m) || s.Baseline.Rate.Rise.unhealthy()
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {

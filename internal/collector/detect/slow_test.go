@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // A slowFault is one that no single window shows. It is on the first third of a bench's lines.
@@ -140,20 +138,42 @@ func TestAYoungCodesChangeIsNotLearnt(t *testing.T) {
 	}
 }
 
-// One bad poll in so short a history has the test allow nearly half of them to be bad.
-func TestKnownIssueAnEarlyBurstDelaysALaterFloodOfErrors(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 1, Config{})
-	b.metric = "ifInErrors"
-	s := every(30, running(func(_, second int) float64 { return 5000 * oneIf(second == 900 || second >= 1170) }))
-	b.alertsOf(117, s)
-	healthy := b.healthyOf(100, s)
-	knownbug.Shows(t, healthy > 15, "the flood reads healthy in %d windows", healthy)
-}
-
 func TestAStepOfThreeTimesAWhiteNoiseAlertsOnMostLines(t *testing.T) {
 	t.Parallel()
 	if found := stepsFound(t, 15); found < 15 {
 		t.Errorf("%d of 20 lines alerted", found)
+	}
+}
+
+// Polls are two minutes apart, and the step is three times the noise.
+func TestASmallStepAtSlowPollsIsNotLearnt(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	healthy := func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }
+	b.quiet(2400, every(120, healthy))
+	fallen := every(120, with(plus(healthy, -15), healthy))
+	b.alertsOf(1200, fallen)
+	passed := b.healthyOf(120, fallen)
+	if passed > 0 {
+		t.Errorf("100 polls after the step, %d of 120 windows are healthy", passed)
+	}
+	b.alert = alertAt
+	b.within(windowsADay, fallen)
+	b.alertsOf(240, every(120, healthy))
+	b.sighted(120, every(120, healthy))
+}
+
+// The line is polled once a minute, and is down for two minutes in every fifteen.
+func TestRepeatedOutagesAtSlowPollsAreNotHealthy(t *testing.T) {
+	t.Parallel()
+	b := newProbes(t, 20)
+	b.quiet(360, every(60, constant(1)))
+	s := every(60, with(func(_, second int) float64 { return oneIf(second%900 >= 120) }, constant(1)))
+	b.alertsOf(270, s)
+	healthy := b.healthyOf(90, s)
+	b.alert = alertAt
+	b.within(1000, s)
+	if healthy > 0 {
+		t.Errorf("%d of the 90 windows from its fourth outage on are healthy", healthy)
 	}
 }

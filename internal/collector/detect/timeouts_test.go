@@ -93,3 +93,16 @@ func TestAnExporterThatCannotPingMakesItsLinesBlind(t *testing.T) {
 		}
 	}
 }
+
+func TestAPollersFirstTimeoutDoesNotAlert(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	b.metric, b.alert = "rtt_ms", alertAt
+	healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
+	b.quiet(300, polled(healthy))
+	alerts := b.alertsOf(1, polled(with(constant(5000), healthy)))
+	if alerts > 0 {
+		t.Errorf("one timeout, given as a delay of 5 s, alerts in %d windows", alerts)
+	}
+	b.alerting(20, polled(with(constant(5000), healthy)))
+}

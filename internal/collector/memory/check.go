@@ -132,6 +132,13 @@ func (c *check) adjusted(l *line) anchor.Anchor {
 	if a.Has(anchor.Near) && !a.Has(anchor.Blamed) && l.past&anchor.Familiar == 0 {
 		a.Sizes[anchor.Above] += c.leeway
 	}
+	// If nobody is left to say that the line is well, its distance excuses no more than twice the delay that the place explains.
+	if c.place != nil && !l.well && !l.watched && !a.Has(anchor.Near|anchor.Blamed) {
+		if doubled := max(a.Level+c.place.Most, 2*c.leeway); doubled < c.leeway/leewayShare {
+			a.Mark(anchor.Near, true)
+			a.Sizes[anchor.Above] += doubled
+		}
+	}
 	return a
 }
 
@@ -266,7 +273,11 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 	case vouched && c.warmIn != 0 && news.Window >= c.warmIn && (unknown || c.outvoted > calmWindows && (foreign || l.contested || !s.Alerts(a, false))):
 		if c.done = s.Steady(); !c.done {
 			s.Forget()
+		} else if foreign {
+			m.places.noteShift(s, a)
 		}
+	case foreign && !faulty && c.warmIn != 0 && s.Calm() && m.places.shiftedAlike(s, *a):
+		c.done = true
 	case fit == detect.Void, within && l.founder && a.Has(anchor.Pending):
 		c.done = true
 	case within && !unknown && c.warmIn != 0 && l.settled(faulty) && (!onTrial || c.proven(l, s)):

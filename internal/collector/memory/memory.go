@@ -20,7 +20,7 @@
 // A collector's place is how much further from its lines it is than their anchors say. It is known once most of its
 // other lines are well, and at least four. One line may be further still, by an allowance. A collector that has only
 // lost its disk gets none, and a successor in the same place a tenth. A delay that had the fault gets at most a quarter
-// of that fault. A delay beyond the allowance alerts if:
+// of that fault, and one that nobody else judges at most its own size. A delay beyond the allowance alerts if:
 //
 //   - The place is known, and the rise is also more than the other lines differ by.
 //   - The old collectors are still finding the fault, as in a planned change.

@@ -20,6 +20,8 @@ const (
 	outvotedWindows = 8
 	// mostOf a fault's size counts as all of it.
 	mostOf = 0.75
+	// A successor in the same place gets leewayShare of the allowance.
+	leewayShare = 0.1
 )
 
 // A place says how far over their anchors a collector measures its healthy lines, on one metric.
@@ -38,13 +40,15 @@ type places struct {
 	offsets map[string]map[string]float32
 	// misfits counts the series that were outside their anchors while others saw them well, less those that were within.
 	misfits map[string]int
-	stale   map[string]bool
+	// shifts has how far over their anchors the last few of those were that have become Own, if their metric may depend on the place.
+	shifts map[string][]float32
+	stale  map[string]bool
 	// ownWell counts the collector's Own series that are calm, less the others. It is nil until it is needed in a window.
 	ownWell map[string]int
 }
 
 func newPlaces() places {
-	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]int{}, map[string]bool{}, nil}
+	return places{map[string]*place{}, map[string]map[string]float32{}, map[string]int{}, map[string][]float32{}, map[string]bool{}, nil}
 }
 
 // note takes a series that is being checked. Vouched says that others see its line well, so any level is a healthy one.
@@ -81,6 +85,23 @@ func (ps places) foreign(c *check, s detect.Series, fit detect.Fit) bool {
 	ps.misfits[c.told.Metric] += vote - c.vote
 	c.vote = vote
 	return ps.misfits[c.told.Metric] >= fewestPlaced
+}
+
+// noteShift takes a foreign series that the others have long seen well.
+func (ps places) noteShift(s detect.Series, told *anchor.Anchor) {
+	if shifts := ps.shifts[told.Metric]; !s.Alerts(told, false) && !told.Has(anchor.Distrusted) {
+		ps.shifts[told.Metric] = append(shifts[max(len(shifts)-2*fewestPlaced, 0):], float32(s.Level())-told.Level)
+	}
+}
+
+// shiftedAlike reports whether a foreign series is as far from its anchor as most of those are. The collector's place then explains it.
+func (ps places) shiftedAlike(s detect.Series, a anchor.Anchor) bool {
+	level, alike := a.Level, 0
+	for _, shift := range ps.shifts[a.Metric] {
+		a.Level = level + shift
+		alike += oneIf(s.Fit(&a) == detect.Within)
+	}
+	return alike >= fewestPlaced && 2*alike > len(ps.shifts[a.Metric])
 }
 
 func (ps places) forget(name string) {
@@ -135,7 +156,7 @@ func (m *Memory) placeFor(l *line, s detect.Series, told *anchor.Anchor) *place 
 // A repair just as a line moves is rare, so the fault is then taken to have been in the first level that was measured here.
 // That says where this one line is. It holds while the line is at that level, or under it by about the size of the fault.
 func (c *check) locate(l *line, s detect.Series, common *place) {
-	c.leeway = s.Allowance(&c.told) / 10
+	c.leeway = s.Allowance(&c.told) * leewayShare
 	c.place, c.near = common, common.near(s, &c.told, c.leeway)
 	offset, measured := s.Offset(&c.told)
 	size := c.told.Sizes[anchor.Fault]

@@ -1,0 +1,45 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+// Some faults look like a daily cycle until the day is over. Their lines are blind meanwhile, and their baselines stand still as in any fault.
+
+// awaitsADay takes a window that would alert, and reports whether only the rest of a day can tell it from a daily cycle. That is so of
+// a slow swing, of a slight step between slow polls, and of traffic that is mostly back from a fall.
+func (t *sideTest) awaitsADay() bool {
+	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
+	now, step := s.Reader.LastTime, &b.Slight
+	mostlyBack := s.Departed && f.Under && s.traffic(t.m) && !t.m.stated() && !t.fellFar() && t.distance() < 0 && t.distance() > f.Onset/2
+	if mostlyBack && f.MostlyBack == 0 && f.Seconds >= float32(slowLeg.Seconds()) { // Demand has had time to change.
+		f.MostlyBack = now
+	}
+	slight := t.slowlyPolled() && step.Since != 0 && math.Abs(b.Last-step.From-float64(step.Size)) <= t.far
+	return s.maySwing(t.m) || slight && time.Duration(now-step.Since) < oneDay || mostlyBack && time.Duration(now-f.MostlyBack) < oneDay
+}
+
+// maySwing takes a window that would alert, and reports whether it may be in the first swing of a daily cycle, or in a later one that the baseline does not follow.
+func (s *series) maySwing(m *metric) bool {
+	b, c := &s.Baseline, &s.Baseline.Home.Cycle
+	t, side := &c.Trip, high
+	if t.Peak == 0 || m.stated() {
+		return false
+	} else if t.Peak < 0 {
+		side = low
+	}
+	away, peak, noise := signs[side]*float64(c.Away), signs[side]*float64(t.Peak), max(b.Noise, b.Step/3)/m.settling(b.Home.Level)
+	age, turned := time.Duration(s.Reader.LastTime-t.From), peak-away > max(tripBegins/2, noise)
+	grown := max(m.settling(b.Home.Level+float64(t.Peak)*m.settling(b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
+	slow := math.Abs(float64(c.Away-c.Slow)) <= swingSpeed*grown+noise
+	inTime := age < turnsWithin || turned && age < oneDay
+	first := slow && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0
+	due := c.due(side, s.Reader.LastTime)
+	again := due > 0 && m.quantity != decibels && peak <= due+max(1, due/10) // A signal's baseline follows its swing.
+	if !first && !again || !inTime || t.Out < float32(slowLeg.Seconds()) || t.Jumps == jumpWindows || noReading(s.Reader.LastValue) {
+		t.Told = t.Told || s.Departed
+		return false
+	}
+	return !t.Told && (t.Jumps == 0 || t.Alerted)
+}
