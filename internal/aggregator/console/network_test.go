@@ -75,3 +75,26 @@ func TestAnIncidentShowsItsSharedLabelAsText(t *testing.T) {
 		b.picture(fmt.Sprint("shared-", width))
 	}
 }
+
+func TestALaterPageOfTheNetworkFollowsTheWindows(t *testing.T) {
+	var file strings.Builder
+	file.WriteString("line,region,node\n")
+	for line := range 250 {
+		fmt.Fprintf(&file, "line-%d,north,olt-%d\n", line, line)
+	}
+	c := apitest.New(t, apitest.Options{Inventory: must.Get(placement.ReadInventory(strings.NewReader(file.String()), nil))})
+	c.Decide([]uint32{0}, nil)
+	b := showing(t, c, "1")
+	b.visit("network?region=north")
+	b.row(0, "olt-0", "1 0 0")
+	b.activate("Next")
+	b.row(0, "olt-100", "0 0 0")
+	c.Decide(apitest.Lines(0, 220), nil)
+	b.row(0, "olt-100", "1 0 0")
+	b.activate("Next")
+	b.row(0, "olt-200", "1 0 0")
+	b.activate("Previous")
+	b.row(0, "olt-100", "1 0 0")
+	b.visit("line?search=north")
+	b.sees("line-19", "only the first")
+}

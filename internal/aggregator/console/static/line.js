@@ -100,19 +100,19 @@ function historyCard(past, status, period) {
  * The first few lines whose facts have some text. A page may be empty before the last.
  * @param {string} search
  * @param {string} [cursor]
- * @returns {Promise<InventoryLine[]>}
+ * @returns {Promise<Page<InventoryLine>>}
  */
 async function matching(search, cursor) {
   const { items, next } = await get("inventory", { search, cursor, limit: 20 });
-  return items.length || !next ? items : matching(search, next);
+  return items.length || !next ? { items, next } : matching(search, next);
 }
 
-/** @param {InventoryLine[]} lines */
-const matchesCard = (lines) => card("These lines match", table(lines, {
+/** @param {Page<InventoryLine>} page */
+const matchesCard = ({ items, next }) => card("These lines match", table(items, {
   "Line:main": (l) => [link("line", { search: l.line }, l.line), h("div", {}, quiet(Object.values(l.labels ?? {}).join(", ")))],
   "Place:wide": (l) => path({ region: l.region, node: l.node, port: l.port }),
   "Address": (l) => l.address,
-}, ""));
+}, ""), next && h("p", { class: "empty" }, "These are only the first. quorvet inventory list --search gives all."));
 
 /**
  * @param {Context} context
@@ -121,8 +121,8 @@ const matchesCard = (lines) => card("These lines match", table(lines, {
 export function lineView(context) {
   const narrow = filters(context, searchBox("A line's name, address or label"), select("span", { "1h": "One hour", "24h": "One day", "168h": "One week", "840h": "35 days" }));
   const heading = h("div", { class: "stack" }), graph = graphCard(), body = h("div", { class: "stack" });
-  /** @type {{text: string, lines: InventoryLine[]}} A search may read every line, so it is not repeated at each refresh. */
-  let searched = { text: "", lines: [] };
+  /** @type {{text: string, lines: Page<InventoryLine>}} A search may read every line, so it is not repeated at each refresh. */
+  let searched = { text: "", lines: { items: [] } };
   /** @param {string} text */
   const notice = (text) => {
     draw(heading);
@@ -144,7 +144,7 @@ export function lineView(context) {
       if (!refused(error, 404)) throw error;
       if (searched.text !== line) searched = { text: line, lines: await matching(line) };
       notice(sentence(error));
-      return searched.lines.length > 0 && draw(body, matchesCard(searched.lines));
+      return searched.lines.items.length > 0 && draw(body, matchesCard(searched.lines));
     }
     const [why, evidence, incidents] = await Promise.all([
       !context.params.has("window") && lastAlertCard(past),

@@ -68,6 +68,6 @@ export function networkView(context) {
       "Silenced:number": (a) => cell(a.silenced_lines, "plain"),
       "Lines:number:wide": (a) => count(a.total_lines),
     }, "There are none.");
-  });
+  }, { frozen: true });
   return { title: "Network", element: h("div", { class: "network" }, head, card("", list.element)), refresh: () => list.refresh(within) };
 }

@@ -68,8 +68,9 @@ export function table(items, columns, empty) {
  * @param {string} path
  * @param {number} limit
  * @param {(items: T[], page: Page<T>) => Child} render
+ * @param {{frozen?: boolean}} options frozen says that a cursor keeps to the moment of its first page, so each refresh needs new ones
  */
-export function pagedList(context, path, limit, render) {
+export function pagedList(context, path, limit, render, { frozen } = {}) {
   const element = h("div");
   /** @type {{asked: string, trail: string[]}} the query, and the cursors that led to this page. Back and a reload return to it. */
   let { asked, trail } = history.state?.[path] ?? { asked: "", trail: [] };
@@ -90,7 +91,8 @@ export function pagedList(context, path, limit, render) {
     if (encode(query) !== asked) [asked, trail] = [encode(query), []];
     const cursor = trail.at(-1);
     /** @type {Page<T>} */
-    const page = await get(path, { ...query, limit, cursor });
+    let page = await get(path, { ...query, limit, cursor: frozen ? undefined : cursor });
+    for (let turns = frozen ? trail.length : 0; turns > 0 && page.next; turns--) page = await get(path, { ...query, limit, cursor: page.next });
     if (encode(query) !== asked || cursor !== trail.at(-1)) return; // The reader has moved on.
     [next, drawn] = [page.next ?? "", encode({ ...query, cursor })];
     draw(element, render(page.items, page), Boolean(next || cursor) && h("div", { class: "pager" },
