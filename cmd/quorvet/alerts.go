@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,9 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 func (c alertsCommand) printList(ctx context.Context, r alertReader, number int64) error {
 	if c.Late {
 		late, err := r.cluster.LateOrKept(ctx, number, wire.Deadline)
-		if err != nil {
+		if errors.Is(err, client.ErrNotFound) { // It still fails, so that no script takes a part for the whole.
+			return cmp.Or(r.showSoFar(ctx, number, r.printer.PrintLate), err)
+		} else if err != nil {
 			return err
 		}
 		return r.withAddendum(ctx, late, r.printer.PrintLate)
@@ -101,15 +104,30 @@ func (r alertReader) printWindow(ctx context.Context, number int64) error {
 		return err
 	}
 	late, err := r.cluster.LateOrKept(ctx, window.Number, 0)
-	switch {
-	case err == nil:
+	if err == nil {
 		return r.withAddendum(ctx, late, r.printer.MentionLate)
-	case errors.Is(err, client.ErrNotFound):
+	}
+	if errors.Is(err, client.ErrNotFound) {
 		r.printer.Notice(fmt.Sprintf("%v; --late waits for them", err))
-	default:
+		err = r.showSoFar(ctx, window.Number, r.printer.MentionLate)
+	}
+	if err != nil {
 		r.printer.Notice(fmt.Sprintf("its late alerts are not known: %v", err))
 	}
 	return nil
+}
+
+// showSoFar shows any alerts that an open list has. After an outage it can stay open for minutes.
+func (r alertReader) showSoFar(ctx context.Context, number int64, show func(*client.Late) error) error {
+	alerts, _, err := r.cluster.LateSoFar(ctx, number, 0, 0)
+	if len(alerts) == 0 {
+		return err
+	}
+	window, err := r.cluster.Summary(ctx, number, wire.Deadline)
+	if err != nil {
+		return err
+	}
+	return show(&client.Late{Number: number, Start: window.Start, End: window.End, Status: client.Deferred, Open: true, AlertCount: len(alerts), Alerts: alerts})
 }
 
 // withAddendum shows a list, and then the alerts that have come since it ended.

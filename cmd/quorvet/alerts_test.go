@@ -89,3 +89,14 @@ func TestFollowingPrintsLateAlertsBeforeTheirListEnds(t *testing.T) {
 		t.Errorf("the parts and the list had %v alerts, and the rows are\n%s", counts, &rows)
 	}
 }
+
+func TestAlertsShowsWhatAnOpenListHas(t *testing.T) {
+	c := newTerminal(t)
+	const window = apitest.First + 1
+	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6}, 0), &state.AppendRecord{Window: window}, &state.Miss{Window: window})
+	c.Commit(state.NewLate(window, apitest.Alerts([]uint32{6}), false, false))
+	c.expect("alerts", "", "1 new late alert, and its list is still open\n  LINE    E-VALUE\n  line-6")
+	if got := c.run("alerts --late --csv", ""); !strings.Contains(got, "line-6,") || !strings.HasSuffix(got, "not final yet") {
+		t.Errorf("--late printed %s", got)
+	}
+}
