@@ -10,7 +10,7 @@ import (
 // Addendum is [Client.LateSoFar] for the alerts that came after a window's late list had ended, from
 // collectors that were cut off. Only an incomplete list gets any, and only until the horizon.
 func (c *Client) Addendum(ctx context.Context, number int64, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
-	return c.readGrowing(ctx, number, "addendum", after, wait)
+	return c.readGrowing(ctx, number, "addendum", after, wait, false)
 }
 
 // AddendumOf returns some alerts of a list's addendum as a part that follows the list.
@@ -46,7 +46,7 @@ func (f *lateFollower) offerAddenda(ctx context.Context, round int64) {
 		if (a.list.Number+round)%rounds != 0 {
 			continue
 		}
-		alerts, final, err := f.Addendum(ctx, a.list.Number, 0, 0)
+		alerts, final, err := f.readGrowing(ctx, a.list.Number, "addendum", 0, 0, true)
 		if err != nil && !errors.Is(err, ErrGone) && !errors.Is(err, ErrNotFound) {
 			return // A later round tries again.
 		}

@@ -11,10 +11,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -60,10 +63,17 @@ func New(config Config) (*Client, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("no aggregator address given")
 	}
+	// A follower would take a request that cannot even be written for an outage, and wait for ever.
+	var addresses []string
 	for _, address := range config.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
+		address = strings.TrimSpace(address)
+		if !isHostPort(address) {
 			return nil, fmt.Errorf("aggregator %q is not host:port", address)
 		}
+		addresses = append(addresses, address)
+	}
+	if config.Token = strings.TrimSpace(config.Token); strings.ContainsFunc(config.Token, unicode.IsControl) {
+		return nil, errors.New("the token must be one line of text")
 	}
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(config.CA) {
@@ -76,7 +86,7 @@ func New(config Config) (*Client, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Client{
-		addresses: addressBook{asked: slices.Clone(config.Addresses)},
+		addresses: addressBook{asked: addresses},
 		token:     config.Token,
 		timeout:   config.Timeout,
 		logger:    config.Logger,
@@ -85,6 +95,12 @@ func New(config Config) (*Client, error) {
 	}
 	c.preferred.Store(rand.Int32N(int32(len(config.Addresses)))) // Readers spread over the replicas.
 	return c, nil
+}
+
+func isHostPort(address string) bool {
+	_, port, splitErr := net.SplitHostPort(address)
+	parsed, err := url.Parse("https://" + address)
+	return splitErr == nil && err == nil && parsed.Port() == port
 }
 
 // Addresses lists the aggregators that the client asks.

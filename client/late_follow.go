@@ -157,7 +157,7 @@ func (f *lateFollower) followMissed(ctx context.Context) {
 
 // offerPart offers the alerts that an open list has gained.
 func (f *lateFollower) offerPart(ctx context.Context, window int64) error {
-	alerts, _, err := f.LateSoFar(ctx, window, 0, 0)
+	alerts, _, err := f.readGrowing(ctx, window, "so-far", 0, 0, true)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,6 +61,13 @@ func (s *Set) MarshalJSON() ([]byte, error) {
 		SetSummary
 		Alerts []Alert `json:"alerts"`
 	}{s.SetSummary, s.Alerts()})
+}
+
+// UnmarshalJSON reads that shape.
+func (s *Set) UnmarshalJSON(text []byte) (err error) {
+	*s = Set{}
+	s.alerts, err = parseAlerts(slices.Clone(text), &s.SetSummary)
+	return err
 }
 
 // Late lists the undecided lines of a window that late reports made alerts. For a window that
@@ -189,11 +197,12 @@ func (c *Client) readLate(ctx context.Context, path string, wait time.Duration) 
 // LateSoFar returns the alerts that a window's late list has so far, and whether they are final.
 // It waits up to wait for that, or for there to be more than after.
 func (c *Client) LateSoFar(ctx context.Context, number int64, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
-	return c.readGrowing(ctx, number, "so-far", after, wait)
+	return c.readGrowing(ctx, number, "so-far", after, wait, false)
 }
 
-func (c *Client) readGrowing(ctx context.Context, number int64, list string, after int, wait time.Duration) (alerts []Alert, final bool, err error) {
-	body, err := c.read(ctx, fmt.Sprintf("/v1/windows/%d/late/%s?after=%d&wait=%dms", number, list, after, wait.Milliseconds()), wait)
+// readGrowing reads a list that may still grow. A stale read saves the cluster a round trip, and will do for one who reads on until it is final.
+func (c *Client) readGrowing(ctx context.Context, number int64, list string, after int, wait time.Duration, stale bool) (alerts []Alert, final bool, err error) {
+	body, err := c.read(ctx, fmt.Sprintf("/v1/windows/%d/late/%s?after=%d&wait=%dms&stale=%t", number, list, after, wait.Milliseconds(), stale), wait)
 	if err != nil {
 		return nil, false, err
 	}

@@ -43,7 +43,7 @@ func Graph(w io.Writer, format Format, g client.Graph) error {
 		fmt.Fprintf(&text, "\n%s\n", chart(g, s.Points))
 	}
 	if len(g.Series) == 0 {
-		text.WriteString("No majority measured anything in that time.\n")
+		text.WriteString("No majority has such a metric for that time, or too few are within reach.\n")
 	}
 	row := columns(g, func(from, to time.Time) rune {
 		if to.Equal(g.To) { // An alert may be newer than the last point.

@@ -55,10 +55,10 @@ func (s *server) graph(c *call) (any, error) {
 	// Collectors write a minute early in the window after it, so all have by the time that window is decided.
 	query := wire.GraphQuery{End: wire.MinuteOf(head.Schedule.Start(head.Last)), Metric: metric}
 	name, ids := head.Current.Inventory.Name(line), head.Current.Inventory.Namesakes(line)
-	from, spells := head.Schedule.At(query.Spans()[0].From.Start()), []client.Spell{}
+	from, oldest, spells := head.Schedule.At(query.Spans()[0].From.Start()), head.Last+1, []client.Spell{}
 	watchers, err := readingHistory(c.Context(), s, func() ([][]uint32, error) {
 		if err := s.Store.Sightings(ids, from, head.Last+1, func(seen state.Sighting) bool {
-			spells = extendSpells(spells, seen, head.Schedule)
+			spells, oldest = extendSpells(spells, seen, head.Schedule), seen.Window
 			return c.Context().Err() == nil
 		}); err != nil {
 			return nil, err
@@ -72,6 +72,6 @@ func (s *server) graph(c *call) (any, error) {
 	if err != nil {
 		return nil, unavailable("the line's collectors could not be asked in time")
 	}
-	graph.Line, graph.Spells = name, spells
+	graph.Line, graph.Spells = name, addUnrecorded(spells, head, from, head.Last+1, oldest)
 	return graph.Last(time.Duration(minutes) * time.Minute), nil
 }

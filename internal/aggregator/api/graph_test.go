@@ -17,7 +17,7 @@ func TestAGraphHasTheChosenMetricsAndTheLinesSpells(t *testing.T) {
 	c.Decide(nil, []uint32{7})
 	alert, reader := c.Decide([]uint32{7}, nil), c.Client(identity.Reader)
 	g := must.Get(reader.Graph(t.Context(), " LINE-7", "rtt"))
-	if g.Line != "line-7" || len(g.Series) != 1 || g.To.Sub(g.From) < 24*time.Hour || len(g.Spells) != 2 || g.Spells[0].From != alert || g.Spells[1].State != "blind" {
+	if g.Line != "line-7" || len(g.Series) != 1 || g.To.Sub(g.From) < 24*time.Hour || len(g.Spells) != 3 || g.Spells[0].From != alert || g.Spells[1].State != "blind" {
 		t.Errorf("%s has %d series from %v to %v, and the spells %+v", g.Line, len(g.Series), g.From, g.To, g.Spells)
 	}
 	if points := g.Last(10 * time.Minute).Series[0].Points; len(points) != 10 {

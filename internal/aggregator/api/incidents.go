@@ -107,8 +107,11 @@ func (s *server) incidentLines(c *call, i *incident.Incident) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	lines := s.Store.Head().Current.Inventory
 	if c.flag("affected") {
 		ever = now
+	} else {
+		ever = incident.Distinct(lines, ever)
 	}
 	var next []uint32
 	for line := range ever.All() {
@@ -119,7 +122,6 @@ func (s *server) incidentLines(c *call, i *incident.Incident) (any, error) {
 		}
 	}
 	ids := page(next, limit, func(last uint32) int64 { return int64(last) })
-	lines := s.Store.Head().Current.Inventory
 	return client.Page[client.IncidentLine]{Next: ids.Next, Items: convert(ids.Items, func(id uint32) client.IncidentLine {
 		return client.IncidentLine{Line: lines.Name(id), Affected: now.Has(id), Place: placeOf(lines, id)}
 	})}, c.invalid

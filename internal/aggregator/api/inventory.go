@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
 
@@ -68,10 +68,10 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 		}
 	}
 	s.from = max(s.from, uint32(min(c.number("cursor", 0), int64(s.to))))
-	if wanted := (placement.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")}); wanted != (placement.Place{}) {
+	if wanted := (incident.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")}); wanted != (incident.Place{}) {
 		s.tests = append(s.tests, func(line uint32) bool {
 			p := lines.Place(line)
-			return cmp.Or(wanted.Node, p.Node) == p.Node && cmp.Or(wanted.Port, p.Port) == p.Port && cmp.Or(wanted.Region, p.Region) == p.Region
+			return wanted.Holds(incident.Place{Region: p.Region, Node: p.Node, Port: p.Port})
 		})
 	}
 	if text := c.query.Get("address"); text != "" {
@@ -97,12 +97,13 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 
 // lineSearch returns a test for whether a line's name, place, address or labels have some text, which is in lower case.
 func lineSearch(lines *placement.Inventory, known *facts.Table, text string) func(line uint32) bool {
-	has, mayBeAddress := containsLowered([]byte(text)), strings.ContainsAny(text, ".:")
+	has, mayBeAddress, mayBePath := containsLowered([]byte(text)), strings.ContainsAny(text, ".:"), strings.Contains(text, "/")
 	var place placement.Place
 	var inPlace bool
 	return func(line uint32) bool {
 		if next := lines.Place(line); next != place { // Neighbours mostly share one.
-			place, inPlace = next, has(next.Region) || has(next.Node) || has(next.Port)
+			place, inPlace = next, has(next.Region) || has(next.Node) || has(next.Port) ||
+				mayBePath && incident.Place{Region: next.Region, Node: next.Node, Port: next.Port}.PathHas(text)
 		}
 		return inPlace || has(lines.Name(line)) || known.AnyLabel(line, has) || mayBeAddress && has(known.Address(line).String())
 	}

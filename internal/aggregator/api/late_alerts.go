@@ -53,18 +53,29 @@ func (s *server) late(c *call) (any, error) {
 }
 
 func (s *server) lateSoFar(c *call) (any, error) {
-	return s.growingList(c, "late so far", s.Store.Late)
+	return s.growingList(c, "late so far", (*state.Head).ListFinal, s.Store.Late)
 }
 
 func (s *server) addendum(c *call) (any, error) {
-	return s.growingList(c, "addendum", s.Store.Addendum)
+	return s.growingList(c, "addendum", (*state.Head).LateFinal, s.Store.Addendum)
+}
+
+// finality says whether some of a window's late alerts can no longer grow.
+type finality func(*state.Head, int64) bool
+
+// confirmUnlessFinal passes a barrier before a read of late alerts that can still grow, since another replica may have shown more.
+func (s *server) confirmUnlessFinal(c *call, window int64, final finality) error {
+	if head := s.Store.Head(); c.flag("stale") || c.invalid != nil || head.Current != nil && final(head, window) {
+		return c.invalid
+	}
+	return s.catchUp(c)
 }
 
 // growingList serves some of a window's late alerts before they are final, once there are more than some number.
-func (s *server) growingList(c *call, name string, read func(window int64) (*wire.LateList, error)) (any, error) {
+func (s *server) growingList(c *call, name string, final finality, read func(window int64) (*wire.LateList, error)) (any, error) {
 	number, after, wait := c.pathNumber("number"), c.number("after", 0), c.wait()
-	if c.invalid != nil {
-		return nil, c.invalid
+	if err := s.confirmUnlessFinal(c, number, final); err != nil {
+		return nil, err
 	}
 	var list *wire.LateList
 	var failed error

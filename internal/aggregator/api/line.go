@@ -70,9 +70,9 @@ func (s *server) lineHistory(c *call) (any, error) {
 	history := client.History{Place: placeOf(lines, line), Retired: !lines.Active(line), From: max(from, head.Oldest), Through: min(to-1, head.Last)}
 	history.Items, history.Labels = []client.Spell{}, publicLabels(head.Facts.Of(line))
 	return readingHistory(c.Context(), s, func() (any, error) {
-		deadline := time.Now().Add(historyBudget)
+		deadline, oldest := time.Now().Add(historyBudget), history.Through+1
 		err := s.Store.Sightings(lines.Namesakes(line), history.From, history.Through+1, func(seen state.Sighting) bool {
-			history.Items = extendSpells(history.Items, seen, head.Schedule)
+			history.Items, oldest = extendSpells(history.Items, seen, head.Schedule), seen.Window
 			resume := seen.Window
 			if len(history.Items) > limit {
 				history.Items, resume = history.Items[:limit], seen.Window+1
@@ -82,8 +82,8 @@ func (s *server) lineHistory(c *call) (any, error) {
 			history.From, history.Next = resume, fmt.Sprint(resume)
 			return false
 		})
-		if history.Next == "" && from > 0 {
-			history.Items = addUnrecorded(history.Items, head, from, to)
+		if history.Next == "" && c.query.Get("from") != "" {
+			history.Items = addUnrecorded(history.Items, head, from, to, oldest)
 		}
 		return history, err
 	})
@@ -116,8 +116,9 @@ func addSpell(spells []client.Spell, older client.Spell) []client.Spell {
 }
 
 // addUnrecorded adds the parts of the windows [from, to) of which there is no record, so that they do not read as healthy.
+// oldest is the last window that was read, since more may have expired after head.
 // The windows that are just being decided are left out, unless nothing earlier was asked for.
-func addUnrecorded(spells []client.Spell, head *state.Head, from, to int64) []client.Spell {
+func addUnrecorded(spells []client.Spell, head *state.Head, from, to, oldest int64) []client.Spell {
 	add := func(state string, first, end int64) {
 		if first, end = max(first, from), min(end, to); first < end {
 			spells = addSpell(spells, client.Spell{State: state, From: first, Through: end - 1, Start: head.Schedule.Start(first), End: head.Schedule.End(end - 1)})
@@ -129,8 +130,8 @@ func addUnrecorded(spells []client.Spell, head *state.Head, from, to int64) []cl
 		}
 		add("unknown", from, to)
 	}
-	add("unknown", head.First, head.Oldest)
-	add("unwatched", 0, head.First)
+	add("unknown", head.First, oldest)
+	add("unwatched", from, head.First)
 	return spells
 }
 
@@ -184,6 +185,8 @@ func (s *server) noEvidence(window int64, ids []uint32) error {
 	err := s.Store.Sightings(ids, window, window+1, func(seen state.Sighting) bool {
 		if seen.Unwatched {
 			why = "this line was not watched in window %d"
+		} else if seen.Blind && !seen.Alert {
+			why = "this line was blind in window %d, and no report on it is held: its collectors may have sent none"
 		}
 		return false
 	})

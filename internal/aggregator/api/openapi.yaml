@@ -118,6 +118,7 @@ paths:
         - {$ref: '#/components/parameters/number'}
         - {$ref: '#/components/parameters/wait'}
         - {name: after, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "The wait ends once there are more alerts than this, or the list is final."}
+        - {$ref: '#/components/parameters/stale'}
       responses:
         '200':
           description: OK
@@ -132,6 +133,7 @@ paths:
         - {$ref: '#/components/parameters/number'}
         - {$ref: '#/components/parameters/wait'}
         - {name: after, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "The wait ends once there are more alerts than this, or no more can come."}
+        - {$ref: '#/components/parameters/stale'}
       responses:
         '200':
           description: OK
@@ -192,6 +194,7 @@ paths:
         - {$ref: '#/components/parameters/limit'}
         - {name: list, in: query, schema: {type: string, enum: [alerts, late, undecided, blind]}, description: "Only the lines on that list. Late alerts are undecided too, and undecided lines are blind."}
         - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, or of its present place, address or labels, in any case."}
+        - {$ref: '#/components/parameters/stale'}
       responses:
         '200':
           description: OK

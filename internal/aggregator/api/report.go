@@ -53,6 +53,11 @@ func (s *server) reportQuery(c *call) client.ReportQuery {
 		By:     string(choice(c, "by", c.query.Get("by"), spells.ByRegion, spells.ByNode, spells.ByPort, spells.ByLine)),
 		Within: client.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port"), Line: c.query.Get("line")},
 	}
+	if lines := head.Current.Inventory; q.Within.Line != "" {
+		if line, found := findLine(lines, q.Within.Line); found {
+			q.Within.Line = lines.Name(line)
+		}
+	}
 	if q.From, q.To = c.period(); q.To.IsZero() {
 		q.To = head.Schedule.End(head.Last)
 	}

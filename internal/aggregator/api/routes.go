@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -145,6 +146,9 @@ func (s *server) run(r route, c *call) (any, error) {
 		}
 		s.nameReplicas(c)
 		defer s.nameReplicas(c) // They may change during a long poll.
+	}
+	if _, err := url.ParseQuery(c.URL.RawQuery); err != nil { // To pass over such a filter would answer another question.
+		return nil, refuse(http.StatusBadRequest, "the query is not URL-encoded: %v", err)
 	}
 	if s.isLastResort(r, c) {
 		return r.handle(c)

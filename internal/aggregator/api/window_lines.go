@@ -37,8 +37,8 @@ func (s *server) windowLines(c *call) (any, error) {
 	number, continued, limit := c.pathNumber("number"), c.cursor(&cursor), c.limit()
 	list := choice(c, "list", c.query.Get("list"), "alerts", "late", "undecided", "blind")
 	search := strings.ToLower(strings.TrimSpace(c.query.Get("search")))
-	if c.invalid != nil {
-		return nil, c.invalid
+	if err := s.confirmUnlessFinal(c, number, (*state.Head).LateFinal); err != nil {
+		return nil, err
 	}
 	if err := s.awaitWindow(c, number, 0); err != nil {
 		return nil, err

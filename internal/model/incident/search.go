@@ -35,9 +35,13 @@ func NewSearch(inventory *placement.Inventory, known *facts.Table, text string) 
 
 func (s *Search) in(text string) bool { return strings.Contains(strings.ToLower(text), s.text) }
 
-// inPlace also takes a path with spaces around its slashes, as the console writes it.
-func (s *Search) inPlace(p Place) bool {
-	return s.in(p.String()) || s.in(strings.ReplaceAll(p.String(), "/", " / "))
+func (s *Search) inPlace(p Place) bool { return p.PathHas(s.text) }
+
+var bareSlashes = strings.NewReplacer(" / ", "/", " /", "/", "/ ", "/")
+
+// PathHas reports whether the place's path has some text, which is in lower case. Spaces around a slash, as the console writes them, do not count.
+func (p Place) PathHas(text string) bool {
+	return strings.Contains(bareSlashes.Replace(strings.ToLower(p.String())), bareSlashes.Replace(text))
 }
 
 // Mentions reports whether an incident matches, apart from its lines.

@@ -92,6 +92,19 @@ type Row struct {
 	Onset     int64 // the first window of those that are affected or, if none is, of the others
 }
 
+// Distinct keeps only the last id that each name has among some lines. A line gets a new id when it is retired and put back.
+func Distinct(inventory *placement.Inventory, lines lineset.Set) lineset.Set {
+	retired, last := lines.Where(func(line uint32) bool { return !inventory.Active(line) }), map[string]uint32{}
+	for line := range retired.All() {
+		name := inventory.Name(line)
+		if newest, _ := inventory.Lookup(name); lines.Has(newest) {
+			line = newest
+		}
+		last[name] = line
+	}
+	return lines.Without(retired.Where(func(line uint32) bool { return last[inventory.Name(line)] != line }))
+}
+
 // Breakdown counts an incident's lines by the places of one level, in a given inventory, with the most affected first.
 // A line that lacks the level counts toward the narrowest wider place that it has. No line may be in two cohorts.
 func Breakdown(inventory *placement.Inventory, level Level, now, earlier []Cohort) []Row {

@@ -82,11 +82,12 @@ func (s *Store) IncidentLines(id incident.ID) (now, ever lineset.Set, err error)
 func (s *Store) IncidentPlaces(i *incident.Incident, level incident.Level) ([]incident.Row, error) {
 	return view(s, func(r raftlog.Reader) ([]incident.Row, error) {
 		saved, err := readSaved(r, i)
-		earlier, unknown := saved.Ever.Without(incident.LinesOf(saved.Members)), i.Window
+		inventory := s.Head().Current.Inventory
+		earlier, unknown := incident.Distinct(inventory, saved.Ever).Without(incident.LinesOf(saved.Members)), i.Window
 		if i.Scattered && i.Severity == incident.Warning {
 			unknown = 0
 		}
 		cohorts, earlierErr := readCohorts(r, i.ID, earlier, false, unknown)
-		return incident.Breakdown(s.Head().Current.Inventory, level, saved.Members, cohorts), errors.Join(err, earlierErr)
+		return incident.Breakdown(inventory, level, saved.Members, cohorts), errors.Join(err, earlierErr)
 	})
 }

@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"encoding/json"
+	"reflect"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestATokenOrAddressIsTrimmedOrElseRefusedAtOnce(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	c.Decide(nil, nil)
+	ca, address, token := must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA, c.Replicas[0].Address, c.Token(identity.Reader)
+	reader := must.Get(client.New(client.Config{Addresses: []string{" " + address}, CA: ca, Token: token + "\r\n"}))
+	defer reader.Close()
+	if _, err := reader.Latest(t.Context()); err != nil {
+		t.Error(err)
+	}
+	for address, token := range map[string]string{address: token + "\n" + token, "https://a": token, "a:7400/": token, "a b:7400": token} {
+		if _, err := client.New(client.Config{Addresses: []string{address}, CA: ca, Token: token}); err == nil {
+			t.Errorf("%q with a token of %d bytes was taken", address, len(token))
+		}
+	}
+}
+
+func TestASetThatWasSavedAsJSONReadsBack(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	set, back := must.Get(c.Client(identity.Reader).Set(t.Context(), c.Decide([]uint32{3, 7}, nil), 0)), new(client.Set)
+	must.Do(json.Unmarshal(must.Get(json.MarshalIndent(set, "", " ")), back))
+	if !reflect.DeepEqual(set, back) {
+		t.Errorf("%+v came back as %+v", set, back)
+	}
+}
