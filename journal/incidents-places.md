@@ -100,7 +100,7 @@ In a second run, with two storms and no election, the first storm was in its inc
 | --- | --- |
 | `TestACutThatAlertsAndSilencesIsOneIncident` | `...PagesOnce`: two incidents, one page. `TestBlindnessThatOutlastsItsFaultPages` is new. |
 | `TestNoDataIsNotRecovery`, `TestTheTailOfAnOldIncidentSwallowsNoNewFault`, `TestACutThatOutlastsALargerIncidentIsNotLetGo` | The last lines stay in a fault, but it is a warning of their own. |
-| `TestALateAlertOpensAnIncidentOfItsOwnWindow` | Up to 5 windows late. Later, `TestAVeryLateAlertOfALineThatHasBeenWellSinceDoesNotPage`. |
+| `TestALateAlertOpensAnIncidentOfItsOwnWindow` | Up to 5 windows late. Later, `TestAVeryLateAlertOfALineThatHasBeenWellSincePages`. |
 | `TestANewOutageNeverMergesIntoAFlap`, `TestAnIncidentThatHasPagedIsNotMergedIntoAnOlderStorm` | It may merge, and the survivor must then page again. |
 | `TestScatteredFaultsPageAfterAResolvedStormAsTheyWouldWithout`, `TestAWeakPortPagesOnceThoughItsLinesLeaveBetweenPolls` | Weaker: each allows one more page. |
 | `TestAWideOutageThatRelapsesOnSlowPollsPagesNoMore`, `TestAnOutageWithBlindLinesPagesNoMoreAfterAGapInItsSamples` | They count pages, and not incidents. |

@@ -46,10 +46,12 @@ func (p *pass) stepLate(ctx context.Context, head *state.Head) (stepped bool, er
 		if len(news.Alerts) > fewAlerts {
 			err = cmp.Or(err, p.yield(ctx))
 		}
-		if err = p.withoutDamaged(ctx, err); err != nil {
+		silences, silencesErr := p.Store.Silences()
+		if err = p.withoutDamaged(ctx, cmp.Or(err, silencesErr)); err != nil {
 			return false, err
 		}
-		changes, seq = append(changes, p.tracker.Late(news.Window, missed, news.Alerts)...), news.Seq
+		silences = incident.InForce(silences, p.schedule.End(news.Window))
+		changes, seq = append(changes, p.tracker.Late(news.Window, missed, news.Alerts, silences...)...), news.Seq
 	}
 	if seq == p.lateSeq {
 		return false, nil

@@ -102,7 +102,7 @@ func TestAWindowIsNotTrackedByALeaderThatMissedALateAlertsChanges(t *testing.T) 
 }
 
 // Twenty windows are missed. One port's fault ends meanwhile, and another's goes on.
-func TestAfterAnOutageOnlyTheFaultsThatGoOnPage(t *testing.T) {
+func TestAfterAnOutageOnlyTheFaultsThatGoOnAreOpen(t *testing.T) {
 	lasting := incidentstest.Lines(960, 48, 1)
 	for _, order := range []string{"live first", "backlog first", "a new leader in between"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -129,7 +129,7 @@ func TestAfterAnOutageOnlyTheFaultsThatGoOnPage(t *testing.T) {
 			}
 			if want := []string{
 				"critical open: 48 lines faulty in port region-0/node-1/port-0",
-				"warning resolved: 48 lines faulty in port region-0/node-0/port-1, found afterwards",
+				"critical recovering: 48 lines faulty in port region-0/node-0/port-1, found afterwards",
 				"warning open: 1 line faulty: line-5000",
 			}; !slices.Equal(got, want) {
 				t.Errorf("%s: the incidents are %q", order, got)

@@ -64,7 +64,7 @@ type Incident struct {
 	Scattered bool `json:"scattered,omitempty"`
 	// Nightly says that 0.5.0 kept it from paging, as its lines were usually down at that hour.
 	Nightly bool `json:"nightly,omitempty"`
-	// Past says that it only records faults which were found afterwards, in windows that the cluster had missed.
+	// Past says that its faults were over when they were found. Opened and Ended are theirs, even while it is recovering.
 	Past bool `json:"past,omitempty"`
 
 	// Height is its peak since it opened, or last came back from being resolved.

@@ -1,16 +1,14 @@
 package incident
 
 import (
-	"slices"
-
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Late takes late alerts of a window up to the last, and returns their changes. Each counts as an alert of its own window,
 // so it is never counted twice. If the window is old, or was Missed, later ones show whether its faults go on. They are then
-// only recorded, unless their lines have been undecided since: nothing but late alerts may ever show those.
-func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert) []Change {
+// Past, unless their lines have been undecided since: nothing but late alerts may ever show those. The silences are the window's.
+func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences ...Silence) []Change {
 	age := int(t.window - window)
 	t.source = window
 	if !missed && age < Memory {
@@ -29,7 +27,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert) []Change 
 		t.history.clear.Include(standing)
 		changes = t.placeLate()
 	}
-	return append(changes, t.record(t.unrecorded(faults))...)
+	return append(changes, t.record(t.unrecorded(faults), silences)...)
 }
 
 func (t *Tracker) placeLate() []Change {
@@ -75,57 +73,4 @@ func (t *Tracker) faultsAmong(alerts []wire.Alert) lineset.Set {
 		}
 	}
 	return lines.Union(t.backlog.persistent(weak, t.window, t.policy.Persist))
-}
-
-// unrecorded returns the lines that are in no incident of a fault, and were in none at the time of their alerts.
-func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
-	var blind lineset.Set
-	for _, c := range t.cases {
-		if c.Kind == Blind {
-			blind = blind.Union(LinesOf(c.cohorts).In(lines.Word))
-		}
-	}
-	lines = lines.In(t.free).Union(blind)
-	for _, c := range t.cases {
-		if c.Kind == Fault && !c.Past && !c.Scattered && c.Window <= t.source && (c.State == Open || t.source < c.Since) {
-			lines = lines.Without(c.ever)
-		}
-	}
-	return lines
-}
-
-// record adds some faults to an incident that is already resolved. A backlog comes
-// in many pieces and in any order, so all that comes without a long pause is one incident.
-func (t *Tracker) record(lines lineset.Set) []Change {
-	if len(lines) == 0 {
-		return nil
-	}
-	var c *tracked
-	if at := slices.IndexFunc(t.cases, func(c *tracked) bool { return c.Past && t.now.Sub(c.Updated) < young*t.schedule.Window }); at >= 0 {
-		c = t.cases[at]
-	}
-	first, end := lines.First(), t.schedule.End(t.source).UTC()
-	var events []EventType
-	if c == nil {
-		c, events = t.open(Fault, t.topology.scope(site{tierLine, first}, first)), []EventType{EventOpened, EventResolved}
-		c.Past, c.State, c.Ended, c.Sample = true, Resolved, end, t.sample(lines)
-	}
-	known := len(lines.Without(c.ever)) == 0
-	if known && !end.After(c.Ended) && !end.Before(c.Opened) {
-		return nil
-	}
-	if end.After(c.Ended) {
-		c.Ended = end
-	}
-	joined := lines.Without(c.ever)
-	if end.Before(c.Opened) {
-		c.Opened, joined = end, lines
-	}
-	c.ever = c.ever.Union(lines)
-	first = c.ever.First()
-	t.relocate(c, t.topology.widen(site{tierLine, first}, first, c.ever), first)
-	c.Origin, c.Peak, c.Updated, c.pending = c.Scope, c.ever.Len(), t.now, pending{}
-	c.Height = c.Peak
-	c.Size, c.Worst = t.topology.size(c.site), t.topology.worst(c.site, c.ever)
-	return []Change{{Incident: c.Incident, Joined: []Cohort{{t.source, joined}}, Left: joined, Events: events}}
 }

@@ -61,7 +61,7 @@ func TestALateAlertCountsOnce(t *testing.T) {
 	}
 }
 
-func TestAFaultThatEndedInAnOutageIsRecordedAndDoesNotPage(t *testing.T) {
+func TestAFaultThatEndedInAnOutageIsRecordedAndPages(t *testing.T) {
 	s := newScene(t, 10*node)
 	first := s.window + 1
 	s.play(20, seen{deferred: true})
@@ -76,7 +76,7 @@ func TestAFaultThatEndedInAnOutageIsRecordedAndDoesNotPage(t *testing.T) {
 		}
 	}
 	s.play(20, seen{clear: span(node, port)})
-	s.expect("outage resolved critical network 0", "fault open critical port region-0/node-1/port-0 48", "fault resolved warning port region-0/node-0/port-0 0")
+	s.expect("outage resolved critical network 0", "fault open critical port region-0/node-1/port-0 48", "fault resolved critical port region-0/node-0/port-0 0")
 	if past := s.saved[2]; past.Peak != port || !past.Opened.Equal(schedule.End(first+2)) || !past.Ended.Equal(schedule.End(first+9)) {
 		t.Errorf("%+v", past.Incident)
 	}
@@ -97,13 +97,13 @@ func TestAFaultThatHadItsIncidentIsNotAlsoFoundAfterwards(t *testing.T) {
 	}
 }
 
-func TestAVeryLateAlertOfALineThatHasBeenWellSinceDoesNotPage(t *testing.T) {
+func TestAVeryLateAlertOfALineThatHasBeenWellSincePages(t *testing.T) {
 	s := newScene(t, 10*node)
 	s.play(1, seen{undecided: span(0, port)})
 	window := s.window
 	s.play(50, seen{})
 	s.late(window, span(0, port))
-	s.expect("fault resolved warning port region-0/node-0/port-0 0")
+	s.expect("fault recovering critical port region-0/node-0/port-0 0")
 }
 
 func TestAWeakFaultThatLastedInAnOutageIsRecordedAndAStrayAlertIsNot(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAWeakFaultThatLastedInAnOutageIsRecordedAndAStrayAlertIsNot(t *testing.
 		weak := wire.StrengthOf(float64(s.epoch.Rule.Lines))
 		s.commit(s.tracker.Late(first+int64(2*n), true, []wire.Alert{{Line: 7, E: weak}, {Line: uint32(100 + n), E: weak}}))
 	}
-	s.expect("outage resolved critical network 0", "fault resolved warning line line-7 0")
+	s.expect("outage resolved critical network 0", "fault recovering warning line line-7 0")
 }
 
 func (s *scene) weakAlerts(lines []uint32) []wire.Alert {

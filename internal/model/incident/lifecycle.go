@@ -231,7 +231,7 @@ func (t *Tracker) advanceRecovery(c *tracked) {
 		c.State, c.Since = Recovering, t.window
 		c.note(EventRecovering)
 	case t.window-c.Since >= c.hold():
-		c.State, c.Ended = Resolved, t.now
+		c.State, c.Ended = Resolved, cmp.Or(c.Ended, t.now)
 		c.note(EventResolved)
 	}
 }

@@ -9,7 +9,7 @@ func (i *Incident) Headline() string {
 		now, blind = i.Lines, 0
 	}
 	switch {
-	case !i.State.Live() || i.Kind == Outage:
+	case !i.State.Live() || i.Kind == Outage || i.Past:
 		return i.Title()
 	case now < peak && i.Scope.Level != LevelLine:
 		return fmt.Sprintf("%s, down from %d", i.describe(now, blind), peak)

@@ -1,0 +1,101 @@
+package incident
+
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// Faults that are over when their alerts come go into an incident that is Past. It never has a line that is affected now.
+// If they are news, it begins as recovering, and so has a ticket and perhaps a page like any other. If not, it begins as resolved.
+
+// unrecorded returns the lines that are in no incident of a fault, and were in none at the time of their alerts.
+func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
+	var blind lineset.Set
+	for _, c := range t.cases {
+		if c.Kind == Blind {
+			blind = blind.Union(LinesOf(c.cohorts).In(lines.Word))
+		}
+	}
+	lines = lines.In(t.free).Union(blind)
+	for _, c := range t.cases {
+		if c.Kind == Fault && !c.Past && !c.Scattered && c.Window <= t.source && (c.State == Open || t.source < c.Since) {
+			lines = lines.Without(c.ever)
+		}
+	}
+	return lines
+}
+
+// severityOwed returns what some past faults would have raised at their time, or "" for nothing. It leaves out
+// the lines that were silenced then, and those that have had a ticket or a page since.
+func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {
+	unpaged, unticketed := lines, lines
+	for _, c := range t.cases {
+		if c.Paged >= t.source {
+			unpaged = unpaged.Without(c.ever)
+		}
+		if c.Kind == Fault && c.Since >= t.source {
+			unticketed = unticketed.Without(c.ever)
+		}
+	}
+	unsilenced := func(line uint32) bool { return !t.topology.under(silences, line, t.topology.Name(line)) }
+	g := side{Tracker: t, kind: Fault}.grouping(nil)
+	g.sure, g.leftover = all, true
+	clusters, _ := g.clusters([]part{{nil, Cohort{t.source, unpaged.Where(unsilenced)}}}, nil)
+	switch {
+	case slices.ContainsFunc(clusters, func(c *cluster) bool { return c.lines >= t.policy.PageLines }):
+		return Critical
+	case len(unticketed.Where(unsilenced)) > 0:
+		return Warning
+	}
+	return ""
+}
+
+// record adds some faults to an incident that is Past. A backlog comes in many pieces
+// and in any order, so all that comes without a long pause is one incident.
+func (t *Tracker) record(lines lineset.Set, silences []Silence) []Change {
+	if len(lines) == 0 {
+		return nil
+	}
+	owed, end := t.severityOwed(lines, silences), t.schedule.End(t.source).UTC()
+	c := t.pastIncident(lines, owed != "")
+	joined := lines.Without(c.ever)
+	if owed == "" && len(joined) == 0 && !end.After(c.Ended) && !end.Before(c.Opened) {
+		return nil
+	}
+	if end.After(c.Ended) {
+		c.Ended = end
+	}
+	if end.Before(c.Opened) {
+		c.Opened, joined = end, lines
+	}
+	c.ever = c.ever.Union(lines)
+	first, change := c.ever.First(), Change{Joined: []Cohort{{t.source, joined}}, Left: joined, Events: c.events}
+	t.relocate(c, t.topology.widen(site{tierLine, first}, first, c.ever), first)
+	c.Origin, c.Peak, c.Height, c.Updated = c.Scope, c.ever.Len(), c.ever.Len(), t.now
+	c.Size, c.Worst = t.topology.size(c.site), t.topology.worst(c.site, c.ever)
+	if owed == Critical {
+		if c.Severity != Critical && !c.isNew {
+			c.Escalated, change.Events = t.now, []EventType{EventEscalated}
+		}
+		c.Severity, c.Paged, c.Since, change.Unseen = Critical, t.window, t.window, t.policy.PageLines
+	}
+	change.Incident, c.pending = c.Incident, pending{}
+	return []Change{change}
+}
+
+// pastIncident finds or opens the one for some lines. News needs one that is live.
+func (t *Tracker) pastIncident(lines lineset.Set, news bool) *tracked {
+	for _, c := range slices.Backward(t.cases) {
+		if c.Past && (c.State.Live() || !news && t.now.Sub(c.Updated) < young*t.schedule.Window) {
+			return c
+		}
+	}
+	c := t.open(Fault, t.topology.scope(site{tierLine, lines.First()}, lines.First()))
+	c.Past, c.State, c.Ended, c.Sample = true, Recovering, c.Opened, t.sample(lines)
+	if c.note(EventOpened); !news {
+		c.State, c.Since = Resolved, 0 // It has had no ticket.
+		c.note(EventResolved)
+	}
+	return c
+}

@@ -1,0 +1,68 @@
+package incident_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+)
+
+func TestAnOutageThatIsOverBeforeItsAlertsComePagesOnceInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s, random := newTown(t), rand.New(rand.NewPCG(seed, 0))
+		first := s.window + 1
+		s.play(10, seen{undecided: span(0, 128)})
+		s.play(6+random.IntN(60), seen{})
+		for _, piece := range random.Perm(20) {
+			s.late(first+int64(piece/2), [][]uint32{span(0, 5), span(5, 123)}[piece%2])
+			s.play(random.IntN(2), seen{})
+		}
+		s.play(13, seen{})
+		if s.expect("fault resolved critical node north/olt-0 0"); s.pages() != 1 || s.saved[0].Ended.Sub(s.saved[0].Opened).Seconds() != 90 {
+			t.Errorf("seed %d: %d pages for %+v", seed, s.pages(), s.saved[0].Incident)
+		}
+	}
+}
+
+func TestPastFaultsRaiseOnlyWhatTheyWouldHaveAtTheTime(t *testing.T) {
+	t.Parallel()
+	work := silenceOf(incident.Place{Node: "olt-0"})
+	for name, test := range map[string]struct {
+		down, pagedSince []uint32
+		silences         []incident.Silence
+		ticket, page     bool
+	}{
+		"a port":                     {down: span(0, 16), ticket: true, page: true},
+		"nine lines of a port":       {down: span(0, 9), ticket: true},
+		"modems here and there":      {down: every(50, 0, 12), ticket: true},
+		"silenced work":              {down: span(0, 128), silences: work},
+		"silenced work, and a modem": {down: append(span(0, 128), 400), silences: work, ticket: true},
+		"silenced work, and a port":  {down: span(0, 144), silences: work, ticket: true, page: true},
+		"a port that has paged":      {down: span(0, 16), pagedSince: span(0, 16)},
+	} {
+		s := newTown(t)
+		first := s.window + 1
+		s.play(20, seen{deferred: true})
+		s.play(1, seen{clear: test.pagedSince})
+		s.play(10, seen{})
+		s.commit(s.tracker.Late(first, true, s.clearAlerts(test.down), test.silences...))
+		if past := s.saved[len(s.saved)-1]; !past.Past || past.State.Live() != test.ticket || past.Paging() != test.page {
+			t.Errorf("%s: %+v", name, past.Incident)
+		}
+	}
+}
+
+func TestPastWorkPagesIfItOutlastedItsSilence(t *testing.T) {
+	t.Parallel()
+	s := newTown(t)
+	first := s.window + 1
+	s.play(20, seen{deferred: true})
+	s.play(10, seen{})
+	s.commit(s.tracker.Late(first, true, s.clearAlerts(span(0, 128)), silenceOf(incident.Place{Node: "olt-0"})...))
+	s.commit(s.tracker.Late(first+15, true, s.clearAlerts(span(0, 128))))
+	if !slices.ContainsFunc(s.saved, func(i saved) bool { return i.Past && i.Paging() }) {
+		t.Error(s.titles())
+	}
+}
