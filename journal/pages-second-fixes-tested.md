@@ -27,4 +27,4 @@ Not run: retention, wrong clocks, a proxy that passes only posts, and a repaired
 | The other three known issues that were made plain | As strict. |
 | `TestLimitAnAcknowledgedFaultThatShowsAfterARestorePagesAgain` | The proof holds for what aggregators know. Collectors that stayed up could sometimes tell the two cases apart. |
 | `TestALineThatIsAlwaysALittleBrokenStaysInTheSummary` | It has its 400 windows back, and passes. The line opens a new summary ticket by then, and none of its own. |
-| `TestANewLeaderKnowsWhichLinesComeAndGo` | It fails with its old 700 windows. That very story is `TestKnownIssueALineThatKeepsFailingGetsANewTicketAfterTwoHours`. |
+| `TestANewLeaderKnowsWhichLinesComeAndGo` | It fails with its old 700 windows. That very story is `TestALineThatKeepsFailingIsBackInItsSummaryAfterTwoHours`. |

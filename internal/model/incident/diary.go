@@ -11,8 +11,9 @@ import (
 type Topic uint8
 
 const (
-	_           Topic = iota // 0.5.0 noted here which lines were down at night
-	topicStrays              // by young windows (strays.go)
+	_            Topic = iota // 0.5.0 noted here which lines were down at night
+	topicStrays               // by young windows (strays.go)
+	topicRepeats              // the same
 	// Topics is how many there are.
 	Topics
 )

@@ -143,10 +143,15 @@ func (s side) house(c *cluster) *tracked {
 		if s.move(host, piece.parts(math.MinInt64, all)...); stale && piece.Severity == Critical {
 			host.note(EventSpread) // The piece's page ends, and the host's may have been acknowledged long ago.
 		}
-		piece.State, piece.MergedInto, piece.Ended = Merged, host.ID, s.now
-		piece.note(EventMerged)
+		s.merge(piece, host)
 	}
 	return host
+}
+
+// merge ends an incident whose lines have all gone to another.
+func (t *Tracker) merge(piece, host *tracked) {
+	piece.State, piece.MergedInto, piece.Ended = Merged, host.ID, t.now
+	piece.note(EventMerged)
 }
 
 // pieces returns the incidents that are wholly part of a cluster, oldest first.

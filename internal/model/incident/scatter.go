@@ -58,7 +58,7 @@ func (s side) surges(at site, r rate) bool {
 	return r.young >= s.tooMany(at) && float64(max(6*r.young, 100*r.new)) >= standing
 }
 
-// gathers reports whether an incident is the one that collects the single faults which are too many to list. It never pages.
+// gathers reports whether an incident collects single faults, which are too many to list or share a label. It never pages.
 func (c *tracked) gathers() bool { return c.Scattered && c.Severity != Critical && !c.whole }
 
 // scatter places the loose lines that belong to no cluster.
@@ -93,7 +93,7 @@ func (s side) scatter(rest []part, g *grouping) {
 		}
 	}
 	if s.kind == Fault {
-		s.list(scattered, nil)
+		s.list(s.groupByLabels(scattered), nil)
 		if s.singles() >= crowd || slices.ContainsFunc(s.cases, s.summarises) {
 			s.gather(part{nil, Cohort{s.window, fitful}}) // A line that is always a little broken shows so before it is sure.
 		}
@@ -199,11 +199,11 @@ func (s side) list(parts []part, ending *tracked) {
 			case host != nil:
 			case clear >= burst, known && (crowded || !sudden):
 				return true
-			case crowded && sudden && s.strayed(line, 0) >= 2:
+			case crowded && sudden && s.strayed(topicStrays, line, 0) >= 2, known && s.strayed(topicRepeats, line, 0) >= 2:
 				return true
 			case crowded && !sudden && (!settled || singles >= 2*crowd):
 				return true
-			case (crowded || len(summaries) > 0) && !sudden && s.strayed(line, onsetTakes+1) > 0:
+			case (crowded || len(summaries) > 0) && !sudden && s.strayed(topicStrays, line, onsetTakes+1) > 0:
 				return true
 			default:
 				host, singles = s.open(Fault, s.topology.scope(own, line)), singles+1
@@ -216,7 +216,7 @@ func (s side) list(parts []part, ending *tracked) {
 }
 
 // summarises reports whether an incident is one of scattered faults.
-func (s side) summarises(c *tracked) bool { return s.admits(c) && c.Scattered }
+func (s side) summarises(c *tracked) bool { return s.admits(c) && c.Scattered && !c.gathersByLabel() }
 
 // singles counts the incidents of single lines that have opened in the last hour.
 func (s side) singles() (n int) {
@@ -246,5 +246,5 @@ func (s side) gather(p part) {
 
 // pool returns the incident that gathers, or nil.
 func (s side) pool() *tracked {
-	return s.find(network, func(c *tracked) bool { return s.admits(c) && c.gathers() })
+	return s.find(network, func(c *tracked) bool { return s.summarises(c) && c.gathers() })
 }

@@ -56,13 +56,8 @@ func (t *Tracker) shared(c *tracked, lines lineset.Set) (best Shared) {
 		if 3*counts[label] < 2*sampled || len(neighbours) == 0 {
 			continue
 		}
-		others := 0
-		for _, line := range neighbours {
-			if t.labels.Label(line, label.Name) == label.Value {
-				others++
-			}
-		}
-		s := Shared{label.Name, label.Value, 100 * counts[label] / sampled, (100*others + len(neighbours) - 1) / len(neighbours)}
+		others := t.countLabelled(neighbours, label)
+		s := Shared{label.Name, label.Value, 100 * counts[label] / sampled, percentUp(others, len(neighbours))}
 		chance := math.Pow(float64(others+1)/float64(len(neighbours)), float64(counts[label]-1))
 		if s.Lines >= 4*s.Neighbours && chance < 0.01 && s.Lines-s.Neighbours > best.Lines-best.Neighbours {
 			best = s
@@ -70,6 +65,17 @@ func (t *Tracker) shared(c *tracked, lines lineset.Set) (best Shared) {
 	}
 	return best
 }
+
+func (t *Tracker) countLabelled(lines []uint32, label facts.Label) (n int) {
+	for _, line := range lines {
+		if t.labels.Label(line, label.Name) == label.Value {
+			n++
+		}
+	}
+	return n
+}
+
+func percentUp(part, whole int) int { return (100*part + whole - 1) / whole }
 
 // neighbours returns some lines that are in no incident, from the narrowest site at or above one that has enough.
 // An inventory mostly lists a place's lines together, so it looks for them around the id of a line that is there.

@@ -8,11 +8,10 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func TestKnownIssueEachLineOfACutCableHasItsOwnTicket(t *testing.T) {
+func TestTheLinesOfACutCableShareOneTicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, cable := incidentstest.New(t), incidentstest.Lines(100, 6, 960)
 		c.Lead()
@@ -22,12 +21,13 @@ func TestKnownIssueEachLineOfACutCableHasItsOwnTicket(t *testing.T) {
 		c.Play(3, 0)
 		before := must.Get(c.Tracking()).Next
 		c.Play(20, cable...)
-		opened := must.Get(c.Tracking()).Next - before
-		knownbug.Shows(t, opened > 1, "six lines of one cable, in six nodes, open %d incidents", opened)
+		if opened := must.Get(c.Tracking()).Next - before; opened != 1 {
+			t.Errorf("six lines of one cable, in six nodes, open %d incidents", opened)
+		}
 	})
 }
 
-func TestKnownIssueALineThatKeepsFailingGetsANewTicketAfterTwoHours(t *testing.T) {
+func TestALineThatKeepsFailingIsBackInItsSummaryAfterTwoHours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, broken := incidentstest.New(t), incidentstest.Lines(100, 60, 150)
 		stop := c.Lead()
@@ -42,6 +42,8 @@ func TestKnownIssueALineThatKeepsFailingGetsANewTicketAfterTwoHours(t *testing.T
 		stop()
 		c.Lead()
 		c.Play(1, broken...)
-		knownbug.Shows(t, must.Get(c.Tracking()).Next != before, "the line has a new incident, and is not back in the summary")
+		if must.Get(c.Tracking()).Next != before {
+			t.Error("the line has a new incident, and is not back in the summary")
+		}
 	})
 }
