@@ -25,10 +25,14 @@ const (
 	actPrefix = "unrecorded-"
 )
 
-// Record implements api.Cluster. An act that finds no majority waits in a file, so that it outlasts this process.
+// Record implements api.Cluster.
 func (s *Server) Record(ctx context.Context, act state.Act) {
 	s.Logger.Info("an operator's act", "operator", act.By, "act", act.Text)
-	once := &state.RecordOnce{Act: act, Key: rand.Uint64()}
+	s.recordOrKeep(ctx, &state.RecordOnce{Act: act, Key: rand.Uint64()})
+}
+
+// recordOrKeep has an act that finds no majority wait in a file, so that it outlasts this process.
+func (s *Server) recordOrKeep(ctx context.Context, once *state.RecordOnce) {
 	if s.record(ctx, once) == nil {
 		return
 	}
@@ -39,7 +43,7 @@ func (s *Server) Record(ctx context.Context, act state.Act) {
 	select {
 	case s.unrecorded <- once:
 	default:
-		s.Logger.Error("too many acts wait for a majority, so this one gets its event only after a restart", "operator", act.By, "act", act.Text)
+		s.Logger.Error("too many acts wait for a majority, so this one gets its event only after a restart", "operator", once.By, "act", once.Text)
 	}
 }
 

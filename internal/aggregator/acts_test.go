@@ -1,6 +1,7 @@
 package aggregator_test
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -88,33 +88,73 @@ func TestEachRestoreIsInTheRecord(t *testing.T) {
 	})
 }
 
-// A token is made in the operator's folder, and the cluster keeps no list of those that it has seen.
-func TestKnownIssueANewTokenLeavesNoEvent(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		token := must.Get(must.Get(folder.LoadOperator(c.Dir)).IssueTokenUntil(identity.Identity{Role: identity.Operator, Name: "newcomer"}, time.Time{}))
-		must.Do(os.WriteFile(filepath.Join(c.Dir, folder.TokenFile(identity.Operator)), []byte(token), 0o600))
-		if who := must.Get(c.Operator().Me(t.Context())); who.Name != "newcomer" {
-			t.Fatalf("the token in use is that of %s", who.Name)
+// useNewToken makes a new token the one that the cluster's Operator uses.
+func useNewToken(c *simcluster.Cluster, name string, expires time.Time) {
+	token := must.Get(folder.LoadOperator(c.Dir)).Tokens.Newest().IssueUntil(identity.Identity{Role: identity.Operator, Name: name}, expires)
+	must.Do(os.WriteFile(filepath.Join(c.Dir, folder.TokenFile(identity.Operator)), []byte(token), 0o600))
+}
+
+func TestANewTokenIsOneEventWhereverItIsUsed(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		useNewToken(c, "newcomer", time.Time{})
+		for _, index := range c.Indexes() {
+			must.Get(c.Operator(index).Raw(t.Context(), "/v1/committees"))
 		}
-		must.Get(c.Operator().Raw(t.Context(), "/v1/committees"))
-		time.Sleep(time.Minute)
-		record := string(must.Get(c.Operator().Raw(t.Context(), "/v1/activity")))
-		knownbug.Shows(t, !strings.Contains(record, "newcomer"), "a new operator's token read the committees, and the record is %s", record)
+		c.Aggregators[1].Stop()
+		c.Aggregators[2].Stop()
+		useNewToken(c, "operator", time.Now().Add(time.Hour))
+		must.Get(c.Operator(0).Me(t.Context())) // It works with no majority too.
+		c.Aggregators[0].Kill()
+		start(c.Aggregators)
+		c.Await("the cluster", c.Whole)
+		time.Sleep(10 * time.Second)
+		useNewToken(c, "newcomer", time.Time{})
+		want := []string{"changed by operator: first used a token of the role operator, valid until", "changed by newcomer: first used a token of the role operator"}
+		if acts := actsOf(t, c); !slices.EqualFunc(acts, want, strings.HasPrefix) {
+			t.Errorf("the acts are %q", acts)
+		}
 	})
 }
 
-// Such edits share an event, which only counts their lines.
-func TestKnownIssueFrequentEditsDoNotRecordWhoSetAnAddress(t *testing.T) {
+func TestEachRekeyIsOneEvent(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		home := must.Get(folder.LoadOperator(c.Dir))
+		var want []string
+		for _, betweenSteps := range []time.Duration{5 * time.Second, 0} {
+			must.Get(home.Rekey())
+			time.Sleep(betweenSteps)
+			must.Do(home.DropOldKey())
+			time.Sleep(5 * time.Second)
+			want = slices.Insert(want, 0, "changed by token.key: began to accept tokens under the new key "+home.Tokens.Newest().Fingerprint())
+		}
+		if acts := actsOf(t, c); !slices.Equal(acts, want) {
+			t.Errorf("the acts are %q", acts)
+		}
+	})
+}
+
+// The names are too long for one event.
+func TestFrequentEditsRecordWhoSetEachAddress(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		for _, number := range []string{"1", "2", "3"} {
-			must.Get(c.Operator().EditInventory(t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: "line-" + number, Address: new("192.0.2." + number)}}}))
+		lines, operator := []string{"line-1", "line-2", "line-3"}, c.Operator()
+		for i := range 60 {
+			lines = append(lines, fmt.Sprintf("new-%090d", i))
+		}
+		for i, line := range lines {
+			must.Get(operator.EditInventory(t.Context(), client.InventoryEdit{Put: []client.LinePut{{Line: line, Address: new(fmt.Sprint("192.0.2.", i+1))}}}))
 		}
 		time.Sleep(11 * time.Minute)
-		record := string(must.Get(c.Operator().Raw(t.Context(), "/v1/activity")))
-		if !strings.Contains(record, "line-1") {
-			t.Fatalf("the first edit is not in the record %s", record)
+		acts := actsOf(t, c)
+		for _, line := range lines {
+			if !slices.ContainsFunc(acts, func(act string) bool {
+				return strings.HasPrefix(act, "changed by operator") && strings.Contains(act, line)
+			}) {
+				t.Fatalf("the address of %s was set, and the acts are %q", line, acts)
+			}
 		}
-		knownbug.Shows(t, !strings.Contains(record, "line-2"), "the address of line-2 was set, and the record is %s", record)
+		if len(acts) != 3 {
+			t.Errorf("the edits made %d events", len(acts))
+		}
 	})
 }
 

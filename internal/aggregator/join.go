@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -89,7 +90,7 @@ func (s *node) judge(a application) error {
 		return state.Refusal("the join token has been used: " + again)
 	case pin.Serial > a.Serial:
 		return state.Refusal(fmt.Sprintf("collector %q has since joined with a later token: to move it here, %s", a.Collector, again))
-	case s.wasAdmitted(a): // The cluster has lost its pin.
+	case s.wasAdmitted(a):
 		return nil
 	case !s.Now().Before(expires):
 		return state.Refusal(fmt.Sprintf("the join token expired at %s: %s", expires.UTC().Format(time.RFC3339), again))
@@ -112,13 +113,30 @@ func (s *node) restoredAt() time.Time {
 	return head.Schedule.End(resumed)
 }
 
-// wasAdmitted reports whether an aggregator whose key still counts has certified an application before.
+// wasAdmitted reports whether an application has a pin that the cluster has lost. An aggregator whose key still counts must
+// have certified it. That key may be stolen, so a restore must also have lost some of the time in which the token could be used.
 func (s *node) wasAdmitted(a application) bool {
 	if a.issuer == nil {
 		return false
 	}
 	by, _ := identity.Peer(tls.ConnectionState{PeerCertificates: []*x509.Certificate{a.issuer}})
-	return !s.isRevoked(by) && !s.isEnded(by, identity.Issued(a.issuer))
+	return !s.isRevoked(by) && !s.isEnded(by, identity.Issued(a.issuer)) && s.restoreLostPartOf(a.Grant)
+}
+
+// restoreLostPartOf reports whether a token was valid at some time between a backup and its restore.
+func (s *node) restoreLostPartOf(token identity.Grant) bool {
+	head, made, expires := s.store.Head(), time.UnixMicro(token.Serial), time.UnixMicro(token.Expires)
+	if made.After(expires) { // Serials stay ahead once the operator's clock has been.
+		made = time.Time{}
+	}
+	overlaps := func(from, to time.Time) bool {
+		slack := 2*head.Schedule.Window + head.Schedule.Lag
+		return made.Before(to.Add(slack)) && expires.After(from.Add(-slack))
+	}
+	restored := s.restoredAt() // A restore within a window of its backup loses none.
+	return !restored.IsZero() && overlaps(restored, restored) || slices.ContainsFunc(head.Lost, func(lost state.Span) bool {
+		return overlaps(head.Schedule.End(lost.From), head.Schedule.End(lost.Through))
+	})
 }
 
 // clusterFor returns a collector's cluster.json.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"io"
@@ -296,13 +297,44 @@ func TestARemovedAggregatorsKeyRevivesNoExpiredJoinToken(t *testing.T) {
 	})
 }
 
-// The cluster takes a member's signature as proof that the token was used in time, so that a pin which it lost comes back.
-func TestKnownIssueAPresentAggregatorsKeyRevivesAnExpiredJoinToken(t *testing.T) {
+func TestAPresentAggregatorsSignatureRevivesNoExpiredJoinToken(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		early := r.selfCertified(r.token("collector-0", time.Second), 2)
+		time.Sleep(time.Minute)
+		r.wantRefusal(early.Renew(t.Context()), "expired")
+
+		var honest join.Client // It is off during two restores, and the first loses its pin.
+		restoreBefore(t, r.Cluster, false, func() { honest = r.joined(r.token("collector-1", 10*time.Second)) })
+		for _, index := range r.Indexes() {
+			must.Do(os.Remove(filepath.Join(folder.AggregatorDir(r.Dir, index), "renewed.json")))
+		}
+		time.Sleep(time.Minute)
+		start(r.Aggregators)
+		time.Sleep(time.Minute)
+		between := r.selfCertified(r.token("collector-2", time.Second), 2)
+		time.Sleep(time.Minute)
+		restoreBefore(t, r.Cluster, false, func() {})
+		start(r.Aggregators)
+		r.Await("the restored cluster", r.Whole)
+		r.wantRefusal(early.Renew(t.Context()), "expired")
+		r.wantRefusal(between.Renew(t.Context()), "expired")
+		must.Do(honest.Renew(t.Context()))
+		r.awaitServed(honest.Dir)
+	})
+}
+
+// Aggregators take each other's word for a pin, as they do for any command of the log.
+func TestKnownIssueAStolenAggregatorPinsTheKeyOfAnExpiredJoinToken(t *testing.T) {
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		thief := r.selfCertified(r.token("collector-0", time.Second), 2)
 		time.Sleep(time.Minute)
-		err := thief.Renew(t.Context())
-		knownbug.Shows(t, err == nil, "an expired token, with a stolen aggregator's signature, gave the error %v", err)
+		r.Aggregators[2].Stop()
+		forged := map[string]any{"version": 1, "cluster": r.ID, "pins": map[string]identity.Pin{"collector-0": identity.PinOf(must.Get(identity.Load(thief.Dir)).Leaf())}}
+		must.Do(os.WriteFile(filepath.Join(folder.AggregatorDir(r.Dir, 2), "renewed.json"), must.Get(json.Marshal(forged)), 0o600))
+		r.Aggregators[2].Start()
+		time.Sleep(30 * time.Second)
+		served := r.served(thief.Dir)()
+		knownbug.Shows(t, served > 1, "%d aggregators serve the key of an expired token", served)
 	})
 }
 

@@ -28,7 +28,7 @@ const (
 const dialTimeout = 3 * time.Second
 
 func (s *Server) serve(ctx context.Context) {
-	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: s, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger})
+	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: &s.tokens, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }
@@ -69,7 +69,7 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 
 // publicHandler leaves collectors' requests to the ingest server's limits, and screens all others.
 func (s *node) publicHandler(readers http.Handler) http.Handler {
-	collectors, others := http.NewServeMux(), listener.Screen(s.hasToken, s.metrics.connection, s.tellDistrust(s.readersHandler(readers)))
+	collectors, others := http.NewServeMux(), listener.Screen(s.holderOf, s.metrics.connection, s.tellDistrust(s.readersHandler(readers)))
 	s.ingest.Routes(collectors)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only an exact match: a mux's own redirects and refusals are metered by nobody.
@@ -81,11 +81,18 @@ func (s *node) publicHandler(readers http.Handler) http.Handler {
 	})
 }
 
-func (s *node) hasToken(r *http.Request) bool {
+// holderOf returns what a request's connection counts against, or "" if it has no valid token.
+// That is the token, so that a thief closes no connection of the owner's new one. But a person can have any number of sessions in turn.
+func (s *node) holderOf(r *http.Request) string {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	token = strings.TrimSpace(token)
-	_, err := api.Holder(token, s.store.Head(), s)
-	return err == nil && identity.CheckExpiry(token, s.Now()) == nil
+	switch who, err := api.Holder(token, s.store.Head(), s); {
+	case err != nil || identity.CheckExpiry(token, s.Now()) != nil:
+		return ""
+	case identity.IsSession(token):
+		return who.String()
+	}
+	return token
 }
 
 func (s *node) readersHandler(readers http.Handler) http.Handler {

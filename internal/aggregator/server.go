@@ -61,6 +61,7 @@ type Server struct {
 	readerWhys *rate.Limiter
 	// unrecorded has the operators' acts that wait for a majority.
 	unrecorded chan *state.RecordOnce
+	tokens     tokenRecorder
 	lastCensus lastCensus
 	// duties run while it leads and has an epoch. One that returns an error is run again.
 	duties []duty
@@ -110,7 +111,8 @@ func open(config Config) (*Server, error) {
 	}})
 	s.wireMetrics()
 	submitCall.Serve(s.mesh, s.submitted)
-	s.chores = append(s.chores, s.serve, s.keepTime, s.lead, s.recordLater, s.decideWindows)
+	s.tokens.server = s
+	s.chores = append(s.chores, s.serve, s.keepTime, s.lead, s.recordLater, s.tokens.watchKeys, s.decideWindows)
 	if s.PaceGarbage {
 		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, s.inStorm) })
 	}

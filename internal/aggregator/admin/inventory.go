@@ -180,11 +180,11 @@ func describePatch(ctx context.Context, r client.InventoryResult) {
 		}
 	}
 	state.Describe(ctx, "edited lines ("+strings.Join(done, ", ")+")", strings.Join(slices.Concat(r.Risks, detail), "; "))
-	routine := 0
 	if r.Retired.Count+len(r.Risks) == 0 {
-		routine = r.Added.Count + r.Changed.Count
+		state.Routine(ctx, r.Added.Count+r.Changed.Count, slices.Concat(r.Added.First, r.Changed.First))
+	} else {
+		state.Routine(ctx, 0, nil)
 	}
-	state.Routine(ctx, routine)
 }
 
 func putError(index int, line string, err error) error {

@@ -17,6 +17,7 @@ type conn struct {
 	connections *connections
 	debtor
 	meter
+	usage
 	// lane is set once the handshake has had a turn, and turn while it holds one. Only its goroutine reads the socket.
 	lane *lane
 	turn chan struct{}

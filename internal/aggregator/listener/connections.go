@@ -48,6 +48,8 @@ type connections struct {
 	unauthenticated map[netip.Addr][]*conn
 	crowd           int
 	collectors      map[identity.Identity]*visits
+	// holders has each token's connections, oldest first.
+	holders map[string][]*conn
 	// spares has the collectors' connections that began as spare links.
 	spares map[*conn]struct{}
 	// debts has when each debtor's credit will be whole again.
@@ -79,6 +81,7 @@ func newConnections(window time.Duration, sockets *Sockets) *connections {
 		open:            map[*conn]struct{}{},
 		unauthenticated: map[netip.Addr][]*conn{},
 		collectors:      map[identity.Identity]*visits{},
+		holders:         map[string][]*conn{},
 		spares:          map[*conn]struct{}{},
 		debts:           map[debtor]time.Time{},
 	}
@@ -171,12 +174,6 @@ func (g *connections) backgroundOf(who identity.Identity) *account {
 	return &g.collectors[who].background
 }
 
-func (g *connections) trust(c *conn) (wasUnauthenticated bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.know(c)
-}
-
 func (g *connections) leave(c *conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -260,6 +257,7 @@ func (g *connections) forget(c *conn) {
 	if _, open := g.open[c]; open {
 		delete(g.open, c)
 		delete(g.spares, c)
+		g.release(c)
 		g.sockets.open.Add(-1)
 	}
 	g.know(c)

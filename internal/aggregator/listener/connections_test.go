@@ -20,7 +20,7 @@ func TestOneAddressCannotCrowdOutOthers(t *testing.T) {
 	g := newConnections(time.Second, NewSockets())
 	reader := visitor(g, 1)
 	g.arrive(reader)
-	g.trust(reader)
+	g.trust(reader, "ana")
 	for range MaxUnauthenticated {
 		g.arrive(visitor(g, 1))
 	}

@@ -28,14 +28,16 @@ func WithConn(ctx context.Context, secure net.Conn) context.Context {
 }
 
 // Screen exempts a connection from the limits on unauthenticated callers once a request on it
-// is trusted. It meters all other requests by address, or one open connection
-// could take the processor from the windows.
-func Screen(trusted func(*http.Request) bool, refused func(reason string), next http.Handler) http.Handler {
+// has a valid token, for which holderOf returns a name. It meters all other requests by address,
+// or one open connection could take the processor from the windows.
+func Screen(holderOf func(*http.Request) string, refused func(reason string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch c := r.Context().Value(connKey{}).(*conn); {
-		case trusted(r):
+		switch c, holder := r.Context().Value(connKey{}).(*conn), holderOf(r); {
+		case holder != "":
 			c.tariff.Store(nil)
-			if c.connections.trust(c) {
+			c.requests.Add(1)
+			defer c.endRequest()
+			if c.connections.trust(c, holder) {
 				c.connections.chargeHandshake(c.debtor, true)
 			}
 		case !c.connections.request(c.source) || c.spend(unauthenticatedCost) != nil:

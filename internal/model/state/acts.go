@@ -31,6 +31,8 @@ type Act struct {
 	Detail string `json:"detail,omitempty"`
 	// Lines counts those of a routine edit of the inventory, which may share its event with others.
 	Lines int `json:"lines,omitempty"`
+	// Names are those of its lines that a shared event lists.
+	Names []string `json:"names,omitempty"`
 }
 
 type actKey struct{}
@@ -47,10 +49,10 @@ func Describe(ctx context.Context, text, detail string) {
 	}
 }
 
-// Routine sets the Lines of a request's Act.
-func Routine(ctx context.Context, lines int) {
+// Routine sets the Lines and Names of a request's Act.
+func Routine(ctx context.Context, lines int, names []string) {
 	if act, recorded := ctx.Value(actKey{}).(*Act); recorded {
-		act.Lines = lines
+		act.Lines, act.Names = lines, names
 	}
 }
 
@@ -112,7 +114,7 @@ const tableRecorded table = "recorded/"
 // RecordOnce is a Recorded that can be sent again when its outcome is unknown.
 type RecordOnce struct {
 	Act
-	// Key is drawn at random for each act.
+	// Key is drawn at random for each act, or follows from its subject if several aggregators may send it.
 	Key uint64 `json:"key"`
 }
 
@@ -127,6 +129,15 @@ func (r *RecordOnce) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	return nil, c.save(tableRecorded.key(r.Key), true)
+}
+
+// HasRecorded reports whether this replica is known to have applied the RecordOnce with a key.
+func (s *Store) HasRecorded(key uint64) bool {
+	done, err := view(s, func(r raftlog.Reader) (bool, error) {
+		value, err := r.Get(tableRecorded.key(key))
+		return value != nil, err
+	})
+	return done && err == nil
 }
 
 // Activity returns up to limit events that people caused, from before a sequence number, newest first.

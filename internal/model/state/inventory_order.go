@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -166,6 +167,20 @@ type tally struct {
 	Last  time.Time `json:"last"`
 	Edits int       `json:"edits"`
 	Lines int       `json:"lines"`
+	// Names has each line that the edits have named, once.
+	Names []string `json:"names,omitempty"`
+}
+
+// with adds an edit.
+func (t tally) with(act Act) tally {
+	t.Last, t.Edits, t.Lines = act.At, t.Edits+1, t.Lines+act.Lines
+	t.Names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Names, act.Names))))
+	return t
+}
+
+func (t tally) event(by string) incident.Event {
+	text := fmt.Sprintf("put %d more lines in %d edits since %s", t.Lines, t.Edits, t.Since.Format(time.RFC3339))
+	return incident.Event{Type: incident.EventChanged, At: t.Last, By: by, Text: text, Detail: strings.Join(t.Names, ", ")}
 }
 
 // tallied counts an edit, unless it is its operator's first in a while, and so gets an event of its own.
@@ -173,9 +188,15 @@ func (c *change) tallied(act Act) (bool, error) {
 	h := c.head
 	t, running := h.tallies[act.By]
 	if running {
-		t.Last, t.Edits, t.Lines = act.At, t.Edits+1, t.Lines+act.Lines
+		t = t.with(act)
 	} else {
 		t = h.newTally(act.At)
+	}
+	if event := t.event(act.By); len(event.Detail) >= maxDetail { // A full event comes early, so that no name is left out.
+		if err := c.appendEvent(event); err != nil {
+			return false, err
+		}
+		t = h.newTally(t.Last)
 	}
 	tallies := map[string]tally{}
 	maps.Copy(tallies, h.tallies)
@@ -198,8 +219,7 @@ func (c *change) closeTallies() error {
 		h.tallies = maps.Clone(h.tallies)
 		if delete(h.tallies, by); t.Edits > 0 {
 			h.tallies[by] = h.newTally(t.Last)
-			text := fmt.Sprintf("put %d more lines in %d edits since %s", t.Lines, t.Edits, t.Since.Format(time.RFC3339))
-			if err := c.appendEvent(incident.Event{Type: incident.EventChanged, At: t.Last, By: by, Text: text}); err != nil {
+			if err := c.appendEvent(t.event(by)); err != nil {
 				return err
 			}
 		}
