@@ -43,7 +43,7 @@ func (s *node) serveJoin(ctx context.Context, conn net.Conn) {
 	answer, err := s.certify(ctx, request, conn.(*tls.Conn).ConnectionState())
 	if err != nil {
 		_, final := errors.AsType[state.Refusal](err)
-		answer = join.Answer{Error: err.Error(), Final: final}
+		answer = join.Answer{Error: err.Error(), Final: final, Cluster: answer.Cluster}
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // The collector asks again.
 }
@@ -59,7 +59,7 @@ func (s *node) certify(ctx context.Context, request identity.Request, on tls.Con
 			return answer, errors.New("this aggregator is a merger, and pins no keys")
 		}
 		if err := s.pin(ctx, a); err != nil {
-			return answer, err
+			return join.Answer{Cluster: folder.Cluster{Aggregators: s.clusterFor("").Aggregators.Replicas()}}, err // They can confirm a refusal.
 		}
 	}
 	if id, listed := s.store.Head().Current.CollectorID(a.Collector); listed && a.issuer != nil { // Its open links still show the old certificate.

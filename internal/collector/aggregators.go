@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 )
 
-// A collector keeps its assignment's list of aggregators, since all those in its folder may be replaced in time.
+// A collector keeps the addresses that its assignments have listed, since all those in its folder may be replaced in time.
 
 const aggregatorsFile = "aggregators.json"
 

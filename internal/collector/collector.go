@@ -127,8 +127,8 @@ func New(config Config) (*Collector, error) {
 		return nil, err
 	}
 	c.unsavedAggregators = make(chan []string, 1)
-	config.Uplink.OnAssignment = func(a *wire.Assignment) {
-		c.noteAggregators(a.Aggregators)
+	config.Uplink.OnAssignment = func(*wire.Assignment) {
+		c.noteAggregators(c.uplink.Addresses())
 		c.distrust.save()
 		select {
 		case c.assigned <- struct{}{}:

@@ -49,9 +49,7 @@ func TestOffersItsLines(t *testing.T) {
 		t.Errorf("targets %s, want %s", got, want)
 	}
 
-	if err := c.saveAggregators(a.Aggregators); err != nil {
-		t.Fatal(err)
-	}
+	runAssigned(t, data, a)
 	next := uplink.Config{Seeds: []string{"old:1", "gone:1"}}
 	if err := c.restore(&next); err != nil || !slices.Equal(next.Seeds, []string{"gone:1", "new:1", "old:1"}) {
 		t.Errorf("the next start has seeds %v (%v), want the new aggregator among them", next.Seeds, err)

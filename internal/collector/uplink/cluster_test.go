@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"math/big"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A cluster is five scripted aggregators, a to e in order of preference, on in-memory connections.
@@ -24,7 +26,7 @@ type cluster struct {
 	spool  string
 	t      *testing.T
 	uplink *Uplink
-	tls    *tls.Config
+	tls    map[string]*tls.Config // by address
 
 	certificate atomic.Pointer[tls.Certificate] // the collector's
 	order       []string
@@ -44,6 +46,7 @@ type cluster struct {
 
 type node struct {
 	down, frozen bool
+	own          *wire.Assignment // if set, it gives this in place of the cluster's
 	statuses     int
 	polling      []byte        // the last ping that had a body
 	starting     bool          // it turns every hello away
@@ -73,16 +76,7 @@ func (c *cluster) ClientTLS(protocol string) *tls.Config {
 
 // start runs an Uplink, after prepare has set the scene, and gives it time to settle.
 func start(t *testing.T, prepare func(*cluster)) *cluster {
-	public, key, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().AddDate(1, 0, 0)}
-	certificate, err := x509.CreateCertificate(nil, template, template, public, key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := &cluster{t: t, nodes: map[string]*node{}, revision: 1, tls: &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		NextProtos:   []string{wire.ReportProtocol}, SessionTicketsDisabled: true,
-	}}
+	c := &cluster{t: t, nodes: map[string]*node{}, tls: map[string]*tls.Config{}, revision: 1}
 	c.resize(len(order))
 	c.certificate.Store(&tls.Certificate{})
 	if prepare != nil {
@@ -101,11 +95,21 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	return c
 }
 
+// serverTLS has a certificate with an aggregator's name.
+func serverTLS(name string) *tls.Config {
+	public, key, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().AddDate(1, 0, 0)}
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{must.Get(x509.CreateCertificate(nil, template, template, public, key))}, PrivateKey: key}},
+		NextProtos:   []string{wire.ReportProtocol}, SessionTicketsDisabled: true,
+	}
+}
+
 // resize gives the cluster so many aggregators, named from a.
 func (c *cluster) resize(aggregators int) {
 	for i := len(c.order); i < aggregators; i++ {
 		name := string(rune('a' + i))
-		c.order, c.nodes[name] = append(c.order, name), &node{}
+		c.order, c.nodes[name], c.tls[name] = append(c.order, name), &node{}, serverTLS(name)
 	}
 }
 
@@ -124,7 +128,7 @@ func (c *cluster) dial(_ context.Context, _, address string) (net.Conn, error) {
 	}
 	client, server := net.Pipe()
 	n.conns = append(n.conns, server)
-	go c.serve(n, server)
+	go c.serve(n, c.tls[address], server)
 	return client, nil
 }
 
@@ -147,7 +151,7 @@ func (c *cluster) waitWhileFrozen(n *node) {
 	}
 }
 
-func (c *cluster) serve(n *node, raw net.Conn) {
+func (c *cluster) serve(n *node, config *tls.Config, raw net.Conn) {
 	defer raw.Close()
 	c.waitWhileFrozen(n)
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -162,7 +166,7 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		if n.hinted = append(n.hinted, slices.Contains(hello.SupportedProtos, wire.SpareHint)); n.starting {
 			return nil, errors.New("starting")
 		}
-		return c.tls, nil
+		return config, nil
 	}})
 	if conn.Handshake() != nil {
 		return
@@ -175,6 +179,9 @@ func (c *cluster) serve(n *node, raw net.Conn) {
 		var resumed []byte
 		c.locked(func() {
 			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
+			if n.own != nil {
+				s.Revision = n.own.Revision
+			}
 			n.statuses, transit, resumed = n.statuses+1, n.transit, c.resumed
 		})
 		time.Sleep(transit)
@@ -209,6 +216,9 @@ func (c *cluster) answer(n *node, kind wire.Kind, body []byte) []byte {
 		}
 	case wire.KindFetch:
 		c.fetches++
+		if n.own != nil {
+			return wire.Frame(wire.KindAssignment, must.Get(wire.EncodeAssignment(n.own)))
+		}
 		if c.difference != nil && len(body) > 0 {
 			return wire.Frame(wire.KindDifference, c.difference)
 		}

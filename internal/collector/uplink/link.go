@@ -36,10 +36,12 @@ var (
 // that lives only while there is something to write writes it, so a stuck link
 // holds up nothing else. Silence ends it through the read deadline.
 type link struct {
-	route  *route
-	conn   *tls.Conn
-	socket *socket
-	mu     *sync.Mutex // the Uplink's
+	route *route
+	// aggregator is the name in its certificate.
+	aggregator string
+	conn       *tls.Conn
+	socket     *socket
+	mu         *sync.Mutex // the Uplink's
 
 	queue    [][]byte
 	writing  bool
@@ -58,6 +60,9 @@ type link struct {
 	revision  uint64  // the aggregator's
 	refused   []int64 // the windows to send again at the next Status
 	offsets   offsets
+
+	behind    time.Time // since when its revision has been older than the assignment's
+	consulted uint64    // the last revision that consult asked for
 
 	resumed time.Time // when its aggregator last said that an outage had ended
 	pulled  int64     // the window of a pull that waits for a held report, or 0
@@ -88,7 +93,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	server := conn.ConnectionState().PeerCertificates[0]
-	l := &link{route: r, conn: conn, socket: socket, mu: &u.mu}
+	l := &link{route: r, aggregator: server.Subject.CommonName, conn: conn, socket: socket, mu: &u.mu}
 	l.ping = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()

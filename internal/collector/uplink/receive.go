@@ -133,6 +133,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		u.nudge()
 	}
 	u.fetchIfStale(l)
+	u.consult(l)
 	if opened {
 		l.send(u.pollingPing()) // The first Status may have queued behind handshakes: ask the time again.
 	}
@@ -195,15 +196,21 @@ func (u *Uplink) outdatedBy(revision uint64) bool {
 func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.fetching != l {
+	u.search.note(a.Aggregators, l.aggregator)
+	claimed := identity.NewDistrust(a.Removed, a.Renewed)
+	credentials, certified := u.config.Credentials.(*identity.Credentials)
+	if u.fetching != l { // It was only consulted.
+		if certified {
+			credentials.Hear(claimed.With(credentials.Told()), a.Proof)
+		}
 		return
 	}
 	u.fetching, u.fetchingFrom = nil, nil
 	l.send(pingFrame) // The read deadline stands until a Status lifts it.
 	if u.outdatedBy(a.Revision) {
 		u.behind, u.saved = time.Time{}, nil
-		if credentials, certified := u.config.Credentials.(*identity.Credentials); certified {
-			credentials.Hear(identity.NewDistrust(a.Removed, a.Renewed), a.Proof)
+		if certified {
+			credentials.Hear(claimed, a.Proof)
 		}
 		u.assignment.Store(a)
 		u.followDuty()

@@ -27,7 +27,7 @@ func TestALargeFrameIsOneWriteOfSmallRecords(t *testing.T) {
 		near, far := net.Pipe()
 		received := make(chan []byte)
 		go func() {
-			all, _ := io.ReadAll(tls.Server(far, c.tls))
+			all, _ := io.ReadAll(tls.Server(far, c.tls["a"]))
 			received <- all
 		}()
 		tap, frame := &tapped{Conn: near}, slices.Repeat([]byte("a storm"), 2000)

@@ -9,12 +9,19 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// Addresses lists the aggregators that the collector knows, in order of preference.
+// Addresses lists the aggregators that the collector knows, in order of preference. Those that one aggregator has left out come last.
 func (u *Uplink) Addresses() (addresses []string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, r := range u.routes {
-		addresses = append(addresses, r.address)
+		if r != u.search.route {
+			addresses = append(addresses, r.address)
+		}
+	}
+	for _, k := range u.search.known {
+		if !slices.Contains(addresses, k.address) {
+			addresses = append(addresses, k.address)
+		}
 	}
 	return addresses
 }

@@ -56,6 +56,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		wanted, patience = 1, seedPatience
 	}
 	now, wait := time.Now(), min(untilRecall, u.followDuty())
+	wait = min(wait, u.seek(ctx, links, now))
 	reach := wanted + spares + u.strandedFor(now)
 	if !u.stranded.IsZero() {
 		wait = min(wait, wire.LinkTimeout)
@@ -66,6 +67,7 @@ func (u *Uplink) reconcile(ctx context.Context, links *sync.WaitGroup) time.Dura
 		lone := linked == 1 && expected == 0 && !busy
 		busy = busy || r.rebuffed && !r.mute
 		switch {
+		case r == u.search.route:
 		case linked >= wanted:
 			if u.fetched() != nil { // Until then, any link may prove to be a preferred one.
 				r.close()
@@ -227,7 +229,7 @@ func (u *Uplink) reorder(addresses []string) {
 	old := u.routes
 	u.routes = make([]*route, len(addresses))
 	for i, address := range addresses {
-		if at := slices.IndexFunc(old, func(r *route) bool { return r.address == address }); at >= 0 {
+		if at := slices.IndexFunc(old, func(r *route) bool { return r.address == address && r != u.search.route }); at >= 0 {
 			u.routes[i] = old[at]
 			old = slices.Delete(old, at, at+1)
 		} else {
@@ -235,6 +237,10 @@ func (u *Uplink) reorder(addresses []string) {
 		}
 	}
 	for _, r := range old {
-		r.close()
+		if r == u.search.route {
+			u.routes = append(u.routes, r)
+		} else {
+			r.close()
+		}
 	}
 }

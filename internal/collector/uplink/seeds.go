@@ -38,7 +38,7 @@ func (u *Uplink) addRoutes(addresses []string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, address := range addresses {
-		if !slices.ContainsFunc(u.routes, func(r *route) bool { return r.address == address }) {
+		if !slices.ContainsFunc(u.routes, func(r *route) bool { return r.address == address && r != u.search.route }) {
 			u.routes = append(u.routes, &route{address: address})
 			u.nudge()
 		}

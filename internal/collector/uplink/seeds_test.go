@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestACollectorWithoutALinkTriesNewSeeds(t *testing.T) {
@@ -31,15 +32,54 @@ func TestACollectorWithoutALinkTriesNewSeeds(t *testing.T) {
 	})
 }
 
-// The list of addresses is unsigned, and the seeds are tried again only when there is no link at all.
-func TestKnownIssueAStolenAggregatorKeepsACollectorToItself(t *testing.T) {
+// list has one aggregator announce a new assignment with some addresses.
+func (c *cluster) list(by string, addresses ...string) {
+	var revision uint64
+	c.locked(func() {
+		revision = c.uplink.Assignment().Revision + 1
+		c.nodes[by].own = &wire.Assignment{Duty: wire.Duty{Epoch: 1, Aggregators: addresses}, WindowMS: 10_000, Revision: revision}
+	})
+	c.tell(by, wire.Frame(wire.KindStatus, wire.Status{NowMS: time.Now().UnixMilli(), Revision: revision}.Encode()))
+}
+
+func TestNoListOfAddressesKeepsACollectorToOneAggregator(t *testing.T) {
+	for name, addresses := range map[string]string{"only itself": "a", "its other addresses": "a f g", "those before the true ones": "a f g b c d e", "busy ones before the true ones": "a h i j k b c d e"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := start(t, nil)
+				c.locked(func() {
+					c.resize(11)
+					c.tls["f"], c.tls["g"] = c.tls["a"], c.tls["a"]
+					for _, busy := range c.order[7:] {
+						c.nodes[busy].starting = true
+					}
+				})
+				c.list("a", "a")
+				for range 60 {
+					c.list("a", strings.Fields(addresses)...)
+					time.Sleep(10 * time.Second)
+				}
+				if known := c.uplink.Addresses(); !slices.Contains(known, "b") || !slices.Contains(known, "e") {
+					t.Errorf("the collector knows of %v", known)
+				}
+				c.uplink.mu.Lock()
+				defer c.uplink.mu.Unlock()
+				if !c.uplink.linksTwoBesides(nil) {
+					t.Error("all its links lead to one aggregator")
+				}
+			})
+		})
+	}
+}
+
+func TestAnAddressIsForgottenOnceTwoAggregatorsHaveLeftItOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := start(t, nil)
-		go c.uplink.FollowSeeds(t.Context(), func() ([]string, error) { return order, nil })
-		c.locked(func() { c.order, c.revision = order[:1], 2 })
-		c.tell("a", wire.Frame(wire.KindStatus, wire.Status{NowMS: time.Now().UnixMilli(), Revision: 2}.Encode()))
-		time.Sleep(10 * time.Minute)
-		known := c.uplink.Addresses()
-		knownbug.Shows(t, len(known) == 1, "after one aggregator listed only itself, the collector knows of %v", known)
+		for _, step := range []struct{ by, want string }{{"a", "abcde"}, {"a", "abcde"}, {"b", "abc"}} {
+			c.list(step.by, order[:3]...)
+			if known := strings.Join(c.uplink.Addresses(), ""); known != step.want {
+				t.Errorf("after a list from %s, the collector knows of %s", step.by, known)
+			}
+		}
 	})
 }

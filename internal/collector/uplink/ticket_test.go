@@ -8,14 +8,16 @@ import (
 
 // issueTickets has the aggregators give and take tickets, and counts their full handshakes.
 func (c *cluster) issueTickets(full *int) {
-	c.tls.SessionTicketsDisabled = false
-	c.tls.ClientAuth = tls.RequestClientCert // So that a ticket follows the handshake, as a real one does.
-	c.tls.SetSessionTicketKeys([][32]byte{{1}})
-	c.tls.VerifyConnection = func(state tls.ConnectionState) error {
-		if !state.DidResume {
-			c.locked(func() { *full++ })
+	for _, config := range c.tls {
+		config.SessionTicketsDisabled = false
+		config.ClientAuth = tls.RequestClientCert // So that a ticket follows the handshake, as a real one does.
+		config.SetSessionTicketKeys([][32]byte{{1}})
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if !state.DidResume {
+				c.locked(func() { *full++ })
+			}
+			return nil
 		}
-		return nil
 	}
 }
 

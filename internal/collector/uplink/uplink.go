@@ -32,7 +32,7 @@ type Credentials interface {
 // Config says how to reach a cluster. Only Credentials and Seeds are required.
 type Config struct {
 	Credentials Credentials
-	// Seeds are aggregators' addresses. Once one has answered, the assignment's list replaces them.
+	// Seeds are aggregators' addresses. Once one has answered, the assignment's list takes their place: see second_opinion.go.
 	Seeds []string
 	// First, if it is one of the Seeds, is tried first. The others are tried in a random order.
 	First  string
@@ -98,6 +98,8 @@ type Uplink struct {
 	saved    *savedAssignment // by the last run, until one is fetched
 	disowned bool             // the cluster has refused this collector since the last Status
 
+	search search
+
 	heard  time.Time // the cluster's time in the last Status
 	outage Outage
 	hold   *hold // or nil
@@ -154,6 +156,7 @@ func New(config Config) *Uplink {
 	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1), rejected: make(chan struct{})}
 	u.configID, u.metricConfigs = cmp.Or(config.ConfigID, wire.DefaultConfig), make(chan string, 1)
 	u.clock.origin = time.Now()
+	u.search.note(config.Seeds, "")
 	for _, i := range rand.Perm(len(config.Seeds)) {
 		at := len(u.routes)
 		if config.Seeds[i] == config.First {

@@ -86,7 +86,8 @@ func (c Cluster) Member(index int) (Member, bool) {
 	return Member{}, false
 }
 
-func (c Cluster) check() error {
+// Check refuses a cluster that no node could run with.
+func (c Cluster) Check() error {
 	window, lag := c.Schedule.Window, c.Schedule.Lag
 	switch {
 	case window < 10*time.Millisecond || window > 24*time.Hour || window%time.Millisecond != 0:
@@ -137,7 +138,7 @@ func LoadCluster(dir string) (Cluster, error) {
 	}
 	var stored storedCluster
 	if err = json.Unmarshal(data, &stored); err == nil {
-		err = stored.check()
+		err = stored.Check()
 	}
 	if stored.Version != 0 && stored.Version != clusterVersion {
 		return Cluster{}, fmt.Errorf("%s has format version %d, and this build reads only %d", path, stored.Version, clusterVersion)

@@ -57,7 +57,7 @@ func (o Options) cluster() (Cluster, error) {
 		Schedule:    wire.Schedule{Window: cmp.Or(o.Window, defaultWindow), Lag: o.Lag},
 		Aggregators: layout,
 	}
-	return c, cmp.Or(err, c.check())
+	return c, cmp.Or(err, c.Check())
 }
 
 func (o Options) firstEpoch() (*placement.Epoch, error) {

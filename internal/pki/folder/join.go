@@ -175,7 +175,7 @@ func SaveRenewal(dir string, cert []byte, cluster Cluster) error {
 }
 
 func saveCertificate(dir string, cert []byte, cluster Cluster, before ...file) error {
-	if err := cluster.check(); err != nil {
+	if err := cluster.Check(); err != nil {
 		return fmt.Errorf("the aggregator's answer: %w", err)
 	}
 	return replaceFiles(dir, append(before, file{clusterFile, cluster.encode(), public}, file{identity.CertFile, cert, public})...)

@@ -64,16 +64,17 @@ func challenge(state tls.ConnectionState) ([]byte, error) {
 	return state.ExportKeyingMaterial("EXPERIMENTAL quorvet join 1", nil, sha256.Size)
 }
 
-// Accept returns the text of cert.pem, unless an aggregator's answer is of no use to this applicant.
-func (a *Applicant) Accept(chain [][]byte) (text []byte, _ error) {
+// Accept returns the text of cert.pem and its expiry, unless an aggregator's answer is of no use to this applicant.
+func (a *Applicant) Accept(chain [][]byte) (text []byte, expires time.Time, _ error) {
 	claim, err := a.trust.verifyRawChain(chain)
 	if err != nil {
-		return nil, err
+		return nil, expires, err
 	}
 	if key, ok := claim.key.(*ecdsa.PublicKey); !ok || !key.Equal(a.key.Public()) || claim.Collector != a.trust.id.Name {
-		return nil, errors.New("the certificate is another collector's")
+		return nil, expires, errors.New("the certificate is another collector's")
 	}
-	return append(certificatePEM(chain[0]), certificatePEM(chain[1])...), nil
+	leaf, _ := x509.ParseCertificate(chain[0]) // It has just been verified.
+	return append(certificatePEM(chain[0]), certificatePEM(chain[1])...), leaf.NotAfter, nil
 }
 
 // VerifyRequest returns the claim of a request that came on a connection.

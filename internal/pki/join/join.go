@@ -5,6 +5,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -63,22 +64,23 @@ func (c Client) Join(ctx context.Context, token string) error {
 	if joining == nil {
 		return err
 	}
-	var refusal, failure error
+	addresses := joining.Token.Addresses
+	var known folder.Layout
+	for _, address := range addresses {
+		known = append(known, folder.Member{Index: -1, Address: address}) // A token has no indexes, and a collector needs none.
+	}
+	var failure error
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
-		for _, address := range shuffled(joining.Token.Addresses) {
-			cert, cluster, err := c.ask(ctx, address, joining.Applicant)
-			switch {
-			case err == nil:
-				c.Logger.Info("joined the cluster", "collector", joining.Token.Collector, "cluster", cluster.ID)
-				return joining.Finish(cert, cluster)
-			case errors.Is(err, ErrRefused): // The next is asked all the same, since this one's key may be stolen.
-				refusal = err
-			case ctx.Err() == nil || failure == nil:
-				failure = err
-			}
-		}
-		if refusal != nil {
-			return errors.Join(refusal, joining.Abandon())
+		switch r := c.askAround(ctx, joining.Applicant, shuffled(addresses), known); {
+		case r.granted != nil:
+			c.Logger.Info("joined the cluster", "collector", joining.Token.Collector, "cluster", r.granted.cluster.ID)
+			return joining.Finish(r.granted.cert, r.granted.cluster)
+		case r.refusal != nil && len(r.refusers) >= min(2, len(addresses)):
+			return errors.Join(r.refusal, joining.Abandon())
+		case r.refusal != nil:
+			failure = errors.New("only one aggregator answers, which says that " + r.refusal.Error())
+		case ctx.Err() == nil || failure == nil:
+			failure = r.failure
 		}
 		c.Logger.Warn("cannot join yet", "collector", joining.Token.Collector, "error", failure)
 		if err := clock.Sleep(ctx, about(pause)); err != nil {
@@ -87,32 +89,34 @@ func (c Client) Join(ctx context.Context, token string) error {
 	}
 }
 
-// ask returns the text of cert.pem, and the cluster as one aggregator knows it.
-func (c Client) ask(ctx context.Context, address string, applicant *identity.Applicant) (cert []byte, _ folder.Cluster, _ error) {
-	answer, err := c.exchange(ctx, address, applicant)
+// ask returns one aggregator's reply. With ErrRefused, that has no certificate.
+func (c Client) ask(ctx context.Context, address string, applicant *identity.Applicant) (reply, error) {
+	answer, by, err := c.exchange(ctx, address, applicant)
+	got := reply{by: by, cluster: answer.Cluster}
 	switch {
 	case err != nil:
 	case answer.Final:
-		return nil, answer.Cluster, fmt.Errorf("%w: %s", ErrRefused, answer.Error)
+		return got, fmt.Errorf("%w: %s", ErrRefused, answer.Error)
 	case answer.Error != "":
 		err = errors.New(answer.Error)
 	default:
-		cert, err = applicant.Accept(answer.Chain)
+		got.cert, got.expires, err = applicant.Accept(answer.Chain)
+		err = cmp.Or(err, answer.Cluster.Check())
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", address, err)
 	}
-	return cert, answer.Cluster, err
+	return got, err
 }
 
-func (c Client) exchange(ctx context.Context, address string, applicant *identity.Applicant) (answer Answer, _ error) {
+func (c Client) exchange(ctx context.Context, address string, applicant *identity.Applicant) (answer Answer, by identity.Identity, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	dialling, stop := context.WithTimeout(ctx, dialTimeout)
 	defer stop()
 	socket, err := c.Dial(dialling, "tcp", address)
 	if err != nil {
-		return answer, err
+		return answer, by, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	conn := tls.Client(socket, applicant.ClientTLS(Protocol))
@@ -122,8 +126,9 @@ func (c Client) exchange(ctx context.Context, address string, applicant *identit
 		} else if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
 			err = fmt.Errorf("another cluster answers there, as happens if init was run again: %w", err)
 		}
-		return answer, err
+		return answer, by, err
 	}
+	by, _ = identity.Peer(conn.ConnectionState()) // The handshake has checked it.
 	request, err := applicant.Request(conn.ConnectionState())
 	if err == nil {
 		err = json.NewEncoder(conn).Encode(request)
@@ -131,7 +136,7 @@ func (c Client) exchange(ctx context.Context, address string, applicant *identit
 	if err == nil {
 		err = json.NewDecoder(io.LimitReader(conn, maxAnswer)).Decode(&answer)
 	}
-	return answer, err
+	return answer, by, err
 }
 
 func shuffled(addresses []string) (order []string) {

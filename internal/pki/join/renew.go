@@ -3,7 +3,6 @@ package join
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -43,18 +42,12 @@ func (c Client) renew(ctx context.Context, credentials *identity.Credentials, pr
 	if err != nil {
 		return err
 	}
-	var refusal, failure error
 	others := slices.DeleteFunc(shuffled(listed.Addresses()), func(address string) bool { return slices.Contains(preferred, address) })
-	for _, address := range slices.Concat(preferred, others) {
-		cert, cluster, err := c.ask(ctx, address, credentials.Applicant())
-		if err == nil {
-			return folder.SaveRenewal(c.Dir, cert, cluster)
-		}
-		if failure = err; errors.Is(err, ErrRefused) { // The next is asked all the same, so that no one aggregator can let a certificate run out.
-			refusal = err
-		}
+	r := c.askAround(ctx, credentials.Applicant(), slices.Concat(preferred, others), listed.Aggregators)
+	if r.granted == nil {
+		return cmp.Or(r.refusal, r.failure)
 	}
-	return cmp.Or(refusal, failure)
+	return folder.SaveRenewal(c.Dir, r.granted.cert, r.granted.cluster)
 }
 
 // A Link is a running collector's uplink.
