@@ -22,7 +22,7 @@ It has an expiring token's layout, and passes the same checks: roles, expiry, re
   At first sign-ins also overtook each other, so that only one passed in each round trip. The figures below are from then.
 - A person keeps 32 sessions at most, and expired ones go when the next is opened.
 
-There are no refresh tokens. They would be secrets to store, and an outage could not be told from a dismissal without a second set of rules.
+At first there were no refresh tokens, since they are secrets to store. That let [a session outlive its holder's group](bugs/session-outlives-group.md).
 A sign-in is a line in the aggregator's own log and no event, since forty a day would bury the changes.
 
 ## Strangers

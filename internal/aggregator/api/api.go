@@ -17,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -119,6 +120,9 @@ type server struct {
 	// signInFailures paces their lines in the log.
 	signInFailures rate.Sometimes
 	paces          paces
+	sessionChecks  singleflight.Group
+	// checkFailedAt is where the log stood when the check of a session last found no majority.
+	checkFailedAt atomic.Pointer[state.Position]
 }
 
 // New returns the handler of the API and the console. Long polls end when

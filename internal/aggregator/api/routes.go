@@ -242,7 +242,11 @@ func (s *server) authenticate(c *call, allowed access) error {
 		return refuse(http.StatusUnauthorized, "send a token as Authorization: Bearer TOKEN")
 	}
 	c.token = strings.TrimSpace(token)
-	if err := cmp.Or(s.awaitSession(c), s.unrevoked(c)); err != nil {
+	if err := s.awaitSession(c); err != nil {
+		return err
+	}
+	s.checkSession(c)
+	if err := s.unrevoked(c); err != nil {
 		return err
 	}
 	switch {

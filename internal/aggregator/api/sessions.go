@@ -62,10 +62,13 @@ func (s *server) signIn(c *call) (any, error) {
 	session := state.Session{Name: person.Name, Role: person.Role, Began: now, Expires: now.Add(s.SignOn.ValidFor()).Truncate(time.Second)}
 	answer := publicSession(session)
 	answer.Token = identity.NewSession(person.Identity, session.Expires)
+	if person.Grant != nil {
+		session.Grant = identity.SealWithSession(answer.Token, person.Grant)
+	}
 	if err := s.open(c.Context(), &state.OpenSession{Key: identity.SessionKey(answer.Token), Session: session}); err != nil {
 		return nil, err
 	}
-	s.Logger.Info("signed in", "name", person.Name, "role", person.Role, "subject", person.Subject, "from", c.RemoteAddr)
+	s.Logger.Info("signed in", "name", person.Name, "role", person.Role, "subject", person.Subject, "from", c.RemoteAddr, "rechecked", person.Grant != nil)
 	return answer, nil
 }
 

@@ -28,6 +28,8 @@ type Person struct {
 	identity.Identity
 	// Subject is the provider's own id of them, which never changes.
 	Subject string
+	// Grant is a secret for Provider.Recheck, or nil if the provider allows none.
+	Grant []byte
 }
 
 // claims is what a provider says of a person.
@@ -83,7 +85,7 @@ func (c config) person(subject string, said claims) (Person, error) {
 	groups := groupsIn(said.find(c.GroupsClaim))
 	for _, role := range slices.Backward(identity.TokenRoles) {
 		if slices.ContainsFunc(groups, func(group string) bool { return slices.Contains(c.Roles[role], group) }) {
-			return Person{identity.Identity{Role: role, Name: name}, subject}, nil
+			return Person{Identity: identity.Identity{Role: role, Name: name}, Subject: subject}, nil
 		}
 	}
 	switch {

@@ -34,7 +34,7 @@ type config struct {
 	ValidFor    time.Duration              `yaml:"valid_for"`
 }
 
-// A session outlives its holder's removal at the provider, so it may not be very long.
+// A session with no refresh token outlives its holder's removal at the provider, so it may not be very long.
 const longestSession = 7 * 24 * time.Hour
 
 // Load reads the settings. It does not contact the provider, so an aggregator starts without it.

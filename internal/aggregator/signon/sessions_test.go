@@ -11,7 +11,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -126,16 +125,6 @@ func TestARetriedSignInReopensNoEndedSession(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Aggregators keep no refresh token, so they never ask the provider again.
-func TestKnownIssueASessionOutlivesItsHoldersGroup(t *testing.T) {
-	r := newRig(t, ownCA)
-	token := must.Get(r.signIn(bo(nil))).Token
-	clear(r.provider.SessionStore.Store)
-	r.Stall(11 * time.Hour)
-	err := r.use(0, token)
-	knownbug.Shows(t, err == nil, "11 hours after the provider dropped a person, their session gave the error %v", err)
 }
 
 func TestRevokingANameEndsItsTokensOfEveryRole(t *testing.T) {

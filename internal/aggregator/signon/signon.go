@@ -47,8 +47,9 @@ var ErrInterrupted = errors.New("the sign-on provider failed in mid sign-in, so 
 type Provider struct {
 	config config
 	http   *http.Client
-	turns  *semaphore.Weighted
-	found  atomic.Pointer[discovery]
+	// Strangers can fill the turns of sign-ins, so rechecks have their own.
+	turns, rechecks *semaphore.Weighted
+	found           atomic.Pointer[discovery]
 }
 
 // discovery is what the provider has said of itself.
@@ -62,7 +63,10 @@ func newProvider(settings config, roots *x509.CertPool) *Provider {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = mostAtOnce, mostAtOnce
-	return &Provider{config: settings, http: &http.Client{Transport: outageAsError{transport}, Timeout: patience}, turns: semaphore.NewWeighted(mostAtOnce)}
+	return &Provider{
+		config: settings, http: &http.Client{Transport: outageAsError{transport}, Timeout: patience},
+		turns: semaphore.NewWeighted(mostAtOnce), rechecks: semaphore.NewWeighted(mostAtOnce),
+	}
 }
 
 // outageAsError makes a provider that says it is down look like one that does not answer, at every endpoint.
@@ -94,7 +98,7 @@ func nonceOf(challenge string) string { return oauth2.S256ChallengeFromVerifier(
 
 // Begin returns the URL at which a person signs in.
 func (p *Provider) Begin(ctx context.Context, console, challenge string) (url string, err error) {
-	err = p.ask(ctx, console, func(_ context.Context, d *discovery, redirect oauth2.AuthCodeOption) error {
+	err = p.ask(ctx, p.turns, console, func(_ context.Context, d *discovery, redirect oauth2.AuthCodeOption) error {
 		url = d.oauth.AuthCodeURL(stateOf(challenge), redirect, oidc.Nonce(nonceOf(challenge)),
 			oauth2.SetAuthURLParam("code_challenge", challenge), oauth2.SetAuthURLParam("code_challenge_method", "S256"))
 		return nil
@@ -108,12 +112,15 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 	if proof.State != stateOf(challenge) {
 		return person, errors.New("the state is not that of this sign-in: start again")
 	}
-	err = p.ask(ctx, proof.Console, func(ctx context.Context, d *discovery, redirect oauth2.AuthCodeOption) error {
+	err = p.ask(ctx, p.turns, proof.Console, func(ctx context.Context, d *discovery, redirect oauth2.AuthCodeOption) error {
 		tokens, err := d.oauth.Exchange(ctx, proof.Code, redirect, oauth2.VerifierOption(proof.Verifier))
 		if err != nil {
 			return explainExchange(err)
 		}
-		id, err := d.verify(ctx, tokens, nonceOf(challenge))
+		id, err := d.verify(ctx, tokens)
+		if err == nil && id.Nonce != nonceOf(challenge) {
+			err = errors.New("its nonce is not that of this sign-in")
+		}
 		if err != nil && strings.Contains(err.Error(), "signature: fetching keys") { // go-oidc keeps only the cause's text.
 			return interrupted(err)
 		} else if err != nil {
@@ -122,6 +129,7 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 		said, err := p.gatherClaims(ctx, d, id, tokens)
 		if err == nil {
 			person, err = p.config.person(id.Subject, said)
+			person.Grant = encodeGrant(id.Subject, tokens)
 		}
 		return err
 	})
@@ -129,16 +137,16 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 }
 
 // ask runs one step of a sign-in, within the limits on time and on steps at once.
-func (p *Provider) ask(ctx context.Context, console string, step func(context.Context, *discovery, oauth2.AuthCodeOption) error) error {
+func (p *Provider) ask(ctx context.Context, turns *semaphore.Weighted, console string, step func(context.Context, *discovery, oauth2.AuthCodeOption) error) error {
 	if !slices.Contains(p.config.Consoles, console) {
 		return fmt.Errorf("sign-on is set up only for the consoles %q", p.config.Consoles)
 	}
 	ctx, cancel := context.WithTimeout(oidc.ClientContext(ctx, p.http), patience)
 	defer cancel()
-	if p.turns.Acquire(ctx, 1) != nil {
+	if turns.Acquire(ctx, 1) != nil {
 		return fmt.Errorf("%w: too many sign-ins wait for it", ErrUnreachable)
 	}
-	defer p.turns.Release(1)
+	defer turns.Release(1)
 	d, err := p.discover(ctx)
 	if err != nil {
 		return unreachable(err)
@@ -170,13 +178,13 @@ func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 	if p.config.ClientSecret == "" {
 		endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
-	d := &discovery{provider, &oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret, Endpoint: endpoint, Scopes: p.scopes(provider)}, time.Now()}
+	d := &discovery{provider, &oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret, Endpoint: endpoint, Scopes: p.scopes(ctx, provider)}, time.Now()}
 	p.found.Store(d)
 	return d, nil
 }
 
 // scopes asks for groups only where that is offered. Dex and Okta send none without it, and others refuse a scope that they do not know.
-func (p *Provider) scopes(provider *oidc.Provider) []string {
+func (p *Provider) scopes(ctx context.Context, provider *oidc.Provider) []string {
 	scopes := slices.Clone(p.config.Scopes)
 	if scopes == nil {
 		scopes = []string{"profile", "email"}
@@ -185,6 +193,9 @@ func (p *Provider) scopes(provider *oidc.Provider) []string {
 		}
 		if provider.Claims(&offered) == nil && slices.Contains(offered.Scopes, "groups") {
 			scopes = append(scopes, "groups")
+		}
+		if slices.Contains(offered.Scopes, oidc.ScopeOfflineAccess) && p.wantsOfflineAccess(ctx, provider.Endpoint()) {
+			scopes = append(scopes, oidc.ScopeOfflineAccess)
 		}
 	}
 	return append([]string{oidc.ScopeOpenID}, slices.DeleteFunc(scopes, func(scope string) bool { return scope == oidc.ScopeOpenID })...)
@@ -202,8 +213,8 @@ func explainExchange(err error) error {
 	return fmt.Errorf("the provider refused the code (%d %.40s), which works once and may last only a minute: start again", answer.Response.StatusCode, answer.ErrorCode)
 }
 
-// verify checks the ID token's signature, issuer, audience, expiry and nonce.
-func (d *discovery) verify(ctx context.Context, tokens *oauth2.Token, nonce string) (*oidc.IDToken, error) {
+// verify checks the ID token's signature, issuer, audience and expiry.
+func (d *discovery) verify(ctx context.Context, tokens *oauth2.Token) (*oidc.IDToken, error) {
 	text, _ := tokens.Extra("id_token").(string)
 	id, err := d.Verifier(&oidc.Config{ClientID: d.oauth.ClientID}).Verify(ctx, text)
 	if err != nil {
@@ -217,8 +228,6 @@ func (d *discovery) verify(ctx context.Context, tokens *oauth2.Token, nonce stri
 		return nil, err
 	case party.Authorized != "" && party.Authorized != d.oauth.ClientID:
 		return nil, fmt.Errorf("it was issued to the client %q", party.Authorized)
-	case id.Nonce != nonce:
-		return nil, errors.New("its nonce is not that of this sign-in")
 	}
 	return id, nil
 }

@@ -16,6 +16,8 @@ import (
 var sessionCommands = []func() Command{
 	func() Command { return new(OpenSession) },
 	func() Command { return new(EndSessions) },
+	func() Command { return new(BeginSessionCheck) },
+	func() Command { return new(PassSessionCheck) },
 }
 
 // sessionPrefix begins one key for each entry of Head.Sessions.
@@ -30,6 +32,11 @@ type Session struct {
 	Role    identity.Role `json:"role"`
 	Began   time.Time     `json:"began"`
 	Expires time.Time     `json:"expires"`
+	// Grant lets an aggregator ask the provider again. It is sealed with the session's token, and empty if the provider gave none.
+	Grant string `json:"grant,omitempty"`
+	// Checked is when an aggregator last began to ask, and Checking says that it has not given the outcome.
+	Checked  time.Time `json:"checked,omitzero"`
+	Checking bool      `json:"checking,omitempty"`
 }
 
 // Sessions is keyed by identity.SessionKey. Those that have expired stay until the next is opened.
@@ -105,6 +112,47 @@ func (e *EndSessions) apply(c *change) ([]byte, error) {
 		c.dropSessions(c.head.Sessions.Of(e.Name))
 	}
 	return nil, nil
+}
+
+// BeginSessionCheck lets one aggregator ask the provider about a session. Many providers end a grant that is used twice.
+type BeginSessionCheck struct {
+	Key string `json:"key"`
+	// Follows is the Checked that the sender has seen.
+	Follows time.Time `json:"follows"`
+	At      time.Time `json:"at"`
+}
+
+// Kind implements Command.
+func (*BeginSessionCheck) Kind() Kind { return 2620 }
+
+func (b *BeginSessionCheck) apply(c *change) ([]byte, error) {
+	return c.editSession(b.Key, b.Follows, func(s *Session) { s.Checked, s.Checking = b.At, true })
+}
+
+// PassSessionCheck ends the check that began At, and leaves its session open.
+type PassSessionCheck struct {
+	Key   string    `json:"key"`
+	At    time.Time `json:"at"`
+	Grant string    `json:"grant"`
+}
+
+// Kind implements Command.
+func (*PassSessionCheck) Kind() Kind { return 2621 }
+
+func (p *PassSessionCheck) apply(c *change) ([]byte, error) {
+	return c.editSession(p.Key, p.At, func(s *Session) { s.Grant, s.Checking = p.Grant, false })
+}
+
+// editSession refuses a session that has ended, or whose last check is another.
+func (c *change) editSession(key string, checked time.Time, edit func(*Session)) ([]byte, error) {
+	session, open := c.head.Sessions[key]
+	if !open || !session.Checked.Equal(checked) {
+		return refuse("the session has ended, or has been checked since")
+	}
+	edit(&session)
+	c.head.Sessions = maps.Clone(c.head.Sessions)
+	c.head.Sessions[key] = session
+	return nil, c.save([]byte(sessionPrefix+key), session)
 }
 
 // dropSessions leaves the head with a map that no reader shares.

@@ -1,0 +1,131 @@
+package signon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// ErrWithdrawn says that a session must end. Any other failure of Recheck says nothing of its holder.
+var ErrWithdrawn = errors.New("the provider no longer vouches for the session")
+
+// grant is what Recheck needs to ask the provider about a person who is not there.
+type grant struct {
+	Subject      string `json:"subject"`
+	RefreshToken string `json:"refresh_token"`
+}
+
+// encodeGrant returns nil if the provider gave no refresh token.
+func encodeGrant(subject string, tokens *oauth2.Token) []byte {
+	if tokens.RefreshToken == "" {
+		return nil
+	}
+	text, _ := json.Marshal(grant{subject, tokens.RefreshToken}) //nolint:gosec // The caller seals it.
+	return text
+}
+
+// Recheck asks whether the person with a Person.Grant still has a name and a role.
+// Whatever the error, it returns the grant for next time, since many providers take each only once.
+func (p *Provider) Recheck(ctx context.Context, who identity.Identity, granted []byte) ([]byte, error) {
+	var g grant
+	if err := json.Unmarshal(granted, &g); err != nil {
+		return granted, err
+	}
+	err := p.ask(ctx, p.rechecks, p.config.Consoles[0], func(ctx context.Context, d *discovery, _ oauth2.AuthCodeOption) error {
+		tokens, err := d.refresh(ctx, g.RefreshToken)
+		if err != nil {
+			return err
+		}
+		granted = encodeGrant(g.Subject, tokens)
+		said, err := p.refreshedClaims(ctx, d, tokens)
+		if err != nil {
+			return err
+		}
+		switch now, err := p.config.person(g.Subject, said); {
+		case err != nil:
+			return fmt.Errorf("%w: %w", ErrWithdrawn, err)
+		case said["sub"] != g.Subject || !strings.EqualFold(now.Name, who.Name) || !now.Role.Includes(who.Role):
+			return fmt.Errorf("%w: its holder is now %v", ErrWithdrawn, now.Identity)
+		}
+		return nil
+	})
+	return granted, err
+}
+
+// refresh tries both ways to send the client's secret. The library would too, but would hide the first one's verdict behind the second's failure.
+func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.Token, error) {
+	styles := []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
+	if d.oauth.ClientSecret == "" {
+		styles = styles[1:]
+	}
+	var code string
+	for _, style := range styles {
+		config := oauth2.Config{ClientID: d.oauth.ClientID, ClientSecret: d.oauth.ClientSecret, Endpoint: oauth2.Endpoint{TokenURL: d.oauth.Endpoint.TokenURL, AuthStyle: style}}
+		tokens, err := config.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+		if err == nil {
+			return tokens, nil
+		}
+		answer, answered := errors.AsType[*oauth2.RetrieveError](err)
+		if !answered {
+			return nil, unreachable(err)
+		}
+		if code = answer.ErrorCode; code == "invalid_grant" || code == "access_denied" {
+			break
+		}
+	}
+	if slices.Contains([]string{"invalid_grant", "access_denied", "invalid_request"}, code) { // Some say the last of a token that they have dropped.
+		return nil, fmt.Errorf("%w: %s", ErrWithdrawn, code)
+	}
+	return nil, fmt.Errorf("the provider refused the aggregator (%.40q): check client_id and client_secret", code)
+}
+
+// refreshedClaims fails if the provider does not repeat the name and the groups. It need not send a new ID token.
+func (p *Provider) refreshedClaims(ctx context.Context, d *discovery, tokens *oauth2.Token) (said claims, _ error) {
+	if text, _ := tokens.Extra("id_token").(string); text != "" {
+		id, err := d.verify(ctx, tokens)
+		if err != nil {
+			return nil, fmt.Errorf("the provider's ID token is refused: %w", err)
+		}
+		return p.gatherClaims(ctx, d, id, tokens)
+	}
+	info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
+	if err != nil {
+		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo failed: %.400s", err.Error())
+	}
+	if info.Claims(&said) != nil || said.find(p.config.NameClaim) == nil || said.find(p.config.GroupsClaim) == nil {
+		return nil, fmt.Errorf("the provider sent no ID token, and its userinfo lacks %q or %q", p.config.NameClaim, p.config.GroupsClaim)
+	}
+	return said, nil
+}
+
+// wantsOfflineAccess reports whether to ask for that scope, without which most providers give no refresh token. No sign-in may
+// fail for it. So it is tried first, with a request that shows no page.
+func (p *Provider) wantsOfflineAccess(ctx context.Context, endpoint oauth2.Endpoint) bool {
+	if strings.HasSuffix(endpoint.TokenURL, "/protocol/openid-connect/token") { // Keycloak needs none, and refuses it to people who lack a role.
+		return false
+	}
+	trial := oauth2.Config{ClientID: p.config.ClientID, Endpoint: endpoint, RedirectURL: p.config.Consoles[0], Scopes: []string{oidc.ScopeOpenID, oidc.ScopeOfflineAccess}}
+	link := trial.AuthCodeURL(stateOf(""), oauth2.SetAuthURLParam("prompt", "none"), oauth2.S256ChallengeOption(oauth2.GenerateVerifier()))
+	ctx, cancel := context.WithTimeout(ctx, patience/5) // A firewall may let only browsers reach that endpoint.
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, link, nil)
+	if err != nil {
+		return false
+	}
+	answer, err := p.http.Transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	back, err := answer.Location()
+	return answer.StatusCode < http.StatusBadRequest && (err != nil || back.Query().Get("error") != "invalid_scope")
+}
