@@ -24,7 +24,7 @@ import (
 
 // Config says where a cluster is, and who is asking.
 type Config struct {
-	// Addresses are the aggregators' host:port. One is enough; list all to survive failures.
+	// Addresses are the aggregators' host:port. One is enough; list all to survive failures, and to hear of a removal before the token is sent.
 	// If none answers a follower, the client goes on with the replicas that the cluster last named.
 	Addresses []string
 	// CA is the cluster's ca.pem. An aggregator that it or the cluster lists as removed is refused.
@@ -116,6 +116,8 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func newTransport(config Config, roots *x509.CertPool) http.RoundTripper {
 	dial, d := config.Dial, &distrustful{logger: config.Logger, listed: identity.DistrustIn(config.CA), roots: roots}
+	d.addresses = slices.Clone(config.Addresses)
+	d.canvassed, d.endCanvass = context.WithCancel(context.Background())
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}

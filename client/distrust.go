@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -18,6 +21,12 @@ type distrustful struct {
 	logger *slog.Logger
 	listed identity.Distrust
 	roots  *x509.CertPool
+
+	// See canvass.go.
+	addresses   []string
+	canvassOnce sync.Once
+	canvassed   context.Context
+	endCanvass  context.CancelFunc
 
 	mu     sync.Mutex
 	learnt identity.Distrust
@@ -34,14 +43,26 @@ func (d *distrustful) check(s tls.ConnectionState) error {
 	return d.learnt.Check(s.PeerCertificates[0], "the cluster")
 }
 
-// RoundTrip closes a connection that was opened before its server was distrusted, before the token is written to it.
+// RoundTrip implements http.RoundTripper.
 func (d *distrustful) RoundTrip(request *http.Request) (*http.Response, error) {
+	return d.send(request, d.awaitCanvass)
+}
+
+// send calls await once it has a connection. It closes one whose server is distrusted by then, before the token is written to it.
+func (d *distrustful) send(request *http.Request, await func(*http.Request) error) (*http.Response, error) {
+	var refusal atomic.Pointer[error]
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		if conn, secure := got.Conn.(*tls.Conn); secure && d.check(conn.ConnectionState()) != nil {
-			conn.NetConn().Close()
+		if conn, secure := got.Conn.(*tls.Conn); secure {
+			if err := cmp.Or(await(request), d.check(conn.ConnectionState())); err != nil {
+				refusal.Store(&err)
+				conn.NetConn().Close()
+			}
 		}
 	}}
 	answer, err := d.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if why := refusal.Load(); err != nil && why != nil {
+		return nil, *why
+	}
 	if err == nil && d.learn(answer) {
 		d.CloseIdleConnections()
 	}

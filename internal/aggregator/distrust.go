@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
@@ -24,6 +26,34 @@ const noticeCall peer.Method[bool, string] = "notice"
 
 func (s *node) signNotice(context.Context, bool) (string, error) {
 	return s.Folder.Credentials.SignNotice(s.distrust(s.store.Head()))
+}
+
+// consentCall is noticeCall for an aggregator that is about to leave. It signs its own removal too, which proves nothing until another does.
+const consentCall peer.Method[bool, string] = "consent"
+
+func (s *node) signConsent(ctx context.Context, _ bool) (string, error) {
+	if err := s.Barrier(ctx); err != nil {
+		return "", err
+	}
+	head := s.store.Head()
+	if _, asked := head.Removals[s.id]; !asked {
+		return "", errors.New("no operator has asked to remove this aggregator")
+	}
+	return s.Folder.Credentials.SignNotice(identity.NewDistrust([]int{s.Folder.Index}, s.distrust(head)))
+}
+
+// withConsent has the leaver's signature stand in for the root key's, if a removal may leave no two aggregators to sign it.
+func (s *Server) withConsent(ctx context.Context, step client.Membership) client.Membership {
+	leaver := uint64(step.Index) + 1
+	staying := slices.DeleteFunc(slices.Clone(s.raftLog.Status().Members), func(m raftlog.Member) bool { return !m.Voter || m.ID == leaver })
+	if step.Action == "remove" && step.Notice == "" && len(staying) == 1 && s.isMember(leaver) {
+		ctx, cancel := context.WithTimeout(ctx, swapTimeout)
+		defer cancel()
+		if consent, err := consentCall.Call(ctx, s.mesh, leaver, true); err == nil && len(consent) <= identity.MaxNotice && len(strings.Fields(consent)) == 1 {
+			step.Notice = consent
+		}
+	}
+	return step
 }
 
 func (s *node) distrust(head *state.Head) identity.Distrust {
@@ -94,6 +124,7 @@ func (s *Server) proveDistrust(ctx context.Context, wanted identity.Distrust) bo
 	}
 	if saved, err := os.ReadFile(s.Folder.NoticePath); err == nil { // A restored state may lack it.
 		try(state.Notices{OfRoot: string(saved)})
+		try(state.Notices{OfRoot: string(saved), OfAggregators: own})
 	}
 	asking, cancel := context.WithTimeout(ctx, swapTimeout)
 	defer cancel()

@@ -11,7 +11,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,10 +43,10 @@ func TestTheLastAggregatorStillProvesARemovalAfterARestore(t *testing.T) {
 }
 
 func TestAnUnprovedRemovalHoldsBackNoProofOfARenewal(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 2, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 2, Mergers: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		home, dir := must.Get(folder.LoadOperator(c.Dir)), folder.AggregatorDir(c.Dir, 1)
 		stolen := steal(t, dir)
-		removeFirst(t, c, "")
+		removeUnproved(t, c)
 		time.Sleep(time.Second)
 		must.Do(home.WriteAggregator(home.Aggregators[1]))
 		renewal := client.Renewal{Certificates: []string{string(must.Get(os.ReadFile(filepath.Join(dir, identity.CertFile))))}}
@@ -58,10 +57,39 @@ func TestAnUnprovedRemovalHoldsBackNoProofOfARenewal(t *testing.T) {
 	})
 }
 
-// 0.5.0 sent no notice either.
-func TestKnownIssueALoneAggregatorCannotProveARemovalWithoutANotice(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 2, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		removeFirst(t, c, "")
-		knownbug.Shows(t, !learnsToRefuse(t, c, steal(t, folder.AggregatorDir(c.Dir, 0))), "the reader trusts the removed key")
+func TestALoneAggregatorProvesARemovalWithoutANotice(t *testing.T) {
+	for name, restored := range map[string]bool{"at once": false, "after a restore": true} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Aggregators: 2, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				if restored {
+					restoreBefore(t, c, false, func() { removeFirst(t, c, "") })
+					start(c.Aggregators[1:])
+				} else {
+					removeFirst(t, c, "")
+				}
+				if !learnsToRefuse(t, c, steal(t, folder.AggregatorDir(c.Dir, 0))) {
+					t.Error("the reader trusts the removed key")
+				}
+			})
+		})
+	}
+}
+
+// removeUnproved leaves aggregator 1 alone. The last to go is a merger that is down.
+func removeUnproved(t *testing.T, c *simcluster.Cluster) {
+	c.Aggregators[2].PowerOff()
+	removeFirst(t, c, "")
+	c.Await("the merger's removal", func() bool {
+		return c.Operator(1).ChangeMembers(t.Context(), client.Membership{Action: "remove", Index: 2}) == nil
+	})
+}
+
+// Take two worlds in which a reader reaches only aggregator 1, whose key alone has signed that another was removed. In the first that is
+// true: the leaver was down or ran 0.5.0, and the root key was not used. In the second a thief has signed it. The reader's input is the same.
+func TestLimitARemovalThatOnlyOneKeyHasSignedIsNotBelieved(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 2, Mergers: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		if removeUnproved(t, c); learnsToRefuse(t, c, steal(t, folder.AggregatorDir(c.Dir, 2))) {
+			t.Error("the reader took one aggregator's word")
+		}
 	})
 }

@@ -372,6 +372,19 @@ func TestLimitACopiedKeyRenewsUntilItIsReplaced(t *testing.T) {
 	})
 }
 
+func TestACollectorWhoseFolderWasRestoredStillRenews(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		m, backup := r.joined(r.token("collector-0", time.Hour)), t.TempDir()
+		r.age(m.Dir, -time.Hour)
+		must.Do(os.CopyFS(backup, os.DirFS(m.Dir)))
+		must.Do(m.Renew(t.Context()))
+		r.awaitServed(m.Dir)
+		must.Do(errors.Join(os.RemoveAll(m.Dir), os.CopyFS(m.Dir, os.DirFS(backup))))
+		r.Await("a renewal", func() bool { return m.Renew(t.Context()) == nil })
+		r.awaitServed(m.Dir)
+	})
+}
+
 // run starts a collector that renews its certificate, and returns once it has a link.
 func (r joinRig) run(m join.Client, name string) (stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())

@@ -86,7 +86,7 @@ func (a *administration) ChangeMembers(ctx context.Context, step client.Membersh
 	if err != nil {
 		return err
 	}
-	return s.askLeader(ctx, memberChange{step, turn})
+	return s.askLeader(ctx, memberChange{s.withConsent(ctx, step), turn})
 }
 
 // checkAddress refuses a step whose index and address do not belong together.

@@ -2,8 +2,10 @@ package aggregator_test
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
+	"log"
 	"net/http"
 	"slices"
 	"strings"
@@ -107,12 +109,54 @@ func TestATokenThatWasRevokedUnheardCannotVouch(t *testing.T) {
 	})
 }
 
-// It has not yet spoken to any other, and whoever holds its traffic can keep it so. Only certificates that expire soon would end that.
-func TestKnownIssueAReaderWithAnOldCAFileTrustsARemovedAggregator(t *testing.T) {
+func TestAReaderWithAnOldCAFileSendsARemovedAggregatorNoToken(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
-		_, err := c.Client(identity.Reader, 2).Me(t.Context())
-		knownbug.Shows(t, err == nil, "a reader sent its token to a removed aggregator, and got the error %v", err)
+		removed := c.Aggregators[2]
+		removed.PowerOff()
+		thief := c.Network.Start(removed.Host)
+		defer thief.Kill()
+		server := http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "" {
+				t.Errorf("the thief was sent a token, for %s", r.URL)
+			}
+		})}
+		defer server.Close()
+		door := tls.NewListener(thief.Listen(removed.Address), steal(t, folder.AggregatorDir(c.Dir, 2)).ServerTLS("h2", "http/1.1"))
+		go func() { _ = server.Serve(door) }()
+		for run := range 60 { // That is more handshakes than an address may make without a token.
+			if time.Sleep(100 * time.Millisecond); run == 50 {
+				c.Aggregators[0].PowerOff()
+			}
+			reader := c.Client(identity.Reader, 0, 1, 2)
+			if !refused(reader.Pin(removed.Address).Me(t.Context())) {
+				t.Fatal("the reader did not refuse the removed key")
+			}
+			must.Get(reader.Me(t.Context()))
+		}
+	})
+}
+
+// They check only the chain and the host's name. Only a new root would end the certificate for them.
+func TestKnownIssueCurlAndBrowsersTrustARemovedAggregator(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+		must.Do(must.Get(folder.LoadOperator(c.Dir)).Distrust(2))
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA)
+		_, err := steal(t, folder.AggregatorDir(c.Dir, 2)).Leaf().Verify(x509.VerifyOptions{Roots: roots, DNSName: c.Aggregators[2].Host})
+		knownbug.Shows(t, err == nil, "with the new ca.pem, a plain check of the removed certificate gave the error %v", err)
+	})
+}
+
+// Take two worlds in which a reader with an old ca.pem reaches one aggregator. In the first it was removed, and a thief has its key.
+// In the second it is the last survivor of an outage of any length, whose status and backup the operator needs. It shows the same in both.
+func TestLimitAReaderThatReachesOnlyARemovedAggregatorTrustsIt(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
+		if _, err := c.Client(identity.Reader, 2).Me(t.Context()); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

@@ -10,4 +10,6 @@
 
 **Tests.** `TestTheRootKeySignsARemovalThatLeavesOneVoter`, `TestTheLastAggregatorStillProvesARemovalAfterARestore`, `TestAnUnprovedRemovalHoldsBackNoProofOfARenewal`.
 
-**Open.** An aggregator that runs alone has no proof of what the root key never signed: a removal by 0.5.0 or the bare API, or the renewal of another that is down. Running `remove-aggregator` again mends the first two. To believe a lone aggregator would bring back the worse bug, since any thief can claim to be alone. `TestKnownIssueALoneAggregatorCannotProveARemovalWithoutANotice`.
+**Later.** A removal over the bare API had no proof either. The leaver now signs its own removal first, once the log has the operator's request. That proves nothing until the last voter signs too. `TestALoneAggregatorProvesARemovalWithoutANotice`.
+
+**What stays.** If the leaver was down or ran 0.5.0, only one key can sign, and any thief can claim to be alone. The same holds for the renewal of a merger that is down. Running `remove-aggregator` again mends a removal. `TestLimitARemovalThatOnlyOneKeyHasSignedIsNotBelieved`.

@@ -8,6 +8,6 @@
 
 **Fix.** It counts only while that aggregator's certificate does. A key that is pinned needs no such proof, so a removal shuts out no collector.
 
-**Test.** `TestARemovedAggregatorsKeyRevivesNoExpiredJoinToken`. Until the removal it still works: `TestKnownIssueAPresentAggregatorsKeyRevivesAnExpiredJoinToken`.
+**Test.** `TestARemovedAggregatorsKeyRevivesNoExpiredJoinToken`. A [present aggregator's key](present-aggregator-revives-join-token.md) came later.
 
 **Cost.** A collector needs a new token if its pin is lost everywhere, and its certificate's signer has been removed or renewed.

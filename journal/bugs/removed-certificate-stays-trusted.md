@@ -18,6 +18,6 @@ For that reason a collector does not save the list either: one such answer would
 A tester of the fixes found that one which 4fb5333 had removed could not be listed, once its folder was wiped. So `status` now has the list too, and each change of aggregators copies it to `ca.pem`: `TestTheCAFileLearnsOfRemovalsThatTheFolderHasForgotten`.
 
 **Still open.** A client that has heard nothing since the removal cannot tell the thief from the cluster: the thief has all that the aggregator had, and chooses what the client hears.
-Only certificates that expire within hours would end that, and they need the authority's key online. `TestKnownIssueAReaderWithAnOldCAFileTrustsARemovedAggregator` shows it.
+Only certificates that expire within hours would end that, and they need the authority's key online. Readers now [ask their other addresses first](reader-sends-token-to-removed-aggregator.md).
 
 **Cost.** None. If a restore brings a removed aggregator back, since every `revoked.json` was lost, readers refuse it until it is removed again or its line is deleted.

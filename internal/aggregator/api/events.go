@@ -62,6 +62,7 @@ func (s *server) nextEvents(c *call, after uint64, limit int, wait time.Duration
 		found.Last = max(found.Last, events[len(events)-1].Seq)
 	}
 	found.Items = s.eventsFor(c, events)
+	s.checkSession(c) // A stream is one request, however long.
 	// The token is checked after the read, so that no page has an event from after its end.
 	return found, cmp.Or(s.unrevoked(c), s.unexpired(after, found.Last))
 }

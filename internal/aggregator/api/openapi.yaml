@@ -1853,7 +1853,7 @@ components:
         address: {type: string, description: "Needed to add one. Otherwise it must be that of the index, if it is given."}
         site: {type: string, description: "For add and set-site. It may also follow the address, as HOST:PORT@SITE. Without one, set-site takes the site away."}
         merger: {type: boolean, description: "For add: the aggregator is to have no log."}
-        notice: {type: string, description: "For remove: the root key's signature, which `quorvet admin remove-aggregator` adds if only one voter is left. Without it, that one cannot convince collectors and readers."}
+        notice: {type: string, description: "For remove: the root key's signature, which `quorvet admin remove-aggregator` adds if only one voter is left. Without it, that one convinces collectors and readers only if the leaver is up, and signs too."}
     Retention:
       type: object
       required: [windows]

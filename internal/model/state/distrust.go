@@ -8,7 +8,7 @@ import (
 // Notices prove to collectors and readers which aggregators' certificates have ended. See identity.Proven.
 type Notices struct {
 	OfAggregators string `json:"of_aggregators,omitempty"`
-	// OfRoot is for a cluster that is left with one aggregator.
+	// OfRoot is for a cluster that is left with one aggregator. Without the root key's, it is the last leaver's.
 	OfRoot string `json:"of_root,omitempty"`
 }
 

@@ -53,7 +53,7 @@ func readNotice(text string, root *x509.Certificate) (*x509.Certificate, Distrus
 }
 
 // Proven returns what the root key or two aggregators have signed. Alone, an aggregator ends only its own
-// older certificates. Signers that are already distrusted do not count.
+// older certificates. A signer that is already distrusted can only confirm that.
 func Proven(proof string, root *x509.Certificate, distrusted Distrust) Distrust {
 	proven, words := Distrust{}, map[int]Distrust{}
 	notices := strings.Fields(proof)
@@ -64,15 +64,18 @@ func Proven(proof string, root *x509.Certificate, distrusted Distrust) Distrust 
 		}
 		if signer.Equal(root) {
 			proven = proven.With(word)
-		} else if who, _ := subject(signer); who.Role == Aggregator && distrusted.Check(signer, "") == nil {
+		} else if who, _ := subject(signer); who.Role == Aggregator {
 			own, _ := strconv.Atoi(who.Name) // The authority names every aggregator by its index.
+			if distrusted.Check(signer, "") != nil {
+				word = word.Within(Distrust{own: distrusted[own]})
+			}
 			proven = proven.With(word.Within(Distrust{own: Issued(signer)}))
 			for other, theirs := range words {
 				if other != own {
 					proven = proven.With(word.Within(theirs))
 				}
 			}
-			words[own] = word
+			words[own] = words[own].With(word)
 		}
 	}
 	return proven
