@@ -16,7 +16,7 @@ Only the provider's own word ends a session. An outage, a wrong client secret or
 | Keep the access token, and ask userinfo | It expires long before the session does. |
 | Always ask for `offline_access` | A provider that refuses this client the scope would fail every sign-in after the upgrade. So it is tried first. |
 
-**Tests.** `TestASessionEndsWhenTheProviderDropsItsHolder`, `TestASessionEndsWithItsHoldersRole`, `TestASessionOutlastsOutagesAndUsesEachRefreshTokenOnce`. They use mockoidc, and no real provider.
+**Tests.** `TestASessionEndsWhenTheProviderDropsItsHolder`, `TestASessionEndsWithItsHoldersRole`, `TestASessionOutlastsOutagesAndUsesEachRefreshTokenOnce`. Those use mockoidc. `TestARealProviderEndsTheSessionOfSomebodyWhoLeftTheGroup` uses zitadel's provider.
 
 **Cost.** Two commands every 5 minutes for each session in use. A provider that hangs holds that session's requests for 4 s each time.
 A person signs in again if the provider has ended their idle session, or if an aggregator dies between a refresh and its commit.

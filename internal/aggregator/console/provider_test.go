@@ -42,13 +42,16 @@ func (s groupStorage) SetUserinfoFromToken(ctx context.Context, info *oidc.UserI
 // startProvider runs zitadel's OpenID provider under a private authority, and returns the file for --sign-on.
 // It tells asked of each sign-in's prompt parameter.
 func startProvider(t *testing.T, console string, asked func(prompt string)) (server *httptest.Server, settings string) {
-	people := directory{"bo": "noc", "cy": "admins", "di": "sales"}
+	return startProviderOf(t, directory{"bo": "noc", "cy": "admins", "di": "sales"}, console, asked)
+}
+
+func startProviderOf(t *testing.T, people directory, console string, asked func(prompt string)) (server *httptest.Server, settings string) {
 	clients := map[string]*storage.Client{"quorvet": storage.WebClient("quorvet", "hush", console)}
 	server = httptest.NewUnstartedServer(nil)
 	provider := exampleop.SetupServer("https://"+server.Listener.Addr().String(),
 		groupStorage{storage.NewStorageWithClients(people, clients), people}, slog.New(slog.DiscardHandler), false)
 	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if query := r.URL.Query(); query.Has("code_challenge") {
+		if query := r.URL.Query(); query.Has("nonce") { // An aggregator's trial of the scopes has none.
 			asked(query.Get("prompt"))
 		}
 		provider.ServeHTTP(w, r)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
+	"golang.org/x/oauth2"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
@@ -122,6 +124,37 @@ func TestSigningOnInTheConsole(t *testing.T) {
 	b.sees("cy@example.com", "as aggregator 2 sees it", "bo@example.com acknowledged incident 1")
 	must.Do(c.Client(identity.Operator).EndSessions(t.Context(), client.SessionsEnd{Name: "cy@example.com"}))
 	b.sees("The session has ended", "Sign in")
+}
+
+func TestARealProviderEndsTheSessionOfSomebodyWhoLeftTheGroup(t *testing.T) {
+	var settings string
+	people := directory{"cy": "admins"}
+	c := apitest.New(t, apitest.Options{SignOn: func(addresses []string) *signon.Provider {
+		if settings == "" {
+			_, settings = startProviderOf(t, people, "https://"+addresses[0]+"/", func(string) {})
+		}
+		return must.Get(signon.Load(settings))
+	}})
+	c.Decide(nil, nil)
+	stranger, verifier, b := c.Client(identity.Reader), oauth2.GenerateVerifier(), newBrowser(t)
+	begun := must.Get(stranger.BeginSignIn(t.Context(), oauth2.S256ChallengeFromVerifier(verifier)))
+	b.do(chromedp.Navigate(begun.URL))
+	b.logIn("cy")
+	b.sees("Finish in your terminal")
+	pasted := must.Get(url.ParseQuery(b.text(`document.querySelector("[name=code]").value`)))
+	session := must.Get(stranger.SignIn(t.Context(), client.SignIn{Console: begun.Console, Code: pasted.Get("code"), State: pasted.Get("state"), Verifier: verifier}))
+	access := must.Get(folder.LoadClient(c.Dir, identity.Reader))
+	cy := must.Get(client.New(client.Config{Addresses: access.Addresses, CA: access.CA, Token: session.Token}))
+	defer cy.Close()
+	for i, address := range access.Addresses { // Each uses the refresh token that the last one got.
+		c.Stall(time.Duration(i+1) * time.Hour)
+		must.Get(cy.Pin(address).Me(t.Context()))
+	}
+	people["cy"] = "noc"
+	c.Stall(5 * time.Hour)
+	if _, err := cy.Me(t.Context()); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a former operator's session gave the error %v", err)
+	}
 }
 
 // shell runs the command line as a person who has only cluster.json and ca.pem.
