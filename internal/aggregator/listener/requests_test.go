@@ -51,6 +51,7 @@ func TestATokenHoldsFewIdleConnectionsAndClosesOnlyItsOwn(t *testing.T) {
 		}))
 		use := func(c *conn, target string) *conn {
 			go handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(WithConn(t.Context(), tls.Server(c, nil)), http.MethodGet, target, nil))
+			synctest.Wait()
 			time.Sleep(time.Millisecond)
 			return c
 		}
