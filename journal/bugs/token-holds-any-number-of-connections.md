@@ -6,9 +6,9 @@
 
 **Cause.** A connection that had shown a valid token left the count of unauthenticated callers, and entered no other.
 
-**Fix.** It now counts against that token, or for a session against its person. Past 1,024, a new one closes the longest idle. Past 5,120 it closes the oldest, busy or not.
-To close every idle one past the limit would be simpler. But thousands of followers can share a token, and all are idle for a moment after each window.
+**Fix.** It now counts against that token, or for a session against its person. Past 5,000, or half the open files, a new one closes the longest idle.
+The first limit was 1,024. In a run with 3,000 busy readers on one token, about 1,100 then lost their connections, since each is idle between two requests.
 
-**Test.** `TestATokenHoldsFewIdleConnectionsAndClosesOnlyItsOwn`.
+**Test.** `TestATokenWithTooManyConnectionsClosesItsOwn`.
 
-**Cost.** Over 1,024 readers that share a token and seldom ask make more handshakes.
+**Cost.** Over 5,000 readers that share a token and seldom ask make more handshakes.

@@ -9,12 +9,8 @@ import (
 // A connection belongs to the first valid token that it carries. A token that has too many makes room
 // for a new one among its own, so it cannot use up the memory or the files that collectors need.
 
-const (
-	// keptPerToken is how many connections a token may hold before its idle ones make way.
-	keptPerToken = 1024
-	// busyPerToken more may be in use, which is as many requests as the API lets a token have under way.
-	busyPerToken = 4096
-)
+// maxPerToken is how many connections a token may hold. That is more than the requests that the API lets it have under way.
+const maxPerToken = 5000
 
 // usage says how a token uses a connection.
 type usage struct {
@@ -41,22 +37,22 @@ func (g *connections) trust(c *conn, holder string) (wasUnauthenticated bool) {
 	return g.know(c)
 }
 
-// makeRoomFor closes the connection that has been idle for longest. It needs g.mu.
+// makeRoomFor closes the connection that has been idle for longest, or if it must the oldest. It needs g.mu.
 func (g *connections) makeRoomFor(holder string) {
-	kept := min(keptPerToken, g.sockets.capacity/4)
-	if len(g.holders[holder]) < kept {
+	held := g.holders[holder]
+	if len(held) < min(maxPerToken, g.sockets.capacity/2) {
 		return
 	}
 	var stalest *conn
-	for _, c := range g.holders[holder] {
+	for _, c := range held {
 		if c.requests.Load() == 0 && (stalest == nil || c.usedAt.Load() < stalest.usedAt.Load()) {
 			stalest = c
 		}
 	}
-	if stalest != nil { // Only one goes: all the followers that share a token are idle for a moment after each window.
+	if stalest != nil {
 		g.expel(stalest)
-	} else if len(g.holders[holder]) >= kept+busyPerToken {
-		g.expel(g.holders[holder][0])
+	} else if len(held) >= maxPerToken {
+		g.expel(held[0])
 	}
 }
 

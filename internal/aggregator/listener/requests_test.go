@@ -41,9 +41,9 @@ func TestRequestsWithoutATokenAreMeteredByAddress(t *testing.T) {
 	})
 }
 
-func TestATokenHoldsFewIdleConnectionsAndClosesOnlyItsOwn(t *testing.T) {
+func TestATokenWithTooManyConnectionsClosesItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newConnections(time.Second, &Sockets{capacity: 100_000})
+		g := newConnections(time.Second, &Sockets{capacity: 6000})
 		handler := Screen(tokenInQuery, func(string) {}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/poll" {
 				<-r.Context().Done()
@@ -61,7 +61,7 @@ func TestATokenHoldsFewIdleConnectionsAndClosesOnlyItsOwn(t *testing.T) {
 			return use(c, target)
 		}
 		others, polling, frequent := connect("/?bo"), connect("/poll?ana"), connect("/?ana")
-		for range 2 * keptPerToken {
+		for range 3100 {
 			connect("/?ana")
 			use(frequent, "/?ana")
 		}
@@ -70,13 +70,13 @@ func TestATokenHoldsFewIdleConnectionsAndClosesOnlyItsOwn(t *testing.T) {
 				t.Errorf("%s connection was closed", name)
 			}
 		}
-		if len(g.open) != 1+keptPerToken {
+		if len(g.open) != 1+3000 {
 			t.Errorf("%d connections are open", len(g.open))
 		}
-		for range keptPerToken + busyPerToken + 10 {
+		for range maxPerToken + 10 {
 			connect("/poll?ana")
 		}
-		if len(g.open) != 1+keptPerToken+busyPerToken {
+		if len(g.open) != 1+maxPerToken {
 			t.Errorf("%d connections are open with requests that never end", len(g.open))
 		}
 		if g.closeAll(); len(g.holders) > 0 {
