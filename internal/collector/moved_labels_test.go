@@ -64,3 +64,19 @@ func TestARenumberedLineIsHealthyOnlyOnceItIsRepaired(t *testing.T) {
 		wantStory(t, b.feedWays(5, "ifIndex", after, healthy, faulty), 3, `.?A+`)
 	})
 }
+
+// The fault is there in one window of every fifteen.
+func TestAFaultThatComesAndGoesDoesNotEndWithItsLabels(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		old := newBenchOn(t, "", nil)
+		old.feedWays(30, "ifIndex", []string{"1", "2"}, twoWays, twoWays)
+		old.feedWays(5, "ifIndex", []string{"1", "2"}, twoWays, levels{"1": 18, "2": 8})
+		b := heirOf(t, old, nil)
+		b.feedWays(10, "ifIndex", []string{"3", "4"}, twoWays, twoWays)
+		for range 4 {
+			wantStory(t, b.feedWays(14, "ifIndex", []string{"3", "4"}, twoWays, twoWays), 3, `[^.]+`)
+			b.feedWays(1, "ifIndex", []string{"3", "4"}, twoWays, levels{"3": 18, "4": 8})
+		}
+	})
+}

@@ -12,3 +12,5 @@ Pairing the nearest first would name the wrong series when one falls to another'
 **Tests.** `TestAMoveLearnsNoFaultInSeriesWithOtherLabels`, `TestAFaultWhoseLabelsChangeInAMoveEndsWithItsRepair`, `TestARenumberedLineIsHealthyOnlyOnceItIsRepaired`.
 
 **Cost.** A line that gets a poorer interface just as its committee dies is blind until you accept it.
+
+**The first fix had a hole.** A pairing lapses in a window that is not calm, so such windows did not restart the count of calm ones: `TestAFaultThatComesAndGoesDoesNotEndWithItsLabels`.

@@ -182,7 +182,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	// An honest member that was sure of the line has passed it, in a window in which this collector did not.
 	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn
 	for _, c := range p.missing {
-		c.missing += m.window
+		c.missing, c.calm = c.missing+m.window, spell{} // A guess lapses while its series is not calm.
 		// The first news may be of a window that this collector passed itself, before it lost its disk.
 		c.excused = c.excused || vouched && l.reported && l.sampled && news.Window >= l.since
 		c.done = !c.awaited(l) && c.missing > forgetAfter
