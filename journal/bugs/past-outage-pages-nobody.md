@@ -12,6 +12,6 @@
 
 **Fix.** It is critical if, in some one window, the usual grouping finds a place with enough lines. Lines that were silenced in that window do not count, nor those that have paged since. Its times stay those of its faults.
 
-**Tests.** `TestAnOutageThatIsOverBeforeItsAlertsComePagesOnceInAnyOrder`, `TestPastFaultsRaiseOnlyWhatTheyWouldHaveAtTheTime` and `TestAnOutageThatIsFoundAfterwardsRingsAndEndsUnlessItWasSilenced`. Four older tests asserted the resolved warning, and now assert the new state as exactly.
+**Tests.** `TestAnOutageThatIsOverBeforeItsAlertsComePagesOnceInAnyOrder`, `TestPastFaultsRaiseOnlyWhatTheyWouldHaveAtTheTime` and `TestAnOutageThatIsFoundAfterwardsRingsAndEndsUnlessItWasSilenced`. Four older tests asserted the resolved warning, and now assert the new state as exactly. With real processes and Alertmanager, the page rang once and ended, and silenced work did not ring.
 
 **Cost.** Most outages of a large cluster will bring one more ticket, and some a page for what is already repaired. Several past outages share one page. Scattered faults get only a ticket, however many they are, since a backlog's order hides their rate.

@@ -1137,7 +1137,7 @@ components:
         window: {type: integer, format: int64, description: "The window that opened it."}
         opened: {type: string, format: date-time, description: "When it opened, or came back after it was resolved."}
         updated: {type: string, format: date-time}
-        ended: {type: string, format: date-time}
+        ended: {type: string, format: date-time, description: "One that was found afterwards has it while it is still recovering."}
         flapping: {type: boolean}
         flaps: {type: integer, format: int64}
         merged_into: {type: integer, format: int64}
@@ -1338,7 +1338,7 @@ components:
         answered: {type: integer, format: int64, description: "How many of them had anything to show."}
         series: {type: array, items: {$ref: '#/components/schemas/GraphSeries'}, description: "Those that a majority measured, in order of name."}
         more: {type: boolean, description: "There were too many to give all. Ask for the rest with `metric`."}
-        spells: {type: array, items: {$ref: '#/components/schemas/Spell'}, description: "Its alerts, and its blind and unwatched times, since `from`, newest first."}
+        spells: {type: array, items: {$ref: '#/components/schemas/Spell'}, description: "Its alerts, and its blind, unwatched and unknown times, since `from`, newest first."}
     GraphSeries:
       type: object
       required: [metric, points]

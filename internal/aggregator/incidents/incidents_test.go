@@ -130,7 +130,13 @@ func TestANewLeaderKeepsTheEvidenceThatTheLastDidNot(t *testing.T) {
 	})
 }
 
-func TestANewLeaderKnowsWhichLinesComeAndGo(t *testing.T) {
+func TestANewLeaderKnowsWhichLinesComeAndGo(t *testing.T) { expectBackInSummary(t, 100) }
+
+func TestALineThatKeepsFailingIsBackInItsSummaryAfterTwoHours(t *testing.T) {
+	expectBackInSummary(t, 700)
+}
+
+func expectBackInSummary(t *testing.T, quietWindows int) {
 	synctest.Test(t, func(t *testing.T) {
 		c, broken := incidentstest.New(t), incidentstest.Lines(100, 60, 150)
 		stop := c.Lead()
@@ -140,7 +146,7 @@ func TestANewLeaderKnowsWhichLinesComeAndGo(t *testing.T) {
 			c.Play(100, broken[1:]...)
 			c.Play(1, broken...)
 		}
-		c.Play(100, broken[1:]...)
+		c.Play(quietWindows, broken[1:]...)
 		before := must.Get(c.Tracking()).Next
 		stop()
 		c.Lead()

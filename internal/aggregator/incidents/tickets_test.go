@@ -1,7 +1,6 @@
 package incidents_test
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -23,27 +22,6 @@ func TestTheLinesOfACutCableShareOneTicket(t *testing.T) {
 		c.Play(20, cable...)
 		if opened := must.Get(c.Tracking()).Next - before; opened != 1 {
 			t.Errorf("six lines of one cable, in six nodes, open %d incidents", opened)
-		}
-	})
-}
-
-func TestALineThatKeepsFailingIsBackInItsSummaryAfterTwoHours(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, broken := incidentstest.New(t), incidentstest.Lines(100, 60, 150)
-		stop := c.Lead()
-		c.Play(40, broken...)
-		broken = slices.Sorted(slices.Values(append(broken, incidentstest.Lines(500, 10, 960)...)))
-		for range 2 {
-			c.Play(100, broken[1:]...)
-			c.Play(1, broken...)
-		}
-		c.Play(700, broken[1:]...)
-		before := must.Get(c.Tracking()).Next
-		stop()
-		c.Lead()
-		c.Play(1, broken...)
-		if must.Get(c.Tracking()).Next != before {
-			t.Error("the line has a new incident, and is not back in the summary")
 		}
 	})
 }
