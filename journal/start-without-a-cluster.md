@@ -14,6 +14,8 @@ A power cut restarts collectors and aggregators together, and collectors are bac
 | Time | Drop the reports if the guess proves wrong | Not built. Machines of one kind fail alike, so a whole committee would lose its faults. |
 | Time | Guess, and move the reports by the error | Chosen. The guess is the machine's clock plus its last known difference, and never before the last saved report. |
 
+At first a moved report kept all its verdicts. On real programs, with collectors 30 s behind and pollers on time, a dead line then read healthy for 10 windows: the samples had waited for the guessed windows. So a moved report now keeps only its clear faults.
+
 The recalled list of aggregators is not used for dialling, since `cluster.json` may be newer.
 
 ## What the disk shows
@@ -23,4 +25,5 @@ The recalled list of aggregators is not used for dialling, since `cluster.json` 
 ## What it leaves
 
 - A collector that was revoked while it was off, and that reaches no aggregator, probes its old lines. So does one that was cut off. Its reports count for nothing.
+- If only the collector's clock is behind, and not its poller's, a fault is recorded that much later than it began.
 - If a wrong clock is corrected between two restarts in one outage, the first run's reports keep their wrong windows.

@@ -127,12 +127,18 @@ func (p *pending) retractAnswers(schedule wire.Schedule, lost map[string]time.Ti
 	if p.silenced = (time.Time{}); len(lost) == 0 {
 		return
 	}
+	p.retractPasses(func(line string) bool {
+		since, gone := lost[line]
+		return gone && schedule.End(p.window).After(since)
+	})
+}
+
+// retractPasses leaves some lines no verdict but a clear fault.
+func (p *pending) retractPasses(doubted func(line string) bool) {
 	p.rewrite(func(report *wire.Report) {
 		for position, name := range p.lines {
-			if since, gone := lost[name]; gone && schedule.End(p.window).After(since) {
-				if i, found := slices.BinarySearch(report.Lines, uint32(position)); !found || report.P[i] < fdr.Strong {
-					retract(report, uint32(position))
-				}
+			if i, found := slices.BinarySearch(report.Lines, uint32(position)); doubted(name) && (!found || report.P[i] < fdr.Strong) {
+				retract(report, uint32(position))
 			}
 		}
 	})

@@ -118,6 +118,8 @@ func (u *Uplink) redate(offset time.Duration) {
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
 		if p.guessed && shift != 0 {
 			p.rewrite(func(report *wire.Report) { report.Window += shift })
+			// A poller with a true clock has had its samples wait for the guessed windows, so they may be older than they now seem.
+			p.retractPasses(func(string) bool { return true })
 			p.inherited = true // The collector knows it by its old window.
 		}
 		repeated := p.guessed && p.window <= last

@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -48,6 +50,28 @@ func TestReportsAfterARestartInAnOutageAreDatedByTheClustersTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its poller's clock may have been right, and then the report was made of an earlier window's samples.
+func TestAReportThatIsMovedToAnotherWindowPassesNoLine(t *testing.T) {
+	duty := &wire.Duty{Epoch: 2, FirstWindow: 1, Aggregators: order, Lines: []string{"well", "dead"}}
+	scene := afterARun(t, func(_ *testing.T, c *cluster) {
+		c.locked(func() { c.next, c.revision = duty, 2 })
+		time.Sleep(time.Minute)
+	})
+	scenario(t, func(c *cluster) { scene(c); c.next = duty }, func(t *testing.T, c *cluster) {
+		window, ahead := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now()), time.Until(c.uplink.Now())+30*time.Second
+		c.uplink.Send(wire.Report{Epoch: 2, Window: window, Report: fdr.Report{Lines: []uint32{1}, P: []fdr.P{fdr.Strong}}})
+		c.locked(func() { c.nodes["a"].down, c.nodes["a"].ahead = false, ahead })
+		time.Sleep(10 * time.Second)
+		c.tell("a", wire.WindowFrame(wire.KindPull, window+3))
+		time.Sleep(time.Second)
+		var got fdr.Report
+		c.locked(func() { must.Do(c.nodes["a"].pulled.Decode(&got, 2)) })
+		if !slices.Equal(got.Lines, []uint32{1}) || !slices.Equal(got.NoData, []uint32{0}) {
+			t.Errorf("it reported %+v", got)
+		}
+	})
 }
 
 func TestARevokedCollectorForgetsItsAssignment(t *testing.T) {
