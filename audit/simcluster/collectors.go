@@ -2,7 +2,9 @@ package simcluster
 
 import (
 	"context"
+	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/uplink"
@@ -34,6 +36,8 @@ type Collector struct {
 	*uplink.Uplink
 	// Stop closes its links, and ends its reporting.
 	Stop func()
+	// Dialled has, by address, when it last began a connection.
+	Dialled *sync.Map
 }
 
 // StartCollectors starts every collector that has a folder, and returns them by name once all have their assignments.
@@ -54,7 +58,12 @@ func (c *Cluster) StartCollector(name string, test Test) Collector {
 	home := must.Get(folder.LoadCollector(folder.CollectorDir(c.Dir, name)))
 	process := c.Network.Start(name)
 	process.ByteTime = c.ByteTime
-	link := uplink.New(uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: process.Dial,
+	dialled := new(sync.Map)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialled.Store(address, time.Now())
+		return process.Dial(ctx, network, address)
+	}
+	link := uplink.New(uplink.Config{Credentials: home.Credentials, Seeds: home.Addresses(), Dial: dial,
 		Why: func(window int64, line string) []wire.Reason {
 			if c.Why == nil {
 				return nil
@@ -66,7 +75,7 @@ func (c *Cluster) StartCollector(name string, test Test) Collector {
 	if test != nil {
 		c.running.Go(func() { c.report(ctx, name, link, test) })
 	}
-	return Collector{link, stop}
+	return Collector{link, stop, dialled}
 }
 
 func (c *Cluster) report(ctx context.Context, name string, link *uplink.Uplink, test Test) {

@@ -85,6 +85,7 @@ type Server struct {
 	glossaries  glossaries
 	statuses    statuses
 	directory   directory
+	away        sentAway
 	tips        tipRelay
 	largest     atomic.Pointer[largestReport]
 	// budget is listener.Compute.

@@ -25,8 +25,10 @@ type link struct {
 	meter    *meter
 	revision uint64
 	// limit is the size of the largest frame that it may send.
-	limit  int
-	unlist func()
+	limit    int
+	listedAs uint32
+	// retired says that the link has ended, and closed that it no longer has its connection either.
+	retired, closed atomic.Bool
 	// newest is the last window of which it has carried a report that is held, or that found no room or came too late.
 	newest atomic.Int64
 	pulls  pulls
@@ -64,7 +66,8 @@ func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
 	hinted, ok := conn.(interface{ Prefaced() bool })
 	l.noteLink(c, ok && hinted.Prefaced())
 	l.writeStatus(ok && hinted.Prefaced())
-	l.limit, l.unlist = wire.MaxReportSize(c.mostLines()), in.directory.add(c.id, l)
+	l.limit, l.listedAs = wire.MaxReportSize(c.mostLines()), c.id
+	in.directory.add(l)
 	_ = l.expect() // If it fails, so will the read.
 	l.serve()
 }
@@ -83,13 +86,28 @@ func (l *link) serve() {
 	}
 }
 
+var errReopened = errors.New("a new link follows on this connection")
+
 func (l *link) end(why error) {
+	if l.closed.Store(true); errors.Is(why, errReopened) {
+		go l.ServeLink(l.conn, l.who)
+		return
+	}
 	if refusal, ok := errors.AsType[*wire.Refusal](why); ok {
 		l.refuse(l.answered(refusal))
 	}
-	l.unlist()
 	l.conn.Close()
+	l.retire()
+}
+
+// retire reports whether the link was still open.
+func (l *link) retire() bool {
+	if l.retired.Swap(true) {
+		return false
+	}
+	l.directory.remove(l)
 	l.links.Add(-1)
+	return true
 }
 
 // caller is recognise, less the look-ups by name while their answers cannot have changed.
@@ -116,7 +134,16 @@ func (l *link) serveFrame() error {
 		return err
 	}
 	c, refusal := l.caller()
-	if refusal != nil {
+	switch retired := l.retired.Load(); {
+	case retired && kind == wire.KindReopen:
+		return errReopened
+	case retired:
+		return nil // The collector sent it before it knew, and keeps its reports.
+	case refusal != nil && refusal.Code == http.StatusServiceUnavailable:
+		l.Answered(refusal.Code)
+		l.sendAway()
+		return nil
+	case refusal != nil:
 		return refusal
 	}
 	price := cost(len(body), l.limit)
@@ -243,10 +270,24 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 
 func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }
 
-// send closes a connection that does not take the frame in time, which ends its reader.
+// send drops the frame if the link has ended, since another may follow on its connection.
 func (l *link) send(frame []byte) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
+	if !l.retired.Load() {
+		l.transmit(frame)
+	}
+}
+
+// write is send for a link that has ended.
+func (l *link) write(frame []byte) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	l.transmit(frame)
+}
+
+// transmit closes a connection that does not take the frame in time, which ends its reader.
+func (l *link) transmit(frame []byte) {
 	_ = l.conn.SetWriteDeadline(time.Now().Add(2 * wire.LinkTimeout))
 	if _, err := l.conn.Write(frame); err != nil {
 		l.conn.Close()

@@ -1,9 +1,6 @@
 package ingest
 
 import (
-	"maps"
-	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -15,20 +12,20 @@ type directory struct {
 	links map[uint32]*link
 }
 
-// add lists a link until remove is called.
-func (d *directory) add(id uint32, l *link) (remove func()) {
+func (d *directory) add(l *link) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.links == nil {
 		d.links = map[uint32]*link{}
 	}
-	d.links[id] = l
-	return func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.links[id] == l {
-			delete(d.links, id)
-		}
+	d.links[l.listedAs] = l
+}
+
+func (d *directory) remove(l *link) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.links[l.listedAs] == l {
+		delete(d.links, l.listedAs)
 	}
 }
 
@@ -54,22 +51,4 @@ func (in *Server) Request(window int64, collectors []uint32) {
 			go l.send(frame)
 		}
 	}
-}
-
-// SendAway tells every linked collector to use another aggregator. It never blocks.
-func (in *Server) SendAway() {
-	in.directory.mu.Lock()
-	links := slices.Collect(maps.Values(in.directory.links))
-	clear(in.directory.links)
-	in.directory.mu.Unlock()
-	for _, l := range links {
-		go func() {
-			l.refuse(notServing())
-			l.conn.Close()
-		}()
-	}
-}
-
-func notServing() *wire.Refusal {
-	return wire.Refuse(0, http.StatusServiceUnavailable, "this aggregator is starting, or cut off from the others: use the next")
 }

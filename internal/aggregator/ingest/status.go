@@ -38,14 +38,14 @@ func (s *statuses) owe(l *link) {
 			for l.Isolated != nil && l.Isolated() && l.Ready() {
 				time.Sleep(statusBatch)
 			}
-			sendStatuses(links)
+			sendEach(links, (*link).sendStatus)
 		})
 	}
 	*s.batch = append(*s.batch, l)
 }
 
-// sendStatuses needs only one goroutine, unless a collector that does not read holds it up. The rest then get one each.
-func sendStatuses(links []*link) {
+// sendEach needs only one goroutine, unless a collector that does not read holds it up. The rest then get one each.
+func sendEach(links []*link, send func(*link)) {
 	var taken atomic.Int64
 	next := func() *link {
 		if i := taken.Add(1) - 1; i < int64(len(links)) {
@@ -55,12 +55,12 @@ func sendStatuses(links []*link) {
 	}
 	rescue := time.AfterFunc(statusBatch, func() {
 		for l := next(); l != nil; l = next() {
-			go l.sendStatus()
+			go send(l)
 		}
 	})
 	defer rescue.Stop()
 	for l := next(); l != nil; l = next() {
-		l.sendStatus()
+		send(l)
 	}
 }
 

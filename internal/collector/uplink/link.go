@@ -45,6 +45,7 @@ type link struct {
 
 	queue    [][]byte
 	writing  bool
+	replaced bool          // another link has taken its connection
 	awaiting bool          // an answer is due, and the read deadline is set
 	unheard  bool          // no link had answered a report in time, and this one has not since
 	patience time.Duration // for an answer
@@ -73,7 +74,7 @@ type link struct {
 	configAsked bool
 }
 
-// connect runs one link from its dial to its end, and returns why it ended.
+// connect runs one connection from its dial to its end, and returns why it ended.
 func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	raw, err := u.config.Dial(dialCtx, "tcp", r.address)
@@ -92,8 +93,19 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
+	for {
+		l := &link{route: r, conn: conn, socket: socket, mu: &u.mu}
+		if err := u.read(ctx, l); !u.awaitReopening(l, err) {
+			return err
+		}
+	}
+}
+
+// read takes a link's frames, and returns why it ended.
+func (u *Uplink) read(ctx context.Context, l *link) error {
+	r, conn := l.route, l.conn
 	server := conn.ConnectionState().PeerCertificates[0]
-	l := &link{route: r, aggregator: server.Subject.CommonName, conn: conn, socket: socket, mu: &u.mu}
+	l.aggregator = server.Subject.CommonName
 	l.ping = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -146,7 +158,7 @@ func (u *Uplink) handshake(r *route, raw net.Conn, spare bool) (*tls.Conn, error
 
 // send queues a frame that calls for an answer. The caller holds the lock.
 func (l *link) send(frame []byte) {
-	if !l.awaiting {
+	if !l.awaiting && !l.replaced {
 		l.asked = time.Now()
 		l.await(true)
 	}
@@ -156,6 +168,9 @@ func (l *link) send(frame []byte) {
 
 // enqueue queues a frame that gets no Status, and so does not put off the next ping. The caller holds the lock.
 func (l *link) enqueue(frame []byte) {
+	if l.replaced {
+		return
+	}
 	l.queue = append(l.queue, frame)
 	if !l.writing {
 		l.writing = true

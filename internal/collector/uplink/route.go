@@ -139,9 +139,13 @@ func (u *Uplink) dial(ctx context.Context, r *route, links *sync.WaitGroup) {
 		err := u.connect(ctx, r, spare)
 		u.noteRejection(r, err)
 		if u.ended(ctx, r, err) {
-			u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", err)
+			u.warnUnlinked(r, err)
 		}
 	})
+}
+
+func (u *Uplink) warnUnlinked(r *route, why error) {
+	u.config.Logger.Warn("no link to aggregator; retrying", "address", r.address, "error", why)
 }
 
 // overtakeFirst makes a dial that has just connected the one for the first link, if that one is waiting at a later aggregator.
@@ -167,14 +171,9 @@ func (r *route) close() {
 	}
 }
 
-// ended makes a route idle, and reports whether this is the first of a run of failures.
-func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	defer u.nudge()
-	_, refused := errors.AsType[*wire.Refusal](why)
-	cut := r.link != nil && !refused && !errors.Is(why, os.ErrDeadlineExceeded)
-	r.link, r.hangUp = nil, nil
+// unlink hands the work of a route's link to the others.
+func (u *Uplink) unlink(r *route) {
+	r.link = nil
 	u.promote()
 	if u.first == r {
 		u.first = nil
@@ -185,6 +184,17 @@ func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
 			u.fetchIfStale(l)
 		}
 	}
+}
+
+// ended makes a route idle, and reports whether this is the first of a run of failures.
+func (u *Uplink) ended(ctx context.Context, r *route, why error) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	defer u.nudge()
+	_, refused := errors.AsType[*wire.Refusal](why)
+	cut := r.link != nil && !refused && !errors.Is(why, os.ErrDeadlineExceeded)
+	r.hangUp = nil
+	u.unlink(r)
 	// A sound link that was cut is dialled again, rather than replaced and then moved back.
 	if ctx.Err() != nil || cut && r.failures == 0 && time.Since(r.dialled) > wire.LinkTimeout {
 		return false

@@ -93,6 +93,10 @@ const (
 	KindCovered Kind = 21
 	// KindResumed comes before a Status in the minute after an outage. It has when that ended, in Unix milliseconds, as a varint.
 	KindResumed Kind = 30
+	// KindReopen spares a fleet its handshakes after an outage. A Refusal of the whole connection with 503 ends the link, but
+	// the aggregator may keep the connection, and repeat that within LinkTimeout. It sends KindReopen once it takes reports again.
+	// If the collector answers with the same, a new link opens, as on a new connection. One that hangs up instead loses nothing.
+	KindReopen Kind = 31
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.
