@@ -131,3 +131,17 @@ func TestARestoreUndoesNoRevocationAndReportsResume(t *testing.T) {
 		})
 	}
 }
+
+func TestCollectorsHearHowFarTheClusterLeadsTheClocks(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Mergers: 3}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors := c.StartCollectors(simcluster.Faulty("line-7"))
+		time.Sleep(10 * time.Second)
+		c.Aggregators[0].SetClock(-time.Hour)
+		time.Sleep(30 * time.Second)
+		for name, collector := range collectors {
+			if lead := collector.Lead().Round(time.Second); lead != time.Hour {
+				t.Errorf("%s has heard of a lead of %v", name, lead)
+			}
+		}
+	})
+}

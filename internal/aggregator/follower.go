@@ -270,6 +270,7 @@ func (f *follower) keepTime(ctx context.Context) {
 			s.askTime(now, now.voter, func(h health, asked time.Time) {
 				if !h.Now.IsZero() {
 					s.clock.Observe(0, h.Now, asked, 1)
+					s.clock.TellLead(h.Lead)
 				}
 			})
 		}

@@ -29,6 +29,7 @@ type health struct {
 	peer.Small
 	// Wall is the machine's own clock, and Now the cluster's, or zero while that is unknown.
 	Wall, Now  time.Time
+	Lead       time.Duration `json:",omitempty"`
 	Version    string
 	Log        raftlog.Status
 	LastWindow int64
@@ -67,7 +68,7 @@ func (s *node) health(_ context.Context, ask checkup) (health, error) {
 	h.Unheard = slices.DeleteFunc(s.windows.Voters(), func(id uint64) bool { return id == s.id || s.windows.Hears(id) })
 	h.Stalled = h.Log.Serving && h.Log.Leader != 0 && s.contact.stalled()
 	if h.Wall = s.clock.Wall(); s.clock.Known() {
-		h.Now = s.Now()
+		h.Now, h.Lead = s.Now(), s.clock.Lead()
 	}
 	return h, nil
 }

@@ -69,6 +69,7 @@ type Collector struct {
 	faults    func() (wire.ActiveFaults, int64) // the uplink's
 	ask       func(wire.Anchors)                // likewise
 	now       func() time.Time                  // likewise
+	lead      func() time.Duration              // likewise
 	kafka     atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
 	stopped   atomic.Bool                       // the last save has begun
 	probing   atomic.Pointer[detect.Probing]
@@ -143,7 +144,7 @@ func New(config Config) (*Collector, error) {
 	c.uplink = uplink.New(config.Uplink)
 	c.probing.Store(new(detect.ProbingOf(config.Test)))
 	c.uplink.SetAbout(c.about)
-	c.faults, c.ask, c.now = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now
+	c.faults, c.ask, c.now, c.lead = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now, c.uplink.Lead
 	return c, nil
 }
 

@@ -31,11 +31,12 @@ const window = 10 * time.Second
 // it assignments, plays its poller, and reads its reports.
 type bench struct {
 	*Collector
-	t       *testing.T
-	handler http.Handler
-	log     bytes.Buffer
-	stop    func()
-	ahead   atomic.Int64 // the cluster's time less the bubble's
+	t            *testing.T
+	handler      http.Handler
+	log          bytes.Buffer
+	stop         func()
+	ahead        atomic.Int64 // the cluster's time less the bubble's
+	votersBehind atomic.Int64
 
 	cluster   cluster
 	random    *rand.Rand
@@ -90,6 +91,7 @@ func newBenchWith(t *testing.T, data string, a *wire.Assignment, config rules) *
 	}
 	b.handler = b.Handler(Feeds{Naming: feed.DefaultNaming()})
 	b.now = func() time.Time { return time.Now().Add(time.Duration(b.ahead.Load())) }
+	b.lead = func() time.Duration { return time.Duration(b.votersBehind.Load()) }
 	b.ask, b.cluster.anchors = b.answer, map[uint32][]anchor.Anchor{}
 	b.tell(nil)
 	b.assign(a)

@@ -50,3 +50,13 @@ func clusterTime(stamp, now time.Time, skew time.Duration, local bool) time.Time
 	}
 	return stamp
 }
+
+// clusterLead returns the skew if the voters' clocks are just as far behind the cluster's time, and otherwise 0. This machine's
+// clock alone may be wrong, and a stream that is behind by as much would then pass for fresh. The caller holds the lock.
+func (c *Collector) clusterLead() time.Duration {
+	measured := measureSkew(c.now())
+	if lead := c.lead(); lead == 0 || (measured-lead).Abs() > 5*time.Second {
+		return 0
+	}
+	return c.skew.follow(measured, stepsSince(c.started))
+}

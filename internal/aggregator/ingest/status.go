@@ -75,6 +75,13 @@ func (in *Server) resumed() []byte {
 	return nil
 }
 
+func (in *Server) lead() []byte {
+	if in.Lead == nil || in.Lead() == 0 {
+		return nil
+	}
+	return wire.Frame(wire.KindLead, binary.AppendVarint(nil, in.Lead().Milliseconds()))
+}
+
 func (l *link) sendStatus() { l.writeStatus(true) }
 
 // writeStatus can leave out the frames that qualify a Status, since the protocol opens with one. No facts are untold then.
@@ -94,7 +101,7 @@ func (l *link) writeStatus(prefaced bool) {
 	facts := l.untoldFacts(head, new(factFrames)) // They go first, or the Status would make it fetch.
 	var resumed []byte
 	if prefaced {
-		resumed = l.resumed()
+		resumed = append(l.resumed(), l.lead()...)
 	}
 	l.send(slices.Concat(l.welcome(head), resumed, facts, frames, l.question(head, l.facts.revision)))
 	l.facts.revision = status.Revision

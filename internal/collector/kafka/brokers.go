@@ -42,6 +42,7 @@ func (l *layout) leader(partition int32) int32 {
 type brokers struct {
 	options      []kgo.Opt
 	topic        string
+	host         Host
 	client       *kgo.Client
 	decompressor kgo.Decompressor
 	room         room
@@ -95,7 +96,7 @@ func (b *brokers) seek(ctx context.Context, leader int32, partitions []int32, si
 	if since.IsZero() || len(ends) == 0 {
 		return ends, err
 	}
-	firsts, failure := b.offsets(ctx, leader, partitions, since.UnixMilli())
+	firsts, failure := b.offsets(ctx, leader, partitions, since.Add(-b.host.Duty().Lead).UnixMilli())
 	for partition := range ends {
 		if first, known := firsts[partition]; !known {
 			delete(ends, partition)

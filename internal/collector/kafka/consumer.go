@@ -66,6 +66,8 @@ type Duty struct {
 	Lines       map[string]int // only the keys count
 	Nodes       map[string]bool
 	Window, Lag time.Duration
+	// Lead is how far the cluster's time is ahead of the clocks, if they have been set further back than it can follow.
+	Lead time.Duration
 	// Generation is never 0, and changes with the lines and with what their metrics mean.
 	Generation int32
 	// OnChange has the metrics known so far for which [Host.OnChange] holds. LacksStates says that the past could tell more of those.
@@ -125,7 +127,7 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 	}
 	c := &Consumer{
 		config: config, host: host, logger: logger.With("topic", config.Topic), partitions: map[int32]*partition{}, lines: map[string]*hearing{},
-		following: &brokers{options: options, topic: config.Topic}, searching: &brokers{options: options, topic: config.Topic},
+		following: &brokers{options: options, topic: config.Topic, host: host}, searching: &brokers{options: options, topic: config.Topic, host: host},
 		pastPace: rate.NewLimiter(pastRate, fetchBytes),
 	}
 	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog} {

@@ -277,7 +277,7 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		if named && one.millis/1000 != second && within.part != thePast {
 			second = one.millis / 1000
 			r.mu.Lock()
-			p.hearKey(one.key, &r.duty).note(one.time(), r.host.Now(), r.duty.Window)
+			p.hearKey(one.key, &r.duty).note(r.duty.date(one.time(), r.host.Now()), r.host.Now(), r.duty.Window)
 			r.mu.Unlock()
 		}
 		if keyless := len(one.key) == 0; keyless != r.filter.keyless {

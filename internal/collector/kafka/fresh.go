@@ -83,7 +83,7 @@ func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
 	f.all, f.superseded = f.all+int64(len(samples)), 0
 	for i := range samples {
 		s := &samples[i]
-		if s.Line != line || !s.Time.Equal(t) { // The fields of a point share the answer.
+		if s.Time = f.duty.date(s.Time, now); s.Line != line || !s.Time.Equal(t) { // The fields of a point share the answer.
 			line, t = s.Line, s.Time
 			h, newest = f.hear(line, t, now)
 		}

@@ -158,7 +158,7 @@ func (s *search) examine(ctx context.Context, number int32, k *look, got chunk) 
 			s.growthCredit -= r.size()
 		case forHint, forSweep, forMove:
 		}
-		t := r.time()
+		t := s.duty.date(r.time(), now)
 		if k.stage == empty && k.purpose != forMove {
 			k.stage, k.until, k.closes = reading, t.Add(s.span), now.Add(s.span)
 			if age := now.Sub(t); age < 0 || age > 2*s.span { // Its time is no guide to those of the others.

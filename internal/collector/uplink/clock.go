@@ -17,6 +17,7 @@ const agreement = 100 * time.Millisecond
 type clock struct {
 	origin time.Time
 	offset atomic.Int64 // a time.Duration
+	lead   atomic.Int64 // likewise
 
 	// These need the Uplink's lock. lower is an offset that was first seen at lowerAt, and is not believed yet.
 	set     bool
@@ -101,3 +102,6 @@ func (u *Uplink) setClock(answered *link) {
 		}
 	}
 }
+
+// Lead returns how far the cluster's time is ahead of most voters' clocks, as last said by an aggregator that could not follow them, or 0.
+func (u *Uplink) Lead() time.Duration { return time.Duration(u.clock.lead.Load()) }

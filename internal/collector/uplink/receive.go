@@ -61,6 +61,9 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	case wire.KindResumed:
 		ms, _ := binary.Varint(body)
 		l.resumed = time.UnixMilli(ms)
+	case wire.KindLead:
+		ms, _ := binary.Varint(body)
+		u.clock.lead.Store(ms * int64(time.Millisecond))
 	case wire.KindPull:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()

@@ -97,6 +97,8 @@ const (
 	// the aggregator may keep the connection, and repeat that within LinkTimeout. It sends KindReopen once it takes reports again.
 	// If the collector answers with the same, a new link opens, as on a new connection. One that hangs up instead loses nothing.
 	KindReopen Kind = 31
+	// KindLead comes before a Status while most voters' clocks are too far behind the cluster's time to be followed. It has by how many milliseconds, as a varint.
+	KindLead Kind = 32
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.

@@ -35,6 +35,7 @@ type Clock struct {
 	// skew is this machine's own opinion of epoch, as of the last look at suspended.
 	skew      atomic.Int64
 	suspended func() time.Duration
+	toldLead  atomic.Int64
 
 	mu       sync.Mutex
 	readings map[uint64]reading

@@ -81,3 +81,14 @@ func (c *Clock) Disputed() time.Duration {
 	}
 	return time.Duration(c.jump.epoch - c.epoch.Load())
 }
+
+// Lead returns how far the cluster's time is ahead of most voters' clocks, if it will never follow them, and otherwise 0.
+func (c *Clock) Lead() time.Duration {
+	if lead := -c.Disputed(); lead > MostSetBack {
+		return lead
+	}
+	return time.Duration(c.toldLead.Load())
+}
+
+// TellLead gives a clock that hears no voter's own time the Lead of one that does.
+func (c *Clock) TellLead(lead time.Duration) { c.toldLead.Store(int64(lead)) }
