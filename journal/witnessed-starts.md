@@ -30,3 +30,14 @@ Requests now wait for the disk. This came from reading, not from a failing sched
 ## What is left
 
 A reboot or a new container loses the note, and takes the guard's three rounds. `lab/recovery` models only those.
+
+## Checks and cost
+
+20,000 further schedules, with 26,703 witnessed starts and whole machines put back, broke no promise.
+
+Timed alternately on an idle machine, three runs each, together with the mirror of small keys:
+
+| | before | after |
+| --- | --- | --- |
+| Median set, at 100,000 lines | 93, 93, 93 ms | 92, 93, 92 ms |
+| First commit after a leader is killed | 7.8, 7.8, 8.7 ms | 9.8, 7.8, 9.4 ms |
