@@ -37,7 +37,7 @@ var Mutants = map[string][]Patch{
 	"no-guard": {{"internal/raftlog/core/node.go", "n.guard = newGuard(n)", ""}},
 	// The leader applies each entry as it appends it, and tells Raft nothing of that.
 	"early-serve": {
-		{"internal/raftlog/core/node.go", "case raft.LocalAppendThread:", `case raft.LocalAppendThread:
+		{"internal/raftlog/core/node.go", "case m.GetTo() == raft.LocalAppendThread:", `case m.GetTo() == raft.LocalAppendThread:
 				for _, e := range m.GetEntries() {
 					if step := new(assembler).step(e); n.established() && step.Command != nil {
 						step.entry = nil
