@@ -39,9 +39,22 @@ func (m *metric) zeroIsBlank(level float64) bool {
 	return m.improves(-level) && (m.quantity == decibels || m.config.Bad == Low) && m.role == noRole && !m.aimsAtZero && math.Abs(level) > m.settling(level)
 }
 
+// noteLife takes a gauge's values. A dark signal gives exactly 0, so one that has stood there and moves a little is not dark.
+func (b *baseline) noteLife(m *metric, values []float64) {
+	if b.Level != 0 || b.Noise != 0 || b.Age < seeds || m.quantity != decibels || m.config.Bad != Low {
+		return
+	}
+	for _, v := range values {
+		if math.Abs(v) <= m.settling(0)/2 {
+			b.Noise = max(b.Noise, math.Abs(v)/seeds)
+		}
+	}
+}
+
 // blankZeros turns such zeros among a gauge's values into missing readings. It leaves them if its other readings have come near 0 too.
 func (s *series) blankZeros(m *metric, values []float64) {
 	b := &s.Baseline
+	b.noteLife(m, values)
 	level := b.Level
 	if b.Age < seeds {
 		level = b.Last

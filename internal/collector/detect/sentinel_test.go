@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // signals are gauges on whose good side 0 lies.
@@ -108,4 +109,45 @@ func TestErrorsThatWereTakenForDownloadsAreTestedOnceDeclared(t *testing.T) {
 	flood = 750
 	b.within(10, s)
 	b.alerting(100, s)
+}
+
+// Linux gives every virtual interface a speed of -1 Mbit/s.
+func TestASpeedThatIsUnknownIsAFaultOnlyIfItWasKnown(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric = "node_network_speed_bytes"
+	known, unknown := constant(125e6), with(constant(-125000), constant(125e6))
+	b.quiet(30, unknown)
+	b.sighted(30, unknown)
+	b.quiet(400, known)
+	b.within(3, unknown)
+}
+
+func TestALightThatHoversAtZeroIsNotDark(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"input_power_instant", "rx_power_dbm"} {
+		for _, poll := range []int{1, 10} {
+			b := newBench(t, 12, Config{})
+			b.metric = name
+			lit := func(level float64) signal {
+				return every(poll, with(func(_, second int) float64 { return level + 0.1*oneIf(second%200 == 190) }, b.around(-8)))
+			}
+			b.quiet(90, lit(0))
+			b.within(3, lit(-12))
+			b.alerting(50, lit(-12))
+			b.alertsOf(1, lit(0))
+			b.sighted(30, lit(0))
+		}
+	}
+}
+
+func TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric = "input_power_instant"
+	b.quiet(60, with(constant(0), b.around(-8)))
+	faded := with(constant(-12), b.around(-8))
+	b.alertsOf(40, faded)
+	p := b.next(faded)[0]
+	knownbug.Shows(t, p > alertAt, "a line that has lost 12 dB has p = %g", p)
 }

@@ -26,7 +26,7 @@ type Meaning struct {
 }
 
 // rateEnding is of a share or a rate whose words are not parted, as in lostPacketsPercent.
-var rateEnding = regexp.MustCompile(`(?i)(rate|ratio|pct|percent(age)?|persec(ond)?)$`)
+var rateEnding = regexp.MustCompile(`(?i)(rate|ratio|pct|percent(age)?|fraction|avg|persec(ond)?|[bp]ps)$`)
 
 // Of returns a metric's meaning. So many bytes at the end of its name are known to come from labels.
 func (c Config) Of(name string, ofLabels int) Meaning {

@@ -113,7 +113,7 @@ func TestRealNamesMeanTheSameInAnySpelling(t *testing.T) {
 			node_network_iface_id node_network_mtu_bytes node_network_carrier_up_changes_total state_input_power_min_time statistics_out_discarded_packets`,
 		"measures: errors": `docsIf31CmDsOfdmProfileStatsUncorrectableCodewords docsIf31CmtsCmUsOfdmaProfileUnreliableCodewords rxErrorPackets
 			interface_statistics_in_error_packets in_fcs_error_packets etherStatsUndersizePkts rx_packets_errored crc_err_pkts_total`,
-		"measures: failures":                    "in_discarded_packets portRxDropPkts node_network_carrier_changes_total docsIf31CmStatusOfdmaUsT3Timeouts",
+		"measures: failures":                    "in_discarded_packets portRxDropPkts timeout_drop_pkts expired_drop_pkts node_network_carrier_changes_total docsIf31CmStatusOfdmaUsT3Timeouts",
 		"measures: traffic":                     "unerroredPackets in_unicast_packets transferred_bytes",
 		"healthy: [4, 5]":                       "docsIf31CmStatusOfdmaUsRangingStatus docsIf31CmtsCmUsOfdmaChannelRangingStatus",
 		"bad: low, scale: 0.01, tolerance: 250": "docsIf31CmtsCmUsOfdmaChannelMeanRxMer",
@@ -135,6 +135,7 @@ func TestAShareOrARateOfBadPacketsIsNoCounter(t *testing.T) {
 	t.Parallel()
 	for name, want := range map[string]bool{
 		"packets_lost_percent": false, "lost_packets_ratio": false, "dropped_packets_per_second": false, "rx_error_packets_rate": false, "lostPacketsPercent": false,
+		"error_packets_pps": false, "dropped_bytes_bps": false, "packets_lost_fraction": false, "packets_lost_avg": false,
 		"rx_error_packets": true, "dropped_packets_total": true,
 	} {
 		if got := (Config{}).Of(name, 0).LikelyCounter; got != want {
@@ -145,7 +146,10 @@ func TestAShareOrARateOfBadPacketsIsNoCounter(t *testing.T) {
 
 func TestWhatComesWithEveryDownloadIsNoFailure(t *testing.T) {
 	t.Parallel()
-	for name := range strings.FieldsSeq("jnxCosQstatTailDropPkts cbQosREDRandomDropBytes etherStatsOversizePkts rx_oversize_packets tcp_retransmitted_bytes") {
+	for name := range strings.FieldsSeq(`jnxCosQstatTailDropPkts cbQosREDRandomDropBytes etherStatsOversizePkts rx_oversize_packets tcp_retransmitted_bytes
+		qos_interfaces_interface_output_queues_queue_state_dropped_pkts queue_state_dropped_octets junos_interface_queues_tail_drop_packets_count
+		junos_interface_queues_drop_packets_count jnxCosQstatTotalRedDropPkts jnxCosQstatTotalDropPkts jnxCosQstatRateLimitDropPkts
+		hwXQoSQueueStatisticsQueueDropBytes firewall_dropped_bytes out_dropped_pkts portTxDropPkts Stats_DiscardPacketsSent packets_error_free`) {
 		if m := (Config{}).Of(name, 0); !m.Ignore && m.Measures != Traffic {
 			t.Errorf("%s is %s", name, m)
 		}

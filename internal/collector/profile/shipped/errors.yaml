@@ -11,7 +11,12 @@ metrics:
   "*corrected_{packets,pkts,octets,bytes}*": {measures: corrections, kind: auto}
 
   # A queue drops what it cannot send whenever a subscriber fills the line.
-  "*{tail,wred,random}_{drop,dropped}_{pkts,octets,bytes}*": {ignore: true}
+  # So does a policer, and a filter drops what it is told to.
+  "*{tx,tail,wred,total_red,random,queue,queues,queue_state,qstat_total,rate_limit,policer,firewall}_{drop_packets,{drop,dropped}_{pkts,octets,bytes}}*":
+    &ignored {ignore: true}
+  "{red,acl,out,egress}_{drop_packets,{drop,dropped,discard,discarded}_{pkts,octets,bytes}}*": *ignored
+  "*discard_packets_sent*": *ignored
 
   # These went well.
-  "*{unerrored,no_error,non_error,non_errored}_{packets,pkts,octets,bytes}*": {measures: traffic, kind: auto}
+  "*{unerrored,no_error,non_error,non_errored}_{packets,pkts,octets,bytes}*": &traffic {measures: traffic, kind: auto}
+  "*{packets,pkts,octets,bytes}_error_free*": *traffic

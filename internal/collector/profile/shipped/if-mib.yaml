@@ -25,8 +25,8 @@ metrics:
   "node_network_{receive,transmit}_errs": {<<: *errors, labels: [device]}
   node_network_receive_frame: {<<: *errors, labels: [device]}
   "node_network_{receive_drop,receive_fifo,transmit_fifo,transmit_carrier,carrier_changes,carrier_down_changes}": {<<: *failures, labels: [device]}
-  # Linux gives -1 Mbit/s for a speed that it does not know.
-  node_network_speed_bytes: {kind: gauge, bad: low, no_reading: [-125000], labels: [device]}
+  # Linux gives -1 Mbit/s for a speed that it does not know. That is the level of a virtual interface, and a fall for any other.
+  node_network_speed_bytes: {kind: gauge, bad: low, labels: [device]}
   "node_network_{receive,transmit}_{bytes,packets}": {<<: *traffic, labels: [device]}
 
   # Settings, descriptions, clocks, and traffic that says nothing of the line.
