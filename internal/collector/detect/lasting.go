@@ -163,3 +163,13 @@ func (l *lasting) yield() {
 func (l *lasting) chance() float64 {
 	return min(1, lastingCost*math.Exp(-float64(l.Evidence)*oneIf(l.Clean < cleanSpans)))
 }
+
+// resumeLasting is for a fault that another collector has found. If its errors are too few for single polls, spans must hold it here too.
+// It may have been repaired since, so it waits for a bad one.
+func (s *series) resumeLasting(m *metric) {
+	b, y := &s.Baseline, s.lastReference(m)
+	if !m.errors() || m.config.Tolerance.Stated || !y.events || b.Last > fewEvents*y.step {
+		return
+	}
+	b.Lasting = lasting{Healthy: spanTally{Spans: loneSpans, Means: finite(loneSpans * b.Level)}, Evidence: mostEvidence, Clean: 1, Found: true}
+}

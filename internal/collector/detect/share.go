@@ -68,6 +68,9 @@ func (s *series) baseline(m *metric) Baseline {
 	l := Baseline{Metric: s.name(m), Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 	l.Reading, l.Rate, l.Step = s.Reader.reading(), b.Rate.perSecond(m), b.Step*oneIf(b.Steps == trustedSteps)
 	l.Below, l.Above = s.reach(m, l.Usual)
+	if b.Lasting.Found || l.Alerting && b.Lasting.Evidence >= signEvidence { // The level followed the fault until it alerted.
+		l.Usual, l.Below, l.Above = b.Lasting.usual(), 0, 0
+	}
 	for _, side := range m.sides {
 		healthy := &s.Counts[side].History.Healthy
 		l.Strays = max(l.Strays, float64(healthy.Bad/(healthy.Samples+1)))
@@ -131,13 +134,16 @@ func (s *series) take(m *metric, l Baseline) (taken bool) {
 	s.forget()
 	s.keepLimit(m, &was)
 	b := baselineFrom(l)
+	b.Fractional = was.Baseline.Fractional
 	if l.Rate > 0 && m.testsRate() {
 		b.Rate = inheritedRate(l.Rate, l.Alerting)
 		b.Rate.Fault = max(b.Rate.Fault, own.Fault)
 	} else if own.Vouched { // The others may have learnt unlike parts of a fault.
 		b.Rate = own
 	}
-	s.inherit(m, b, l.Alerting)
+	if s.inherit(m, b, l.Alerting); l.Alerting {
+		s.resumeLasting(m)
+	}
 	for _, side := range m.sides {
 		healthy := &s.Counts[side].History.Healthy
 		healthy.Bad = healthy.Samples * float32(min(l.Strays, 1))

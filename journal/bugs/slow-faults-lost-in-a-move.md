@@ -1,0 +1,13 @@
+# A slight step, or a rise of rare errors, was learnt in a move
+
+**Found by** the third tester of the feeds, on real processes. 0.5.0 found neither fault at all.
+
+**How it showed.** Steps of four times the noise, and about two errors a span, alerted until the collectors were replaced. The lines then read healthy.
+
+**Cause.** An inherited baseline forgot that its gauge has fractions, so it passed for a count, whose steps are not resumed. The anchor of the errors had a level that had followed the fault, and the test by spans inherited nothing.
+
+**Fix.** The baseline keeps what it knew of fractions. The anchor has the spans' healthy rate, and a new collector resumes their test from it. To resume with only the evidence that outlasts a repair left lines blind for over 100 windows.
+
+**Test.** `TestAnHeirKeepsASlightStep`, `TestAnHeirKeepsARiseOfErrorsThatAreStillRare`.
+
+**Cost.** A new collector can take 70 windows to be sure of a slight step, and has no verdict meanwhile.
