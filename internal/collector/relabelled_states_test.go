@@ -2,11 +2,8 @@ package collector
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAStateThatIsSentOnChangeOutlastsAChangeOfItsLabels(t *testing.T) {
@@ -63,15 +60,23 @@ func TestStatesThatDifferInAKeyStayApart(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAStateThatAloneChangesALabelsValueIsHeldUnderTheOld(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b, counters := newBench(t, "", assignment(0, names(0, 1))), always("interface,subscription_name=a in_errors=7")
-		b.write(`interface,line=L0,subscription_name=a,site=x oper_status="UP"`)
-		b.send(5, counters)
-		b.write(`interface,line=L0,subscription_name=a,site=y oper_status="DOWN"`)
-		b.send(10, counters)
-		got := story(b.sent(), 0)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line that is down reads %s", got)
+// Its link may have failed just then, or a second port may have been added that is not in use.
+func TestAStateThatAloneChangesALabelsValueIsNotHeldUnderTheOld(t *testing.T) {
+	const row, counters = "interface,line=L0,subscription_name=a,site=%s oper_status=%q", "interface,subscription_name=a in_errors=7"
+	eachCase(t, map[string]func(*bench){
+		"it is repaired":      func(b *bench) { b.write(row, "y", "UP") },
+		"the old one is sent": func(b *bench) { b.write(row, "x", "UP") },
+		"it is accepted":      func(b *bench) { b.acceptNow(0) },
+	}, func(t *testing.T, data string, settle func(*bench)) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		b.write(row, "x", "UP")
+		b.send(5, always(counters))
+		b.write(row, "y", "DOWN")
+		b.wantRows(10, 0, 10, counters)
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 1)))
+		b.wantRows(10, 0, 10, counters)
+		settle(b)
+		b.wantRows(10, 0, 0, counters)
 	})
 }

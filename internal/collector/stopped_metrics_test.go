@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -47,14 +48,40 @@ func TestAGaugeThatIsRenamedOnEveryLineBlindsNone(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy(t *testing.T) {
-	eachCase(t, map[string]struct{ link, others string }{
-		"its link is up":         {",link_up=1", withLight},
-		"it stops on every line": {"", withoutLight},
-	}, func(t *testing.T, _ string, c struct{ link, others string }) {
+func TestALinkThatIsUpDoesNotStandInForASignalThatHasStopped(t *testing.T) {
+	eachCase(t, map[string]string{"a link": ",link_up=1", "a probe": ",probe_success=1", "a delay": ",rtt_ms=20"}, func(t *testing.T, data, up string) {
+		b := newBench(t, data, assignment(0, names(0, 2)))
+		b.pollTwo(30, window, withLight+up, withLight)
+		wantLetters(t, b.pollTwo(10, window, withoutLight+up, withLight), `\.{0,4}\?+`)
+		b.wantExplained("L0", "rx_power_dbm: it has stopped")
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 2)))
+		wantLetters(t, b.pollTwo(10, window, withoutLight+up, withLight), `\?+`)
+		wantLetters(t, b.pollTwo(10, window, withLight+up, withLight), `\??\.+`)
+	})
+}
+
+func TestASignalWhoseUnchangedValuesAreLeftOutBlindsNoLineThatIsUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 2)))
-		b.pollTwo(30, window, withLight+c.link, withLight)
-		got := b.pollTwo(10, window, withoutLight+c.link, c.others)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose light is unknown reads %s", got)
+		for poll := range 90 {
+			moving := fmt.Sprintf("link_up=1,rx_power_dbm=-20.%d", poll%2)
+			heartbeat := poll%20 == 9
+			b.pollTwo(1, window, pick(poll < 30 || heartbeat, moving, "link_up=1"), moving)
+		}
+		wantLetters(t, story(b.sent(), 0), `\?{0,2}\.+`)
+	})
+}
+
+func TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy(t *testing.T) {
+	eachCase(t, map[string]struct{ gauge, link, others string }{
+		"it is undeclared, and its link is up": {",level=20", ",link_up=1", ",level=20"},
+		"it stops on every line":               {",rx_power_dbm=-20", "", ""},
+	}, func(t *testing.T, _ string, c struct{ gauge, link, others string }) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.pollTwo(30, window, withoutLight+c.gauge+c.link, withoutLight+c.gauge)
+		got := b.pollTwo(10, window, withoutLight+c.link, withoutLight+c.others)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose gauge is unknown reads %s", got)
 	})
 }

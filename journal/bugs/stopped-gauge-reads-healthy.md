@@ -7,9 +7,10 @@
 **Cause.** A lone series was missed only if it was alerting, or was a probe, link or delay. That was [on purpose](report-probe-stops-reads-healthy.md), since a renamed metric would blind the fleet.
 
 **Fix, in part.** It is also missed while other lines still have its metric, unless a probe, link or delay shows that the line is up.
+A signal, or a profile's gauge, is missed even then, after three of the metric's slowest polls. That needs some line to have repeated a value from one poll to the next, which a sender that leaves out unchanged values never does.
 
-**Open.** A gauge that stops on all lines looks like a renamed one. One that stops beside a working link looks like one whose sender leaves out unchanged values. To blind those was not tried. Counts of errors, and a metric whose several series all stop, are not missed either.
+**Open.** A gauge that stops on all lines looks like a renamed one. An unknown one that stops beside a working link may be sent only at times, as the quality of a call is. To blind those was not tried. Counts of errors, and a metric whose several series all stop, are not missed either.
 
-**Test.** `TestALineIsBlindOnceItsOnlySeriesOfAGaugeStops`, `TestAGaugeThatIsRenamedOnEveryLineBlindsNone`, and `TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy`.
+**Test.** `TestALinkThatIsUpDoesNotStandInForASignalThatHasStopped`, `TestASignalWhoseUnchangedValuesAreLeftOutBlindsNoLineThatIsUp`, `TestALineIsBlindOnceItsOnlySeriesOfAGaugeStops`, `TestAGaugeThatIsRenamedOnEveryLineBlindsNone`, and `TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy`.
 
-**Cost.** A metric that is dropped or renamed node by node blinds lines with no probe, link or delay, until about 5 minutes after the last node. `ignore` it first.
+**Cost.** A metric that is dropped or renamed node by node can blind lines until about 5 minutes after the last node. `ignore` it first.

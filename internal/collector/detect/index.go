@@ -55,8 +55,8 @@ type rarities struct {
 	Previous  stream.Sample
 	// Settled is the time up to which its samples no longer show that its link is in use: see noteWorked.
 	Settled int64
-	// Replaced says that the state goes on under other labels: see replaced.go.
-	Replaced bool
+	// Replaced says that the state goes on under other labels, and Rivalled that it may: see replaced.go.
+	Replaced, Rivalled bool
 	// Summed says that the series has been added up from deltas.
 	Summed bool
 	// swapped says that it may have changed numbers with a sibling: see renumber.go.

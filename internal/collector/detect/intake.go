@@ -217,6 +217,7 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	}
 	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), s.Time, s.Value)
 	if o := &m.bindings[r.slot]; (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
+		d.noteRepeat(r, s)
 		if o.note(s, s.Time); m.total >= 0 {
 			d.noteTotal(r, s)
 		}

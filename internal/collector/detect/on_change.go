@@ -106,6 +106,9 @@ func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample, 
 	result, changed := d.changeState(st, one, s, refusal)
 	var change *StateChange
 	if changed {
+		if _, o := d.bound(st.ref); o.rare().DoubtedAt != 0 { // At a later time, the sample itself might raise no doubt.
+			one.Value = math.NaN()
+		}
 		change = &StateChange{d.lines[line], st.Metric, st.OfLabels, st.Labels, st.Targeted, d.metrics[st.ref.metric].revised, one}
 	}
 	if d.watchStates != nil {
@@ -131,7 +134,8 @@ func (d *Detector) changeState(st *Stream, one stream.Sample, s Sample, result O
 		own.Previous = before
 	}
 	refused, backdated := result == Early || result == Full || math.IsNaN(one.Value), one.Time < newest.Time
-	overtaken := backdated && own.Previous.Time != 0 && (one == own.Previous || one.Time > own.Previous.Time && own.Previous.Value == newest.Value)
+	setBack := d.inFuture(newest.Time) && !d.inFuture(one.Time)
+	overtaken := backdated && own.Previous.Time != 0 && (one == own.Previous || one.Time > own.Previous.Time && own.Previous.Value == newest.Value && !setBack)
 	switch {
 	case readBack && (backdated || one.Time < own.DoubtedAt):
 	case one.Value == newest.Value && newest.Time != 0, overtaken:
@@ -155,8 +159,15 @@ func (d *Detector) present() int64 {
 	return (d.buffer.closed + 1) * d.buffer.length
 }
 
-// unsure reports whether the series is a state that is unknown or doubted.
-func (o *binding) unsure() bool { return o.Rare != nil && (o.Rare.Unknown || o.Rare.DoubtedAt != 0) }
+// inFuture reports whether a time is known to be after the window that is under way.
+func (d *Detector) inFuture(at int64) bool {
+	return d.buffer.closed != unopened && at/d.buffer.length > d.buffer.closed+1+d.buffer.behind
+}
+
+// unsure reports whether the series is a state that is unknown or doubted, or may have been replaced.
+func (o *binding) unsure() bool {
+	return o.Rare != nil && (o.Rare.Unknown || o.Rare.DoubtedAt != 0 || o.Rare.Rivalled)
+}
 
 // RestoreState takes a change that an earlier run was sent, unless the saved baselines have it already.
 func (d *Detector) RestoreState(line int, change StateChange) {
@@ -178,9 +189,16 @@ func (d *Detector) RestoreState(line int, change StateChange) {
 	}
 }
 
-// A state that may be sent only on change is polled after all once it has come pollRepeats times unchanged.
+// A state that may be sent only on change is polled after all once it has come pollRepeats times unchanged, and on its beat.
 // It has then stopped if it misses stoppedPolls.
 const pollRepeats, stoppedPolls = 8, 3
+
+// keepsBeat reports whether a repeat came as long after the last sample as that did after the one before.
+// Those that come whenever a subscription reconnects seldom do.
+func (own *rarities) keepsBeat(last stream.Sample, gap int64) bool {
+	before := last.Time - own.Previous.Time
+	return own.Previous.Time == 0 || max(gap-before, before-gap) <= gap/8
+}
 
 // onChange reports whether a series' streams may each send a change only once. None can then wait to take over.
 func (o *binding) onChange(m *metric) bool {
@@ -217,7 +235,7 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	if gap := s.Time - last.Time; gap > int64(longestGuess) {
 		own.Repeats = 0
 	} else if s.Value == last.Value && gap > 0 {
-		own.Repeats, own.Gap = min(own.Repeats+1, pollRepeats), max(gap, own.Gap-own.Gap/8)
+		own.Repeats, own.Gap = min(own.Repeats+uint8(oneIf(own.keepsBeat(last, gap))), pollRepeats), max(gap, own.Gap-own.Gap/8)
 	}
 	o.note(s, at)
 	d.forecast.void(int(o.Line))

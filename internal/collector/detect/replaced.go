@@ -15,6 +15,7 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 			return polled.metric != r.metric && witness.Source.Relabelled(o.Source.Rest, its.Source.Rest)
 		})
 	})
+	o.editRare().Rivalled = heir < 0 && d.rivalled(r, siblings)
 	if (heir >= 0) == o.rare().Replaced {
 		return
 	}
@@ -27,4 +28,19 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	}
 	s.forget()
 	s.Retired = true
+}
+
+// rivalled reports whether a link that was alone under its declared labels has since been joined by one that has only been down.
+// That may be an unused port, or this link after a change of labels that nothing else has had.
+func (d *Detector) rivalled(r ref, siblings []ref) (rivalled bool) {
+	m, o := d.bound(r)
+	alike := 0
+	for _, other := range siblings {
+		if its := &m.bindings[other.slot]; other != r && its.Source.Part == o.Source.Part {
+			later := min(its.Began-o.Began, its.Source.Newest.Time-o.Source.Newest.Time) > d.buffer.length && its.Began > o.Source.Newest.Time
+			accepted := its.rare().Settled >= its.Source.Newest.Time
+			alike, rivalled = alike+1, later && !accepted && m.at(other.slot).Reach == unreached
+		}
+	}
+	return rivalled && alike == 1 && o.onChange(m)
 }

@@ -1,6 +1,10 @@
 package detect
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
 
 // A line's other metrics may go on when the line is dead: its port still has a temperature.
 // So once a metric has shown whether a line is up, the line is healthy only while that metric, or one as good, is sent.
@@ -49,6 +53,25 @@ func (v *verdict) noteLiveness(m *metric, s *series, current bool, end int64) {
 func (s *series) vanished(m *metric, o *binding, end int64) bool {
 	goesOn := m.latest > s.Until && float32(end-m.latest) <= float32(goneAfter)+3*s.Reader.Interval
 	return goesOn && !o.sibling && !m.errors() && !o.rare().Summed && !m.config.OnChange && s.works(m) && s.awaited(m, end)
+}
+
+// noteRepeat takes a series' next sample. A sender that leaves out unchanged values repeats one only at its heartbeat.
+func (d *Detector) noteRepeat(r ref, s stream.Sample) {
+	m, o := d.bound(r)
+	if last := o.Source.Newest; !m.repeats && s.Value == last.Value && s.Time > last.Time && m.alwaysThere() {
+		_, own, _ := d.view(r)
+		m.repeats = float32(s.Time-last.Time) < 1.5*own.Reader.Interval
+	}
+}
+
+// alwaysThere reports whether a metric is known to be a level that a working line has at all times, as the quality of a call is not.
+func (m *metric) alwaysThere() bool {
+	return m.liveness == showsNothing && (m.quantity == decibels || m.config.Profile != "" && m.config.Kind == Gauge)
+}
+
+// overdueAt reports whether a series that has vanished is missed even on a line that is up.
+func (s *series) overdueAt(m *metric, end int64) bool {
+	return m.repeats && float32(end-s.Reader.LastTime) > stoppedPolls*m.slowest
 }
 
 // unproven reports whether nothing shows any more that the line is up.
