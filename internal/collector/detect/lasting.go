@@ -165,11 +165,11 @@ func (l *lasting) chance() float64 {
 }
 
 // resumeLasting is for a fault that another collector has found. If its errors are too few for single polls, spans must hold it here too.
-// It may have been repaired since, so it waits for a bad one.
+// It may have been repaired since, so it waits for an error.
 func (s *series) resumeLasting(m *metric) {
 	b, y := &s.Baseline, s.lastReference(m)
 	if !m.errors() || m.config.Tolerance.Stated || !y.events || b.Last > fewEvents*y.step {
 		return
 	}
-	b.Lasting = lasting{Healthy: spanTally{Spans: loneSpans, Means: finite(loneSpans * b.Level)}, Evidence: mostEvidence, Clean: 1, Found: true}
+	b.Lasting = lasting{Healthy: spanTally{Spans: loneSpans, Means: finite(loneSpans * b.Level)}, Evidence: mostEvidence, Quiet: 1, Found: true}
 }

@@ -65,17 +65,28 @@ func (r *reader) adopt(m *metric, as Reading) bool {
 // baseline describes a series that has warmed up.
 func (s *series) baseline(m *metric) Baseline {
 	b := &s.Baseline
-	l := Baseline{Metric: s.name(m), Now: b.Last, Usual: s.lastReference(m).anchor, Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
+	l := Baseline{Metric: s.name(m), Now: b.Last, Usual: s.healthyLevel(m), Noise: b.Noise, Wander: b.Wander, Alerting: s.faulty()}
 	l.Reading, l.Rate, l.Step = s.Reader.reading(), b.Rate.perSecond(m), b.Step*oneIf(b.Steps == trustedSteps)
 	l.Below, l.Above = s.reach(m, l.Usual)
-	if b.Lasting.Found || l.Alerting && b.Lasting.Evidence >= signEvidence { // The level followed the fault until it alerted.
-		l.Usual, l.Below, l.Above = b.Lasting.usual(), 0, 0
-	}
 	for _, side := range m.sides {
 		healthy := &s.Counts[side].History.Healthy
 		l.Strays = max(l.Strays, float64(healthy.Bad/(healthy.Samples+1)))
 	}
 	return l
+}
+
+// healthyLevel returns the baseline's level. That follows a slow fault until it is found, so at any sign of one it returns the level from before.
+func (s *series) healthyLevel(m *metric) float64 {
+	b, y := &s.Baseline, s.lastReference(m)
+	switch {
+	case y.events && b.Lasting.Healthy.Spans >= firstSpans && b.Lasting.usual() < y.step: // A few errors already move it far.
+		return b.Lasting.usual()
+	case b.Lasting.Evidence > 0:
+		return min(y.anchor, b.Lasting.usual())
+	case b.Slight.Evidence > 0:
+		return b.Slight.From
+	}
+	return y.anchor
 }
 
 // lastReference returns the baseline as a test of the last level would use it. Its anchor does not follow a slow decay.

@@ -34,3 +34,29 @@ func TestLevelsShowAMoveInEitherDirectionUntilItIsRelearnt(t *testing.T) {
 		}
 	}
 }
+
+// The cluster may store a level at any time, and keeps it through the fault.
+func TestNoLevelIsOfferedThatHasFollowedASlowFault(t *testing.T) {
+	t.Parallel()
+	for metric, c := range map[string]struct{ usual, faulty, leeway float64 }{"level": {100, 116, 4}, "crc_errors_total": {0.002, 0.045, 0.01}} {
+		b := newBench(t, 40, Config{})
+		b.metric = metric
+		level := func(line, second int) float64 { return c.usual + (c.faulty-c.usual)*oneIf(line < 4 && second >= 3000) }
+		s := polled(func(line, second int) float64 { return level(line, second) + 4*b.random.NormFloat64() })
+		if metric != "level" {
+			s = polled(running(func(line, second int) float64 { return b.poisson(10 * level(line, second)) }))
+		}
+		b.quiet(300, s)
+		worst := 0.0
+		for range 200 {
+			b.next(s)
+			for line := range 4 {
+				a, _ := b.Survey(line)[0].Anchor()
+				worst = max(worst, float64(a.Level))
+			}
+		}
+		if worst > c.usual+c.leeway {
+			t.Errorf("%s: a level of %g is offered", metric, worst)
+		}
+	}
+}
