@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -49,19 +47,6 @@ func TestKnownIssueAGossipingAlertmanagerThatIsOutOfReachRingsAnEndedPageAgain(t
 		c.Must(t, acknowledgement(1))
 		c.Play(30, port...)
 		b.with(func() { knownbug.Shows(t, len(b.open) > 1, "the receivers still have %v", b.open) })
-	})
-}
-
-// From a line's third outage, its collectors give no verdict for some minutes after each repair.
-func TestKnownIssueFinishedWorkPagesIfItBouncedItsLinesThreeTimes(t *testing.T) {
-	blindBecause(t, wire.Paused, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
-		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
-		c.Play(3, port...)
-		for range 40 {
-			c.Decide(nil, port, nil)
-		}
-		c.Play(40)
-		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
 	})
 }
 

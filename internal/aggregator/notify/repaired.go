@@ -2,6 +2,7 @@ package notify
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -13,6 +14,9 @@ import (
 
 // reconnecting is for how many windows after an outage of the cluster a blind line shows nothing, as its collectors are still returning.
 const reconnecting = 6
+
+// longestPause is for how many windows after their silence lines may stay blind, if their collectors have said that they work.
+const longestPause = 60
 
 // repairs judges incidents at one moment.
 type repairs struct {
@@ -41,7 +45,7 @@ func (r *repairs) excuse(i *incident.Incident) incident.Mute {
 	for _, part := range r.current {
 		// One page can stand for both the faulty and the blind lines of a place.
 		sibling := part.State == incident.Open && part.Kind != i.Kind && part.Scope == i.Scope
-		if (part.ID == i.ID || sibling) && !r.finished(part.ID, silences, sibling) {
+		if (part.ID == i.ID || sibling) && !r.finished(&part, silences, sibling) {
 			return incident.Mute{}
 		}
 	}
@@ -49,15 +53,15 @@ func (r *repairs) excuse(i *incident.Incident) incident.Mute {
 }
 
 // finished reports whether all of an incident's lines are excused, or only all those that some silences held.
-func (r *repairs) finished(id incident.ID, silences []incident.Silence, onlyHeld bool) bool {
-	lines, _, err := r.store.IncidentLines(id)
+func (r *repairs) finished(i *incident.Incident, silences []incident.Silence, onlyHeld bool) bool {
+	lines, _, err := r.store.IncidentLines(i.ID)
 	if err != nil {
 		return false
 	}
 	for until, held := range incident.HeldUntil(silences, lines, r.head.Current.Inventory) {
 		switch {
 		case until.After(r.now), until.IsZero() && onlyHeld:
-		case until.IsZero(), r.unwellSince(held, until):
+		case until.IsZero(), r.unwellSince(held, until, i.Paused):
 			return false
 		}
 	}
@@ -66,17 +70,35 @@ func (r *repairs) finished(id incident.ID, silences []incident.Silence, onlyHeld
 
 // unwellSince reports whether any of some lines has been seen unwell since the last window of its silence. A window that cannot be read counts as that.
 // Whoever lifts a silence asks for pages again, so an outage then prolongs nothing.
-func (r *repairs) unwellSince(lines lineset.Set, until time.Time) bool {
+func (r *repairs) unwellSince(lines lineset.Set, until time.Time, paused int64) bool {
 	first, lifted := r.head.Schedule.At(until)-1, slices.ContainsFunc(r.silences, func(s incident.Silence) bool {
 		return s.Lifted != nil && s.Lifted.At.Equal(until)
 	})
+	work := sync.OnceValue(func() bool { return r.head.Latest-first <= longestPause && r.blindSince(lines, paused) })
 	for window := r.head.Latest; window >= max(first, r.head.Latest-r.head.Schedule.Horizon()); window-- {
 		seen, err := r.read(window)
-		if err != nil || lines.CountIn(seen.faulty) > 0 || lines.CountIn(seen.blind) > 0 && (lifted || !r.followsOutage(window)) {
+		if err != nil || lines.CountIn(seen.faulty) > 0 || lines.CountIn(seen.blind) > 0 && (lifted || !r.followsOutage(window)) && !work() {
 			return true
 		}
 	}
 	return false
+}
+
+// blindSince reports whether the lines that are blind have all been so since they were found to work, in some window, and none has alerted.
+func (r *repairs) blindSince(lines lineset.Set, paused int64) bool {
+	if paused == 0 || r.head.Latest-paused > 2*longestPause {
+		return false
+	}
+	for window, blind := paused, lines; window <= r.head.Latest; window++ {
+		seen, err := r.read(window)
+		if err != nil || lines.CountIn(seen.faulty) > 0 {
+			return false
+		}
+		if blind = blind.In(seen.blind); lines.CountIn(seen.blind) > blind.Len() {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *repairs) followsOutage(window int64) bool {
