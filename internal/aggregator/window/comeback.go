@@ -36,6 +36,10 @@ type comeback struct {
 type absentees struct {
 	seats uint64
 	until time.Time
+	// guessed says that the seats are only assumed absent, by a new leader. Their reports then prolong guessedUntil, which is not passed on.
+	// Otherwise every election would look like a return, and keep the seats that never report absent for another minute.
+	guessed      bool
+	guessedUntil time.Time
 }
 
 // roll has the absentees of each committee. All the seats of one that it does not have yet are absent until assumed.
@@ -43,6 +47,8 @@ type roll struct {
 	committees []absentees
 	// returnedAt is when a seat last came back.
 	assumed, returnedAt time.Time
+	// afterOutage says that every seat really was absent at first.
+	afterOutage bool
 }
 
 // backlog is the leader's knowledge of how the fleet is coming back, which all windows share.
@@ -69,6 +75,7 @@ func (b *backlog) resume(head *state.Head, resumed time.Time) {
 		from.AwayUntil, from.StrandedUntil = resumed.Add(awayPatience), resumed.Add(awayPatience)
 	}
 	b.begin(later(b.beganAt, resumed), from)
+	b.away.afterOutage, b.stranded.afterOutage = true, true
 }
 
 // callRoll tells a live window which seats are away or stranded, and learns from it which have come back or gone.
@@ -96,19 +103,23 @@ func (b *backlog) callRoll(t *tally, m moment) {
 // the window lacks. It moves last up to the end of their absence, if any has yet to come back.
 func (r *roll) call(t *tally, m moment, committee int, gone bool, last *time.Time) (seats uint64) {
 	for len(r.committees) <= committee {
-		r.committees = append(r.committees, absentees{math.MaxUint64, r.assumed})
+		r.committees = append(r.committees, absentees{seats: math.MaxUint64, until: r.assumed, guessed: !r.afterOutage})
 	}
 	c, a := &t.committees[committee], &r.committees[committee]
 	absent := c.counted &^ (c.known | c.merged | c.arrived)
-	if m.closed.After(a.until) {
-		a.seats = 0
+	if m.closed.After(later(a.until, a.guessedUntil)) {
+		a.seats, a.guessed = 0, false
 	}
 	if gone {
-		*a = absentees{a.seats | absent, later(a.until, m.closed.Add(wire.Cutoff+awayPatience))}
+		a.seats, a.guessed, a.until = a.seats|absent, false, later(a.until, m.closed.Add(wire.Cutoff+awayPatience))
 	}
 	if seats = a.seats; t.phase < open && !m.interrupted() {
 		if a.seats&c.counted&^absent != 0 {
-			a.until, r.returnedAt = later(a.until, m.now.Add(awayPatience)), m.now
+			until := &a.until
+			if a.guessed {
+				until = &a.guessedUntil
+			}
+			*until, r.returnedAt = later(*until, m.now.Add(awayPatience)), m.now
 		}
 		a.seats &= absent
 	}

@@ -50,3 +50,27 @@ func TestElectionsDoNotProlongAListThatNobodyCanAddTo(t *testing.T) {
 		}
 	})
 }
+
+// After an outage, a seventh of the seats withhold their reports for good, which leaves a line in doubt.
+func TestElectionsDoNotKeepWithholdersStrandedAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{13 * time.Second, 37 * time.Second, 55 * time.Second} {
+		scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+			back := r.schedule.At(time.Now())
+			for r.window = back; r.window < back+60; r.window++ {
+				for i := range seats * committees {
+					if seat := i % seats; seat > 0 {
+						r.send(i/seats, seat, 0, map[bool]fdr.Report{true: strong(7), false: normal}[i < need])
+					}
+				}
+			}
+			for i := range int(200 * time.Second / every) {
+				defer time.AfterFunc(time.Duration(i+1)*every, func() { r.elect(uint64(2 + i%4)) }).Stop()
+			}
+			r.window = back + 16
+			if got := r.result(); len(got.undecided) != 1 || got.late.Status != wire.Published {
+				t.Errorf("with an election every %v: %v", every, got)
+			}
+		})
+	}
+}
