@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // Times divides some lines' time, in milliseconds.
@@ -31,12 +32,13 @@ type tally struct {
 	lines  []line
 	// rows is nil unless the report is by line. A line gets one for each place, when some of its time there is first wanted.
 	rows []row
-	// laterRows has the positions of each line's rows but its first.
-	laterRows map[uint32][]uint32
+	// nextRow chains a line's rows. It has, by position, that of the next plus one.
+	nextRow paged.List[uint32]
 	// only is the name of the one line that is wanted, or empty.
 	only string
-	// left has the stays that have ended.
-	left map[uint32][]stay
+	// left has the stays that have ended, and lastLeft the position of each line's last plus one. Every line may have moved.
+	left     paged.List[pastStay]
+	lastLeft paged.List[uint32]
 	// queues have the spells that are read and not yet counted. One is nil until any of its lines is wanted.
 	queues [][]spell
 	// A name that is retired and added again gets a new id, and is still one line.
@@ -57,8 +59,8 @@ type line struct {
 	row uint32
 	// A line is counted once it has been in the inventory during the period, and until it has an heir.
 	counted, watched bool
-	// named says that some silence names it, and moved that it has stays in tally.left.
-	named, moved bool
+	// named says that some silence names it.
+	named bool
 }
 
 type stay struct {
@@ -66,12 +68,18 @@ type stay struct {
 	place uint32
 }
 
+// A pastStay began when the one before it ended, or else with the period.
+type pastStay struct {
+	to int64
+	// before is a position in tally.left plus one.
+	place, before uint32
+}
+
 // newTally starts with the lines of the period's first window.
 func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence) *tally {
 	t := &tally{
 		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
-		queues: make([][]spell, names.Len()/neighbours+1), left: map[uint32][]stay{}, retired: map[string]uint32{},
-		laterRows: map[uint32][]uint32{},
+		queues: make([][]spell, names.Len()/neighbours+1), retired: map[string]uint32{},
 	}
 	var named map[string]bool
 	t.silences, named = indexSilences(silences, t.period)
@@ -86,6 +94,9 @@ func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory
 	for id := range uint32(names.Len()) {
 		if first.Active(id) {
 			if t.lines[id] = (line{place: first.PlaceIndex(id), counted: true, watched: true}); t.follow(id) {
+				rows++
+			}
+			if now := names.PlaceIndex(id); now != first.PlaceIndex(id) && t.wants(id, now) {
 				rows++
 			}
 		}
@@ -170,7 +181,7 @@ func (t *tally) put(id, place uint32, at int64) {
 		if former, found := t.retired[t.names.Name(id)]; found {
 			t.leave(former, at)
 			t.lines[former].counted, t.heirs = false, append(t.heirs, [2]uint32{former, id})
-			t.left[id], l.moved = []stay{{span: span{at, at}}}, true // The time before is counted.
+			t.endStay(id, at) // The time before is counted, and this id has no spell in it.
 		}
 	}
 	t.leave(id, at)
@@ -180,27 +191,34 @@ func (t *tally) put(id, place uint32, at int64) {
 
 // leave ends a line's stay, and starts another.
 func (t *tally) leave(id uint32, at int64) {
-	t.left[id] = append(t.left[id], t.countStay(id, at))
-	t.lines[id].moved = true
+	t.countStay(id, at)
+	t.endStay(id, at)
 }
 
-func (t *tally) presentStay(id uint32, until int64) stay {
+func (t *tally) endStay(id uint32, at int64) {
+	t.lastLeft.Set(id, 1+t.left.Add(pastStay{at, t.lines[id].place, t.lastLeft.At(id)}))
+}
+
+// stayOf gives a stay its start.
+func (t *tally) stayOf(s pastStay) stay {
 	since := t.period.from
-	if t.lines[id].moved {
-		left := t.left[id]
-		since = left[len(left)-1].to
+	if s.before != 0 {
+		since = t.left.At(s.before - 1).to
 	}
-	return stay{span{since, until}, t.lines[id].place}
+	return stay{span{since, s.to}, s.place}
 }
 
-func (t *tally) countStay(id uint32, until int64) stay {
-	s := t.presentStay(id, until)
+func (t *tally) presentStay(id uint32, until int64) pastStay {
+	return pastStay{until, t.lines[id].place, t.lastLeft.At(id)}
+}
+
+func (t *tally) countStay(id uint32, until int64) {
+	s := t.stayOf(t.presentStay(id, until))
 	times := t.calm(id, s)
 	if !t.lines[id].watched {
 		times.add(blind.correction(times))
 	}
 	t.account(id, s.place).add(times)
-	return s
 }
 
 // calm divides a stay of a line that is watched and has no spell.
@@ -258,12 +276,11 @@ func (t *tally) queue(s spell) {
 func (t *tally) countSpells(spells []spell) {
 	for _, s := range spells {
 		during := t.during(s.first, s.first+int64(s.windows))
-		if l := t.lines[s.line]; !l.moved {
-			t.countSpell(s, stay{during, l.place})
-			continue
-		}
-		for _, at := range append(t.left[s.line], t.presentStay(s.line, during.to)) {
-			t.countSpell(s, stay{at.within(during), at.place})
+		for past := t.presentStay(s.line, during.to); ; past = t.left.At(past.before - 1) {
+			at := t.stayOf(past)
+			if t.countSpell(s, stay{at.within(during), at.place}); past.before == 0 || at.from <= during.from {
+				break
+			}
 		}
 	}
 }
@@ -282,20 +299,14 @@ func (t *tally) account(id, place uint32) *Times {
 
 func (t *tally) rowOf(id, place uint32) *Times {
 	l := &t.lines[id]
-	if l.row != 0 && t.rows[l.row-1].place == place {
-		return &t.rows[l.row-1].Times
-	}
-	for _, at := range t.laterRows[id] {
-		if t.rows[at].place == place {
-			return &t.rows[at].Times
+	for link := l.row; link != 0; link = t.nextRow.At(link - 1) {
+		if t.rows[link-1].place == place {
+			return &t.rows[link-1].Times
 		}
 	}
 	at := uint32(len(t.rows))
-	if t.rows = append(t.rows, row{line: id, place: place}); l.row == 0 {
-		l.row = at + 1
-	} else {
-		t.laterRows[id] = append(t.laterRows[id], at)
-	}
+	t.nextRow.Set(at, l.row)
+	t.rows, l.row = append(t.rows, row{line: id, place: place}), at+1
 	return &t.rows[at].Times
 }
 
@@ -311,12 +322,10 @@ func (t *tally) finish() {
 		}
 	}
 	for _, pair := range t.heirs {
-		if first := t.lines[pair[0]].row; first != 0 {
-			for _, at := range append(t.laterRows[pair[0]], first-1) {
-				former := t.rows[at]
-				t.rows[at].Times = Times{}
-				t.rowOf(pair[1], former.place).add(former.Times)
-			}
+		for link := t.lines[pair[0]].row; link != 0; link = t.nextRow.At(link - 1) {
+			former := t.rows[link-1]
+			t.rows[link-1].Times = Times{}
+			t.rowOf(pair[1], former.place).add(former.Times)
 		}
 	}
 }
