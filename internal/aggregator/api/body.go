@@ -100,6 +100,10 @@ var (
 			zstd.WithWindowSize(1<<17), zstd.WithEncoderConcurrency(min(cores.Count(), 8)))
 		return encoder
 	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(min(cores.Count(), 8)))
+		return decoder
+	})
 )
 
 // render encodes the document. The plain text of a compressed body is never held whole.
@@ -109,7 +113,10 @@ func (d document) render(want encoding) *body {
 		return d.renderParts(plain, bytes.Clone)
 	case want == zstandard: // Zstandard frames may be concatenated.
 		return d.renderParts(zstandard, func(text []byte) []byte {
-			return compressor().EncodeAll(text, make([]byte, 0, len(text)/8))
+			packed := scratch.Get().(*[]byte)
+			defer scratch.Put(packed)
+			*packed = compressor().EncodeAll(text, (*packed)[:0])
+			return bytes.Clone(*packed)
 		})
 	default:
 		return d.renderGzip()

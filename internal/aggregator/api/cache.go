@@ -27,6 +27,8 @@ type bodyKey struct {
 // bodyCache lets all the readers of a window share one rendering.
 type bodyCache struct {
 	rendering singleflight.Group
+	// catchingUp is held to render a window that is recent, but not the latest. That decodes its whole list.
+	catchingUp sync.Mutex
 
 	mu     sync.Mutex
 	bodies *simplelru.LRU[bodyKey, *body]
@@ -87,13 +89,24 @@ type borrowedBody struct {
 	key   bodyKey
 	// fetch gives the same bytes again.
 	fetch func() (*body, error)
+	// unpack says that the reader takes no compression. A storm's plain text would fill the cache, so it is made a part at a time.
+	unpack bool
 }
 
 func (b *borrowedBody) send(w http.ResponseWriter) {
-	b.body.announce(w)
-	size := b.body.size
+	size, unpack := b.body.size, b.unpack && b.body.encoding == zstandard
+	if unpack {
+		(&body{size: b.body.plainSize}).announce(w)
+	} else {
+		b.body.announce(w)
+	}
+	var text []byte
 	for i := range len(b.body.parts) {
 		part, err := b.part(i, size)
+		if unpack && err == nil {
+			text, err = decompressor().DecodeAll(part, text[:0])
+			part = text
+		}
 		if err != nil {
 			panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
 		}

@@ -53,11 +53,11 @@ func (s *server) late(c *call) (any, error) {
 }
 
 func (s *server) lateSoFar(c *call) (any, error) {
-	return s.growingList(c, "late so far", (*state.Head).ListFinal, s.Store.Late)
+	return s.growingList(c, "late so far", (*state.Head).ListFinal, s.Store.PackedLate)
 }
 
 func (s *server) addendum(c *call) (any, error) {
-	return s.growingList(c, "addendum", (*state.Head).LateFinal, s.Store.Addendum)
+	return s.growingList(c, "addendum", (*state.Head).LateFinal, s.Store.PackedAddendum)
 }
 
 // finality says whether some of a window's late alerts can no longer grow.
@@ -72,12 +72,12 @@ func (s *server) confirmUnlessFinal(c *call, window int64, final finality) error
 }
 
 // growingList serves some of a window's late alerts before they are final, once there are more than some number.
-func (s *server) growingList(c *call, name string, final finality, read func(window int64) (*wire.LateList, error)) (any, error) {
+func (s *server) growingList(c *call, name string, final finality, read func(window int64) (state.PackedLate, error)) (any, error) {
 	number, after, wait := c.pathNumber("number"), c.number("after", 0), c.wait()
 	if err := s.confirmUnlessFinal(c, number, final); err != nil {
 		return nil, err
 	}
-	var list *wire.LateList
+	var list state.PackedLate
 	var failed error
 	var seen [5]int64
 	_, err := s.await(c, wait, func(h *state.Head) bool {
@@ -88,15 +88,16 @@ func (s *server) growingList(c *call, name string, final finality, read func(win
 		if failed != nil {
 			return !errors.Is(failed, state.ErrUndecided)
 		}
-		return list.Final || int64(len(list.Alerts)) > after
+		return list.Final || int64(list.Count) > after
 	})
 	if err = cmp.Or(err, s.explainPart(number, failed, (*state.Head).LateAbsent)); err != nil {
 		return nil, err
 	}
 	// The list only grows, so its length tells its contents.
-	key := bodyKey{fmt.Sprint(name, len(list.Alerts), list.Final), number, negotiate(c.Request)}
+	key := bodyKey{fmt.Sprint(name, list.Count, list.Final), number, negotiate(c.Request)}
 	return s.windowBody(c, key, func() (document, error) {
+		list, err := s.Store.Unpack(list)
 		heading := fmt.Appendf(nil, `{"window":%d,"final":%t,"complete":%t,`, number, list.Final, list.Complete)
-		return alertList(heading, len(list.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return list.Alerts[i] }), nil
+		return alertList(heading, len(list.Alerts), s.Store.Head().Current.Inventory, func(i int) wire.Alert { return list.Alerts[i] }), err
 	})
 }

@@ -32,10 +32,7 @@ func (s *server) summaries(c *call) (any, error) {
 		if items[i].BlindLines == 0 { // Then none was undecided.
 			continue
 		}
-		var late *wire.LateList
-		if late, err = s.Store.LateAlerts(items[i].Number); err == nil {
-			items[i].LateAlerts = len(late.Alerts)
-		} else if errors.Is(err, state.ErrLost) || errors.Is(err, state.ErrExpired) {
+		if items[i].LateAlerts, err = s.Store.CountLateAlerts(items[i].Number); errors.Is(err, state.ErrLost) || errors.Is(err, state.ErrExpired) {
 			err = nil
 		}
 	}

@@ -107,18 +107,20 @@ func (s *server) survey(window int64) (*glance.Area, error) {
 	if err != nil {
 		return nil, err
 	}
-	late, err := s.Store.LateAlerts(window)
-	if errors.Is(err, state.ErrLost) {
-		late = new(wire.LateList)
-	} else if err != nil {
+	count, err := s.Store.CountLateAlerts(window)
+	if err != nil && !errors.Is(err, state.ErrLost) {
 		return nil, err
 	}
 	silences = incident.InForce(silences, s.Cluster.Now())
-	if last.network != nil && last.window == window && last.late == len(late.Alerts) &&
+	if last.network != nil && last.window == window && last.late == count &&
 		slices.EqualFunc(silences, last.silences, func(a, b incident.Silence) bool { return a.Place == b.Place }) {
 		return last.network, nil
 	}
 	record, err := s.Store.Record(window)
+	late := new(wire.LateList)
+	if count > 0 && err == nil {
+		late, err = s.Store.LateAlerts(window)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -178,6 +178,10 @@ func (s *server) windowDocument(c *call, resource string, absent absence, read f
 }
 
 func (s *server) windowBody(c *call, key bodyKey, read func() (document, error)) (sender, error) {
+	unpack := key.encoding == plain
+	if unpack {
+		key.encoding = zstandard
+	}
 	fetch := func() (*body, error) {
 		return s.sharedBody(c, key, func() (*body, error) {
 			d, err := read()
@@ -188,14 +192,21 @@ func (s *server) windowBody(c *call, key bodyKey, read func() (document, error))
 		})
 	}
 	b, err := fetch()
-	return &borrowedBody{body: b, call: c, cache: &s.bodies, key: key, fetch: fetch}, err
+	return &borrowedBody{body: b, call: c, cache: &s.bodies, key: key, fetch: fetch, unpack: unpack}, err
 }
 
 // sharedBody returns the rendering that all the readers of a window's list share.
 func (s *server) sharedBody(c *call, key bodyKey, render func() (*body, error)) (b *body, err error) {
-	if key.number > s.Store.Head().Last-recentWindows {
+	switch last := s.Store.Head().Last; {
+	case key.number >= last:
 		b, err = s.bodies.get(key, render)
-	} else {
+	case key.number > last-recentWindows:
+		b, err = s.bodies.get(key, func() (*body, error) {
+			s.bodies.catchingUp.Lock()
+			defer s.bodies.catchingUp.Unlock()
+			return render()
+		})
+	default:
 		b, err = s.oldBody(c.Context(), key, render)
 	}
 	return b, s.explain(key.number, err)

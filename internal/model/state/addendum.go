@@ -101,43 +101,39 @@ func (c *change) lateAlerts(window int64) ([]wire.Alert, error) {
 
 // Addendum returns the late alerts that came after a window's list had ended. Final and Complete are as in LateAlerts.
 func (s *Store) Addendum(window int64) (*wire.LateList, error) {
-	_, addendum, err := s.lateInParts(window)
-	return addendum, err
+	return s.unpacked(s.PackedAddendum(window))
 }
 
 // LateAlerts returns those of a window's list and its addendum together. They are Final once
 // no more can come, and Complete if no absent report could add one. It fails as Late does.
 func (s *Store) LateAlerts(window int64) (*wire.LateList, error) {
-	listed, all, err := s.lateInParts(window)
+	list, addendum, err := s.lateInParts(window)
+	listed, err := s.unpacked(list, err)
+	all, err := s.unpacked(addendum, err)
 	if err != nil {
 		return nil, err
 	}
 	if len(all.Alerts) > 0 {
-		listed, _ = mergeAlerts(listed, all.Alerts)
+		listed.Alerts, _ = mergeAlerts(listed.Alerts, all.Alerts)
 	}
-	all.Alerts = listed
+	all.Alerts = listed.Alerts
 	return all, nil
 }
 
-func (s *Store) lateInParts(window int64) (listed []wire.Alert, addendum *wire.LateList, err error) {
+func (s *Store) lateInParts(window int64) (list, addendum PackedLate, err error) {
 	ended := s.Head().LateFinal(window) // What is read next can only be newer.
-	list, err := s.Late(window)
-	if err != nil {
-		return nil, nil, err
+	list, err = s.PackedLate(window)
+	if err != nil || !list.Final || list.Complete || errors.Is(s.Head().LateAbsent(window), ErrCutShort) {
+		return list, PackedLate{LateList: wire.LateList{Window: window, Final: list.Final, Complete: list.Complete}}, err
 	}
-	head := s.Head()
-	if !list.Final || list.Complete || errors.Is(head.LateAbsent(window), ErrCutShort) {
-		return list.Alerts, &wire.LateList{Window: window, Final: list.Final, Complete: list.Complete}, nil
-	}
-	addendum, err = view(s, func(r raftlog.Reader) (*wire.LateList, error) {
-		found := &wire.LateList{Window: window}
+	addendum, err = view(s, func(r raftlog.Reader) (found PackedLate, _ error) {
 		rest, err := r.Get(openListKey(window))
-		if rest != nil {
-			found.Alerts, rest, err = wire.DecodeAlerts(rest, head.Current.Inventory.Len())
+		if err == nil {
+			rest, err = found.take(rest)
 		}
-		found.Complete = len(rest) > 0
+		found.Window, found.Complete = window, len(rest) > 0
 		found.Final = ended || found.Complete
 		return found, errors.Join(err, stillKept(r, window))
 	})
-	return list.Alerts, addendum, err
+	return list, addendum, err
 }

@@ -66,7 +66,10 @@ func (h *Head) LateAbsent(window int64) error {
 // Late returns a window's late list so far, and whether it is final. It
 // fails as Head.SetAbsent does, or with ErrLost if a restore lost the list.
 // One that it cut short is final and incomplete, and has no digest.
-func (s *Store) Late(window int64) (*wire.LateList, error) {
+func (s *Store) Late(window int64) (*wire.LateList, error) { return s.unpacked(s.PackedLate(window)) }
+
+// PackedLate is Late without the decoding.
+func (s *Store) PackedLate(window int64) (PackedLate, error) {
 	head := s.Head()
 	absent, final := head.LateAbsent(window), head.ListFinal(window)
 	if !final {
@@ -74,22 +77,22 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 	}
 	cutShort := errors.Is(absent, ErrCutShort)
 	if absent != nil && !cutShort {
-		return nil, absent
+		return PackedLate{}, absent
 	}
-	limit := head.Current.Inventory.Len()
-	return view(s, func(r raftlog.Reader) (*wire.LateList, error) {
+	return view(s, func(r raftlog.Reader) (PackedLate, error) {
 		link, err := readLateLink(r, window)
-		list := &wire.LateList{Window: window}
+		list, packed := PackedLate{LateList: wire.LateList{Window: window, Final: cutShort}}, link.packed
 		switch {
 		case err != nil:
 		case link.Window == window:
-			*list = link.LateList
-			list.Alerts, _, err = wire.DecodeAlerts(link.packed, limit)
+			list.LateList = link.LateList
 		case final && !cutShort:
-			list, err = emptyList(r, head, window)
+			list.LateList, err = emptyList(r, head, window)
 		default:
-			list.Final = cutShort
-			list.Alerts, err = readOpenList(r, window, limit)
+			packed, err = r.Get(openListKey(window))
+		}
+		if err == nil {
+			_, err = list.take(packed)
 		}
 		return list, errors.Join(err, stillKept(r, window))
 	})
@@ -97,16 +100,16 @@ func (s *Store) Late(window int64) (*wire.LateList, error) {
 
 // emptyList returns the final list of a window with no undecided lines. It is
 // incomplete if every line was blind, and deferred if it had to wait too long for the link before.
-func emptyList(r raftlog.Reader, h *Head, window int64) (*wire.LateList, error) {
+func emptyList(r raftlog.Reader, h *Head, window int64) (wire.LateList, error) {
 	before, err := lastLateLink(r, window)
 	if gap, met := errors.AsType[raftlog.Gap](err); met {
 		err = load(r, tableLateGaps.key(gap.To), &before.Digest)
 	}
 	if err != nil {
-		return nil, err
+		return wire.LateList{}, err
 	}
 	stored, err := loadRecord(r, window)
-	return &wire.LateList{
+	return wire.LateList{
 		Window: window, Final: true, Complete: !stored.AllBlind, Previous: before.Digest, Digest: before.Digest,
 		Status: label(h.Schedule, window, before.nowMS, stored.Status == wire.Deferred),
 	}, err

@@ -1,0 +1,74 @@
+package api_test
+
+import (
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+const stormLines = 200_000
+
+// stormy returns a cluster, and a way to read from it with no network in between.
+func stormy(t *testing.T) (_ *apitest.Cluster, get func(w http.ResponseWriter, path, encoding string)) {
+	var handler http.Handler
+	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(stormLines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
+		handler = h
+		return h
+	}})
+	return c, func(w http.ResponseWriter, path, encoding string) {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
+		request.Header.Set("Authorization", "Bearer "+c.Token(identity.Reader))
+		request.Header.Set("Accept-Encoding", encoding)
+		handler.ServeHTTP(w, request)
+	}
+}
+
+func TestSlowReadersThatTakeNoCompressionHoldNoWholeStorm(t *testing.T) {
+	const windows = 6
+	c, get := stormy(t)
+	for range windows {
+		c.Decide(apitest.Lines(0, stormLines), nil)
+	}
+	before, resume := liveMiB(), make(chan struct{})
+	var waiting, reading sync.WaitGroup
+	waiting.Add(windows)
+	for i := range int64(windows) {
+		reading.Go(func() {
+			get(stalledReader{httptest.NewRecorder(), sync.OnceFunc(waiting.Done), resume, crc32.NewIEEE()}, fmt.Sprint("/v1/windows/", apitest.First+i), "")
+		})
+	}
+	waiting.Wait()
+	if held := liveMiB() - before; held > 3*windows { // One list is 7 MiB.
+		t.Errorf("%d readers hold %d MiB", windows, held)
+	}
+	close(resume)
+	reading.Wait()
+}
+
+func TestFurtherReadersOfAStormsLateAlertsDoNotDecodeThem(t *testing.T) {
+	c, get := stormy(t)
+	lines := apitest.Lines(0, stormLines)
+	c.Commit(state.NewDecide(apitest.First, 1, nil, nil, lines, 0), &state.AppendRecord{Window: apitest.First}, state.NewLate(apitest.First, apitest.Alerts(lines), false, false))
+	window := fmt.Sprint("/v1/windows/", apitest.First)
+	for _, path := range []string{window + "/late/so-far", window + "/late/addendum", "/v1/windows?late=true", "/v1/network"} {
+		var before, after runtime.MemStats
+		answer := &httptest.ResponseRecorder{} // It keeps no body.
+		get(httptest.NewRecorder(), path, "zstd")
+		runtime.ReadMemStats(&before)
+		get(answer, path, "zstd")
+		runtime.ReadMemStats(&after)
+		// A stored alert is one byte, and a decoded one eight.
+		if each := (after.TotalAlloc - before.TotalAlloc) / stormLines; answer.Code != http.StatusOK || each >= 8 {
+			t.Errorf("%s answers %d, and takes %d bytes for each alert", path, answer.Code, each)
+		}
+	}
+}
