@@ -46,7 +46,7 @@ func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent
 	}
 	// A command that comes too late for its window must be sent again, so a large one is given ample time.
 	const perRow = 3 * time.Microsecond
-	rows := len(wanted.lines.facts) + len(wanted.lines.LinesAdded) + len(wanted.lines.LinesRewired)
+	rows := wanted.lines.facts.Len() + len(wanted.lines.LinesAdded) + len(wanted.lines.LinesRewired)
 	for needed := planned.Schedule.Window/10 + time.Duration(rows)*perRow; ctx.Err() == nil; {
 		head, began := o.store.Head(), time.Now()
 		if wanted.move != nil && !sameMoves(planned, head) {

@@ -32,7 +32,7 @@ type meter struct {
 	applying []time.Duration
 }
 
-func newMeter(b *testing.B) *meter {
+func newMeter(b testing.TB) *meter {
 	rule := must.Get(fdr.DefaultParams(*benchLines, 21, placement.DefaultAlpha))
 	epoch := must.Get(placement.NewEpoch(placement.SyntheticInventory(*benchLines), placement.SyntheticCollectors(*benchLines*3/500), rule, placement.Key{}))
 	m := &meter{desk: &desk{replica: statetest.New(b, wire.Schedule{Window: 10 * time.Second}, epoch, 1000)}, random: rand.New(rand.NewPCG(1, 2))}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -19,23 +20,56 @@ import (
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
-// A patch is an edit of the inventory whose rows have been read.
+// Puts yields the rows of an edit, or why one cannot be read. There may be millions, so nobody keeps them.
+type Puts = iter.Seq2[client.LinePut, error]
+
+// A patch is an edit of the inventory.
 type patch struct {
-	put               []placement.Row
+	put               Puts
 	retire            []string
 	knownOnly, dryRun bool
-	// index has each line's position in put.
-	index map[string]int
-	// keys is filled in by plan.
-	keys state.LineKeys
+	// plan fills in the rest.
+	numbers putNumbers
+	keys    state.LineKeys
 }
 
-// Patch puts and retires lines, all or none.
-func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark state.Mark) (client.InventoryResult, error) {
-	p, err := readPatch(request)
-	if err != nil {
-		return client.InventoryResult{}, Invalid{err}
+func newPatch(request client.InventoryEdit, rows Puts) *patch {
+	p := &patch{put: rows, knownOnly: request.KnownOnly, dryRun: request.DryRun}
+	for _, name := range request.Retire {
+		p.retire = append(p.retire, table.Tidy(name))
 	}
+	return p
+}
+
+// putNumbers has the number, from 1, of each line's put: by id if an inventory has issued one, and otherwise by name.
+type putNumbers struct {
+	lines  *placement.Inventory
+	byID   paged.List[uint32]
+	byName map[string]uint32
+}
+
+func (n *putNumbers) of(name string) uint32 {
+	if id, issued := n.lines.Lookup(name); issued {
+		return n.byID.At(id)
+	}
+	return n.byName[name]
+}
+
+func (n *putNumbers) add(name string, number uint32) error {
+	if first := n.of(name); first != 0 {
+		return fmt.Errorf("it is %w, first in put %d", placement.ErrDuplicate, first)
+	}
+	if id, issued := n.lines.Lookup(name); issued {
+		n.byID.Set(id, number)
+	} else {
+		n.byName[name] = number
+	}
+	return nil
+}
+
+// Edit puts and retires lines, all or none. The rows take the place of the request's own.
+func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows Puts, mark state.Mark) (client.InventoryResult, error) {
+	p := newPatch(request, rows)
 	head := o.store.Head()
 	lines, result, err := p.plan(head)
 	switch {
@@ -63,30 +97,23 @@ func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark 
 
 // displaced names the lines that the patch, made at a revision or later, has left without their addresses.
 func (p *patch) displaced(known *facts.Table, lines *placement.Inventory, revision uint64) client.Names {
-	isPut := func(line uint32) bool { _, put := p.index[lines.Name(line)]; return put }
+	isPut := func(line uint32) bool { return p.numbers.of(lines.Name(line)) != 0 }
 	return names(slices.DeleteFunc(known.DisplacedFrom(revision), func(line uint32) bool {
 		owner, _ := known.TakenBy(line)
 		return !lines.Active(line) || !lines.Active(owner) || !isPut(line) && !isPut(owner)
 	}), lines.Name)
 }
 
-// renamed returns, by their new names, the lines that the patch retires and a put gives as its former name.
+// renamable returns, by name, the lines that the patch retires and that a put may give as its former name.
 // It leaves out the faulty ones, whose addresses it is a risk to hand on.
-func (p *patch) renamed(head *state.Head) map[string]uint32 {
-	lines, leaving, renamed := head.Newest().Inventory, map[string]uint32{}, map[string]uint32{}
+func (p *patch) renamable(head *state.Head) map[string]uint32 {
+	lines, leaving := head.Newest().Inventory, map[string]uint32{}
 	for _, name := range p.retire {
 		if id, issued := lines.Lookup(name); issued && lines.Active(id) && !head.Faults.Has(id) {
 			leaving[name] = id
 		}
 	}
-	for _, row := range p.put {
-		for _, label := range row.Labels {
-			if id, leaves := leaving[label.Value]; leaves && label.Name == facts.FormerNameLabel {
-				renamed[row.Line] = id
-			}
-		}
-	}
-	return renamed
+	return leaving
 }
 
 // plan returns what the patch changes of a head.
@@ -94,17 +121,26 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	before := head.Newest().Inventory
 	// Most patches change only facts, and need no other inventory.
 	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
-	var edits []facts.Edit
-	var changed, unknown []string
+	var puts, retirements []byte
 	var stamps paged.List[placement.Stamp]
-	renamed := p.renamed(head)
-	for i, row := range p.put {
+	var rows uint32
+	renamable := p.renamable(head)
+	p.numbers = putNumbers{lines: before, byName: map[string]uint32{}}
+	for put, err := range p.put {
+		if rows++; err != nil {
+			return lines, result, fmt.Errorf("put %d: %w", rows, err)
+		}
+		row, err := readPut(put)
+		if err = cmp.Or(err, p.numbers.add(row.Line, rows)); err != nil {
+			return lines, result, putError(rows, put.Line, err)
+		}
 		var was placement.Place
 		id, issued := before.Lookup(row.Line)
-		known, former := issued && before.Active(id), id
+		known, former, stated := issued && before.Active(id), id, row.Address
 		switch {
 		case !known && p.knownOnly:
-			unknown, p.keys = append(unknown, row.Line), p.keys.Add(row.Line, state.LineClaim{Sets: aspectsOf(row)})
+			addName(&result.Unknown, row.Line)
+			p.keys = p.keys.Add(row.Line, state.LineClaim{Sets: aspectsOf(row)})
 			continue
 		case issued:
 			was = before.Place(id)
@@ -114,7 +150,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		placed := !known || row.Placed(was) != was
 		if edited = edited || placed; placed {
 			if id, err = editor().Add(row.Line, row.Placed(was)); err != nil {
-				return lines, result, putError(i, row.Line, err)
+				return lines, result, putError(rows, row.Line, err)
 			}
 		}
 		if row.Stamp != 0 {
@@ -130,35 +166,39 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if issued && !known {
 			edit = head.Facts.Returning(id, former, row.Patch)
 		}
-		if old, renames := renamed[row.Line]; renames && !known {
-			edit.Address = p.put[i].Address
-			edit = head.Facts.WithClaimOf(old, edit)
+		for _, label := range row.Labels {
+			if old, leaves := renamable[label.Value]; leaves && !known && label.Name == facts.FormerNameLabel {
+				edit.Address = stated
+				edit = head.Facts.WithClaimOf(old, edit)
+			}
 		}
 		if differs || edit.Former != nil {
-			edits = append(edits, edit)
+			puts = facts.AppendEdit(puts, edit)
 		}
 		if known && (differs || placed) {
-			changed = append(changed, row.Line)
+			addName(&result.Changed, row.Line)
 		}
 	}
 	for i, name := range p.retire {
+		if number := p.numbers.of(name); number != 0 {
+			return lines, result, putError(number, name, errors.New("the same edit retires it"))
+		}
 		if _, known := before.Lookup(name); !known {
 			return lines, result, fmt.Errorf("retire %d: there is no line %.200q", i+1, name)
 		}
 		p.keys = p.keys.Add(name, state.WholeLine)
 		if id, active, twice := editor().Retire(name); active && twice == nil {
-			edits = append(edits, facts.Retiring(id))
+			retirements = facts.AppendEdit(retirements, facts.Retiring(id))
 		}
 	}
+	edits := facts.Edits(puts).Sorted() + facts.Edits(retirements).Sorted()
 	if lines = (lineEdit{before: before, after: before, facts: edits}); edited {
 		lines = newLineEdit(before, editor().Build(), edits)
 	}
-	result = client.InventoryResult{
-		Added: names(lines.LinesAdded, lines.after.Name), Changed: listed(changed), Retired: names(lines.LinesRetired, before.Name),
-		Unknown: listed(unknown), Unchanged: len(p.put) - len(unknown) - len(changed) - len(lines.LinesAdded), NewLabels: head.Facts.NewLabels(edits),
-		Risks: slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps)),
-	}
-	if err = head.Facts.Admits(edits); err == nil && (p.dryRun || 100*len(edits) > before.Count()) { // Trying them reads the whole table.
+	result.Added, result.Retired = names(lines.LinesAdded, lines.after.Name), names(lines.LinesRetired, before.Name)
+	result.Unchanged, result.NewLabels = int(rows)-result.Unknown.Count-result.Changed.Count-result.Added.Count, head.Facts.NewLabels(edits)
+	result.Risks = slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps))
+	if err = head.Facts.Admits(edits); err == nil && (p.dryRun || 100*edits.Len() > before.Count()) { // Trying them reads the whole table.
 		var after *facts.Table
 		var risks []string
 		after, risks, err = tryFacts(head, edits)
@@ -187,31 +227,8 @@ func describePatch(ctx context.Context, r client.InventoryResult) {
 	}
 }
 
-func putError(index int, line string, err error) error {
-	return fmt.Errorf("put %d (line %.200q): %w", index+1, line, err)
-}
-
-func readPatch(request client.InventoryEdit) (p patch, _ error) {
-	p.knownOnly, p.dryRun = request.KnownOnly, request.DryRun
-	p.index = make(map[string]int, len(request.Put))
-	for i, put := range request.Put {
-		row, err := readPut(put)
-		if earlier, twice := p.index[row.Line]; twice && err == nil {
-			err = fmt.Errorf("it is %w, first in put %d", placement.ErrDuplicate, earlier+1)
-		}
-		if err != nil {
-			return p, putError(i, put.Line, err)
-		}
-		p.put, p.index[row.Line] = append(p.put, row), i
-	}
-	for _, name := range request.Retire {
-		name = table.Tidy(name)
-		if i, both := p.index[name]; both {
-			return p, putError(i, name, errors.New("the same edit retires it"))
-		}
-		p.retire = append(p.retire, name)
-	}
-	return p, nil
+func putError(number uint32, line string, err error) error {
+	return fmt.Errorf("put %d (line %.200q): %w", number, line, err)
 }
 
 func readPut(put client.LinePut) (placement.Row, error) {

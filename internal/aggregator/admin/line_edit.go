@@ -16,12 +16,12 @@ const errStagesLines = state.Refusal("a change of lines from before the upgrade 
 type lineEdit struct {
 	before, after *placement.Inventory
 	placement.Difference
-	facts []facts.Edit
+	facts facts.Edits
 	// why is the reason of its epoch, and of any move that it calls for.
 	why placement.Change
 }
 
-func newLineEdit(before, after *placement.Inventory, edits []facts.Edit) lineEdit {
+func newLineEdit(before, after *placement.Inventory, edits facts.Edits) lineEdit {
 	return lineEdit{before, after, placement.CompareLines(before, after), edits, placement.Change{What: "lines", WarmUp: DefaultWarmUp}}
 }
 
@@ -41,10 +41,13 @@ func (e lineEdit) on(lines *placement.Inventory) (lineEdit, error) {
 			return e, err
 		}
 	}
-	again := newLineEdit(lines, editor.Build(), slices.Clone(e.facts))
-	for i, edit := range again.facts {
-		again.facts[i].Line, _ = again.after.Lookup(e.after.Name(edit.Line))
+	after := editor.Build()
+	var edits []byte
+	for edit := range e.facts.All {
+		edit.Line, _ = after.Lookup(e.after.Name(edit.Line))
+		edits = facts.AppendEdit(edits, edit)
 	}
+	again := newLineEdit(lines, after, facts.Edits(edits))
 	again.why = e.why
 	return again, nil
 }
@@ -52,7 +55,7 @@ func (e lineEdit) on(lines *placement.Inventory) (lineEdit, error) {
 // plan returns the epochs that the edit makes of those of the head that it is on.
 func (e lineEdit) plan(head *state.Head) (plan state.Plan, err error) {
 	if len(e.facts) > 0 {
-		plan.Facts = facts.EncodeEdits(e.facts)
+		plan.Facts = []byte(e.facts)
 	}
 	if e.Empty() {
 		return plan, nil

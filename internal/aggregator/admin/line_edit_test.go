@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -11,8 +12,20 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
+func rowsOf(puts []client.LinePut) Puts {
+	return func(yield func(client.LinePut, error) bool) {
+		for i := 0; i < len(puts) && yield(puts[i], nil); i++ {
+		}
+	}
+}
+
+// Patch is Edit for a request that has its rows.
+func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark state.Mark) (client.InventoryResult, error) {
+	return o.Edit(ctx, request, rowsOf(request.Put), mark)
+}
+
 func planPuts(head *state.Head, puts ...client.LinePut) (lineEdit, error) {
-	lines, _, err := new(must.Get(readPatch(client.InventoryEdit{Put: puts}))).plan(head)
+	lines, _, err := newPatch(client.InventoryEdit{}, rowsOf(puts)).plan(head)
 	return lines, err
 }
 

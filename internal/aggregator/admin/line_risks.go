@@ -24,7 +24,7 @@ func (e lineEdit) identityRisks(head *state.Head) []string {
 			faultyAt[address] = line
 		}
 	}
-	for _, edit := range e.facts {
+	for edit := range e.facts.All {
 		if edit.Address == nil || int(edit.Line) < e.before.Len() {
 			continue
 		}
@@ -54,7 +54,7 @@ func (e lineEdit) undoRisks(head *state.Head, stamps *paged.List[placement.Stamp
 		}
 		return stamps.At(line) ^ placement.StampOf(e.before.Name(line), e.before.Place(line), head.Facts.Of(line))
 	}
-	for _, edit := range e.facts {
+	for edit := range e.facts.All {
 		if edit.Retire || !e.before.Active(edit.Line) {
 			continue
 		}

@@ -58,10 +58,19 @@ func latest(head *state.Head) *placement.Epoch { return cmp.Or(head.Staged(), he
 
 func names[T any](items []T, name func(T) string) client.Names {
 	list := client.Names{Count: len(items)}
-	for _, item := range items[:min(len(items), 100)] {
+	for _, item := range items[:min(len(items), mostNames)] {
 		list.First = append(list.First, name(item))
 	}
 	return list
+}
+
+// mostNames is how many a client.Names spells out.
+const mostNames = 100
+
+func addName(list *client.Names, name string) {
+	if list.Count++; list.Count <= mostNames {
+		list.First = append(list.First, name)
+	}
 }
 
 func collectorNames(e *placement.Epoch, ids []uint32) client.Names {

@@ -30,7 +30,7 @@ const (
 // state.Refusal or an admin.Invalid says that nothing was changed.
 type Admin interface {
 	Change(ctx context.Context, request client.ChangeRequest, mark state.Mark) (client.ChangePlan, error)
-	Patch(ctx context.Context, edit client.InventoryEdit, mark state.Mark) (client.InventoryResult, error)
+	Edit(ctx context.Context, edit client.InventoryEdit, rows admin.Puts, mark state.Mark) (client.InventoryResult, error)
 	Progress(ctx context.Context) (client.ChangeProgress, error)
 	ChangeMembers(ctx context.Context, step client.Membership, mark state.Mark) error
 	FinishRenewals(ctx context.Context, request client.Renewal, mark state.Mark) error

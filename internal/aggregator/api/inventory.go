@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,17 +18,6 @@ import (
 )
 
 const inventoryPath = "/v1/inventory"
-
-func (s *server) editInventory(c *call) (any, error) {
-	var edit client.InventoryEdit
-	if c.decode(&edit); c.invalid != nil {
-		return nil, c.invalid
-	}
-	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
-	defer cancel()
-	result, err := s.Admin.Patch(ctx, edit, s.mark(c, ""))
-	return result, outcome(err)
-}
 
 // inventory lists the lines a page at a time, or sends them all as CSV.
 func (s *server) inventory(c *call) (any, error) {

@@ -3,6 +3,7 @@ package facts
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -32,7 +33,7 @@ func BenchmarkTable(b *testing.B) {
 			for i := range edits {
 				edits[i], line = Edit{Line: line, Patch: numbered(line)}, line+1
 			}
-			grown = must.Get(grown.Amend(index, grown.Header().Revision+1, edits)).Table
+			grown = must.Get(grown.Amend(index, grown.Header().Revision+1, slices.Values(edits))).Table
 		}
 	})
 	b.Run("250 addresses", func(b *testing.B) {
@@ -41,7 +42,7 @@ func BenchmarkTable(b *testing.B) {
 			for i := range edits {
 				edits[i] = Edit{Line: random.Uint32N(lines), Patch: numbered(random.Uint32N(2 * lines))}
 			}
-			table = must.Get(table.Amend(index, table.Header().Revision+1, edits)).Table
+			table = must.Get(table.Amend(index, table.Header().Revision+1, slices.Values(edits))).Table
 		}
 	})
 }

@@ -1,9 +1,7 @@
 package facts
 
 import (
-	"encoding/binary"
-	"errors"
-	"math"
+	"iter"
 	"slices"
 )
 
@@ -60,10 +58,10 @@ func (t *Table) PatchTo(other *Table, line uint32) (patch Patch, differs bool) {
 }
 
 // NewLabels returns the names that some edits use, and no line has yet. It stops once they are too many.
-func (t *Table) NewLabels(edits []Edit) []string {
+func (t *Table) NewLabels(edits Edits) []string {
 	names := t.LabelNames()
 	used := len(names)
-	for _, edit := range edits {
+	for edit := range edits.All {
 		for _, label := range edit.Labels {
 			if label.Value != "" && len(names) <= MaxLabelNames && !slices.Contains(names, label.Name) {
 				names = append(names, label.Name)
@@ -74,7 +72,7 @@ func (t *Table) NewLabels(edits []Edit) []string {
 }
 
 // Admits returns nil only if Amend cannot fail.
-func (t *Table) Admits(edits []Edit) error {
+func (t *Table) Admits(edits Edits) error {
 	if len(t.LabelNames())+len(t.NewLabels(edits)) > MaxLabelNames {
 		return ErrTooManyLabels
 	}
@@ -90,25 +88,21 @@ type Amendment struct {
 
 // Amend makes edits at a revision, which must exceed the table's. It brings the table's index up to the result,
 // unless it fails.
-func (t *Table) Amend(index *Index, revision uint64, edits []Edit) (Amendment, error) {
-	d, moves := newDraft(t), map[uint32]move{}
+func (t *Table) Amend(index *Index, revision uint64, edits iter.Seq[Edit]) (Amendment, error) {
+	d := newDraft(t)
 	d.header.Revision = revision
-	claimed := func(r row) (a Address) {
-		if r.competes() {
-			return r.address
-		}
-		return a
-	}
-	for _, edit := range edits {
-		before := claimed(d.row(edit.Line))
+	var moved []uint32
+	for edit := range edits {
+		before := d.row(edit.Line).claimed()
 		if err := d.edit(edit); err != nil {
 			return Amendment{}, err
 		}
-		if now := claimed(d.row(edit.Line)); now != before || edit.Since != 0 {
-			moves[edit.Line] = move{claimed(t.row(edit.Line)), now}
+		if edit.Since != 0 || d.row(edit.Line).claimed() != before {
+			moved = append(moved, edit.Line)
 		}
 	}
-	index.follow(d, moves)
+	slices.Sort(moved)
+	index.follow(t, d, slices.Compact(moved))
 	return d.amendment(), nil
 }
 
@@ -139,74 +133,4 @@ func (d *Draft) edit(e Edit) error {
 		return d.Put(e.Line, e.Patch)
 	}
 	return nil
-}
-
-// The flags of an encoded edit. Its count of labels is between perLabel and shelves, from which on they need command level 8.
-const (
-	retires = 1 << iota
-	hasAddress
-	hasPingLimit
-	perLabel
-	shelves   = 1 << 33
-	hasFormer = 1 << 34
-	hasSince  = 1 << 35
-)
-
-// EncodeEdits writes, for each edit, its line, its flags, and then the facts that those announce.
-func EncodeEdits(edits []Edit) (data []byte) {
-	var facts []byte
-	for _, edit := range edits {
-		flags := uint64(len(edit.Labels)) * perLabel
-		if facts = facts[:0]; edit.Retire {
-			flags |= retires
-		}
-		if edit.Shelve {
-			flags |= shelves
-		}
-		if edit.Former != nil {
-			flags, facts = flags|hasFormer, binary.AppendUvarint(facts, uint64(*edit.Former))
-		}
-		if edit.Address != nil {
-			flags, facts = flags|hasAddress, edit.Address.appendTo(facts)
-		}
-		if edit.Since != 0 {
-			flags, facts = flags|hasSince, binary.AppendUvarint(facts, uint64(edit.Since))
-		}
-		if edit.PingLimit != nil {
-			flags, facts = flags|hasPingLimit, binary.AppendUvarint(facts, uint64(*edit.PingLimit))
-		}
-		for _, label := range edit.Labels {
-			facts = appendCounted(appendCounted(facts, label.Name), label.Value)
-		}
-		data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(edit.Line)), flags), facts...)
-	}
-	return data
-}
-
-// DecodeEdits is the inverse of EncodeEdits.
-func DecodeEdits(data []byte) (edits []Edit, _ error) {
-	for in := (cursor{text: string(data)}); in.text != ""; {
-		line, flags := in.number(), in.number()
-		edit := Edit{Line: uint32(line), Retire: flags&retires != 0, Shelve: flags&shelves != 0}
-		if flags&hasFormer != 0 {
-			edit.Former = new(uint32(in.number()))
-		}
-		if flags&hasAddress != 0 {
-			edit.Address = new(in.address())
-		}
-		if flags&hasSince != 0 {
-			edit.Since = Since(in.number())
-		}
-		if flags&hasPingLimit != 0 {
-			edit.PingLimit = new(PingLimit(in.number()))
-		}
-		for left := flags % shelves / perLabel; left > 0 && !in.short; left-- {
-			edit.Labels = append(edit.Labels, Label{in.counted(), in.counted()})
-		}
-		if in.short || line > math.MaxUint32 {
-			return nil, errors.New("the edits of facts are malformed")
-		}
-		edits = append(edits, edit)
-	}
-	return edits, nil
 }

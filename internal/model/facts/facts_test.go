@@ -28,7 +28,7 @@ func leased(lists ...string) string {
 			}
 			edits = append(edits, edit)
 		}
-		table = must.Get(table.Amend(index, uint64(revision+1), edits)).Table
+		table = must.Get(table.Amend(index, uint64(revision+1), slices.Values(edits))).Table
 	}
 	var taken []string
 	for _, line := range table.Displaced() {
@@ -136,7 +136,7 @@ func TestSharedAddressesAgreeWithAPlainModel(t *testing.T) {
 				edits = append(edits, randomEdit(random, uint32(line)))
 				plain.edit(revision, edits[len(edits)-1])
 			}
-			table = must.Get(UnmarshalTable(must.Get(must.Get(table.Amend(index, revision, edits)).Table.AppendBinary(nil))))
+			table = must.Get(UnmarshalTable(must.Get(must.Get(table.Amend(index, revision, slices.Values(edits))).Table.AppendBinary(nil))))
 		}
 		for line, l := range plain {
 			got := table.Target(line)
@@ -185,7 +185,7 @@ func TestATableAgreesWithAPlainModelThroughEditsAndRestarts(t *testing.T) {
 			plain.edit(revision, edits[len(edits)-1])
 		}
 		before, stored := table, maps.Collect(table.Pages())
-		amended := must.Get(table.Amend(index, revision, must.Get(DecodeEdits(EncodeEdits(edits)))))
+		amended := must.Get(table.Amend(index, revision, encoded(edits...).All))
 		if table = amended.Table; !maps.Equal(stored, maps.Collect(before.Pages())) {
 			t.Fatalf("revision %d changed the table before it", revision)
 		}
@@ -230,24 +230,26 @@ func TestALabelThatNoLineHasGivesUpItsPlace(t *testing.T) {
 	for i := range MaxLabelNames {
 		must.Do(draft.Put(0, Patch{Labels: []Label{{fmt.Sprint("name", i), "v"}}}))
 	}
-	full, another := draft.Table(), []Edit{{Line: 1, Patch: Patch{Labels: []Label{{"another", "v"}}}}}
+	full, another := draft.Table(), encoded(Edit{Line: 1, Patch: Patch{Labels: []Label{{"another", "v"}}}})
 	if err := full.Admits(another); err == nil {
 		t.Error("a label too many was admitted")
 	}
 	index := NewIndex(full)
-	freed := must.Get(full.Amend(index, 1, []Edit{{Patch: Patch{Labels: []Label{{Name: "name7"}}}}})).Table
+	freed := must.Get(full.Amend(index, 1, encoded(Edit{Patch: Patch{Labels: []Label{{Name: "name7"}}}}).All)).Table
 	must.Do(freed.Admits(another))
-	if after := must.Get(freed.Amend(index, 2, another)).Table; after.Label(1, "another") != "v" || after.Label(0, "another") != "" || after.Label(0, "name8") != "v" {
+	if after := must.Get(freed.Amend(index, 2, another.All)).Table; after.Label(1, "another") != "v" || after.Label(0, "another") != "" || after.Label(0, "name8") != "v" {
 		t.Errorf("the lines have %v and %v", after.Of(0), after.Of(1))
 	}
 }
 
+func encoded(edits ...Edit) Edits { return Edits(EncodeEdits(edits)) }
+
 func FuzzDecoding(f *testing.F) {
 	edits := []Edit{{Line: 70, Patch: at("192.0.2.1:80")}, {Line: 3, Patch: Patch{Labels: []Label{{"cable", "7"}}}}}
 	f.Add(EncodeEdits(edits))
-	f.Add(must.Get(must.Get(new(Table).Amend(NewIndex(nil), 1, edits)).Table.AppendBinary(nil)))
+	f.Add(must.Get(must.Get(new(Table).Amend(NewIndex(nil), 1, slices.Values(edits))).Table.AppendBinary(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if edits, err := DecodeEdits(data); err == nil && !reflect.DeepEqual(edits, must.Get(DecodeEdits(EncodeEdits(edits)))) {
+		if edits := slices.Collect(Edits(data).All); Edits(data).Check() == nil && !reflect.DeepEqual(edits, slices.Collect(encoded(edits...).All)) {
 			t.Errorf("%+v changes when it is encoded", edits)
 		}
 		if table, err := UnmarshalTable(data); err == nil {

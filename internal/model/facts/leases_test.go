@@ -26,7 +26,7 @@ func TestAPingVouchesOnlyForTheLineWithTheLatestLease(t *testing.T) {
 			}
 			for _, line := range random.Perm(len(records)) {
 				revision++
-				edits := must.Get(DecodeEdits(EncodeEdits([]Edit{{Line: uint32(line), Patch: records[line]}})))
+				edits := encoded(Edit{Line: uint32(line), Patch: records[line]}).All
 				table = must.Get(table.Amend(index, revision, edits)).Table
 			}
 			for line, record := range records {
@@ -47,7 +47,7 @@ func TestDatedRecordsEndAlikeInAnyOrder(t *testing.T) {
 		index := NewIndex(nil)
 		table := NewDraft().Table().MarkSharing(index, 1).Table
 		for i, record := range records {
-			table = must.Get(table.Amend(index, uint64(2+i), []Edit{record})).Table
+			table = must.Get(table.Amend(index, uint64(2+i), encoded(record).All)).Table
 		}
 		return table
 	}

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // Addresses are leased. When a line dies, its address goes to another, and the
@@ -90,27 +92,48 @@ func (x *Index) add(entries ...entry) {
 	x.size += len(entries)
 }
 
-// A move is a change in what a line claims. A zero address is none.
-type move struct{ from, to Address }
-
-// follow enters the moves that a draft has made, and settles who owns each address that they concern.
-func (x *Index) follow(d *Draft, moves map[uint32]move) {
-	concerned := make(map[[16]byte]bool, len(moves))
-	for _, m := range moves {
-		concerned[m.from.ip()] = true
-	}
-	const longestChains = 8
-	if x.size+len(moves) > longestChains*len(x.first) {
-		d.open(noPage)
-		*x = *NewIndex(&Table{pages: d.pages.Fork()})
+// follow enters the ascending lines whose claims a draft has changed, and settles who owns each address that they left or took.
+func (x *Index) follow(before *Table, d *Draft, moved []uint32) {
+	d.open(noPage)
+	// The draft's pages are read only until it is next written.
+	was, now := before.Scanning(), (&Table{pages: d.pages}).Scanning()
+	const longestChains, rowsPerWalk = 8, 16
+	mayBeContested := func([16]byte) bool { return true }
+	// Windows wait for this, and a walk of one chain takes as long as reading many rows in order.
+	if x.size+len(moved) > longestChains*len(x.first) || rowsPerWalk*len(moved) > pageLines*d.pages.Len() {
+		*x = *NewIndex(now)
+		mayBeContested = x.contested(now)
 	} else {
-		x.relink(concerned, moves)
+		x.relink(was, now, moved)
 	}
-	for _, m := range moves {
-		concerned[m.to.ip()] = true
+	concerned := map[[16]byte]bool{}
+	for _, line := range moved {
+		for _, address := range [...]Address{was.row(line).claimed(), now.row(line).claimed()} {
+			if mayBeContested(address.ip()) {
+				concerned[address.ip()] = true
+			}
+		}
 	}
 	delete(concerned, [16]byte{})
 	x.settle(d, concerned)
+}
+
+// contested returns a test that every IP address passes for which settle could change a row, and few others.
+func (x *Index) contested(t *Table) func(ip [16]byte) bool {
+	size := min(32*(x.size+1), 1<<30)
+	bit := func(ip [16]byte) uint32 { return uint32(maphash.Comparable(x.seed, ip) % uint64(size)) }
+	claimed, contested := lineset.NewBitmap(size), lineset.NewBitmap(size)
+	for _, r := range t.rows {
+		if !r.competes() {
+			continue
+		}
+		at := bit(r.address.ip())
+		if claimed.Has(at) || r.standing != (standing{}) {
+			contested.Add(at)
+		}
+		claimed.Add(at)
+	}
+	return func(ip [16]byte) bool { return contested.Has(bit(ip)) }
 }
 
 // MarkSharing marks the lines that share an address, at a revision. Every later amendment keeps those marks true.
@@ -174,6 +197,7 @@ func (t *Table) markRetired(d *Draft) {
 // settle works out who owns each of some IP addresses.
 func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
 	var claims []claim
+	var outcomes []outcome
 	for ip := range concerned {
 		at := x.slot(ip)
 		claims = claims[:0]
@@ -185,17 +209,27 @@ func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
 				claims = append(claims, claim{line: link - 1, row: r})
 			}
 		}
-		if len(claims) > 1 || len(claims) == 1 && (claims[0].takenBy != 0 || claims[0].shared || claims[0].sharedIP) {
-			d.settle(claims)
+		if len(claims) > 1 || len(claims) == 1 && claims[0].standing != (standing{}) {
+			outcomes = d.judge(outcomes, claims)
 		}
+	}
+	slices.SortFunc(outcomes, func(a, b outcome) int { return cmp.Compare(a.line, b.line) }) // So each page is written once.
+	for _, o := range outcomes {
+		r := d.row(o.line)
+		r.standing = o.standing
+		d.set(o.line, r)
 	}
 }
 
 // relink walks the chain of each address that was left once, however many of the lines behind one gateway move.
-func (x *Index) relink(left map[[16]byte]bool, moves map[uint32]move) {
+func (x *Index) relink(was, now *Table, moved []uint32) {
+	left := map[[16]byte]bool{}
+	for _, line := range moved {
+		left[was.row(line).claimed().ip()] = true
+	}
 	for ip := range left {
 		for link := x.slot(ip).chain; *link != 0; {
-			if _, moved := moves[*link-1]; moved {
+			if _, leaves := slices.BinarySearch(moved, *link-1); leaves {
 				*link = *x.after(*link - 1)
 				x.size--
 			} else {
@@ -203,11 +237,17 @@ func (x *Index) relink(left map[[16]byte]bool, moves map[uint32]move) {
 			}
 		}
 	}
-	for line, m := range moves {
-		if m.to != (Address{}) {
-			x.add(entry{line, x.slot(m.to.ip())})
+	for _, line := range moved {
+		if r := now.row(line); r.competes() {
+			x.add(entry{line, x.slot(r.address.ip())})
 		}
 	}
+}
+
+// An outcome is a line's new standing.
+type outcome struct {
+	line uint32
+	standing
 }
 
 type claim struct {
@@ -215,6 +255,8 @@ type claim struct {
 	row
 	// rank is the revision from which the claim counts.
 	rank uint64
+	// lostTo is what its takenBy is to be.
+	lostTo uint32
 }
 
 // compare is positive if the claim is the later one.
@@ -235,9 +277,9 @@ func sortClaims(claims []claim) {
 	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(b.compare(a), cmp.Compare(a.line, b.line)) })
 }
 
-// settle compares all the claims to one IP address. Two different ports are
+// judge compares all the claims to one IP address, and appends the standings that change. Two different ports are
 // two addresses, as behind a shared gateway, except to a ping. An address with no port covers them all.
-func (d *Draft) settle(claims []claim) {
+func (d *Draft) judge(outcomes []outcome, claims []claim) []outcome {
 	sortClaims(claims)
 	latest := map[uint16]claim{} // by port
 	ownersOf, owners := map[uint16]int{}, 0
@@ -252,8 +294,8 @@ func (d *Draft) settle(claims []claim) {
 		} else if claimed && bare.compare(owner) > 0 {
 			owner = bare
 		}
-		if claims[i].takenBy = owner.line + 1; owner.compare(c) == 0 {
-			claims[i].takenBy = 0
+		if claims[i].lostTo = owner.line + 1; owner.compare(c) == 0 {
+			claims[i].lostTo = 0
 			ownersOf[port]++
 			owners++
 		}
@@ -264,8 +306,12 @@ func (d *Draft) settle(claims []claim) {
 		if port := c.address.port(); port != 0 {
 			rivals = ownersOf[port] + ownersOf[0]
 		}
-		c.shared = d.header.SharingMarked && c.takenBy == 0 && rivals > 1
-		c.sharedIP = d.header.SharingMarked && c.takenBy == 0 && !c.shared && (i > 0 || tied)
-		d.set(c.line, c.row)
+		s := standing{takenBy: c.lostTo}
+		s.shared = d.header.SharingMarked && s.takenBy == 0 && rivals > 1
+		s.sharedIP = d.header.SharingMarked && s.takenBy == 0 && !s.shared && (i > 0 || tied)
+		if s != c.standing {
+			outcomes = append(outcomes, outcome{c.line, s})
+		}
 	}
+	return outcomes
 }

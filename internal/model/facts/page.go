@@ -47,10 +47,7 @@ type row struct {
 	labels  labelList
 	// given is the revision at which it got its address, and retargeted the last at which its Target changed.
 	given, retargeted uint64
-	// takenBy is the id of the line that owns its address, plus one, or 0 if it is not displaced.
-	takenBy uint32
-	// shared says that other lines own its address too. sharedIP says that a line with another port was given its IP address no earlier.
-	shared, sharedIP bool
+	standing
 	// since is when its lease began.
 	since Since
 	// retired says that it owns no address. It keeps its Target, since it is watched for a few windows more.
@@ -59,10 +56,18 @@ type row struct {
 	shelf string
 }
 
+// A standing is how a line's claim to its address has fared. It is zero for the only owner.
+type standing struct {
+	// takenBy is the id of the line that owns its address, plus one, or 0 if it is not displaced.
+	takenBy uint32
+	// shared says that other lines own its address too. sharedIP says that a line with another port was given its IP address no earlier.
+	shared, sharedIP bool
+}
+
 // give makes the line the only owner of an address, until that is settled.
 func (r *row) give(address Address, revision uint64) {
 	r.address, r.given, r.since = address, revision, 0
-	r.takenBy, r.shared, r.sharedIP = 0, false, false
+	r.standing = standing{}
 }
 
 // outdates reports whether a record is of a lease that began before the line's present one.
@@ -75,6 +80,14 @@ func (r row) redated(since Since) bool {
 
 // competes reports whether the line lays claim to an address.
 func (r row) competes() bool { return !r.retired && r.address != Address{} }
+
+// claimed returns the address that it competes for, or zero.
+func (r row) claimed() Address {
+	if r.retired {
+		return Address{}
+	}
+	return r.address
+}
 
 func (r row) target() Target {
 	if r.takenBy != 0 {

@@ -27,7 +27,7 @@ func TestALineThatWasRetiredUnmarkedReturnsAsItWouldNow(t *testing.T) {
 				if i < len(changes) {
 					edits = changes[i]
 				}
-				table = must.Get(table.Amend(index, uint64(2*i+2), edits)).Table
+				table = must.Get(table.Amend(index, uint64(2*i+2), encoded(edits...).All)).Table
 			}
 			return [2]Target{table.Target(1), table.Target(2)}
 		}

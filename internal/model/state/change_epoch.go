@@ -170,7 +170,7 @@ func (c *change) dropStagedLines() error {
 	for line := c.head.Current.Inventory.Len(); line < c.head.Next.Inventory.Len(); line++ {
 		edits = append(edits, facts.Edit{Line: uint32(line), Retire: true})
 	}
-	return cmp.Or(c.forgetUnissued(), c.amend(edits))
+	return cmp.Or(c.forgetUnissued(), c.amend(slices.Values(edits)))
 }
 
 // restage makes an epoch the staged one, and tells the collectors whom that concerns.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -55,22 +57,27 @@ func (*MarkSharing) apply(c *change) ([]byte, error) {
 
 // prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
 func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit func() error, _ error) {
-	edits, err := facts.DecodeEdits(data)
-	if err = cmp.Or(err, c.head.Facts.Admits(edits)); err != nil {
+	edits := facts.Edits(data)
+	if err := cmp.Or(edits.Check(), c.head.Facts.Admits(edits)); err != nil {
 		return nil, Refusal(err.Error())
 	}
-	for i, edit := range edits {
+	for edit := range edits.All {
 		if !edit.Retire && !lines.Active(edit.Line) {
 			return nil, ErrOvertaken // It was retired after the edit was planned.
 		}
-		if !edit.Retire && len(c.newer) > 0 {
-			c.newer.trim(lines.Name(edit.Line), &edits[i].Patch)
-		}
 	}
-	return func() error { return c.amend(edits) }, nil
+	trimmed := func(yield func(facts.Edit) bool) {
+		edits.All(func(edit facts.Edit) bool {
+			if !edit.Retire && len(c.newer) > 0 {
+				c.newer.trim(lines.Name(edit.Line), &edit.Patch)
+			}
+			return yield(edit)
+		})
+	}
+	return func() error { return c.amend(trimmed) }, nil
 }
 
-func (c *change) amend(edits []facts.Edit) error {
+func (c *change) amend(edits iter.Seq[facts.Edit]) error {
 	amended, err := c.head.Facts.Amend(c.owners, c.head.NextRevision(), edits)
 	if err != nil || len(amended.Pages) == 0 {
 		return err
@@ -84,16 +91,15 @@ func (c *change) storeAmendment(amended facts.Amendment) error {
 	for _, number := range amended.Pages {
 		c.tx.Set(tableFacts.key(uint64(number)), []byte(h.Facts.Page(number)))
 	}
-	var committees []int
+	committees := map[int]bool{}
 	for active := range h.Epochs {
 		for _, line := range amended.Retargeted {
 			if committee, _, watched := active.Position(line); watched {
-				committees = append(committees, committee)
+				committees[committee] = true
 			}
 		}
 	}
-	slices.Sort(committees)
-	return cmp.Or(c.revise(slices.Compact(committees), Revisions{Facts: revision}), c.save(keyFacts, h.Facts.Header()))
+	return cmp.Or(c.revise(slices.Sorted(maps.Keys(committees)), Revisions{Facts: revision}), c.save(keyFacts, h.Facts.Header()))
 }
 
 // adoptFacts replaces the whole table with one that came in an epoch: the cluster's first, or one of 0.4.0 or earlier.

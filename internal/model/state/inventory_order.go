@@ -73,10 +73,33 @@ func (k LineKeys) Add(name string, claim LineClaim) LineKeys {
 
 func (k LineKeys) all(yield func(lineHash, LineClaim) bool) {
 	for ; len(k) >= lineKeySize; k = k[lineKeySize:] {
-		if !yield(lineHash(binary.LittleEndian.Uint64(k)>>8), LineClaim{Sets: Aspects(k[0]) & AllAspects, Firm: Aspects(k[0]) >> 4}) {
+		if !yield(lineHash(binary.LittleEndian.Uint64(k)>>8), claimIn(k[0])) {
 			return
 		}
 	}
+}
+
+func claimIn(first byte) LineClaim {
+	return LineClaim{Sets: Aspects(first) & AllAspects, Firm: Aspects(first) >> 4}
+}
+
+// sortedKeys are LineKeys as ascending numbers. A map of millions would take four times the room.
+type sortedKeys []uint64
+
+func (k LineKeys) sorted() sortedKeys {
+	keys := make(sortedKeys, len(k)/lineKeySize)
+	for i := range keys {
+		keys[i] = binary.LittleEndian.Uint64(k[i*lineKeySize:])
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (k sortedKeys) of(line lineHash) LineClaim {
+	if at, _ := slices.BinarySearch(k, uint64(line)<<8); at < len(k) && lineHash(k[at]>>8) == line {
+		return claimIn(byte(k[at]))
+	}
+	return LineClaim{}
 }
 
 type firstTryKey struct{}
@@ -115,12 +138,11 @@ func (c *change) orderEdit(g *guarded) (newerEdits, error) {
 	if g.FirstTry != nil {
 		from = min(from, *g.FirstTry)
 	}
-	claims, newer, overtaken := make(map[lineHash]LineClaim, len(g.Lines)/lineKeySize), newerEdits{}, false
-	maps.Insert(claims, g.Lines.all)
+	claims, newer, overtaken := g.Lines.sorted(), newerEdits{}, false
 	err := c.tx.Items(streamEdited, from+1, math.MaxUint64, false, func(count uint64, edit []byte) bool {
 		yields, unseen := g.FirstTry != nil && binary.BigEndian.Uint64(edit) > from, count > g.Seen.Command
 		for line, other := range LineKeys(edit[8:]).all {
-			own := claims[line]
+			own := claims.of(line)
 			both := own.Sets & other.Sets
 			if yields && both&^own.Firm != 0 {
 				newer[line] |= both &^ own.Firm

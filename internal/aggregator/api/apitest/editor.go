@@ -16,8 +16,8 @@ type editor struct {
 	*Replica
 }
 
-func (e editor) Patch(ctx context.Context, edit client.InventoryEdit, mark state.Mark) (client.InventoryResult, error) {
-	return admin.New(e.store, e, slog.New(slog.DiscardHandler)).Patch(ctx, edit, mark)
+func (e editor) Edit(ctx context.Context, edit client.InventoryEdit, rows admin.Puts, mark state.Mark) (client.InventoryResult, error) {
+	return admin.New(e.store, e, slog.New(slog.DiscardHandler)).Edit(ctx, edit, rows, mark)
 }
 
 func (editor) Readiness(context.Context, uint64) []admin.Readiness { return nil }

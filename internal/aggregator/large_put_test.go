@@ -11,12 +11,11 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The manual allows a voter 120 bytes for each line that has no address. The cluster has a process of its own, so no other test adds to its heap.
-func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
+func TestALargePutStaysWithinTheStatedMemory(t *testing.T) {
 	const lines, budget = 50_000, 120
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Lines: lines, Collectors: 18, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		var edit client.InventoryEdit
@@ -24,7 +23,9 @@ func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
 			edit.Put = append(edit.Put, client.LinePut{Line: fmt.Sprint("line-", id), Labels: map[string]string{"tier": "a"}})
 		}
 		grown := heapGrowth(func() { must.Get(c.Operator().EditInventory(t.Context(), edit)) }) / lines
-		knownbug.Shows(t, grown > budget, "a label of one letter takes %d bytes for each line", grown)
+		if grown > budget {
+			t.Errorf("a label of one letter takes %d bytes for each line", grown)
+		}
 	})
 }
 

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// BenchmarkReaddressingEveryLine reports for how long windows wait.
+func BenchmarkReaddressingEveryLine(b *testing.B) {
+	m := newMeter(b)
+	for b.Loop() {
+		must.Get(m.Patch(b.Context(), client.InventoryEdit{Put: readdressed(m.random.Perm(*benchLines), 1)}, state.Mark{}))
+	}
+	b.ReportMetric(slices.Max(m.applying).Seconds(), "s-applying")
+}
+
+// readdressed gives consecutive addresses to some lines, and each IP address to so many of them.
+func readdressed(lines []int, perIP int) (rows []client.LinePut) {
+	for i, line := range lines {
+		ip := i / perIP
+		rows = append(rows, client.LinePut{Line: fmt.Sprint("line-", line), Address: new(fmt.Sprintf("10.%d.%d.%d:%d", ip>>16, ip>>8&255, ip&255, 1+i%perIP))})
+	}
+	return rows
+}
+
+// A scale is a meter that counts the bytes which its replica allocates. Unlike their time, those do not depend on the machine.
+type scale struct {
+	*meter
+	allocated uint64
+}
+
+func (s *scale) Submit(_ context.Context, command state.Command) ([]byte, error) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	result, err := s.replica.Commit(command)
+	runtime.ReadMemStats(&after)
+	s.allocated += after.TotalAlloc - before.TotalAlloc
+	return result, err
+}
+
+// Windows wait while an edit is applied. A page of facts is about 1,000 bytes.
+func TestALargeEditInAnyOrderRewritesNoPageForEachRow(t *testing.T) {
+	s := &scale{meter: newMeter(t)}
+	planner := New(s.store, s, s.logger)
+	for _, perIP := range []int{1, 100} {
+		s.allocated = 0
+		rows := readdressed(s.random.Perm(*benchLines), perIP)
+		must.Get(planner.Patch(t.Context(), client.InventoryEdit{Put: rows}, state.Mark{}))
+		if each := int(s.allocated) / len(rows); each > 1000 {
+			t.Errorf("with %d lines on each IP address, a row takes %d bytes", perIP, each)
+		}
+		s.replica.Must(t, new(state.MarkSharing))
+	}
+}

@@ -1,0 +1,129 @@
+package facts
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+)
+
+// Edits is a list of them as the log has it: for each, its line, its flags, and then the facts that those announce.
+// A list may have an edit for every line, so it is only ever decoded one edit at a time.
+type Edits string
+
+// The flags of an encoded edit. Its count of labels is between perLabel and shelves, from which on they need command level 8.
+const (
+	retires = 1 << iota
+	hasAddress
+	hasPingLimit
+	perLabel
+	shelves   = 1 << 33
+	hasFormer = 1 << 34
+	hasSince  = 1 << 35
+)
+
+// AppendEdit adds one to the bytes of Edits.
+func AppendEdit(data []byte, edit Edit) []byte {
+	flags, facts := uint64(len(edit.Labels))*perLabel, make([]byte, 0, 128)
+	if edit.Retire {
+		flags |= retires
+	}
+	if edit.Shelve {
+		flags |= shelves
+	}
+	if edit.Former != nil {
+		flags, facts = flags|hasFormer, binary.AppendUvarint(facts, uint64(*edit.Former))
+	}
+	if edit.Address != nil {
+		flags, facts = flags|hasAddress, edit.Address.appendTo(facts)
+	}
+	if edit.Since != 0 {
+		flags, facts = flags|hasSince, binary.AppendUvarint(facts, uint64(edit.Since))
+	}
+	if edit.PingLimit != nil {
+		flags, facts = flags|hasPingLimit, binary.AppendUvarint(facts, uint64(*edit.PingLimit))
+	}
+	for _, label := range edit.Labels {
+		facts = appendCounted(appendCounted(facts, label.Name), label.Value)
+	}
+	return append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(edit.Line)), flags), facts...)
+}
+
+// EncodeEdits is AppendEdit for a whole list.
+func EncodeEdits(edits []Edit) (data []byte) {
+	for _, edit := range edits {
+		data = AppendEdit(data, edit)
+	}
+	return data
+}
+
+func (c *cursor) edit() Edit {
+	line, flags := c.number(), c.number()
+	edit := Edit{Line: uint32(line), Retire: flags&retires != 0, Shelve: flags&shelves != 0}
+	if flags&hasFormer != 0 {
+		edit.Former = new(uint32(c.number()))
+	}
+	if flags&hasAddress != 0 {
+		edit.Address = new(c.address())
+	}
+	if flags&hasSince != 0 {
+		edit.Since = Since(c.number())
+	}
+	if flags&hasPingLimit != 0 {
+		edit.PingLimit = new(PingLimit(c.number()))
+	}
+	for left := flags % shelves / perLabel; left > 0 && !c.short; left-- {
+		edit.Labels = append(edit.Labels, Label{c.counted(), c.counted()})
+	}
+	if line > math.MaxUint32 {
+		*c = cursor{short: true}
+	}
+	return edit
+}
+
+// Check refuses a list that AppendEdit did not write.
+func (e Edits) Check() error {
+	in := cursor{text: string(e)}
+	for in.text != "" {
+		in.edit()
+	}
+	if in.short {
+		return errors.New("the edits of facts are malformed")
+	}
+	return nil
+}
+
+// All yields the edits in order.
+func (e Edits) All(yield func(Edit) bool) {
+	for in := (cursor{text: string(e)}); in.text != "" && yield(in.edit()); {
+	}
+}
+
+// Len reads the whole list.
+func (e Edits) Len() (count int) {
+	for range e.All {
+		count++
+	}
+	return count
+}
+
+// Sorted returns the edits by ascending line. In any other order, Amend may rewrite a page for each.
+func (e Edits) Sorted() Edits {
+	type start struct{ line, offset uint32 }
+	starts := make([]start, 0, e.Len())
+	for in := (cursor{text: string(e)}); in.text != ""; {
+		offset := uint32(len(e) - len(in.text))
+		starts = append(starts, start{in.edit().Line, offset})
+	}
+	slices.SortFunc(starts, func(a, b start) int { return cmp.Or(cmp.Compare(a.line, b.line), cmp.Compare(a.offset, b.offset)) })
+	var sorted strings.Builder
+	sorted.Grow(len(e))
+	for _, at := range starts {
+		in := cursor{text: string(e[at.offset:])}
+		in.edit()
+		sorted.WriteString(string(e[at.offset : len(e)-len(in.text)]))
+	}
+	return Edits(sorted.String())
+}
