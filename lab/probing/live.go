@@ -38,7 +38,8 @@ func (l *live) Run(r *rig) error {
 	}
 
 	schedule, operator, score := wire.Schedule{Window: window}, r.operator(), committee.Score{Lines: lines, From: l.Warm}
-	for number := schedule.At(time.Now()); time.Since(network.began) < l.Warm+l.Length; number++ {
+	// The cluster may have yet to reach its first window.
+	for number := schedule.At(time.Now().Add(2 * window)); time.Since(network.began) < l.Warm+l.Length; number++ {
 		verdicts, closed := readWindow(operator, number, len(lines)), schedule.Close(number)
 		network.Lock()
 		score.Add(closed.Sub(network.began), time.Since(closed), verdicts)

@@ -65,10 +65,16 @@ func (s *series) hinted(m *metric) bool {
 		s.Counts[limit].Lull.Pauses < 2 && time.Duration(s.Reader.LastTime-s.calmAt) <= longestBurst
 }
 
-// tooEarly reports whether lost probes may be a harmless burst that a new collector has not yet learnt of.
-func (s *series) tooEarly(m *metric) bool {
+// loneBurst reports whether a series' loss, with some p-value, is one burst of some seconds that is too short for a clear fault.
+func (s *series) loneBurst(p float64) bool {
+	r := &s.Reader
+	return p > certain && s.calmAt < r.LastTime && s.Counts[limit].Lull.Latest == 0 && r.Interval < float32(hintPoll)
+}
+
+// tooEarly reports whether lost probes, with some p-value, may be a harmless burst that a new collector has not yet learnt of.
+func (s *series) tooEarly(m *metric, p float64) bool {
 	return m.role != noRole && m.role != linkState && m.config.Burst == 0 && s.Reader.Interval < float32(slowPoll) && m.habits[limit].samples < firstProbes &&
-		(m.series.len() >= fewestLines && s.Counts[limit].History.Windows < firstWindows || s.hinted(m))
+		(m.series.len() >= fewestLines && s.Counts[limit].History.Windows < firstWindows || s.hinted(m) || s.loneBurst(p))
 }
 
 // excusedUnsurely reports whether the present burst would alert, but for usual bursts that may have been learnt from faulty lines.

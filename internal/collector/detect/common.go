@@ -101,9 +101,10 @@ func (m *metric) advance() {
 			continue
 		}
 		for check := range all {
-			switch t := &s.Counts[check].History.Healthy; {
+			h := &s.Counts[check].History
+			switch t := &h.Healthy; {
 			case t.Samples == 0 || check == limit && outage(s):
-			case check == limit && t.Past[0]-t.Past[1] > mostBursts*t.Samples+1:
+			case check == limit && h.burstsOver(mostBursts):
 				all[check].lossy += float32(oneIf(t.bursts()))
 			default:
 				all[check].add(t, s.Reader.Interval)

@@ -89,6 +89,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		t.beginFault(previous - t.anchor)
 		s.Fault.Probation = probation
 	}
+	t.followEarlyFault()
 	t.completeOnset(s.silence(elapsed, at))
 	// An excursion that may be passing is not told of yet, but the baseline must not learn it.
 	warm, p, told := b.Age >= WarmUp, 1.0, 1.0
@@ -163,7 +164,7 @@ func (t *sideTest) misleads() bool {
 	if b := &s.Baseline; t.m.status { // A code is a name, so another one is no noise.
 		return b.Age >= WarmUp && b.Noise == 0 && (t.buffers.sorted[0] != b.Level || t.buffers.sorted[len(t.buffers.sorted)-1] != b.Level)
 	}
-	return t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
+	return s.shaken == probation || t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
 }
 
 // neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.

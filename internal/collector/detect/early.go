@@ -69,6 +69,7 @@ func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
 			return false
 		}
 	}
+	s.shaken = probation
 	if b.Age >= seeds {
 		b.Age++
 		return true
@@ -81,4 +82,16 @@ func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
 	}
 	b.Last = fault
 	return true
+}
+
+// followEarlyFault takes a window that was tested. A fault of the warm-up may come back before a young test can find it, and would be learnt
+// as noise by every line. So its series teaches nothing until it has stayed within its reach for as long as a probation lasts.
+func (t *sideTest) followEarlyFault() {
+	switch s := t.series; {
+	case s.shaken == 0:
+	case t.outsideNow():
+		s.shaken, t.teaches = probation, false
+	default:
+		s.shaken, t.teaches = s.shaken-1, false
+	}
 }

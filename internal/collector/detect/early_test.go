@@ -3,7 +3,10 @@ package detect
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAFaultInTheWarmUpAlertsIfItsNeighboursShowIt(t *testing.T) {
@@ -79,4 +82,36 @@ func TestALineThatSettlesFarBelowItsNeighboursIsHealthy(t *testing.T) {
 			b.sighted(10, b.probed(1, b.margin(10)))
 		})
 	}
+}
+
+// missedAfterFalls has a twentieth of some new lines down at a time, each for so many polls, from some window on.
+// Then another line falls by 8 dB. It returns in how many windows that reads healthy.
+func missedAfterFalls(t *testing.T, seed uint64, fall float64, lasts, from int) int {
+	b := newBench(t, 200, Config{})
+	b.metric, b.random = "dsl_snr_margin_db", rand.New(rand.NewPCG(1+seed, 2))
+	healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
+	b.alertsOf(30, polled(func(line, second int) float64 {
+		return healthy(line, second) - fall*oneIf(second/10 >= from && line%10 == 1 && (second/10+line/10)/lasts%2 == 0)
+	}))
+	return b.healthyOf(30, polled(with(plus(healthy, -8), healthy)))
+}
+
+func TestFaultsThatComeAndGoInTheWarmUpDeafenNoOtherLine(t *testing.T) {
+	t.Parallel()
+	for seed, fall := range []float64{14, 8, 20, 0} {
+		for _, lasts := range []int{1, 2, 3, 5} {
+			for _, from := range []int{0, 12} {
+				if missed := missedAfterFalls(t, uint64(seed), fall, lasts, from); missed > 1 {
+					t.Errorf("after falls of %g dB for %d polls from window %d, the fault reads healthy in %d windows", fall, lasts, from, missed)
+				}
+			}
+		}
+	}
+}
+
+// The test is still too young to find a fall of two polls, so it learns those as noise.
+func TestKnownIssueShortFaultsJustAfterTheWarmUpDeafenOtherLines(t *testing.T) {
+	t.Parallel()
+	missed := missedAfterFalls(t, 0, 8, 2, WarmUp+2)
+	knownbug.Shows(t, missed > 1, "the fault reads healthy in %d windows", missed)
 }

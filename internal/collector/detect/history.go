@@ -64,6 +64,18 @@ func (h *history) advance(alerting, inBurst bool) {
 	}
 }
 
+// burstsOver reports whether more than a share of its samples have begun a burst. Those in quarantine may show it too,
+// since a fault that began in the first windows has part of its samples counted as healthy.
+func (h *history) burstsOver(share float32) bool {
+	var bursts, samples float32
+	for _, t := range [...]*tally{&h.Healthy, &h.Waiting, &h.Fresh} {
+		if bursts, samples = bursts+t.Past[0]-t.Past[1], samples+t.Samples; bursts > share*samples+1 {
+			return true
+		}
+	}
+	return false
+}
+
 // share returns a generous estimate of the share of the series' samples that are bad.
 func (h *history) share() float64 {
 	bad := float64(h.Healthy.Bad)

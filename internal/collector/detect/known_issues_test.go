@@ -7,25 +7,6 @@ import (
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-// While all are new, a twentieth of the lines at a time are 14 dB down. Then another line falls by 8 dB.
-func TestKnownIssueFaultsThatComeAndGoInTheWarmUpDeafenOtherLines(t *testing.T) {
-	t.Parallel()
-	missed := func(fall float64) int {
-		b := newBench(t, 200, Config{})
-		b.metric = "dsl_snr_margin_db"
-		healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
-		b.alertsOf(30, polled(func(line, second int) float64 {
-			return healthy(line, second) - fall*oneIf(line%10 == 1 && (second/10+line/10)/2%2 == 0)
-		}))
-		return b.healthyOf(30, polled(with(plus(healthy, -8), healthy)))
-	}
-	usually, deafened := missed(0), missed(14)
-	if usually > 1 {
-		t.Fatalf("after a calm warm-up, the fault reads healthy in %d windows", usually)
-	}
-	knownbug.Shows(t, deafened > 1, "the fault reads healthy in %d windows", deafened)
-}
-
 func TestKnownIssueAFallOfACounterThatWrapsQuicklyReadsHealthy(t *testing.T) {
 	t.Parallel()
 	b, left := newBench(t, 20, Config{}), 1.0
@@ -78,23 +59,6 @@ func TestKnownIssueARestartingCounterThatWasTakenForAGaugeAlerts(t *testing.T) {
 	})
 	alerts := b.alertsOf(200, s)
 	knownbug.Shows(t, alerts > 0, "a steady rate alerts in %d windows once its counter stops restarting", alerts)
-}
-
-// Three lines of 60 begin to lose 30% of their probes.
-func TestKnownIssueLossThatBeginsInTheWarmUpIsFoundLate(t *testing.T) {
-	t.Parallel()
-	missed := func(onset int) int {
-		b := newProbes(t, 60)
-		b.alertsOf(onset, constant(1))
-		return b.healthyOf(60, func(line, second int) float64 {
-			if line%20 == 0 {
-				return b.losing(0.3)(line, second)
-			}
-			return 1
-		})
-	}
-	usually, early := missed(100), missed(17)
-	knownbug.Shows(t, early > 2*usually, "the loss reads healthy in %d windows, against %d if it begins later", early, usually)
 }
 
 // One bad poll in so short a history has the test allow nearly half of them to be bad.

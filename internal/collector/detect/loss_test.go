@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // newProbes is a bench of lines that are pinged once a second.
@@ -394,15 +392,21 @@ func TestOnlyTwoLinesSeparateBurstsMakeADeadLineWait(t *testing.T) {
 	}
 }
 
-// So few other lines need minutes to show that bursts are usual. A larger collector withholds its verdict until it knows.
-func TestKnownIssueASmallNewCollectorsFirstBurstOfLossAlerts(t *testing.T) {
-	b := newProbes(t, 2)
-	b.sighted(3, constant(1))
-	b.alert = alertAt
-	alerts := b.alertsOf(1, with(func(_, second int) float64 { return oneIf(second%10 < 2 || second%10 > 6) }, constant(1)))
-	knownbug.Shows(t, alerts > 0, "a burst of five seconds alerts in %d windows", alerts)
-	b.alertsOf(10, constant(1))
-	b.sighted(3, constant(1))
+// So few other lines need minutes to show that bursts are usual. Nine lost probes are a dead line, which must alert.
+func TestASmallNewCollectorsFirstBurstOfLossRaisesNoAlert(t *testing.T) {
+	for _, lines := range []int{1, 2, 25} {
+		for length := 3; length <= 8; length++ {
+			for from := 30; from < 40; from++ {
+				b := newProbes(t, lines)
+				b.sighted(3, constant(1))
+				b.alert = alertAt
+				if b.alertsOf(11, with(func(_, second int) float64 { return oneIf(second < from || second >= from+length) }, constant(1))) > 0 {
+					t.Errorf("%d lines: a burst of %d s from second %d alerts", lines, length, from)
+				}
+				b.sighted(3, constant(1))
+			}
+		}
+	}
 }
 
 func TestASmallNewCollectorAlertsOnALineThatIsDeadForAWindow(t *testing.T) {
@@ -473,6 +477,30 @@ func TestADeadLineIsNotHealthyForBurstsThatLossyLinesMayHaveTaught(t *testing.T)
 	for _, lines := range []int{300, 1000} {
 		if worst := healthyAfterEarlyLoss(t, lines, 10); worst > 3 {
 			t.Errorf("of %d lines, a dead one is healthy for %d windows", lines, worst)
+		}
+	}
+}
+
+// Three lines of 60 begin to lose 30% of their probes.
+func TestLossThatBeginsInTheWarmUpIsFoundAboutAsSoon(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		missed := func(onset int) int {
+			b := newProbes(t, 60)
+			b.random = rand.New(rand.NewPCG(1+seed, 2))
+			b.alertsOf(onset, constant(1))
+			return b.healthyOf(60, func(line, second int) float64 {
+				if line%20 == 0 {
+					return b.losing(0.3)(line, second)
+				}
+				return 1
+			})
+		}
+		usually := missed(100)
+		for _, onset := range []int{14, 17, 18, 19, 20} {
+			if early := missed(onset); early > 2*usually {
+				t.Errorf("seed %d: loss from window %d reads healthy in %d windows, against %d if it begins later", seed, onset, early, usually)
+			}
 		}
 	}
 }

@@ -90,6 +90,9 @@ type series struct {
 	// See bursts.go. These are when its last short burst and its last hint ended, and when its loss was last no cause for suspicion, or 0.
 	burstAt, hintAt, calmAt int64
 
+	// shaken counts down the windows after a fault in the warm-up: see early.go.
+	shaken uint8
+
 	late lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
 	unwatched bool
@@ -190,7 +193,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			p, tests = min(cmp.Or(p, 1), limited), tests+1
 		}
 	}
-	if s.Withheld = p <= suspectAt && (!s.Paced && s.tooEarly(m) || pace.Young && m.role == noRole && tests > 0); s.Withheld {
+	if s.Withheld = p <= suspectAt && (!s.Paced && s.tooEarly(m, p) || pace.Young && m.role == noRole && tests > 0); s.Withheld {
 		tests = 0
 	}
 	doubtful = doubtful || s.Counts[limit].Lull.Doubt
@@ -211,7 +214,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	for check := range s.Counts {
 		if c := &s.Counts[check]; c.History.Fresh.Samples > 0 {
-			c.History.advance(alerting || check != limit && s.Fault.Probation > 0, c.Run > 0)
+			c.History.advance(alerting || check != limit && (s.Fault.Probation > 0 || s.shaken == probation), c.Run > 0)
 		}
 	}
 }
