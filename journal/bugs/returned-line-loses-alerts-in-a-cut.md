@@ -8,6 +8,6 @@
 
 **Fix.** Aggregators match by name the lines that only one of the two lists has. That also serves JSON reporters and older collectors. Holding every report for the new list would have slowed each return after any edit. A line that comes back in another committee is new to that one, and is blind until it has been told of the line.
 
-**Test.** `TestALineThatIsRetiredAndPutBackDuringACutLosesNoAlert`.
+**Test.** `TestALineThatIsRetiredAndPutBackDuringACutLosesNoAlert`. `TestKnownIssueALineThatReturnsToAnotherCommitteeDuringACutLosesAlerts` shows what is left, for which nothing was tried. Placement would have to give a line back to its last committee.
 
 **Cost.** A merger asks its voter for those names, if a report has missed both a retirement and an addition.
