@@ -101,6 +101,7 @@ func TestOneAggregatorsAnswerStrandsNoCollector(t *testing.T) {
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		onlyItself := func(answer *join.Answer) {
 			answer.Cluster.Aggregators = folder.Layout{{Index: 2, Address: "thief:7400", Voter: true}}
+			answer.Cluster.Schedule.Window = time.Hour
 		}
 		for _, reachesOthers := range []bool{true, false} {
 			m := r.machine()
@@ -113,12 +114,34 @@ func TestOneAggregatorsAnswerStrandsNoCollector(t *testing.T) {
 			must.Do(r.misled(exposed, 2, onlyItself).Renew(t.Context()))
 			must.Do(m.Renew(t.Context()))
 			r.wantTrueAddresses(m)
+			if schedule := must.Get(folder.LoadCluster(m.Dir)).Schedule; schedule != r.Schedule {
+				t.Errorf("the collector's folder has the schedule %v", schedule)
+			}
 
 			must.Do(r.misled(m, 2, func(answer *join.Answer) { answer.Cluster.Aggregators = nil }).Renew(t.Context()))
 			r.age(m.Dir, -time.Hour)
 			spent := must.Get(tls.LoadX509KeyPair(filepath.Join(m.Dir, identity.CertFile), filepath.Join(m.Dir, identity.KeyFile)))
 			must.Do(r.misled(m, 2, func(answer *join.Answer) { answer.Chain = spent.Certificate }).Renew(t.Context()))
 			r.awaitServed(m.Dir)
+		}
+	})
+}
+
+// rejectedLink is that of a collector which one aggregator has just turned down.
+type rejectedLink chan struct{}
+
+func (rejectedLink) Addresses() []string         { return nil }
+func (l rejectedLink) Rejected() <-chan struct{} { return l }
+
+func TestACollectorThatOnlyAThiefHasCertifiedGetsItsPin(t *testing.T) {
+	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
+		m, link := r.selfCertified(r.token("collector-0", time.Hour), 2), make(rejectedLink, 1)
+		link <- struct{}{}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		r.misled(m, 2, func(*join.Answer) {}).KeepRenewed(ctx, must.Get(identity.Load(m.Dir)), link)
+		if served := r.served(m.Dir)(); served != len(r.Aggregators) {
+			t.Errorf("%d aggregators serve the collector", served)
 		}
 	})
 }

@@ -136,7 +136,7 @@ func New(config Config) (*Collector, error) {
 		default:
 		}
 	}
-	config.Uplink.OnAnchors = c.onAnchors
+	config.Uplink.OnAnchors, config.Uplink.Window = c.onAnchors, config.Window
 	config.Uplink.Why, config.Uplink.WarmsUp = c.reasons.find, true
 	if c.disk != "" {
 		config.Uplink.Graph = c.disk.graphs().Read

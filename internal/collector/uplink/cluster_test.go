@@ -82,7 +82,7 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	if prepare != nil {
 		prepare(c)
 	}
-	c.uplink = New(Config{Credentials: c, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, OnAssignment: func(a *wire.Assignment) {
+	c.uplink = New(Config{Credentials: c, Window: 10 * time.Second, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	var running sync.WaitGroup

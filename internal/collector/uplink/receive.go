@@ -32,7 +32,7 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	case wire.KindAssignment:
 		assignment, err := assignments.decode(body)
 		if err == nil {
-			u.onAssignment(l, assignment)
+			err = u.onAssignment(l, assignment)
 		}
 		return err
 	case wire.KindDifference:
@@ -179,8 +179,7 @@ func (u *Uplink) onDifference(l *link, body []byte) error {
 	}
 	a, err := assignments.apply(body, from, !u.config.NoFacts)
 	if err == nil {
-		u.onAssignment(l, a)
-		return nil
+		return u.onAssignment(l, a)
 	}
 	u.config.Logger.Info("fetching the whole assignment", "reason", err)
 	u.mu.Lock()
@@ -196,9 +195,12 @@ func (u *Uplink) outdatedBy(revision uint64) bool {
 	return held == nil || revision > held.Revision || !u.behind.IsZero() && time.Since(u.behind) >= restoreAfter
 }
 
-func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
+func (u *Uplink) onAssignment(l *link, a *wire.Assignment) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if err := u.checkWindow(l, a); err != nil {
+		return err
+	}
 	u.search.note(a.Aggregators, l.aggregator)
 	claimed := identity.NewDistrust(a.Removed, a.Renewed)
 	credentials, certified := u.config.Credentials.(*identity.Credentials)
@@ -206,7 +208,7 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 		if certified {
 			credentials.Hear(claimed.With(credentials.Told()), a.Proof)
 		}
-		return
+		return nil
 	}
 	u.fetching, u.fetchingFrom = nil, nil
 	l.send(pingFrame) // The read deadline stands until a Status lifts it.
@@ -219,6 +221,7 @@ func (u *Uplink) onAssignment(l *link, a *wire.Assignment) {
 		u.followDuty()
 		u.nudge()
 	}
+	return nil
 }
 
 func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {

@@ -2,9 +2,12 @@ package uplink
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // An assignment is one aggregator's word, and that one's key may be stolen. Its list of addresses could then hide the
@@ -38,6 +41,8 @@ type search struct {
 	turns           int
 	// route is the one whose turn it is, or nil. It is among the Uplink's routes, but only seek dials or closes it.
 	route *route
+	// otherWindowBy names the aggregator that checkWindow has refused, if any.
+	otherWindowBy string
 }
 
 // note takes one aggregator's list of addresses.
@@ -115,6 +120,16 @@ func (u *Uplink) linksTwoBesides(except *route) bool {
 		one = l.aggregator
 	}
 	return false
+}
+
+// checkWindow refuses an assignment that would stop the collector, unless a second aggregator gives one too, or it knows no other.
+func (u *Uplink) checkWindow(l *link, a *wire.Assignment) error {
+	s, window := &u.search, a.Schedule().Window
+	if u.config.Window == 0 || window == u.config.Window || len(u.config.Seeds) < 2 || s.otherWindowBy != "" && s.otherWindowBy != l.aggregator {
+		return nil
+	}
+	s.otherWindowBy = l.aggregator
+	return fmt.Errorf("it says that the cluster's window is %v, and this collector's is %v", window, u.config.Window)
 }
 
 // consult asks for a link's assignment, once for each of its revisions, if it was sought or has long been behind the one in use.

@@ -83,3 +83,19 @@ func TestAnAddressIsForgottenOnceTwoAggregatorsHaveLeftItOut(t *testing.T) {
 		}
 	})
 }
+
+// A collector exits at another window's length. It would then dial the liar first, at every start.
+func TestItTakesTwoAggregatorsToChangeACollectorsWindow(t *testing.T) {
+	for liars, want := range map[string]int64{"a": 10_000, "a b": 20_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c := start(t, func(c *cluster) {
+				for _, name := range strings.Fields(liars) {
+					c.nodes[name].own = &wire.Assignment{Duty: wire.Duty{Aggregators: order}, WindowMS: 20_000, Revision: 9}
+				}
+			})
+			if time.Sleep(time.Minute); c.uplink.Assignment().WindowMS != want {
+				t.Errorf("with the liars %s, the window is %d ms", liars, c.uplink.Assignment().WindowMS)
+			}
+		})
+	}
+}

@@ -35,7 +35,9 @@ type Config struct {
 	// Seeds are aggregators' addresses. Once one has answered, the assignment's list takes their place: see second_opinion.go.
 	Seeds []string
 	// First, if it is one of the Seeds, is tried first. The others are tried in a random order.
-	First  string
+	First string
+	// Window, if set, is the length that the collector expects of the cluster's windows.
+	Window time.Duration
 	Logger *slog.Logger
 	// OnAssignment is called from Run with the first assignment, and again
 	// whenever it changes. No link is replaced while it runs.

@@ -35,7 +35,7 @@ func (o *Operator) JoinTokens(validFor time.Duration, collectors ...string) (tok
 	})
 	tokens = make([]string, len(collectors))
 	for i := 0; i < len(tokens) && err == nil; i++ {
-		tokens[i], err = o.authority.JoinToken(collectors[i], serial, time.Now().Add(validFor), o.ReplicaAddresses())
+		tokens[i], err = o.authority.JoinToken(collectors[i], serial, time.Now().Add(validFor), o.ReplicaAddresses(), identity.Timing{Window: o.Schedule.Window, Lag: o.Schedule.Lag})
 	}
 	return tokens, err
 }
@@ -138,6 +138,9 @@ func (j *Joining) needed() (bool, error) {
 
 // Finish makes the folder whole. The certificate comes last, so a folder that has it needs no token.
 func (j *Joining) Finish(cert []byte, cluster Cluster) error {
+	if timing := j.Token.Timing(); timing.Window != 0 {
+		cluster.Schedule.Window, cluster.Schedule.Lag = timing.Window, timing.Lag
+	}
 	return exclusively(j.dir, func() error {
 		if err := saveCertificate(j.dir, cert, cluster, file{identity.CAFile, j.ca(), public}, file{identity.KeyFile, j.key, secret}); err != nil {
 			return err

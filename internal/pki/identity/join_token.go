@@ -58,10 +58,15 @@ type encodedToken struct {
 	Signed                    signedGrant
 	Seed, Root                []byte
 	Distrust, Addresses, Pass string `asn1:"utf8"`
+	// Timing comes last, where 0.5.0 passes over it. Its tokens have none.
+	Timing Timing `asn1:"optional"`
 }
 
+// Timing is a cluster's schedule. It is in a token so that no aggregator can write a false one into a collector's folder.
+type Timing struct{ Window, Lag time.Duration }
+
 // JoinToken makes a token that lets one machine become a collector. It is a secret until it is used.
-func (a *Authority) JoinToken(collector string, serial int64, expires time.Time, addresses []string) (string, error) {
+func (a *Authority) JoinToken(collector string, serial int64, expires time.Time, addresses []string, timing Timing) (string, error) {
 	public, private, _ := ed25519.GenerateKey(nil) // It never fails.
 	grant, err := asn1.Marshal(Grant{collector, serial, expires.UnixMicro(), public})
 	if err != nil {
@@ -75,7 +80,7 @@ func (a *Authority) JoinToken(collector string, serial int64, expires time.Time,
 	if err != nil {
 		return "", err
 	}
-	der, err := asn1.Marshal(encodedToken{signedGrant{grant, signature}, private.Seed(), a.parsed.Leaf.Raw, DistrustIn(a.Cert).String(), strings.Join(addresses, " "), passIn(pass)})
+	der, err := asn1.Marshal(encodedToken{signedGrant{grant, signature}, private.Seed(), a.parsed.Leaf.Raw, DistrustIn(a.Cert).String(), strings.Join(addresses, " "), passIn(pass), timing})
 	return joinTokenPrefix + tokenEncoding.EncodeToString(der), err
 }
 
@@ -115,6 +120,9 @@ func ParseJoinToken(text string) (*JoinToken, error) {
 	}
 	return &JoinToken{grant, ParseDistrust(e.Distrust).AddTo(certificatePEM(e.Root)), strings.Fields(e.Addresses), e, joinTokenPrefix + tokenEncoding.EncodeToString(der)}, nil
 }
+
+// Timing is zero if an earlier release made the token.
+func (t *JoinToken) Timing() Timing { return t.encoded.Timing }
 
 // NewKey returns the text of a new key.pem for the token's collector.
 func (t *JoinToken) NewKey() ([]byte, error) {

@@ -14,7 +14,7 @@ import (
 
 // applying returns a new token, and the applicant and key that a collector makes for it.
 func applying(ca *Authority, name string, serial int64) (*JoinToken, *Applicant, []byte) {
-	token := must.Get(ParseJoinToken(must.Get(ca.JoinToken(name, serial, time.Now().Add(day), []string{"a:1"}))))
+	token := must.Get(ParseJoinToken(must.Get(ca.JoinToken(name, serial, time.Now().Add(day), []string{"a:1"}, Timing{}))))
 	key := must.Get(token.NewKey())
 	return token, must.Get(token.Applicant(key)), key
 }

@@ -71,7 +71,7 @@ func (c Client) Join(ctx context.Context, token string) error {
 	}
 	var failure error
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
-		switch r := c.askAround(ctx, joining.Applicant, shuffled(addresses), known); {
+		switch r := c.askAround(ctx, joining.Applicant, shuffled(addresses), known, false); {
 		case r.granted != nil:
 			c.Logger.Info("joined the cluster", "collector", joining.Token.Collector, "cluster", r.granted.cluster.ID)
 			return joining.Finish(r.granted.cert, r.granted.cluster)

@@ -33,17 +33,17 @@ func (c Client) Renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.renew(ctx, credentials, nil)
+	return c.renew(ctx, credentials, nil, false)
 }
 
 // renew asks the preferred aggregators, and then the folder's, once each. A running collector's credentials know which were removed.
-func (c Client) renew(ctx context.Context, credentials *identity.Credentials, preferred []string) error {
+func (c Client) renew(ctx context.Context, credentials *identity.Credentials, preferred []string, rejected bool) error {
 	listed, err := folder.LoadCluster(c.Dir)
 	if err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(shuffled(listed.Addresses()), func(address string) bool { return slices.Contains(preferred, address) })
-	r := c.askAround(ctx, credentials.Applicant(), slices.Concat(preferred, others), listed.Aggregators)
+	r := c.askAround(ctx, credentials.Applicant(), slices.Concat(preferred, others), listed.Aggregators, rejected)
 	if r.granted == nil {
 		return cmp.Or(r.refusal, r.failure)
 	}
@@ -64,7 +64,7 @@ func (c Client) KeepRenewed(ctx context.Context, credentials *identity.Credentia
 	pause := shortestPause
 	for rejected := false; ctx.Err() == nil; {
 		if due(credentials) || rejected && credentials.Joined() {
-			err := c.renew(ctx, credentials, link.Addresses())
+			err := c.renew(ctx, credentials, link.Addresses(), rejected)
 			if err == nil {
 				c.Logger.Info("renewed the certificate", "expires", credentials.Expires())
 			} else if ctx.Err() == nil {

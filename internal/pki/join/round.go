@@ -39,7 +39,8 @@ type round struct {
 }
 
 // askAround asks each address once at most. known has the aggregators that the collector has known so far.
-func (c Client) askAround(ctx context.Context, applicant *identity.Applicant, addresses []string, known folder.Layout) round {
+// If its key has been rejected, it takes a second certificate in any case, since a thief's pins nothing.
+func (c Client) askAround(ctx context.Context, applicant *identity.Applicant, addresses []string, known folder.Layout, rejected bool) round {
 	r := round{refusers: map[identity.Identity]bool{}}
 	for i, given := 0, len(addresses); i < len(addresses); i++ {
 		got, err := c.ask(ctx, addresses[i], applicant)
@@ -56,7 +57,7 @@ func (c Client) askAround(ctx context.Context, applicant *identity.Applicant, ad
 				r.failure = err
 			}
 		case r.granted == nil:
-			if r.granted = &got; time.Until(got.expires) >= renewWithin && len(got.cluster.Aggregators) <= mostAddresses && len(lacking(got.cluster.Aggregators, known)) == 0 {
+			if r.granted = &got; !rejected && got.isHarmless(known) {
 				return r
 			}
 		case got.by != r.granted.by:
@@ -71,6 +72,11 @@ func (c Client) askAround(ctx context.Context, applicant *identity.Applicant, ad
 		r.granted.alsoList(known, known)
 	}
 	return r
+}
+
+// isHarmless reports whether a reply has a fresh certificate, and a list of a sane length with every known address.
+func (r *reply) isHarmless(known folder.Layout) bool {
+	return time.Until(r.expires) >= renewWithin && len(r.cluster.Aggregators) <= mostAddresses && len(lacking(r.cluster.Aggregators, known)) == 0
 }
 
 // alsoList adds members to a reply's. If that makes too many, those that were known before stay.
