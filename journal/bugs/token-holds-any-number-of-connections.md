@@ -7,7 +7,7 @@
 **Cause.** A connection that had shown a valid token left the count of unauthenticated callers, and entered no other.
 
 **Fix.** It now counts against that token, or for a session against its person. Past 5,000, or half the open files, a new one closes the longest idle.
-The first limit was 1,024. In a run with 3,000 busy readers on one token, about 1,100 then lost their connections, since each is idle between two requests.
+The first limit was 1,024. In a run with about 1,500 busy readers on one token, 505 then lost their connections, since each is idle between two requests.
 
 **Test.** `TestATokenWithTooManyConnectionsClosesItsOwn`.
 
