@@ -33,7 +33,8 @@ func TestAnAggregatorWhoseDiskHangsIsNotReady(t *testing.T) {
 		}
 		c.Await("it to be ready", readiness(http.StatusOK))
 		c.Aggregators[s.to].SetSyncTime(time.Hour)
-		c.Aggregators[(s.to+1)%3].Stop() // After an election, it must wait for its own disk.
+		c.Aggregators[(s.to+1)%3].Stop()
+		c.Aggregators[(s.to+1)%3].PowerOff() // A reboot brings an election, after which it must wait for its own disk.
 		c.Aggregators[(s.to+1)%3].Start()
 		time.Sleep(20 * time.Second)
 		if _, err := c.Operator(s.to).Retention(t.Context()); err == nil || !readiness(http.StatusServiceUnavailable)() {
