@@ -63,6 +63,7 @@ One stream ends in a partition as another begins. Its count of records is the sa
 | --- | --- |
 | The patrol gets half the own bytes, and what the looks at growth leave | Chosen. With 4 nodes of 128, three such streams were found after 11, 34 and 36 windows, where they took 102, 273 and 289. Steady reading rose from 6.0 to 7.5 times the needed bytes. |
 | The same, with what was saved while nothing was heard | 12.4 times in the second minute. |
+| The patrol gets 3, or 30, times the own bytes | The known issue's stream was found in its seventh window, or its first. With 30, the collector read 28 times the needed bytes. A larger topic brings the delay back, and neither found a deep state. |
 | A floor of some kilobytes a second | Not built. It would pass the small test, and do nothing for a real plant. |
 | The partition's own collectors tell the node's, through the cluster | Not built. It needs a new message, and a ration against liars. It is the one way that could end the issue. |
 

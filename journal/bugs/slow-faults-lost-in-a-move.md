@@ -6,7 +6,7 @@
 
 **Cause.** An inherited baseline forgot that its gauge has fractions, so it passed for a count, whose steps are not resumed. The cluster could store a level that had followed either fault before it alerted. And the test by spans inherited nothing.
 
-**Fix.** The baseline keeps what it knew of fractions. At any sign of such a fault, the anchor has the level from before it. To do so only once it alerted passed the unit tests, and not the real case. A new collector resumes the test by spans from that level. To resume with only the evidence that outlasts a repair left lines blind for over 100 windows.
+**Fix.** A baseline that could pass for a count keeps what it knew of fractions. When all did, 500 repaired fades alerted for 1,906 windows. At any sign of such a fault, the anchor has the level from before it. To do so only once it alerted passed the unit tests, and not the real case. A new collector resumes the test by spans from that level. To resume with only the evidence that outlasts a repair left lines blind for over 100 windows.
 
 **Test.** `TestNoLevelIsOfferedThatHasFollowedASlowFault`, `TestAnHeirKeepsASlightStep`, `TestAnHeirKeepsARiseOfErrorsThatAreStillRare`.
 

@@ -145,7 +145,7 @@ func (s *series) take(m *metric, l Baseline) (taken bool) {
 	s.forget()
 	s.keepLimit(m, &was)
 	b := baselineFrom(l)
-	b.Fractional = was.Baseline.Fractional
+	b.Fractional = was.Baseline.Fractional && m.mayCountUse(&b) // Or it would pass for a count, which has no slight steps.
 	if l.Rate > 0 && m.testsRate() {
 		b.Rate = inheritedRate(l.Rate, l.Alerting)
 		b.Rate.Fault = max(b.Rate.Fault, own.Fault)
