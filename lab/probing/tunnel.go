@@ -43,6 +43,7 @@ func openTunnel(r *rig, lines []access.Line) *tunnel {
 const protocolAt, sourceAt, destinationAt, headerSize = 9, 12, 16, 20
 
 func (t *tunnel) serve() {
+	written := make([]chan struct{}, len(t.lines)) // by line, closed once its latest answer is
 	for buffer := make([]byte, 1500); ; {
 		packet := buffer[:must.Get(t.device.Read(buffer))]
 		if len(packet) < headerSize+8 || packet[0] != 0x45 {
@@ -55,9 +56,18 @@ func (t *tunnel) serve() {
 		t.Lock()
 		delay, answered := t.lines[line].Ping(time.Since(t.began))
 		t.Unlock()
-		if answered {
-			time.AfterFunc(delay, func() { must.Get(t.device.Write(answer)) })
+		if !answered {
+			continue
 		}
+		ahead, own := written[line], make(chan struct{})
+		written[line] = own
+		time.AfterFunc(delay, func() {
+			if ahead != nil { // A line's queues keep the order of its packets.
+				<-ahead
+			}
+			must.Get(t.device.Write(answer))
+			close(own)
+		})
 	}
 }
 
