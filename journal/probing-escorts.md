@@ -55,6 +55,10 @@ The load stayed at 0.97 probes a second. The three false alerts, of 11,348, outl
 With hiders, the p95 for 64 flapping lines with no limit went from 78 s to 164 s, and the share found in two minutes from 95% to 94%.
 The made-up network now gives pings that leave together the same delay, so the two runs' random draws differ.
 
+Real collectors (`live --seats 3 --lines 200 --seed 81305 --warm 2m --length 6m --lasts 6m --faults 0.2`) raised no false alert of 3,461.
+Three lossy lines with limits of 5 and 10 alerted within 240 s, and one with a limit of 1 had not by the end.
+In a first run none did, since the lab's tunnel shuffled its answers. That shows the guard at work, and its price on any path that reorders.
+
 ## A low stated limit
 
 Nothing may pass a stated limit, so the members try it by all going at full speed for 50 s. One that loses most of those probes, and hardly any of its next 12 turns, measures the modem instead.
