@@ -25,6 +25,7 @@ from rig import alerting
 from world import FAULTY_DBM, HEALTHY_DBM, SURE
 
 ALPHA = 0.05
+SAVING = 0.45  # Seconds after a close by which a collector has a clear fault on its disk.
 
 
 def digest(head: str, answer: Json, lines: Iterable[str]) -> str:
@@ -103,12 +104,23 @@ class Checker(PeopleChecker):
                 if late["status"] == "published" and r["began"] > self.close(w) + 15:
                     self.expect(have == alerting(late), "C16 a late list on time", w)
 
+    def check_addenda(self) -> None:
+        earlier = defaultdict(list)
+        for r, body in self.answers(r"windows/\d+/late/addendum"):
+            earlier[body["window"]].append((r["ended"], body))
+            for at, old in earlier[body["window"]]:
+                if at < r["began"] and not self.undone(at, r["ended"]):
+                    self.expect(old == body if old["final"] else all(a in body["alerts"] for a in old["alerts"]),
+                                "A2 an addendum only grows, until it is final", r, old)
+
     def excused(self, w: int, honest: list[str]) -> bool:
         """Whether a fault of an honest member may have cost its report (C8)."""
         back = max((f["end"] for f in self.near(w, 3, 11)), default=0) + 15
         in_time = back < self.close(w) + self.horizon and not any(self.close(w) < restore and backup < back for backup, restore in self.restores)
-        harmless = ("clock", "cut") if in_time and self.kept(w) else ("clock",)
-        return any(set(f["nodes"]) & set(honest) and f["how"] not in harmless for f in self.near(w, 3 + self.o["lag"], 11)) or any(
+        harmless = ("clock", "cut", "lossy", "full", "freeze") if in_time and self.kept(w) else ("clock",)
+        saved = self.close(w) + (SAVING if in_time and self.kept(w) else 11)
+        return any(set(f["nodes"]) & set(honest) and f["how"] not in harmless and (f["t"] < saved or f["how"] == "quarantine")
+                   for f in self.near(w, 3 + self.o["lag"], 11)) or any(
             set(f["nodes"]) & set(honest) and f["how"] in ("wipe", "rollback") for f in self.near(w, 0, self.horizon))
 
     def seen_dim(self, line: str, w: int) -> bool:
@@ -234,6 +246,7 @@ class Checker(PeopleChecker):
             self.check_ranking(w)
         self.check_other_forms()
         self.check_late_so_far()
+        self.check_addenda()
         self.check_lines()
         self.check_views()
         self.check_people()

@@ -18,7 +18,7 @@ from typing import Any
 from liar import Liar
 from people import People
 from record import PARTS
-from rig import ALERTMANAGER, MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
+from rig import ALERTMANAGER, BINARY, MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
 from world import World
 
 CHANGERS = 4
@@ -31,6 +31,7 @@ class Load:
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
         self.c, self.o, self.random = cluster, options, random.Random(options.seed)
         self.out, self.lock = open(cluster.dir / "record.jsonl", "w", buffering=1), threading.Lock()
+        self.processes = threading.Lock()  # Two faults must not restart one collector at once.
         self.known: set[object] = set()
         self.roles: dict[str, str] = {}
         self.stopping = self.done = False
@@ -85,11 +86,15 @@ class Load:
             if limit := {1: 2, 11: 2, 2: 5, 12: 5, 7: 5}.get(n % 20):
                 rules += f"add rule inet m in ip daddr {row['address']} limit rate over {limit}/second burst 5 packets drop;"
         self.c.inside(MODEMS, f"nft '{rules}'")
-        before = ""
+        before, ended = "", set[str]()
         while not self.c.over:
             window = int(time.time() / self.c.window) + 1
             sleep_until(window * self.c.window)
-            dead = ",".join(row["address"] for row in rows if self.world.down("probed", row["line"], window))
+            for n, row in enumerate(rows if "leaser" in self.o.people else []):
+                if (address := self.world.lease(n, window)[0]) != row["address"]:
+                    ended, row["address"] = ended - {address} | {row["address"]}, address
+                    self.people.leases[row["line"]] = address, time.time()
+            dead = ",".join(sorted(ended) + [row["address"] for row in rows if self.world.down("probed", row["line"], window)])
             if dead != before:
                 self.c.inside(MODEMS, f"nft 'flush set inet m dead; add element inet m dead {{ {dead or '10.88.0.0'} }}'")
             before = dead
@@ -124,13 +129,14 @@ class Load:
         """Reads each part of each window once, before it can expire or be lost."""
         client, window, due = Client(self.c, "reader"), self.world.first, list[str]()
         while not self.done:
-            due += [f"windows/{w}{part}" for w in range(window, self.newest + 1) for part in PARTS]
+            due += [f"windows/{w}{part}" for w in range(window, self.newest + 1) for part in (*PARTS, "/late/addendum")]
             window, node, backlog = max(window, self.newest + 1), random.choice(self.c.voters), list[int]()
             for path in list(due):
-                if path.endswith("/late") and int(path.split("/")[1]) in backlog:
+                if "/late" in path and int(path.split("/")[1]) in backlog:
                     continue
                 if (a := self.read(client, node, path)).code in (200, 410):
-                    due.remove(path)
+                    if a.json.get("final", True):
+                        due.remove(path)
                 elif a.code == 404:
                     backlog = a.json.get("backlog", backlog)
                 else:
@@ -188,11 +194,24 @@ class Load:
             self.people.change(Client(c, "operator"), "quarantine", {"collectors": nodes, "accept_blind_lines": self.o.lines})
             time.sleep(seconds)
             self.people.change(Client(c, "operator"), "release", {"collectors": nodes})
-        elif how == "restore":
-            self.restore(pick, seconds)
+        elif how in ("restore", "salvage"):
+            self.restore(pick, seconds, pick.choice(c.voters) if how == "salvage" else None)
+        elif how == "upgrade":
+            c.programs["aggregator"] = BINARY
+            c.programs["collector"] = BINARY if group == "all" else c.programs["collector"]
+            self.restart(nodes, "stop", seconds)
         elif how == "freeze":
             each(lambda who: c.freeze_disk(who, seconds), nodes)
-        elif group == "committee":
+        elif how == "full":
+            each(lambda who: c.fill_disk(who, seconds), nodes)
+            time.sleep(2)
+            for who in (who for who in nodes if isinstance(who, int) and c.procs[who].poll() is not None):
+                self.start(who)
+        elif how == "lossy":
+            each(lambda who: c.cut(who, [*c.aggregators, *c.names], percent=pick.choice([10, 30, 50])), nodes)
+            time.sleep(seconds)
+            each(lambda who: c.cut(who, []), nodes)
+        elif (group, how) == ("committee", "cut"):
             each(lambda who: self.silence(who, seconds + (seconds > 12) * pick.choice([0, 0, 8, 25])), nodes)
         elif how == "pause":
             each(c.pause, nodes)
@@ -211,7 +230,11 @@ class Load:
     def keep_failing(self, faults: str, end: float) -> None:
         pick = random.Random(f"{self.o.seed} {faults}")
         while faults and time.time() < end:
-            self.fault(pick, *pick.choice(faults.split(",")).split(":"))
+            group, how = pick.choice(faults.split(",")).split(":")
+            with contextlib.ExitStack() as held:
+                if group in ("all", "collectors") and how not in ("cut", "clock", "lossy"):
+                    held.enter_context(self.processes)
+                self.fault(pick, group, how)
             time.sleep(pick.choice([0.5, 2, 5, 14]))
 
     def silence(self, who: str, seconds: float) -> None:
@@ -221,12 +244,21 @@ class Load:
         self.c.cut(who, [])
         self.c.muted.remove(who)
 
-    def restore(self, pick: random.Random, seconds: float) -> None:
+    def restore(self, pick: random.Random, seconds: float, survivor: int | None) -> None:
+        """With a survivor, the backup is taken from it alone, during an outage."""
         c, file = self.c, self.c.dir / f"{time.time():.0f}.backup"
         for _ in range(CHANGERS):
             self.turns.acquire()
         self.note("backup")
-        c.cli("backup", file)
+        if survivor is None:
+            c.cli("backup", file)
+        else:
+            time.sleep(0.3)
+            each(c.kill, set(c.voters) - {survivor})
+            (alone := c.home(survivor) / "alone").touch()
+            time.sleep(5)
+            c.cli("backup", file, "--stale")
+            alone.unlink()
         self.turns.release(CHANGERS)
         time.sleep(seconds)
         each(c.kill, c.aggregators)
@@ -235,6 +267,7 @@ class Load:
         self.note("restore")
         c.cli("restore", file, c.home(pick.choice(c.voters)))
         c.boot()
+        self.people.leased.clear()
         self.retain()
         c.ask("release", {"collectors": c.names})
 
@@ -334,12 +367,12 @@ def run(_: bool) -> bool:
     parser.add_argument("--once", action="store_true", help="let no line fail twice, and end with a calm")
     defaults = {"voters": 5, "mergers": 0, "per-line": 5, "liars": 2, "lines": 240, "seconds": 300, "calm": 55, "seed": 1,
                 "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS, "meanwhile": "",
-                "retain": 0, "people": "editor,responder,operator"}
+                "retain": 0, "earlier": "", "people": "editor,responder,operator"}
     for flag, default in defaults.items():
         parser.add_argument("--" + flag, type=type(default), default=default, help=f"default: {default}")
     o = parser.parse_args()
     collectors = o.per_line * len(o.kinds.split(","))
-    with Cluster(o.voters, o.mergers, o.lines, collectors, o.per_line, o.window, o.lag, o.disks, o.out) as cluster:
+    with Cluster(o.voters, o.mergers, o.lines, collectors, o.per_line, o.window, o.lag, o.disks, o.out, o.earlier) as cluster:
         Load(cluster, o).run()
     return False
 

@@ -12,7 +12,7 @@ import urllib.request
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from rig import ALERTMANAGER, BINARY, Answer, Client, spawn
+from rig import ALERTMANAGER, BINARY, Answer, Client, each, spawn
 
 if TYPE_CHECKING:
     from load import Load
@@ -27,6 +27,8 @@ FORBIDDEN: list[tuple[str, str, str, object]] = [
 class People:
     def __init__(self, load: Load) -> None:
         self.load, self.c = load, load.c
+        self.leases: dict[str, tuple[str, float]] = {}
+        self.leased: dict[str, tuple[str, float]] = {}  # Those that the cluster has confirmed.
         for role in ("responder", "editor"):
             self.make_token(role, role)
 
@@ -54,6 +56,20 @@ class People:
         put, retire = (10 * n + 9 for n in pick.sample(range(self.load.o.lines // 10), 2))
         body = {"put": [self.c.row(put), {"line": "L0", "count": str(count)}], "retire": [f"L{retire}"]}
         self.change(client, "inventory", body, "PATCH")
+
+    def send_leases(self) -> None:
+        """Tries every voter at once, so that none that is silent makes an address late."""
+        def send(node: int) -> None:
+            client = Client(self.c, "editor")
+            while not self.load.done:
+                time.sleep(0.2 + 0.5 * random.random())
+                if news := dict(self.leases.copy().items() - self.leased.copy().items()):
+                    puts = [{"line": line, "address": address} | ({"address_since": time.strftime("%FT%TZ", time.gmtime(at))} if line[-1] == "6" else {})
+                            for line, (address, at) in news.items()]
+                    a = client.call(node, "inventory", {"put": puts}, "PATCH", 2)
+                    self.load.note("lease", leases=news, code=a.code, began=a.began)
+                    self.leased |= news if a.code == 200 else {}
+        each(send, self.c.voters)
 
     def respond(self, client: Client, pick: random.Random, count: int) -> None:
         live = self.load.read(client, pick.choice(self.c.voters), "incidents?state=live&order=worst&limit=5")
@@ -104,10 +120,11 @@ class People:
     def start(self) -> Callable[[], None]:
         """Returns what waits for their last changes."""
         spawn(self.watch_pager)
+        spawn(self.send_leases)
         for name in FOLLOWERS:
             spawn(self.follow, name)
         acts = {"editor": self.edit, "responder": self.respond, "operator": self.operate}
-        threads = [spawn(self.repeat, role, acts[role]) for role in self.load.o.people.split(",") if role]
+        threads = [spawn(self.repeat, role, acts[role]) for role in self.load.o.people.split(",") if role in acts]
 
         def wait() -> None:
             for thread in threads:

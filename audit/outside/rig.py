@@ -138,7 +138,8 @@ class Cluster:
     """Aggregators 0 to voters-1 vote, and the rest are mergers. Lines are L0..., and collectors c0..."""
 
     def __init__(self, voters: int = 3, mergers: int = 0, lines: int = 60, collectors: int = 3, per_line: int = 3,
-                 window: float = 1, lag: float = 0, disks: bool = False, keep: str = "") -> None:
+                 window: float = 1, lag: float = 0, disks: bool = False, keep: str = "", earlier: str = "") -> None:
+        self.programs = dict.fromkeys(("aggregator", "collector"), earlier or BINARY)
         self.keep = keep or os.environ.get("KEEP", "")
         self.dir = Path(self.keep or tempfile.mkdtemp(prefix="quorvet-")).resolve()
         self.fleet, self.window, self.lag, self.disks, self.over = self.dir / "fleet", window, lag, disks, False
@@ -180,7 +181,7 @@ class Cluster:
                 "address": f"10.88.{n // 200}.{n % 200 + 1}"}
 
     def cli(self, *args: object, check: bool = True) -> subprocess.CompletedProcess[str]:
-        done = subprocess.run([BINARY, *map(str, args)], capture_output=True, text=True, timeout=120,
+        done = subprocess.run([self.programs["aggregator"], *map(str, args)], capture_output=True, text=True, timeout=120,
                               env=os.environ | {"QUORVET_DIR": str(self.fleet)})
         if check and done.returncode:
             raise HarnessError(f"quorvet {args}: {done.stdout}{done.stderr}")
@@ -216,7 +217,8 @@ class Cluster:
         return self.fleet / ("aggregators" if isinstance(who, int) else "collectors") / str(who)
 
     def start(self, who: Node, *flags: str) -> None:
-        command = [BINARY, "aggregator" if isinstance(who, int) else "collector", str(self.home(who)), *flags]
+        role = "aggregator" if isinstance(who, int) else "collector"
+        command = [self.programs[role], role, str(self.home(who)), *flags]
         if isinstance(who, str):
             command += ["--listen", f"{self.host(who)}:{FEED_PORT}", "--no-tls", "--token-file", f"{self.dir}/feed.token"]
         else:
@@ -285,6 +287,11 @@ class Cluster:
             raise HarnessError("only a disk of its own may be frozen: use --disks")
         sh(f"fsfreeze -f '{data}'; sleep {seconds}; fsfreeze -u '{data}'")
 
+    def fill_disk(self, who: Node, seconds: float) -> None:
+        if not (data := self.home(who) / "data").is_mount():
+            raise HarnessError("only a disk of its own may be filled: use --disks")
+        sh(f"fallocate -l 3G '{data}/filler' || cat /dev/zero >> '{data}/filler' || sleep {seconds}; rm '{data}/filler'")
+
     # The network
 
     def host(self, who: Node) -> str:
@@ -305,13 +312,13 @@ class Cluster:
     def inside(self, who: Node, script: str) -> None:
         subprocess.run(["nsenter", "-t", str(self.space(who)), "-n", "sh", "-ec", script], check=True)
 
-    def cut(self, who: Node, others: Iterable[Node], both_ways: bool = True) -> None:
-        """Drops a node's packets from some others, in place of any earlier cut."""
+    def cut(self, who: Node, others: Iterable[Node], both_ways: bool = True, percent: int = 100) -> None:
+        """Drops a share of a node's packets from some others, in place of any earlier cut."""
         rules = "add table inet cut; delete table inet cut; add table inet cut;"
         if hosts := ",".join(self.host(other) for other in others if other != who):
             for hook, field in [("input", "saddr"), ("output", "daddr")][:1 + both_ways]:
                 rules += (f"add chain inet cut {hook} {{ type filter hook {hook} priority 0; }};"
-                          f"add rule inet cut {hook} ip {field} {{ {hosts} }} drop;")
+                          f"add rule inet cut {hook} ip {field} {{ {hosts} }} numgen random mod 100 <= {percent - 1} drop;")
         self.inside(who, f"nft '{rules}'")
 
     def plug(self, who: Node, plugged: bool) -> None:

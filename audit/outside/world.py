@@ -2,6 +2,7 @@
 
 A line's last digit gives its part. 7 goes down, 5 loses light, 3 has weak faults, 9 is edited and goes down, 8 is silenced,
 and 1 and 2 have modems that answer 2 and 5 pings a second. Half of the 7s answer 5 a second too. Every seventh node has outages.
+With a leaser, 4 and 6 keep getting new addresses.
 """
 import hashlib
 from dataclasses import dataclass
@@ -38,6 +39,12 @@ class World:
         if (node := int(line[1:]) // 10) % 7 == 6 and self.spell(f"n{node}", window, max(45, seconds), 0.3):
             return True
         return line[-1] in "79" and self.spell(line, window, seconds, share)
+
+    def lease(self, n: int, window: int) -> tuple[str, int]:
+        """Returns a line's address, and how many it has had before. None lasts under a minute."""
+        age = (window - self.first) * self.window - 60 * self.draw(n, "leased")
+        before = max(0, int(age / (70 + 30 * self.draw(n, "lease")))) if n % 10 in (4, 6) else 0
+        return f"10.88.{n // 200 + 5 * (before % 50)}.{n % 200 + 1}", before
 
     def ever_faulty(self, line: str) -> bool:
         return line[-1] in "3579" or int(line[1:]) // 10 % 7 == 6
