@@ -6,6 +6,8 @@
 
 **Cause.** It scores a window when its late list ends.
 
-**Fix.** None yet. Waiting would hold each row for up to a horizon, so rows must be scored again instead.
+**Fix.** Waiting would hold each row for up to a horizon. So windows with incomplete lists are scored again at the end of the run. An addendum's alert counts as true or false, and never as on time. The rows that were printed meanwhile lack it.
 
-**Test.** `TestKnownIssueTheScoreLeavesOutAddenda`.
+**Test.** `TestTheScoreCountsAddendaButNotAsOnTime`.
+
+**Cost.** The scorer keeps those windows' lists until the end.

@@ -25,8 +25,8 @@ const (
 type Answer struct {
 	Window int64
 	Status Status
-	// Alerts is the window's set, and Late its late alerts.
-	Alerts, Late []uint32
+	// Alerts is the window's set, Late its late list, and Addendum the alerts that came after that. Those are never on time.
+	Alerts, Late, Addendum []uint32
 	// Blind includes the lines that are undecided.
 	Blind     []uint32
 	Undecided int
@@ -142,10 +142,22 @@ func (c *Card) Add(answer Answer, faults world.Faults, isClear func(world.Fault)
 
 // Score scores an answer against its window's truth.
 func (c *Card) Score(answer Answer, truth Truth) Row {
+	c.rows = append(c.rows, c.row(answer, truth))
+	return c.rows[len(c.rows)-1]
+}
+
+// Amend replaces the score of a window whose answer has grown.
+func (c *Card) Amend(answer Answer, truth Truth) {
+	if at := slices.IndexFunc(c.rows, func(row Row) bool { return row.Window == answer.Window }); at >= 0 {
+		c.rows[at] = c.row(answer, truth)
+	}
+}
+
+func (c *Card) row(answer Answer, truth Truth) Row {
 	row := Row{
 		Window: answer.Window, ClosedMS: answer.Closed.UnixMilli(), Status: answer.Status, Storm: truth.Storm, Loss: truth.Loss,
 		Term: answer.Term, Leader: answer.Leader, Faults: len(truth.Faults),
-		Alerts: len(answer.Alerts), Late: len(answer.Late), LateIncomplete: answer.LateIncomplete, Blind: len(answer.Blind), Undecided: answer.Undecided,
+		Alerts: len(answer.Alerts), Late: len(answer.Late) + len(answer.Addendum), LateIncomplete: answer.LateIncomplete, Blind: len(answer.Blind), Undecided: answer.Undecided,
 		LatenciesMS: c.timed(answer, answer.Latencies), RecordLatenciesMS: c.timed(answer, answer.RecordLatencies),
 		LateLatenciesMS: c.timed(answer, answer.LateLatencies),
 	}
@@ -155,9 +167,10 @@ func (c *Card) Score(answer Answer, truth Truth) Row {
 		}
 	}
 	set, late, blind, atCutoff := setOf(answer.Alerts), setOf(answer.Late), setOf(answer.Blind), setOf(truth.AtCutoff)
+	addendum := setOf(answer.Addendum)
 	for _, fault := range truth.Faults {
-		grade, alerted := truth.Grade(fault), set.Has(fault.Line) || late.Has(fault.Line)
-		found := alerted && answer.Status == Published
+		grade, listed := truth.Grade(fault), set.Has(fault.Line) || late.Has(fault.Line)
+		found, alerted := listed && answer.Status == Published, listed || addendum.Has(fault.Line)
 		inSet := found && set.Has(fault.Line)
 		row.True += count(alerted)
 		row.Found += count(found)
@@ -186,7 +199,6 @@ func (c *Card) Score(answer Answer, truth Truth) Row {
 	if truth.AtCutoff == nil {
 		row.WeakAtCutoff = -1
 	}
-	c.rows = append(c.rows, row)
 	return row
 }
 

@@ -106,6 +106,9 @@ func (w *Watcher) score(t *tally) {
 	for _, r := range t.reads[latePart] {
 		answer.LateIncomplete = r.late == nil || !r.late.Complete || r.late.Status != client.Published
 		answer.Late, answer.LateOpen = w.ids(listed(r.lateAlerts)), r.late == nil
+		if r.late == nil || !r.late.Complete {
+			w.incomplete = append(w.incomplete, answer)
+		}
 		for _, alert := range r.lateAlerts {
 			answer.LateLatencies = append(answer.LateLatencies, cmp.Or(r.lateAt[alert.Line], r.latency))
 		}

@@ -78,6 +78,8 @@ type Watcher struct {
 	seen    map[int64]fingerprint
 	last    string // the digest of the window before, if it was read
 	outcome Result
+	// incomplete has the answers whose late lists can get addenda.
+	incomplete []*score.Answer
 }
 
 // New sets the clock, loads the lines' names and picks the first window. The caller must Close the Watcher.

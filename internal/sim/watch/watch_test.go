@@ -16,7 +16,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -124,12 +123,14 @@ func TestLateAlertsCountExceptInThePromptRecall(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheScoreLeavesOutAddenda(t *testing.T) {
+func TestTheScoreCountsAddendaButNotAsOnTime(t *testing.T) {
 	got := scoreAmended(t, JSON, func(_ int, window *client.Window, late *[]client.Alert) bool {
-		*late, window.Alerts = window.Alerts, nil
+		*late, window.Alerts = append(window.Alerts, client.Alert{Line: "line-9999"}), nil
 		return true
 	}, true)
-	knownbug.Shows(t, got.LateAlerts < got.Faults, "it counts %d of %d alerts", got.LateAlerts, got.Faults)
+	if got.Windows != windows || got.LateAlerts != got.Faults+windows || got.False != windows || got.ClearOverdue != got.ClearFaults || got.Passed {
+		t.Errorf("%+v", got.Summary)
+	}
 }
 
 func TestLatencyIsByTheClustersClock(t *testing.T) {
