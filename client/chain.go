@@ -35,7 +35,10 @@ type ChainProblem struct {
 const walkWait = 50 * time.Second
 
 // walk has one replica check its records, or its late lists, from one window through another.
-func (c *Client) walk(ctx context.Context, address string, from, through int64, contents, late bool) (ChainSpan, error) {
-	path := fmt.Sprintf("/v1/chain?from=%d&through=%d&contents=%t&late=%t", from, through, contents, late)
+func (c *Client) walk(ctx context.Context, address string, from, through int64, contents bool, of chain) (ChainSpan, error) {
+	path := fmt.Sprintf("/v1/chain?from=%d&through=%d&contents=%t&late=%t", from, through, contents, of != recordChain)
+	if of == addendumChain { // An aggregator of 0.5.0 has none, and walks its late lists again.
+		path += "&addenda=true"
+	}
 	return decode[ChainSpan](c.Pin(address).read(ctx, path, walkWait))
 }

@@ -83,16 +83,27 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 		deepFrom = v.Through - options.Contents + 1
 	}
 	v.compare(ctx, deepFrom)
-	v.compareLate(ctx, deepFrom)
+	v.LateLists = v.compareLate(ctx, lateChain, deepFrom)
+	if len(v.Problems) == 0 { // A wrong list would be reported twice.
+		v.compareLate(ctx, addendumChain, math.MaxInt64)
+	}
 	v.failUnchecked(ctx)
 	return &v.Verification, ctx.Err()
 }
 
+// A chain is what a walk goes over.
+type chain int
+
+const (
+	recordChain chain = iota
+	lateChain
+	addendumChain
+)
+
 type verifier struct {
 	Verification
-	client *Client
-	// late says that it walks the chain of late lists, and not that of records.
-	late     bool
+	client   *Client
+	chain    chain
 	diverged bool
 }
 
@@ -115,7 +126,7 @@ func (v *verifier) failUnchecked(ctx context.Context) {
 		case v.Through != 0:
 			r.Error = "it holds none of the windows that were compared"
 		default:
-			if _, err := v.client.walk(ctx, r.Address, 0, 0, false, false); err != nil {
+			if _, err := v.client.walk(ctx, r.Address, 0, 0, false, recordChain); err != nil {
 				r.Error = err.Error()
 			}
 		}
@@ -133,9 +144,9 @@ func (v *verifier) compare(ctx context.Context, deepFrom int64) {
 	}
 }
 
-// compareLate does the same for the late lists, each replica's as far as they are final.
-func (v *verifier) compareLate(ctx context.Context, deepFrom int64) {
-	late := &verifier{client: v.client, late: true, Verification: Verification{From: v.From, Through: v.Through, Problems: v.Problems}}
+// compareLate does the same for the late lists or their addenda, each replica's as far as they are final. It returns how many there were.
+func (v *verifier) compareLate(ctx context.Context, of chain, deepFrom int64) int64 {
+	late := &verifier{client: v.client, chain: of, Verification: Verification{From: v.From, Through: v.Through, Problems: v.Problems}}
 	for _, r := range v.Replicas {
 		late.Replicas = append(late.Replicas, ReplicaCheck{Address: r.Address, Error: r.Error, last: r.last})
 	}
@@ -143,10 +154,11 @@ func (v *verifier) compareLate(ctx context.Context, deepFrom int64) {
 		w.replica.last = w.Final
 	}
 	late.compare(ctx, deepFrom)
-	v.LateLists, v.Problems = late.Windows, late.Problems
+	v.Problems = late.Problems
 	for i, r := range late.Replicas {
 		v.Replicas[i].Error = r.Error
 	}
+	return late.Windows
 }
 
 // survey learns which replicas there are, and which windows each holds.
@@ -249,7 +261,7 @@ func (v *verifier) walkAll(ctx context.Context, from, through int64, contents bo
 		asking.Go(func() {
 			w := &spans[i]
 			var err error
-			if w.ChainSpan, err = v.client.walk(ctx, w.replica.Address, from, through, contents, v.late); err != nil {
+			if w.ChainSpan, err = v.client.walk(ctx, w.replica.Address, from, through, contents, v.chain); err != nil {
 				w.replica.Error = err.Error()
 			}
 		})
@@ -288,7 +300,7 @@ func (v *verifier) step(ctx context.Context, from, through int64, contents bool)
 func (v *verifier) account(w walked) {
 	r := w.replica
 	// Late lists may end in any order, so each replica checks their links across spans itself.
-	if !v.late && w.Windows > 0 && r.Digest != "" && r.Through+1 >= w.From && w.Previous != r.Digest {
+	if v.chain == recordChain && w.Windows > 0 && r.Digest != "" && r.Through+1 >= w.From && w.Previous != r.Digest {
 		w.Problems = append(w.Problems, ChainProblem{Window: w.From, Problem: v.subject() + " does not follow the digest of the window before"})
 	}
 	for _, problem := range w.Problems {
@@ -320,10 +332,7 @@ func (v *verifier) locate(ctx context.Context, from, through int64, spans []walk
 }
 
 func (v *verifier) subject() string {
-	if v.late {
-		return "its late list"
-	}
-	return "it"
+	return [...]string{recordChain: "it", lateChain: "its late list", addendumChain: "its addendum"}[v.chain]
 }
 
 // dissenters returns the replicas whose fold is not the commonest.

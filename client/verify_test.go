@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"slices"
@@ -111,6 +112,24 @@ func TestVerifyCoversUndecidedLinesAndLateLists(t *testing.T) {
 		c.Replicas[1].AlterItem(fault.stream, window, func(stored []byte) { stored[(fault.offset+len(stored))%len(stored)] ^= 2 })
 		expectBlame(t, verify(t, c, fault.contents), window, c.Replicas[1].Address, fault.what)
 	}
+}
+
+func TestVerifyTellsReplicasApartByAnAddendum(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	const amended, last = apitest.First + 2, apitest.First + 4
+	for window := apitest.First; window <= last; window++ {
+		c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 9}, 0), &state.AppendRecord{Window: window})
+		c.Commit(state.NewConclude(&state.Extend{Late: *state.NewLate(window, nil, true, false)}, []uint32{0}))
+		if window == last {
+			c.Replicas[2].Set(apitest.CutOff) // Its last addendum stays open.
+		}
+		c.Commit(state.NewConclude(&state.Extend{Late: *state.NewLate(window, apitest.Alerts([]uint32{5}), true, false)}, nil))
+	}
+	if found := verify(t, c, 1); found.Err() != nil {
+		t.Errorf("got %+v", found)
+	}
+	c.Replicas[1].AlterKey(binary.BigEndian.AppendUint64([]byte("late/"), uint64(amended)), func(stored []byte) { stored[len(stored)-1] ^= 2 })
+	expectBlame(t, verify(t, c, 1), amended, c.Replicas[1].Address, "addendum")
 }
 
 func expectBlame(t *testing.T, found *client.Verification, window int64, replica, what string) {

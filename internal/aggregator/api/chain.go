@@ -79,6 +79,9 @@ func (s *server) chain(c *call) (any, error) {
 	if c.flag("late") {
 		walk = s.walkLate
 	}
+	if c.flag("addenda") {
+		walk = s.walkAddenda
+	}
 	if c.invalid != nil {
 		return nil, c.invalid
 	}

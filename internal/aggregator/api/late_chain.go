@@ -28,10 +28,9 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 	cost, sawLast := 0, false
 	err = s.Store.LateLinks(w.From, w.Through+1, func(link state.LateLink) bool {
 		w.addLate(link)
-		cost, sawLast = cost+40+len(link.Undecided)/8, sawLast || link.List != nil && link.List.Digest == head.LateDigest
+		cost, sawLast = cost+linkCost(link), sawLast || link.List != nil && link.List.Digest == head.LateDigest
 		if contents && link.List != nil {
-			_, lines, _, _ := lineset.FindPacked(link.Undecided, 0) // If they are malformed, their check says so.
-			walked, cost = append(walked, link.Window), cost+100+lines
+			walked, cost = append(walked, link.Window), cost+contentsCost(link)
 		}
 		if cost >= maxWalkCost {
 			w.Through = link.Window
@@ -52,6 +51,13 @@ func (s *server) walkLate(from, through int64, contents bool) (client.ChainSpan,
 	w.Fold = hex.EncodeToString(w.fold.Sum(nil))
 	err = s.checkContents(&w, walked, "late or undecided lines", s.lateMatches)
 	return w.ChainSpan, err
+}
+
+func linkCost(link state.LateLink) int { return 40 + len(link.Undecided)/8 }
+
+func contentsCost(link state.LateLink) int {
+	_, lines, _, _ := lineset.FindPacked(link.Undecided, 0) // If they are malformed, their check says so.
+	return 100 + lines
 }
 
 func (w *chainWalk) addLate(link state.LateLink) {

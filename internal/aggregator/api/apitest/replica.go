@@ -120,6 +120,15 @@ func (r *Replica) AlterItem(stream raftlog.Stream, window int64, change func(sto
 	change(r.disk.Stored(stream, uint64(window)))
 }
 
+// AlterKey is AlterItem for a key's value.
+func (r *Replica) AlterKey(key []byte, change func(stored []byte)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stored, _ := r.disk.Get(key) // It is in memory.
+	change(stored)
+	r.disk.Set(key, stored)
+}
+
 // catchUp applies the rest of the log, and returns the last outcome.
 func (r *Replica) catchUp() (outcome []byte) {
 	r.mu.Lock()
