@@ -35,7 +35,7 @@ func (c *checker) interrupted(number int64) bool {
 func (c *checker) orphaned(closed record.Time, reports []record.Report) bool {
 	return slices.ContainsFunc(reports, func(r record.Report) bool {
 		return r.Owners != nil && c.timeline.ever(closed.Add(-c.slack-3*cutoff), closed.Add(cutoff+c.slack), func(at record.Time) bool {
-			return !slices.ContainsFunc(r.Owners, func(owner int) bool { return owner < c.Aggregators || !c.timeline.failed(owner, at) })
+			return !slices.ContainsFunc(r.Owners, func(owner int) bool { return owner < c.Aggregators || !c.timeline.failed(owner, at, at) })
 		})
 	})
 }

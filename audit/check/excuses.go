@@ -42,7 +42,7 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 		return Marooned
 	case c.timeline.split(from, fixed):
 		return KeptAway
-	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.troubled(owner, from, fixed) }):
+	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.failed(owner, from, fixed) }):
 		return FailedOwners
 	case !c.timeline.healthy(from, fixed):
 		return NoMajority

@@ -160,6 +160,7 @@ func TestOnlyANamedReportExcusesABlindLineInASimulation(t *testing.T) {
 		"the failure of no owner":          {faults: []string{"1101 1130 kill down 0"}, after: calm},
 		"of one owner":                     {faults: []string{"1101 1130 kill down 1"}, after: calm},
 		"of each owner":                    {faults: []string{"1101 1130 kill down 1", "1090 1099 kill down 2"}, after: calm, holds: true},
+		"an owner that is only slow":       {faults: []string{"1090 1130 disk slow 1"}, after: simulated(true, 1)},
 		"owners that the leader has lost":  {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: simulated(true, 1), holds: true},
 		"an owner that had no majority":    {faults: []string{"1090 1100 kill down 0,1"}, after: calm, holds: true},
 		"an outage that is over":           {faults: []string{"1085 1090 kill down 1,2"}, after: calm},

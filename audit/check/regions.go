@@ -53,7 +53,7 @@ const straying = 15 * time.Minute
 
 // checkRegions holds each window's placement to docs/placement.md. It reports each rule once.
 func (c *checker) checkRegions(epochs map[uint64]*epoch) {
-	splitSince := map[record.Place]record.Time{}
+	splitSince, evacuated := map[record.Place]record.Time{}, map[string]bool{}
 	for number := c.First; number <= c.Last && c.Vantages != nil; number++ {
 		w, closed := c.windows[number], c.Close(number)
 		if w == nil || epochs[w.Epoch] == nil {
@@ -61,6 +61,10 @@ func (c *checker) checkRegions(epochs map[uint64]*epoch) {
 		}
 		e, places := epochs[w.Epoch], c.placesAt(epochs, closed)
 		panelOf, split := map[record.Place]*panel{}, map[record.Place]record.Time{}
+		evacuating := c.underWay(record.Evacuate, closed)
+		if !evacuating {
+			clear(evacuated)
+		}
 		for _, p := range e.panels {
 			regions := map[string]bool{}
 			for _, line := range p.lines {
@@ -71,8 +75,12 @@ func (c *checker) checkRegions(epochs map[uint64]*epoch) {
 					regions[place.Region], panelOf[place] = true, p
 				}
 			}
-			if !c.underWay(record.Evacuate, closed) { // An evacuated region gets the right members only step by step.
-				c.checkSeats(number, p, e.perLine, slices.Sorted(maps.Keys(regions)))
+			if evacuating && !slices.ContainsFunc(p.members, func(d *record.Duty) bool { return !c.mayBeBanned(d.Collector, w) }) {
+				maps.Copy(evacuated, regions)
+			}
+			// An evacuated region gets the right members only step by step.
+			if names := slices.Sorted(maps.Keys(regions)); !slices.ContainsFunc(names, func(region string) bool { return evacuated[region] }) {
+				c.checkSeats(number, p, e.perLine, names)
 			}
 		}
 		for place, since := range split {

@@ -28,6 +28,11 @@ func TestPlacementKeepsToRegions(t *testing.T) {
 		}
 	}
 	outOfReach := func(r *record.Record) { r.Vantages["b"] = record.Vantage{Region: "east"} }
+	evacuated := func(r *record.Record) {
+		for name := range r.Vantages {
+			r.Changes = append(r.Changes, record.Change{Key: record.Key{Kind: record.Quarantine, Subject: name}, Began: r.Close(first), Ended: r.Close(first), Code: 200})
+		}
+	}
 	during := func(what record.Kind, change func(*record.Record)) func(*record.Record) {
 		return func(r *record.Record) {
 			change(r)
@@ -42,7 +47,8 @@ func TestPlacementKeepsToRegions(t *testing.T) {
 		"one port on two":              {secondCommittee("p"), []Rule{WholePorts}},
 		"a member out of reach":        {outOfReach, []Rule{Reached}},
 		"the same in a rotation":       {during(record.Rotate, outOfReach), []Rule{Reached}},
-		"the same in an evacuation":    {during(record.Evacuate, outOfReach), nil},
+		"the same in an evacuation":    {during(record.Evacuate, both(outOfReach, evacuated)), nil},
+		"but not in another region's":  {during(record.Evacuate, outOfReach), []Rule{Reached}},
 		"a committee with two regions": {func(r *record.Record) { r.Founded[0].Region = "east" }, []Rule{Reached}},
 		"most seats from one region":   {func(r *record.Record) { r.Vantages["c"] = r.Vantages["b"] }, []Rule{Spread}},
 	} {

@@ -202,11 +202,11 @@ func (t timeline) troubled(replica int, from, to record.Time) bool {
 	})
 }
 
-// failed reports whether a replica is down or cut off at some moment, and not merely slow.
-func (t timeline) failed(replica int, at record.Time) bool {
+// failed reports whether a replica is down or cut off at some moment of a span, and not merely slow.
+func (t timeline) failed(replica int, from, to record.Time) bool {
 	whole := *t.Record
 	whole.Faults = slices.DeleteFunc(slices.Clone(t.Faults), func(f record.Fault) bool { return f.Effect == record.Slow })
-	return timeline{Record: &whole}.troubled(replica, at, at)
+	return timeline{Record: &whole}.troubled(replica, from, to)
 }
 
 // holdsMost reports whether a set of replicas may have been a majority of the voters.
