@@ -124,9 +124,11 @@ func (s *step) regionOf(line uint32) string {
 }
 
 // freezeLeftBehind keeps a committee's members while it has a pinned line of another region, which new ones might not reach.
+// It also does in the step that gives it to another region, since its lines may be pinned by the time that takes effect.
 func (s *step) freezeLeftBehind() {
 	for c, committee := range s.before {
-		s.frozen[c] = s.frozen[c] || slices.ContainsFunc(committee.Lines, func(line uint32) bool {
+		handedOver := s.relabelled[c] && !s.idle[c] && !s.regrouping && !s.Change.Forced
+		s.frozen[c] = s.frozen[c] || handedOver || slices.ContainsFunc(committee.Lines, func(line uint32) bool {
 			return s.Pinned.Has(line) && s.Inventory.Active(line) && s.regionOf(line) != s.Committees[c].Region
 		})
 	}
