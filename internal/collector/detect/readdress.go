@@ -30,12 +30,12 @@ func (d *Detector) ReaddressLate(line int, since, now time.Time) (from time.Time
 		settled := now.Sub(time.Unix(0, s.addressedAt)) >= reconnecting
 		found := s.P > 0 && s.P <= alertAt || s.Counts[limit].Lull.Doubt
 		foundMeanwhile := since.Before(now) && s.HeldSince+d.buffer.length > since.UnixNano()
-		if s.addressedAt = now.UnixNano(); !settled || found && !foundMeanwhile {
+		if s.addressedAt = since.UnixNano(); !settled || found && !foundMeanwhile {
 			continue
 		}
 		void = true
 		s.voidFrom, s.voidUntil = from.UnixNano(), now.Add(time.Second/10).UnixNano() // A probe's result is stamped a little ahead.
-		if s.staleSilence() {
+		if s.staleSilence() || found && s.silentSince == 0 { // Saved baselines do not say when a silence began.
 			s.forgetSilence(found)
 		}
 	}
