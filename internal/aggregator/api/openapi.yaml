@@ -227,6 +227,7 @@ paths:
         - {name: through, in: query, schema: {type: integer, format: int64}, description: "The last window."}
         - {name: contents, in: query, schema: {type: boolean}, description: "Recompute each digest too."}
         - {name: late, in: query, schema: {type: boolean}, description: "Walk the late lists instead."}
+        - {name: addenda, in: query, schema: {type: boolean}, description: "Walk the addenda instead, as far as all are final."}
       responses:
         '200':
           description: OK
