@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -34,15 +35,33 @@ func backUp(t *testing.T, c *simcluster.Cluster) (restore func()) {
 // expectLateStatus wants the late list of the next window to end with some label.
 func expectLateStatus(t *testing.T, c *simcluster.Cluster, want client.WindowStatus) {
 	t.Helper()
+	if got := nextLate(t, c); got.Status != want {
+		t.Errorf("the late list is %+v", got)
+	}
+}
+
+func nextLate(t *testing.T, c *simcluster.Cluster) *client.Late {
 	window := c.Schedule.At(time.Now())
 	for got, err := range c.Operator().FollowLate(t.Context(), window) {
-		if must.Do(err); got.Number != window {
-			continue
-		} else if got.Status != want {
-			t.Errorf("the late list is %+v", got)
+		if must.Do(err); got.Number == window {
+			return got
 		}
-		return
 	}
+	return nil
+}
+
+func TestKnownIssueACommitteeThatDiesJustAfterARestoreDefersLiveLists(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		collectors, dying := c.StartCollectors(storm), committees(t, c)[0]
+		time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())).Add(time.Second)))
+		backUp(t, c)()
+		time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now()) + 1).Add(-time.Second))) // It has linked, and has yet to report.
+		for _, name := range dying {
+			collectors[name].Stop()
+		}
+		late := nextLate(t, c)
+		knownbug.Shows(t, late.Status != client.Published, "the late list is %s", late.Status)
+	})
 }
 
 // Until it returns, a committee that is cut off looks like a dead one. Neither defers a list, and the first loses no fault.

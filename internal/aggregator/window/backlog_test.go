@@ -47,7 +47,7 @@ func TestAMajorityThatComesAndGoesCommitsItsBacklog(t *testing.T) {
 			}
 			got := r.result()
 			alerted := r.alerted[r.line(1, 5)].Sub(r.closed())
-			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > starts[7]+5*time.Minute || len(got.found()) != committees-1 || got.late.Complete {
+			if got.took > starts[0]+time.Second || alerted > starts[0]+spell || got.final > starts[7]+backlogPatience+wire.Cutoff || len(got.found()) != committees-1 || got.late.Complete {
 				t.Errorf("spells of %v from %v: %v, the first after %v", spell, starts, got, alerted)
 			}
 		})
