@@ -62,7 +62,7 @@ func (s *Server) catchUp(ctx context.Context) {
 }
 
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
-	outcome, err := s.raftLog.Propose(ctx, sub.Command)
+	outcome, err := s.propose(ctx, sub.Command)
 	if errors.Is(err, raftlog.ErrNotLeader) {
 		return receipt{NotLeader: true}, nil
 	}
@@ -80,11 +80,18 @@ func (s *Server) commitAll(ctx context.Context, commands []state.Command) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := s.raftLog.Propose(ctx, encoded[0], encoded[1:]...)
+	outcome, err := s.propose(ctx, encoded[0], encoded[1:]...)
 	if err != nil {
 		return nil, err
 	}
 	return state.Outcome(outcome)
+}
+
+func (s *Server) propose(ctx context.Context, first []byte, more ...[]byte) ([]byte, error) {
+	ended := s.windows.Proposing()
+	outcome, err := s.raftLog.Propose(ctx, first, more...)
+	ended(err)
+	return outcome, err
 }
 
 func encodeAll(commands []state.Command) (encoded [][]byte, err error) {

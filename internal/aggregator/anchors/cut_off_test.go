@@ -13,7 +13,6 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -191,7 +190,7 @@ func TestALineThatMovesInAnOutageDoesNotAlertIfItsCollectorsRestart(t *testing.T
 	}
 }
 
-func TestKnownIssueAddressesThatChangeWhileDisksStallMisleadCollectors(t *testing.T) {
+func TestAddressesThatChangeWhileDisksStallMisleadNoCollector(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		stall := func(length time.Duration) {
 			for _, a := range c.Aggregators {
@@ -209,7 +208,9 @@ func TestKnownIssueAddressesThatChangeWhileDisksStallMisleadCollectors(t *testin
 		time.Sleep(2 * time.Minute)
 		alerts := c.alertsIn(10)["line-3"]
 		story := c.stories(10, "line-5")["line-5"]
-		knownbug.Shows(c.t, alerts > 0 || strings.Contains(story[3:], "."), "the line that moved alerts in %d windows, and the dead one's are %s", alerts, story)
+		if alerts > 0 || strings.Contains(story[3:], ".") {
+			c.t.Errorf("the line that moved alerts in %d windows, and the dead one's are %s", alerts, story)
+		}
 	})
 }
 

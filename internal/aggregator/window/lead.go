@@ -30,8 +30,10 @@ type tallies struct {
 	// reign counts the times that this node has begun to lead.
 	reign int
 	// Each lane has one commit under way at most, so none holds up another.
-	sets, lateLists, missedLists lane
-	commits                      sync.WaitGroup
+	sets, lateLists, missedLists, trials lane
+	commits                              sync.WaitGroup
+	// tried is the last window ahead of whose close the log was tried.
+	tried int64
 	// committed has what to do about each commit that has ended.
 	committed chan func()
 	// outcomes are those of the windows whose sets this node has proposed, until they are labelled.
@@ -39,7 +41,7 @@ type tallies struct {
 }
 
 func (n *Node) lead(ctx context.Context) {
-	all := tallies{Node: n, windows: map[reports.Key]*tally{}, parked: map[int64]turns{}, committed: make(chan func(), 3), outcomes: map[int64]*Outcome{}}
+	all := tallies{Node: n, windows: map[reports.Key]*tally{}, parked: map[int64]turns{}, committed: make(chan func(), 4), outcomes: map[int64]*Outcome{}}
 	defer unwind.Wait(&all.commits)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -138,6 +140,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		}
 	}
 	all.proposeLateLists(head)
+	all.tryLog(head, now)
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
 		pause = min(pause, 10*tallyTick)
 	}

@@ -65,6 +65,7 @@ type Node struct {
 	leading    chan context.Context
 	// weakBudget is the constant of that name, but in tests.
 	weakBudget atomic.Int64
+	progress   progress
 
 	mu      sync.Mutex
 	started time.Time
@@ -200,7 +201,11 @@ func (n *Node) receive(from uint64, note note) {
 	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
 	n.hearComeback(note)
 	n.mu.Unlock()
-	if leader, _ := n.Leader(); from == leader && !note.Unheard && !lags(head, note) { // A merger may know that only from this note.
+	leader, _ := n.Leader()
+	if from == leader {
+		n.hearStall(from, note)
+	}
+	if from == leader && !note.Unheard && !lags(head, note) { // A merger may know that only from this note.
 		n.mu.Lock()
 		n.leaderless = 0
 		n.mu.Unlock()
@@ -223,7 +228,7 @@ func offer[T any](queue chan<- T, item T) {
 func (n *Node) send(head *state.Head, to uint64, note note) {
 	leader, term := n.Leader()
 	if leader == n.self {
-		note.Leads = term
+		note.Leads, note.Stalled = term, n.progress.stall()
 	}
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started

@@ -29,6 +29,8 @@ type note struct {
 	// Leads is the sender's term if it is the leader, and Absent has the mergers that it finds silent. Only mergers need these.
 	Leads  uint64
 	Absent []absence
+	// Stalled is the time of a leader's last commit, while it can make no other.
+	Stalled time.Time
 	// Comeback goes with the heartbeats between replicas.
 	Comeback *comeback
 	Delivery *delivery

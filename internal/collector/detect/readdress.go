@@ -35,7 +35,8 @@ func (d *Detector) ReaddressLate(line int, since, now time.Time) (from time.Time
 		}
 		void = true
 		s.voidFrom, s.voidUntil = from.UnixNano(), now.Add(time.Second/10).UnixNano() // A probe's result is stamped a little ahead.
-		if s.staleSilence() || found && s.silentSince == 0 { // Saved baselines do not say when a silence began.
+		// Saved baselines do not say when a silence began.
+		if s.staleSilence() || found && s.silentSince == 0 {
 			s.forgetSilence(found)
 		}
 	}

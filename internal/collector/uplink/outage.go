@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -95,8 +96,25 @@ func (u *Uplink) noteOutage(l *link, status wire.Status) {
 	if u.saved != nil {
 		h.before = u.saved.assignment
 	}
+	u.beginHold(h, heard, now)
+}
+
+// onStalled takes the time of the cluster's last commit. No address can have been put since, although the links work.
+func (u *Uplink) onStalled(body []byte) {
+	ms, _ := binary.Varint(body)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	h := &hold{resumed: u.Now(), relinked: time.Now(), fetched: true, before: u.Assignment()}
+	if u.hold != nil {
+		h.revision, h.fetched = u.hold.revision, u.hold.fetched
+	}
+	u.beginHold(h, time.UnixMilli(ms), h.resumed)
+}
+
+// beginHold needs u.mu.
+func (u *Uplink) beginHold(h *hold, from, now time.Time) {
 	if u.hold == nil {
-		u.outage.From = heard
+		u.outage.From = from
 	} else { // It goes on from the last.
 		h.before = u.hold.before
 	}

@@ -64,6 +64,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	case wire.KindLead:
 		ms, _ := binary.Varint(body)
 		u.clock.lead.Store(ms * int64(time.Millisecond))
+	case wire.KindStalled:
+		u.onStalled(body)
 	case wire.KindPull:
 		window, _ := binary.Varint(body)
 		u.mu.Lock()
