@@ -38,7 +38,6 @@ func (in *Server) PushFacts(ctx context.Context, store *state.Store) {
 // pushTo uses the links that carry reports or their copies, so that a stalled aggregator delays no address.
 // Any other hears with its next Status.
 func (in *Server) pushTo(head *state.Head, committee int) {
-	frames := new(factFrames)
 	for active := range head.Epochs {
 		if committee >= len(active.Committees) {
 			continue
@@ -51,7 +50,7 @@ func (in *Server) pushTo(head *state.Head, committee int) {
 					l.facts.mu.Lock()
 					defer l.facts.mu.Unlock()
 					l.facts.due.Store(false)
-					if frame := l.untoldFacts(l.Head(), frames); frame != nil {
+					if frame := l.untoldFacts(l.Head()); frame != nil {
 						l.send(frame)
 					}
 				}()
@@ -70,7 +69,7 @@ type toldFacts struct {
 }
 
 // untoldFacts returns the frame that the link must now carry, if any. The caller holds l.facts.mu.
-func (l *link) untoldFacts(head *state.Head, frames *factFrames) []byte {
+func (l *link) untoldFacts(head *state.Head) []byte {
 	c := caller{id: l.id.Load(), head: head}
 	now := head.RevisionsOf(c.id)
 	if l.facts.revision == 0 || now.Facts <= l.facts.revision {
@@ -78,28 +77,37 @@ func (l *link) untoldFacts(head *state.Head, frames *factFrames) []byte {
 	}
 	from := max(l.facts.revision, now.Duty) // A collector that lacks its latest duty must fetch.
 	l.facts.revision = now.Latest()
-	return frames.get(c, from, now.Latest())
+	return l.factFrames.get(c, from, now.Latest())
 }
 
-// factFrames keeps the last frame, since a committee's members mostly need the same.
+// factFrames shares each frame among a committee's links. After an edit of every line, making one for each link would take
+// longer than a link waits for its Status.
 type factFrames struct {
-	mu    sync.Mutex
-	key   factsKey
-	frame []byte
+	// recent has a func() []byte for each factsKey, for as long as any link may have yet to send its Status.
+	recent sync.Map
+	// making is held to make a frame, so that hundreds of them keep no heartbeat of the log waiting.
+	making sync.Mutex
 }
 
 type factsKey struct {
-	committees [2]int
-	from, to   uint64
+	committees      [2]int
+	epoch, from, to uint64
 }
 
 func (f *factFrames) get(c caller, from, to uint64) []byte {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	key := factsKey{[2]int{c.committee(c.head.Current), c.committee(c.head.Next)}, from, to}
-	if key == f.key {
-		return f.frame
+	key := factsKey{[2]int{c.committee(c.head.Current), c.committee(c.head.Next)}, c.head.Current.Number, from, to}
+	frame, shared := f.recent.LoadOrStore(key, sync.OnceValue(func() []byte {
+		f.making.Lock()
+		defer f.making.Unlock()
+		return factsFrame(c, from, to)
+	}))
+	if !shared {
+		time.AfterFunc(wire.LinkTimeout, func() { f.recent.Delete(key) })
 	}
+	return frame.(func() []byte)()
+}
+
+func factsFrame(c caller, from, to uint64) []byte {
 	facts, listed := wire.Facts{From: from, To: to}, map[string]bool{}
 	for _, active := range []*state.ActiveEpoch{c.head.Current, c.head.Next} {
 		if committee := c.committee(active); committee >= 0 {
@@ -112,6 +120,5 @@ func (f *factFrames) get(c caller, from, to uint64) []byte {
 			}
 		}
 	}
-	f.key, f.frame = key, facts.Frame()
-	return f.frame
+	return facts.Frame()
 }

@@ -2,9 +2,12 @@ package ingest
 
 import (
 	"encoding/json"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -126,5 +130,47 @@ func TestOnlyALinesCommitteeHearsOfItsAddressAndOnlyThatRow(t *testing.T) {
 		ping(stranger)
 		stranger.expect(t, start, start)
 		newHearer(t, in, first.Members[2]).expect(t, start+2)
+	})
+}
+
+// A Status waits for its facts, and a collector gives up a link whose Status is late.
+func TestACommitteesLinksShareTheFactsOfALargeEdit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines, members = 4000, 21
+		replica := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(lines, members, members, placement.Key{})), window)
+		in := New(Config{Reports: reports.New(replica.Head, time.Now), Head: replica.Head, Now: time.Now, Ready: func() bool { return true }})
+		var links []net.Conn
+		received := make(chan int64, members)
+		for _, collector := range in.Head().Current.Collectors {
+			near, far := net.Pipe()
+			links = append(links, near)
+			go in.ServeLink(far, identity.Identity{Role: identity.Collector, Name: collector.Name})
+			go func() {
+				size, _ := io.Copy(io.Discard, near) // It ends when the link is closed.
+				received <- size
+			}()
+		}
+		synctest.Wait()
+		var edits []byte
+		for line := range uint32(lines) {
+			address := must.Get(facts.ParseAddress(fmt.Sprint("2001:db8::", 1+line)))
+			edits = facts.AppendEdit(edits, facts.Edit{Line: line, Patch: facts.Patch{Address: &address}})
+		}
+		replica.Must(t, &state.Amend{Edits: edits})
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for _, link := range links {
+			must.Get(link.Write(wire.Frame(wire.KindSparePing, nil)))
+		}
+		time.Sleep(2 * wire.StatusDelay)
+		runtime.ReadMemStats(&after)
+		var sent int64
+		for _, link := range links {
+			link.Close()
+			sent += <-received
+		}
+		if allocated := int64(after.TotalAlloc - before.TotalAlloc); sent < 30*lines*members || allocated > 3*sent {
+			t.Errorf("sending %d bytes took %d", sent, allocated)
+		}
 	})
 }

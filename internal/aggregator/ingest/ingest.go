@@ -86,6 +86,7 @@ type Server struct {
 	assignments assignments
 	glossaries  glossaries
 	statuses    statuses
+	factFrames  factFrames
 	directory   directory
 	away        sentAway
 	tips        tipRelay

@@ -271,11 +271,13 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 func (l *link) refuse(refusal *wire.Refusal) { l.send(wire.Frame(wire.KindRefusal, refusal.Encode())) }
 
 // send drops the frame if the link has ended, since another may follow on its connection.
-func (l *link) send(frame []byte) {
+func (l *link) send(frames ...[]byte) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	if !l.retired.Load() {
-		l.transmit(frame)
+	for _, frame := range frames {
+		if len(frame) > 0 && !l.retired.Load() {
+			l.transmit(frame)
+		}
 	}
 }
 

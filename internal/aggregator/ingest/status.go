@@ -98,11 +98,17 @@ func (l *link) writeStatus(prefaced bool) {
 	if prefaced && status.Faults != nil && head.Passed > status.Decided {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
-	facts := l.untoldFacts(head, new(factFrames)) // They go first, or the Status would make it fetch.
+	facts := l.untoldFacts(head) // They go first, or the Status would make it fetch.
 	var resumed []byte
 	if prefaced {
 		resumed = append(l.resumed(), l.lead()...)
 	}
-	l.send(slices.Concat(l.welcome(head), resumed, facts, frames, l.question(head, l.facts.revision)))
+	before, after := slices.Concat(l.welcome(head), resumed), slices.Concat(frames, l.question(head, l.facts.revision))
+	const worthItsOwnWrite = 4 << 10 // Thousands of links would otherwise hold a copy each.
+	if len(facts) < worthItsOwnWrite {
+		l.send(slices.Concat(before, facts, after))
+	} else {
+		l.send(before, facts, after)
+	}
 	l.facts.revision = status.Revision
 }

@@ -267,7 +267,7 @@ func (t *tally) queue(s spell) {
 	if *queue == nil {
 		return
 	}
-	if *queue = append(*queue, s); len(*queue) == neighbours {
+	if *queue = append(*queue, s); len(*queue) == neighbours/4 {
 		t.countSpells(*queue)
 		*queue = (*queue)[:0]
 	}

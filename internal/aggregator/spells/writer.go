@@ -132,7 +132,7 @@ func (w *writer) add(trouble state.Trouble) {
 
 // turn makes some lines those that have a condition in the next window, and writes the spells that end with that.
 func (w *writer) turn(c condition, lines []uint32) {
-	now, before, after := uint32(w.to-w.from), w.open[c], w.spare[:0]
+	now, before, after := uint32(w.to-w.from), w.open[c], slices.Grow(w.spare[:0], len(lines))
 	end := func(s openSpell) { w.ended[s.since] = append(w.ended[s.since], s.line) }
 	for _, line := range lines {
 		for ; len(before) > 0 && before[0].line < line; before = before[1:] {
