@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
@@ -149,12 +150,27 @@ func (w *Watcher) fetchLate(ctx context.Context, reader *client.Client, r *read)
 }
 
 // read is one reader: it asks for part of each window in turn, as soon as it has the one before.
+// A missed window's late list can stay open for minutes, so the next does not wait for it.
 func (w *Watcher) read(ctx context.Context, reader *client.Client, part part, fetch fetcher) {
 	defer reader.Close()
+	var reading sync.WaitGroup
+	defer reading.Wait()
 	for number := w.config.From; w.wants(number) && ctx.Err() == nil; number++ {
-		r := w.await(ctx, number, func(ctx context.Context, r *read) error { return fetch(ctx, reader, r) })
-		r.part = part
-		w.deliver(ctx, r)
+		done := make(chan struct{})
+		reading.Go(func() {
+			defer close(done)
+			r := w.await(ctx, number, func(ctx context.Context, r *read) error { return fetch(ctx, reader, r) })
+			r.part = part
+			w.deliver(ctx, r)
+		})
+		var nextIsDue <-chan time.Time
+		if part == latePart {
+			nextIsDue = time.After(w.config.Schedule.Window)
+		}
+		select {
+		case <-done:
+		case <-nextIsDue:
+		}
 	}
 }
 
