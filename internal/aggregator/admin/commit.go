@@ -113,7 +113,7 @@ func (in intent) plan(head *state.Head) (state.Plan, error) {
 
 // submit commits a command, in pieces if it is large.
 func (o *Planner) submit(ctx context.Context, command state.Command, costly bool) error {
-	pieces, err := state.InPieces(command)
+	pieces, err := state.InPieces(ctx, command)
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		if costly {
 			o.yield(ctx)

@@ -83,8 +83,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	describePatch(ctx, result)
 	ctx, lines.why.By = state.WithEdited(ctx, p.keys), mark.By
 	if lines.Empty() && len(lines.facts) == 0 { // Asking for things as they are overtakes an older request too.
-		_, err = o.cluster.Submit(ctx, &state.Touch{Topic: new(state.Amend).Kind()})
-		return result, err
+		return result, o.submit(ctx, &state.Touch{Topic: new(state.Amend).Kind()}, false)
 	}
 	done, err := o.commit(ctx, head, intent{lines: lines})
 	if done.Edited != nil {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -57,5 +58,32 @@ func TestALargeEditInAnyOrderRewritesNoPageForEachRow(t *testing.T) {
 			t.Errorf("with %d lines on each IP address, a row takes %d bytes", perIP, each)
 		}
 		s.replica.Must(t, new(state.MarkSharing))
+	}
+}
+
+// A gauge is a meter that guards commands as an aggregator does, and notes the largest.
+type gauge struct {
+	*meter
+	largest int
+}
+
+func (g *gauge) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	command = must.Get(state.Guard(ctx, command))
+	g.largest = max(g.largest, len(must.Get(state.Encode(command))))
+	return g.replica.Commit(command)
+}
+
+// Heartbeats wait behind a large entry of the log.
+func TestALargeEditsGuardGoesInPiecesToo(t *testing.T) {
+	t.Parallel()
+	g := &gauge{meter: newMeter(t)}
+	planner, stale := New(g.store, g, g.logger), state.WithPosition(t.Context(), g.store.Position())
+	edit := client.InventoryEdit{KnownOnly: true, Put: readdressed([]int{7}, 1)}
+	for i := range 200_000 {
+		edit.Put = append(edit.Put, client.LinePut{Line: fmt.Sprint("unknown-", i)})
+	}
+	must.Get(planner.Patch(stale, edit, state.Mark{}))
+	if _, err := planner.Patch(stale, edit, state.Mark{}); !errors.Is(err, state.ErrOvertaken) || g.largest > 1<<20+1000 {
+		t.Errorf("a late repeat gives %v, and a command had %d bytes", err, g.largest)
 	}
 }

@@ -109,7 +109,7 @@ func TestALargeEditGoesInPiecesThatChangeNothingUnlessAllArrive(t *testing.T) {
 		names[i] = fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, i)))
 	}
 	edit, size := statetest.ChangeLines(r.Head(), withoutLine5(names...))[0], r.Size()
-	pieces := must.Get(state.InPieces(edit))
+	pieces := must.Get(state.InPieces(t.Context(), edit))
 	last := len(pieces) - 1
 	r.Must(t, pieces[:last-1]...)
 	if _, err := r.Commit(pieces[last]); last < 2 || err == nil || r.Head().Newest().Number != 1 || r.Size() != size {

@@ -121,7 +121,8 @@ func PositionFrom(ctx context.Context) (seen Position, ok bool) {
 // A request submits one such command, so that a refusal leaves nothing half done.
 func Guard(ctx context.Context, command Command) (Command, error) {
 	seen, ok := PositionFrom(ctx)
-	if _, inert := command.(*Piece); inert || !ok {
+	_, inert := command.(*Piece)
+	if _, guardedWithin := command.(*Assemble); inert || guardedWithin || !ok {
 		return command, nil
 	}
 	encoded, err := Encode(command)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -23,8 +24,13 @@ const (
 )
 
 // InPieces returns commands that, committed in order, do what one does. None is much larger than a MiB.
-func InPieces(command Command) ([]Command, error) {
-	encoded, err := Encode(command)
+// The pieces hold the command's Guard too, since that of an edit names every line.
+func InPieces(ctx context.Context, command Command) ([]Command, error) {
+	whole, err := Guard(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := Encode(whole)
 	if err != nil || len(encoded) <= pieceSize {
 		return []Command{command}, err
 	}
@@ -33,7 +39,7 @@ func InPieces(command Command) ([]Command, error) {
 	for data := range slices.Chunk(encoded, pieceSize) {
 		all = append(all, &Piece{Upload: upload, Index: uint64(len(all)), data: data})
 	}
-	return append(all, &Assemble{Upload: upload, Size: len(encoded), Topics: topics(command)}), nil
+	return append(all, &Assemble{Upload: upload, Size: len(encoded)}), nil
 }
 
 // Piece stores a part of a command.
@@ -91,7 +97,7 @@ func (c *change) takeUpload(upload uint64, size int) ([]byte, error) {
 type Assemble struct {
 	Upload uint64 `json:"upload"`
 	Size   int    `json:"size"`
-	// Topics are those of the command, for the guard against late attempts.
+	// Topics are those of the command, in logs that have its guard around the Assemble.
 	Topics []Kind `json:"topics"`
 }
 
