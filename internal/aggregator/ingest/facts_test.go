@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -135,6 +136,20 @@ func TestOnlyALinesCommitteeHearsOfItsAddressAndOnlyThatRow(t *testing.T) {
 
 // A Status waits for its facts, and a collector gives up a link whose Status is late.
 func TestACommitteesLinksShareTheFactsOfALargeEdit(t *testing.T) {
+	if sent, allocated := readdressOverSpareLinks(t); allocated > 3*sent {
+		t.Errorf("sending %d bytes a link took %d", sent, allocated)
+	}
+}
+
+// With 7,000 links, a voter sends more than its network carries before they time out.
+func TestKnownIssueALargeEditGoesWholeOverEveryLink(t *testing.T) {
+	const links, gigabit = 7000, 125e6
+	sent, _ := readdressOverSpareLinks(t)
+	knownbug.Shows(t, float64(links*sent) > gigabit*wire.LinkTimeout.Seconds(), "even a spare link carries %d bytes", sent)
+}
+
+// readdressOverSpareLinks gives all of a committee's lines an address, and returns the bytes that this takes for each link.
+func readdressOverSpareLinks(t *testing.T) (sent, allocated int64) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines, members = 4000, 21
 		replica := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(lines, members, members, placement.Key{})), window)
@@ -164,13 +179,11 @@ func TestACommitteesLinksShareTheFactsOfALargeEdit(t *testing.T) {
 		}
 		time.Sleep(2 * wire.StatusDelay)
 		runtime.ReadMemStats(&after)
-		var sent int64
 		for _, link := range links {
 			link.Close()
 			sent += <-received
 		}
-		if allocated := int64(after.TotalAlloc - before.TotalAlloc); sent < 30*lines*members || allocated > 3*sent {
-			t.Errorf("sending %d bytes took %d", sent, allocated)
-		}
+		sent, allocated = sent/members, int64(after.TotalAlloc-before.TotalAlloc)/members
 	})
+	return sent, allocated
 }
