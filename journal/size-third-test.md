@@ -14,7 +14,7 @@ The busy readers are `audit/outside/busy_readers.py`. Memory is the kernel's hig
 | B | 163f1d3f | 7 | Busy readers. Ten puts of 200,000 addresses, and five of up to 2,000,000 labels. | 200 | 6 | 4 | 2,637 |
 | C | With the first four fixes below | 9 | Busy readers, and puts of 200,000 addresses. Then one of every address. | 80 | 6 | 6 | 1,187 |
 | D | With shared frames too | 12 | One put of every address | 20 | 3 | 1 | 1,260 |
-| E | With all the fixes | 12 | Puts of 2,000,000 labels and 200,000 addresses. Then busy readers. | 41 | 0 | 0 | 908 |
+| E | With all the fixes | 12 | Puts of 2,000,000 labels and 200,000 addresses. Then busy readers. | 66 | 0 | 0 | 918 |
 
 A passed. Each kill cost one election, and each restart another, with one more unexplained. B failed. The later runs were stopped by hand, so **no run of 200 windows with B's load has passed**.
 A to C had fewer cores than their voters had threads, and smaller experiments shared those of A and B. C's were 95% busy. Without `--pin` the demo also holds a voter to two threads, where it would [take six](pauses-and-elections.md).
@@ -38,5 +38,6 @@ A to C had fewer cores than their voters had threads, and smaller experiments sh
   where the fleet was linking again. Reports took up to a minute, mostly in their queue. Reports now make less garbage, but one by line still holds about 80 bytes a line.
   More room for garbage near the limit might end such a spell sooner, at the price of more memory. It was not tried.
 - **C's score lacks 108 clear faults**, in three windows whose lists ended incomplete after links were dropped. That score did not read addenda, and nobody did before the data was deleted. So they are not shown to be lost, or found.
+- **E's score lacks 32 clear faults**, all in one calm window with 90,854 undecided lines. Its list ended incomplete, and nine minutes later its addendum was open and empty. The cause is unknown, and may be in the simulated fleet.
 - Not run: 20 million lines, Alertmanager at this size, and a voter that returns with an empty disk in a storm.
 - From reading: `FollowLateAlerts` keeps a map entry for each alert of each open list, and `incident.HeldUntil` costs lines times silences.

@@ -1,0 +1,68 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The manual allows a voter 120 bytes for each line that has no address. The sender's copy of the request is not the voter's.
+func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
+	const lines, budget = 200_000, 120
+	var handler http.Handler
+	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
+		handler = h
+		return h
+	}})
+	var edit client.InventoryEdit
+	for id := range lines {
+		edit.Put = append(edit.Put, client.LinePut{Line: fmt.Sprint("line-", id), Labels: map[string]string{"tier": "a"}})
+	}
+	body := must.Get(json.Marshal(edit))
+	request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/v1/inventory", bytes.NewReader(body)), httptest.NewRecorder()
+	var present client.Position
+	must.Do(json.Unmarshal([]byte(newCaller(t, c, 0, identity.Editor).get(http.StatusOK, "/v1/position")), &present))
+	request.Header.Set("Authorization", "Bearer "+c.Token(identity.Editor))
+	request.Header.Set(client.PositionHeader, present.Position)
+	grown := heapGrowth(func() { handler.ServeHTTP(answer, request) }) / lines
+	runtime.KeepAlive(body)
+	same(t, "the status", answer.Code, http.StatusOK)
+	knownbug.Shows(t, grown > budget, "a label of one letter takes %d bytes for each line", grown)
+}
+
+// heapGrowth returns by how many bytes the live heap was larger at its peak during some work than before it.
+func heapGrowth(work func()) int64 {
+	live := func() int64 {
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(10))
+	liveMiB() // It empties the pools.
+	var peak atomic.Int64
+	var done atomic.Bool
+	var afterEachCollection func(before int64)
+	afterEachCollection = func(before int64) {
+		if peak.Store(max(peak.Load(), live()-before)); !done.Load() {
+			runtime.AddCleanup(new([64]byte), afterEachCollection, before)
+		}
+	}
+	afterEachCollection(live())
+	work()
+	done.Store(true)
+	return peak.Load()
+}
