@@ -28,6 +28,8 @@ import (
 // All this is left out if the start is witnessed.
 type guard struct {
 	n *Node
+	// firstTerm is the one that the disk held at the start.
+	firstTerm uint64
 
 	stage stage
 	nonce uint64
@@ -88,7 +90,7 @@ const (
 )
 
 func newGuard(n *Node) *guard {
-	g := &guard{n: n, membership: n.log.committedMembership(), peers: map[uint64]sighting{n.cfg.ID: {start: n.start}}}
+	g := &guard{n: n, firstTerm: n.term(), membership: n.log.committedMembership(), peers: map[uint64]sighting{n.cfg.ID: {start: n.start}}}
 	g.contacts, g.expected = slices.Clone(n.cfg.Seeds), slices.Clone(n.cfg.Expected)
 	g.outlived = !n.log.empty() && n.cfg.Remembered.Lineage > n.log.head.Lineage
 	g.copier = copier{n: n, nonce: n.nonce()}

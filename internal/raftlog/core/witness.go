@@ -9,6 +9,9 @@ package core
 // A witness has run without a break since that earlier run answered it, and has been polled by no run since but this one.
 // Every run is heard by a majority of the voters besides itself before it takes part. So among as many witnesses
 // as there may be lost disks, one would have heard a run that came in between.
+//
+// A run that an operator vouched for may have been heard by one voter fewer, and so by no witness. But its fence took those voters
+// two terms past this disk's, and every majority of the others has one of them. So an answer from such a term counts only if it testifies.
 
 // watch is what a node can testify about one voter.
 type watch struct {
@@ -66,13 +69,15 @@ func (n *Node) testimony(poll Message) uint64 {
 
 // witnessed says that the answers to this round complete the proof.
 func (g *guard) witnessed() bool {
-	previous, answered, witnesses := g.n.cfg.Previous, 0, 0
+	previous, witnesses, unfenced := g.n.cfg.Previous, 0, 0
 	for _, id := range g.membership.Voters() {
 		if a, ok := g.answers[id]; ok && id != g.n.cfg.ID && a.Membership.Index == g.membership.Index {
-			if answered++; a.Previous == previous {
+			if a.Previous == previous {
 				witnesses++
+			} else if a.Term < g.firstTerm+2 {
+				unfenced++
 			}
 		}
 	}
-	return previous != 0 && !g.superseded() && answered >= g.membership.majority() && witnesses >= max(g.membership.minority(), 1)
+	return previous != 0 && !g.superseded() && witnesses+unfenced >= g.membership.majority() && witnesses >= max(g.membership.minority(), 1)
 }

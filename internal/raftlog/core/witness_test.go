@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func remembering(w *world) { w.remembers = true }
@@ -41,7 +43,7 @@ func besideADeadVoter(t *testing.T, previous uint64, testimonies [2]uint64) bool
 			a.Previous = testimony
 			s.answer(a, uint64(2+i))
 		}
-		a.Previous, a.Suspect = 0, true
+		a.Previous, a.Suspect, a.Term = 0, true, BootstrapTerm+1
 		s.answer(a, 4)
 	}
 	if s.guard != nil && !slices.Contains(s.Status().WaitingFor, 5) {
@@ -64,4 +66,26 @@ func TestLimitTwoRebootsWithOneVoterDownWaitForIt(t *testing.T) {
 	if besideADeadVoter(t, 0, [2]uint64{9, 9}) || besideADeadVoter(t, 0, [2]uint64{}) {
 		t.Error("it takes part")
 	}
+}
+
+// While 2 and 3 were cut off, 1 ran on another machine, and an operator vouched for it, 4 and 5. Now it is back on its first machine.
+func TestAStartIsNotWitnessedPastARunThatWasVouchedFor(t *testing.T) {
+	for name, fenced := range map[string]Answer{"stayed up": {Previous: 11}, "restarted": {Suspect: true}} {
+		s := newScripted(t)
+		s.now, s.cfg.Previous = callTicks, 9
+		fenced.Start, fenced.Term, fenced.Membership = 1, BootstrapTerm+2, s.log.head.Membership
+		fenced.Last = Point{Term: BootstrapTerm, Index: s.log.last().Index + 1}
+		for range 10 {
+			s.answer(Answer{Start: 1, Term: BootstrapTerm, Previous: 9, Last: s.log.last(), Membership: s.log.head.Membership}, 2, 3)
+			s.answer(fenced, 4, 5)
+		}
+		if s.guard == nil || s.guard.floor == nil {
+			t.Errorf("it does not copy the log of those that %s", name)
+		}
+	}
+}
+
+// As above, but 4 is back on a disk from before the vouch too, and 5 is down. The answers are those of two plain restarts.
+func TestKnownIssueTwoVotersThatGoBackToBeforeAVouchLoseItsWindows(t *testing.T) {
+	knownbug.Shows(t, besideADeadVoter(t, 9, [2]uint64{9, 9}), "it takes part without the windows since the vouch")
 }
