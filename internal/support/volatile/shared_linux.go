@@ -45,6 +45,13 @@ func openIn(dir, name string) (Cell, error) {
 	if err != nil {
 		return nil, err
 	}
+	info, err := file.Stat()
+	if err == nil && info.Size() == 0 {
+		err = shared{file}.Store(nil) // This takes its page, so no later store can lack room.
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	return shared{file}, nil
 }
 

@@ -58,3 +58,11 @@ func TestIdleCellsAreRemoved(t *testing.T) {
 		t.Fatalf("%v are left", left)
 	}
 }
+
+func TestACellWithoutRoomFailsAsItIsOpened(t *testing.T) {
+	dir := memoryDir(t)
+	must.Do(os.Symlink("/dev/full", filepath.Join(dir, "a")))
+	if _, err := openIn(dir, "a"); err == nil {
+		t.Fatal("it opens, and would fail at its first store")
+	}
+}
