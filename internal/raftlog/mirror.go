@@ -1,13 +1,45 @@
 package raftlog
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // maxMirror bounds what a start copies. A store that is in the middle of an upgrade can have far more.
 const maxMirror = 64 << 20
 
+// maxMirroredTable bounds the values of the keys that are alike up to their first slash. So one kind that grows crowds out no other.
+const maxMirroredTable = 16 << 20
+
+// mirror is a copy in memory of some ranges of keys.
+type mirror struct {
+	ranges []keyRange
+	// values has nil for a value that found no room.
+	values map[string][]byte
+	// sizes has the bytes of each table's values.
+	sizes map[string]int
+}
+
+// set takes a key's new value, or nil if it was deleted.
+func (m *mirror) set(key, value []byte) {
+	table, _, _ := bytes.Cut(key, []byte("/"))
+	size := m.sizes[string(table)] - len(m.values[string(key)])
+	switch {
+	case value == nil:
+		delete(m.values, string(key))
+	case size+len(value) > maxMirroredTable:
+		m.values[string(key)] = nil
+	default:
+		m.values[string(key)], size = slices.Clone(value), size+len(value)
+	}
+	if m.sizes[string(table)] = size; size == 0 {
+		delete(m.sizes, string(table))
+	}
+}
+
 // loadMirror copies the keys that a Mirrorer names, as far as they can be read. It needs machineMu.
 func (r *replica) loadMirror() {
-	r.mirror = patch{values: map[string][]byte{}, whole: true}
+	r.mirror = mirror{values: map[string][]byte{}, sizes: map[string]int{}}
 	machine, ok := r.raftLog.cfg.Machine.(Mirrorer)
 	if !ok {
 		return
@@ -20,11 +52,12 @@ func (r *replica) loadMirror() {
 		}
 		for _, want := range wanted {
 			hidden, err := v.sweepKeys(want, func(key, value []byte) bool {
-				if room -= len(key) + len(value); room < 0 {
+				if room < 0 {
 					want.To = slices.Clone(key)
 					return false
 				}
-				r.mirror.values[string(key)] = append([]byte{}, value...)
+				r.mirror.set(key, append([]byte{}, value...))
+				room -= len(key) + len(r.mirror.values[string(key)])
 				return true
 			})
 			if err == nil {
@@ -39,10 +72,15 @@ func (r *replica) loadMirror() {
 func (r *replica) fillFromMirror(p *patch, want []keyRange) []keyRange {
 	r.machineMu.Lock()
 	defer r.machineMu.Unlock()
+	rest := outside(want, r.mirror.ranges...)
 	for key, value := range r.mirror.values {
-		if anyHas(want, []byte(key)) {
+		switch {
+		case !anyHas(want, []byte(key)):
+		case value == nil:
+			rest = append(rest, keyRange{[]byte(key), keyAfter([]byte(key))})
+		default:
 			p.values[key] = value
 		}
 	}
-	return outside(want, r.mirror.ranges...)
+	return rest
 }

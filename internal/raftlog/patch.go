@@ -31,9 +31,8 @@ import (
 // The replica's machineMu guards it.
 type patch struct {
 	ranges []keyRange
-	// values has nil for a key that was deleted, unless the patch is whole: it has had every key from the start.
+	// values has nil for a key that was deleted.
 	values map[string][]byte
-	whole  bool
 	// lost is what no replica gave, and a backup goes without.
 	lost []LostKeys
 }
@@ -47,18 +46,23 @@ const (
 
 // note takes the writes of an entry that is being applied.
 func (p *patch) note(batch *pebble.Batch) {
+	eachWrite(batch, p.ranges, func(key, value []byte) { p.values[string(key)] = slices.Clone(value) })
+}
+
+// eachWrite visits a batch's writes within some ranges. The value is nil only for a deletion.
+func eachWrite(batch *pebble.Batch, ranges []keyRange, visit func(key, value []byte)) {
 	for writes := batch.Reader(); ; {
 		kind, key, value, more, _ := writes.Next() // The batch was made here.
 		switch {
 		case !more:
 			return
-		case !anyHas(p.ranges, key):
-		case kind == pebble.InternalKeyKindSet:
-			p.values[string(key)] = append([]byte{}, value...)
-		case p.whole:
-			delete(p.values, string(key))
+		case !anyHas(ranges, key):
+		case kind != pebble.InternalKeyKindSet:
+			visit(key, nil)
+		case len(value) == 0:
+			visit(key, []byte{})
 		default:
-			p.values[string(key)] = nil
+			visit(key, value)
 		}
 	}
 }

@@ -45,7 +45,7 @@ type replica struct {
 	machineMu sync.Mutex
 	head      core.Head
 	patches   []*patch
-	mirror    patch
+	mirror    mirror
 
 	// The rest belongs to the goroutine that owns the node.
 	node      *core.Node

@@ -104,7 +104,7 @@ func (r *replica) applyStep(step core.Step) (o outcome, err error) {
 		r.head.Membership = *step.Membership
 		r.raftLog.remember(r.head, 0)
 	}
-	r.mirror.note(t.batch)
+	eachWrite(t.batch, r.mirror.ranges, r.mirror.set)
 	for _, p := range r.patches {
 		p.note(t.batch)
 	}
