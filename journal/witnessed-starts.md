@@ -30,6 +30,7 @@ Requests now wait for the disk. This came from reading, not from a failing sched
 ## What is left
 
 A reboot or a new container loses the note, and takes the guard's three rounds. `lab/recovery` models only those.
+A run that was vouched for can [escape the witnesses](bugs/vouched-run-goes-unwitnessed.md).
 
 ## Checks and cost
 
