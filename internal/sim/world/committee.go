@@ -98,7 +98,7 @@ func (c *Committee) calm(collector uint32) *fdr.Report {
 	tailKey := w.tailKey.At(uint64(c.Lines[0])).At(uint64(collector))
 	for position, key := range tailKey.Sample(len(c.Lines), w.tailRate) {
 		addHotBefore(position)
-		if line := c.Lines[position]; !w.marked.Has(line) {
+		if line := c.Lines[position]; !w.marked.Has(line) && !w.world.lacks(line) {
 			own := chance.Sigmas(w.tailRate * key.Uniform())
 			add(uint32(position), w.pValue(w.side(collector)*w.shared(line)+w.ownPart*own))
 		}

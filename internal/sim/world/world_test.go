@@ -270,3 +270,14 @@ func TestAFinderAgreesWithTheListOfFaults(t *testing.T) {
 		}
 	}
 }
+
+// They share one id, and so its noise. An aggregator refuses the whole report if a line is in both lists.
+func TestLinesThatWereAddedLaterGetNoNoise(t *testing.T) {
+	w := build(t, Default(4, 1000))
+	lines := append(everyNth(1000, 0, 1), slices.Repeat([]uint32{1000}, 1000)...)
+	for number := range int64(2000) {
+		if report := w.Window(number, parse(t, 1e-3)).Committee(lines).Honest(0); len(report.Lines) > 0 && slices.Max(report.Lines) >= 1000 {
+			t.Fatalf("window %d has a p-value for a line with no data", number)
+		}
+	}
+}
