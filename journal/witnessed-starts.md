@@ -25,7 +25,8 @@ A note that is itself put back from a copy is known by the kernel's time of chan
 ## Found on the way
 
 The fence hid a hazard. Raft sends a request for votes before the candidate's term and entries are on its disk. Without a fence, a candidate that crashed then could stand again in the same term, with less of a log, and count the old votes.
-Requests now wait for the disk. This came from reading, not from a failing schedule.
+This came from reading, not from a failing schedule. At first every request waited for the candidate's sync. With syncs of 200 ms votes then split, and a simulated failover took 0.6 to 1.8 s instead of 0.3.
+Now a request waits only if the log that it names is not yet synced, and a witnessed start moves to the highest term that it hears.
 
 ## What is left
 

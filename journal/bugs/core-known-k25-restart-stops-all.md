@@ -11,4 +11,4 @@
 **Tests.** `TestTwoRestartsBesideADeadVoterGoOnOnlyWithTheirOwnDisks` and `TestOnlyALeadersRestartCostsAnElection` fail without it. `TestSimulationKeepsThePromisesThroughWitnessedStarts` is seeded.
 Reboots still wait, and `TestLimitTwoRebootsWithOneVoterDownWaitForIt` has the two histories that force that.
 
-**Cost.** A candidate asks for votes only after its own sync, so an election takes one more. Each sync of the log writes 32 bytes to memory.
+**Cost.** A candidate asks for votes only once its log is synced. Each sync of the log writes 32 bytes to memory.

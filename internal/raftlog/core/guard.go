@@ -175,6 +175,7 @@ func (g *guard) receive(m Message) {
 	}
 	g.answers[m.From] = a
 	if g.floor == nil && g.witnessed() {
+		g.n.raiseTerm(g.highestTerm()) // The last run may have led a term that it had yet to store.
 		g.lift()
 	} else if g.quorate() {
 		g.advance()
@@ -216,14 +217,17 @@ func (g *guard) succeeded() bool {
 	return g.supersededAt != nil && g.n.now-*g.supersededAt <= sightingTicks
 }
 
+func (g *guard) highestTerm() (highest uint64) {
+	for _, a := range g.answers {
+		highest = max(highest, a.Term)
+	}
+	return highest
+}
+
 func (g *guard) advance() {
 	switch g.stage {
 	case listen:
-		var highest uint64
-		for _, a := range g.answers {
-			highest = max(highest, a.Term)
-		}
-		g.begin(level, highest)
+		g.begin(level, g.highestTerm())
 	case level:
 		if now := g.n.now; g.busy == 0 || now-g.busyAt > restTicks || now-g.began >= busyTicks {
 			g.begin(fence, g.raise+2)

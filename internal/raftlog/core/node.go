@@ -284,11 +284,9 @@ func (n *Node) collect() {
 		var requests []*pb.Message
 		for _, m := range ready.Messages {
 			switch {
-			case m.GetType() == pb.MsgVote:
+			case m.GetType() == pb.MsgVote && !n.durable(Point{Term: m.GetLogTerm(), Index: m.GetIndex()}):
 				requests = append(requests, m)
 			case m.GetTo() == raft.LocalAppendThread:
-				// A request for votes waits for the disk too. After a crash, the node could otherwise stand again in that term, with less of a log.
-				m.Responses = append(requests, m.Responses...)
 				n.sendBehindProbes(m.GetEntries())
 				n.queueWrite(m, ready.MustSync)
 			case m.GetTo() == raft.LocalApplyThread:
@@ -297,6 +295,10 @@ func (n *Node) collect() {
 				n.lightenProbe(m)
 				n.sendRaft(m)
 			}
+		}
+		// After a crash the node may stand in this term again, and count these votes. So the log that they are given for must outlast one.
+		if requests != nil {
+			n.out.Writes = append(n.out.Writes, Write{responses: requests})
 		}
 		if n.barriers.proposed = 0; n.leads() {
 			n.barriers.proposed = n.appended.Index

@@ -39,7 +39,9 @@ type Answer struct {
 	Remembered Remembered `json:"remembered,omitzero"`
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
-	Damaged bool `json:"damaged,omitempty"`
+	// Remembers says that the machine's memory vouches for the disk: see Config.Previous.
+	Remembers bool `json:"remembers,omitempty"`
+	Damaged   bool `json:"damaged,omitempty"`
 	// Busy says that the replica leads, and would rather not be deposed just now.
 	Busy bool `json:"busy,omitempty"`
 	// Stretch holds the first of the entries that the poll asked for.
@@ -78,6 +80,7 @@ func (n *Node) answer(poll Message) {
 		Membership: n.log.committedMembership(),
 		Origin:     n.log.head.Origin,
 		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
+		Remembers:  n.cfg.Previous != 0,
 		Damaged:    n.survey != nil,
 		Busy:       n.busy && n.leads(),
 	}

@@ -76,6 +76,9 @@ func TestSimulationNoticesAMissingSafeguard(t *testing.T) {
 	for name, f := range map[string]flaw{"guard": noGuard, "sync": noSync} {
 		t.Run(name, func(t *testing.T) {
 			count, violations, others := max(*schedules/10, 200), 0, 0
+			if f == noGuard { // Most of these end early, in a panic.
+				count *= 5
+			}
 			simulate(count, f, func(_ uint64, _ *world, failure any) {
 				if _, broken := failure.(violation); broken {
 					violations++
@@ -84,8 +87,8 @@ func TestSimulationNoticesAMissingSafeguard(t *testing.T) {
 				}
 			})
 			t.Logf("of %d schedules, %d broke a promise and %d more panicked or hung", count, violations, others)
-			if violations == 0 {
-				t.Error("no schedule broke a promise")
+			if uint64(violations) < count/200 {
+				t.Error("under one schedule in 200 broke a promise")
 			}
 		})
 	}

@@ -78,6 +78,9 @@ func (n *Node) join(w Write) {
 	}
 }
 
+// durable says that the log ends at a point, and is synced that far.
+func (n *Node) durable(last Point) bool { return n.log.last() == last && n.synced >= last.Index }
+
 // Written reports that a Write is stored.
 func (n *Node) Written(w Write) {
 	if n.unsynced.joined > 0 {

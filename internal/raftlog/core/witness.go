@@ -11,7 +11,8 @@ package core
 // as there may be lost disks, one would have heard a run that came in between.
 //
 // A run that an operator vouched for may have been heard by one voter fewer, and so by no witness. But its fence took those voters
-// two terms past this disk's, and every majority of the others has one of them. So an answer from such a term counts only if it testifies.
+// two terms past this disk's, and every majority of the others has one of them. So an answer from such a term counts only if it testifies,
+// as does one from a disk that may have forgotten such a term.
 
 // watch is what a node can testify about one voter.
 type watch struct {
@@ -74,7 +75,7 @@ func (g *guard) witnessed() bool {
 		if a, ok := g.answers[id]; ok && id != g.n.cfg.ID && a.Membership.Index == g.membership.Index {
 			if a.Previous == previous {
 				witnesses++
-			} else if a.Term < g.firstTerm+2 {
+			} else if a.Term < g.firstTerm+2 && (a.Remembers || !a.Suspect) {
 				unfenced++
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -34,7 +36,7 @@ func TestSimulationNoticesMissingWitnesses(t *testing.T) {
 }
 
 // besideADeadVoter has 2 and 3 answer as given, while 4 has just started too and 5 is down. It reports whether the node takes part.
-func besideADeadVoter(t *testing.T, previous uint64, testimonies [2]uint64) bool {
+func besideADeadVoter(t *testing.T, previous uint64, testimonies [2]uint64, fourth ...func(*Answer)) bool {
 	s := newScripted(t)
 	s.now, s.cfg.Previous = callTicks, previous
 	for range 10 {
@@ -43,7 +45,10 @@ func besideADeadVoter(t *testing.T, previous uint64, testimonies [2]uint64) bool
 			a.Previous = testimony
 			s.answer(a, uint64(2+i))
 		}
-		a.Previous, a.Suspect, a.Term = 0, true, BootstrapTerm+1
+		a.Previous, a.Suspect, a.Term, a.Remembers = 0, true, BootstrapTerm+1, true
+		for _, change := range fourth {
+			change(&a)
+		}
 		s.answer(a, 4)
 	}
 	if s.guard != nil && !slices.Contains(s.Status().WaitingFor, 5) {
@@ -85,7 +90,38 @@ func TestAStartIsNotWitnessedPastARunThatWasVouchedFor(t *testing.T) {
 	}
 }
 
-// As above, but 4 is back on a disk from before the vouch too, and 5 is down. The answers are those of two plain restarts.
+// As above, but 4 is back on a disk from before the vouch too, and 5 is down.
+func TestAnOldDiskDoesNotCompleteAProof(t *testing.T) {
+	if besideADeadVoter(t, 9, [2]uint64{9, 9}, func(a *Answer) { a.Remembers = false }) {
+		t.Error("it takes part")
+	}
+}
+
+func TestAWitnessedStartDoesNotStandInATermThatItMayHaveLed(t *testing.T) {
+	s := newScripted(t)
+	s.cfg.Previous = 9
+	if s.answer(Answer{Start: 1, Term: 7, Previous: 9, Last: peerLog, Membership: s.log.head.Membership}, 2, 3, 4); s.guard != nil || s.term() != 7 {
+		t.Errorf("it is in term %d, with the guard %+v", s.term(), s.guard)
+	}
+}
+
+func TestVotesAreAskedOnlyForALogThatIsSynced(t *testing.T) {
+	s := following(t)
+	last, from, term := s.log.last(), new(uint64(2)), new(s.term())
+	s.Receive(Message{From: 2, Raft: &pb.Message{
+		Type: pb.MsgApp.Enum(), From: from, Term: term, LogTerm: &last.Term, Index: &last.Index, Entries: []*pb.Entry{{Term: term, Index: new(last.Index + 1)}},
+	}})
+	s.Receive(Message{From: 2, Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: from, Term: term}})
+	s.collect()
+	if slices.ContainsFunc(s.out.Messages, func(m Message) bool { return m.Raft.GetType() == pb.MsgVote }) {
+		t.Fatal("it asks before its disk has the entry")
+	}
+	if s.settle(); !s.has(pb.MsgVote) {
+		t.Fatal("it never asks")
+	}
+}
+
+// Here 4 has moved for the vouch as well, and is back on its first machine. The answers are those of two plain restarts.
 func TestKnownIssueTwoVotersThatGoBackToBeforeAVouchLoseItsWindows(t *testing.T) {
 	knownbug.Shows(t, besideADeadVoter(t, 9, [2]uint64{9, 9}), "it takes part without the windows since the vouch")
 }
