@@ -26,4 +26,4 @@ The recalled list of aggregators is not used for dialling, since `cluster.json` 
 
 - A collector that was revoked while it was off, and that reaches no aggregator, probes its old lines. So does one that was cut off. Its reports count for nothing.
 - If only the collector's clock is behind, and not its poller's, a fault is recorded that much later than it began: `TestKnownIssueAFaultInAnOutageIsRecordedLateIfOnlyItsCollectorsClocksAreBehind`.
-- If a wrong clock is corrected between two restarts in one outage, the first run's reports keep their wrong windows.
+- If a clock jumps between two restarts in one outage, the first run's reports are misdated, unless a right clock was reset: `TestKnownIssueAClockThatJumpsBetweenTwoRestartsInAnOutageMisdatesReports`.

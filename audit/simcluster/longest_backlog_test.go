@@ -77,6 +77,24 @@ func TestACommitteeThatIsCutOffBeyondTheHorizonLosesNoFault(t *testing.T) {
 	}
 }
 
+func TestKnownIssueFrequentEditsShortenTheWaitForACommitteeThatIsCutOff(t *testing.T) {
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		first, heal := cutOffACommittee(t, c)
+		for i := range c.Schedule.Horizon() + 5 {
+			edit := client.InventoryEdit{Put: []client.LinePut{{Line: fmt.Sprint("new-", i)}}}
+			if i > 0 {
+				edit.Retire = []string{fmt.Sprint("new-", i-1)}
+			}
+			must.Get(c.Operator().EditInventory(t.Context(), edit))
+			time.Sleep(c.Schedule.Window)
+		}
+		time.Sleep(time.Duration(c.Schedule.Horizon()+10) * c.Schedule.Window)
+		heal()
+		time.Sleep(time.Minute)
+		showsLostFaults(t, c, first)
+	})
+}
+
 func TestARestoreLosesNoFaultThatAnAddendumAwaits(t *testing.T) {
 	for name, scene := range map[string]struct {
 		mergers, restores int

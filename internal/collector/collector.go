@@ -70,6 +70,7 @@ type Collector struct {
 	ask       func(wire.Anchors)                // likewise
 	now       func() time.Time                  // likewise
 	lead      func() time.Duration              // likewise
+	guessing  func() bool                       // likewise
 	kafka     atomic.Pointer[kafka.Consumer]    // nil unless it reads from Kafka
 	stopped   atomic.Bool                       // the last save has begun
 	probing   atomic.Pointer[detect.Probing]
@@ -144,7 +145,7 @@ func New(config Config) (*Collector, error) {
 	c.uplink = uplink.New(config.Uplink)
 	c.probing.Store(new(detect.ProbingOf(config.Test)))
 	c.uplink.SetAbout(c.about)
-	c.faults, c.ask, c.now, c.lead = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now, c.uplink.Lead
+	c.faults, c.ask, c.now, c.lead, c.guessing = c.uplink.ActiveFaults, c.askCluster, c.uplink.Now, c.uplink.Lead, c.uplink.Guessing
 	return c, nil
 }
 

@@ -37,6 +37,7 @@ type bench struct {
 	stop         func()
 	ahead        atomic.Int64 // the cluster's time less the bubble's
 	votersBehind atomic.Int64
+	guessed      atomic.Bool // no aggregator has confirmed the time
 
 	cluster   cluster
 	random    *rand.Rand
@@ -92,6 +93,7 @@ func newBenchWith(t *testing.T, data string, a *wire.Assignment, config rules) *
 	b.handler = b.Handler(Feeds{Naming: feed.DefaultNaming()})
 	b.now = func() time.Time { return time.Now().Add(time.Duration(b.ahead.Load())) }
 	b.lead = func() time.Duration { return time.Duration(b.votersBehind.Load()) }
+	b.guessing = b.guessed.Load
 	b.ask, b.cluster.anchors = b.answer, map[uint32][]anchor.Anchor{}
 	b.tell(nil)
 	b.assign(a)

@@ -16,11 +16,24 @@ func (d disk) graphs() graph.Folder { return graph.Folder(d.path(graphsFolder)) 
 func (c *Collector) noteMinute(window int64) {
 	schedule := c.schedule()
 	ended := wire.Span{From: wire.MinuteOf(schedule.Start(window - 1)), To: wire.MinuteOf(schedule.Start(window))}
-	if ended.From < ended.To {
-		select {
-		case c.minutes <- ended:
-		default: // The disk is stuck, which costs a point and never a report.
-		}
+	if ended.From >= ended.To {
+		return
+	}
+	if c.guessing() { // By a wrong time, the writer would misdate the points, and delete the day's files as too old or too new.
+		c.dropPoints()
+		return
+	}
+	select {
+	case c.minutes <- ended:
+	default: // The disk is stuck, which costs a point and never a report.
+	}
+}
+
+func (c *Collector) dropPoints() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for line := range c.detector.Lines() {
+		c.detector.TakePoints(nil, line)
 	}
 }
 

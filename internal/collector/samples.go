@@ -32,6 +32,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		result := c.observe(s, at, uptime)
 		if c.tookState {
 			receipt.Keep, c.tookState = c.stateLog.keep, false
+			receipt.Again = receipt.Again || result == early && c.guessing()
 		} else if log != nil && (result == taken || result == delayed) {
 			log(s, at)
 		}

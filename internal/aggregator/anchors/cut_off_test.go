@@ -154,9 +154,10 @@ func TestAFaultThatBeginsAfterAPowerCutIsRecorded(t *testing.T) {
 				restart()
 				time.Sleep(time.Minute)
 				c.window++ // It died in that one.
-				if alerts := c.alertsIn(14, "late/addendum"); alerts["line-3"] != 14 || len(alerts) != 1 {
-					c.t.Errorf("in 14 windows, the alerts are %v", alerts)
+				if alerts := c.alertsIn(15, "late/addendum"); alerts["line-3"] != 15 || len(alerts) != 1 {
+					c.t.Errorf("in 15 windows, the alerts are %v", alerts)
 				}
+				c.wantStories(15, map[string]string{"line-4": `[.?]+\.\.`})
 			})
 		})
 	}

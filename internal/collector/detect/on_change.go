@@ -284,7 +284,10 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 		if newest := o.Source.Newest; newest.Time != 0 && newest.Time < b.start+at.length { // A change may arrive after a repeat that is dated later.
 			again.value, known = newest.Value, true
 		}
-		isNew := func(offset uint32) bool { return offset != 0 && at.timeOf(sample{offset: offset}) > r.LastTime }
+		setBack := r.LastTime >= b.start+at.length
+		isNew := func(offset uint32) bool {
+			return offset != 0 && (setBack || at.timeOf(sample{offset: offset}) > r.LastTime)
+		}
 		if again.offset != 0 && !isNew(again.offset) && o.onChange(m) { // The line's other metrics come later than its states do.
 			again.offset = uint32(b.start>>at.shift-b.origin) + 1
 		}

@@ -13,14 +13,17 @@ import (
 func (d *Detector) Open(window int64, lag time.Duration) {
 	d.beforeChange()
 	b := &d.buffer
-	if b.closed >= window {
+	setBack := b.closed >= window
+	if setBack {
 		*b = newBuffer(time.Duration(b.length))
 		clear(d.marks)
 	}
 	b.closed, b.latest, b.behind = window-1, nil, (int64(lag)+b.length-1)/b.length
 	for _, m := range d.metrics {
 		for slot := range m.bindings {
-			if o := &m.bindings[slot]; b.early(o.Source.Newest.Time / b.length) {
+			if o := &m.bindings[slot]; setBack && o.onChange(m) && d.inFuture(o.Source.Newest.Time) {
+				o.Source.Newest.Time = 1 // Nobody will send it again, so it holds until any other comes.
+			} else if b.early(o.Source.Newest.Time / b.length) {
 				if o.Source.Newest.Time = 0; o.Rare != nil {
 					o.Rare.standsUntil, o.Rare.untestedUntil = 0, 0
 				}

@@ -47,6 +47,8 @@ type Receipt struct {
 	Why  string
 	// Keep, if set, saves what the sender will not send again. The write is confirmed only if it succeeds.
 	Keep func() error
+	// Again says that a change of state was refused only for a time that may yet prove right.
+	Again bool
 }
 
 // A Problem is why part of a write yielded no sample.

@@ -45,7 +45,8 @@ type savedAssignment struct {
 	Seats   map[uint64]wire.Seat
 	Encoded []byte
 
-	assignment *wire.Assignment
+	assignment    *wire.Assignment
+	clockWentBack bool // since the last run
 }
 
 func (u *Uplink) owner() string {
@@ -74,7 +75,9 @@ func (u *Uplink) loadAssignment() {
 	if len(u.pending) > 0 {
 		times = append(times, saved.assignment.Schedule().Close(u.pending[len(u.pending)-1].window))
 	}
-	u.clock.offset.Store(int64(slices.MaxFunc(times, time.Time.Compare).Sub(u.clock.local())))
+	guess := slices.MaxFunc(times, time.Time.Compare)
+	saved.clockWentBack = guess.After(times[0])
+	u.clock.offset.Store(int64(guess.Sub(u.clock.local())))
 	u.saved, u.heard = &saved, saved.At
 	for _, p := range u.pending {
 		if silences := p.silences(); len(silences) > 0 {
@@ -117,7 +120,9 @@ func (u *Uplink) redate(offset time.Duration) {
 	var last int64
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
 		if p.guessed && shift != 0 {
-			p.rewrite(func(report *wire.Report) { report.Window += shift })
+			if lostSince := shift > 0 && u.saved.clockWentBack && !p.afterReset; !lostSince { // A reset does not reach back to earlier runs.
+				p.rewrite(func(report *wire.Report) { report.Window += shift })
+			}
 			// A poller with a true clock has had its samples wait for the guessed windows, so they may be older than they now seem.
 			p.retractPasses(func(string) bool { return true })
 			p.inherited = true // The collector knows it by its old window.
@@ -128,6 +133,13 @@ func (u *Uplink) redate(offset time.Duration) {
 	})
 	u.misdated.Store(shift != 0 && u.Assignment() != nil)
 	u.spool.wake()
+}
+
+// Guessing reports whether the caller's windows go by a time that no aggregator has confirmed.
+func (u *Uplink) Guessing() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.saved != nil && !u.clock.set || u.misdated.Load()
 }
 
 // Misdated reports, once, that the time was guessed wrongly. The caller must start afresh from the present window. Until it has asked, its reports are dropped.

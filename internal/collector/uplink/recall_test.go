@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -106,4 +107,37 @@ func TestADamagedAssignmentIsNotRecalled(t *testing.T) {
 			t.Errorf("it recalled %+v", a)
 		}
 	})
+}
+
+// restartedTwice plays an outage with a restart at 100 s, at which a window is reported, and another at 1,000 s.
+// The machine's clock shows some times then. It returns by how many windows the report is misdated.
+func restartedTwice(t *testing.T, first, second time.Duration) (misdated int64) {
+	scene, window := afterARun(t, func(*testing.T, *cluster) {}), int64(0)
+	scenario(t, func(c *cluster) { scene(c); time.Sleep(first) }, func(_ *testing.T, c *cluster) {
+		time.Sleep(time.Minute + 5*time.Second)
+		schedule := c.uplink.Assignment().Schedule()
+		window = schedule.LastClosed(time.Now().Add(100*time.Second - first))
+		c.send(schedule.LastClosed(c.uplink.Now()))
+	})
+	scenario(t, func(c *cluster) { scene(c); time.Sleep(second) }, func(_ *testing.T, c *cluster) {
+		c.locked(func() { c.nodes["a"].down, c.nodes["a"].ahead = false, 1000*time.Second-second })
+		time.Sleep(10 * time.Second)
+		c.uplink.mu.Lock()
+		defer c.uplink.mu.Unlock()
+		misdated = c.uplink.pending[0].window - window
+	})
+	return misdated
+}
+
+func TestAClockThatIsResetMovesNoReportOfAnEarlierRun(t *testing.T) {
+	for name, shows := range map[string][2]time.Duration{"right": {100, 1000}, "ahead both times": {400, 1300}, "reset the second time": {100, 0}, "behind both times": {0, 900}} {
+		if by := restartedTwice(t, shows[0]*time.Second, shows[1]*time.Second); by != 0 {
+			t.Errorf("%s: the report is misdated by %d windows", name, by)
+		}
+	}
+}
+
+func TestKnownIssueAClockThatJumpsBetweenTwoRestartsInAnOutageMisdatesReports(t *testing.T) {
+	by := restartedTwice(t, 100*time.Second, 1060*time.Second)
+	knownbug.Shows(t, by != 0, "the report is misdated by %d windows", by)
 }

@@ -27,8 +27,9 @@ import (
 
 const (
 	spoolFormat = 1
-	// guessedBit, in the byte of format, stands for pending.guessed.
-	guessedBit = 0x80
+	// These bits of the byte of format stand for pending.guessed and afterReset.
+	guessedBit, afterResetBit = 0x80, 0x40
+
 	listPrefix = "lines-"
 	// spoolDelay is how long a report without a clear fault stays in memory only. By then most are no longer needed, which spares the disk.
 	spoolDelay = 3 * time.Second
@@ -75,6 +76,9 @@ func encodeSpooled(p pending) []byte {
 	if p.guessed {
 		format |= guessedBit
 	}
+	if p.afterReset {
+		format |= afterResetBit
+	}
 	data := binary.BigEndian.AppendUint64([]byte{format}, uint64(p.silenced.UnixMilli()))
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(p.blamed))), p.blamed...)
 	return withSum(append(data, p.frame[wire.HeaderSize:]...))
@@ -84,7 +88,7 @@ func decodeSpooled(data []byte) (*pending, error) {
 	const header = 13
 	data = withoutSum(data)
 	end := len(data)
-	if end < header || data[0]&^guessedBit != spoolFormat || binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
+	if end < header || data[0]&^(guessedBit|afterResetBit) != spoolFormat || binary.BigEndian.Uint32(data[9:]) > uint32(end-header) {
 		return nil, errors.New("it is damaged, or in a format that this build does not know")
 	}
 	start := header + int(binary.BigEndian.Uint32(data[9:]))
@@ -92,7 +96,7 @@ func decodeSpooled(data []byte) (*pending, error) {
 	silenced := time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))
 	return &pending{
 		window: window, epoch: epoch, silenced: silenced, frame: wire.Frame(wire.KindReport, data[start:end]),
-		inherited: true, blamed: data[header:start], held: !silenced.IsZero(), guessed: data[0]&guessedBit != 0,
+		inherited: true, blamed: data[header:start], held: !silenced.IsZero(), guessed: data[0]&guessedBit != 0, afterReset: data[0]&afterResetBit != 0,
 	}, err
 }
 

@@ -128,7 +128,8 @@ type pending struct {
 	spoolAt   time.Time
 	inherited bool
 	// guessed says that its window is by a time which no aggregator has confirmed: see recall.go.
-	guessed bool
+	// afterReset says that its run began with a clock that had gone back.
+	guessed, afterReset bool
 	// aged says that it is older than the horizon, so that the collector can no longer correct it.
 	aged bool
 	// blamed has the addresses of its lines, if it blames a silence: see blame.go.
@@ -297,6 +298,7 @@ func (u *Uplink) submit(report *pending) {
 		return
 	}
 	report.guessed = u.saved != nil && !u.clock.set
+	report.afterReset = report.guessed && u.saved.clockWentBack
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
 		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.
 		return outrun || p.window == report.window && p.epoch != report.epoch
