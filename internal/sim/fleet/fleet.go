@@ -46,9 +46,20 @@ type member struct {
 	id     uint32
 	name   string
 	folder *folder.Collector
-	uplink *uplink.Uplink
+	uplink reporter
 	run    func(context.Context) error
 	warm   atomic.Bool // its test, if it runs one, is warm and on time
+	played []played    // only play uses it
+}
+
+// A reporter is what the fleet needs of an [uplink.Uplink].
+type reporter interface {
+	Assignment() *wire.Assignment
+	Now() time.Time
+	Linked() int
+	Decided() int64
+	Prepare(wire.Report) (send func(), wait time.Duration)
+	SendTo(rank int, report wire.Report)
 }
 
 type fleet struct {
@@ -149,10 +160,11 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 		return m, f.equip(m, link)
 	}
 	link.Why = func(window int64, line string) []wire.Reason { return f.why(id, window, line) }
-	m.uplink = uplink.New(link)
-	m.uplink.SetAbout(wire.About{Version: "simulated"})
+	up := uplink.New(link)
+	up.SetAbout(wire.About{Version: "simulated"})
+	m.uplink = up
 	m.run = func(ctx context.Context) error {
-		m.uplink.Run(ctx)
+		up.Run(ctx)
 		return nil
 	}
 	return m, nil

@@ -29,12 +29,15 @@ func (f *fleet) play(ctx context.Context) error {
 		if !f.sleepUntil(ctx, f.schedule.Close(number).Add(-f.schedule.Window/2)) {
 			return ctx.Err()
 		}
-		benches = f.seat(number, benches)
+		benches = f.seat(number, f.members, benches)
 		if err := f.prepare(number, benches); err != nil {
 			return err
 		}
 		if late := f.now().Sub(f.schedule.Close(number)); late > 100*time.Millisecond {
 			f.logger.Warn("the fleet prepared a window late, which counts against the cluster", "window", number, "late", late)
+		}
+		if err := f.revise(number, benches); err != nil {
+			return err
 		}
 	}
 }
@@ -46,11 +49,11 @@ func (f *fleet) sleepUntil(ctx context.Context, t time.Time) bool {
 	return pace.Sleep(ctx, t.Sub(f.now()))
 }
 
-// seat groups the members by their duty in a window. It reuses the line ids of
+// seat groups some members by their duty in a window. It reuses the line ids of
 // the benches before.
-func (f *fleet) seat(number int64, before map[*string]*bench) map[*string]*bench {
+func (f *fleet) seat(number int64, members []*member, before map[*string]*bench) map[*string]*bench {
 	benches := map[*string]*bench{}
-	for _, m := range f.members {
+	for _, m := range members {
 		duty := m.uplink.Assignment().For(number)
 		if f.tests(m) || len(duty.Lines) == 0 {
 			continue
@@ -100,7 +103,8 @@ func (f *fleet) prepare(number int64, benches map[*string]*bench) error {
 			if f.stage.Lying.Has(m.id) {
 				turn = 0
 			}
-			time.AfterFunc(f.schedule.Close(number).Add(move.Delay+turn).Sub(m.uplink.Now()), send)
+			sending := time.AfterFunc(f.schedule.Close(number).Add(move.Delay+turn).Sub(m.uplink.Now()), send)
+			m.played = append(m.played, played{number, b.duty.Epoch, sending})
 		}
 		return nil
 	})
