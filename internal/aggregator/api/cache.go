@@ -29,6 +29,7 @@ type bodyCache struct {
 	rendering singleflight.Group
 	// catchingUp is held to render a window that is recent, but not the latest. That decodes its whole list.
 	catchingUp sync.Mutex
+	plain      plainParts
 
 	mu     sync.Mutex
 	bodies *simplelru.LRU[bodyKey, *body]
@@ -100,17 +101,17 @@ func (b *borrowedBody) send(w http.ResponseWriter) {
 	} else {
 		b.body.announce(w)
 	}
-	var text []byte
 	for i := range len(b.body.parts) {
 		part, err := b.part(i, size)
-		if unpack && err == nil {
-			text, err = decompressor().DecodeAll(part, text[:0])
-			part = text
-		}
-		if err != nil {
+		switch {
+		case err != nil:
 			panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
+		case unpack:
+			err = b.cache.plain.write(patientWriter{w}, part)
+		default:
+			_, err = patientWriter{w}.Write(part)
 		}
-		if _, err := (patientWriter{w}).Write(part); err != nil {
+		if err != nil { // The answer is then shorter than announced.
 			return
 		}
 	}

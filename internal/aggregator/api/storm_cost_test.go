@@ -32,26 +32,41 @@ func stormy(t *testing.T) (_ *apitest.Cluster, get func(w http.ResponseWriter, p
 	}
 }
 
-func TestSlowReadersThatTakeNoCompressionHoldNoWholeStorm(t *testing.T) {
-	const windows = 6
+// heldByPlainReaders returns the MiB that stalled readers hold, with so many on each of some storms.
+func heldByPlainReaders(t *testing.T, windows, each int64) int {
 	c, get := stormy(t)
-	for range windows {
+	for range windows + 2 {
 		c.Decide(apitest.Lines(0, stormLines), nil)
+	}
+	for i := range int64(2) { // The process makes a compressor for each core, once.
+		get(httptest.NewRecorder(), fmt.Sprint("/v1/windows/", apitest.First+i), "")
 	}
 	before, resume := liveMiB(), make(chan struct{})
 	var waiting, reading sync.WaitGroup
-	waiting.Add(windows)
-	for i := range int64(windows) {
+	defer reading.Wait()
+	defer close(resume)
+	for i := range windows * each {
+		waiting.Add(1)
 		reading.Go(func() {
-			get(stalledReader{httptest.NewRecorder(), sync.OnceFunc(waiting.Done), resume, crc32.NewIEEE()}, fmt.Sprint("/v1/windows/", apitest.First+i), "")
+			get(stalledReader{httptest.NewRecorder(), sync.OnceFunc(waiting.Done), resume, crc32.NewIEEE()}, fmt.Sprint("/v1/windows/", apitest.First+2+i%windows), "")
 		})
 	}
 	waiting.Wait()
-	if held := liveMiB() - before; held > 3*windows { // One list is 7 MiB.
+	return liveMiB() - before
+}
+
+func TestSlowReadersThatTakeNoCompressionHoldNoWholeStorm(t *testing.T) {
+	const windows = 6
+	if held := heldByPlainReaders(t, windows, 1); held > 3*windows { // One list is 7 MiB.
 		t.Errorf("%d readers hold %d MiB", windows, held)
 	}
-	close(resume)
-	reading.Wait()
+}
+
+func TestPlainReadersOfOneStormShareItsText(t *testing.T) {
+	const readers = 30
+	if held := heldByPlainReaders(t, 1, readers); held > 7 {
+		t.Errorf("%d readers hold %d MiB", readers, held)
+	}
 }
 
 func TestFurtherReadersOfAStormsLateAlertsDoNotDecodeThem(t *testing.T) {
