@@ -7,9 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"sync/atomic"
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
@@ -21,6 +18,7 @@ import (
 )
 
 // The manual allows a voter 120 bytes for each line that has no address. The sender's copy of the request is not the voter's.
+// The heap is weighed at fixed points of the work, so the result does not depend on when the garbage collector runs.
 func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
 	const lines, budget = 200_000, 120
 	var handler http.Handler
@@ -38,31 +36,10 @@ func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
 	must.Do(json.Unmarshal([]byte(newCaller(t, c, 0, identity.Editor).get(http.StatusOK, "/v1/position")), &present))
 	request.Header.Set("Authorization", "Bearer "+c.Token(identity.Editor))
 	request.Header.Set(client.PositionHeader, present.Position)
-	grown := heapGrowth(func() { handler.ServeHTTP(answer, request) }) / lines
+	before, grown := liveMiB(), 0
+	c.Replicas[0].OnAppend(func() { grown = max(grown, (liveMiB()-before)<<20/lines) })
+	handler.ServeHTTP(answer, request)
 	runtime.KeepAlive(body)
 	same(t, "the status", answer.Code, http.StatusOK)
 	knownbug.Shows(t, grown > budget, "a label of one letter takes %d bytes for each line", grown)
-}
-
-// heapGrowth returns by how many bytes the live heap was larger at its peak during some work than before it.
-func heapGrowth(work func()) int64 {
-	live := func() int64 {
-		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(sample)
-		return int64(sample[0].Value.Uint64())
-	}
-	defer debug.SetGCPercent(debug.SetGCPercent(10))
-	liveMiB() // It empties the pools.
-	var peak atomic.Int64
-	var done atomic.Bool
-	var afterEachCollection func(before int64)
-	afterEachCollection = func(before int64) {
-		if peak.Store(max(peak.Load(), live()-before)); !done.Load() {
-			runtime.AddCleanup(new([64]byte), afterEachCollection, before)
-		}
-	}
-	afterEachCollection(live())
-	work()
-	done.Store(true)
-	return peak.Load()
 }

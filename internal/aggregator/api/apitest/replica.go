@@ -58,6 +58,7 @@ type Replica struct {
 	signOn    *signon.Provider
 	condition atomic.Int32
 	applied   int // under the cluster's lock
+	onAppend  func()
 
 	mu    sync.RWMutex
 	disk  *statetest.Disk
@@ -129,13 +130,31 @@ func (r *Replica) AlterKey(key []byte, change func(stored []byte)) {
 	r.disk.Set(key, stored)
 }
 
+// OnAppend has a function called in the midst of each command that appends to a stream.
+func (r *Replica) OnAppend(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.onAppend = do
+}
+
+type watchedTx struct {
+	raftlog.Tx
+	onAppend func()
+}
+
+func (tx watchedTx) Append(stream raftlog.Stream, seq uint64, value []byte) {
+	if tx.Tx.Append(stream, seq, value); tx.onAppend != nil {
+		tx.onAppend()
+	}
+}
+
 // catchUp applies the rest of the log, and returns the last outcome.
 func (r *Replica) catchUp() (outcome []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ; r.applied < len(r.cluster.log); r.applied++ {
 		var err error
-		if outcome, err = r.store.Apply(r.disk, r.cluster.log[r.applied]); err != nil {
+		if outcome, err = r.store.Apply(watchedTx{r.disk, r.onAppend}, r.cluster.log[r.applied]); err != nil {
 			r.cluster.t.Errorf("replica %d: %v", r.index, err)
 		}
 		r.store.Publish()
