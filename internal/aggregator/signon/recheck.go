@@ -41,7 +41,9 @@ func (p *Provider) Recheck(ctx context.Context, who identity.Identity, granted [
 		return granted, err
 	}
 	err := p.ask(ctx, p.rechecks, p.config.Consoles[0], func(ctx context.Context, d *discovery, _ oauth2.AuthCodeOption) error {
-		tokens, err := d.refresh(ctx, g.RefreshToken)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshPatience)
+		defer cancel()
+		tokens, err := d.refresh(oidc.ClientContext(ctx, p.refreshes), g.RefreshToken)
 		if err != nil {
 			return err
 		}
@@ -51,6 +53,8 @@ func (p *Provider) Recheck(ctx context.Context, who identity.Identity, granted [
 			return err
 		}
 		switch now, err := p.config.person(g.Subject, said); {
+		case said.find(p.config.NameClaim) == nil: // A refreshed ID token need not repeat it.
+			return fmt.Errorf("the provider's answer lacks %q", p.config.NameClaim)
 		case err != nil:
 			return fmt.Errorf("%w: %w", ErrWithdrawn, err)
 		case said["sub"] != g.Subject || !strings.EqualFold(now.Name, who.Name) || !now.Role.Includes(who.Role):
@@ -67,7 +71,7 @@ func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.T
 	if d.oauth.ClientSecret == "" {
 		styles = styles[1:]
 	}
-	var code string
+	var codes []string
 	for _, style := range styles {
 		config := oauth2.Config{ClientID: d.oauth.ClientID, ClientSecret: d.oauth.ClientSecret, Endpoint: oauth2.Endpoint{TokenURL: d.oauth.Endpoint.TokenURL, AuthStyle: style}}
 		tokens, err := config.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
@@ -78,14 +82,16 @@ func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.T
 		if !answered {
 			return nil, unreachable(err)
 		}
-		if code = answer.ErrorCode; code == "invalid_grant" || code == "access_denied" {
-			break
+		if code := answer.ErrorCode; code == "invalid_grant" || code == "access_denied" {
+			return nil, fmt.Errorf("%w: %s", ErrWithdrawn, code)
 		}
+		codes = append(codes, answer.ErrorCode)
 	}
-	if slices.Contains([]string{"invalid_grant", "access_denied", "invalid_request"}, code) { // Some say the last of a token that they have dropped.
-		return nil, fmt.Errorf("%w: %s", ErrWithdrawn, code)
+	// Some say this of a token that they have dropped, but others of the way that they do not take.
+	if codes = slices.Compact(codes); slices.Equal(codes, []string{"invalid_request"}) {
+		return nil, fmt.Errorf("%w: %s", ErrWithdrawn, codes[0])
 	}
-	return nil, fmt.Errorf("the provider refused the aggregator (%.40q): check client_id and client_secret", code)
+	return nil, fmt.Errorf("the provider refused the aggregator (%.40q): check client_id and client_secret", codes)
 }
 
 // refreshedClaims fails if the provider does not repeat the name and the groups. It need not send a new ID token.

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -140,6 +142,91 @@ func TestASessionOutlastsOutagesAndUsesEachRefreshTokenOnce(t *testing.T) {
 	must.Get(r.at(2, token).Raw(t.Context(), "/v1/incidents?stale=true"))
 	r.Replicas[2].Set(apitest.Healthy)
 	useLater(3)
+}
+
+func TestOnlyAVerdictOnItsHolderEndsASession(t *testing.T) {
+	for _, test := range []struct {
+		secretInHeader, secretInForm string
+		ends                         bool
+	}{
+		{"invalid_client", "invalid_request", false},
+		{"temporarily_unavailable", "invalid_request", false},
+		{"invalid_request", "temporarily_unavailable", false},
+		{"invalid_request", "invalid_request", true},
+		{"invalid_client", "invalid_grant", true},
+		{"access_denied", "invalid_client", true},
+	} {
+		t.Run(test.secretInHeader+", "+test.secretInForm, func(t *testing.T) {
+			r := newRig(t, ownCA)
+			token := must.Get(r.signIn(bo(nil))).Token
+			r.standIn(mockoidc.TokenEndpoint, func(w http.ResponseWriter, request *http.Request, _ http.Handler) {
+				code := test.secretInForm
+				if request.Header.Get("Authorization") != "" {
+					code = test.secretInHeader
+				}
+				say(w, http.StatusBadRequest, claims{"error": code})
+			})
+			r.Stall(5 * time.Minute)
+			if err := r.use(0, token); (err != nil) != test.ends {
+				t.Errorf("the session gave the error %v", err)
+			}
+		})
+	}
+}
+
+func TestASessionGoesOnIfARefreshSaysNothingOfItsHolder(t *testing.T) {
+	r, holder := newRig(t, ownCA), bo(nil)
+	holder.info = holder.signed
+	token := must.Get(r.signIn(holder)).Token
+	r.standIn(mockoidc.TokenEndpoint, func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+		holder.signed["email"], holder.signed["groups"] = nil, nil
+		next.ServeHTTP(w, request)
+	})
+	r.Stall(5 * time.Minute)
+	must.Do(r.use(0, token))
+}
+
+// afterOneRotation has a provider replace a session's refresh token, and deliver that answer in some way. It returns the outcome of the next check.
+func afterOneRotation(t *testing.T, deliver func(http.ResponseWriter)) error {
+	r := newRig(t, ownCA)
+	token := must.Get(r.signIn(bo(nil))).Token
+	var rotated atomic.Bool
+	r.standIn(mockoidc.TokenEndpoint, func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+		original, isNew := strings.CutSuffix(request.FormValue("refresh_token"), "+")
+		if isNew != rotated.Load() {
+			say(w, http.StatusBadRequest, claims{"error": "invalid_grant"})
+			return
+		}
+		request.Form.Set("refresh_token", original)
+		relay(w, request, next, func(answer claims) {
+			if answer["refresh_token"] = original + "+"; !rotated.Swap(true) {
+				deliver(w)
+			}
+		})
+	})
+	r.Stall(5 * time.Minute)
+	_ = r.use(0, token) // It starts the check, which may outlast it.
+	for session := (state.Session{}); session.Checked.IsZero() || session.Checking; time.Sleep(10 * time.Millisecond) {
+		var open bool
+		if session, open = r.Head().Sessions[identity.SessionKey(token)]; !open {
+			t.Fatal("the first check ended the session")
+		}
+	}
+	r.Stall(11 * time.Minute)
+	return r.use(0, token)
+}
+
+func TestASessionOutlastsARefreshThatIsSlowerThanASignInMayBe(t *testing.T) {
+	must.Do(afterOneRotation(t, func(http.ResponseWriter) { time.Sleep(6 * time.Second) }))
+}
+
+// Take two worlds in which a refresh gets no answer, and the next gets invalid_grant. In one the provider had replaced the token, and that answer
+// was lost. In the other the request was lost, and the holder has left since. The aggregators hear the same in both, and the second session must end.
+func TestLimitASessionEndsIfItsNewRefreshTokenIsLost(t *testing.T) {
+	err := afterOneRotation(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusGatewayTimeout) })
+	if err == nil || !strings.Contains(err.Error(), "has ended") {
+		t.Errorf("the session gave the error %v", err)
+	}
 }
 
 func TestOfflineAccessIsAskedForUnlessItWouldFailTheSignIn(t *testing.T) {

@@ -31,6 +31,8 @@ import (
 const (
 	// patience is all the time that the provider gets in one step. The console waits 8 s for an answer.
 	patience = 5 * time.Second
+	// refreshPatience is longer, since no request waits that long for it, and its answer may hold the only refresh token that still works.
+	refreshPatience = 30 * time.Second
 	// mostAtOnce bounds the requests that strangers can have an aggregator make of the provider.
 	mostAtOnce = 16
 	// rediscoverAfter is how long the provider's endpoints and keys are kept.
@@ -47,6 +49,8 @@ var ErrInterrupted = errors.New("the sign-on provider failed in mid sign-in, so 
 type Provider struct {
 	config config
 	http   *http.Client
+	// refreshes has its own connections, so that slow ones hold up no sign-in.
+	refreshes *http.Client
 	// Strangers can fill the turns of sign-ins, so rechecks have their own.
 	turns, rechecks *semaphore.Weighted
 	found           atomic.Pointer[discovery]
@@ -65,7 +69,8 @@ func newProvider(settings config, roots *x509.CertPool) *Provider {
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = mostAtOnce, mostAtOnce
 	return &Provider{
 		config: settings, http: &http.Client{Transport: outageAsError{transport}, Timeout: patience},
-		turns: semaphore.NewWeighted(mostAtOnce), rechecks: semaphore.NewWeighted(mostAtOnce),
+		refreshes: &http.Client{Transport: outageAsError{transport.Clone()}},
+		turns:     semaphore.NewWeighted(mostAtOnce), rechecks: semaphore.NewWeighted(mostAtOnce),
 	}
 }
 
