@@ -64,13 +64,13 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("no aggregator address given")
 	}
 	// A follower would take a request that cannot even be written for an outage, and wait for ever.
-	var addresses []string
-	for _, address := range config.Addresses {
+	config.Addresses = slices.Clone(config.Addresses)
+	for at, address := range config.Addresses {
 		address = strings.TrimSpace(address)
 		if !isHostPort(address) {
 			return nil, fmt.Errorf("aggregator %q is not host:port", address)
 		}
-		addresses = append(addresses, address)
+		config.Addresses[at] = address
 	}
 	if config.Token = strings.TrimSpace(config.Token); strings.ContainsFunc(config.Token, unicode.IsControl) {
 		return nil, errors.New("the token must be one line of text")
@@ -86,7 +86,7 @@ func New(config Config) (*Client, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Client{
-		addresses: addressBook{asked: addresses},
+		addresses: addressBook{asked: config.Addresses},
 		token:     config.Token,
 		timeout:   config.Timeout,
 		logger:    config.Logger,

@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
+	"net"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
@@ -25,6 +28,28 @@ func TestATokenOrAddressIsTrimmedOrElseRefusedAtOnce(t *testing.T) {
 		if _, err := client.New(client.Config{Addresses: []string{address}, CA: ca, Token: token}); err == nil {
 			t.Errorf("%q with a token of %d bytes was taken", address, len(token))
 		}
+	}
+}
+
+func TestAnAddressWithSpacesIsAskedAboutRemovalsToo(t *testing.T) {
+	c := apitest.New(t, apitest.Options{Replicas: 1})
+	asked := make(chan struct{})
+	reader := must.Get(client.New(client.Config{
+		Addresses: []string{c.Replicas[0].Address, " other.test:7400"}, CA: must.Get(folder.LoadClient(c.Dir, identity.Reader)).CA, Token: c.Token(identity.Reader),
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == c.Replicas[0].Address {
+				return new(net.Dialer).DialContext(ctx, network, address)
+			}
+			close(asked)
+			return nil, net.ErrClosed
+		},
+	}))
+	defer reader.Close()
+	must.Get(reader.Pin(c.Replicas[0].Address).Me(t.Context()))
+	select {
+	case <-asked:
+	case <-time.After(20 * time.Second):
+		t.Error("the token was sent, and the other address was never asked")
 	}
 }
 
