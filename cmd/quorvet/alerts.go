@@ -139,6 +139,9 @@ func (r alertReader) withAddendum(ctx context.Context, list *client.Late, show f
 	switch {
 	case errors.Is(err, client.ErrNotFound): // Aggregators of 0.5.0 have no addenda.
 		return nil
+	case errors.Is(err, client.ErrUnavailable): // The list is final, and needs no majority. An open addendum does.
+		r.printer.Notice(fmt.Sprintf("its addendum is not known: %v", err))
+		return nil
 	case len(alerts) == 0:
 		return err
 	}

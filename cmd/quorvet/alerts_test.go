@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -99,4 +100,15 @@ func TestAlertsShowsWhatAnOpenListHas(t *testing.T) {
 	if got := c.run("alerts --late --csv", ""); !strings.Contains(got, "line-6,") || !strings.HasSuffix(got, "not final yet") {
 		t.Errorf("--late printed %s", got)
 	}
+}
+
+func TestAlertsShowsAnIncompleteListWithoutAMajority(t *testing.T) {
+	c := newTerminal(t)
+	const window = apitest.First + 1
+	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6}, 0), &state.AppendRecord{Window: window})
+	c.Commit(state.NewConclude(&state.Extend{Late: *state.NewLate(window, apitest.Alerts([]uint32{6}), true, false)}, []uint32{0}))
+	for _, replica := range c.Replicas {
+		replica.Set(apitest.CutOff)
+	}
+	c.expect(fmt.Sprint("alerts --late --window ", window), "", "line-6")
 }
