@@ -112,7 +112,7 @@ func (s *server) pageWorstFirst(c *call, found []incident.Incident, tracked int6
 	c.cursor(&cursor)
 	ids := cursor.ids(c)
 	settled := func(i incident.Incident) bool {
-		return !i.State.Live() && cursor.At.Sub(i.Ended) > incident.Reopen*schedule.Window
+		return !i.State.Live() && cursor.At.Sub(i.ClosedAt()) > incident.Reopen*schedule.Window
 	}
 	found = slices.DeleteFunc(found, func(i incident.Incident) bool {
 		if r := cursor.Last; r != nil && settled(i) {

@@ -27,3 +27,23 @@ func TestAnOutageThatIsFoundAfterwardsRingsAndEndsUnlessItWasSilenced(t *testing
 		})
 	}
 }
+
+func TestANewLeaderDoesNotRingAgainForAnOutageOfHoursAgo(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(2)
+		var windows []int64
+		for range 2 {
+			window := c.Decide(nil, nil, port)
+			c.Must(t, &state.Miss{Window: window})
+			windows = append(windows, window)
+		}
+		c.Play(incident.Reopen)
+		for _, window := range windows {
+			c.Late(window, port...)
+			c.Play(30)
+			c.stop()
+			c.failOver()
+		}
+		m.expect(t, nil, critical)
+	})
+}

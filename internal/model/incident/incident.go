@@ -94,6 +94,8 @@ type Incident struct {
 	Updated   time.Time `json:"updated"`
 	Escalated time.Time `json:"escalated,omitzero"` // when it went from Warning to Critical
 	Ended     time.Time `json:"ended,omitzero"`     // when it was resolved or merged
+	// Closed is when one that is Past was resolved, which can be hours after Ended. See ClosedAt.
+	Closed time.Time `json:"closed,omitzero"`
 
 	Flapping   bool  `json:"flapping"`
 	Flaps      int   `json:"flaps"`                 // relapses after it looked well
@@ -152,9 +154,12 @@ type Note struct {
 // Paging reports whether the incident is one to wake someone for.
 func (i *Incident) Paging() bool { return i.State.Live() && i.Severity == Critical }
 
+// ClosedAt returns when an incident stopped being live. How long it is remembered counts from then.
+func (i *Incident) ClosedAt() time.Time { return cmp.Or(i.Closed, i.Ended) }
+
 // CanReopen reports whether a resolved incident would come back under its id.
 func (i *Incident) CanReopen(now time.Time, window time.Duration) bool {
-	return i.State == Resolved && now.Sub(i.Ended) <= Reopen*window
+	return i.State == Resolved && now.Sub(i.ClosedAt()) <= Reopen*window
 }
 
 // WorstFirst orders incidents by their state, their severity and their size. Of equal ones the newer is first.

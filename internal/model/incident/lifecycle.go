@@ -231,7 +231,11 @@ func (t *Tracker) advanceRecovery(c *tracked) {
 		c.State, c.Since = Recovering, t.window
 		c.note(EventRecovering)
 	case t.window-c.Since >= c.hold():
-		c.State, c.Ended = Resolved, cmp.Or(c.Ended, t.now)
+		if c.State = Resolved; c.Past {
+			c.Closed = t.now
+		} else {
+			c.Ended = t.now
+		}
 		c.note(EventResolved)
 	}
 }

@@ -94,7 +94,7 @@ func (t *Tracker) pastIncident(lines lineset.Set, news bool) *tracked {
 	c := t.open(Fault, t.topology.scope(site{tierLine, lines.First()}, lines.First()))
 	c.Past, c.State, c.Ended, c.Sample = true, Recovering, c.Opened, t.sample(lines)
 	if c.note(EventOpened); !news {
-		c.State, c.Since = Resolved, 0 // It has had no ticket.
+		c.State, c.Closed, c.Since = Resolved, t.now, 0 // It has had no ticket.
 		c.note(EventResolved)
 	}
 	return c

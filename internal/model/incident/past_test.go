@@ -66,3 +66,20 @@ func TestPastWorkPagesIfItOutlastedItsSilence(t *testing.T) {
 		t.Error(s.titles())
 	}
 }
+
+func TestAnOutageOfHoursAgoIsOneIncidentThoughItsBacklogComesSlowly(t *testing.T) {
+	t.Parallel()
+	for pages, silences := range [][]incident.Silence{silenceOf(incident.Place{Node: "olt-0"}), nil} {
+		s := newTown(t)
+		first := s.window + 1
+		s.play(50, seen{undecided: span(0, 128)})
+		s.play(2*incident.Reopen, seen{})
+		for n := range int64(50) {
+			s.commit(s.tracker.Late(first+n, true, s.clearAlerts(span(0, 128)), silences...))
+			s.play(1, seen{})
+		}
+		if len(s.saved) != 1 || s.pages() != pages || !s.saved[0].Ended.Equal(schedule.End(first+49)) {
+			t.Errorf("%d incidents and %d pages, want 1 and %d; the first ended at %v", len(s.saved), s.pages(), pages, s.saved[0].Ended)
+		}
+	}
+}

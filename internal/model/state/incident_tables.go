@@ -35,7 +35,7 @@ const (
 	tableFormer    table = "incident/f/" // by id and window: the evidence with which it opened, once it has relapsed
 	tableHistory   table = "incident/h/" // by id and sequence number: its events, which outlive the stream's
 	tableLive      table = "incident/l/" // by id; an index
-	tableEnded     table = "incident/e/" // by the millisecond of its end and id; an index
+	tableEnded     table = "incident/e/" // by the millisecond of its ClosedAt and id; an index
 	tableSilences  table = "incident/s/" // by id
 	tableMeasured  table = "incident/j/" // by the first of measuredRow line ids: those that have ever had a verdict
 	tableSightings table = "incident/y/" // by topic and slot
@@ -84,7 +84,7 @@ func indexKey(i *incident.Incident) []byte {
 	if i.State.Live() {
 		return tableLive.key(uint64(i.ID))
 	}
-	return tableEnded.key(uint64(i.Ended.UnixMilli()), uint64(i.ID))
+	return tableEnded.key(uint64(i.ClosedAt().UnixMilli()), uint64(i.ID))
 }
 
 func (c *change) appendEvent(event incident.Event) (err error) {
