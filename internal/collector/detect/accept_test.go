@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -128,5 +129,35 @@ func TestAFallInTrafficThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A flood widens its own tolerance, and a recent fall its own noise.
+func TestAToleratedFaultOfACounterAlertsWheneverTheConfigIsUndone(t *testing.T) {
+	t.Parallel()
+	for metric, rates := range map[string][2]float64{"ifInErrors": {0.1, 200}, "ifOutErrors": {0, 200}, "ifHCInOctets": {1e6, 5e4}} {
+		for _, windows := range []int{10, 20, 30, 45, 200} {
+			t.Run(fmt.Sprint(metric, windows), func(t *testing.T) {
+				b, faulty := newBench(t, 10, Config{}), false
+				b.metric = metric
+				s := polled(running(func(line, _ int) float64 {
+					rate := rates[int(oneIf(faulty && line == 0))]
+					if rate > 1 {
+						return math.Round(rate * b.noisy(0, 0) / 100)
+					}
+					return b.poisson(rate)
+				}))
+				b.quiet(100, s)
+				b.Reconfigure(tolerant(1e7))
+				faulty = true
+				b.quiet(windows, s)
+				b.Reconfigure(Config{})
+				b.within(10, s)
+				b.alerting(50, s)
+				faulty = false
+				b.alertsOf(10, s)
+				b.quiet(100, s)
+			})
+		}
 	}
 }

@@ -121,8 +121,9 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) {
 		return
 	}
 	s := m.at(siblings[at].slot)
-	b := &s.Baseline
-	stayed := b.Age >= WarmUp && !s.apart(m, b.Level, l.Usual) || s.traffic(m) && !farUnder(b.Level, l.Usual-l.Below)
+	b, healthy := &s.Baseline, series{Reader: s.Reader, Baseline: baselineFrom(l)} // A fault may have widened its own tolerance and noise.
+	healthy.Baseline.Fractional, healthy.Baseline.Varied = b.Fractional, b.Varied
+	stayed := b.Age >= WarmUp && !healthy.apart(m, b.Level, l.Usual) || s.traffic(m) && !farUnder(min(b.Level, b.Last), l.Usual-l.Below)
 	if !s.faulty() && !stayed && s.take(m, l) {
 		s.Own = noted.Own
 	}
