@@ -5,6 +5,7 @@ The test chose at once, so one of each pair was wrong. [Earlier attempts](detect
 
 **Choice.** A line is blind only for as long as a daily cycle could explain it: 13 hours if it has not turned, and a day in all. Then it alerts.
 Inside the test it is a fault throughout, so nothing is learnt from it. A jump, or an alert that has been told, ends the wait.
+[A later test](baseline-fixes-tested.md) limited the wait for a swing, and for traffic, to a baseline's first day.
 
 **What failed.**
 

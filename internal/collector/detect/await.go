@@ -13,11 +13,15 @@ func (t *sideTest) awaitsADay() bool {
 	s, b, f := t.series, &t.series.Baseline, &t.series.Fault
 	now, step := s.Reader.LastTime, &b.Slight
 	mostlyBack := s.Departed && f.Under && s.traffic(t.m) && !t.m.stated() && !t.fellFar() && t.distance() < 0 && t.distance() > f.Onset/2
-	if mostlyBack && f.MostlyBack == 0 && f.Seconds >= float32(slowLeg.Seconds()) { // Demand has had time to change.
-		f.MostlyBack = now
+	if mostlyBack && f.WaitEnds == 0 { // It waits only if demand has had time to change, and its daily range is unknown.
+		f.WaitEnds = now + int64(oneDay)*int64(oneIf(f.Seconds >= float32(slowLeg.Seconds()) && b.Stood < longestFormer))
 	}
 	slight := t.slowlyPolled() && step.Since != 0 && math.Abs(b.Last-step.From-float64(step.Size)) <= t.far
-	return s.maySwing(t.m) || slight && time.Duration(now-step.Since) < oneDay || mostlyBack && time.Duration(now-f.MostlyBack) < oneDay
+	if s.maySwing(t.m) || slight && time.Duration(now-step.Since) < oneDay {
+		f.Waited = f.Seconds + float32(max(t.window, time.Duration(s.Reader.Interval)).Seconds())
+		return true
+	}
+	return mostlyBack && now < f.WaitEnds
 }
 
 // maySwing takes a window that would alert, and reports whether it may be in the first swing of a daily cycle, or in a later one that the baseline does not follow.
@@ -34,11 +38,11 @@ func (s *series) maySwing(m *metric) bool {
 	grown := max(m.settling(b.Home.Level+float64(t.Peak)*m.settling(b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
 	slow := math.Abs(float64(c.Away-c.Slow)) <= swingSpeed*grown+noise
 	inTime := age < turnsWithin || turned && age < oneDay
-	first := slow && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0
+	first := slow && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
 	due := c.due(side, s.Reader.LastTime)
 	again := due > 0 && m.quantity != decibels && peak <= due+max(1, due/10) // A signal's baseline follows its swing.
 	if !first && !again || !inTime || t.Out < float32(slowLeg.Seconds()) || t.Jumps == jumpWindows || noReading(s.Reader.LastValue) {
-		t.Told = t.Told || s.Departed
+		t.Told = t.Told || s.Departed || !slow && !again
 		return false
 	}
 	return !t.Told && (t.Jumps == 0 || t.Alerted)

@@ -45,7 +45,8 @@ type trip struct {
 	Out, Back float32 // seconds in the middle of each way
 	Alerted   bool
 	Jumps     uint8 // windows in a row that were far from the smoothed level. It stays at jumpWindows.
-	Told      bool  // it has alerted while it was unlike a swing
+	Told      bool  // it has alerted while it was unlike a swing, or has been too quick for one
+	Late      bool  // it began after the gauge's first day, which would have shown a daily cycle
 	Strayed   bool  // it has outlasted any cycle
 }
 
@@ -88,7 +89,7 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 		return
 	}
 	if peak == 0 {
-		t.From = now
+		t.From, t.Late = now, c.Record.Watched == float32(oneDay.Seconds())
 	}
 	t.Peak, t.Alerted = sign*max(peak, away), t.Alerted || s.faulty()
 	t.Out += float32(elapsed.Seconds() * oneIf(peak < tripCounts))

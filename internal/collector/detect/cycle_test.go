@@ -167,6 +167,7 @@ func TestASlowDecayOfAGaugeThatOnceSwungIsNotLearnt(t *testing.T) {
 	if healthy > 0 {
 		t.Errorf("%d of 100 windows are healthy at the end", healthy)
 	}
+	b.alerting(100, s)
 }
 
 // Its first rise looks like a small step.

@@ -128,7 +128,7 @@ func (t *sideTest) testStep() float64 {
 	if !step.Found && p <= alertAt {
 		b.move(step.From)
 		t.measure(t.m, s, t.values)
-		if step.Found = true; !s.Departed {
+		if step.Found = true; s.Fault.Probation == 0 {
 			step.Since = s.Reader.LastTime
 		}
 	}

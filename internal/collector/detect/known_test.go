@@ -61,6 +61,8 @@ func TestALastingRiseOfAnErraticMetricIsNotHealthy(t *testing.T) {
 	if healthy > 0 {
 		t.Errorf("%d of 100 windows are healthy after a day at a thousand times the level", healthy)
 	}
+	b.alert = alertAt
+	b.alerting(100, risen)
 }
 
 // A download gives the same samples until it ends, and must not alert.

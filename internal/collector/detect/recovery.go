@@ -49,7 +49,8 @@ type fault struct {
 	Under         bool    // its level is under the baseline
 	Unsteady      bool    // it has come back during its probation
 	Trickle       trickle
-	MostlyBack    int64 // since when a fall of traffic has been, or 0
+	Waited        float32 // of its Seconds, those before it alerted: see await.go
+	WaitEnds      int64   // for traffic that is mostly back, or 0
 	// Stayed says that its last level was where it Stands. If not, LeftAt is the time of the last sample that was, or 0.
 	Stayed bool
 	LeftAt int64
@@ -92,7 +93,7 @@ func (t *sideTest) follow(p, told float64, elapsed time.Duration) (verdict float
 			f.Under = !f.Under
 		}
 		if !s.Departed {
-			f.Unsteady, f.Seconds = f.P > 0, 0 // A probation that Suspect began has had no alert to relapse from.
+			f.Unsteady, f.Seconds, f.Waited = f.P > 0, 0, 0 // A probation that Suspect began has had no alert to relapse from.
 			s.Alerts = min(s.Alerts+1, restlessAlerts+1)
 		} else {
 			f.Seconds += float32(min(elapsed, 2*max(t.window, time.Duration(s.Reader.Interval))).Seconds())
@@ -250,7 +251,7 @@ func (m *metric) improves(move float64) bool {
 
 // overdue reports whether accept_after makes a series' level its baseline now.
 func (s *series) overdue(m *metric, at moment) bool {
-	lasted := time.Duration(s.Fault.Seconds*1e3)*time.Millisecond + max(time.Duration(at.length), time.Duration(s.Reader.Interval))
+	lasted := time.Duration((s.Fault.Seconds-s.Fault.Waited)*1e3)*time.Millisecond + max(time.Duration(at.length), time.Duration(s.Reader.Interval))
 	if at.acceptAfter == 0 || !s.Departed || s.Fault.Within > 0 || lasted < at.acceptAfter {
 		return false
 	}
@@ -270,7 +271,9 @@ func (s *series) accept(m *metric) {
 // acceptOverdue applies accept_after. Nobody has said that the change is harmless, so its repair is no fault either.
 func (s *series) acceptOverdue(m *metric, at moment) {
 	if old := s.Baseline.Anchor; s.overdue(m, at) {
+		own := s.Own || s.Inherited // Only then were its alerts reported. Its anchor must not bring them back.
 		s.forgetBaseline()
+		s.Own = own
 		s.Baseline.Former = former{Level: old, Seconds: longestFormer, Accepted: true}
 	}
 }

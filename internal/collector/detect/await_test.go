@@ -1,0 +1,114 @@
+package detect
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// fading has line 0 move evenly by so much between two hours, and stay there.
+func (b *bench) fading(level, by, noise, from, until float64) signal {
+	return every(60, func(line, second int) float64 {
+		done := min(max((float64(second)/3600-from)/(until-from), 0), 1)
+		return level + noise*b.random.NormFloat64() + oneIf(line == 0)*by*done
+	})
+}
+
+// So young and small a collector is not certain of it, but its p-values raise an alert in a small fleet.
+func TestADecayThatHasAlertedGoesOnAlertingOnceItLevelsOff(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 10, Config{})
+	b.metric, b.alert = "rx_power_dbm", 1e-5
+	s := b.fading(-18, -12, 0.1, 2, 5)
+	b.within(5*360, s)
+	b.alertsOf(60, s)
+	b.alerting(4*360, s)
+}
+
+func TestADecayDoesNotWaitIfAWholeDayHasShownNoCycle(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		metric           string
+		level, by, noise float64
+	}{{"rx_power_dbm", -18, -12, 0.1}, {"rtt_ms", 20, 60, 0.5}, {"level", 100, -60, 1}} {
+		t.Run(c.metric, func(t *testing.T) {
+			b := newBench(t, 10, Config{})
+			b.metric, b.alert = c.metric, alertAt
+			s := b.fading(c.level, c.by, c.noise, 26, 38)
+			b.quiet(26*360, s)
+			b.within(7*360, s)
+		})
+	}
+}
+
+func TestAcceptAfterCountsFromTheEndOfTheWait(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{time.Minute, time.Hour, 4 * time.Hour} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			b := newBench(t, 10, Config{AcceptAfter: after})
+			b.metric, b.alert = "rx_power_dbm", alertAt
+			s := b.fading(-18, -12, 0.1, 2, 8)
+			if alerts, want := b.alertsOf(22*360, s), int(after/(10*time.Second)); alerts <= want-6 || alerts > want { // A poll is six windows.
+				t.Errorf("%d windows alert, and not %d", alerts, want)
+			}
+			b.sighted(100, s)
+		})
+	}
+}
+
+func TestAPartialRepairOfAShortFallGoesOnAlerting(t *testing.T) {
+	t.Parallel()
+	b, s := afterAFall(t, 60, 0.6)
+	b.alerting(720, s)
+}
+
+func TestAPartialRepairGoesOnAlertingIfAWholeDayHasShownNoSuchDemand(t *testing.T) {
+	t.Parallel()
+	b, times := newBench(t, 8, Config{}), 1.0
+	b.metric = "ifHCInOctets"
+	s := every(60, running(func(line, _ int) float64 { return math.Round(1e4 * b.noisy(0, 0) * (1 + (times-1)*oneIf(line == 0))) }))
+	b.quiet(26*360, s)
+	times = 0.1
+	b.alertsOf(400, s)
+	times = 0.6
+	b.alerting(400, s)
+}
+
+// The step is so near its bound that its alert has gaps, and with this seed the test of slight steps finds it in one.
+func TestAStepThatHasAlertedAtSlowPollsDoesNotBeginToWait(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	b.random, b.alert = rand.New(rand.NewPCG(30, 3)), alertAt
+	healthy := func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }
+	b.quiet(windowsADay/2, every(120, healthy))
+	if b.alertsOf(72, every(120, with(plus(healthy, -24), healthy))) == 0 {
+		t.Fatal("the step did not alert")
+	}
+	if alerts := b.alertsOf(2400, every(120, with(plus(healthy, -14), healthy))); alerts < 2000 {
+		t.Errorf("%d of the next 2,400 windows alert", alerts)
+	}
+}
+
+func TestKnownIssueASlightStepAtSlowPollsIsOnlyBlindForADay(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	b.alert = alertAt
+	healthy := func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }
+	b.quiet(2*windowsADay, every(300, healthy))
+	alerts := b.alertsOf(windowsADay, every(300, with(plus(healthy, -14), healthy)))
+	knownbug.Shows(t, alerts == 0, "after two days with no cycle, a step alerts in %d windows of its first day", alerts)
+}
+
+func TestKnownIssueADelayThatTreblesEveryDayIsBlindAtItsHeight(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric = "rtt_ms"
+	s := b.swinging(20, 40, 0.2)
+	b.quiet(2*windowsADay, s)
+	healthy := b.healthyOf(windowsADay, s)
+	knownbug.Shows(t, healthy < windowsADay, "%d windows of its third day are blind", windowsADay-healthy)
+}
