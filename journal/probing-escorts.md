@@ -83,7 +83,7 @@ A check would pass the limit, so a majority must instead lose 41 probes between 
 | 3 | 33, 0 | 40, 37 | 35 s, 85 s |
 | 5 | 9, 1 | 40, 19 | 45 s, 95 s |
 
-With 21 members nothing changes. [Checks](probing-limited.md#floods) would be quicker and stronger, if a silent line were allowed more pings than its stated limit.
+This was [undone](bugs/low-limit-misses-outages.md), since it missed outages. With 21 members it changed nothing. [Checks](probing-limited.md#floods) would be quicker and stronger, if a silent line were allowed more pings than its stated limit.
 
 ## A modem that turns very strict: another failure
 

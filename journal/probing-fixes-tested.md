@@ -37,3 +37,31 @@ Seen once, and not followed up: a line that was repaired at a new address during
 - The tests of floods are stricter: 25 pings a second must not alert, and the known issue remains at 100.
 - The gateway's test is ordinary now, and real pings left both lines blind.
 - The proofs of both limits on undated leases hold.
+
+## Escorts and trials
+
+Somebody who did not write [them](probing-escorts.md) ran three real collectors against 19 kinds of line, with limits and loss by nftables and a tunnel.
+The runs compared 0.5.0, the builds before and after the change, and an upgrade from 0.5.0. Larger committees, liars and the warm-up were compared only in simulation.
+
+| find | from these fixes | now |
+| --- | --- | --- |
+| [Outages missed under a low stated limit](bugs/low-limit-misses-outages.md) | Yes | Undone |
+| [A lossy line healthy after its trial](bugs/trial-passes-lossy-line.md) | Yes | Fixed |
+| [A right limit passed](bugs/outage-in-trial-lifts-limit.md) | Yes | Fixed, but for rare chance |
+| [Escorts that keep a modem blind](bugs/escorts-blind-periodic-modem.md) | Yes | Fixed |
+| [An alert revived after its repair](bugs/chance-loss-revives-proof.md), in simulation | Yes | Much rarer |
+| [An outage within a trial](bugs/outage-in-trial-is-blind.md) | Yes | Open |
+| [Modems with long periods](bugs/periodic-modem-alerts.md) | No | Open |
+
+**What held.** Foreign pings and shuffled answers raised no alert on real collectors. Dead lines with measured limits alerted as soon as before, and alerts stood through the upgrade.
+The warm-up's change added no false alert, and nine lost probes still alert on a new collector.
+
+**The changed tests.**
+
+- The lab's ordered network hid no false alert on a line that was never faulty: the whole suite was run on the old one. One test failed there, by 7 alerts that outlasted a repair. That case also fails on 2 of 12 unused seeds of the new network, and belongs to the known issue of such alerts. `TestAnswersInAnyOrderRaiseNoAlert` now covers shuffled answers.
+- The deleted test of swells required seven quiet minutes on 20 strict modems, and its successor on one. The 20 are back.
+- The tests of floods are as they were before, since that fix is undone.
+- The proofs of both new limits hold. That of the lost path builds both worlds with one function, so its argument is in the comment.
+- The other replacements are as strict.
+
+The new test of periodic modems first allowed 1% of blind verdicts. The build before escorts fails that too, so it allows 10%. The bug gave 42% to 100%.

@@ -6,8 +6,6 @@
 
 **Cause.** A stated limit gets no check, and so few members can lose seven probes each by chance.
 
-**Fix.** A majority must lose [enough between them](../probing-escorts.md) to rule out such a flood.
+**Fix.** Open. A majority was made to lose [enough between them](../probing-escorts.md) to rule out such a flood. That [missed outages](low-limit-misses-outages.md), and was undone.
 
-**Test.** `TestASmallFloodRaisesNoAlertUnderAStatedLimit`.
-
-**Cost.** In a small committee such a line, if dead, alerts 50 s later, and a shorter outage is only blind. Ten pings a second still do it.
+**Test.** `TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead`.

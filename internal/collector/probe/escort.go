@@ -18,18 +18,26 @@ import (
 const (
 	mostEscorts = 4
 	// An alert stands for at most provenFor after a lost ping, which is four turns in a committee of 21. Then the line is blind.
-	provenFor = 105 * time.Second
+	// One loss may be chance, so the one before it must be as recent, or within provenTurns.
+	provenFor, provenTurns = 105 * time.Second, 8
 	// Each answer that follows another adds one to the trust in a path, and each that was overtaken costs overtakingCost.
 	// A path that reorders enough pings to look lossy seldom reaches enoughTrust.
 	enoughTrust, mostTrust, overtakingCost = 60, 200, 100
+	// A modem that counts its answers over some seconds loses the next probes to the escorts themselves.
+	// So they rest once mostFruitless turns in a row have proved nothing. One that begins a silence counts as allLost.
+	mostFruitless, allLost = 64, 8
+	// They leave statedSlack of a stated limit unused, since fast probes do not keep exact time.
+	statedSlack = 0.04
 )
 
 // escorts is what they have shown a member of one line.
 type escorts struct {
 	losses    detect.Losses // that the modem's limit cannot explain
 	lostAt    time.Duration // when the loss was last seen to go on
+	beforeAt  time.Duration // and the time before that
 	trust     int
-	restUntil time.Duration // A path that has lost all trust gets no escorts until then.
+	fruitless int           // turns, since a loss was last proven or the line seemed well
+	restUntil time.Duration // The line gets no escorts until then.
 }
 
 // escortsDue returns how many the probe of a turn gets, at a moment of the cluster's time. A line that seems well or dead gets none.
@@ -46,6 +54,9 @@ func (l *line) escortsDue(at time.Duration) int {
 	}
 	// A stated limit is never passed. Each turn gets the pings that a committee at full speed would leave over until the next.
 	spare := l.rate - float64(l.Seats)/l.pace.Seconds()
+	if l.pace < l.turn {
+		spare -= statedSlack * l.rate
+	}
 	next := at + l.turn/time.Duration(l.Seats)
 	return min(int(math.Floor(spare*next.Seconds())-math.Floor(spare*at.Seconds())), mostEscorts)
 }
@@ -87,11 +98,12 @@ func (e *escorts) noteOrder(group []flight) {
 func (l *line) judgeEscorts(group []flight, pace detect.Pace, law detect.Probing) {
 	e := l.escorts
 	if e != nil && !group[0].answered && l.recent.lossy {
-		e.lostAt = group[0].sent
+		e.noteLoss(group[0].sent)
 	}
 	if len(group) == 1 || group[0].stalled {
 		return
 	}
+	l.countFruitless(group)
 	for _, f := range group[1+slices.IndexFunc(group, wasAnswered):] {
 		if f.answered {
 			e.trust = min(e.trust+1, mostTrust)
@@ -100,7 +112,8 @@ func (l *line) judgeEscorts(group []flight, pace detect.Pace, law detect.Probing
 	for i, f := range group {
 		if !f.answered && slices.ContainsFunc(group[i:], wasAnswered) {
 			e.losses.Add(true, pace, law)
-			if e.lostAt, pace.Rested = f.sent, 0; f.escort || f.excused {
+			e.noteLoss(f.sent)
+			if e.fruitless, pace.Rested = 0, 0; f.escort || f.excused {
 				l.recent.weighLoss(law.Chance(pace), l.Seats)
 			}
 		}
@@ -115,9 +128,30 @@ func (l *line) judgeEscorts(group []flight, pace detect.Pace, law detect.Probing
 	}
 }
 
+// countFruitless takes a probe and its escorts, before any proof among them starts the count again.
+func (l *line) countFruitless(group []flight) {
+	switch e := l.escorts; {
+	case !l.recent.lossy:
+		e.fruitless = 0
+	case e.fruitless >= mostFruitless:
+		e.fruitless, e.restUntil = 0, group[0].sent+rest
+	case l.losses.Silent() == 1 && !slices.ContainsFunc(group, wasAnswered):
+		e.fruitless += allLost
+	default:
+		e.fruitless++
+	}
+}
+
+// noteLoss takes a lost ping. Those that are close together may be one harmless burst.
+func (e *escorts) noteLoss(sent time.Duration) {
+	if sent-e.lostAt > 2*timeout {
+		e.beforeAt, e.lostAt = e.lostAt, sent
+	}
+}
+
 // proven returns the evidence of loss that no limit explains, as it stands at some time.
-func (e *escorts) proven(at time.Duration) float64 {
-	if e == nil || e.trust < enoughTrust || at-e.lostAt > provenFor {
+func (e *escorts) proven(at, turn time.Duration) float64 {
+	if e == nil || e.trust < enoughTrust || at-e.lostAt > provenFor || at-e.beforeAt > max(provenFor, provenTurns*turn) {
 		return 0
 	}
 	return e.losses.Evidence()

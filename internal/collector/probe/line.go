@@ -189,7 +189,7 @@ func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bo
 	l.losses.Add(lost, pace, law)
 	l.remember(f, law.Chance(pace))
 	l.judgeEscorts(group, unexcused, law)
-	pace.Lossy, pace.Proven = l.limited && l.recent.lossy, l.escorts.proven(f.sent)
+	pace.Lossy, pace.Proven = l.limited && l.recent.lossy, l.escorts.proven(f.sent, l.turn)
 	pace.Unproven = l.ownDoing(f, pace, law)
 
 	tell = repaired && !pace.Unproven || again && l.watching && !l.losses.Found()

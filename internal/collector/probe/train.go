@@ -1,9 +1,6 @@
 package probe
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Many modems answer only so many pings a second. A committee that sped up past that limit would cause the loss that it
 // looks for, and so speed up for good. A member therefore goes no faster than its share of a rate that it has seen the modem answer.
@@ -26,8 +23,6 @@ const (
 	checkAgain       = 10 * time.Minute
 	// longestCheck is enough to win an answer from the strictest modem, against a flood at trainRate and the other members' checks.
 	longestCheck = 2 * longestTrain
-	// A check would pass a stated limit. There a majority's lost probes must instead give floodOdds against smallFlood pings a second.
-	smallFlood, floodOdds = 4, 1e4
 )
 
 // A calendar gives each seat in turn a slot for a train on one line. All members work it out alike,
@@ -182,13 +177,9 @@ func (p *Prober) bookTrain(l *line) {
 // checks reports whether a line's silence needs a check.
 func (l *line) checks() bool { return l.limited && l.measured && !l.eager }
 
-// mayBeFlooded reports whether somebody else's pings may still explain the line's silence, if the probe in hand is lost too.
+// mayBeFlooded reports whether somebody else's pings may still explain the line's silence. In a trial they are the other members'.
 func (l *line) mayBeFlooded() bool {
-	if l.measured || !l.limited {
-		return l.checks() && !l.modem.Deaf
-	}
-	lost := (l.unexcused + 1) * (l.Seats/2 + 1)
-	return l.trial.open || math.Pow(1+max(l.rate, 1)/smallFlood, float64(lost)) < floodOdds
+	return l.checks() && !l.modem.Deaf || l.trial.open
 }
 
 // checkSilence begins a check of a limited modem that has fallen silent, since somebody else's pings may be using up its answers.

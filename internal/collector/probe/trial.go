@@ -15,9 +15,16 @@ const (
 type trial struct {
 	limit   float64
 	until   time.Duration // when the members slow down
-	lead    int           // of its lost probes over the answered ones, until then
+	sent    int           // probes until then
+	lost    int           // of those
+	longest int           // of those, the most in a row
 	answers int           // since then, less some for each loss
 	open    bool          // it has no result yet, so the committee's own speed may explain a silence
+}
+
+// drained reports whether most probes at full speed were lost, and not to one outage. A limit also takes its share of the others.
+func (t *trial) drained() bool {
+	return 2*t.lost > t.sent && 3*(t.lost-t.longest-1) > t.sent-t.longest
 }
 
 // bookTrial begins one, if the line's budget rests on a limit that has had none.
@@ -36,20 +43,19 @@ func (p *Prober) judgeTrial(f *flight) {
 	switch {
 	case !t.open:
 	case f.sent < t.until && f.answered:
-		t.lead--
+		t.sent++
 	case f.sent < t.until:
-		t.lead++
+		t.sent, t.lost, t.longest = t.sent+1, t.lost+1, max(t.longest, l.losses.Silent())
 	case !f.answered && f.sent < t.until+l.turn: // Some members may have yet to slow down.
-	case !f.answered:
+	case !f.answered, l.escorts != nil && l.escorts.lostAt >= f.sent:
 		t.answers -= trialTurns / 2
 		t.open = t.answers >= -trialTurns/2 && l.losses.Silent() < 2
-	case t.lead <= 0:
+	case !t.drained():
 		t.open, l.modem.Learnt = false, Learnt{Rate: t.limit, Stated: t.limit}
 		p.Host.Learn(l.Line, l.modem.Learnt)
 	case t.answers == trialTurns:
 		p.disbelieve(l)
 	default:
-		l.modem.fell = t.answers == 0
 		t.answers++
 	}
 }

@@ -13,10 +13,14 @@ import (
 )
 
 // A Modem answers Rate pings a second, and can save up to Burst answers. The zero Modem has no limit.
-type Modem struct{ Rate, Burst float64 }
+type Modem struct {
+	Rate, Burst float64
+	// Periodic says that it gets back all its answers at once, in each period that earns them.
+	Periodic bool
+}
 
 // Modems are the limits that lines have, in equal numbers.
-var Modems = []Modem{{1, 5}, {1, 5}, {5, 20}, {5, 60}, {10, 5}, {10, 50}}
+var Modems = []Modem{{Rate: 1, Burst: 5}, {Rate: 1, Burst: 5}, {Rate: 5, Burst: 20}, {Rate: 5, Burst: 60}, {Rate: 10, Burst: 5}, {Rate: 10, Burst: 50}}
 
 // A Mix says what share of lines are of each kind.
 type Mix struct {
@@ -142,6 +146,9 @@ func (l *Line) Ping(at time.Duration) (delay time.Duration, answered bool) {
 func (l *Line) mayAnswer(at time.Duration) bool {
 	if l.Modem.Rate == 0 {
 		return true
+	}
+	if l.Modem.Periodic {
+		at = at.Truncate(seconds(l.Modem.Burst / l.Modem.Rate))
 	}
 	l.spent, l.spentAt = max(l.spent-(at-l.spentAt).Seconds()*l.Modem.Rate, 0), at
 	if l.spent+1 > l.Modem.Burst {

@@ -57,6 +57,8 @@ type Config struct {
 	NoTips    bool
 	// Reordered is the chance that a ping overtakes one that left just before it.
 	Reordered float64
+	// Jittery gives each ping a delay of its own, so the answers to those that leave together come in any order.
+	Jittery bool
 	// Every is the members' fixed time between probes, if any. StateLimits has the inventory give each modem's limit.
 	Every       time.Duration
 	StateLimits bool

@@ -82,3 +82,29 @@ func TestKnownIssueSomePartialLossOnALimitedModemIsOnlyBlind(t *testing.T) {
 		knownbug.Shows(t, verdicts[Blind] > verdicts[Alert], "%+v: %d verdicts are blind, and %d alert", fault, verdicts[Blind], verdicts[Alert])
 	}
 }
+
+func TestAnswersInAnyOrderRaiseNoAlert(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{3, 21} {
+		for _, liars := range []Liars{{}, {Frame: true, Tip: true, Ping: 2, From: 10 * time.Minute}} {
+			mix := access.Usual
+			mix.Limited = 0.5
+			config := Config{Lines: access.New(60, mix, 163), Seats: seats, Seed: 163, Jittery: true, Liars: liars}
+			if s, _ := score(config, 0, time.Hour); s.False > 0 {
+				t.Errorf("%d seats, %+v: %d alerts on healthy lines", seats, liars, s.False)
+			}
+		}
+	}
+}
+
+// So low a limit leaves few escorts, and their evidence long outlives a repair.
+func TestAChanceLossDoesNotReviveTheAlertOfARepairedLine(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(170); seed < 176; seed++ {
+		run := lossyRun(Config{Seats: 3, Seed: seed, StateLimits: true}, access.Modem{Rate: 1, Burst: 5}, access.Fault{Loss: 0.3}, 75*time.Minute)
+		found, _, repaired := tally(run, 75*time.Minute), tally(run, Grace), tally(run, 15*time.Minute)
+		if found[Alert] == 0 || repaired[Alert] > 0 {
+			t.Errorf("seed %d: %d alerts during the loss, and %d after its repair", seed, found[Alert], repaired[Alert])
+		}
+	}
+}

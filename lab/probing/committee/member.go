@@ -1,6 +1,7 @@
 package committee
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -118,7 +119,7 @@ func (m *member) Send(number uint64, to netip.AddrPort) error {
 		ahead.Number, number = number, ahead.Number
 	}
 	if delay, answered := m.c.Lines[line].Ping(m.c.Now); answered {
-		if m.unheard[line] = 0; ahead != nil { // They wait in the same queues.
+		if m.unheard[line] = 0; ahead != nil && !m.c.Jittery { // They wait in the same queues.
 			delay = ahead.Took
 		}
 		m.answers = append(m.answers, comingAnswer{probe.Answer{Number: number, From: to.Addr(), Took: delay}, m.c.Now + delay})
@@ -135,6 +136,9 @@ func (m *member) sentJustNow(to netip.Addr) *comingAnswer {
 }
 
 func (m *member) Collect(visit func(probe.Answer)) {
+	if m.c.Jittery {
+		slices.SortStableFunc(m.answers, func(a, b comingAnswer) int { return cmp.Compare(a.at, b.at) })
+	}
 	m.answers = slices.DeleteFunc(m.answers, func(a comingAnswer) bool {
 		if a.at <= m.c.Now {
 			visit(a.Answer)

@@ -45,17 +45,21 @@ func TestSwellsOfAQueueAreNotTakenForOne(t *testing.T) {
 // So many swells use up a member's credit. It must still look closely before it takes them for one.
 func TestLiarsFrameNoLineWhoseQueueKeepsSwelling(t *testing.T) {
 	t.Parallel()
-	for rest, minutes := range map[time.Duration]int{time.Second: 10, 3 * time.Second: 20} {
-		lines, alerts := linesWith(access.Modem{}), 0
+	for _, c := range []struct {
+		modem   access.Modem
+		rest    time.Duration
+		minutes int
+	}{{access.Modem{}, time.Second, 10}, {access.Modem{}, 3 * time.Second, 20}, {access.Modem{Rate: 1, Burst: 5}, time.Second, 7}} {
+		lines, alerts := linesWith(c.modem), 0
 		_, run := score(Config{Lines: lines, Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
-		for range minutes {
+		for range c.minutes {
 			for i := range lines {
-				lines[i].Fault = access.Fault{From: run.Now, Until: run.Now + time.Minute - rest, Delay: 100 * time.Millisecond}
+				lines[i].Fault = access.Fault{From: run.Now, Until: run.Now + time.Minute - c.rest, Delay: 100 * time.Millisecond}
 			}
 			alerts += tally(run, time.Minute)[Alert]
 		}
 		if alerts > 0 {
-			t.Errorf("rests of %v: %d alerts on healthy lines", rest, alerts)
+			t.Errorf("%+v: %d alerts on healthy lines", c, alerts)
 		}
 	}
 }

@@ -43,3 +43,50 @@ func TestALineThatDiesInTheTrialOfItsLimitAlertsAndIsNotCalledHealthy(t *testing
 		}
 	}
 }
+
+// tried returns a run whose lines have some fault, and whose modems answer as many pings as is stated.
+func tried(seats int, limit float64, fault access.Fault) *Committee {
+	lines := linesWith(access.Modem{Rate: limit, Burst: 5})
+	for i := range lines {
+		lines[i].Fault = fault
+	}
+	return New(Config{Lines: lines, Seats: seats, Seed: 162, StateLimits: true})
+}
+
+func TestAFaultInTheTrialOfARightLimitDoesNotLiftIt(t *testing.T) {
+	t.Parallel()
+	for seats, limit := range map[int]float64{3: 5, 7: 10, 21: 10} {
+		for _, fault := range []access.Fault{{From: 12 * time.Second, Until: 47 * time.Second, Loss: 1}, {Until: 45 * time.Second, Loss: 1}, {Until: time.Hour, Loss: 0.5}} {
+			run, most := tried(seats, limit, fault), 0
+			for run.Now < 20*time.Minute {
+				for i := range run.Next() {
+					most, run.Lines[i].Pings = max(most, run.Lines[i].Pings), 0
+				}
+			}
+			if float64(most) > limit*Window.Seconds()+2 {
+				t.Errorf("%d seats, %+v: a modem with a limit of %g got %d pings in a window", seats, fault, limit, most)
+			}
+		}
+	}
+}
+
+func TestTheEndOfATrialPassesNoLossyLine(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{3, 7} {
+		run := tried(seats, 5, access.Fault{Until: time.Hour, Loss: 0.6})
+		tally(run, 5*Window)
+		if healthy := tally(run, 3*time.Minute)[Healthy]; healthy > 0 {
+			t.Errorf("%d seats: %d verdicts are healthy", seats, healthy)
+		}
+	}
+}
+
+// At full speed, a modem whose limit is far lower than stated leaves most members without an answer too.
+func TestKnownIssueAnOutageInTheTrialOfALimitIsOnlyBlind(t *testing.T) {
+	t.Parallel()
+	alerted := func(from time.Duration) int {
+		return len(firstOf(tried(3, 5, access.Fault{From: from, Until: from + 35*time.Second, Loss: 1}), Alert, 4*time.Minute))
+	}
+	during, after := alerted(12*time.Second), alerted(2*time.Minute)
+	knownbug.Shows(t, during < after, "%d lines alert, against %d if the outage comes later", during, after)
+}
