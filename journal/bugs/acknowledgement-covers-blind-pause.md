@@ -7,6 +7,6 @@
 **Fix.** When a page's lines go blind, the leader asks the collectors of three of them why. If most say that they work, their next failure is another outage.
 Taking every return from blindness for one would ring all acknowledged faults after a poller's restart. Finished work still pages while its lines are blind.
 
-**Test.** `TestAFailureAfterBlindnessEndsAnAcknowledgementOnlyIfTheLinesHadWorked`, `TestKnownIssueFinishedWorkPagesIfItBouncedItsLinesThreeTimes`.
+**Test.** `TestAFailureAfterBlindnessEndsAnAcknowledgementOnlyIfTheLinesHadWorked`, `TestFinishedWorkDoesNotPageIfItBouncedItsLinesThreeTimes`.
 
 **Cost.** If those collectors do not answer, tracking waits once for up to a second. Collectors of 0.5.0 give no such answer.

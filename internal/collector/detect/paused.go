@@ -4,6 +4,10 @@ package detect
 func (d *Detector) Paused(line int) bool {
 	end := (d.buffer.closed + 1) * d.buffer.length
 	for _, r := range d.index[line].refs {
+		if _, s, _ := d.view(r); s.HeldSince == 0 {
+			continue
+		}
+		d.Learn() // Until then, the series are those of the window before.
 		_, s, o := d.view(r)
 		if c := &s.Counts[limit]; c.Lull.Doubt && c.Run == 0 && s.current(o, end) {
 			return true
