@@ -3,7 +3,6 @@ package collector
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -92,8 +90,16 @@ func TestAStateIsUnknownIfRecordsAreLostWhereItsKeyMayHaveMoved(t *testing.T) {
 	}
 }
 
-// The brokers come back from a copy of their data that has all which the collector had read, and not the change that followed.
-func TestKnownIssueAChangeThatKafkaLosesWhileItsCollectorIsOffIsUnseen(t *testing.T) {
+// The brokers come back from a copy of their data that has all which the collector had read. Either the link failed after that copy
+// was made, or it is still up. Records, offsets, epochs and the collector's disk are the same in both, and no later sample differs.
+// The second is any restart of the brokers, so to doubt the first would blind every line whose collector was off for one.
+func TestLimitAChangeThatKafkaLosesWhileItsCollectorIsOffIsUnseen(t *testing.T) {
+	t.Parallel()
+	t.Run("it failed", func(t *testing.T) { wantHealthyAfterARestoreOfKafka(t, true) })
+	t.Run("it is up", func(t *testing.T) { wantHealthyAfterARestoreOfKafka(t, false) })
+}
+
+func wantHealthyAfterARestoreOfKafka(t *testing.T, failed bool) {
 	data, older := t.TempDir(), t.TempDir()
 	inPlant(t, func(p *plant) { p.nodes, p.partitions = 4, 1 }, func(p *plant) {
 		restartBrokers := func(from string) {
@@ -110,10 +116,11 @@ func TestKnownIssueAChangeThatKafkaLosesWhileItsCollectorIsOffIsUnseen(t *testin
 		p.stop()
 		restartBrokers(data)
 		must.Do(os.CopyFS(older, os.DirFS(data)))
-		p.setState(0, "", "DOWN")
+		if failed {
+			p.setState(0, "", "DOWN")
+		}
 		restartBrokers(older)
 		p.restartAfter(0)
-		got := story(p.stream(5*window), 0)
-		knownbug.Shows(p.t, strings.HasSuffix(got, "."), "a line that is down reads %s", got)
+		wantLetters(p.t, story(p.stream(5*window), 0), `\?*\.+`)
 	})
 }

@@ -2,8 +2,11 @@ package collector
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAStateThatIsSentOnChangeOutlastsAChangeOfItsLabels(t *testing.T) {
@@ -78,5 +81,56 @@ func TestAStateThatAloneChangesALabelsValueIsNotHeldUnderTheOld(t *testing.T) {
 		b.wantRows(10, 0, 10, counters)
 		settle(b)
 		b.wantRows(10, 0, 0, counters)
+	})
+}
+
+func TestAStateThatAloneChangesItsLabelsAtAnyTimeIsNotHeldUnderTheOld(t *testing.T) {
+	t.Parallel()
+	for states, want := range map[string]string{
+		"x UP, y UP, z DOWN": `\?+`, "x UP, y DOWN, z DOWN": `\?+`, "x UP, y DOWN, z UP": `\.+`, "x UP, y DOWN, x DOWN": `A+`,
+		"x UP, x DOWN, y DOWN": `A+`, "x UP, x DOWN, y DOWN, x UP": `\.+`,
+		"x UP, y UP, y DOWN, z DOWN": `A+`, "x UP, x DOWN, y UP, z DOWN": `A+`, "x UP, x DOWN, y DOWN, z DOWN": `A+`,
+	} {
+		t.Run(states, func(t *testing.T) {
+			wantAfterStates(t, states, func(b *bench, got string) { wantLetters(b.t, got, want) })
+		})
+	}
+}
+
+func TestAnUnusedPortStaysAcceptedWhenItsStateIsSentAgain(t *testing.T) {
+	wantAfterStates(t, "x UP, y DOWN", func(b *bench, _ string) {
+		b.acceptNow(0)
+		b.wantRows(5, 0, 0, siteCounters)
+		b.write(siteState, "y", "DOWN")
+		b.wantRows(5, 0, 0, siteCounters)
+	})
+}
+
+func TestKnownIssueALinkThatIsRepairedUnderNewLabelsGoesOnAlerting(t *testing.T) {
+	t.Parallel()
+	for _, states := range []string{"x UP, x DOWN, y UP", "x UP, x DOWN, y DOWN, y UP"} {
+		t.Run(states, func(t *testing.T) {
+			wantAfterStates(t, states, func(b *bench, got string) {
+				knownbug.Shows(b.t, strings.HasSuffix(got, "A"), "a line that is up reads %s", got)
+			})
+		})
+	}
+}
+
+const siteState, siteCounters = "interface,line=L0,subscription_name=a,site=%s oper_status=%q", "interface,subscription_name=a in_errors=7"
+
+// wantAfterStates sends some sites' states in turn, and checks the story that follows.
+func wantAfterStates(t *testing.T, states string, check func(b *bench, got string)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for one := range strings.SplitSeq(states, ", ") {
+			site, state, _ := strings.Cut(one, " ")
+			b.write(siteState, site, state)
+			b.send(5, always(siteCounters))
+		}
+		before := len(b.sent())
+		b.send(10, always(siteCounters))
+		check(b, story(b.sent()[before:], 0))
 	})
 }

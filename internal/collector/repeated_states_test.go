@@ -42,3 +42,29 @@ func TestAFailureIsNotOvertakenByARepeatFromAFastClock(t *testing.T) {
 		}
 	})
 }
+
+func TestAStateThatTwoSubscribersSampleIsMissedWhenItStops(t *testing.T) {
+	eachCase(t, map[string]time.Duration{"together": time.Millisecond, "apart": 3 * time.Second}, func(t *testing.T, _ string, apart time.Duration) {
+		b, other := newBench(t, "", assignment(0, names(0, 1))), "interface,x=1 in_errors=7"
+		for range 12 {
+			lag := apart + time.Duration(b.random.IntN(200))*time.Millisecond
+			for _, pause := range []time.Duration{lag, window - lag} {
+				b.write(`interface,line=L0 oper_status="UP"`)
+				time.Sleep(pause)
+			}
+		}
+		b.send(5, always(other))
+		b.wantRows(40, 0, 40, other)
+	})
+}
+
+func TestAStateOutlastsAHundredReconnections(t *testing.T) {
+	eachCase(t, map[string]float64{"quick": 20, "slow": 60}, func(t *testing.T, _ string, seconds float64) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for range 100 {
+			b.write(`interface,line=L0 oper_status="UP"`)
+			time.Sleep(time.Duration(10+seconds*b.random.ExpFloat64()) * time.Second)
+		}
+		b.wantRows(100, 0, 0, "interface,x=1 in_errors=7")
+	})
+}

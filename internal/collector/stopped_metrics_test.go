@@ -85,3 +85,31 @@ func TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy(t *testing.T) {
 		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose gauge is unknown reads %s", got)
 	})
 }
+
+// L1 is polled, or its subscription has reconnected.
+func TestAnotherLinesRepeatsDoNotBlindOneThatLeavesThemOut(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		for poll := range 50 {
+			b.pollTwo(1, window, pick(poll < 30, fmt.Sprintf("link_up=1,rx_power_dbm=-20.%d", poll%2), "link_up=1"), withLight)
+		}
+		wantLetters(t, story(b.sent(), 0), `\?{0,2}\.+`)
+	})
+}
+
+func TestAStoppedSignalIsStillMissedAfterARestart(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 2)))
+		b.pollTwo(30, window, withLight+",link_up=1", withLight)
+		b.pollTwo(10, window, "link_up=1", withLight)
+		b.stop()
+		b = newBench(t, data, assignment(0, names(0, 2)))
+		for poll := range 9 {
+			b.pollTwo(1, window, "link_up=1", fmt.Sprintf("rx_power_dbm=-20.0%d", poll+1))
+		}
+		wantLetters(t, story(b.sent(), 0), `\?+`)
+	})
+}

@@ -6,8 +6,9 @@
 
 **Cause.** A signal that has only been 0 is [taken for dark](dark-receiver-reads-zero.md), so its first other level is learnt. A reading of 0.1 only began its warm-up again.
 
-**Fix.** One reading within 1 dB of 0 shows that the signal works there. A light that has never read anything but exactly 0 is still a known issue. To call all those lit would make a dark receiver's repair alert.
+**Fix.** One reading within 1 dB of 0 shows that the signal works there. So do 20 polls at exactly 0 in which all its line's links and probes are up. To call every such light lit would make a dark receiver's repair alert.
+A line that also has an unused port is still a known issue, since nothing ties a light to one of the ports. With no link or probe, it is a limit.
 
-**Test.** `TestALightThatHoversAtZeroIsNotDark`, `TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt`.
+**Test.** `TestALightThatHoversAtZeroIsNotDark`, `TestALightAtExactlyZeroIsLitIfItsLinkIsUp`, `TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt`, `TestLimitAFallFromExactlyZeroIsLearntWhereNoLinkIsUp`.
 
-**Cost.** None known.
+**Cost.** A module that reads 0 because it measures nothing alerts if it begins to measure while its link stays up. The lights of the `gpon` profile are left out, as no ONU works at 0 dBm.

@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // From a line's third outage, its collectors give no verdict for some minutes after each repair.
@@ -35,4 +36,17 @@ func TestFinishedWorkDoesNotPageIfItBouncedItsLinesThreeTimes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Collectors are asked why lines are blind only in every sixth window.
+func TestKnownIssueWorkThatBouncedItsLinesPagesIfItEndsInItsLastMinute(t *testing.T) {
+	t.Parallel()
+	blindBecause(t, wire.Paused, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
+		c.Must(t, silence(105*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(8, port...)
+		for range 40 {
+			c.Decide(nil, port, nil)
+		}
+		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
+	})
 }

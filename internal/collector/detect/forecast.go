@@ -217,6 +217,7 @@ func (d *Detector) conclude(window int64) {
 		}
 	}
 	d.reviewSiblings((window + 1) * d.buffer.length)
+	d.reviewLights()
 	d.settleClaims()
 }
 

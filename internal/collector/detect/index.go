@@ -34,6 +34,8 @@ type binding struct {
 	sibling bool // its line has other series of its metric
 	// Claimed says that Source is known. It is not for a series that an earlier release saved: see claim.go.
 	Claimed bool
+	// Unchanged counts the polls in which a signal came again with the same value: see noteRepeat.
+	Unchanged uint8
 	// Unlike counts the recent polls in which a replica's value was far from the source's.
 	Unlike  uint8
 	excused bool  // its line can do without it: see reviewSiblings
@@ -48,6 +50,8 @@ type rarities struct {
 	Repeats uint8
 	Form    stream.Form
 	Gap     int64
+	// EarlierGap is the time before the sample that the last repeat followed.
+	EarlierGap int64
 	// Unknown says that a change of the state may have been lost.
 	Unknown bool
 	// DoubtedAt is when a sample of it could not be taken, if none has come since. Previous is its sample before the newest.
@@ -61,6 +65,8 @@ type rarities struct {
 	Summed bool
 	// swapped says that it may have changed numbers with a sibling: see renumber.go.
 	swapped bool
+	// upSince is when a light at zero was first seen with its links up: see reviewLights.
+	upSince int64
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.

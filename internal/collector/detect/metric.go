@@ -48,7 +48,6 @@ type metric struct {
 	liveness            liveness
 	revised             bool // see revise
 	worded              bool // it has come as words
-	repeats             bool // since the start, some series has had one value in two polls in a row
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
 	result              bool // it is a probe's result code
 	volume              bool // its name is that of traffic

@@ -193,11 +193,19 @@ func (d *Detector) RestoreState(line int, change StateChange) {
 // It has then stopped if it misses stoppedPolls.
 const pollRepeats, stoppedPolls = 8, 3
 
-// keepsBeat reports whether a repeat came as long after the last sample as that did after the one before.
-// Those that come whenever a subscription reconnects seldom do.
-func (own *rarities) keepsBeat(last stream.Sample, gap int64) bool {
+// countRepeat takes an unchanged sample, some gap after the last. It is on its beat if that is like the gap before, or,
+// where two senders take turns, like the one before that. Those that come whenever a subscription reconnects seldom are.
+func (own *rarities) countRepeat(last stream.Sample, gap int64) {
 	before := last.Time - own.Previous.Time
-	return own.Previous.Time == 0 || max(gap-before, before-gap) <= gap/8
+	onBeat := own.Previous.Time == 0 || max(gap-before, before-gap) <= gap/8 || max(gap-own.EarlierGap, own.EarlierGap-gap) <= (gap+before)/16
+	switch {
+	case own.Repeats == pollRepeats:
+	case onBeat:
+		own.Repeats++
+	case own.Repeats > 0:
+		own.Repeats--
+	}
+	own.Gap, own.EarlierGap = max(gap, own.Gap-own.Gap/8), before
 }
 
 // onChange reports whether a series' streams may each send a change only once. None can then wait to take over.
@@ -235,7 +243,7 @@ func (d *Detector) feedState(r ref, s stream.Sample, freshness stream.Freshness)
 	if gap := s.Time - last.Time; gap > int64(longestGuess) {
 		own.Repeats = 0
 	} else if s.Value == last.Value && gap > 0 {
-		own.Repeats, own.Gap = min(own.Repeats+uint8(oneIf(own.keepsBeat(last, gap))), pollRepeats), max(gap, own.Gap-own.Gap/8)
+		own.countRepeat(last, gap)
 	}
 	o.note(s, at)
 	d.forecast.void(int(o.Line))

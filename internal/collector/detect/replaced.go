@@ -1,6 +1,9 @@
 package detect
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A state that is sent on change never stops, so its own samples cannot show whether a series under other labels
 // replaces it or runs beside it. Its line's polled metrics can: it is replaced while one of them has had the same change of labels.
@@ -30,17 +33,26 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	s.Retired = true
 }
 
-// rivalled reports whether a link that was alone under its declared labels has since been joined by one that has only been down.
-// That may be an unused port, or this link after a change of labels that nothing else has had.
-func (d *Detector) rivalled(r ref, siblings []ref) (rivalled bool) {
+// rivalled reports whether the series under a link's declared labels have come one after another, and the last has only been down.
+// That may be an unused port, or this link after changes of labels that nothing else has had.
+func (d *Detector) rivalled(r ref, siblings []ref) bool {
 	m, o := d.bound(r)
-	alike := 0
+	alike := make([]ref, 0, 8)
 	for _, other := range siblings {
-		if its := &m.bindings[other.slot]; other != r && its.Source.Part == o.Source.Part {
-			later := min(its.Began-o.Began, its.Source.Newest.Time-o.Source.Newest.Time) > d.buffer.length && its.Began > o.Source.Newest.Time
-			accepted := its.rare().Settled >= its.Source.Newest.Time
-			alike, rivalled = alike+1, later && !accepted && m.at(other.slot).Reach == unreached
+		if m.bindings[other.slot].Source.Part == o.Source.Part {
+			alike = append(alike, other)
 		}
 	}
-	return rivalled && alike == 1 && o.onChange(m)
+	slices.SortFunc(alike, func(a, b ref) int { return cmp.Compare(m.bindings[a.slot].Began, m.bindings[b.slot].Began) })
+	began := m.bindings[alike[0].slot].Began
+	for i, other := range alike[1:] {
+		old, next := &m.bindings[alike[i].slot], &m.bindings[other.slot]
+		if min(next.Began-began, next.Source.Newest.Time-old.Source.Newest.Time) <= d.buffer.length || next.Began <= old.Source.Newest.Time {
+			return false
+		}
+	}
+	last := alike[len(alike)-1]
+	its := &m.bindings[last.slot]
+	accepted := its.rare().Settled >= min(its.Began, its.Source.Newest.Time)
+	return last != r && !accepted && o.onChange(m) && m.at(last.slot).Reach == unreached
 }

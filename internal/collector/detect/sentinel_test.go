@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // signals are gauges on whose good side 0 lies.
@@ -141,13 +140,14 @@ func TestALightThatHoversAtZeroIsNotDark(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt(t *testing.T) {
+// Either the light was 0 dBm and has lost 12 dB, or the receiver was dark, read 0 for that, and has been repaired.
+// With no link or probe, both send the same samples for ever. So an alert, or blindness, would last as long on the repaired line.
+func TestLimitAFallFromExactlyZeroIsLearntWhereNoLinkIsUp(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric = "input_power_instant"
-	b.quiet(60, with(constant(0), b.around(-8)))
-	faded := with(constant(-12), b.around(-8))
-	b.alertsOf(40, faded)
-	p := b.next(faded)[0]
-	knownbug.Shows(t, p > alertAt, "a line that has lost 12 dB has p = %g", p)
+	b.blind(60, with(constant(0), b.around(-8)))
+	after := with(constant(-12), b.around(-8))
+	b.quiet(40, after)
+	b.sighted(10, after)
 }

@@ -55,12 +55,19 @@ func (s *series) vanished(m *metric, o *binding, end int64) bool {
 	return goesOn && !o.sibling && !m.errors() && !o.rare().Summed && !m.config.OnChange && s.works(m) && s.awaited(m, end)
 }
 
-// noteRepeat takes a series' next sample. A sender that leaves out unchanged values repeats one only at its heartbeat.
+// A signal is sent even when unchanged once that has been seen in sureRepeats polls.
+const sureRepeats = 3
+
+// noteRepeat takes a series' next sample. A sender that leaves out unchanged values repeats one only at its heartbeat, or as it
+// reconnects. Either may fall on a poll by chance, so each return from a silence counts the other way.
 func (d *Detector) noteRepeat(r ref, s stream.Sample) {
 	m, o := d.bound(r)
-	if last := o.Source.Newest; !m.repeats && s.Value == last.Value && s.Time > last.Time && m.alwaysThere() {
+	switch gap := float32(s.Time - o.Source.Newest.Time); {
+	case o.Unchanged > 0 && gap > stoppedPolls*m.slowest:
+		o.Unchanged--
+	case o.Unchanged < pollRepeats && s.Value == o.Source.Newest.Value && gap > 0 && m.alwaysThere():
 		_, own, _ := d.view(r)
-		m.repeats = float32(s.Time-last.Time) < 1.5*own.Reader.Interval
+		o.Unchanged += uint8(oneIf(max(gap-own.Reader.Interval, own.Reader.Interval-gap) <= gap/8))
 	}
 }
 
@@ -70,8 +77,8 @@ func (m *metric) alwaysThere() bool {
 }
 
 // overdueAt reports whether a series that has vanished is missed even on a line that is up.
-func (s *series) overdueAt(m *metric, end int64) bool {
-	return m.repeats && float32(end-s.Reader.LastTime) > stoppedPolls*m.slowest
+func (s *series) overdueAt(m *metric, o *binding, end int64) bool {
+	return o.Unchanged >= sureRepeats && float32(end-s.Reader.LastTime) > stoppedPolls*m.slowest
 }
 
 // unproven reports whether nothing shows any more that the line is up.

@@ -104,7 +104,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		return
 	}
 	if to.noteLiveness(m, s, current, end); !current && s.vanished(m, o, end) {
-		to.awaited, to.unknown = max(to.awaited, implies), to.unknown || s.overdueAt(m, end)
+		to.awaited, to.unknown = max(to.awaited, implies), to.unknown || s.overdueAt(m, o, end)
 	}
 	if s.late.end == end && current {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})

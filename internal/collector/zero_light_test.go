@@ -1,0 +1,55 @@
+package collector
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// pollLight gives L0 a link's state and a light, beside a line that is well.
+func (b *bench) pollLight(polls int, every time.Duration, metric string, up, dbm int) string {
+	return b.pollTwo(polls, every, fmt.Sprintf("link_up=%d,%s=%d", up, metric, dbm), "link_up=1,"+metric+"=-8")
+}
+
+var lightPolls = map[string]time.Duration{"fast": window / 2, "slow": time.Minute}
+
+func TestALightAtExactlyZeroIsLitIfItsLinkIsUp(t *testing.T) {
+	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
+		for _, metric := range []string{"input_power_instant", "rx_power_dbm"} {
+			data := t.TempDir()
+			b := newBench(t, data, assignment(0, names(0, 2)))
+			b.pollLight(70, every, metric, 1, 0)
+			b.stop()
+			b = newBench(t, data, assignment(0, names(0, 2)))
+			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `.{0,12}A+`)
+			wantLetters(t, b.pollLight(60, every, metric, 1, 0), `.{0,12}\.+`)
+			b.stop()
+		}
+	})
+}
+
+// Its light is read less often than its link, so it stays at 0 a little longer.
+func TestTheRepairOfADarkReceiverWhoseLinkWasDownIsNoFault(t *testing.T) {
+	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.pollLight(70, every, "input_power_instant", 0, 0)
+		b.pollLight(15, every, "input_power_instant", 1, 0)
+		wantLetters(t, b.pollLight(60, every, "input_power_instant", 1, -12), `\?*\.+`)
+	})
+}
+
+func TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for _, light := range []string{"port,x=1 rx_power_dbm=0", "port,x=1 rx_power_dbm=-12"} {
+			b.send(50, always(link(1, "used", 1), link(2, "unused", 2), light))
+		}
+		got := story(b.sent(), 0)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line that has lost 12 dB reads %s", got)
+	})
+}
