@@ -19,8 +19,11 @@ class PeopleChecker(Record):
                 if c["code"] == 200 and c["t"] < at and re.search(pattern, c["path"]) and not self.undone(c["t"], at + 5)]
 
     def histories(self) -> dict[str, dict[int, str]]:
-        return {body["place"]["line"]: {w: s["state"] for s in body["items"] for w in self.windows
-                                        if s["from_window"] <= w <= s["through_window"]} for _, body in self.answers("history")}
+        told: dict[str, dict[int, str]] = {}
+        for _, page in self.answers("history"):
+            told.setdefault(page["place"]["line"], {}).update(
+                (w, s["state"]) for s in page["items"] for w in self.windows if s["from_window"] <= w <= s["through_window"])
+        return told
 
     def kept(self, w: int) -> bool:
         return (w, "") in self.first and not self.undone(self.first[w, ""]["ended"]) and not self.expired(w, self.end["t"])

@@ -327,7 +327,15 @@ class Load:
         for n in range(node, self.o.lines, len(self.c.voters)):
             paths += [f"history?line=L{n}&limit=10000", f"incidents?line=L{n}&kind=fault"]
         for path in paths:
-            self.read(client, node, path, final=True)
+            a = self.read_finally(client, node, path)
+            while path.startswith("history") and a.code == 200 and "next" in a.json:  # A busy aggregator ends a page early.
+                a = self.read_finally(client, node, f"{path}&cursor={a.json['next']}")
+
+    def read_finally(self, client: Client, node: int, path: str) -> Answer:
+        for _ in range(5):
+            if (a := self.read(client, node, path, final=True)).code not in (503, 0, -1):
+                break
+        return a
 
     def run(self) -> None:
         c = self.c
