@@ -12,4 +12,4 @@ Closing the links would need no new frame. But one slow commit would then make a
 
 **Test.** `TestAddressesThatChangeWhileDisksStallMisleadNoCollector`, `TestCollectorsTakeAStallOfMostDisksForAnOutage` and `TestAStallHoldsOnlyTheReportsThatRestOnProbes`.
 
-**Cost.** One more commit a window, in clusters with addresses or labels. After any commit that takes over 3 s, probing collectors hold their reports for 7 to 8 s. Collectors of 0.5.0 ignore the frame, and still have the bug.
+**Cost.** One more commit a window, in clusters with addresses or labels. After any commit that takes over 3 s, probing collectors held their reports for 7 to 8 s, which [has since been narrowed](slow-disks-hold-all-probed-reports.md). Collectors of 0.5.0 ignore the frame, and still have the bug.

@@ -32,8 +32,8 @@ type tallies struct {
 	// Each lane has one commit under way at most, so none holds up another.
 	sets, lateLists, missedLists, trials lane
 	commits                              sync.WaitGroup
-	// tried is the last window ahead of whose close the log was tried.
-	tried int64
+	// tried is the last time ahead of which the log was tried.
+	tried time.Time
 	// committed has what to do about each commit that has ended.
 	committed chan func()
 	// outcomes are those of the windows whose sets this node has proposed, until they are labelled.

@@ -277,6 +277,7 @@ func (n *Node) beat(ctx context.Context) {
 		n.mu.Lock()
 		n.leaderless += pause // A longer sleep was this machine's own stall.
 		n.mu.Unlock()
+		n.progress.wait(pause)
 		if n.CutOff() {
 			n.SendAway()
 		}

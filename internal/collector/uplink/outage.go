@@ -23,6 +23,8 @@ const (
 	LongestFetch = 20 * time.Second
 	// quickFetch is for how long even a report that is about to be too late waits for it, as if the link had come that much later.
 	quickFetch = time.Second
+	// longStall is how old the last commit must be for a stall to count as an outage. A stranger's answers then pass no line that has been dead for 30 s.
+	longStall = 20 * time.Second
 	// holdStep is how often a hold is looked at. The collector has that long to act on a new assignment.
 	holdStep = time.Second / 4
 )
@@ -38,6 +40,10 @@ type hold struct {
 	revision uint64    // of the assignment, when it did
 	fetched  bool
 	before   *wire.Assignment // the last from before the Outage, or nil
+	// ended is resumed, but for the short stalls that have prolonged the hold.
+	ended time.Time
+	// slow says that it follows only a short stall. Slow disks make one after another, so it holds few reports, and does not go on from the last.
+	slow bool
 }
 
 // Outage returns the last one, or the zero Outage.
@@ -92,7 +98,7 @@ func (u *Uplink) noteOutage(l *link, status wire.Status) {
 	if fetched && !l.resumed.After(heard) && u.hold == nil {
 		return
 	}
-	h := &hold{resumed: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: fetched, before: a}
+	h := &hold{resumed: l.resumed, ended: l.resumed, relinked: time.Now(), revision: status.Revision, fetched: fetched, before: a}
 	if u.saved != nil {
 		h.before = u.saved.assignment
 	}
@@ -106,9 +112,18 @@ func (u *Uplink) onStalled(body []byte) {
 	defer u.mu.Unlock()
 	h := &hold{resumed: u.Now(), relinked: time.Now(), fetched: true, before: u.Assignment()}
 	if u.hold != nil {
-		h.revision, h.fetched = u.hold.revision, u.hold.fetched
+		h.revision, h.fetched, h.ended = u.hold.revision, u.hold.fetched, u.hold.ended
 	}
-	u.beginHold(h, time.UnixMilli(ms), h.resumed)
+	committed := time.UnixMilli(ms)
+	switch {
+	case h.resumed.Sub(committed) >= longStall:
+		h.ended = h.resumed
+	case u.hold == nil || u.hold.slow:
+		h.slow, u.hold = true, nil
+	case committed.Sub(h.ended) >= addressDelay: // The outage's addresses have had their time.
+		return
+	}
+	u.beginHold(h, committed, h.resumed)
 }
 
 // beginHold needs u.mu.
@@ -127,8 +142,11 @@ func (u *Uplink) beginHold(h *hold, from, now time.Time) {
 
 // holds needs u.mu.
 func (u *Uplink) holds(p *pending) bool {
-	h := u.hold
-	if h == nil || !p.mayBlameOldAddress() && !p.silenced.After(u.outage.From.Add(-addressDelay-lingering)) {
+	h, recent := u.hold, u.outage.From.Add(-addressDelay-lingering)
+	if h != nil && h.slow {
+		return time.Since(h.relinked) < addressDelay && slices.ContainsFunc(p.silences(), func(s silence) bool { return s.BeganMS > recent.UnixMilli() })
+	}
+	if h == nil || !p.mayBlameOldAddress() && !p.silenced.After(recent) {
 		return false
 	}
 	if u.Assignment() == nil || u.saved != nil && p.inherited {

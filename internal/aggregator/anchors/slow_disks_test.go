@@ -1,0 +1,108 @@
+//go:build integration
+
+package anchors_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// slowDisks gives every aggregator's syncs some length, for a while.
+func (c *carrier) slowDisks(sync, length time.Duration) {
+	for _, a := range c.Aggregators {
+		a.SetSyncTime(sync)
+	}
+	time.Sleep(length)
+	for _, a := range c.Aggregators {
+		a.SetSyncTime(0)
+	}
+}
+
+func TestSlowDisksDelayProbedLinesOnlyByTheirCommits(t *testing.T) {
+	for name, scene := range map[string]func(*carrier){
+		"each sync takes 2.5 s": func(c *carrier) { c.slowDisks(2500*time.Millisecond, 100*time.Second) },
+		"each sync takes 3.5 s": func(c *carrier) { c.slowDisks(3500*time.Millisecond, 100*time.Second) },
+		"one stall of 13 s":     func(c *carrier) { c.slowDisks(time.Hour, 13*time.Second) },
+		"a stall in each window": func(c *carrier) {
+			for time.Sleep(time.Second); c.Schedule.LastClosed(time.Now()) < c.window+10; {
+				time.Sleep(2 * time.Second)
+				c.slowDisks(time.Hour, 8*time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLeases(t, 0, func(c *carrier, network *leasing) {
+				network.addresses.Delete("line-4")
+				c.skip(3)
+				scene(c)
+				time.Sleep(time.Until(c.Schedule.Close(c.window + 14)))
+				for window := c.window + 1; window <= c.window+10; window++ {
+					if got := c.summary(window); got.LatencyMS > 7500 || got.BlindLines > 0 || got.AlertCount != 1 {
+						c.t.Errorf("%+v", got)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The stalls are 2 s apart, which is too short a break for the address.
+func TestALineThatMovesInAShortOrBrokenStallDoesNotAlert(t *testing.T) {
+	for _, stalls := range [][]int{{11}, {16}, {24}, {40, 12}} {
+		t.Run(fmt.Sprint(stalls), func(t *testing.T) {
+			onLeases(t, 0, func(c *carrier, network *leasing) {
+				edit := network.lease(2, "line-3")
+				network.addresses.Delete("line-4")
+				for _, seconds := range stalls {
+					c.slowDisks(time.Hour, time.Duration(seconds)*time.Second)
+					time.Sleep(2 * time.Second)
+				}
+				c.put(edit)
+				time.Sleep(2 * time.Minute)
+				if alerts := c.alertsIn(8, "late/addendum"); alerts["line-3"] > 0 || alerts["line-4"] < 8 {
+					c.t.Errorf("the alerts are %v", alerts)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueAShortStallOfDisksDelaysANewSilencesAlert(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		network.addresses.Delete("line-4")
+		c.slowDisks(time.Hour, 9*time.Second)
+		time.Sleep(time.Minute)
+		if alerts := c.alertsIn(4); alerts["line-4"] != 4 {
+			c.t.Errorf("the alerts are %v", alerts)
+		}
+		got := c.summary(c.window + 1)
+		knownbug.Shows(c.t, got.LatencyMS > 3000, "the stall ends before the close, and the set takes %d ms", got.LatencyMS)
+	})
+}
+
+func TestKnownIssueAMoveAlertsOnceIfDisksThatWereSlowStall(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		c.slowDisks(1200*time.Millisecond, 20*time.Second)
+		edit := network.lease(2, "line-3")
+		c.slowDisks(1200*time.Millisecond, 3*time.Second)
+		c.slowDisks(time.Hour, 40*time.Second)
+		c.put(edit)
+		time.Sleep(2 * time.Minute)
+		alerts := c.alertsIn(10, "late/addendum")["line-3"]
+		if alerts > 1 {
+			c.t.Errorf("it alerts in %d windows", alerts)
+		}
+		knownbug.Shows(c.t, alerts > 0, "it alerts in the stall's first window")
+	})
+}
+
+func (c *carrier) summary(window int64) (got client.Summary) {
+	must.Do(json.Unmarshal(must.Get(c.operator.Raw(c.t.Context(), fmt.Sprint("/v1/windows/", window))), &got))
+	return got
+}
