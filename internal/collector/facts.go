@@ -94,6 +94,9 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 		}
 		if r.from, r.voids = c.detector.ReaddressLate(line, moved, now); unheardSince.Before(now) {
 			void[next.lines[line]] = r
+			if !r.leased.IsZero() && r.leased.Before(now) {
+				c.detector.Vacate(line, r.leased, now)
+			}
 		}
 	}
 	if unheardSince.Before(now) {

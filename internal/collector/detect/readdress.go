@@ -15,6 +15,9 @@ const (
 	reconnecting = time.Minute
 )
 
+// stampedAhead is how far ahead of the clock a probe's result can be stamped.
+const stampedAhead = time.Second / 10
+
 // Readdress says that a line has just been given a new address. A fault that has been found stands until the line answers.
 func (d *Detector) Readdress(line int, now time.Time) { d.ReaddressLate(line, now, now) }
 
@@ -34,13 +37,24 @@ func (d *Detector) ReaddressLate(line int, since, now time.Time) (from time.Time
 			continue
 		}
 		void = true
-		s.voidFrom, s.voidUntil = from.UnixNano(), now.Add(time.Second/10).UnixNano() // A probe's result is stamped a little ahead.
+		s.voidFrom, s.voidUntil = from.UnixNano(), now.Add(stampedAhead).UnixNano()
 		// Saved baselines do not say when a silence began.
 		if s.staleSilence() || found && s.silentSince == 0 {
 			s.forgetSilence(found)
 		}
 	}
 	return from, void
+}
+
+// Vacate says that a line left the address that has been probed until now at a known, earlier time.
+// A fault from before then may be over, so the line has no verdict until its new address has been probed.
+func (d *Detector) Vacate(line int, left, now time.Time) {
+	d.beforeChange()
+	for m, s := range d.seriesOf(line) {
+		if m.liveness == proves && s.HeldSince != 0 {
+			s.P, s.vacantFrom, s.vacantUntil = 0, left.UnixNano(), now.Add(stampedAhead).UnixNano()
+		}
+	}
 }
 
 // forgetSilence drops the evidence of lost probes, and the fault that was found on it.
@@ -91,6 +105,9 @@ func (d *Detector) Unanswered(line int) (since time.Time, alone bool) {
 func (s *series) unvoided(m *metric, samples []sample, at moment) []sample {
 	if m.liveness != proves {
 		return samples
+	}
+	if s.vacantUntil > s.Reader.LastTime {
+		samples = slices.DeleteFunc(slices.Clone(samples), func(one sample) bool { return s.vacantFrom <= at.timeOf(one) && at.timeOf(one) <= s.vacantUntil })
 	}
 	if s.HeldSince == 0 && s.silenceBroken {
 		s.silentSince = 0

@@ -79,6 +79,8 @@ type series struct {
 
 	// See readdress.go. These are when its line last got an address, the time that this last made void, and when its present silence began, or 0.
 	addressedAt, voidFrom, voidUntil, silentSince int64
+	// The probes from vacantFrom to vacantUntil went to an address that the line is known to have left.
+	vacantFrom, vacantUntil int64
 	// silenceBroken says that its last probe was answered.
 	silenceBroken bool
 
