@@ -35,6 +35,8 @@ One alarm was the checker's: it had not read addenda before they expired.
 
 ## Leads
 
+The first two [have been traced](stall-fixes-tested.md).
+
 - With windows of 1 s, and only probed lines that fail for 70 s at a time, 5.3% of alerts were false. All were on lines that had faults at other times, so they probably outlast repairs. With windows of 10 s it was at most 3.7%.
 - A line that is really down in an outage, and returns at a new address, alerts for a window or two more once the cluster is back. Its fault stands until the new address has answered.
 - If a committee's honest probers restart every minute or so, their dead lines are mostly blind.
