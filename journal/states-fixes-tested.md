@@ -31,3 +31,7 @@ Not settled:
 | The names in `shipped_test.go` | They were only added to. |
 
 Two limits are new, and nobody else has read their proofs: `TestLimitAChangeThatKafkaLosesWhileItsCollectorIsOffIsUnseen` and `TestLimitAFallFromExactlyZeroIsLearntWhereNoLinkIsUp`.
+
+## Cost
+
+`BenchmarkAFedWindow`, timed alternately on an idle machine, three times each: 82 ms (78 to 88) at 163f1d3f, and 82 ms (81 to 89) at 32896525.
