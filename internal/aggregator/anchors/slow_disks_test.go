@@ -86,6 +86,23 @@ func TestKnownIssueAShortStallOfDisksDelaysANewSilencesAlert(t *testing.T) {
 	})
 }
 
+// The empty commit that watches for a stall is still being synced at the close.
+func TestKnownIssueSyncsOfFiveSecondsDeferProbedWindows(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		network.addresses.Delete("line-4")
+		c.skip(3)
+		c.slowDisks(5*time.Second, time.Minute)
+		time.Sleep(time.Minute)
+		deferred := 0
+		for window := c.window + 1; window <= c.window+6; window++ {
+			if c.summary(window).Status != client.Published {
+				deferred++
+			}
+		}
+		knownbug.Shows(c.t, deferred > 0, "%d of 6 windows are deferred", deferred)
+	})
+}
+
 func TestKnownIssueAMoveAlertsOnceIfDisksThatWereSlowStall(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		c.slowDisks(1200*time.Millisecond, 20*time.Second)
