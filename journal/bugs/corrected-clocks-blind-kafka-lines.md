@@ -10,4 +10,4 @@
 
 **Test.** `TestAStreamIsTestedWhileTheClusterLeadsEveryClock` and `TestCollectorsHearHowFarTheClusterLeadsTheClocks`.
 
-**Cost.** One new kind of frame, sent only in that state. The windows' times still stay ahead: `TestLimitAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected`.
+**Cost.** One new kind of frame, sent only in that state. The windows' times still stay ahead: `TestKnownIssueAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected`.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -103,16 +105,17 @@ func TestAReplicaThatHasNotCaughtUpTakesOnlyAPeersTime(t *testing.T) {
 	})
 }
 
-// Each window is decided once, in order, and one is due for every 10 s that pass. So the windows' time moves as fast as the true time
-// from wherever it has got to. Until the correction, this world gives the same input as one in which the clocks were right.
-func TestLimitAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected(t *testing.T) {
+// No window may be decided twice, so only longer windows could bring the two together.
+func TestKnownIssueAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(nil)
 		if share(c, 15*time.Minute, time.Second); c.Lead() != 0 {
 			t.Errorf("it leads by %v before the correction", c.Lead())
 		}
-		if share(c, 0, 3*time.Hour); c.Lead().Round(time.Second) != 15*time.Minute {
+		if share(c, 0, time.Second); c.Lead().Round(time.Second) != 15*time.Minute {
 			t.Errorf("it says that it leads by %v", c.Lead())
 		}
+		share(c, 0, 3*time.Hour)
+		knownbug.Shows(t, c.Disputed() != 0, "the clocks are still %v behind the cluster", -c.Disputed())
 	})
 }
