@@ -37,14 +37,14 @@ func fingerprintOf(label client.Summary, alerts *alerts) fingerprint {
 // comes after Follow so that it does not slow the readers. A replica that fails
 // to answer within the patience is left out from then on. If ctx has already
 // ended, as after Ctrl-C, it compares what it can in a second.
-// It first scores the addenda that have come since their windows were scored.
+// It first scores what has come since the windows were scored.
 func (w *Watcher) Compare(ctx context.Context) {
 	if ctx.Err() != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), partingTime)
 		defer cancel()
 	}
-	w.scoreAddenda(ctx)
+	w.rescore(ctx)
 	silent, others := map[string]bool{}, []string{"/set", "/late"}
 	if w.config.Form == Record {
 		others = nil
@@ -62,20 +62,6 @@ func (w *Watcher) Compare(ctx context.Context) {
 		}
 		for _, other := range others {
 			w.compare(ctx, path+other, silent)
-		}
-	}
-}
-
-// scoreAddenda waits for none that is still open, since that can take until the horizon.
-func (w *Watcher) scoreAddenda(ctx context.Context) {
-	for _, answer := range w.incomplete {
-		alerts, _, err := w.clerk.Addendum(ctx, answer.Window, 0, 0)
-		if errors.Is(err, client.ErrUnavailable) { // The copies that are not compared show that.
-			return
-		}
-		if len(alerts) > 0 {
-			answer.Addendum = w.ids(listed(alerts))
-			w.card.Amend(*answer, w.config.Stage.Truth(answer.Window))
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (w *Watcher) check(ctx context.Context, number int64, t *tally) error {
 		blind, err = w.clerk.Blind(ctx, number)
 		return err
 	})
-	t.answer.Blind = w.ids(&alerts{len(blind.Lines), func(i int) client.Alert { return client.Alert{Line: blind.Lines[i]} }})
+	t.answer.Blind = w.blindIDs(blind)
 	return r.err
 }
 
@@ -106,7 +106,7 @@ func (w *Watcher) score(t *tally) {
 	for _, r := range t.reads[latePart] {
 		answer.LateIncomplete = r.late == nil || !r.late.Complete || r.late.Status != client.Published
 		answer.Late, answer.LateOpen = w.ids(listed(r.lateAlerts)), r.late == nil
-		if r.late == nil || !r.late.Complete {
+		if r.late == nil || !r.late.Complete || lacksLists(answer) {
 			w.incomplete = append(w.incomplete, answer)
 		}
 		for _, alert := range r.lateAlerts {
@@ -127,4 +127,8 @@ func (w *Watcher) ids(a *alerts) []uint32 {
 		ids[i] = scenario.LineIn(w.config.Stage.World, a.at(i).Line)
 	}
 	return ids
+}
+
+func (w *Watcher) blindIDs(blind client.BlindLines) []uint32 {
+	return w.ids(&alerts{len(blind.Lines), func(i int) client.Alert { return client.Alert{Line: blind.Lines[i]} }})
 }

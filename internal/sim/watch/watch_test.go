@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,6 +130,17 @@ func TestTheScoreCountsAddendaButNotAsOnTime(t *testing.T) {
 		return true
 	}, true)
 	if got.Windows != windows || got.LateAlerts != got.Faults+windows || got.False != windows || got.ClearOverdue != got.ClearFaults || got.Passed {
+		t.Errorf("%+v", got.Summary)
+	}
+}
+
+func TestAWindowThatNoReaderGotInTimeIsMissingButLosesNoFault(t *testing.T) {
+	const readers = 3 + 1 + 1 // of the set, the record and the late list
+	var asked atomic.Int32
+	got := scoreReplicas(t, JSON, func(_ int, window *client.Window, _ *[]client.Alert) bool {
+		return window.Number != first+5 || asked.Add(1) > readers
+	})
+	if got.Passed || got.Missing != 1 || got.ClearOverdue == 0 || got.ClearLost > 0 || got.UnnamedFaults > 0 {
 		t.Errorf("%+v", got.Summary)
 	}
 }

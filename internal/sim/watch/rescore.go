@@ -1,0 +1,66 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/sim/score"
+)
+
+// lacksLists reports whether the readers gave up on a window's set or its blind lines.
+func lacksLists(answer *score.Answer) bool {
+	return answer.Status == score.Missing || len(answer.Blind) < answer.Undecided
+}
+
+// rescore adds the addenda, and whatever the readers gave up on, so that no fault that is merely overdue counts as lost.
+// It waits for no list that is still open, since that can take until the horizon.
+func (w *Watcher) rescore(ctx context.Context) {
+	for _, answer := range w.incomplete {
+		gaveUp := answer.LateOpen || lacksLists(answer)
+		for _, read := range []func(context.Context, *score.Answer) error{w.rereadLists, w.rereadLate, w.readAddendum} {
+			if errors.Is(read(ctx, answer), client.ErrUnavailable) { // The copies that are not compared show that.
+				return
+			}
+		}
+		if gaveUp && ctx.Err() == nil || len(answer.Addendum) > 0 {
+			w.card.Amend(*answer, w.config.Stage.Truth(answer.Window))
+		}
+	}
+}
+
+// rereadLists leaves a missing window's status as it is.
+func (w *Watcher) rereadLists(ctx context.Context, answer *score.Answer) error {
+	if !lacksLists(answer) {
+		return nil
+	}
+	window, err := w.clerk.Window(ctx, answer.Window)
+	if err != nil {
+		return err
+	}
+	if answer.Alerts = w.ids(listed(window.Alerts)); window.BlindLines == 0 {
+		return nil
+	}
+	blind, err := w.clerk.Blind(ctx, answer.Window)
+	answer.Blind = w.blindIDs(blind)
+	return err
+}
+
+// rereadLate counts the rest of a list that was open among the addendum, since neither came on time.
+func (w *Watcher) rereadLate(ctx context.Context, answer *score.Answer) error {
+	if !answer.LateOpen {
+		return nil
+	}
+	alerts, _, err := w.clerk.LateSoFar(ctx, answer.Window, 0, 0)
+	all, scored := slices.Sorted(slices.Values(w.ids(listed(alerts)))), slices.Sorted(slices.Values(answer.Late))
+	answer.Addendum = lineset.Without(all, scored)
+	return err
+}
+
+func (w *Watcher) readAddendum(ctx context.Context, answer *score.Answer) error {
+	alerts, final, err := w.clerk.Addendum(ctx, answer.Window, 0, 0)
+	answer.Addendum, answer.LateOpen = append(answer.Addendum, w.ids(listed(alerts))...), answer.LateOpen && !final
+	return err
+}
