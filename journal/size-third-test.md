@@ -39,5 +39,6 @@ A to C had fewer cores than their voters had threads, and smaller experiments sh
   More room for garbage near the limit might end such a spell sooner, at the price of more memory. It was not tried.
 - **C's score lacks 108 clear faults**, in three windows whose lists ended incomplete after links were dropped. That score did not read addenda, and nobody did before the data was deleted. So they are not shown to be lost, or found.
 - **E's score lacks 32 clear faults**, all in one calm window with 90,854 undecided lines. Its list ended incomplete, and nine minutes later its addendum was open and empty. The likely cause is [a bug of the simulated fleet](bugs/demo-new-lines-get-noise.md).
+- A [later run](size-fixes-tested.md) looked into both scores.
 - Not run: 20 million lines, Alertmanager at this size, and a voter that returns with an empty disk in a storm.
 - From reading: `FollowLateAlerts` keeps a map entry for each alert of each open list, and `incident.HeldUntil` costs lines times silences.
