@@ -7,7 +7,7 @@ A model that wrote none of them ran these, on a shared machine.
 It had the flags of [runs B to E](size-third-test.md), 130 windows, the build c70ccb8d and 12 cores, which smaller experiments shared.
 Beside the busy readers there were puts of 2,000,000 labels, of 2,000,000 addresses, and ten of 200,000 addresses.
 
-**No clear fault was lost, but the run failed.** A separate script found all 615,647 in the sets, late lists and addenda. No two of 37,199 reads differed.
+**No clear fault was lost, but the run failed.** A separate script found all 615,647 in the sets, late lists and addenda. No two reads of a window differed.
 
 - The put of every address took 339 s. In the three minutes after it, eight windows were deferred, and the readers gave up on a ninth.
 - The leader lost its term once, during that put, and was elected again.
