@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 const deviceIsAlive = "interface,name=a counters/in_errors=0"
@@ -56,6 +58,21 @@ func TestAChangeThatIsEarlyByAGuessedTimeIsAskedForAgain(t *testing.T) {
 		b.send(2, always(deviceIsAlive))
 		b.writeLinkState("DOWN", died)
 		b.wantRows(5, 5, 0, deviceIsAlive)
+	})
+}
+
+// The guess is right, and only one device's clock is wrong. A poller that keeps its writes in order sends nothing else meanwhile.
+func TestKnownIssueAFastDeviceHoldsUpItsPollerWhileTheTimeIsGuessed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.guessed.Store(true)
+		b.send(25, always(deviceIsAlive))
+		stamp := b.now().Add(time.Hour)
+		b.writeLinkState("UP", stamp)
+		time.Sleep(2 * time.Minute)
+		code := b.writeLinkState("UP", stamp)
+		knownbug.Shows(t, code == http.StatusServiceUnavailable, "after 2 minutes, the write still gets %d", code)
 	})
 }
 

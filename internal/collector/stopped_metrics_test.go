@@ -113,3 +113,16 @@ func TestAStoppedSignalIsStillMissedAfterARestart(t *testing.T) {
 		wantLetters(t, story(b.sent(), 0), `\?+`)
 	})
 }
+
+// Its light repeats itself twice in 100 polls, as a noisy one in steps of 0.01 dB may.
+func TestKnownIssueANoisyLightThatStopsLeavesItsLineHealthy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		for poll := range 100 {
+			b.pollTwo(1, window, fmt.Sprintf("link_up=1,rx_power_dbm=-20.0%d", (poll-poll/40)%7), withLight)
+		}
+		got := b.pollTwo(10, window, "link_up=1", withLight)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose light is unknown reads %s", got)
+	})
+}

@@ -53,3 +53,14 @@ func TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt(t *testing.T) {
 		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line that has lost 12 dB reads %s", got)
 	})
 }
+
+// It had read 0 because it measured nothing.
+func TestKnownIssueAModuleThatBeginsToMeasureItsLightAlerts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.pollLight(70, window, "rx_power_dbm", 1, 0)
+		got := b.pollLight(60, window, "rx_power_dbm", 1, -8)
+		knownbug.Shows(t, strings.HasSuffix(got, "A"), "a line with the same light as its neighbour reads %s", got)
+	})
+}

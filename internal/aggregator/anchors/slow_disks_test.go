@@ -73,6 +73,21 @@ func TestALineThatMovesInAShortOrBrokenStallDoesNotAlert(t *testing.T) {
 	}
 }
 
+// No break has the 5 s that an operator is allowed for the address. Yet each commit frees the older silences.
+func TestKnownIssueAMoveAlertsInASeriesOfShortStalls(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		edit := network.lease(2, "line-3")
+		for range 4 {
+			c.slowDisks(time.Hour, 12*time.Second)
+			time.Sleep(2 * time.Second)
+		}
+		c.put(edit)
+		time.Sleep(2 * time.Minute)
+		alerts := c.alertsIn(10, "late/addendum")["line-3"]
+		knownbug.Shows(c.t, alerts > 0, "a healthy line alerts in %d windows", alerts)
+	})
+}
+
 func TestKnownIssueAShortStallOfDisksDelaysANewSilencesAlert(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		network.addresses.Delete("line-4")
