@@ -61,7 +61,7 @@ func (r *repairs) finished(i *incident.Incident, silences []incident.Silence, on
 	for until, held := range incident.HeldUntil(silences, lines, r.head.Current.Inventory) {
 		switch {
 		case until.After(r.now), until.IsZero() && onlyHeld:
-		case until.IsZero(), r.unwellSince(held, until, i.Paused):
+		case until.IsZero(), r.unwellSince(held, until, i):
 			return false
 		}
 	}
@@ -70,12 +70,16 @@ func (r *repairs) finished(i *incident.Incident, silences []incident.Silence, on
 
 // unwellSince reports whether any of some lines has been seen unwell since the last window of its silence. A window that cannot be read counts as that.
 // Whoever lifts a silence asks for pages again, so an outage then prolongs nothing.
-func (r *repairs) unwellSince(lines lineset.Set, until time.Time, paused int64) bool {
+func (r *repairs) unwellSince(lines lineset.Set, until time.Time, i *incident.Incident) bool {
+	latest := r.head.Latest
+	if i.Paused != 0 && i.Updated.Before(r.head.Schedule.End(latest)) {
+		latest-- // The tracker takes a failure after a pause for news. A page that went ahead of it would ring twice.
+	}
 	first, lifted := r.head.Schedule.At(until)-1, slices.ContainsFunc(r.silences, func(s incident.Silence) bool {
 		return s.Lifted != nil && s.Lifted.At.Equal(until)
 	})
-	work := sync.OnceValue(func() bool { return r.head.Latest-first <= longestPause && r.blindSince(lines, paused) })
-	for window := r.head.Latest; window >= max(first, r.head.Latest-r.head.Schedule.Horizon()); window-- {
+	work := sync.OnceValue(func() bool { return r.head.Latest-first <= longestPause && r.blindBetween(lines, i.Paused, latest) })
+	for window := latest; window >= max(first, r.head.Latest-r.head.Schedule.Horizon()); window-- {
 		seen, err := r.read(window)
 		if err != nil || lines.CountIn(seen.faulty) > 0 || lines.CountIn(seen.blind) > 0 && (lifted || !r.followsOutage(window)) && !work() {
 			return true
@@ -84,12 +88,12 @@ func (r *repairs) unwellSince(lines lineset.Set, until time.Time, paused int64) 
 	return false
 }
 
-// blindSince reports whether the lines that are blind have all been so since they were found to work, in some window, and none has alerted.
-func (r *repairs) blindSince(lines lineset.Set, paused int64) bool {
-	if paused == 0 || r.head.Latest-paused > 2*longestPause {
+// blindBetween reports whether the lines that are blind in the latest window have all been so since they were found to work, and none has alerted.
+func (r *repairs) blindBetween(lines lineset.Set, paused, latest int64) bool {
+	if paused == 0 || latest-paused > 2*longestPause {
 		return false
 	}
-	for window, blind := paused, lines; window <= r.head.Latest; window++ {
+	for window, blind := paused, lines; window <= latest; window++ {
 		seen, err := r.read(window)
 		if err != nil || lines.CountIn(seen.faulty) > 0 {
 			return false
