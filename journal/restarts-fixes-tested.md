@@ -35,4 +35,4 @@ In simulated time, with syncs of up to 60 ms, a killed leader was replaced as so
 | `TestLimitTwoRebootsWithOneVoterDownWaitForIt` | Its two histories are a proof. |
 | A corrupt block of settings | As strict for the log. Only the list of ranges ties it to the real settings. |
 | `TestAnOutageCostsNoLinkAHandshake` | As strict. It counts dials, which were the cost, in place of links. |
-| `TestLimitAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected` | It holds only because a window is due every 10 s. Longer windows could catch up slowly. |
+| `TestLimitAClusterThatFollowedWrongClocksStaysAheadOnceTheyAreCorrected` | It holds only because a window is due every 10 s. Longer windows could catch up slowly. It is a known issue again. |
