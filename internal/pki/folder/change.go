@@ -20,8 +20,6 @@ import (
 
 const tokensDir = "tokens"
 
-var errNoToken = errors.New("no token")
-
 // tokenName leaves out the length, since counting in the pattern takes 2.5 MB in every process.
 var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]*$`)
 
@@ -49,18 +47,14 @@ func (o *Operator) IssueTokenUntil(id identity.Identity, expires time.Time) (str
 		return "", err
 	}
 	if _, err := os.Stat(path); err == nil {
-		if holder, end, _ := o.readToken(id.Name); holder != id || end.IsZero() {
+		if holder, end, _ := o.readToken(path); holder != id || end.IsZero() {
 			return "", fmt.Errorf("the name %q has been used: see %s", id.Name, path)
 		}
 	}
-	return o.writeToken(id, expires)
+	return o.writeToken(path, id, expires)
 }
 
-func (o *Operator) writeToken(id identity.Identity, expires time.Time) (string, error) {
-	path, err := o.TokenPath(id.Name)
-	if err != nil {
-		return "", err
-	}
+func (o *Operator) writeToken(path string, id identity.Identity, expires time.Time) (string, error) {
 	if !o.Tokens.Newest().Signs() {
 		return "", fmt.Errorf("%s is an aggregator's, which cannot sign: put back your own copy, or run `quorvet admin rekey`", filepath.Join(o.Tokens.dir, tokenKeyFile))
 	}
@@ -70,19 +64,20 @@ func (o *Operator) writeToken(id identity.Identity, expires time.Time) (string, 
 
 // TokenHolder returns whom the token with a name was issued to.
 func (o *Operator) TokenHolder(name string) (identity.Identity, error) {
-	holder, _, err := o.readToken(name)
+	path, err := o.TokenPath(name)
+	if err != nil {
+		return identity.Identity{}, err
+	}
+	holder, _, err := o.readToken(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("no token named %q was issued from %s", name, o.Dir)
+	}
 	return holder, err
 }
 
-func (o *Operator) readToken(name string) (holder identity.Identity, expires time.Time, err error) {
-	path, err := o.TokenPath(name)
-	if err != nil {
-		return holder, expires, err
-	}
+func (o *Operator) readToken(path string) (holder identity.Identity, expires time.Time, err error) {
 	token, err := ReadToken(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w named %q was issued from %s", errNoToken, name, o.Dir)
-	} else if err == nil {
+	if err == nil {
 		holder, err = o.Tokens.Verify(token)
 	}
 	return holder, identity.Expiry(token), err

@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -27,5 +29,27 @@ func TestOnlyATokenThatExpiresIsRenewedAndARekeyKeepsItsEnd(t *testing.T) {
 	must.Get(home.IssueToken(ana))
 	if _, err := home.IssueTokenUntil(ana, end); err == nil {
 		t.Error("a token that never expires was followed by another")
+	}
+}
+
+func TestARekeyIssuesANamedTokenAgainInEachFileThatHoldsIt(t *testing.T) {
+	for _, role := range identity.TokenRoles {
+		dir := t.TempDir()
+		must.Do(Init(dir, options()))
+		home := must.Get(LoadOperator(dir))
+		ana, end := identity.Identity{Role: role, Name: "ana"}, time.Now().Add(time.Hour).Truncate(time.Second)
+		saved := filepath.Join(dir, TokenFile(role))
+		must.Do(os.WriteFile(saved, []byte(must.Get(home.IssueTokenUntil(ana, end))), 0o600))
+		must.Get(home.IssueTokenUntil(ana, end.Add(time.Hour)))
+		for range 2 {
+			must.Get(home.Rekey())
+			must.Do(home.DropOldKey())
+			for path, want := range map[string]time.Time{saved: end, must.Get(home.TokenPath("ana")): end.Add(time.Hour)} {
+				token := must.Get(ReadToken(path))
+				if who, err := home.Tokens.Verify(token); err != nil || who != ana || !identity.Expiry(token).Equal(want) {
+					t.Fatalf("%s: %v until %v, %v", path, who, identity.Expiry(token), err)
+				}
+			}
+		}
 	}
 }

@@ -165,25 +165,29 @@ func (o *Operator) writeKeys(keys []identity.TokenKey) error {
 	return err
 }
 
+// reissue signs each token again where it lies. A role's file may hold a copy of a named token.
 func (o *Operator) reissue() (count int, err error) {
-	names := []string{string(identity.Reader), string(identity.Operator)}
+	var paths []string
+	for _, role := range identity.TokenRoles {
+		paths = append(paths, filepath.Join(o.Dir, TokenFile(role)))
+	}
 	entries, err := os.ReadDir(filepath.Join(o.Dir, tokensDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
 	for _, entry := range entries {
-		if name, isToken := strings.CutSuffix(entry.Name(), ".token"); isToken {
-			names = append(names, name)
+		if strings.HasSuffix(entry.Name(), ".token") {
+			paths = append(paths, filepath.Join(o.Dir, tokensDir, entry.Name()))
 		}
 	}
-	for _, name := range names {
-		holder, expires, err := o.readToken(name)
-		if errors.Is(err, errNoToken) {
+	for _, path := range paths {
+		holder, expires, err := o.readToken(path)
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return count, fmt.Errorf("the token named %s: %w", name, err)
+			return count, fmt.Errorf("%s cannot be issued again (%w): replace or remove it, and repeat this command", path, err)
 		}
-		if _, err := o.writeToken(holder, expires); err != nil {
+		if _, err := o.writeToken(path, holder, expires); err != nil {
 			return count, err
 		}
 		count++
