@@ -73,6 +73,11 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := lockData(ctx, data)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	saveMemory()
 	c.Kafka.makeRoom()
 	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too, and delays no report.

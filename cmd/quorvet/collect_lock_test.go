@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestASecondCollectorLeavesTheFolderOfARunningOneAlone(t *testing.T) {
+	t.Setenv("GOGC", "100") // With these set, a collector leaves the runtime of the other tests alone.
+	t.Setenv("GOMAXPROCS", "2")
+	fleet := filepath.Join(t.TempDir(), "fleet")
+	terminal{t: t}.expect("init "+fleet+" --lines 2 --collectors 3 --aggregators 127.0.0.1:1", "", "Created")
+	command, quiet := collectorCommand{Dir: folder.CollectorDir(fleet, "collector-0"), Listen: "127.0.0.1:0"}, slog.New(slog.DiscardHandler)
+	address := func() string {
+		text, _ := os.ReadFile(filepath.Join(command.Dir, "data", "address"))
+		return string(text)
+	}
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error)
+	go func() { ended <- command.Run(running, quiet) }()
+	for address() == "" {
+		select {
+		case err := <-ended:
+			t.Fatal(err)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	first := address()
+	brief, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := command.Run(brief, quiet); err == nil || !strings.Contains(err.Error(), "already running") || address() != first {
+		t.Errorf("the second gave %v, and the address went from %q to %q", err, first, address())
+	}
+	stop()
+	must.Do(<-ended)
+	must.Do(command.Run(brief, quiet))
+}
+
+func TestACollectorWaitsForOneThatIsStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data := filepath.Join(t.TempDir(), "data")
+		unlock := must.Get(lockData(t.Context(), data))
+		if _, err := lockData(t.Context(), data); err == nil {
+			t.Fatal("two hold the lock")
+		}
+		time.AfterFunc(lockWait/2, unlock)
+		must.Get(lockData(t.Context(), data))()
+		must.Get(lockData(t.Context(), filepath.Join(os.DevNull, "data")))()
+	})
+}
