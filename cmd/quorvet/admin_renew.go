@@ -21,8 +21,8 @@ import (
 
 type renewCommand struct {
 	Dir        string        `arg:"" default:"." env:"QUORVET_DIR" help:"The folder that init made. By default, the current one."`
-	Collector  []string      `placeholder:"NAME" help:"Renew these collectors."`
-	Aggregator []int         `placeholder:"INDEX" help:"Renew these aggregators."`
+	Collector  []string      `narrows:"" placeholder:"NAME" help:"Renew these collectors."`
+	Aggregator []int         `narrows:"" placeholder:"INDEX" help:"Renew these aggregators."`
 	All        bool          `help:"Renew every aggregator, and every collector that has a folder in DIR."`
 	Finish     bool          `help:"End the older certificates of those nodes, or of all, once the new ones are copied."`
 	ValidFor   time.Duration `placeholder:"DURATION" default:"1095d" help:"How long they last (default: ${default}). For Safari and iOS, give 790d or less."`

@@ -91,6 +91,7 @@ func newParser(ctx context.Context, grammar any, logger *slog.Logger) *kong.Kong
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(logger),
+		kong.WithBeforeApply(refuseEmpty),
 		readWith(parseDuration),
 		readWith(parseTime),
 		readWith(parseNumber),

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -30,25 +29,14 @@ type configCommand struct {
 // configScope says whose config a command is about.
 type configScope struct {
 	Cluster clusterFlags `embed:""`
-	Region  *string      `placeholder:"NAME" help:"The region of the lines to which it applies, in place of the fleet's."`
-}
-
-// connect refuses an empty --region, as from a variable that is not set, which would stand for the whole fleet.
-func (s configScope) connect(logger *slog.Logger) (_ *client.Client, region string, _ error) {
-	if s.Region != nil {
-		if region = *s.Region; region == "" {
-			return nil, "", errors.New("--region is empty: leave it out for the whole fleet")
-		}
-	}
-	cluster, err := s.Cluster.connect(identity.Operator, logger)
-	return cluster, region, err
+	Region  string       `narrows:"" placeholder:"NAME" help:"The region of the lines to which it applies, in place of the fleet's."`
 }
 
 func (s configScope) name() string {
-	if s.Region == nil {
+	if s.Region == "" {
 		return "the fleet"
 	}
-	return "region " + *s.Region
+	return "region " + s.Region
 }
 
 type setConfigCommand struct {
@@ -70,11 +58,11 @@ func (c setConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	cluster, region, err := c.Scope.connect(logger)
+	cluster, err := c.Scope.Cluster.connect(identity.Operator, logger)
 	if err != nil {
 		return err
 	}
-	config, err := cluster.SetMetricConfig(ctx, region, string(text))
+	config, err := cluster.SetMetricConfig(ctx, c.Scope.Region, string(text))
 	if err == nil {
 		fmt.Printf("The metric config of %s is now %s. See who lacks it with `quorvet collectors --state outdated`.\n", c.Scope.name(), config.ID)
 	}
@@ -116,11 +104,11 @@ Example:
 }
 
 func (c removeConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, region, err := c.Scope.connect(logger)
+	cluster, err := c.Scope.Cluster.connect(identity.Operator, logger)
 	if err != nil {
 		return err
 	}
-	if _, err = cluster.SetMetricConfig(ctx, region, ""); err == nil {
+	if _, err = cluster.SetMetricConfig(ctx, c.Scope.Region, ""); err == nil {
 		fmt.Printf("The metric config of %s is removed.\n", c.Scope.name())
 	}
 	return err
@@ -137,7 +125,7 @@ func (showConfigCommand) Help() string {
 }
 
 func (c showConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, region, err := c.Scope.connect(logger)
+	cluster, err := c.Scope.Cluster.connect(identity.Operator, logger)
 	if err != nil {
 		return err
 	}
@@ -145,7 +133,7 @@ func (c showConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	at := slices.IndexFunc(configs, func(config client.MetricConfig) bool { return config.Region == region })
+	at := slices.IndexFunc(configs, func(config client.MetricConfig) bool { return config.Region == c.Scope.Region })
 	if at < 0 {
 		return fmt.Errorf("%s has no metric config of its own", c.Scope.name())
 	}

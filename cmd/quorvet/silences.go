@@ -36,10 +36,10 @@ func (c silencesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 type silenceCommand struct {
 	Cluster    clusterFlags  `embed:""`
-	Region     string        `placeholder:"NAME" help:"The region to silence."`
-	Node       string        `placeholder:"NAME" help:"The node; in any region, unless --region is given."`
-	Port       string        `placeholder:"NAME" help:"The port; on any node, unless --node is given."`
-	Line       string        `placeholder:"NAME" help:"One line."`
+	Region     string        `narrows:"" placeholder:"NAME" help:"The region to silence."`
+	Node       string        `narrows:"" placeholder:"NAME" help:"The node; in any region, unless --region is given."`
+	Port       string        `narrows:"" placeholder:"NAME" help:"The port; on any node, unless --node is given."`
+	Line       string        `narrows:"" placeholder:"NAME" help:"One line."`
 	Everything bool          `help:"The whole network."`
 	For        time.Duration `required:"" placeholder:"DURATION" help:"How long it lasts, such as 2h."`
 	From       time.Time     `placeholder:"TIME" help:"When it starts, such as 2027-01-05T22:00:00Z. By default, now."`

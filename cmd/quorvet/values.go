@@ -98,3 +98,11 @@ func readWhole(ctx *kong.DecodeContext, target reflect.Value) error {
 	}
 	return fmt.Errorf("%q is not a whole number such as 12000", text)
 }
+
+// refuseEmpty guards the flags that are tagged narrows. An empty one, as from a variable that is not set, would stand for everything.
+func refuseEmpty(ctx *kong.Context, given *kong.Path) error {
+	if given.Flag != nil && given.Flag.Tag.Has("narrows") && ctx.Value(given).Len() == 0 {
+		return fmt.Errorf("--%s is empty: give it a value, or leave it out", given.Flag.Name)
+	}
+	return nil
+}
