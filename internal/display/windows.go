@@ -129,8 +129,12 @@ func lateHeadline(l *client.Late) string {
 	if l.Open {
 		return fmt.Sprintf("window %d (%s): %s, and its list is still open", l.Number, when(l.Start), Count(l.AlertCount, "new late alert"))
 	}
+	cause := "reports are missing"
+	if l.Digest != "" && l.Digest == l.Previous { // No line was undecided.
+		cause = "every line is blind"
+	}
 	return fmt.Sprintf("window %d (%s): %s, %s%s", l.Number, when(l.Start), Count(l.AlertCount, "late alert"), l.Status,
-		onlyIf(!l.Complete, ", incomplete because reports are missing"))
+		onlyIf(!l.Complete, ", incomplete because "+cause))
 }
 
 func headline(s client.Summary) string {
