@@ -1,6 +1,8 @@
 package spells
 
 import (
+	"context"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -29,5 +31,34 @@ func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) 
 	runtime.ReadMemStats(&after)
 	if each := int(after.TotalAlloc-before.TotalAlloc) / rows; rows != 2*lines || each > 70 {
 		t.Errorf("each of %d rows takes %d bytes", rows, each)
+	}
+}
+
+// The heap is weighed between windows, so the result does not depend on when the garbage collector runs.
+func TestAReportTakesNoMoreMemoryForEachStorm(t *testing.T) {
+	const lines, budget = 50_000, 70
+	inventory, random := placement.SyntheticInventory(lines), rand.New(rand.NewPCG(1, 2))
+	r := found(t, inventory, 3)
+	for range 16 {
+		decide(t, r, inventory.ActiveIDs()[random.IntN(lines/10):], nil, nil)
+		for range 1 + random.IntN(2) {
+			decide(t, r, nil, nil, nil)
+		}
+	}
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second empties the pools.
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before, most := live(), 0
+	weighing := Ledger{Store: r.Store, Yield: func(context.Context) error {
+		most = max(most, (live()-before)/lines)
+		return nil
+	}}
+	must.Get(weighing.Count(t.Context(), Query{From: schedule.Start(first), To: schedule.End(r.Head().Last), By: ByLine}))
+	if most > budget {
+		t.Errorf("a report by line takes %d bytes for each", most)
 	}
 }

@@ -328,4 +328,5 @@ func (t *tally) finish() {
 			t.rowOf(pair[1], former.place).add(former.Times)
 		}
 	}
+	*t = tally{names: t.names, places: t.places, rows: t.rows} // The rest need not last while the rows are sorted and written.
 }

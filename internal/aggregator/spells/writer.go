@@ -23,17 +23,16 @@ type writer struct {
 	// chapter is the one in the making. Its to is the next window to read.
 	chapter
 	listed int
-	open   [conditions][]openSpell // ascending by line
+	open   [conditions]openSpells
 	// epoch is that of the last window that could be read.
 	epoch *placement.Epoch
-
-	// These only save allocations.
-	spare []openSpell
-	ended [state.ChapterWindows][]uint32
 }
 
-// An openSpell has lasted from some window of the chapter up to the last one read.
-type openSpell struct{ line, since uint32 }
+// openSpells have lasted from some windows of the chapter up to the last one read.
+type openSpells struct {
+	lines []uint32 // ascending
+	since []uint16
+}
 
 func newWriter(store *state.Store, from int64) (*writer, error) {
 	_, epoch, err := firstReadable(store, 0, from, true)
@@ -131,27 +130,35 @@ func (w *writer) add(trouble state.Trouble) {
 }
 
 // turn makes some lines those that have a condition in the next window, and writes the spells that end with that.
+// It keeps the lines, and no room for later: a storm's would last as long as the chapter.
 func (w *writer) turn(c condition, lines []uint32) {
-	now, before, after := uint32(w.to-w.from), w.open[c], slices.Grow(w.spare[:0], len(lines))
-	end := func(s openSpell) { w.ended[s.since] = append(w.ended[s.since], s.line) }
-	for _, line := range lines {
-		for ; len(before) > 0 && before[0].line < line; before = before[1:] {
-			end(before[0])
+	now, before, after := uint16(w.to-w.from), w.open[c], openSpells{lines, make([]uint16, len(lines))}
+	old := 0
+	for i, line := range lines {
+		for old < len(before.lines) && before.lines[old] < line {
+			old++
 		}
-		spell := openSpell{line, now}
-		if len(before) > 0 && before[0].line == line {
-			spell, before = before[0], before[1:]
+		if after.since[i] = now; old < len(before.lines) && before.lines[old] == line {
+			after.since[i], before.since[old] = before.since[old], now // So only those that end are left with an earlier window.
 		}
-		after = append(after, spell)
 	}
-	for _, spell := range before {
-		end(spell)
+	w.open[c] = after
+	sizes, ended := make([]int, now+1), make([][]uint32, now)
+	for _, since := range before.since {
+		sizes[since]++
 	}
-	w.open[c], w.spare = after, w.open[c]
-	for since, ended := range w.ended[:now] {
-		if len(ended) > 0 {
-			w.spells = lineset.AppendPacked(appendNumbers(w.spells, int64(c), int64(since), int64(now)-int64(since)), ended)
-			w.ended[since] = ended[:0]
+	room := make([]uint32, len(before.lines)-sizes[now])
+	for since := range ended {
+		ended[since], room = room[:0], room[sizes[since]:]
+	}
+	for i, since := range before.since {
+		if since < now {
+			ended[since] = append(ended[since], before.lines[i])
+		}
+	}
+	for since, lines := range ended {
+		if len(lines) > 0 {
+			w.spells = lineset.AppendPacked(appendNumbers(w.spells, int64(c), int64(since), int64(now)-int64(since)), lines)
 		}
 	}
 }

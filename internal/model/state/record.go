@@ -55,23 +55,30 @@ func item(r raftlog.Reader, stream raftlog.Stream, window int64) ([]byte, error)
 }
 
 func readRecord(r raftlog.Reader, window int64, limit int) (*wire.Record, error) {
+	summary, lists, err := readLists(r, window, limit)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Record{Summary: summary, Alerts: wire.ZipAlerts(lists.alerted, lists.eValues), Blind: lists.blind}, nil
+}
+
+func readLists(r raftlog.Reader, window int64, limit int) (_ wire.Summary, lists recordLists, _ error) {
 	stored, err := loadRecord(r, window)
 	if err == nil {
 		err = link(r, &stored, storedRecord{})
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		lists, err = stored.format.lines().splitLists(stored.lists, limit)
 	}
-	record := &wire.Record{Summary: stored.Summary}
-	if record.Alerts, record.Blind, err = stored.format.lines().decodeLists(stored.lists, limit); err != nil || stored.base == 0 {
-		return record, err
+	if err != nil || stored.base == 0 {
+		return stored.Summary, lists, err
 	}
 	whole, err := lastBase(r, stored.base, limit)
 	if err == nil && whole.window != stored.base {
 		err = fmt.Errorf("the blind lines of window %d are missing", window)
 	}
-	record.Blind = lineset.Xor(record.Blind, whole.lines)
-	return record, err
+	lists.blind = lineset.Xor(lists.blind, whole.lines)
+	return stored.Summary, lists, err
 }
 
 // link gives a linked record its Previous. It reads the record before, unless that is the one at hand.

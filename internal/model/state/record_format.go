@@ -106,14 +106,24 @@ func (c lineCode) appendLists(dst []byte, alerts []wire.Alert, blind []uint32) [
 }
 
 func (c lineCode) decodeLists(data []byte, limit int) (alerts []wire.Alert, blind []uint32, err error) {
+	lists, err := c.splitLists(data, limit)
+	return wire.ZipAlerts(lists.alerted, lists.eValues), lists.blind, err
+}
+
+// recordLists are a record's lists, in a third of the room that making its alerts takes.
+type recordLists struct {
+	alerted, blind []uint32
+	eValues        []byte
+}
+
+func (c lineCode) splitLists(data []byte, limit int) (recordLists, error) {
 	lines, data, err := c.decode(nil, data, limit)
 	if err != nil {
-		return nil, nil, err
+		return recordLists{}, err
 	}
 	if len(data) < len(lines) {
-		return nil, nil, errors.New("fewer e-values than alerts")
+		return recordLists{}, errors.New("fewer e-values than alerts")
 	}
-	alerts = wire.ZipAlerts(lines, data)
-	blind, _, err = lineset.Decode(nil, data[len(lines):], limit)
-	return alerts, blind, err
+	blind, _, err := lineset.Decode(nil, data[len(lines):], limit)
+	return recordLists{lines, blind, data[:len(lines)]}, err
 }

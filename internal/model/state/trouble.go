@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // Trouble is the lines that were not healthy in a window. Both lists ascend, and no line is on both.
@@ -19,7 +20,7 @@ type Trouble struct {
 
 // Trouble returns what a decided window and its late alerts so far say. In one that is gone, every line was blind.
 func (s *Store) Trouble(window int64) (Trouble, error) {
-	record, err := s.Record(window)
+	trouble, err := s.promptTrouble(window)
 	if Gone(err) {
 		return Trouble{AllBlind: true}, nil
 	} else if err != nil {
@@ -31,12 +32,29 @@ func (s *Store) Trouble(window int64) (Trouble, error) {
 	} else if err != nil {
 		return Trouble{}, err
 	}
-	alerts, _ := mergeAlerts(record.Alerts, late.Alerts)
-	faulty := make([]uint32, len(alerts))
-	for i, alert := range alerts {
-		faulty[i] = alert.Line
+	if len(late.Alerts) > 0 {
+		lines := make([]uint32, len(late.Alerts))
+		for i, alert := range late.Alerts {
+			lines[i] = alert.Line
+		}
+		trouble.Faulty = lineset.Xor(trouble.Faulty, lineset.Without(lines, trouble.Faulty))
 	}
-	return Trouble{record.Epoch, faulty, lineset.Without(record.Blind, faulty), record.AllBlind}, nil
+	trouble.Blind = lineset.Without(trouble.Blind, trouble.Faulty)
+	return trouble, nil
+}
+
+// promptTrouble has only what the window's own record says.
+func (s *Store) promptTrouble(window int64) (trouble Trouble, _ error) {
+	head := s.Head()
+	if err := head.Absent(window); err != nil {
+		return trouble, err
+	}
+	err := s.read(func(r raftlog.Reader) error {
+		summary, lists, err := readLists(r, window, head.Current.Inventory.Len())
+		trouble = Trouble{summary.Epoch, lists.alerted, lists.blind, summary.AllBlind}
+		return err
+	})
+	return trouble, err
 }
 
 // Gone reports whether a read failed because what it asked for has expired, or a restore lost it.
