@@ -114,11 +114,40 @@ func (in intent) plan(head *state.Head) (state.Plan, error) {
 // submit commits a command, in pieces if it is large.
 func (o *Planner) submit(ctx context.Context, command state.Command, costly bool) error {
 	pieces, err := state.InPieces(ctx, command)
+	if err != nil {
+		return err
+	}
+	return o.submitEach(ctx, pieces, costly)
+}
+
+// amend commits an edit of facts alone. That is never planned again, so nothing of a large one is kept while it is applied.
+func (o *Planner) amend(ctx context.Context, lines lineEdit, keys state.LineKeys) error {
+	head, edited := o.store.Head(), state.WithEdited(ctx, keys)
+	plan, err := intent{lines: lines}.plan(head)
+	if err != nil {
+		return Invalid{err}
+	}
+	command, err := state.NewChangeEpoch(head, plan)
+	if err != nil {
+		return err
+	}
+	pieces, err := state.InPieces(edited, command)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	if len(pieces) == 1 { // It has yet to get its guard.
+		ctx = edited
+	}
+	return o.submitEach(ctx, pieces, false)
+}
+
+func (o *Planner) submitEach(ctx context.Context, pieces []state.Command, costly bool) (err error) {
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		if costly {
 			o.yield(ctx)
 		}
 		_, err = o.cluster.Submit(ctx, pieces[i])
+		pieces[i] = nil // The last one needs their room.
 	}
 	return err
 }

@@ -81,16 +81,23 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 		return result, state.Refusal(strings.Join(result.Risks, "; "))
 	}
 	describePatch(ctx, result)
-	ctx, lines.why.By = state.WithEdited(ctx, p.keys), mark.By
-	if lines.Empty() && len(lines.facts) == 0 { // Asking for things as they are overtakes an older request too.
-		return result, o.submit(ctx, &state.Touch{Topic: new(state.Amend).Kind()}, false)
+	lines.why.By = mark.By
+	keys, revision := p.keys, head.NextRevision()
+	p.keys = nil
+	var done state.Plan
+	switch {
+	case !lines.Empty():
+		done, err = o.commit(state.WithEdited(ctx, keys), head, intent{lines: lines})
+	case len(lines.facts) > 0:
+		err = o.amend(ctx, lines, keys)
+	default: // Asking for things as they are overtakes an older request too.
+		return result, o.submit(state.WithEdited(ctx, keys), &state.Touch{Topic: new(state.Amend).Kind()}, false)
 	}
-	done, err := o.commit(ctx, head, intent{lines: lines})
 	if done.Edited != nil {
 		result.Epoch, result.FirstWindow = done.Edited.Number, done.Edited.Edit.First
 	}
 	now := o.store.Head()
-	result.Displaced = p.displaced(now.Facts, now.Newest().Inventory, head.NextRevision())
+	result.Displaced = p.displaced(now.Facts, now.Newest().Inventory, revision)
 	return result, err
 }
 
@@ -190,7 +197,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 			retirements = facts.AppendEdit(retirements, facts.Retiring(id))
 		}
 	}
-	edits := facts.Edits(puts).Sorted() + facts.Edits(retirements).Sorted()
+	edits := facts.EditsIn(puts).Sorted() + facts.EditsIn(retirements).Sorted()
 	if lines = (lineEdit{before: before, after: before, facts: edits}); edited {
 		lines = newLineEdit(before, editor().Build(), edits)
 	}

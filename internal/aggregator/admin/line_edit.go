@@ -55,7 +55,7 @@ func (e lineEdit) on(lines *placement.Inventory) (lineEdit, error) {
 // plan returns the epochs that the edit makes of those of the head that it is on.
 func (e lineEdit) plan(head *state.Head) (plan state.Plan, err error) {
 	if len(e.facts) > 0 {
-		plan.Facts = []byte(e.facts)
+		plan.Facts = e.facts.Bytes()
 	}
 	if e.Empty() {
 		return plan, nil

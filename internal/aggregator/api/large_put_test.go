@@ -13,13 +13,12 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The manual allows a voter 120 bytes for each line that has no address. The sender's copy of the request is not the voter's.
 // The heap is weighed at fixed points of the work, so the result does not depend on when the garbage collector runs.
-func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
+func TestALargePutStaysWithinTheMemoryOfItsLines(t *testing.T) {
 	const lines, budget = 200_000, 120
 	var handler http.Handler
 	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {
@@ -41,5 +40,7 @@ func TestKnownIssueALargePutTakesMemoryForEachRow(t *testing.T) {
 	handler.ServeHTTP(answer, request)
 	runtime.KeepAlive(body)
 	same(t, "the status", answer.Code, http.StatusOK)
-	knownbug.Shows(t, grown > budget, "a label of one letter takes %d bytes for each line", grown)
+	if grown > budget {
+		t.Errorf("a label of one letter takes %d bytes for each line", grown)
+	}
 }

@@ -3,6 +3,7 @@ package facts
 import (
 	"iter"
 	"slices"
+	"strings"
 )
 
 // A Patch says what some of a line's facts are to be. It leaves alone what it does not name. An empty value removes the fact.
@@ -64,7 +65,7 @@ func (t *Table) NewLabels(edits Edits) []string {
 	for edit := range edits.All {
 		for _, label := range edit.Labels {
 			if label.Value != "" && len(names) <= MaxLabelNames && !slices.Contains(names, label.Name) {
-				names = append(names, label.Name)
+				names = append(names, strings.Clone(label.Name)) // Or it would keep all the edits in memory.
 			}
 		}
 	}

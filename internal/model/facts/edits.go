@@ -7,11 +7,18 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 // Edits is a list of them as the log has it: for each, its line, its flags, and then the facts that those announce.
 // A list may have an edit for every line, so it is only ever decoded one edit at a time.
 type Edits string
+
+// EditsIn takes over some bytes, which must not change afterwards.
+func EditsIn(data []byte) Edits { return Edits(unsafe.String(unsafe.SliceData(data), len(data))) }
+
+// Bytes makes no copy, so they must not be changed.
+func (e Edits) Bytes() []byte { return unsafe.Slice(unsafe.StringData(string(e)), len(e)) }
 
 // The flags of an encoded edit. Its count of labels is between perLabel and shelves, from which on they need command level 8.
 const (

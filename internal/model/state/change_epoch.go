@@ -68,7 +68,10 @@ func NewChangeEpoch(h *Head, plan Plan) (_ *ChangeEpoch, err error) {
 		}
 		staged, err = plan.Staged.MarshalAfter(base)
 	}
-	command.Ends, command.parts = [2]int{len(edited), len(edited) + len(staged)}, slices.Concat(edited, staged, plan.Facts)
+	command.Ends, command.parts = [2]int{len(edited), len(edited) + len(staged)}, plan.Facts
+	if command.Ends[1] > 0 {
+		command.parts = slices.Concat(edited, staged, plan.Facts)
+	}
 	return command, err
 }
 

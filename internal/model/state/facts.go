@@ -57,7 +57,7 @@ func (*MarkSharing) apply(c *change) ([]byte, error) {
 
 // prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
 func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit func() error, _ error) {
-	edits := facts.Edits(data)
+	edits := facts.EditsIn(data)
 	if err := cmp.Or(edits.Check(), c.head.Facts.Admits(edits)); err != nil {
 		return nil, Refusal(err.Error())
 	}

@@ -26,20 +26,31 @@ const (
 // InPieces returns commands that, committed in order, do what one does. None is much larger than a MiB.
 // The pieces hold the command's Guard too, since that of an edit names every line.
 func InPieces(ctx context.Context, command Command) ([]Command, error) {
-	whole, err := Guard(ctx, command)
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := Encode(whole)
-	if err != nil || len(encoded) <= pieceSize {
+	front, bulk, err := encodeGuarded(ctx, command)
+	if err != nil || len(front)+len(bulk) <= pieceSize {
 		return []Command{command}, err
 	}
 	var all []Command
 	upload := rand.Uint64() >> 1 &^ (mostPieces - 1)
-	for data := range slices.Chunk(encoded, pieceSize) {
-		all = append(all, &Piece{Upload: upload, Index: uint64(len(all)), data: data})
+	for _, part := range [][]byte{front, bulk} {
+		for data := range slices.Chunk(part, pieceSize) {
+			all = append(all, &Piece{Upload: upload, Index: uint64(len(all)), data: data})
+		}
 	}
-	return append(all, &Assemble{Upload: upload, Size: len(encoded)}), nil
+	return append(all, &Assemble{Upload: upload, Size: len(front) + len(bulk)}), nil
+}
+
+// encodeGuarded encodes a command within its Guard, in two parts. The bulk ends every wrapper, so none need copy it.
+func encodeGuarded(ctx context.Context, command Command) (front, bulk []byte, _ error) {
+	if b, ok := command.(bulky); ok {
+		bulk, *b.bulk() = *b.bulk(), nil
+		defer func(taken []byte) { *b.bulk() = taken }(bulk)
+	}
+	whole, err := Guard(ctx, command)
+	if err == nil {
+		front, err = Encode(whole)
+	}
+	return front, bulk, err
 }
 
 // Piece stores a part of a command.
