@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,50 +44,100 @@ func (in *Server) pushTo(head *state.Head, committee int) {
 			continue
 		}
 		for _, l := range in.directory.find(active.Committees[committee].Members) {
-			inUse := !l.spare.Load() || l.newest.Load() >= head.Last-1
-			// A member that does not read has one push waiting at most, and holds up nobody.
-			if inUse && l.facts.due.CompareAndSwap(false, true) {
-				go func() {
-					l.facts.mu.Lock()
-					defer l.facts.mu.Unlock()
-					l.facts.due.Store(false)
-					if frame := l.untoldFacts(l.Head()); frame != nil {
-						l.send(frame)
-					}
-				}()
+			if l.inUse(head) {
+				l.pushFacts()
 			}
 		}
 	}
 }
 
+// pushFacts works in the background. A member that does not read has one push waiting at most, and holds up nobody.
+func (l *link) pushFacts() {
+	if l.facts.due.Add(1) > 1 {
+		return
+	}
+	go func() {
+		for asked := int64(1); asked > 0; asked = l.facts.due.Add(-asked) {
+			l.sendFacts()
+		}
+	}()
+}
+
+func (l *link) sendFacts() {
+	l.facts.mu.Lock()
+	news := l.untoldFacts(l.Head())
+	l.facts.mu.Unlock()
+	frame := l.factFrames.get(news)
+	l.facts.mu.Lock()
+	defer l.facts.mu.Unlock()
+	if l.facts.revision < news.to {
+		l.facts.revision = news.to
+		l.send(frame)
+	}
+}
+
+func (l *link) inUse(head *state.Head) bool { return !l.spare.Load() || l.newest.Load() >= head.Last-1 }
+
 // toldFacts is how far a link's collector has been brought.
 type toldFacts struct {
-	// mu is held from reading the head until sending, so that a link's revisions never go back.
+	// mu is held from reading revision until sending, so that a link's revisions never go back.
 	mu sync.Mutex
 	// revision is the latest that the link has named, or 0 before its first Status.
 	revision uint64
-	due      atomic.Bool
+	// withheld says that its last Status left out some large facts.
+	withheld bool
+	// due counts the calls of pushFacts that have yet to be served.
+	due atomic.Int64
 }
 
-// untoldFacts returns the frame that the link must now carry, if any. The caller holds l.facts.mu.
-func (l *link) untoldFacts(head *state.Head) []byte {
+// untold is the facts that a link has yet to carry. It is zero if there are none.
+type untold struct {
+	caller
+	from, to uint64
+	large    bool
+}
+
+// untoldFacts needs l.facts.mu.
+func (l *link) untoldFacts(head *state.Head) untold {
 	c := caller{id: l.id.Load(), head: head}
 	now := head.RevisionsOf(c.id)
 	if l.facts.revision == 0 || now.Facts <= l.facts.revision {
-		return nil
+		return untold{}
 	}
-	from := max(l.facts.revision, now.Duty) // A collector that lacks its latest duty must fetch.
-	l.facts.revision = now.Latest()
-	return l.factFrames.get(c, from, now.Latest())
+	news := untold{caller: c, from: max(l.facts.revision, now.Duty), to: now.Latest()} // A collector that lacks its latest duty must fetch.
+	for active := range head.Epochs {
+		committee := c.committee(active)
+		news.large = news.large || committee >= 0 && head.RetargetedOver(wire.MostPlainFacts, active, committee, news.from)
+	}
+	return news
 }
 
-// factFrames shares each frame among a committee's links. After an edit of every line, making one for each link would take
-// longer than a link waits for its Status.
+// factsForStatus returns the revision that a Status names, and any frame that must precede it. It needs l.facts.mu.
+//
+// After an edit of every line, the committees' frames take longer to make than a collector waits for a Status.
+// So it does not wait for large facts, and stays behind as if that edit were still being applied.
+func (l *link) factsForStatus(head *state.Head) (frame []byte, revision uint64) {
+	news, again := l.untoldFacts(head), l.facts.withheld
+	l.facts.withheld = news.large && (l.inUse(head) || !again)
+	switch {
+	case !news.large:
+		frame = l.factFrames.get(news)
+	case l.inUse(head):
+		l.pushFacts()
+	}
+	if l.facts.withheld {
+		return nil, news.from
+	}
+	// A spare link leaves large facts to the other two. If they have failed, its second Status makes the collector fetch.
+	return frame, head.RevisionsOf(l.id.Load()).Latest()
+}
+
+// factFrames shares each frame among a committee's links.
 type factFrames struct {
 	// recent has a func() []byte for each factsKey, for as long as any link may have yet to send its Status.
 	recent sync.Map
-	// making is held to make a frame, so that hundreds of them keep no heartbeat of the log waiting.
-	making sync.Mutex
+	// making is held to make a large frame, so that hundreds of them keep no heartbeat of the log waiting.
+	making chan struct{}
 }
 
 type factsKey struct {
@@ -94,31 +145,40 @@ type factsKey struct {
 	epoch, from, to uint64
 }
 
-func (f *factFrames) get(c caller, from, to uint64) []byte {
-	key := factsKey{[2]int{c.committee(c.head.Current), c.committee(c.head.Next)}, c.head.Current.Number, from, to}
-	frame, shared := f.recent.LoadOrStore(key, sync.OnceValue(func() []byte {
-		f.making.Lock()
-		defer f.making.Unlock()
-		return factsFrame(c, from, to)
-	}))
-	if !shared {
-		time.AfterFunc(wire.LinkTimeout, func() { f.recent.Delete(key) })
+// get returns nil if there is nothing to tell.
+func (f *factFrames) get(news untold) []byte {
+	if news.to == 0 {
+		return nil
 	}
+	head := news.head
+	key := factsKey{[2]int{news.committee(head.Current), news.committee(head.Next)}, head.Current.Number, news.from, news.to}
+	frame, _ := f.recent.LoadOrStore(key, sync.OnceValue(func() []byte {
+		if news.large {
+			f.making <- struct{}{}
+			defer func() { <-f.making }()
+		}
+		time.AfterFunc(wire.LinkTimeout, func() { f.recent.Delete(key) })
+		return news.factsBetween(news.from, news.to).Frame()
+	}))
 	return frame.(func() []byte)()
 }
 
-func factsFrame(c caller, from, to uint64) []byte {
-	facts, listed := wire.Facts{From: from, To: to}, map[string]bool{}
+func (c caller) factsBetween(from, to uint64) wire.Facts {
+	facts := wire.Facts{From: from, To: to}
 	for _, active := range []*state.ActiveEpoch{c.head.Current, c.head.Next} {
 		if committee := c.committee(active); committee >= 0 {
+			listed := make(map[string]bool, len(facts.Lines))
+			for _, line := range facts.Lines {
+				listed[line.Line] = true
+			}
 			lines, since := c.head.Retargeted(active, committee, from)
-			facts.From = max(facts.From, since)
+			facts.From, facts.Lines = max(facts.From, since), slices.Grow(facts.Lines, max(0, len(lines)-len(listed)))
 			for _, line := range lines {
 				if !listed[line.Line] {
-					facts.Lines, listed[line.Line] = append(facts.Lines, line), true
+					facts.Lines = append(facts.Lines, line)
 				}
 			}
 		}
 	}
-	return facts.Frame()
+	return facts
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"reflect"
@@ -20,7 +21,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -74,10 +74,8 @@ func newHearer(t *testing.T, in *Server, collector uint32) hearer {
 				return
 			case kind == wire.KindStatus:
 				h.heard <- must.Get(wire.DecodeStatus(body)).Revision
-			case kind == wire.KindFacts:
-				var told wire.Facts
-				must.Do(json.Unmarshal(body, &told))
-				h.heard <- told
+			case kind == wire.KindFacts || kind == wire.KindLargeFacts:
+				h.heard <- must.Get(wire.DecodeFacts(kind, body, true))
 			}
 		}
 	}()
@@ -134,22 +132,64 @@ func TestOnlyALinesCommitteeHearsOfItsAddressAndOnlyThatRow(t *testing.T) {
 	})
 }
 
-// A Status waits for its facts, and a collector gives up a link whose Status is late.
+// A collector gives up a link whose Status is late, and fetches if one names a revision that it lacks.
+func TestAStatusNeitherWaitsForLargeFactsNorOvertakesThem(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			epoch := must.Get(placement.Synthetic(1000, 3, 3, placement.Key{}))
+			replica := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, epoch, window)
+			in := New(Config{Reports: reports.New(replica.Head, time.Now), Head: replica.Head, Now: time.Now, Ready: func() bool { return true }})
+			if seed%2 == 0 { // Otherwise the Status itself must start the push, as on a link that was spare until then.
+				go in.PushFacts(t.Context(), replica.Store)
+			}
+			member, spare, start := newHearer(t, in, 0), newHearer(t, in, 1), replica.Head().Revision
+			ping := func() {
+				must.Get(member.conn.Write(wire.Frame(wire.KindPing, nil)))
+				must.Get(spare.conn.Write(wire.Frame(wire.KindSparePing, nil)))
+				time.Sleep(2 * wire.StatusDelay)
+			}
+			ping()
+			random, want := rand.New(rand.NewPCG(seed, 1)), wire.Facts{From: start, To: start + 1}
+			var edits []byte
+			for _, line := range slices.Sorted(slices.Values(random.Perm(1000)[:wire.MostPlainFacts+1+random.IntN(800)])) {
+				address := must.Get(facts.ParseAddress(fmt.Sprint("2001:db8::", 1+line)))
+				edits = facts.AppendEdit(edits, facts.Edit{Line: uint32(line), Patch: facts.Patch{Address: &address}})
+				want.Lines = append(want.Lines, wire.LineFacts{Line: epoch.Inventory.Name(uint32(line)), Address: address.String()})
+			}
+			in.factFrames.making <- struct{}{} // Other committees' frames are being made.
+			replica.Must(t, &state.Amend{Edits: edits})
+			ping()
+			member.expect(t, start, start, start)
+			spare.expect(t, start, start, start)
+			<-in.factFrames.making
+			member.expect(t, want)
+			ping()
+			member.expect(t, start+1)
+			spare.expect(t, start+1)
+		})
+	}
+}
+
 func TestACommitteesLinksShareTheFactsOfALargeEdit(t *testing.T) {
-	if sent, allocated := readdressOverSpareLinks(t); allocated > 3*sent {
+	readdress(t, wire.KindPing) // A process makes its compressor once.
+	if sent, allocated := readdress(t, wire.KindPing); allocated > 3*sent {
 		t.Errorf("sending %d bytes a link took %d", sent, allocated)
 	}
 }
 
-// With 7,000 links, a voter sends more than its network carries before they time out.
-func TestKnownIssueALargeEditGoesWholeOverEveryLink(t *testing.T) {
+// Two of a collector's three links are in use.
+func TestAVotersNetworkCarriesALargeEditBeforeItsLinksTimeOut(t *testing.T) {
 	const links, gigabit = 7000, 125e6
-	sent, _ := readdressOverSpareLinks(t)
-	knownbug.Shows(t, float64(links*sent) > gigabit*wire.LinkTimeout.Seconds(), "even a spare link carries %d bytes", sent)
+	inUse, _ := readdress(t, wire.KindPing)
+	spare, _ := readdress(t, wire.KindSparePing)
+	if float64(links*(2*inUse+spare)/3) > gigabit*(wire.LinkTimeout-wire.StatusDelay).Seconds() || spare > 1000 {
+		t.Errorf("a link in use carries %d bytes, and a spare one %d", inUse, spare)
+	}
 }
 
-// readdressOverSpareLinks gives all of a committee's lines an address, and returns the bytes that this takes for each link.
-func readdressOverSpareLinks(t *testing.T) (sent, allocated int64) {
+// readdress gives all of a committee's lines a random address, and returns the bytes that this takes for each link that then pings.
+func readdress(t *testing.T, ping wire.Kind) (sent, allocated int64) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines, members = 4000, 21
 		replica := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(lines, members, members, placement.Key{})), window)
@@ -167,15 +207,17 @@ func readdressOverSpareLinks(t *testing.T) (sent, allocated int64) {
 		}
 		synctest.Wait()
 		var edits []byte
+		random := rand.New(rand.NewPCG(1, 2))
+		group := func() int { return random.IntN(1 << 16) }
 		for line := range uint32(lines) {
-			address := must.Get(facts.ParseAddress(fmt.Sprint("2001:db8::", 1+line)))
+			address := must.Get(facts.ParseAddress(fmt.Sprintf("2001:db8:0:%x:%x:%x:%x:%x", group(), group(), group(), group(), group())))
 			edits = facts.AppendEdit(edits, facts.Edit{Line: line, Patch: facts.Patch{Address: &address}})
 		}
 		replica.Must(t, &state.Amend{Edits: edits})
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for _, link := range links {
-			must.Get(link.Write(wire.Frame(wire.KindSparePing, nil)))
+			must.Get(link.Write(wire.Frame(ping, nil)))
 		}
 		time.Sleep(2 * wire.StatusDelay)
 		runtime.ReadMemStats(&after)

@@ -114,6 +114,7 @@ func New(config Config) *Server {
 	if in.Reports != nil {
 		in.Reports.Names = cmp.Or[Voter](in.Voter, in).Names
 	}
+	in.factFrames.making = make(chan struct{}, 1)
 	return in
 }
 

@@ -90,7 +90,8 @@ func (l *link) writeStatus(prefaced bool) {
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
 	head := l.Head()
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalOnceSent(l.id.Load(), l.sentUnasked()), Revision: head.RevisionsOf(l.id.Load()).Latest()}
+	facts, revision := l.factsForStatus(head) // They go first, or the Status would make it fetch.
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalOnceSent(l.id.Load(), l.sentUnasked()), Revision: revision}
 	if !l.spare.Load() {
 		status.Faults = notice(head, l.id.Load())
 	}
@@ -98,7 +99,9 @@ func (l *link) writeStatus(prefaced bool) {
 	if prefaced && status.Faults != nil && head.Passed > status.Decided {
 		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
 	}
-	facts := l.untoldFacts(head) // They go first, or the Status would make it fetch.
+	if facts != nil {
+		l.facts.revision = revision
+	}
 	var resumed []byte
 	if prefaced {
 		resumed = append(l.resumed(), l.lead()...)

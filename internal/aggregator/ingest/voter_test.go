@@ -3,7 +3,6 @@ package ingest
 import (
 	"bytes"
 	"encoding/gob"
-	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -64,8 +63,7 @@ func TestAMergersExcerptTellsCollectorsWhatItsVoterWould(t *testing.T) {
 			}
 			must.Get(voter.Assignment(own.query(nil)))
 			if from, now := held[id], own.head.RevisionsOf(id); from != nil && now.Facts > from.Revision {
-				var facts wire.Facts
-				must.Do(json.Unmarshal(new(factFrames).get(own, max(from.Revision, now.Duty), now.Latest())[wire.HeaderSize:], &facts))
+				facts := own.factsBetween(max(from.Revision, now.Duty), now.Latest())
 				if got := from.Amended(facts); got != nil {
 					if amended++; !slices.EqualFunc(got.Duties(), want.Duties(), sameAddresses) {
 						t.Fatalf("step %d left collector %d with other facts", step, id)

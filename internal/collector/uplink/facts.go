@@ -1,19 +1,12 @@
 package uplink
 
-import (
-	"encoding/json"
-
-	"github.com/quorvet/quorvet/internal/model/wire"
-)
+import "github.com/quorvet/quorvet/internal/model/wire"
 
 // onFacts amends the assignment. A collector that has missed a change fetches it whole instead.
-func (u *Uplink) onFacts(l *link, body []byte) error {
-	var facts wire.Facts
-	if err := json.Unmarshal(body, &facts); err != nil {
+func (u *Uplink) onFacts(l *link, kind wire.Kind, body []byte) error {
+	facts, err := wire.DecodeFacts(kind, body, !u.config.NoFacts)
+	if err != nil {
 		return err
-	}
-	if u.config.NoFacts {
-		facts.Lines = nil
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()

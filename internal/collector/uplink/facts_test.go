@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +30,31 @@ func TestFactsNeedNoFetchUnlessSomeWereMissed(t *testing.T) {
 		tell(8, 9, "192.0.2.9", 9, 1)
 		if first.Next.Addresses != nil {
 			t.Error("the shared assignment was changed")
+		}
+	})
+}
+
+func TestFactsOfAnySizeNeedNoFetch(t *testing.T) {
+	lines := make([]string, 2*wire.MostPlainFacts)
+	for i := range lines {
+		lines[i] = fmt.Sprint("L", i)
+	}
+	scenario(t, func(c *cluster) { c.next = &wire.Duty{Epoch: 2, Lines: lines} }, func(t *testing.T, c *cluster) {
+		random, want := rand.New(rand.NewPCG(1, 2)), make([]string, len(lines))
+		for from := uint64(1); from < 20; from++ {
+			told := wire.Facts{From: from, To: from + 1}
+			for _, i := range random.Perm(len(lines))[random.IntN(len(lines)):] {
+				want[i] = fmt.Sprint("192.0.2.", random.IntN(256))
+				told.Lines = append(told.Lines, wire.LineFacts{Line: lines[i], Address: want[i]})
+			}
+			c.locked(func() { c.revision, c.fetches = told.To, 0 })
+			c.tell("a", told.Frame())
+			time.Sleep(2 * time.Second)
+			c.locked(func() {
+				if got := c.uplink.Assignment(); got.Revision != told.To || c.fetches != 0 || !slices.Equal(got.Next.Addresses, want) {
+					t.Errorf("facts of %d lines left revision %d of %d with %q, after %d fetches", len(told.Lines), got.Revision, told.To, got.Next.Addresses, c.fetches)
+				}
+			})
 		}
 	})
 }

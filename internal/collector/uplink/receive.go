@@ -37,8 +37,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		return err
 	case wire.KindDifference:
 		return u.onDifference(l, body)
-	case wire.KindFacts:
-		return u.onFacts(l, body)
+	case wire.KindFacts, wire.KindLargeFacts:
+		return u.onFacts(l, kind, body)
 	case wire.KindAnchors:
 		return u.onAnchors(l, body)
 	case wire.KindWhy:

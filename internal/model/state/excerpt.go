@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -134,15 +135,34 @@ func (h *Head) Retargeted(active *ActiveEpoch, committee int, after uint64) (lin
 	} else if active.Inventory == nil {
 		return nil, max(after, h.CommitteeRevisions(committee).Facts)
 	}
-	for _, line := range h.Facts.RetargetedSince(after, active.Committees[committee].Lines) {
-		lines = append(lines, h.LineFacts(active.Inventory.Name(line), line))
+	known := h.Facts.Scanning()
+	changed := known.RetargetedSince(after, active.Committees[committee].Lines)
+	lines = slices.Grow(lines, len(changed))
+	for _, line := range changed {
+		lines = append(lines, lineFacts(active.Inventory.Name(line), known.Target(line)))
 	}
 	return lines, after
 }
 
+// RetargetedOver reports whether Retargeted returns over so many lines, and reads few more than that.
+func (h *Head) RetargetedOver(most int, active *ActiveEpoch, committee int, after uint64) bool {
+	if bulletin, which := h.bulletin(active, committee); bulletin != nil {
+		return len(bulletin.Retargeted[which]) > most
+	}
+	for some := range slices.Chunk(active.Committees[committee].Lines, most+1) {
+		if most -= len(h.Facts.RetargetedSince(after, some)); most < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // LineFacts returns what a line's collectors are told of it.
 func (h *Head) LineFacts(name string, line uint32) wire.LineFacts {
-	target := h.Facts.Target(line)
+	return lineFacts(name, h.Facts.Target(line))
+}
+
+func lineFacts(name string, target facts.Target) wire.LineFacts {
 	return wire.LineFacts{
 		Line: name, Address: target.Address.String(), AddressSinceMS: int64(target.Since), PingLimit: target.PingLimit.PerSecond(),
 		Displaced: target.Displaced || target.Shared, SharedIP: target.SharedIP,

@@ -125,7 +125,7 @@ func compressJSON(value any) ([]byte, error) {
 // committee get the same bytes.
 func DecodeAssignment(body []byte) (*Assignment, error) { return decompressJSON[Assignment](body) }
 
-func decompressJSON[T Assignment | Difference](body []byte) (*T, error) {
+func decompressJSON[T Assignment | Difference | []LineFacts](body []byte) (*T, error) {
 	text, err := decompressor.DecodeAll(body, nil)
 	if err != nil {
 		return nil, fmt.Errorf("assignment: %w", err)

@@ -2,12 +2,23 @@ package wire
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"slices"
 )
 
 // KindFacts is a Facts, as JSON. A collector may ignore it: the next Status has a greater revision, and so makes it fetch.
 const KindFacts Kind = 28
+
+// KindLargeFacts is a Facts of over MostPlainFacts lines: From and To in 8 bytes each, and then the lines as compressed JSON.
+// It too may be ignored. A spare link does not carry it.
+const KindLargeFacts Kind = 34
+
+// MostPlainFacts is the most lines in a KindFacts.
+const MostPlainFacts = 100
+
+const largeFactsHeader = 16
 
 // Facts turns any assignment with a revision from From up to To into the one of revision To.
 type Facts struct {
@@ -28,8 +39,33 @@ type LineFacts struct {
 
 // Frame returns f as a whole frame.
 func (f Facts) Frame() []byte {
-	body, _ := json.Marshal(f) // It is plain data.
-	return Frame(KindFacts, body)
+	if len(f.Lines) <= MostPlainFacts {
+		body, _ := json.Marshal(f) // It is plain data.
+		return Frame(KindFacts, body)
+	}
+	lines, _ := compressJSON(f.Lines)
+	return Frame(KindLargeFacts, append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, f.From), f.To), lines...))
+}
+
+// DecodeFacts reads the body of a KindFacts or KindLargeFacts frame, or only its revisions.
+func DecodeFacts(kind Kind, body []byte, withLines bool) (f Facts, err error) {
+	if kind == KindFacts {
+		if err = json.Unmarshal(body, &f); !withLines {
+			f.Lines = nil
+		}
+		return f, err
+	}
+	if len(body) < largeFactsHeader {
+		return f, errors.New("the facts are cut short")
+	}
+	if f.From, f.To = binary.BigEndian.Uint64(body), binary.BigEndian.Uint64(body[8:]); !withLines {
+		return f, nil
+	}
+	lines, err := decompressJSON[[]LineFacts](body[largeFactsHeader:])
+	if err == nil {
+		f.Lines = *lines
+	}
+	return f, err
 }
 
 // Amended returns the assignment that some facts make of this one, or nil if they do not follow it.
