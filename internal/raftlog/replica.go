@@ -133,7 +133,7 @@ func (r *replica) run(ctx context.Context) error {
 		}
 		r.open.Lock()
 		defer r.open.Unlock()
-		return r.store.db.Close()
+		return r.store.closeDB()
 	})
 	if err := context.Cause(r.life); !errors.Is(err, ErrStopped) {
 		return err

@@ -2,12 +2,14 @@ package raftlog
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -70,10 +72,15 @@ type store struct {
 	run uint64
 	// lastIndex is that of the stored log. Only the writer of the log uses it.
 	lastIndex uint64
+	// releasing counts the goroutines of releaseLargeBatch, which end with closing.
+	releasing     sync.WaitGroup
+	closing       context.Context
+	stopReleasing context.CancelFunc
 }
 
 func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 	s := &store{fs: newFailStopFS(checkingFS{f.fs}), dir: f.path(name), log: log, order: make(chan struct{}, 1)}
+	s.closing, s.stopReleasing = context.WithCancel(context.Background())
 	complaints := rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
 		FS:                 s.fs,
@@ -172,8 +179,12 @@ func (s *store) commit(b *pebble.Batch, durably bool) error {
 	defer b.Close()
 	s.order <- struct{}{}
 	s.link(b)
+	large := b.Len() >= largeBatch
 	err := b.Commit(pebble.NoSync)
 	<-s.order
+	if err == nil && large {
+		s.releaseLargeBatch()
+	}
 	if err != nil || !durably {
 		return err
 	}
@@ -187,7 +198,13 @@ func (s *store) sync() error {
 	return s.db.LogData(nil, pebble.Sync)
 }
 
-func (s *store) close() error { return s.fs.await(s.db.Close) }
+func (s *store) close() error { return s.fs.await(s.closeDB) }
+
+func (s *store) closeDB() error {
+	s.stopReleasing()
+	s.releasing.Wait()
+	return s.db.Close()
+}
 
 type pebbleLogger struct{ s *store }
 

@@ -1,0 +1,39 @@
+package raftlog
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"weak"
+
+	"github.com/quorvet/quorvet/internal/support/memdisk"
+)
+
+func TestALargeBatchLeavesMemoryOnceItIsFlushed(t *testing.T) {
+	f, err := openFolder(memdisk.New(), "/data", testCluster)
+	check(t, err)
+	s, err := openStore(f, storeName, slog.New(slog.DiscardHandler))
+	check(t, err)
+	defer func() { check(t, s.close()) }()
+	random, page := rand.New(rand.NewPCG(1, 2)), make([]byte, 16<<10)
+	write := func(size int) weak.Pointer[byte] {
+		tx := s.begin()
+		for i := range size / len(page) {
+			tx.Set(fmt.Append(nil, i), page)
+		}
+		data := weak.Make(&tx.batch.Repr()[0])
+		check(t, s.commit(tx.batch, false))
+		return data
+	}
+	for round := range 3 {
+		write(random.IntN(2 << 20))
+		data := write(largeBatch + random.IntN(1<<20))
+		s.releasing.Wait()
+		if runtime.GC(); data.Value() != nil {
+			t.Errorf("batch %d is still in memory", round)
+		}
+	}
+	write(largeBatch) // The store must close in the midst of this, too.
+}
