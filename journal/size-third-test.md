@@ -29,7 +29,7 @@ A to C had fewer cores than their voters had threads, and smaller experiments sh
 - [A large put deferred windows](bugs/large-put-defers-windows.md).
 - [Readers of storms took too much memory](bugs/storm-readers-exhaust-memory.md), and so did [a report after rewiring](bugs/report-after-rewiring-takes-memory.md).
 - [Elections kept late lists deferred](bugs/elections-keep-late-lists-deferred.md).
-- [A large edit floods the links](bugs/large-edit-floods-links.md), which is partly fixed.
+- [A large edit floods the links](bugs/large-edit-floods-links.md).
 - [The score mistimed late alerts](bugs/score-delays-late-alerts.md).
 
 ## What is left

@@ -12,7 +12,7 @@ Each row was also held decoded four times over on the voter that took the reques
 
 **Tests.** `TestALargeEditInAnyOrderRewritesNoPageForEachRow` (up to 2,916 bytes a row before), `TestLargeAndSmallEditsSettleOwnersAlike`.
 
-**What is left.** The voter that takes the request still needs about 170 bytes a row, where the manual allows 120 a line: `TestKnownIssueALargePutTakesMemoryForEachRow`.
+**What is left.** The voter that takes the request still needed about 170 bytes a row, where the manual allows 120 a line. That was [fixed later](large-put-is-copied.md).
 That test once seemed to pass, but read anything from 18 to 127 bytes. It now leaves out the client, and weighs the heap at fixed points.
 
 **Cost.** An edit with several wrong rows may now name another of them.
