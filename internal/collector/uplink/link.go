@@ -42,6 +42,7 @@ type link struct {
 	conn       *tls.Conn
 	socket     *socket
 	mu         *sync.Mutex // the Uplink's
+	began      time.Time
 
 	queue    [][]byte
 	writing  bool
@@ -94,7 +95,7 @@ func (u *Uplink) connect(ctx context.Context, r *route, spare bool) error {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	for {
-		l := &link{route: r, conn: conn, socket: socket, mu: &u.mu}
+		l := &link{route: r, conn: conn, socket: socket, mu: &u.mu, began: time.Now()}
 		if err := u.read(ctx, l); !u.awaitReopening(l, err) {
 			return err
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 // A collector that starts, and reaches no aggregator, recalls its last assignment. From then on it is like one that was cut off.
-// It has to guess the cluster's time from its machine's. The first Status shows how wrong that was, and its reports are moved to their true windows.
+// It has to guess the cluster's time from its machine's. The first prompt Status shows how wrong that was, and its reports are moved to their true windows.
 //
 // The file shows nothing that the key beside it could not fetch. It is deleted once the cluster refuses that key.
 
@@ -32,7 +32,11 @@ const (
 	saveEvery = 2 * time.Second
 	// leastDrift is the change in the difference between the two clocks that is worth a save.
 	leastDrift = time.Second / 4
+	// maxDoubts is how often it links again for a prompt Status, before it makes do with a slow path.
+	maxDoubts = 2
 )
+
+var errStaleTime = errors.New("its first answer took too long to tell the time by")
 
 // savedAssignment is the form of Config.AssignmentFile, which ends with a checksum.
 type savedAssignment struct {
@@ -47,6 +51,8 @@ type savedAssignment struct {
 
 	assignment    *wire.Assignment
 	clockWentBack bool // since the last run
+	doubts        int
+	doubtedAt     time.Time
 }
 
 func (u *Uplink) owner() string {
@@ -110,13 +116,30 @@ func (u *Uplink) fetched() *wire.Assignment {
 	return u.Assignment()
 }
 
-// redate takes the clock's first true offset. It needs u.mu.
-func (u *Uplink) redate(offset time.Duration) {
-	var shift int64
-	if u.saved != nil {
-		window := u.saved.assignment.Schedule().Window
-		shift = int64((offset - time.Duration(u.clock.offset.Load())).Round(window) / window)
+// guessedWrongBy returns by how many windows the guess was behind, given the offset in a link's first Status. That may be as old
+// as the link, so one that was held up looks like a guess that was ahead. An error calls for a new link. It needs u.mu.
+func (u *Uplink) guessedWrongBy(l *link, offset time.Duration) (int64, error) {
+	if u.saved == nil {
+		return 0, nil
 	}
+	window, behind := u.saved.assignment.Schedule().Window, offset-time.Duration(u.clock.offset.Load())
+	least, most := int64(behind.Round(window)/window), int64((behind+time.Since(l.began)).Round(window)/window)
+	switch {
+	case least == 0, least == most, !slices.ContainsFunc(u.pending, func(p *pending) bool { return p.guessed }):
+		return least, nil
+	case l.began.Before(u.saved.doubtedAt): // It may have met the same delay.
+		return 0, errStaleTime
+	case u.saved.doubts < maxDoubts:
+		u.saved.doubts, u.saved.doubtedAt = u.saved.doubts+1, time.Now()
+		return 0, errStaleTime
+	case least < 0 && most >= 0:
+		return 0, nil
+	}
+	return least, nil
+}
+
+// redate moves the reports that were dated by the guess. It needs u.mu.
+func (u *Uplink) redate(shift int64) {
 	var last int64
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
 		if p.guessed && shift != 0 {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,6 +49,38 @@ func TestReportsAfterARestartInAnOutageAreDatedByTheClustersTime(t *testing.T) {
 			c.wantWindows("a", first, first+100, first+101)
 			if wrong := (later - clockShows).Abs() > 5*time.Second; c.uplink.Misdated() != wrong || c.uplink.Pending() != 3 || c.fetches != 1 {
 				t.Errorf("a clock at %v leaves %d reports, after %d fetches", clockShows, c.uplink.Pending(), c.fetches)
+			}
+		})
+	}
+}
+
+// Packets may be lost for a while, or the path may stay slow. On the latter, only a right clock can be confirmed.
+func TestALateStatusMovesNoReportToAWrongWindow(t *testing.T) {
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		transit := 5*time.Second + time.Duration(1+random.IntN(14_000))*time.Millisecond
+		staysSlow, wrongBy := seed%3 == 0, int64(0)
+		if seed%3 == 1 {
+			wrongBy = (3 + random.Int64N(50)) * (1 - 2*random.Int64N(2))
+		}
+		scenario(t, afterARun(t, func(*testing.T, *cluster) {}), func(t *testing.T, c *cluster) {
+			window := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now())
+			c.send(window)
+			ahead := time.Until(c.uplink.Now()) + time.Duration(wrongBy)*10*time.Second
+			answerIn := func(transit time.Duration) {
+				for _, n := range c.nodes {
+					c.locked(func() { n.down, n.ahead, n.transit = false, ahead, transit })
+				}
+			}
+			answerIn(transit)
+			if time.Sleep(5 * time.Second); !staysSlow {
+				answerIn(0)
+			}
+			time.Sleep(2 * time.Minute)
+			c.uplink.mu.Lock()
+			defer c.uplink.mu.Unlock()
+			if moved, guessing := c.uplink.pending[0].window-window, !c.uplink.clock.set; guessing || moved != wrongBy {
+				t.Errorf("seed %d: a Status of %v ago moved a report by %d windows, want %d; still guessing: %v", seed, transit, moved, wrongBy, guessing)
 			}
 		})
 	}

@@ -25,7 +25,11 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	switch kind {
 	case wire.KindStatus:
 		status, err := wire.DecodeStatus(body)
-		if err == nil && u.onStatus(ctx, l, status) {
+		if err != nil {
+			return err
+		}
+		opened, err := u.onStatus(ctx, l, status)
+		if opened {
 			u.config.Logger.Info("linked to aggregator", "address", l.route.address)
 		}
 		return err
@@ -82,15 +86,19 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 }
 
 // onStatus reports whether this Status opened the link.
-func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool {
+func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) (bool, error) {
 	offset := u.clock.offsetOf(status.NowMS) + oneWayDelay(l.socket.Conn)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if ctx.Err() != nil { // Hung up on meanwhile.
-		return false
+		return false, nil
 	}
 	if u.disowned = false; !u.clock.set {
-		u.redate(offset)
+		shift, err := u.guessedWrongBy(l, offset)
+		if err != nil {
+			return false, err
+		}
+		u.redate(shift)
 	}
 	u.noteOutage(l, status)
 	opened := l.route.link == nil
@@ -143,7 +151,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) bool
 		l.send(u.pollingPing()) // The first Status may have queued behind handshakes: ask the time again.
 	}
 	u.renewTicket(l)
-	return opened
+	return opened, nil
 }
 
 // fetchIfStale asks l for the assignment if it has a better one, and no link has been asked.
