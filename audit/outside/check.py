@@ -22,7 +22,7 @@ from check_people import PeopleChecker
 from liar import METRIC
 from record import OUTAGES, PARTS, Json
 from rig import alerting
-from world import FAULTY_DBM, HEALTHY_DBM, SURE
+from world import CALM_START, FAULTY_DBM, HEALTHY_DBM, SURE
 
 ALPHA = 0.05
 SAVING = 0.45  # Seconds after a close by which a collector has a clear fault on its disk.
@@ -34,6 +34,21 @@ def digest(head: str, answer: Json, lines: Iterable[str]) -> str:
 
 
 class Checker(PeopleChecker):
+    def e_value(self, p: float) -> float:
+        """The default calibrator of internal/model/fdr, for a few thousand lines at most. It is good to about a tenth."""
+        lines = self.o["lines"]
+        diluted, focus, cut = lines * self.majority, 0.955 * lines / 20_000, ALPHA * min(max(1 / lines, 0.02), 0.2)
+        even, plain = 0.955 - focus, ALPHA * max(0.001, 1 / lines)
+        bands = [(cut, even * ALPHA / diluted / (3 + math.log(cut * diluted / ALPHA)), even),
+                 (0.3 * focus * plain, 0.1 * focus * plain, focus), (0.045 / 2020 / diluted, 1e-12, 0.045)]
+        return float(sum(share / (1 + math.log(top / floor)) / max(p, floor) for top, floor, share in bands if p <= top))
+
+    def check_strengths(self, w: int) -> None:
+        for alert in self.get(w)["alerts"] + self.get(w, "/late")["alerts"]:
+            if (committee := self.committee[alert["line"]])["kind"] == "json" and "rotate" not in self.o["faults"]:
+                honest = [self.e_value(0.85 * self.world.p(name, alert["line"], w)) for name in committee["honest"]]  # Edits move the cuts.
+                self.expect(alert["e"] <= 1.01 * sum(honest) / len(honest), "B5 B8 liars add no strength", alert, honest, w)
+
     def check_reads(self) -> None:
         reads = []
         for r in sorted(self.events["read"], key=lambda r: float(r["ended"])):
@@ -129,7 +144,36 @@ class Checker(PeopleChecker):
         fed = (v for v in spell if sum(line in self.said.get((name, v), ()) for name in self.roles) >= self.majority)
         return len(list(itertools.islice(fed, 5))) == 5
 
-    def check_line(self, line: str, w: int, state: str) -> None:
+    def check_recovery(self, line: str, w: int, state: str, well: float, lossy: float) -> None:
+        """Judges a line that has been well, or lossy, for so many seconds."""
+        kind, honest = self.committee[line]["kind"], self.committee[line]["honest"]
+        if kind == "fed" and well > 8 * self.o["window"] and all(line in self.said.get((name, w - n), ()) for name in honest for n in range(8)):
+            self.expect(state != "alert", "D2 D4 a repaired fed line stops alerting", line, w)
+        if kind == "probed" and well > (150 if self.world.loss and line[-1] in "23" else 40):
+            self.expect(state != "alert", "D2 G6 a repaired probed line stops alerting", line, w)
+        if lossy > 150:
+            restarted = any(set(f["nodes"]) & set(honest) for f in self.near(w, 150, 0))
+            self.expect(state != "healthy", "NOTE " * restarted + "G5 G8 lasting loss does not read healthy", line, w)
+        if kind != "probed" and line[-1] in "01" and well > CALM_START * self.o["window"] and not self.near(w, 45 * self.o["window"], 11):
+            self.expect(state != "blind" or line in self.get(w, "/undecided")["lines"], "C2 D5 liars blind no healthy line", line, w)
+
+    def check_storms_page(self, states: dict[int, dict[str, str]]) -> None:
+        for e in self.events["pager"]:
+            now = int((e["t"] - self.o["lag"]) / self.o["window"]) - 1
+            if e["code"] == 200 and all(w in states for w in range(now - 9, now + 1)) and not any(
+                    f["group"] in (*OUTAGES, "committee", "collectors") for f in self.near(now, 10 + 10 * self.o["window"], 1)):
+                down = [line for line, c in self.committee.items() if line[-1] not in "89" and all(
+                    states[w].get(line) == "alert" and self.world.down(c["kind"], line, w) for w in range(now - 9, now + 1))]
+                live = [i for i in self.body(e)["items"] if i["kind"] == "fault"]
+                self.expect(sum(i["lines"] for i in live) >= len(down), "I1 I4 open incidents hold the lines that are down", len(down), now)
+                if len(down) > self.o["lines"] / 4:
+                    self.expect(any(i["severity"] == "critical" for i in live), "I2 I3 a storm pages", now)
+
+    def must_rank(self, p: float, alerts: int) -> bool:
+        """Whether a line whose weakest honest p-value is p may join so many alerts, whatever the liars say."""
+        return bool(p < SURE or self.e_value(p) / self.majority * (alerts + 1) > 1.3 * self.o["lines"] / ALPHA)
+
+    def check_line(self, line: str, w: int, state: str, alerts: int) -> None:
         kind, honest = self.committee[line]["kind"], self.committee[line]["honest"]
         if kind != "probed":
             honest = [name for name, role in self.roles.items() if role != "liar" and line in self.said.get((name, w), ())]
@@ -153,16 +197,25 @@ class Checker(PeopleChecker):
         elif self.seen_dim(line, w):
             self.expect(state != "healthy", "D4 D8 D11 D13 lost light never reads healthy", line, w)
             self.expect(state == "alert" or not heard, "NOTE lost light is only blind", line, w)
-        elif world.weak(kind, line, w) and heard and max(world.p(name, line, w) for name in honest) < SURE:
+        elif world.weak(kind, line, w) and heard and self.must_rank(max(world.p(name, line, w) for name in honest), alerts):
             unranked = self.get(w)["status"] == "deferred" and self.get(w, "/blind")["all"]
             rule = "C10 a missed window has its weak faults" if unranked else "NOTE a set lacks a weak fault"
             self.expect(state == "alert", rule, line, state, w)
 
     def check_lines(self) -> None:
         states, shares, unwatched = {w: self.states(w) for w in self.whole()}, [], self.unwatched()
+        self.check_storms_page(states)
+        for line, c in self.committee.items():
+            well = lossy = 0.0
+            for w in self.windows:
+                well = 0 if self.world.faulty(c["kind"], line, w) else well + self.o["window"]
+                lossy = lossy + self.o["window"] if self.world.lossy(c["kind"], line, w) else 0
+                if w in states and line[-1] != "9":
+                    self.check_recovery(line, w, states[w].get(line, "healthy"), well, lossy)
         for w in states:
+            alerts = Counter(states[w].values())["alert"]
             for line in self.committee.keys() - unwatched[w]:
-                self.check_line(line, w, states[w].get(line, "healthy"))
+                self.check_line(line, w, states[w].get(line, "healthy"), alerts)
             true = [self.world.faulty(c["kind"], line, w) for line, c in self.committee.items() if states[w].get(line) == "alert"]
             shares.append(true.count(False) / max(1, len(true)))
         print(f"mean false share {sum(shares) / len(shares):.4f}, counting alerts that outlast a repair")
@@ -244,6 +297,7 @@ class Checker(PeopleChecker):
         for w in self.whole():
             self.check_window(w)
             self.check_ranking(w)
+            self.check_strengths(w)
         self.check_other_forms()
         self.check_late_so_far()
         self.check_addenda()

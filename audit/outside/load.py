@@ -19,7 +19,7 @@ from liar import Liar
 from people import People
 from record import PARTS
 from rig import ALERTMANAGER, BINARY, MODEMS, Answer, Client, Cluster, Node, each, keep_reporting, main, sleep_until, spawn, until
-from world import World
+from world import HARMLESS_LOSS_PERCENT, LOSS_PERCENT, World
 
 CHANGERS = 4
 FAULTS = ("few:kill,few:stop,few:pause,few:cut,few:deaf,few:power,one:wipe,one:rollback,most:kill,most:pause,most:cut,"
@@ -41,7 +41,7 @@ class Load:
         cluster.boot()
         for i, ahead in enumerate(options.clocks):
             cluster.set_clock(i, ahead)
-        self.world = World(options.seed, cluster.now_window() + 3 + int(12 / cluster.window), cluster.window, options.once * options.seconds)
+        self.world = World.of(vars(options), cluster.now_window() + 3 + int(12 / cluster.window))
         self.people = People(self)
 
     # The record
@@ -85,6 +85,9 @@ class Load:
         for n, row in enumerate(rows):
             if limit := {1: 2, 11: 2, 2: 5, 12: 5, 7: 5}.get(n % 20):
                 rules += f"add rule inet m in ip daddr {row['address']} limit rate over {limit}/second burst 5 packets drop;"
+        rules += f"add set inet m lossy {{ type ipv4_addr; }}; add rule inet m in ip daddr @lossy numgen random mod 100 < {LOSS_PERCENT} drop;"
+        if self.o.loss:
+            rules += f"add rule inet m in numgen random mod 100 < {HARMLESS_LOSS_PERCENT} drop;"
         self.c.inside(MODEMS, f"nft '{rules}'")
         before, ended = "", set[str]()
         while not self.c.over:
@@ -95,9 +98,12 @@ class Load:
                     ended, row["address"] = ended - {address} | {row["address"]}, address
                     self.people.leases[row["line"]] = address, time.time()
             dead = ",".join(sorted(ended) + [row["address"] for row in rows if self.world.down("probed", row["line"], window)])
-            if dead != before:
-                self.c.inside(MODEMS, f"nft 'flush set inet m dead; add element inet m dead {{ {dead or '10.88.0.0'} }}'")
-            before = dead
+            lossy = ",".join(row["address"] for row in rows if self.world.lossy("probed", row["line"], window))
+            rules = "".join(f"flush set inet m {name}; add element inet m {name} {{ {addresses or '10.88.0.0'} }};"
+                            for name, addresses in (("dead", dead), ("lossy", lossy)))
+            if rules != before:
+                self.c.inside(MODEMS, f"nft '{rules}'")
+            before = rules
 
     # Readers and operators
 
@@ -211,6 +217,10 @@ class Load:
             each(lambda who: c.cut(who, [*c.aggregators, *c.names], percent=pick.choice([10, 30, 50])), nodes)
             time.sleep(seconds)
             each(lambda who: c.cut(who, []), nodes)
+        elif how == "narrow":
+            each(lambda who: c.narrow(who, pick.choice([30, 100, 400])), nodes)
+            time.sleep(seconds)
+            each(lambda who: c.narrow(who, 0), nodes)
         elif (group, how) == ("committee", "cut"):
             each(lambda who: self.silence(who, seconds + (seconds > 12) * pick.choice([0, 0, 8, 25])), nodes)
         elif how == "pause":
@@ -373,6 +383,8 @@ def run(_: bool) -> bool:
     parser.add_argument("--clocks", type=float, nargs="+", default=[], help="how far ahead the first voters' clocks are")
     parser.add_argument("--disks", action="store_true", help="use loop devices, so that power cuts lose unsynced writes")
     parser.add_argument("--once", action="store_true", help="let no line fail twice, and end with a calm")
+    parser.add_argument("--storms", action="store_true", help="let four fifths of the lines fail at once, clearly or weakly")
+    parser.add_argument("--loss", action="store_true", help="let some modems lose many pings, and all a few")
     defaults = {"voters": 5, "mergers": 0, "per-line": 5, "liars": 2, "lines": 240, "seconds": 300, "calm": 55, "seed": 1,
                 "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS, "meanwhile": "",
                 "retain": 0, "earlier": "", "people": "editor,responder,operator"}

@@ -24,7 +24,7 @@ class Record:
             self.events[event["kind"]].append(event)
         self.setup, self.end = self.events["setup"][0], self.events["end"][0]
         self.o, self.roles = self.setup["options"], self.setup["roles"]
-        self.world = World(self.o["seed"], self.setup["first"], self.o["window"], self.o.get("once", 0) * self.o["seconds"])
+        self.world = World.of(self.o, self.setup["first"])
         self.windows, self.majority = range(self.setup["first"], self.end["last"] + 1), self.o["per_line"] // 2 + 1
         self.horizon = max(300, 90 * self.o["window"])
         self.text: dict[str, str] = {body["sha"]: body["text"] for body in self.events["body"]}

@@ -321,6 +321,11 @@ class Cluster:
                           f"add rule inet cut {hook} ip {field} {{ {hosts} }} numgen random mod 100 <= {percent - 1} drop;")
         self.inside(who, f"nft '{rules}'")
 
+    def narrow(self, who: Node, kbits: int) -> None:
+        """Limits what a node receives, behind a queue of up to 2 s. 0 lifts the limit."""
+        device = f"dev v{self.space(who)} root"
+        sh(f"tc qdisc replace {device} " + (f"tbf rate {kbits}kbit burst 4k latency 2s" if kbits else "pfifo"))
+
     def plug(self, who: Node, plugged: bool) -> None:
         sh(f"ip link set v{self.space(who)} {'master br0' if plugged else 'nomaster'}")
 

@@ -2,12 +2,14 @@
 
 A line's last digit gives its part. 7 goes down, 5 loses light, 3 has weak faults, 9 is edited and goes down, 8 is silenced,
 and 1 and 2 have modems that answer 2 and 5 pings a second. Half of the 7s answer 5 a second too. Every seventh node has outages.
-With a leaser, 4 and 6 keep getting new addresses.
+With a leaser, 4 and 6 keep getting new addresses. A storm spares only 0 and 1. With loss, the probed 3s and 2s lose pings for minutes.
 """
 import hashlib
 from dataclasses import dataclass
+from typing import Any
 
 HEALTHY_DBM, FAULTY_DBM = -19.0, -31.0
+LOSS_PERCENT, HARMLESS_LOSS_PERCENT = 40, 1
 CALM_START = 60  # Seconds, in which the collectors learn.
 SURE = 1e-8  # A weak fault with honest p-values under this passes any ranking of a few hundred lines.
 
@@ -18,6 +20,13 @@ class World:
     first: int
     window: float
     once_within: float = 0  # If set, lines and nodes fail only once in so many seconds, so that each fault needs its own incident.
+    storms: bool = False
+    loss: bool = False
+
+    @classmethod
+    def of(cls, options: dict[str, Any], first: int) -> "World":
+        return cls(options["seed"], first, options["window"], options["once"] * options["seconds"],
+                   options.get("storms", False), options.get("loss", False))
 
     def draw(self, *key: object) -> float:
         return int.from_bytes(hashlib.blake2b(repr((self.seed, key)).encode(), digest_size=8).digest(), "big") / 2**64
@@ -30,11 +39,19 @@ class World:
         age = (window - self.first) * self.window - CALM_START - (self.once_within - 2 * CALM_START) * self.draw(place)
         return 0 <= age < self.window + longest * self.draw(place, "length")
 
+    def in_storm(self, strength: str, line: str, window: int) -> bool:
+        return self.storms and line[-1] not in "01" and self.spell(strength, window, 50, 0.35)
+
+    def lossy(self, kind: str, line: str, window: int) -> bool:
+        return self.loss and kind == "probed" and line[-1] in "23" and self.spell(line, window, 240, 0.5)
+
     def down(self, kind: str, line: str, window: int) -> bool:
         """kind is that of the line's committee: json, fed or probed."""
         if self.once_within:
             return self.once(line, window, 6 * self.window) and line[-1] in "357" or (
                 int(line[1:]) // 10 % 7 == 6 and self.once(line[:-1], window, 60))
+        if self.in_storm("clear", line, window):
+            return True
         seconds, share = (70, 0.3) if kind == "probed" else (2 * self.window, 0.2)
         if (node := int(line[1:]) // 10) % 7 == 6 and self.spell(f"n{node}", window, max(45, seconds), 0.3):
             return True
@@ -47,16 +64,16 @@ class World:
         return f"10.88.{n // 200 + 5 * (before % 50)}.{n % 200 + 1}", before
 
     def ever_faulty(self, line: str) -> bool:
-        return line[-1] in "3579" or int(line[1:]) // 10 % 7 == 6
+        return line[-1] in "3579" + "2468" * self.storms + "2" * self.loss or int(line[1:]) // 10 % 7 == 6
 
     def dim(self, kind: str, line: str, window: int) -> bool:
         return kind == "fed" and line[-1] == "5" and self.spell(line, window, 90, 0.4)
 
     def weak(self, kind: str, line: str, window: int) -> bool:
-        return kind == "json" and line[-1] == "3" and self.spell(line, window, 5 * self.window, 0.4)
+        return kind == "json" and (self.in_storm("weak", line, window) or line[-1] == "3" and self.spell(line, window, 5 * self.window, 0.4))
 
     def faulty(self, kind: str, line: str, window: int) -> bool:
-        return self.down(kind, line, window) or self.dim(kind, line, window) or self.weak(kind, line, window)
+        return any(fault(kind, line, window) for fault in (self.down, self.dim, self.weak, self.lossy))
 
     def p(self, collector: str, line: str, window: int) -> float:
         """An honest JSON reporter's p-value. On a healthy line all of them err alike."""
