@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	machine "github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // agreement is how far ahead of the median an aggregator's time may be and
@@ -13,9 +14,10 @@ import (
 const agreement = 100 * time.Millisecond
 
 // A clock tells cluster time as an offset from this machine's monotonic clock,
-// which no change of its wall clock moves.
+// which no change of its wall clock moves. That stands still while the machine is suspended, so slept is added.
 type clock struct {
 	origin time.Time
+	slept  func() time.Duration
 	offset atomic.Int64 // a time.Duration
 	lead   atomic.Int64 // likewise
 
@@ -24,6 +26,8 @@ type clock struct {
 	lower   time.Duration
 	lowerAt time.Time
 }
+
+func (c *clock) start() { c.origin, c.slept = time.Now(), machine.WatchSleep() }
 
 // follow takes an offset, and the reading that has just come with when it was asked for. It reports whether it believes them.
 // A Status that waited out this machine's own stall looks like a time that was set back. So one that was asked
@@ -43,13 +47,13 @@ func (c *clock) follow(offset, reading time.Duration, asked time.Time) bool {
 	return true
 }
 
-func (c *clock) local() time.Time { return c.origin.Round(0).Add(time.Since(c.origin)) }
+func (c *clock) local() time.Time { return c.origin.Round(0).Add(time.Since(c.origin) + c.slept()) }
 
 func (c *clock) now() time.Time { return c.at(time.Now()) }
 
 // at returns the cluster's time at a moment of this machine's.
 func (c *clock) at(t time.Time) time.Time {
-	return c.origin.Round(0).Add(t.Sub(c.origin) + time.Duration(c.offset.Load()))
+	return c.origin.Round(0).Add(t.Sub(c.origin) + c.slept() + time.Duration(c.offset.Load()))
 }
 
 // offsetOf returns the offset that a timestamp implies if it took no time to arrive.

@@ -29,6 +29,7 @@ type cluster struct {
 	tls    map[string]*tls.Config // by address
 
 	certificate atomic.Pointer[tls.Certificate] // the collector's
+	slept       atomic.Int64                    // for how long its machine has been suspended
 	order       []string
 
 	mu         sync.Mutex
@@ -85,6 +86,7 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	c.uplink = New(Config{Credentials: c, Window: 10 * time.Second, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
+	c.uplink.clock.slept = func() time.Duration { return time.Duration(c.slept.Load()) }
 	var running sync.WaitGroup
 	running.Go(func() { c.uplink.Run(t.Context()) })
 	t.Cleanup(func() {

@@ -158,7 +158,7 @@ func New(config Config) *Uplink {
 	}
 	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1), rejected: make(chan struct{})}
 	u.configID, u.metricConfigs = cmp.Or(config.ConfigID, wire.DefaultConfig), make(chan string, 1)
-	u.clock.origin = time.Now()
+	u.clock.start()
 	u.search.note(config.Seeds, "")
 	for _, i := range rand.Perm(len(config.Seeds)) {
 		at := len(u.routes)

@@ -169,6 +169,21 @@ func TestTimeComesFromMostAggregators(t *testing.T) {
 	})
 }
 
+func TestACollectorThatWakesInAnOutageKnowsTheTime(t *testing.T) {
+	scenario(t, nil, func(t *testing.T, c *cluster) {
+		c.kill(order...)
+		time.Sleep(time.Minute)
+		c.slept.Store(int64(time.Hour))
+		for _, down := range []bool{true, false} {
+			c.locked(func() { c.nodes["a"].down, c.nodes["a"].ahead = down, time.Hour })
+			time.Sleep(time.Minute)
+			if behind := time.Hour - time.Until(c.uplink.Now()); behind.Abs() > time.Millisecond {
+				t.Errorf("its clock is %v behind; the cluster is down: %v", behind, down)
+			}
+		}
+	})
+}
+
 func TestEqualAssignmentsAreShared(t *testing.T) {
 	body, err := wire.EncodeAssignment(&wire.Assignment{WindowMS: 1})
 	if err != nil {

@@ -15,3 +15,10 @@ func timeSuspended() time.Duration {
 	}
 	return time.Duration(boot.Nano() - awake.Nano())
 }
+
+// sinceBoot includes the time suspended. It returns 0 if that is not known.
+func sinceBoot() time.Duration {
+	var boot unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot)
+	return time.Duration(boot.Nano())
+}
