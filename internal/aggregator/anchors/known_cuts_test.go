@@ -41,12 +41,22 @@ func TestKnownIssueALineThatReturnsToAnotherCommitteeDuringACutLosesAlerts(t *te
 	})
 }
 
-// The collectors' clocks stand still for 50 s of the power cut, and no others do. A line dies a minute before the cluster is back.
+// The collectors' clocks stand still for 50 s of the power cut, and no others do.
 func TestKnownIssueAFaultInAnOutageIsRecordedLateIfOnlyItsCollectorsClocksAreBehind(t *testing.T) {
+	loseAFaultToWrongClocks(t, 50*time.Second)
+}
+
+// Their poller's samples then seem too late.
+func TestKnownIssueAFaultInAnOutageIsLostIfOnlyItsCollectorsClocksAreAhead(t *testing.T) {
+	loseAFaultToWrongClocks(t, -200*time.Second)
+}
+
+// A line dies a minute before the cluster is back.
+func loseAFaultToWrongClocks(t *testing.T, behind time.Duration) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
-		const behind = 50 * time.Second
 		c.giveDisks(c.CollectorNames())
 		restart := c.crashFirst(3)
+		time.Sleep(-behind) // The cluster's time never goes back.
 		for _, a := range c.Aggregators {
 			a.SetClock(behind)
 		}
