@@ -138,10 +138,13 @@ class Checker(PeopleChecker):
                    for f in self.near(w, 3 + self.o["lag"], 11)) or any(
             set(f["nodes"]) & set(honest) and f["how"] in ("wipe", "rollback") for f in self.near(w, 0, self.horizon))
 
+    def heard(self, line: str, w: int) -> bool:
+        return bool(sum(line in self.said.get((name, w), ()) for name in self.roles) >= self.majority)
+
     def seen_dim(self, line: str, w: int) -> bool:
         """Whether a line has lost light, and most of its committee has had five samples of that."""
         spell = itertools.takewhile(lambda v: self.world.dim(self.committee[line]["kind"], line, v), itertools.count(w, -1))
-        fed = (v for v in spell if sum(line in self.said.get((name, v), ()) for name in self.roles) >= self.majority)
+        fed = (v for v in spell if self.heard(line, v))
         return len(list(itertools.islice(fed, 5))) == 5
 
     def check_recovery(self, line: str, w: int, state: str, well: float, lossy: float) -> None:
@@ -234,7 +237,8 @@ class Checker(PeopleChecker):
         for r, body in self.answers(r"incidents\?line="):
             if (line := re.split("[=&]", r["path"])[1])[-1] != "9":
                 kind = self.committee[line]["kind"]
-                clear = [w for w, state in histories[line].items() if state == "alert" and self.world.down(kind, line, w)]
+                clear = [w for w, state in histories[line].items() if state == "alert" and self.world.down(kind, line, w)
+                         and (kind == "probed" or self.heard(line, w))]
                 self.expect(body["items"] or not clear, "I1 I10 a clear fault is in an incident", line, *clear[:1])
                 node = {f"{line[:-1]}{n}" for n in range(10)}
                 sudden = clear and not any(state == "alert" and w < clear[0] for other in node for w, state in histories[other].items())
