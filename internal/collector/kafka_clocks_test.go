@@ -24,3 +24,49 @@ func TestAStreamIsTestedWhileTheClusterLeadsEveryClock(t *testing.T) {
 		}
 	}
 }
+
+func TestNoChangeInAStreamIsLostToAWrongGuessAtTheTime(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{-time.Hour, -7 * time.Minute, 0, 5 * time.Minute, time.Hour} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			inPlant(t, nil, func(p *plant) {
+				for line := range 8 {
+					p.setLink(line, "UP")
+				}
+				p.warm()
+				p.setLink(6, "DOWN")
+				p.stream(3 * window)
+				p.guess = ahead
+				p.restartAfter(window)
+				p.stream(3 * window)
+				p.setLink(1, "DOWN")
+				p.setLink(6, "UP")
+				p.stream(3 * window)
+				p.ahead.Store(0)
+				p.stream(window)
+				p.guessed.Store(false)
+				p.stream(3 * window)
+				p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{1: `A+`})
+			})
+		})
+	}
+}
+
+func TestAChangeInAStreamThatIsFarAheadOfTheGuessedTimeIsKept(t *testing.T) {
+	inPlant(t, nil, func(p *plant) {
+		for line := range 8 {
+			p.setLink(line, "UP")
+		}
+		p.warm()
+		p.guessed.Store(true)
+		p.stream(window)
+		p.sayState("DOWN", -time.Hour)
+		p.wantStories(p.stream(window), `\.+`, map[uint32]string{1: `\?+`})
+		p.ahead.Store(int64(time.Hour))
+		p.votersBehind.Store(int64(time.Hour)) // This keeps the plant's polls fresh.
+		p.stream(window)
+		p.guessed.Store(false)
+		p.stream(9 * window)
+		p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{1: `A+`})
+	})
+}

@@ -42,6 +42,7 @@ type plant struct {
 
 	nodes, linesEach, partitions int
 	pollEvery                    time.Duration
+	guess                        time.Duration // by how much a collector that starts has the time wrong
 	format                       feed.Format
 	partitioner                  kgo.Partitioner
 	keyOf                        func(node int) []byte
@@ -104,6 +105,8 @@ func (p *plant) duty(nodes ...int) *wire.Assignment {
 
 func (p *plant) start(t *testing.T, a *wire.Assignment) {
 	b := newBench(t, p.data, a)
+	b.ahead.Store(int64(p.guess))
+	b.guessed.Store(p.guess != 0)
 	run := must.Get(b.Consumer(kafka.Config{Brokers: p.brokers.ListenAddrs(), Topic: topic, Format: cmp.Or(p.format, feed.Influx), Naming: feed.DefaultNaming(), Dial: p.dial}))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -149,6 +152,10 @@ func (p *plant) dial(ctx context.Context, network, address string) (net.Conn, er
 
 func (p *plant) say(node int, format string, args ...any) {
 	p.queued = append(p.queued, &kgo.Record{Key: p.keyOf(node), Value: fmt.Appendf(nil, format, args...), Timestamp: p.stamp()})
+}
+
+func (p *plant) setLink(line int, state string) {
+	p.say(line/p.linesEach, "interface,line=L%d oper-status=%q %d", line, state, time.Now().UnixNano())
 }
 
 // stream plays the plant for so long, and returns the collector's reports of that time. Nodes are polled at different seconds.

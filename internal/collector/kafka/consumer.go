@@ -68,6 +68,8 @@ type Duty struct {
 	Window, Lag time.Duration
 	// Lead is how far the cluster's time is ahead of the clocks, if they have been set further back than it can follow.
 	Lead time.Duration
+	// Guessed says that no aggregator has confirmed the time yet.
+	Guessed bool
 	// Generation is never 0, and changes with the lines and with what their metrics mean.
 	Generation int32
 	// OnChange has the metrics known so far for which [Host.OnChange] holds. LacksStates says that the past could tell more of those.

@@ -59,6 +59,7 @@ func (c *Consumer) release(claimed map[int32]*partition, duty *Duty) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for number, p := range claimed {
+		p.followTime(c.host.Now())
 		if p.busy = false; c.partitions[number] == p && c.deliverStates(p, duty) && c.host.Ready() {
 			p.Resume = p.at
 		}

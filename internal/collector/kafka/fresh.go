@@ -90,6 +90,9 @@ func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
 		if h == nil {
 			continue
 		}
+		if f.duty.Guessed && s.Time.Sub(now) > farAhead {
+			h.line.misdated = true
+		}
 		if f.own++; f.part == thePresent && f.siftPresent(s, h, newest, now) || f.part != thePresent && f.siftOld(s, h, now) {
 			due = append(due, *s)
 		}
@@ -135,6 +138,11 @@ func (f *freshFilter) siftPresent(s *feed.Sample, here *carried, newest bool, no
 		line.Behind = 0
 	}
 	if !f.duty.stale(age, interval, usual) {
+		if isState && line.awaitsTime(f.duty) {
+			again := *s
+			again.Freshness = stream.Stale
+			f.keep(f.partition.waiting, &again)
+		}
 		return true
 	}
 	if s.Freshness = stream.Stale; newest {

@@ -38,6 +38,7 @@ type partition struct {
 	at       place
 	foundAt  time.Time
 	jumpedAt time.Time
+	watch    timeWatch
 	hold     hold
 	busy     bool // a fetch is under way
 	// The backlog is what was passed over, and is still to be read. There is none if from >= to.
@@ -102,10 +103,11 @@ type hearing struct {
 	Behind time.Duration `json:"behind,omitempty"`
 	delay
 
-	heardAt time.Time
-	newest  time.Time               // of its samples
-	gap     time.Duration           // before that sample's window
-	streams map[streamName]*hearing // of a line
+	heardAt  time.Time
+	newest   time.Time               // of its samples
+	gap      time.Duration           // before that sample's window
+	streams  map[streamName]*hearing // of a line
+	misdated bool                    // a line has had a sample that was farAhead, or the time has gone back
 }
 
 // streamOf returns the hearing of one of a line's series. It starts with the line's pace and delay, which outlast a restart.
@@ -190,7 +192,7 @@ func (c *Consumer) follow(number int32, from place) *partition {
 	p := c.partitions[number]
 	if p == nil {
 		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
-		p.waiting, p.past = oldStates{}, pastBefore(from.Offset)
+		p.waiting, p.past, p.watch = oldStates{}, pastBefore(from.Offset), timeWatch{p.foundAt}
 		if l := c.layout.Load(); l != nil {
 			p.Among = len(l.leaders)
 		}

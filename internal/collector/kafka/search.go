@@ -98,11 +98,15 @@ func newSearch(c *Consumer) *search {
 }
 
 func (s *search) run(ctx context.Context) {
+	var watch timeWatch
 	for more := false; ctx.Err() == nil; {
 		if !more {
 			_ = clock.Sleep(ctx, tick) // The loop ends with ctx.
 		}
 		if more = false; s.host.Ready() && s.Consumer.layout.Load() != nil {
+			if watch.wentBack(s.host.Now()) {
+				*s = *newSearch(s.Consumer)
+			}
 			s.plan(s.host.Now())
 			s.measure(ctx, s.host.Now())
 			more = s.read(ctx)

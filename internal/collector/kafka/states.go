@@ -74,7 +74,10 @@ func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
 		return false
 	}
 	if p.lateBy(duty, c.host.Now()) == 0 && p.at.ReadAt.After(p.foundAt) {
-		p.waiting.deliver(c.host, p, func(line string) bool { return p.lineBehind(hearingOf(c.lines, line), duty) == 0 })
+		p.waiting.deliver(c.host, p, func(line string) bool {
+			h := hearingOf(c.lines, line)
+			return p.lineBehind(h, duty) == 0 && !h.awaitsTime(duty)
+		})
 	}
 	return len(p.waiting) == 0
 }
