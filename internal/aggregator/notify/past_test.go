@@ -1,11 +1,13 @@
 package notify_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAnOutageThatIsFoundAfterwardsRingsAndEndsUnlessItWasSilenced(t *testing.T) {
@@ -45,5 +47,65 @@ func TestANewLeaderDoesNotRingAgainForAnOutageOfHoursAgo(t *testing.T) {
 			c.failOver()
 		}
 		m.expect(t, nil, critical)
+	})
+}
+
+// miss plays an outage of the cluster, and returns its windows.
+func miss(t *testing.T, c *site, count int64) (windows []int64) {
+	for n := range count {
+		windows = append(windows, c.Head().Last+1+n)
+	}
+	time.Sleep(time.Until(c.Head().Schedule.Close(windows[count-1])))
+	c.Must(t, &state.Defer{Through: windows[count-1], NowMS: time.Now().UnixMilli()})
+	return windows
+}
+
+func TestWorkThatEndsInAnOutageOfTheClusterPagesIfItOutlastedItsSilence(t *testing.T) {
+	for _, backlog := range []int{1, 7, 15} {
+		for faulty, want := range map[int][]string{4: nil, 12: {critical}} {
+			delivering(t, func(t *testing.T, c *site, m *manager) {
+				c.Must(t, silence(85*time.Second, incident.Place{Node: "node-0"}))
+				c.Play(3, port...)
+				missed := miss(t, c, 20)
+				c.Play(backlog)
+				for _, window := range missed[:faulty] {
+					c.Late(window, port...)
+				}
+				c.Play(40)
+				m.with(func() {
+					if pages := of("QuorvetFault critical", m.pages); !slices.Equal(pages, want) {
+						t.Errorf("with %d faulty windows, found %d later, the pages are %q", faulty, backlog, pages)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The tracker hears of the faults in missed windows, but not that lines were well in them.
+func TestKnownIssueASecondFailureInAnOutageOfTheClusterStaysAcknowledged(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ana", At: time.Now()}})
+		c.Play(3, port...)
+		missed := miss(t, c, 40)
+		c.Play(1, port...)
+		for _, window := range missed[30:] {
+			c.Late(window, port...)
+		}
+		c.Play(20, port...)
+		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) < 2, "the pages are %q", m.pages) })
+	})
+}
+
+func TestKnownIssueWorkThatOutlastedItsSilenceDoesNotPageOnceItIsResolved(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Must(t, silence(85*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(3, port...)
+		missed := miss(t, c, 20)
+		c.Play(25)
+		c.Late(missed[12], port...)
+		c.Play(5)
+		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) == 0, "the pages are %q", m.pages) })
 	})
 }

@@ -26,12 +26,47 @@ type repairs struct {
 	now      time.Time
 }
 
-// excuse returns what still holds back an open incident that the silences in force do not cover, or zero.
-func (r *repairs) excuse(i *incident.Incident) incident.Mute {
-	silences := slices.DeleteFunc(slices.Clone(r.silences), func(s incident.Silence) bool {
+// silencesOf returns those that have been in force since an incident opened.
+func (r *repairs) silencesOf(i *incident.Incident) []incident.Silence {
+	return slices.DeleteFunc(slices.Clone(r.silences), func(s incident.Silence) bool {
 		from, until := s.Span()
 		return from.After(r.now) || !until.After(from) || until.Before(i.Opened)
 	})
+}
+
+// outlasted reports whether an incident that has recovered was faulty after its silences, in windows that the cluster missed.
+// Their alerts can come after its recovery. Lines for which another incident stands are left out.
+func (r *repairs) outlasted(i *incident.Incident) bool {
+	if !r.deferredAny(i.Since-longestPause, i.Since) {
+		return false
+	}
+	_, lines, err := r.store.IncidentLines(i.ID)
+	if err != nil {
+		return false
+	}
+	for _, other := range r.current {
+		if other.Kind == incident.Fault && other.Muted.By == 0 && (other.State.Live() || other.Since >= i.Since-reconnecting) {
+			_, theirs, _ := r.store.IncidentLines(other.ID) // Without them, it only pages once more.
+			lines = lines.Without(theirs)
+		}
+	}
+	for until, held := range incident.HeldUntil(r.silencesOf(i), lines, r.head.Current.Inventory) {
+		if until.IsZero() {
+			continue
+		}
+		first := r.head.Schedule.At(until)
+		for window := first; window < min(i.Since, first+r.head.Schedule.Horizon()); window++ {
+			if seen, err := r.read(window); err == nil && seen.deferred && held.CountIn(seen.faulty) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// excuse returns what still holds back an open incident that the silences in force do not cover, or zero.
+func (r *repairs) excuse(i *incident.Incident) incident.Mute {
+	silences := r.silencesOf(i)
 	if len(silences) == 0 {
 		return incident.Mute{}
 	}

@@ -21,6 +21,10 @@ func (n *Notifier) mute(ctx context.Context, incidents []incident.Incident, sile
 		if i.State == incident.Open && muted.By == 0 {
 			muted = work.excuse(i)
 			graced = graced || muted.By != 0
+		} else if i.State == incident.Recovering && i.Muted.By != 0 && !i.Past {
+			if graced = true; work.outlasted(i) {
+				muted = incident.Mute{}
+			}
 		}
 		if i.State.Live() && (muted.By == 0) != (i.Muted.By == 0) {
 			command.Marks = append(command.Marks, state.MuteMark{Incident: i.ID, Muted: muted})

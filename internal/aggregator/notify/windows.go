@@ -43,3 +43,12 @@ func (w *windows) read(window int64) (verdicts, error) {
 	}
 	return w.known[window], nil
 }
+
+// deferredAny reports whether a window in [from, to) is known to be deferred. It reads no lines.
+func (w *windows) deferredAny(from, to int64) (deferred bool) {
+	err := w.store.Summaries(from, to, true, func(summary wire.Summary) bool {
+		deferred = summary.Status == wire.Deferred
+		return !deferred
+	})
+	return deferred && err == nil
+}

@@ -27,7 +27,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 		t.history.clear.Include(standing)
 		changes = t.placeLate()
 	}
-	return append(changes, t.record(t.unrecorded(faults), silences)...)
+	return append(changes, t.record(t.withWarned(t.unrecorded(faults), faults, silences), silences)...)
 }
 
 func (t *Tracker) placeLate() []Change {

@@ -26,6 +26,33 @@ func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
 	return lines
 }
 
+// withWarned adds to some unrecorded lines the other faults of their window that have had only a young warning, if it takes those to make a page.
+// What is left of an outage, or began it, may be too little for one, and so may the rest.
+func (t *Tracker) withWarned(lines, faults lineset.Set, silences []Silence) lineset.Set {
+	if len(lines) == 0 {
+		return nil
+	}
+	var warned lineset.Set
+	faults = faults.Without(lines)
+	for _, c := range t.cases {
+		switch {
+		case c.Kind != Fault || c.Past || len(faults) == 0:
+		case c.Severity == Critical:
+			faults = faults.Without(c.ever)
+		case t.source-c.Window < young:
+			warned = warned.Union(c.ever.In(faults.Word))
+		}
+	}
+	warned = warned.In(faults.Word)
+	if len(warned) == 0 || t.severityOwed(lines, silences) == Critical || t.severityOwed(warned, silences) == Critical {
+		return lines
+	}
+	if together := lines.Union(warned); t.severityOwed(together, silences) == Critical {
+		return together
+	}
+	return lines
+}
+
 // severityOwed returns what some past faults would have raised at their time, or "" for nothing. It leaves out
 // the lines that were silenced then, and those that have had a ticket or a page since.
 func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {

@@ -83,3 +83,22 @@ func TestAnOutageOfHoursAgoIsOneIncidentThoughItsBacklogComesSlowly(t *testing.T
 		}
 	}
 }
+
+func TestAPastOutagePagesOnceHoweverManyOfItsLinesAreStillDown(t *testing.T) {
+	t.Parallel()
+	for down := 8; down <= 16; down++ {
+		for left := range down + 1 {
+			s := newTown(t)
+			first := s.window + 1
+			s.play(20, seen{deferred: true})
+			s.play(1, seen{clear: span(0, left)})
+			for _, n := range rand.New(rand.NewPCG(uint64(down), uint64(left))).Perm(10) {
+				s.commit(s.tracker.Late(first+int64(n), true, s.clearAlerts(span(0, down))))
+				s.play(1, seen{clear: span(0, left)})
+			}
+			if pages := s.pages() - 1; pages != down/10 { // The cluster's own outage is one.
+				t.Errorf("%d pages for %d lines, of which %d are left: %v", pages, down, left, s.titles())
+			}
+		}
+	}
+}
