@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lets most of many lines fail during a long outage, so that the backlog passes its budget, and fails leaders while it is fetched.
+"""Lets most of many lines fail during a long outage, and kills leaders while the backlog is fetched.
 
 Every fault that all honest members were told of must be in its window's set, late list or addendum. Exits 1 if a promise is broken.
 """
