@@ -254,7 +254,7 @@ func (r *run) cutLog(nodes []int) func() {
 // split leaves each collector one of the given aggregators, so that none has enough of a committee's reports.
 func (r *run) split(reachable []int) func() {
 	turn := r.random.IntN(aggregators)
-	return r.partition("split-collectors", record.Split, nil, nil, func(f flow) bool {
+	return r.partition(record.Scattered, record.Split, nil, nil, func(f flow) bool {
 		only := aggregatorAt(reachable[(int(f.dialer)+turn)%len(reachable)])
 		return f.dialer >= firstCollector && f.from != only && f.to != only
 	})

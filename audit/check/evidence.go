@@ -174,6 +174,11 @@ type hearing struct {
 	clear          map[string]bool
 	// setAstray and lateAstray say how the present committee's reports can have missed the set and the late list.
 	setAstray, lateAstray Excuse
+	// panel is the present committee, and owners are its own.
+	panel  *panel
+	owners []int
+	// returning has, by committee, how many prompt reports a set after an outage must have gone on without.
+	returning map[*panel]int
 	// lacking says that some line may be in doubt for good, for want of a report.
 	lacking bool
 	// thin says that the set may have lacked reports that liars alone cannot have kept back.
@@ -221,8 +226,8 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		}
 	}
 	for _, p := range e.panels {
-		owners := ownersOf(p, byCollector)
-		h.setAstray, h.lateAstray = c.astray(w, owners, w.committed), c.astray(w, owners, w.final)
+		h.panel, h.owners = p, ownersOf(p, byCollector)
+		h.setAstray, h.lateAstray = c.astray(w, h.owners, w.committed), c.astray(w, h.owners, w.final)
 		revoked := max(0, e.perLine-len(p.members)) // Such a member keeps its seat, and is told of no new epoch.
 		for i, t := range c.hear(w, e, p, byCollector, outdated) {
 			if h.mayBeRetired(p.lines[i]) {
@@ -233,6 +238,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 			h.noteEvidence(p.lines[i], t, p.members[0].Cut)
 		}
 	}
+	h.judgeTurnout(len(e.panels) * e.perLine)
 	h.judgeIncomplete()
 	if h.judgeFound(h.owed, 0, &w.document); w.late != nil { // Or a restore took the list.
 		c.result.MissedWeakFaults += h.judgeFound(h.owedLate, len(w.Alerts), w.lateAlerts())
@@ -271,7 +277,7 @@ func (h *hearing) count(alerts int) {
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, need: e.perLine/2 + 1, alerts: map[string]uint64{}, late: map[string]uint64{},
-		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{},
+		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{}, returning: map[*panel]int{},
 		owed: map[string]float64{}, owedLate: map[string]float64{}, clear: map[string]bool{},
 	}
 	for _, alert := range w.Alerts {

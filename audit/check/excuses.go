@@ -42,6 +42,13 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 		return Marooned
 	case c.timeline.split(from, fixed):
 		return KeptAway
+	}
+	return c.failing(w, owners, fixed)
+}
+
+// failing is astray, for the causes that lie with the aggregators.
+func (c *checker) failing(w *window, owners []int, fixed record.Time) Excuse {
+	switch from := c.Close(w.Number).Add(-relinking); {
 	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.failed(owner, from, fixed) }):
 		return FailedOwners
 	case !c.timeline.healthy(from, fixed):
@@ -78,7 +85,7 @@ func (h *hearing) judgeBlind(line string, t testimony) {
 	case h.thin && h.undecided[line] && len(t.p)+h.perLine-t.prompt >= h.need: // It may yet be a weak alert.
 	case !h.Lossless && !needless(max(1, t.heldUp)): // Owners stop on the arrivals alone.
 		h.excuses(SlowReport)
-	case !h.excuses(h.setAstray):
+	case !h.excuses(h.blindExcuse(line, needless)):
 		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly, and %d of them spoke against a clear fault (%d ms)", line, t.prompt, t.refuting, h.window.LatencyMS)
 	}
 }

@@ -162,7 +162,7 @@ func TestOnlyANamedReportExcusesABlindLineInASimulation(t *testing.T) {
 		"of each owner":                    {faults: []string{"1101 1130 kill down 1", "1090 1099 kill down 2"}, after: calm, holds: true},
 		"an owner that is only slow":       {faults: []string{"1090 1130 disk slow 1"}, after: simulated(true, 1)},
 		"owners that the leader has lost":  {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: simulated(true, 1), holds: true},
-		"an owner that had no majority":    {faults: []string{"1090 1100 kill down 0,1"}, after: calm, holds: true},
+		"an owner that had no majority":    {faults: []string{"1090 1100 kill down 0,1"}, after: calm},
 		"an outage that is over":           {faults: []string{"1085 1090 kill down 1,2"}, after: calm},
 		"collectors kept away":             {faults: []string{"1100 1102 split split"}, after: calm, holds: true},
 		"but not for a cutoff":             {faults: []string{"1080 1090 split split"}, after: calm},

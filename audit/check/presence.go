@@ -140,8 +140,12 @@ func (c *checker) mayBePinned(epochs map[uint64]*epoch, line string, edited, at 
 		w := c.windows[number]
 		return w != nil && (w.alerts(line) || w.alertsLate(line))
 	}
+	announcing := max(inForce, cutoff.Milliseconds()/c.WindowMS+1)
 	for number := prepared - newWindows; number < latest && prepared < latest; number++ {
-		if min(number-prepared, latest-number) <= newWindows && alerts(number) && !alerts(number-1) && !c.stillExplained(line, number) {
+		if !alerts(number) || alerts(number-1) || c.stillExplained(line, number) {
+			continue
+		}
+		if number-prepared <= newWindows && !c.anchored(line, number, prepared) || latest-number <= newWindows && !c.anchored(line, number, latest-announcing) {
 			return true
 		}
 	}
@@ -150,6 +154,19 @@ func (c *checker) mayBePinned(epochs map[uint64]*epoch, line string, edited, at 
 
 // The cluster has newWindows to store what is wrong with a line. It keeps that until the line has been well for recoveryWindows.
 const newWindows, recoveryWindows = 10, 32
+
+// anchored reports whether the cluster had a committee's word on a line's fault by some window: it had
+// asked since the onset, the answers were due, and it did not ask again though nothing kept it from that.
+func (c *checker) anchored(line string, onset, by int64) bool {
+	const answerWindows = 3
+	var last int64
+	for _, poll := range c.Polled {
+		if poll.Window > max(last, onset-1) && poll.Window <= by+newWindows && slices.Contains(poll.Lines, line) {
+			last = poll.Window
+		}
+	}
+	return last != 0 && last+answerWindows < by && by+newWindows <= c.Last && c.timeline.working(c.Close(last), c.Close(by+newWindows))
+}
 
 // stillExplained reports whether a line's alert in a window only continues a fault that had lasted long enough to be stored.
 func (c *checker) stillExplained(line string, window int64) bool {

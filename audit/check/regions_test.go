@@ -76,7 +76,7 @@ func TestOnlyALineWithANewFaultMayTakeOneMoreStepToReachItsRegion(t *testing.T) 
 	// Windows take 10 s. The line gets its region in window 100, so it is due in window 220.
 	for name, test := range map[string]struct {
 		earlier, faulty [2]int64
-		steps           []int64
+		steps, polls    []int64
 		stays           int64
 		broken          bool
 	}{
@@ -84,6 +84,10 @@ func TestOnlyALineWithANewFaultMayTakeOneMoreStepToReachItsRegion(t *testing.T) 
 		"healthy, for longer":                  {steps: []int64{140, 183}, stays: 221, broken: true},
 		"newly faulty as a step was planned":   {faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226},
 		"newly faulty as it took effect":       {faulty: [2]int64{179, 190}, steps: []int64{140, 183}, stays: 226},
+		"anchored before the step was planned": {faulty: [2]int64{132, 153}, polls: []int64{133}, steps: []int64{140, 183}, stays: 226, broken: true},
+		"anchored before it took effect":       {faulty: [2]int64{174, 190}, polls: []int64{175}, steps: []int64{140, 183}, stays: 226, broken: true},
+		"asked about again since":              {faulty: [2]int64{132, 153}, polls: []int64{133, 141}, steps: []int64{140, 183}, stays: 226},
+		"asked about only before its fault":    {faulty: [2]int64{132, 153}, polls: []int64{131}, steps: []int64{140, 183}, stays: 226},
 		"in a relapse of a stored fault":       {earlier: [2]int64{105, 120}, faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226, broken: true},
 		"long after a stored fault":            {earlier: [2]int64{80, 100}, faulty: [2]int64{138, 153}, steps: []int64{140, 183}, stays: 226},
 		"faulty only in between":               {faulty: [2]int64{160, 162}, steps: []int64{140, 183}, stays: 226, broken: true},
@@ -100,6 +104,9 @@ func TestOnlyALineWithANewFaultMayTakeOneMoreStepToReachItsRegion(t *testing.T) 
 			inRegions(r)
 			r.Edits = []record.Edit{put("x", 1010, 200, "moved")}
 			r.Edits[0].Put[0].Region = "east"
+			for _, window := range test.polls {
+				r.Polled = append(r.Polled, record.Polled{Window: window, Lines: []string{"moved"}})
+			}
 			c, epochs := &checker{Record: r, timeline: newTimeline(r), windows: map[int64]*window{}}, map[uint64]*epoch{}
 			for number := r.First; number <= r.Last; number++ {
 				if number == r.First || slices.Contains(test.steps, number) {

@@ -243,7 +243,10 @@ func (t timeline) recoveredWithin(replica int, from, to record.Time) bool {
 
 // steady reports whether no aggregator failed or came back from one time to another.
 func (t timeline) steady(from, to record.Time) bool {
-	return !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
-		return f.Disturbs() && (f.Start >= from && f.Start <= to || f.End >= from && f.End <= to)
-	})
+	return !slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return changes(f, from, to) })
+}
+
+// changes reports whether a fault began or ended from one time to another.
+func changes(f record.Fault, from, to record.Time) bool {
+	return f.Disturbs() && (f.Start >= from && f.Start <= to || f.End >= from && f.End <= to)
 }

@@ -41,6 +41,7 @@ type Event struct {
 	Pager   *Pager   `json:"pager,omitempty"`
 	Edit    *Edit    `json:"edit,omitempty"`
 	Export  *Export  `json:"export,omitempty"`
+	Polled  *Polled  `json:"polled,omitempty"`
 	Told    *Told    `json:"told,omitempty"`
 	Span    *Span    `json:"span,omitempty"`
 	// HeldUp marks another file's report, by its collector, its window and when it was sent.

@@ -106,6 +106,10 @@ const Stopping = "stopping"
 // CutOff and a collector's name, as a fault's name, say that a Split of the same time leaves it no aggregator. It does not count as a fault.
 const CutOff = "cut-off/"
 
+// These names say more of a Split. CommitteeCutOff befalls only the collectors that are named CutOff.
+// Scattered leaves each collector some aggregators, and not the same ones.
+const CommitteeCutOff, Scattered = "committee-cut-off", "split-collectors"
+
 // SafeStop names the stop of an aggregator that the status had just called safe to stop.
 const SafeStop = "safe-stop"
 

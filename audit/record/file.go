@@ -111,6 +111,7 @@ type Record struct {
 	Pagers                          []Pager
 	Edits                           []Edit
 	Exports                         []Export
+	Polled                          []Polled
 	Told                            []Told
 	Faults                          []Fault
 	Outages                         []Outage
@@ -216,6 +217,8 @@ func (r *Record) add(e Event) error {
 		r.Edits = append(r.Edits, *e.Edit)
 	case e.Export != nil:
 		r.Exports = append(r.Exports, *e.Export)
+	case e.Polled != nil:
+		r.Polled = append(r.Polled, *e.Polled)
 	case e.Told != nil:
 		r.Told = append(r.Told, *e.Told)
 	case e.Look != nil:

@@ -43,6 +43,12 @@ type Export struct {
 	Gone    []string `json:"gone,omitempty"`
 }
 
+// Polled has the lines about whose anchors a committee was asked after a window.
+type Polled struct {
+	Window int64    `json:"window"`
+	Lines  []string `json:"lines"`
+}
+
 // Told has the addresses that a collector has newly been given, by line.
 type Told struct {
 	Collector string            `json:"collector"`

@@ -2,12 +2,30 @@ package recorder
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 )
+
+// answerPoll records which lines the cluster still wants the anchors of. A script has none to give.
+func (c *collector) answerPoll(poll wire.Anchors) *wire.Anchors {
+	if assignment := c.uplink.Assignment(); assignment != nil && len(poll.Asked) > 0 {
+		for _, duty := range assignment.Duties() {
+			if duty.Epoch == poll.Epoch && int(slices.Max(poll.Asked)) < len(duty.Lines) {
+				polled := record.Polled{Window: poll.Window}
+				for _, position := range poll.Asked {
+					polled.Lines = append(polled.Lines, duty.Lines[position])
+				}
+				c.out.Write(record.Event{Polled: &polled})
+			}
+		}
+	}
+	return uplink.NoAnchors(poll)
+}
 
 // watch records each duty and address as the collector is given it, until ctx ends.
 func (c *collector) watch(ctx context.Context) {

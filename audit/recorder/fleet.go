@@ -64,7 +64,7 @@ func (f *fleet) link() (*collector, error) {
 	if f.JSON && index%2 == 0 {
 		c.uplink = newPoster(own.Credentials.ClientTLS("http/1.1"), dial, f.addresses)
 	} else {
-		c.uplink = frames{uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: f.addresses, Dial: dial})}
+		c.uplink = frames{uplink.New(uplink.Config{Credentials: own.Credentials, Seeds: f.addresses, Dial: dial, OnAnchors: c.answerPoll})}
 	}
 	linked, unlink := context.WithCancel(f.linked)
 	c.unlink = unlink

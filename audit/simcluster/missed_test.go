@@ -11,11 +11,19 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A committee loses its reports in an outage, so the missed windows' lists stay open for a minute.
-func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
+func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) { followThroughAnOutage(t, true) }
+
+func TestKnownIssueACommitteeThatDiesInAnOutageDelaysAFollowersLiveLists(t *testing.T) {
+	followThroughAnOutage(t, false)
+}
+
+// followThroughAnOutage has a committee stop as the outage begins, and perhaps return without its reports.
+func followThroughAnOutage(t *testing.T, returns bool) {
 	simcluster.Run(t, simcluster.Config{Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		seated, collectors := committees(t, c), c.StartCollectors(simcluster.Faulty())
 		time.Sleep(15 * time.Second)
@@ -31,19 +39,34 @@ func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
 			a.Start()
 		}
 		for _, name := range seated[0] {
-			c.StartCollector(name, simcluster.Faulty())
+			if returns {
+				c.StartCollector(name, simcluster.Faulty())
+			}
 		}
+		resumed := time.Now()
 		live := c.Schedule.At(time.Now()) + 2
 		came := map[int64]time.Time{}
 		for late, err := range c.Operator().FollowLate(t.Context(), first) {
 			if must.Do(err); !came[late.Number].IsZero() {
 				t.Errorf("window %d came twice", late.Number-first)
 			}
-			if came[late.Number] = time.Now(); late.Number == live+10 {
+			if came[late.Number] = time.Now(); late.Number == live+10 && returns || time.Since(resumed) > 6*time.Minute {
 				break
 			}
 		}
-		if took := came[live].Sub(c.Schedule.Close(live)); took > wire.Deadline || !came[first].After(came[live]) || len(came) != int(live+11-first) {
+		for window := first; window <= live+10; window++ {
+			closed := c.Schedule.Close(window)
+			due := resumed.Add(max(0, closed.Sub(resumed)) + 5*time.Minute)
+			if window >= live && returns || closed.Sub(resumed) > time.Minute+wire.Cutoff {
+				due = closed.Add(wire.Deadline)
+			}
+			if came[window].IsZero() || came[window].After(due) {
+				t.Errorf("the list of window %d was due at %v, and came at %v", window-first, due, came[window])
+			}
+		}
+		if took := came[live].Sub(c.Schedule.Close(live)); !returns {
+			defer knownbug.Shows(t, took > wire.Deadline, "a live list took %v", took)
+		} else if took > wire.Deadline || !came[first].After(came[live]) || len(came) != int(live+11-first) {
 			t.Errorf("a live list took %v, the first came %v after it, and %d came in all", took, came[first].Sub(came[live]), len(came))
 		}
 		if verified := must.Get(c.Operator().Verify(t.Context(), client.VerifyOptions{})); len(verified.Problems) > 0 || verified.LateLists == 0 {

@@ -60,6 +60,10 @@ func TestKnownIssueACommitteeThatDiesJustAfterARestoreDefersLiveLists(t *testing
 			collectors[name].Stop()
 		}
 		late := nextLate(t, c)
+		if set, took := must.Get(c.Operator().Window(t.Context(), late.Number)), time.Since(c.Schedule.Close(late.Number)); set.Status != client.Published || set.AlertCount == 0 || took > 5*time.Minute {
+			t.Errorf("the set is %s with %d alerts, and its list took %v", set.Status, set.AlertCount, took)
+		}
+		expectLateStatus(t, c, client.Published)
 		knownbug.Shows(t, late.Status != client.Published, "the late list is %s", late.Status)
 	})
 }

@@ -36,7 +36,7 @@ func (r *run) anyCommittee() (names []string) {
 }
 
 func (r *run) cutOff(names []string) func() {
-	undos := []func(){r.partition("committee-cut-off", record.Split, nil, nil, simnet.Touching(names...))}
+	undos := []func(){r.partition(record.CommitteeCutOff, record.Split, nil, nil, simnet.Touching(names...))}
 	for _, name := range names {
 		undos = append(undos, r.note(record.CutOff+name, record.None, nil, nil))
 	}

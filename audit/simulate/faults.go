@@ -183,7 +183,7 @@ func (r *run) bridge(nodes []int) func() {
 // so that none has enough of a committee's reports.
 func (r *run) split(from []int) func() {
 	hosts, turn := simcluster.Hosts(without(r.everyone(), from)...), r.random.IntN(1000)
-	return r.partition("split-collectors", record.Split, nil, nil, func(f simnet.Flow) bool {
+	return r.partition(record.Scattered, record.Split, nil, nil, func(f simnet.Flow) bool {
 		first := (int(crc32.ChecksumIEEE([]byte(f.Dialer))>>1) + turn) % len(hosts)
 		left := slices.Concat(hosts, hosts)[first:][:len(r.everyone())-4]
 		return isCollector(f.Dialer) && !slices.Contains(left, f.From) && !slices.Contains(left, f.To)

@@ -8,4 +8,7 @@
 
 **Fix.** None yet. Ending the lists sooner would leave those faults to addenda, which programs written for 0.5.0 do not read.
 
+**An attempt.** We had a live list wait for a stranded committee only if some of it was heard, its mergers were down, or four fifths of the fleet were silent. All three known issues of dead committees then went away, and a follower's live list took 10 s in place of 271 s.
+But a committee that was still looking for a restored cluster had none of its 67 faults in that window's list. `TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack` caught it. That trades a delay for faults that older readers never see, so it was not kept.
+
 **Test.** `TestKnownIssueADeadMinorityKeepsAnOutagesListOpenForMinutes`, `TestKnownIssueACommitteeThatDiesInAnOutageDefersLiveLists`.

@@ -17,8 +17,8 @@ func (u *Uplink) Ask(question wire.Anchors) {
 	}
 }
 
-// noAnchors answers a poll for a test that keeps no baselines.
-func noAnchors(poll wire.Anchors) *wire.Anchors {
+// NoAnchors answers a poll for a test that keeps no baselines.
+func NoAnchors(poll wire.Anchors) *wire.Anchors {
 	var pack anchor.Pack
 	for _, position := range poll.Asked {
 		pack.Add(anchor.Line{Number: position}, wire.MaxAnchorsSize)

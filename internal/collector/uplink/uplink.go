@@ -151,7 +151,7 @@ func New(config Config) *Uplink {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	if config.OnAnchors == nil {
-		config.OnAnchors = noAnchors
+		config.OnAnchors = NoAnchors
 	}
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.

@@ -104,6 +104,11 @@ func TestAVeryLateAlertOfALineThatHasBeenWellSincePages(t *testing.T) {
 	s.play(50, seen{})
 	s.late(window, span(0, port))
 	s.expect("fault recovering critical port region-0/node-0/port-0 0")
+	if i := s.saved[0]; i.Window != window || len(i.Sample) != 8 || s.times(1, incident.EventOpened) != 1 {
+		t.Errorf("%+v", i.Incident)
+	}
+	s.play(18, seen{})
+	s.expect("fault resolved critical port region-0/node-0/port-0 0")
 }
 
 func TestAWeakFaultThatLastedInAnOutageIsRecordedAndAStrayAlertIsNot(t *testing.T) {
