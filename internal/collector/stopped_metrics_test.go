@@ -114,15 +114,41 @@ func TestAStoppedSignalIsStillMissedAfterARestart(t *testing.T) {
 	})
 }
 
-// Its light repeats itself twice in 100 polls, as a noisy one in steps of 0.01 dB may.
-func TestKnownIssueANoisyLightThatStopsLeavesItsLineHealthy(t *testing.T) {
+// afterNoisyLight returns the story of a line once its light has stopped. That repeats itself once in 40 polls, as one in steps of 0.01 dB may.
+func afterNoisyLight(t *testing.T, polls int, every time.Duration) string {
+	b := newBench(t, "", assignment(0, names(0, 2)))
+	for poll := range polls {
+		b.pollTwo(1, every, fmt.Sprintf("link_up=1,rx_power_dbm=-20.0%d", (poll-poll/40)%7), withLight)
+	}
+	return b.pollTwo(10, every, "link_up=1", withLight)
+}
+
+func TestANoisyLightThatStopsIsMissed(t *testing.T) {
+	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
+		wantLetters(t, afterNoisyLight(t, 100, every), `\.{0,18}\?+`)
+	})
+}
+
+func TestKnownIssueANoisyLightThatStopsInItsFirstPollsLeavesItsLineHealthy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
-		for poll := range 100 {
-			b.pollTwo(1, window, fmt.Sprintf("link_up=1,rx_power_dbm=-20.0%d", (poll-poll/40)%7), withLight)
-		}
-		got := b.pollTwo(10, window, "link_up=1", withLight)
+		got := afterNoisyLight(t, 50, window)
 		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose light is unknown reads %s", got)
+	})
+}
+
+func TestANoisyLightWhoseUnchangedValuesAreLeftOutIsNotMissed(t *testing.T) {
+	eachCase(t, map[string]float64{"seldom": 0.03, "at times": 0.1, "often": 0.5}, func(t *testing.T, _ string, unchanged float64) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		for level, poll := 0, 0; poll < 1000; poll++ {
+			own := "link_up=1"
+			if b.random.Float64() >= unchanged {
+				level = (level + 1 + b.random.IntN(6)) % 7
+				own += fmt.Sprintf(",rx_power_dbm=-20.0%d", level)
+			}
+			b.write("port,line=L0 %s\nport,line=L1 %s", own, withLight)
+			time.Sleep(window)
+		}
+		wantLetters(t, story(b.sent(), 0), `\?{0,2}\.+`)
 	})
 }

@@ -60,6 +60,8 @@ type baseline struct {
 	Idle        bool    // it has had a healthy window at zero since it was last seen at Level
 	Between     bool    // and then one far above, so Level only lies between its two levels
 	Sessions    sessions
+	Floor       floor
+	Laps        laps
 	Varied      bool   // some value was neither 0 nor 1
 	Rejoined    uint8  // windows in Seeds since the series came back near Level
 	Steps       uint8  // windows that had a step, up to trustedSteps

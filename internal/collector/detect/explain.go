@@ -118,6 +118,8 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return fmt.Sprintf("it is %g, and has never been 1, which was taken for up: state its healthy codes", s.Reader.LastValue), 6 - 4*int(oneIf(o.sibling))
 	case current && s.Reach == unreached:
 		return "it has never worked", 6 - 4*int(oneIf(o.sibling))
+	case current && s.sunk():
+		return "its traffic may have collapsed: if it is well, accept the line", 6
 	case current && s.unreadable():
 		return "it restarts too often to give a rate", 6
 	case current && s.unheard(m, end):

@@ -36,6 +36,8 @@ type binding struct {
 	Claimed bool
 	// Unchanged counts the polls in which a signal came again with the same value: see noteRepeat.
 	Unchanged uint8
+	// Unbroken counts the polls in a row in which it came at all.
+	Unbroken uint8
 	// Unlike counts the recent polls in which a replica's value was far from the source's.
 	Unlike  uint8
 	excused bool  // its line can do without it: see reviewSiblings

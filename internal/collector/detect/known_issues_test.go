@@ -7,18 +7,13 @@ import (
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-func TestKnownIssueAFallOfACounterThatWrapsQuicklyReadsHealthy(t *testing.T) {
+// From 5.6 laps a poll to 0.56, its steps hardly change.
+func TestKnownIssueAFallOfACounterThatStillWrapsQuicklyReadsHealthy(t *testing.T) {
 	t.Parallel()
-	b, left := newBench(t, 20, Config{}), 1.0
-	b.metric = "ifInOctets"
-	total := running(func(line, _ int) float64 {
-		return math.Round(7 * (1 << 32) / 100.0 * b.noisy(0, 0) * (1 + (left-1)*oneIf(line == 0)))
-	})
-	s := polled(func(line, second int) float64 { return math.Mod(total(line, second), 1<<32) })
-	b.quiet(400, s)
-	left = 0.1
-	b.alertsOf(20, s)
-	healthy := b.healthyOf(100, s)
+	b, laps := lapping(t, 1)
+	b.quiet(400, laps(5.6))
+	b.alertsOf(20, laps(0.56))
+	healthy := b.healthyOf(100, laps(0.56))
 	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy at a tenth of the traffic", healthy)
 }
 
@@ -38,15 +33,16 @@ func TestKnownIssueAHouseholdsFirstSurgeAlerts(t *testing.T) {
 	knownbug.Shows(t, alerts > 0, "%d of a download's 100 windows alert", alerts)
 }
 
-func TestKnownIssueATrunkThatOnceSurgedIsTestedOnlyForAStop(t *testing.T) {
+func TestKnownIssueATrunkThatSurgedAmongHouseholdsIsTestedOnlyForAStop(t *testing.T) {
 	t.Parallel()
-	b, times := surging(t)
-	b.alertsOf(100, times(1000))
-	b.alertsOf(200, times(1))
-	b.alertsOf(20, times(0.1))
-	healthy := b.healthyOf(100, times(0.1))
-	b.within(20, times(0))
-	knownbug.Shows(t, healthy > 0, "%d of 100 windows are healthy at a tenth of the traffic", healthy)
+	h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
+	s := h.polled(b, 10)
+	for _, lost := range []float64{0, -999, 0, 0.9} {
+		h.share[29] = lost
+		b.alertsOf(400, s)
+	}
+	p := b.next(s)[29]
+	knownbug.Shows(t, p > alertAt, "p = %g at a tenth of the traffic", p)
 }
 
 func TestKnownIssueARestartingCounterThatWasTakenForAGaugeAlerts(t *testing.T) {

@@ -136,6 +136,10 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	if r.LastTime == 0 {
 		before = samples[0].value
 	}
+	if r.Blurred {
+		s.Baseline.Laps.follow(before, samples)
+		r.Wraps = max(r.Wraps, 3*wrapCost*uint8(oneIf(s.sunk()))) // Or it would learn its fall as it ceased to be blurred.
+	}
 	previous := r.LastTime
 	elapsed := s.noteTiming(m, samples, at)
 	var trains trains
@@ -180,7 +184,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.Baseline.learnStep(before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m) || s.Baseline.Rate.Rise.unhealthy()
+	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.Baseline.Rate.Rise.unhealthy()
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {

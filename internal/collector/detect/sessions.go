@@ -90,10 +90,14 @@ func (m *metric) mayHaveSessions() bool {
 // noteSession takes a window's level. It needs the one before too, since one rate of a counter may be wrong.
 func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration, dead bool) {
 	if !m.mayHaveSessions() || dead {
+		s.Baseline.Floor.Sunk = false
 		return
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions
 	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
+	if b.Floor.follow(m, least, most); b.Floor.Sunk {
+		own.Steady = 0
+	}
 	if own.resumes(b.Level, least, most, elapsed) && m.use > steadyUse {
 		own.Use, own.Steady = max(own.Use, inSessions), 0
 	} else if s.Departed && s.Fault.Under {
@@ -102,11 +106,14 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	surging := least > sessionTimes*b.Level
 	switch own.Steady += float32(elapsed.Seconds()); {
 	case surging:
+		if max(own.Use, own.Begun) == steadyUse && b.Age >= WarmUp && clip*b.Noise < mostFall*b.Level {
+			b.Floor.Level = finite(b.Level)
+		}
 		own.Begun, own.Steady = inSessions+use(oneIf(b.Zeros > 0.5 || b.Level == 0)), 0
 	case most < b.Level/sessionTimes && (most > 0 || s.use(m) == oftenIdle):
 		own.Use, own.Steady = s.use(m), 0
 	case own.Steady > float32(sessionMemory.Seconds()):
-		*own = sessions{Watched: own.Watched}
+		*own, b.Floor = sessions{Watched: own.Watched}, floor{}
 	}
 	if !surging || m.use > steadyUse {
 		own.Use = max(own.Use, own.Begun)

@@ -56,18 +56,24 @@ func (s *series) vanished(m *metric, o *binding, end int64) bool {
 }
 
 // A signal is sent even when unchanged once that has been seen in sureRepeats polls.
-const sureRepeats = 3
+// One that has come in surePolls in a row is due all the same: if it is left out when unchanged, it is hardly ever so.
+const sureRepeats, surePolls = 3, 60
 
 // noteRepeat takes a series' next sample. A sender that leaves out unchanged values repeats one only at its heartbeat, or as it
 // reconnects. Either may fall on a poll by chance, so each return from a silence counts the other way.
 func (d *Detector) noteRepeat(r ref, s stream.Sample) {
 	m, o := d.bound(r)
+	repeats := o.Unchanged < pollRepeats && s.Value == o.Source.Newest.Value
 	switch gap := float32(s.Time - o.Source.Newest.Time); {
-	case o.Unchanged > 0 && gap > stoppedPolls*m.slowest:
-		o.Unchanged--
-	case o.Unchanged < pollRepeats && s.Value == o.Source.Newest.Value && gap > 0 && m.alwaysThere():
+	case o.Unchanged+o.Unbroken > 0 && gap > stoppedPolls*m.slowest:
+		o.Unchanged, o.Unbroken = max(o.Unchanged, 1)-1, 0
+	case (repeats || o.Unbroken < surePolls) && gap > 0 && m.alwaysThere():
 		_, own, _ := d.view(r)
-		o.Unchanged += uint8(oneIf(max(gap-own.Reader.Interval, own.Reader.Interval-gap) <= gap/8))
+		interval := own.Reader.Interval
+		o.Unchanged += uint8(oneIf(repeats && max(gap-interval, interval-gap) <= gap/8))
+		if o.Unbroken < surePolls {
+			o.Unbroken = (o.Unbroken + 1) * uint8(oneIf(gap < 1.5*interval))
+		}
 	}
 }
 
@@ -78,7 +84,7 @@ func (m *metric) alwaysThere() bool {
 
 // overdueAt reports whether a series that has vanished is missed even on a line that is up.
 func (s *series) overdueAt(m *metric, o *binding, end int64) bool {
-	return o.Unchanged >= sureRepeats && float32(end-s.Reader.LastTime) > stoppedPolls*m.slowest
+	return (o.Unchanged >= sureRepeats || o.Unbroken == surePolls) && float32(end-s.Reader.LastTime) > stoppedPolls*m.slowest
 }
 
 // unproven reports whether nothing shows any more that the line is up.
