@@ -1,11 +1,8 @@
 package collector
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // afterToleratedMove has L3 fail under a mistaken tolerance, and move. It returns L3's story once the config is undone.
@@ -23,7 +20,10 @@ func afterToleratedMove(t *testing.T, metric string, value func(faulty bool) flo
 	b.takeMetricConfig(mistake)
 	wantStory(t, b.feedModel(200, model), 3, `\?*\.+`)
 	b.takeMetricConfig("")
-	return story(b.feedModel(40, model), 3)
+	undone := story(b.feedModel(40, model), 3)
+	failed = false
+	wantStory(t, b.feedModel(40, model), 3, `A?\?*\.+`)
+	return undone
 }
 
 func TestAMoveKeepsAToleratedFloodOfErrors(t *testing.T) {
@@ -41,7 +41,7 @@ func TestAMoveKeepsAToleratedFloodOfErrors(t *testing.T) {
 }
 
 // A delay's anchor is from another place. The errors are a gauge that had only been zero.
-func TestKnownIssueAMoveLosesSomeToleratedFaults(t *testing.T) {
+func TestAMoveKeepsAToleratedRiseOfADelayOrOfAGaugeOfErrors(t *testing.T) {
 	type rise struct {
 		metric string
 		levels map[bool]float64
@@ -51,6 +51,28 @@ func TestKnownIssueAMoveLosesSomeToleratedFaults(t *testing.T) {
 		"errors": {"crc_errors", map[bool]float64{false: 0, true: 900.5}},
 	}, func(t *testing.T, _ string, c rise) {
 		got := afterToleratedMove(t, c.metric, func(faulty bool) float64 { return c.levels[faulty] })
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "the faulty line reads %s", got)
+		wantLetters(t, got, `.?A+`)
+	})
+}
+
+func TestUndoingAToleranceBlamesNoLineForItsNewCollectorsDistance(t *testing.T) {
+	eachCase(t, map[string]float64{"near": 0, "further": 30, "far": 200}, func(t *testing.T, _ string, distance float64) {
+		moved, own := false, map[string]float64{}
+		model := func(line string, _ int64) levels { return levels{"rtt_ms": 20.5 + pick(moved, distance+own[line], 0)} }
+		old := newBenchOn(t, "", nil)
+		old.feedModel(40, model)
+		old.stop()
+		for _, line := range names(0, 20) {
+			own[line] = 40 * old.random.Float64()
+		}
+		moved = true
+		b := newBenchKeeping(t, "", old.offered(0)...)
+		b.takeMetricConfig("metrics: {rtt_ms: {tolerance: 2000}}")
+		b.feedModel(200, model)
+		b.takeMetricConfig("")
+		sent := b.feedModel(40, model)
+		for line := range uint32(20) {
+			wantStory(t, sent, line, `\.+`)
+		}
 	})
 }

@@ -121,7 +121,7 @@ func (m *metric) unsettled(first int32, siblings []ref, end int64) (givers, take
 func (m *metric) pair(givers, takers []int32, end int64) map[int32]int32 {
 	isNew := func(slot int32) bool { return !m.at(slot).works(m) }
 	// Traffic that moves to a backup link, because the first has failed, looks like a swap of numbers. A signal does not move so.
-	if m.quantity != decibels && !slices.ContainsFunc(takers, isNew) {
+	if m.quantity != decibels && !slices.ContainsFunc(takers, isNew) && !m.totalMoved(givers, takers) {
 		return nil
 	}
 	heirs, taken := map[int32]int32{}, false
@@ -141,6 +141,19 @@ func (m *metric) pair(givers, takers []int32, end int64) map[int32]int32 {
 		return nil
 	}
 	return heirs
+}
+
+// totalMoved reports whether a counter has lost its total, and another goes on from there. Traffic that moves takes no total with it.
+func (m *metric) totalMoved(givers, takers []int32) bool {
+	return slices.ContainsFunc(givers, func(slot int32) bool {
+		s := m.at(slot)
+		total, since := s.Reader.RoseFrom, 2*s.Baseline.Level*max(renumberedPolls*float64(s.Reader.Interval)/1e9, renumberedWithin.Seconds())
+		lost := s.Reader.Counter && math.Abs(m.bindings[slot].Source.Newest.Value-total) > since && total > 2*since // A restart soon reaches a smaller one.
+		return lost && slices.ContainsFunc(takers, func(other int32) bool {
+			rise := m.bindings[other].Source.Newest.Value - total
+			return rise > 0 && rise < since
+		})
+	})
 }
 
 // nearestTo returns which of some series is nearest to the level that another had, or -1 if none is near.

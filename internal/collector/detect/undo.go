@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/model/anchor"
 )
 
 // A fault may begin while a mistaken config ignores or tolerates it. So a series' healthy level is noted whenever its metric's config
@@ -121,6 +123,7 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) {
 		return
 	}
 	s := m.at(siblings[at].slot)
+	l = noted.levelFor(m, s)
 	b, healthy := &s.Baseline, series{Reader: s.Reader, Baseline: baselineFrom(l)} // A fault may have widened its own tolerance and noise.
 	healthy.Baseline.Fractional, healthy.Baseline.Varied = b.Fractional, b.Varied
 	stayed := b.Age >= WarmUp && !healthy.apart(m, b.Level, l.Usual) || s.traffic(m) && !farUnder(min(b.Level, b.Last), l.Usual-l.Below)
@@ -136,6 +139,14 @@ func (s *series) settleRecalled() (forgot bool) {
 	}
 	s.Recalled = false
 	return forgot
+}
+
+// levelFor returns the noted level as a series now reads it. Errors that had only been zero were taken for an idle counter, and may have shown themselves a gauge since.
+func (n notedLevel) levelFor(m *metric, s *series) Baseline {
+	if m.errors() && !s.Reader.Counter && s.Reader.wanders() && n.Baseline.Usual == 0 && n.Binding.Source.Newest.Value == 0 {
+		n.Baseline.Reading = asGauge
+	}
+	return n.Baseline
 }
 
 func (n notedLevel) isOf(m *metric, slot int32) bool {
@@ -160,11 +171,21 @@ func (s Series) noteAnchor(l Baseline) {
 	}
 }
 
+// NoteRise is noteAnchor for a series whose level depends on who measures it. It takes how much of that level no place explains.
+func (s Series) NoteRise(a *anchor.Anchor, rise float32) {
+	if l := s.baselineOf(a); rise > 0 && s.Warm() && !a.Has(anchor.Distrusted) {
+		s.d.beforeChange()
+		l.Usual = s.Level() - float64(rise)
+		l.Now = l.Usual
+		s.noteAnchor(l)
+	}
+}
+
 // handedOn returns the level for the cluster to store. While a config may yet be undone, that is the one from before what it tolerates.
 func (s Series) handedOn() Baseline {
 	for _, noted := range s.m.undo.Levels[s.d.lines[s.m.bindings[s.slot].Line]] {
-		if noted.isOf(s.m, s.slot) && !s.series().troubled() && s.m.tolerance(noted.Baseline.Usual) > noted.Tolerance && s.tolerated(noted.Baseline) {
-			return noted.Baseline
+		if l := noted.levelFor(s.m, s.series()); noted.isOf(s.m, s.slot) && !s.series().troubled() && s.m.tolerance(l.Usual) > noted.Tolerance && s.tolerated(l) {
+			return l
 		}
 	}
 	return s.series().baseline(s.m)

@@ -281,7 +281,9 @@ func (m *Memory) follow(window int64, l *line, c *check, s detect.Series, news *
 	case fit == detect.Void, within && l.founder && a.Has(anchor.Pending):
 		c.done = true
 	case within && !unknown && c.warmIn != 0 && l.settled(faulty) && (!onTrial || c.proven(l, s)):
-		s.Remember(a)
+		if s.Remember(a); c.place != nil {
+			s.NoteRise(&c.told, c.place.fault(s, &c.told, s.Allowance(&c.told)))
+		}
 		c.done = true
 	}
 }
