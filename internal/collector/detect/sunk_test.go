@@ -28,7 +28,8 @@ func TestAFallOfACounterThatWrapsQuicklyIsNotHealthy(t *testing.T) {
 			t.Fatalf("%d windows are healthy after a fall from %.2f laps to %.3f", healthy, usual, fallen)
 		}
 		b.alertsOf(2, laps(usual))
-		b.sighted(50, laps(usual))
+		b.sighted(10, laps(usual))
+		b.quiet(100, laps(usual)) // One that is not blurred is blind while it keeps wrapping.
 		b.alertsOf(20, laps(fallen))
 		b.Accept(0)
 		if healthy := b.healthyOf(400, laps(fallen)); healthy < 400-2*(WarmUp+1) { // It warms up again if it ceases to be blurred.
