@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -515,17 +516,15 @@ func TestACounterThatSwapsItsNumberWithAnIdleOneIsKnownByItsTotal(t *testing.T) 
 		want   string
 	}
 	eachCase(t, map[string]change{
-		"a swap":                  {func(busy, _, idle int) (int, int) { return idle, busy }, `\.?\?{0,2}\.+`},
-		"a failover":              {func(busy, before, idle int) (int, int) { return before, idle + busy - before }, `.{0,4}A+`},
-		"a failover in a restart": {func(busy, before, _ int) (int, int) { return 0, busy - before }, `.{0,4}A+`},
+		"a swap":     {func(busy, _, idle int) (int, int) { return idle, busy }, `\.?\?{0,2}\.+`},
+		"a failover": {func(busy, before, idle int) (int, int) { return before, idle + busy - before }, `.{0,4}A+`},
 	}, func(t *testing.T, _ string, c change) {
 		for _, idle := range []int{0, 5000, 9e9} {
 			b := newBench(t, "", assignment(0, names(0, 1)))
-			at, began := 400+10*b.random.IntN(20), -1
+			at := 400 + 10*b.random.IntN(20)
 			b.send(at/10+30, func(second int) []string {
-				began = pick(began < 0, second, began)
-				first, other := 1e6*(second-began)+b.random.IntN(1e4), idle
-				if second-began >= at {
+				first, other := 1e6*second+b.random.IntN(1e4), idle
+				if second >= at {
 					first, other = c.totals(first, 1e6*at, idle)
 				}
 				return []string{fmt.Sprint("if,ifIndex=1 ifHCInOctets=", first), fmt.Sprint("if,ifIndex=2 ifHCInOctets=", other)}
@@ -535,5 +534,20 @@ func TestACounterThatSwapsItsNumberWithAnIdleOneIsKnownByItsTotal(t *testing.T) 
 			wantLetters(t, story(b.sent(), 0), `.*A{4}`)
 			b.stop()
 		}
+	})
+}
+
+// A device that restarts on its backup link gives the same samples, so the line should be blind.
+func TestKnownIssueACounterThatRestartsWithAnIdleOnesNumberAlerts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.send(60, func(second int) []string {
+			busy := pick(second < 400, 1, 2)
+			return []string{fmt.Sprintf("if,ifIndex=%d ifHCInOctets=%d", busy, 1e6*(second%400)+b.random.IntN(1e4)), fmt.Sprintf("if,ifIndex=%d ifHCInOctets=0", 3-busy)}
+		})
+		got := story(b.sent()[40:], 0)
+		wantLetters(t, got, `.{0,4}[^.]+`)
+		knownbug.Shows(t, strings.Contains(got, "A"), "the healthy line reads %s", got)
 	})
 }

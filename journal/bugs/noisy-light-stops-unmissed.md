@@ -6,6 +6,8 @@
 
 **Cause.** A series must itself have come unchanged three times before it is missed.
 
-**Open.** The fix stays, since without it one reconnection blinds steady lines. No other was tried.
+**Fix.** It is also missed once it has come in 60 polls in a row. If its sender leaves out unchanged values, it hardly ever has one, let alone three in a row. A light that stops sooner is still **open**.
 
-**Test.** `TestKnownIssueANoisyLightThatStopsLeavesItsLineHealthy`.
+**Tests.** `TestANoisyLightThatStopsIsMissed`, `TestANoisyLightWhoseUnchangedValuesAreLeftOutIsNotMissed`, `TestKnownIssueANoisyLightThatStopsInItsFirstPollsLeavesItsLineHealthy`.
+
+**Cost.** If such a sender's signal moves in 60 polls and then holds quite still, its line is blind until the next sample. Each of those 60 samples reads its series once more.

@@ -14,3 +14,5 @@ Undoing the earlier fix would have made a dead modem there read healthy for good
 **Cost.** After each such outage, a dead modem there reads healthy for about 32 windows. Then the lines open a new incident for having no data.
 
 **Later.** A collector knew where a fault began [only while it ran](restart-ends-fault-at-shared-address.md).
+
+**Open.** That cost is `TestKnownIssueTheEndOfASharedOutageVouchesForEveryLine`. Leaving those lines blind is the attempt that failed above: a second outage paged nobody.
