@@ -11,3 +11,13 @@
 **Test.** `TestTheWindowAfterARepairHasValidPValues`, `TestCachedErrorsThatFailBeforeTheirBeatIsKnownAreRepaired`.
 
 **Cost.** 2.6% of repaired lines are blind for a window. An alert for loss or bursts still lasts for up to four of its pauses: until then a repair and a pause give the same samples.
+
+**What failed.** The alert was ended after one usual pause, wherever the line would then be blind and not healthy.
+`TestKnownIssueAnAlertForPartialLossOutlastsItsRepair` then had 3 alerts after the repair, where it has 15. But each false alert that went cost over three true ones, and SmokePing's 10% loss no longer held its alert.
+These are the 36 quiet drills of loss and errors, with seed 88417:
+
+| | four pauses | one |
+| --- | --- | --- |
+| Windows that alarm after a repair | 3,732 | 993 |
+| Windows of a fault that hold its alert, of 83,570 | 79,462 | 69,662 |
+| Drills that fail to hold their alerts | 2 | 13 |
