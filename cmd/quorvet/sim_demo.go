@@ -41,7 +41,7 @@ faults that only the scorer knows, and prints what readers got for each window.
 
 Examples:
   quorvet demo
-  quorvet demo --windows 200 --window 200ms --attack flood --json
+  quorvet demo --windows 200 --window 200ms --source p-values --attack flood --json
   quorvet demo --regions 5 --lose-region
   quorvet demo --kill leader --windows 0
   quorvet demo --sites 3 --voters 9 --kill site --address-changes 25
