@@ -35,11 +35,15 @@ For the same reason, the first majority does not end the wait: the rest get 30 m
 | Collectors keep reasons on disk | A line that moves, or a collector that is replaced, loses them. |
 | Commit one for every alert | At about 35 bytes each, history grows ninefold. |
 | Commit one for each spell of alerts, within a budget | Chosen. It is at most one small entry a window, and collectors of 0.4.0 can answer. |
-| Ask for a whole committee's lines in one frame | It would also cover storms, but needs a new frame, and 70 MB of log for 2,000,000 lines. Not built. |
+| Ask for a whole committee's lines in one frame | It would also cover storms, but needs a new frame, and 70 MB of log for 2,000,000 lines. Tried below. |
 
 The figures are arithmetic. The budget is a choice, and leaves most lines of a large storm without a reason of their own.
 I first asked at once. A page's own question then sometimes queued behind these, so they now wait a second.
 
 **Storms are a known issue.** `TestKnownIssueMostLinesOfALargeStormKeepNoReasonOfTheirOwn` shows it. A larger budget only moves the edge.
 At full size, one storm's reasons take 42 million answers and 70 MB of log, and a storm that comes and goes takes that again each time. Collectors hold only its last few windows, and JSON reporters give 256 lines each.
-Giving a line its neighbour's reason would be cheap, but would state as measured what was not. None of these was built.
+Giving a line its neighbour's reason would be cheap, but would state as measured what was not.
+
+**An attempt.** We had the leader ask 64 further questions a window, each about 256 lines of one committee. Collectors kept apart the reasons with which each fault began.
+It worked. All 50,000 lines of a seeded test kept their reasons, and so did 201 of 201 sampled from a storm on 200,000 with real aggregators. It did nothing for JSON reporters.
+It was left out since it seems to add memory where that is scarcest. With storms on 500,000 lines, a voter's peak was 323, 320 and 298 MiB, against 298, 322, 298 and 290 without it. The last of each was a shorter run on quieter cores, in which the largest live heap was 144 MB against 138.
