@@ -84,6 +84,21 @@ func TestOnlyAPingIsBlindToPorts(t *testing.T) {
 	})
 }
 
+// The blackbox exporter's pings look like this if all its other metrics are dropped.
+func TestKnownIssueAPingThatIsOnlyCalledAProbeVouchesForASharedIP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := assignment(0, names(0, 2))
+		a.Addresses, a.SharedIP = []string{"192.0.2.1:80", "192.0.2.1:81"}, []string{"L0"}
+		b := newBench(t, t.TempDir(), a)
+		for range 330 {
+			b.write("probe,line=L0,module=icmp success=1")
+			time.Sleep(time.Second)
+		}
+		b.stop()
+		knownbug.Shows(t, !slices.Contains(b.reports[len(b.reports)-1].NoData, 0), "L0 reads healthy by what may be L1's answers")
+	})
+}
+
 // probeAll feeds probes of ten lines, of which the first few are silent.
 func (b *bench) probeAll(seconds, silent int) {
 	for range seconds {

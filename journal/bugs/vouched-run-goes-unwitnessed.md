@@ -14,3 +14,4 @@
 
 **What is open.** Of five voters, two stay up but cut off from before the vouch. Of the three vouched for, two had moved and return to machines that have not rebooted, and one is down.
 Every message is as in two plain restarts beside a dead voter. Asking for one more witness closes this, and brings back the stall of those restarts, which takes only plain use. `TestKnownIssueTwoVotersThatGoBackToBeforeAVouchLoseItsWindows`.
+Time could tell the two apart: a vouch would wait for some span, and a start after a longer stop would need the further witness. That was not built, since two restarts that take longer would stall again.

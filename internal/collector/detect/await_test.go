@@ -112,3 +112,25 @@ func TestKnownIssueADelayThatTreblesEveryDayIsBlindAtItsHeight(t *testing.T) {
 	healthy := b.healthyOf(windowsADay, s)
 	knownbug.Shows(t, healthy < windowsADay, "%d windows of its third day are blind", windowsADay-healthy)
 }
+
+func TestKnownIssueACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 12, Config{})
+	b.metric = "rtt_ms"
+	b.quiet(windowsADay, b.swinging(20, 0, 0.2))
+	alerts := b.alertsOf(windowsADay, b.swinging(20, 25, 0.2))
+	knownbug.Shows(t, alerts > 0, "%d windows alert", alerts)
+}
+
+func TestKnownIssueTheAlertForASlowDecayComesAndGoes(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 10, Config{})
+	b.metric, b.alert = "rx_power_dbm", alertAt
+	s, changes, last := b.fading(-18, -6, 0.1, 2, 12), 0, 0
+	for range 2 * windowsADay {
+		if alerts := b.alertsOf(1, s); alerts != last {
+			changes, last = changes+1, alerts
+		}
+	}
+	knownbug.Shows(t, changes != 1, "its alert begins or ends %d times", changes)
+}

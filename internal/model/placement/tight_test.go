@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -154,4 +155,36 @@ func TestATightFleetTakesANewRegionWheneverAFirstDealFindsRoom(t *testing.T) {
 	if tried < 100 {
 		t.Errorf("only %d fleets had room", tried)
 	}
+}
+
+func TestKnownIssueAChangeCanEndLessEvenlySpreadThanItsPlan(t *testing.T) {
+	t.Parallel()
+	var uneven []uint64
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		regions, k := 2+random.IntN(4), 3+2*random.IntN(6)
+		v, collectors := carrier(nil, slices.Repeat([]int{40}, regions)...), tightFleet(random, regions, k+2)
+		first, err := dealt(v, collectors, k, Key{})
+		if err != nil {
+			continue
+		}
+		history, err := carryOut(first, func(d *Draft) error { return d.Widen(k + 2) })
+		if err == nil && slices.ContainsFunc(history[1].Quotas, func(q Quota) bool { return mostFromOneRegion(last(history), q.Region) > q.Spread }) {
+			uneven = append(uneven, seed)
+		}
+	}
+	knownbug.Shows(t, len(uneven) > 0, "with the seeds %v, one region has more of a committee's seats than was planned", uneven)
+}
+
+func mostFromOneRegion(e *Epoch, served string) (most int) {
+	for _, c := range e.Committees {
+		seats := map[string]int{}
+		for _, id := range c.Members {
+			if origin := e.Collectors[id].Region; c.Region == served && !c.Closed {
+				seats[origin]++
+				most = max(most, seats[origin])
+			}
+		}
+	}
+	return most
 }

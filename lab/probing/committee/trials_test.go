@@ -90,3 +90,10 @@ func TestKnownIssueAnOutageInTheTrialOfALimitIsOnlyBlind(t *testing.T) {
 	during, after := alerted(12*time.Second), alerted(2*time.Minute)
 	knownbug.Shows(t, during < after, "%d lines alert, against %d if the outage comes later", during, after)
 }
+
+func TestKnownIssueHalfOfAllPingsLostUnderALowLimitIsOnlyBlind(t *testing.T) {
+	t.Parallel()
+	run := tried(3, 2, access.Fault{From: 5 * time.Minute, Until: time.Hour, Loss: 0.5})
+	alerted := len(firstOf(run, Alert, 25*time.Minute))
+	knownbug.Shows(t, alerted < len(run.Lines), "%d of %d lines alert within 20 minutes", alerted, len(run.Lines))
+}
