@@ -86,6 +86,7 @@ type Collector struct {
 	generation   int32 // grows whenever the lines or the metric config change
 	configured   int32 // the generation that began with this metric config
 	tookState    bool  // the samples in hand include a state that is sent on change
+	earlyStates  earlyStates
 	lack         stateLack
 	stats        stats
 	unfedWarning rate.Sometimes
@@ -121,6 +122,7 @@ func New(config Config) (*Collector, error) {
 		lagWarning:   rate.Sometimes{Interval: explainEvery},
 	}
 	c.detector.WatchStates(c.noteState)
+	c.earlyStates = c.stateLog.early()
 	c.memory = memory.New(c.detector, config.Window)
 	if err := c.restore(&config.Uplink); err != nil {
 		return nil, err

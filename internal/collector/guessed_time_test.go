@@ -2,13 +2,14 @@ package collector
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const deviceIsAlive = "interface,name=a counters/in_errors=0"
@@ -41,38 +42,60 @@ func TestAStateThatIsSentOnChangeHoldsWhenTheTimeIsSetBack(t *testing.T) {
 	}
 }
 
-// A power cut of ten minutes has stopped the collector's clock.
-func TestAChangeThatIsEarlyByAGuessedTimeIsAskedForAgain(t *testing.T) {
+// A power cut of ten minutes has stopped the collector's clock. The poller sends each change once, and the collector may restart again.
+func TestAChangeThatIsEarlyByAGuessedTimeCountsOnceTheTimeIsKnown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		random, data := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			a := assignment(0, names(0, 1))
+			b := newBench(t, data, a)
+			b.writeLinkState("UP", b.now())
+			b.send(25, always(deviceIsAlive))
+			b.guessed.Store(true)
+			down := false
+			for range 1 + random.IntN(4) {
+				down = !down
+				if code := b.writeLinkState(pick(down, "DOWN", "UP"), b.now().Add(10*time.Minute)); code == http.StatusServiceUnavailable {
+					t.Fatalf("seed %d: the write got %d", seed, code)
+				}
+				b.send(random.IntN(4), always(deviceIsAlive))
+			}
+			if seed%2 == 0 {
+				must.Do(b.save())
+			}
+			restarted := must.Get(New(Config{Window: window, Data: data}))
+			b.mu.Lock()
+			b.earlyStates = restarted.earlyStates
+			b.mu.Unlock()
+			b.ahead.Store(int64(10 * time.Minute))
+			time.Sleep(window)
+			b.guessed.Store(false)
+			b.send(6, always(deviceIsAlive))
+			b.wantRows(5, pick(down, 5, 0), 0, deviceIsAlive)
+			if b.stop(); len(openStateLog(disk(data)).early()) > 0 {
+				t.Errorf("seed %d: the next run would take the changes again", seed)
+			}
+		})
+	}
+}
+
+// The guess is right, and only one device's clock is wrong. A poller that keeps its writes in order would send nothing else after a 503.
+func TestAFastDeviceHoldsUpNoPollerWhileTheTimeIsGuessed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.guessed.Store(true)
 		b.writeLinkState("UP", b.now())
 		b.send(25, always(deviceIsAlive))
-		died := b.now().Add(10 * time.Minute)
-		if code := b.writeLinkState("DOWN", died); code != http.StatusServiceUnavailable {
+		if code := b.writeLinkState("DOWN", b.now().Add(time.Hour)); code != http.StatusBadRequest {
 			t.Errorf("the write got %d", code)
 		}
-		b.ahead.Store(int64(10 * time.Minute))
+		b.send(2, always(deviceIsAlive))
+		b.writeLinkState("UP", b.now()) // Its clock has been set, so what was held is out of date.
 		b.guessed.Store(false)
 		b.send(2, always(deviceIsAlive))
-		b.writeLinkState("DOWN", died)
-		b.wantRows(5, 5, 0, deviceIsAlive)
-	})
-}
-
-// The guess is right, and only one device's clock is wrong. A poller that keeps its writes in order sends nothing else meanwhile.
-func TestKnownIssueAFastDeviceHoldsUpItsPollerWhileTheTimeIsGuessed(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
-		b.guessed.Store(true)
-		b.send(25, always(deviceIsAlive))
-		stamp := b.now().Add(time.Hour)
-		b.writeLinkState("UP", stamp)
-		time.Sleep(2 * time.Minute)
-		code := b.writeLinkState("UP", stamp)
-		knownbug.Shows(t, code == http.StatusServiceUnavailable, "after 2 minutes, the write still gets %d", code)
+		b.wantRows(5, 0, 0, deviceIsAlive)
 	})
 }
 

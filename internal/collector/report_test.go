@@ -2,7 +2,9 @@ package collector
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
@@ -30,8 +32,8 @@ func TestACollectorThatIsBehindReportsUnderTheDutyOfTheWindow(t *testing.T) {
 	})
 }
 
-// outliersAfterRestart has a link down for part of one window, in which the collector restarts. befall gets the folder that a crash leaves.
-func outliersAfterRestart(t *testing.T, crashes bool, befall func(folder string)) (reported int) {
+// outliersAfterRestart has a link down for part of one window, in which the collector restarts. A power cut leaves only the samples that were synced.
+func outliersAfterRestart(t *testing.T, crashes, powerCut bool, down time.Duration) (reported int) {
 	folders := map[bool]string{false: t.TempDir(), true: t.TempDir()}
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 1))
@@ -41,13 +43,22 @@ func outliersAfterRestart(t *testing.T, crashes bool, befall func(folder string)
 			time.Sleep(time.Second)
 		}
 		time.Sleep(time.Until(a.Schedule().End(a.Schedule().At(time.Now()))))
+		synced := fstest.MapFS{}
+		b.onSync(func(f *os.File) error {
+			synced[filepath.Base(f.Name())] = &fstest.MapFile{Data: must.Get(os.ReadFile(f.Name()))}
+			return nil
+		})
 		for range 60 {
 			time.Sleep(window / 100)
 			b.write("link,line=L0 up=0")
 		}
 		must.Do(os.CopyFS(folders[true], os.DirFS(folders[false])))
 		b.stop()
-		befall(folders[true])
+		if samples := disk(folders[true]).path(samplesFolder); powerCut {
+			must.Do(os.RemoveAll(samples))
+			must.Do(os.CopyFS(samples, synced))
+		}
+		time.Sleep(down)
 		b = newBench(t, folders[crashes], a)
 		time.Sleep(window)
 		reported = len(b.sent()[0].Lines)
@@ -57,13 +68,19 @@ func outliersAfterRestart(t *testing.T, crashes bool, befall func(folder string)
 
 func TestACrashLosesNoSamplesOfTheOpenWindow(t *testing.T) {
 	for _, crashes := range []bool{false, true} {
-		if reported := outliersAfterRestart(t, crashes, func(string) {}); reported != 1 {
+		if reported := outliersAfterRestart(t, crashes, false, 0); reported != 1 {
 			t.Errorf("with a crash %v, %d outliers are reported", crashes, reported)
 		}
 	}
 }
 
-func TestKnownIssueAPowerCutLosesTheSamplesOfTheOpenWindow(t *testing.T) {
-	reported := outliersAfterRestart(t, true, func(folder string) { must.Do(os.RemoveAll(disk(folder).path(samplesFolder))) }) // It is never synced.
-	knownbug.Shows(t, reported == 0, "%d outliers are reported after a power cut", reported)
+func TestAPowerCutLosesNoSamplesOfTheOpenWindow(t *testing.T) {
+	if reported := outliersAfterRestart(t, true, true, 0); reported != 1 {
+		t.Errorf("%d outliers are reported", reported)
+	}
+}
+
+func TestKnownIssueACollectorThatIsDownForMinutesNeverReportsItsOpenWindow(t *testing.T) {
+	reported := outliersAfterRestart(t, true, true, 2*time.Minute)
+	knownbug.Shows(t, reported == 0, "%d outliers are reported", reported)
 }

@@ -15,14 +15,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
-	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
 const (
 	// samplesFolder, in the data folder, has a file for each open window. Its name has the number of their format.
 	samplesFolder = "samples-1"
-	// samplesDelay is the least time between two writes.
-	samplesDelay = 50 * time.Millisecond
+	// syncPatience is how long a poller waits for the disk. To hold it up for longer would lose more samples than a power cut does.
+	syncPatience = time.Second / 2
 	// pageSamples is the most that one page has, which keeps the encoder's buffers small.
 	pageSamples = 512
 	// mostUnwritten bounds the samples that wait for a disk that hangs.
@@ -31,8 +31,8 @@ const (
 	mostReused = 1 << 15
 )
 
-// A sampleLog keeps what pollers have written for the windows that are still open, so that a crash does not lose it.
-// No write waits for it. Its files are never synced, and most are deleted before the system has sent them to the disk.
+// A sampleLog keeps what pollers have written for the windows that are still open, so that no crash or power cut loses it.
+// A write is confirmed once its samples are synced. All that come during one sync share the next.
 type sampleLog struct {
 	dir string
 	due chan struct{}
@@ -45,6 +45,11 @@ type sampleLog struct {
 	unwritten []loggedSample
 	// reported is the last window that needs its samples no more.
 	reported int64
+	// next is closed once the unwritten samples are on the disk, and current once those before them are. Either may be nil.
+	next, current chan struct{}
+	// slow says that nobody waits for the disk, until it has been quick again.
+	slow bool
+	sync func(*os.File) error
 }
 
 type loggedSample struct {
@@ -60,6 +65,7 @@ type sampleFile struct {
 	encoder *gob.Encoder
 	numbers map[*feed.Series]int
 	page    samplePage
+	dirty   bool  // it has samples that are not synced
 	failure error // after which nothing is added, since pages make no sense without those before
 }
 
@@ -90,14 +96,38 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 			l.unwritten = append(l.unwritten, loggedSample{s.Series, max(schedule.At(at), l.reported+1), at.UnixNano(), s.Value, s.Word})
 		}
 	})
-	l.wake()
+	receipt.Synced = l.await
+}
+
+// await returns once the samples so far are on the disk, unless that fails or is too slow.
+func (l *sampleLog) await() {
+	l.mu.Lock()
+	done, slow := l.current, l.slow
+	if len(l.unwritten) > 0 {
+		if l.next == nil {
+			l.next = make(chan struct{})
+		}
+		done = l.next
+		l.wake()
+	}
+	l.mu.Unlock()
+	if done == nil || slow {
+		return
+	}
+	select {
+	case <-done:
+	case <-time.After(syncPatience):
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.slow = true
+	}
 }
 
 func newSampleLog(d disk) *sampleLog {
 	if d == "" {
 		return nil
 	}
-	return &sampleLog{dir: d.path(samplesFolder), due: make(chan struct{}, 1)}
+	return &sampleLog{dir: d.path(samplesFolder), due: make(chan struct{}, 1), sync: (*os.File).Sync}
 }
 
 // drop lets go of the windows up to one.
@@ -122,8 +152,8 @@ func (l *sampleLog) wake() {
 func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) error) {
 	var keeping sync.WaitGroup
 	if c.sampleLog != nil {
-		c.retakeSamples()
-		keeping.Go(func() { c.sampleLog.keep(ctx, c.logger) })
+		retaken := c.retakeSamples()
+		keeping.Go(func() { c.sampleLog.keep(ctx, retaken, c.logger) })
 	}
 	return func(saved bool) error {
 		if keeping.Wait(); !saved || c.sampleLog == nil {
@@ -133,18 +163,20 @@ func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) er
 	}
 }
 
-// keep writes the samples until ctx ends. It starts afresh, since those of the last run have been taken again.
-func (l *sampleLog) keep(ctx context.Context, logger *slog.Logger) {
+// keep writes the samples until ctx ends. The last run's files go once the samples that were taken from them are written again.
+func (l *sampleLog) keep(ctx context.Context, retaken []string, logger *slog.Logger) {
 	files, warning := map[int64]*sampleFile{}, rate.Sometimes{Interval: time.Minute}
-	for err := errors.Join(l.clear(), os.MkdirAll(l.dir, 0o777)); ctx.Err() == nil; {
-		if err = errors.Join(err, l.write(files)); err != nil {
+	err := errors.Join(os.MkdirAll(l.dir, 0o777), durable.SyncDir(filepath.Dir(l.dir)), l.write(files))
+	for _, path := range retaken {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	for err = errors.Join(err, durable.SyncDir(l.dir)); ctx.Err() == nil; err = l.write(files) {
+		if err != nil {
 			warning.Do(func() { logger.Error("cannot save the samples of open windows", "error", err) })
 		}
-		if err = clock.Sleep(ctx, samplesDelay); err == nil {
-			select {
-			case <-ctx.Done():
-			case <-l.due:
-			}
+		select {
+		case <-ctx.Done():
+		case <-l.due:
 		}
 	}
 	for _, f := range files {
@@ -158,6 +190,8 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 	l.mu.Lock()
 	samples, reported := l.unwritten, l.reported
 	l.unwritten, l.spareSamples = l.spareSamples, nil
+	l.current, l.next = cmp.Or(l.next, make(chan struct{})), nil
+	syncFile, began, relisted := l.sync, time.Now(), false
 	l.mu.Unlock()
 	for _, s := range samples {
 		if files[s.window] == nil {
@@ -166,7 +200,7 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 				err = failed
 				break
 			}
-			files[s.window] = file
+			files[s.window], relisted = file, true
 		}
 		if files[s.window].add(s); len(files[s.window].page.Series) == pageSamples {
 			err = cmp.Or(err, files[s.window].flush())
@@ -176,19 +210,28 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 		if window <= reported {
 			err = errors.Join(err, f.Close(), os.Remove(f.Name()))
 			delete(files, window)
-			l.spareFile = f
-		} else if len(f.page.Series) > 0 {
-			err = errors.Join(err, f.flush())
+			l.spareFile, relisted = f, true
+		} else if f.dirty {
+			err, f.dirty = errors.Join(err, f.flush(), syncFile(f.File)), false
 		}
+	}
+	if relisted { // A file that came back would have its faults reported twice.
+		err = errors.Join(err, durable.SyncDir(l.dir))
 	}
 	if clear(samples); cap(samples) <= mostReused {
 		l.spareSamples = samples[:0]
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	close(l.current)
+	if l.slow = time.Since(began) >= syncPatience; l.slow {
+		return errors.Join(err, errSlowDisk)
 	}
 	return err
 }
 
 func (l *sampleLog) create(window int64) (*sampleFile, error) {
-	file, err := os.Create(filepath.Join(l.dir, strconv.FormatInt(window, 10)))
+	file, err := os.CreateTemp(l.dir, strconv.FormatInt(window, 10)+"-") // The last run may have one for this window.
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +246,7 @@ func (p *samplePage) emptied() samplePage {
 }
 
 func (f *sampleFile) flush() error {
-	if f.failure == nil {
+	if f.failure == nil && len(f.page.Series) > 0 {
 		f.failure = f.encoder.Encode(&f.page)
 	}
 	f.page = f.page.emptied()
@@ -212,6 +255,7 @@ func (f *sampleFile) flush() error {
 
 func (f *sampleFile) add(s loggedSample) {
 	p := &f.page
+	f.dirty = true
 	number, named := f.numbers[s.series]
 	if !named {
 		number, p.Subjects, p.Names = len(f.numbers), append(p.Subjects, *s.series.Subject), append(p.Names, *s.series.Name)
@@ -220,12 +264,15 @@ func (f *sampleFile) add(s loggedSample) {
 	p.Series, p.Times, p.Values, p.Words = append(p.Series, number), append(p.Times, s.at), append(p.Values, s.value), append(p.Words, s.word)
 }
 
-// retakeSamples passes to the test what the last run had taken when it crashed.
-func (c *Collector) retakeSamples() {
+// retakeSamples passes to the test what the last run had taken when it crashed, and returns its files.
+func (c *Collector) retakeSamples() (paths []string) {
 	entries, _ := os.ReadDir(c.sampleLog.dir) // A clean stop leaves no folder.
 	for _, entry := range entries {
-		readSamples(filepath.Join(c.sampleLog.dir, entry.Name()), func(samples []feed.Sample) { loggingSink{c}.Take(samples, false, new(feed.Receipt)) })
+		path := filepath.Join(c.sampleLog.dir, entry.Name())
+		readSamples(path, func(samples []feed.Sample) { loggingSink{c}.Take(samples, false, new(feed.Receipt)) })
+		paths = append(paths, path)
 	}
+	return paths
 }
 
 // readSamples reads a file's pages up to the first that a crash has cut short.

@@ -1,9 +1,12 @@
 package collector
 
 import (
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +25,7 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 		time.Sleep(time.Until(a.Schedule().Close(a.Schedule().At(time.Now()) + 1).Add(window / 10)))
 		for value := range 3 {
 			b.write("noise,line=L%d,side=up db=%d", value%2, value)
-			time.Sleep(2 * samplesDelay)
+			time.Sleep(100 * time.Millisecond)
 		}
 		if len(files()) != 1 {
 			t.Fatalf("the files are %v", files())
@@ -44,7 +47,7 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 
 // The collector gathers its garbage at every 5%, so a buffer for each write cost four times as much as all its other work.
 func TestTheSampleLogReusesItsBuffers(t *testing.T) {
-	l, files := &sampleLog{dir: t.TempDir()}, map[int64]*sampleFile{}
+	l, files := &sampleLog{dir: t.TempDir(), sync: (*os.File).Sync}, map[int64]*sampleFile{}
 	one := loggedSample{series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, window: 1}
 	buffers := map[*loggedSample]bool{}
 	for range 10 {
@@ -55,4 +58,56 @@ func TestTheSampleLogReusesItsBuffers(t *testing.T) {
 	if files[1].Close(); len(buffers) > 2 {
 		t.Errorf("ten writes took %d buffers", len(buffers))
 	}
+}
+
+func (b *bench) onSync(do func(*os.File) error) {
+	b.sampleLog.mu.Lock()
+	defer b.sampleLog.mu.Unlock()
+	b.sampleLog.sync = do
+}
+
+func TestAWriteIsConfirmedOnlyOnceItIsSynced(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 3)))
+		var synced sync.Map
+		b.onSync(func(f *os.File) error {
+			time.Sleep(40 * time.Millisecond)
+			readSamples(f.Name(), func(samples []feed.Sample) {
+				for _, s := range samples {
+					synced.Store(int(s.Value), true)
+				}
+			})
+			return nil
+		})
+		var pollers sync.WaitGroup
+		for line := range 3 {
+			pollers.Go(func() {
+				random := rand.New(rand.NewPCG(uint64(line), 0))
+				for value := line; value < 150; value += 3 {
+					time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
+					code := b.write("noise,line=L%d db=%d", line, value)
+					if _, found := synced.Load(value); !found || code != http.StatusNoContent {
+						t.Errorf("write %d got %d, and is synced: %v", value, code, found)
+					}
+				}
+			})
+		}
+		pollers.Wait()
+	})
+}
+
+func TestADiskThatHangsHoldsUpOneWriteOnly(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, freed := newBench(t, data, assignment(0, names(0, 1))), make(chan error)
+		defer close(freed)
+		b.onSync(func(*os.File) error { return <-freed })
+		began := time.Now()
+		for value := range 10 {
+			if code := b.write("noise,line=L0 db=%d", value); code != http.StatusNoContent || time.Since(began) != syncPatience {
+				t.Errorf("write %d got %d after %v", value, code, time.Since(began))
+			}
+		}
+	})
 }

@@ -32,7 +32,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		result := c.observe(s, at, uptime)
 		if c.tookState {
 			receipt.Keep, c.tookState = c.stateLog.keep, false
-			receipt.Again = receipt.Again || result == early && c.guessing()
+			receipt.Again = !c.holdIfEarly(s, local, result) || receipt.Again
 		} else if log != nil && (result == taken || result == delayed) {
 			log(s, at)
 		}

@@ -126,6 +126,7 @@ func (c *Collector) snapshot() (s snapshot, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.unsaved, s.changes = c.detector.Saved(), len(c.stateLog.all())
+	c.relogEarlyStates()
 	write := c.detector.Save
 	if c.stopped.Load() {
 		write = c.detector.SaveLast

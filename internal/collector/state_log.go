@@ -56,6 +56,9 @@ func openStateLog(d disk) *stateLog {
 // changes yields them in order, with nil for one that is lost.
 func (l *stateLog) changes(yield func(*detect.StateChange) bool) {
 	for _, row := range l.all() {
+		if _, _, held := readEarlyRow(row); held {
+			continue
+		}
 		c := new(detect.StateChange)
 		_, text, _ := bytes.Cut(row, []byte(" "))
 		_, err := fmt.Sscanf(string(text), changeRow, &c.Line, &c.Metric, &c.OfLabels, &c.Labels, &c.Targeted, &c.Revised, &c.Time, &c.Value)

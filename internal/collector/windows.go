@@ -55,6 +55,7 @@ func (c *Collector) rewind(window int64) {
 	c.detector.Open(window, c.lineTable.assignment.Schedule().Lag)
 	c.readings, c.running = nil, c.now()
 	c.memory.Rewind(window, c.running)
+	c.takeEarlyStates()
 }
 
 func (c *Collector) reportFrom(ctx context.Context, window int64) error {
@@ -118,6 +119,7 @@ func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) erro
 func (c *Collector) learn(window int64) {
 	c.mu.Lock()
 	c.detector.Learn()
+	c.takeEarlyStates()
 	for _, warning := range c.detector.Warnings() {
 		c.logger.Warn(warning)
 	}

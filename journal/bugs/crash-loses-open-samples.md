@@ -14,3 +14,5 @@
 
 **Tried for a power cut.** Each write waited until its samples were synced. One collector got five metrics of 3,500 lines each second, for a minute, on a busy machine.
 The median write took 40 ms, up from 19. The disk got 28 MB, up from 5, which is 40 GB a day. It was not kept: a sample over a minute late is refused, so only a machine that is back within a minute would gain.
+
+A sync [was added later](power-cut-loses-confirmed-samples.md).

@@ -6,6 +6,8 @@
 
 **Cause.** While the time is guessed, a write with an early change gets 503.
 
-**Open.** The fix stays, since without it a link that is still down can stay blind for good. No other was tried. The collector could keep the early change itself until its time is confirmed.
+**Fix.** The write gets the 400 that it would at any other time. The collector holds the last two early changes of each series in its state log, and takes them again once the time is known. A later sample of the series takes their place.
 
-**Test.** `TestKnownIssueAFastDeviceHoldsUpItsPollerWhileTheTimeIsGuessed`.
+**Test.** `TestAFastDeviceHoldsUpNoPollerWhileTheTimeIsGuessed`, `TestAChangeThatIsEarlyByAGuessedTimeCountsOnceTheTimeIsKnown`. The second replaces a test that asked for the 503.
+
+**Cost.** A new kind of row in `data/states`. Beyond 65,536 such series, a write still gets 503.

@@ -8,6 +8,6 @@
 
 **Fix.** While the time is guessed, an early change gets 503. When the time goes back, a state's newest value holds and is tested at once.
 
-**Test.** `TestAChangeThatIsEarlyByAGuessedTimeIsAskedForAgain`, `TestAStateThatIsSentOnChangeHoldsWhenTheTimeIsSetBack`, `TestAChangeThatIsTestedByATimeThatIsAheadGoesOnAlerting`.
+**Test.** `TestAChangeThatIsEarlyByAGuessedTimeCountsOnceTheTimeIsKnown`, `TestAStateThatIsSentOnChangeHoldsWhenTheTimeIsSetBack`, `TestAChangeThatIsTestedByATimeThatIsAheadGoesOnAlerting`.
 
-**Cost.** A device whose clock is over 5 minutes fast can hold up its poller until the collector has a link.
+**Cost.** A device whose clock is over 5 minutes fast could hold up its poller, so the 503 [was replaced](fast-device-holds-up-poller.md).

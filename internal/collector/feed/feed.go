@@ -47,7 +47,9 @@ type Receipt struct {
 	Why  string
 	// Keep, if set, saves what the sender will not send again. The write is confirmed only if it succeeds.
 	Keep func() error
-	// Again says that a change of state was refused only for a time that may yet prove right.
+	// Synced, if set, waits until the other samples are on the disk.
+	Synced func()
+	// Again says that a change of state was refused only for a time that may yet prove right, and found no room to wait.
 	Again bool
 }
 

@@ -114,6 +114,9 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 			return receipt, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("cannot save a change of state (%v): retry", failure)}
 		}
 	}
+	if receipt.Synced != nil {
+		receipt.Synced()
+	}
 	if receipt.Again {
 		return receipt, &refusal{http.StatusServiceUnavailable, "a change of state is dated after the collector's clock, which no aggregator has confirmed yet: retry"}
 	}
