@@ -26,7 +26,7 @@ const relinking = cutoff
 
 // longestBacklog is for how long of an outage reports are kept.
 func (c *checker) longestBacklog() time.Duration {
-	return max(c.Horizon(), 1080*time.Duration(c.WindowMS)*time.Millisecond)
+	return max(c.Horizon(), 8640*time.Duration(c.WindowMS)*time.Millisecond)
 }
 
 // astray returns how all the reports for some owners can have missed a window's set or late list, which was fixed at a time.

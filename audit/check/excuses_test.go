@@ -127,11 +127,11 @@ func TestWhatExcusesAClearFaultThatStaysUndecided(t *testing.T) {
 			}
 		}
 	}
-	outage := []string{"1102 2300 kill down 0,1"}
+	outage := []string{"1102 9860 kill down 0,1"}
 	tryExcuses(t, NotHidden, inDoubt, map[string]excuse{
 		"an outage beyond the horizon":    {faults: outage, after: final(400, "false")},
-		"one beyond the longest backlog":  {faults: outage, after: final(1200, "false"), holds: true},
-		"a list that says it is complete": {faults: outage, after: final(1200, "true")},
+		"one beyond the longest backlog":  {faults: outage, after: final(8760, "false"), holds: true},
+		"a list that says it is complete": {faults: outage, after: final(8760, "true")},
 		"a shorter outage":                {faults: outage, after: final(200, "false")},
 	})
 }
@@ -188,10 +188,10 @@ func TestAnIncompleteListMustHaveLackedAReport(t *testing.T) {
 }
 
 func TestASetBeyondTheLongestBacklogMustAdmitTheFaultsThatItLost(t *testing.T) {
-	incomplete, outage := replace(`"complete":true`, `"complete":false`, record.AskLate), []string{"1100.5 2300 kill down 0,1"}
+	incomplete, outage := replace(`"complete":true`, `"complete":false`, record.AskLate), []string{"1100.5 9860 kill down 0,1"}
 	abandoned := func(t *told) {
 		inDoubt(t)
-		t.status, t.latency, t.seenAfter = "deferred", 1_200_000, 1200*time.Second
+		t.status, t.latency, t.seenAfter = "deferred", 8_760_000, 8760*time.Second
 	}
 	tryExcuses(t, NotHidden, abandoned, map[string]excuse{
 		"it says so":  {faults: outage, after: incomplete, holds: true},

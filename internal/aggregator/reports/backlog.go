@@ -45,7 +45,7 @@ func (s *Store) Rest(key Key, needed func(committee int) bool) {
 		useful = useful || slot.seats != 0 && (!slot.spent || key.Window >= head.Decided()-wire.EvidenceWindows)
 	}
 	if !useful && key.Window < head.Decided()-head.Schedule.Horizon() {
-		delete(s.windows, key) // There can be a thousand of them.
+		delete(s.windows, key) // There can be thousands of them.
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	listPatience = 270 * time.Second
 	// While no collector comes back, the time between a parked window's turns grows from the first of these to the second.
 	parkedRest, longestRest = 25 * time.Second, 2 * time.Minute
+	// It grows further if there are so many that a turn would come more often than this.
+	idleTurn = 100 * time.Millisecond
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
 	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
@@ -90,7 +92,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
-			if all.parkedIsDue(head.Schedule, missed.Window, m.now) {
+			if all.parkedIsDue(head, missed.Window, m.now) {
 				due = append(due, missed.Window)
 			}
 			continue
@@ -142,10 +144,10 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 }
 
 // parkedIsDue reports whether a window with no tally should have a turn. One that has had none should.
-func (all *tallies) parkedIsDue(schedule wire.Schedule, window int64, now time.Time) bool {
+func (all *tallies) parkedIsDue(head *state.Head, window int64, now time.Time) bool {
 	p, b := all.parked[window], &all.backlog
-	rest := min(max(parkedRest, now.Sub(p.missedAt)/40), longestRest)
-	return !p.dueAt.After(now) && (b.away.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(schedule, window, now))
+	rest := min(max(parkedRest, now.Sub(p.missedAt)/40), max(longestRest, time.Duration(len(head.Missed))*idleTurn))
+	return !p.dueAt.After(now) && (b.away.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(head.Schedule, window, now))
 }
 
 // conclude ends a list that needs no more turns, once the log has all its alerts. One that has dropped its weak

@@ -145,7 +145,7 @@ func (all *tallies) proposeLateLists(head *state.Head) {
 	now, inOrder := all.Clock.Now(), true
 	var commands []state.Command
 	var proposed, finishing []*tally
-	for window := range liveLists(head) {
+	for window := range head.LiveLists {
 		t := all.windows[keyOf(head, window)]
 		if t.phase == missing {
 			commands = append(commands, &state.Miss{Window: window})

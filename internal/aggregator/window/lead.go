@@ -3,7 +3,6 @@ package window
 import (
 	"context"
 	"errors"
-	"iter"
 	"maps"
 	"sync"
 	"time"
@@ -134,7 +133,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		}
 	}
 	all.proposeSets(head, overtaken)
-	for window := range liveLists(head) {
+	for window := range head.LiveLists {
 		if t := all.tally(head, keyOf(head, window)); all.inherit(head, t) {
 			advance(t)
 		}
@@ -163,17 +162,6 @@ func giveWay(interrupted []*tally, at func(window int64) moment) (deferred int64
 		deferred = t.key.Window
 	}
 	return deferred
-}
-
-// liveLists yields the open windows that are not missed, in order.
-func liveLists(head *state.Head) iter.Seq[int64] {
-	return func(yield func(int64) bool) {
-		for _, window := range head.Open {
-			if _, missed := head.FindMissed(window); !missed && !yield(window) {
-				return
-			}
-		}
-	}
 }
 
 // inherit brings the tally of an open window up to what is committed, perhaps by other leaders. It reports whether it could.

@@ -87,18 +87,18 @@ func TestAnOutageKeepsReportsWhileTheClusterCanNeedThem(t *testing.T) {
 		synctest.Wait()
 		c.wantLinks("")
 		var kept []int64
-		for w := range int64(1300) {
-			if c.send(w + 1); w+1 > 1300-1080-90-6 { // The longest backlog, the horizon, and a minute.
+		for w := range int64(8860) {
+			if c.send(w + 1); w+1 > 8860-8640-90-6 { // The longest backlog, the horizon, and a minute.
 				kept = append(kept, w+1)
 			}
 		}
 		c.locked(func() { c.nodes["e"].down = false })
 		time.Sleep(maxBackoff + time.Millisecond)
-		c.wantWindows("e", 1300, 1299)
-		for w := range int64(1300) {
+		c.wantWindows("e", 8860, 8859)
+		for w := range int64(8860) {
 			c.tell("e", wire.WindowFrame(wire.KindPull, w+1))
 		}
-		c.wantWindows("e", append([]int64{1300, 1299}, kept...)...)
+		c.wantWindows("e", append([]int64{8860, 8859}, kept...)...)
 	})
 }
 

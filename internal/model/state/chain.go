@@ -253,5 +253,5 @@ func (c *change) advance(last int64) error {
 		return err
 	}
 	h.advanceFinal()
-	return c.save(keyChain, h.Chain)
+	return c.saveChain()
 }

@@ -35,9 +35,10 @@ type bulky interface{ bulk() *[]byte }
 // change is what a command acts on. The maps and slices of head are shared
 // with readers: replace them, never modify them.
 type change struct {
-	tx    raftlog.Tx
-	head  *Head
-	blind *blindBase
+	tx     raftlog.Tx
+	head   *Head
+	blind  *blindBase
+	missed *[]MissedWindow
 	// owners is the index of head.Facts.
 	owners *facts.Index
 	// guarded says that the command has passed the guard against late attempts.

@@ -106,7 +106,7 @@ func (c *change) awaitLabel(decide Command) error {
 	}
 	c.tx.Set(keyPending, pending)
 	c.head.Pending = true
-	return c.save(keyChain, c.head.Chain)
+	return c.saveChain()
 }
 
 // hiddenDecide is the retired kind of Decide. It has plain lists and no undecided lines, and its set is not served before its label.

@@ -92,7 +92,7 @@ func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte
 	if l.Final {
 		ended()
 	}
-	return nil, errors.Join(err, c.save(keyChain, h.Chain))
+	return nil, errors.Join(err, c.saveChain())
 }
 
 func (l *Late) close(c *change, alerts []wire.Alert, packed []byte, undecided []uint32) {
@@ -122,12 +122,20 @@ func (h *Head) shut(window int64) {
 	h.advanceFinal()
 }
 
-// nextInTurn returns the first open window that is not missed, or one beyond all.
-func (h *Head) nextInTurn() int64 {
-	for _, window := range h.Open {
-		if _, missed := h.searchMissed(window); !missed {
-			return window
+// LiveLists yields the open windows that are not missed, in order.
+func (h *Head) LiveLists(yield func(int64) bool) {
+	passed, _ := slices.BinarySearch(h.Open, h.Passed+1)
+	for _, window := range h.Open[passed:] {
+		if _, missed := h.searchMissed(window); !missed && !yield(window) {
+			return
 		}
+	}
+}
+
+// nextInTurn returns the first of those, or one beyond all.
+func (h *Head) nextInTurn() int64 {
+	for window := range h.LiveLists {
+		return window
 	}
 	return math.MaxInt64
 }
@@ -191,7 +199,7 @@ func (c *change) loseUnfinished() error {
 		return err
 	}
 	if h.advanceFinal(); h.unlabelled == nil {
-		return c.save(keyChain, h.Chain)
+		return c.saveChain()
 	}
 	pending, err := c.tx.Get(keyPending)
 	if err != nil {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -50,9 +51,15 @@ func (h *Head) FinalFor(collector uint32) int64 { return h.FinalOnceSent(collect
 // FinalOnceSent is FinalFor for a collector that sends no new reports while it keeps many old ones.
 // Those that it has sent, up to some window, are left to the aggregators to keep for an addendum.
 func (h *Head) FinalOnceSent(collector uint32, sent int64) int64 {
-	for _, missed := range h.Missed {
-		if missed.Addendum && missed.Window <= sent {
+	var others []byte // Beside a dead committee, thousands of windows in a row await the same ones.
+	var epochEnd int64
+	for i := range h.Missed {
+		missed := &h.Missed[i]
+		if missed.Addendum && missed.Window <= sent || missed.Window < epochEnd && bytes.Equal(missed.Committees, others) {
 			continue
+		}
+		if others = missed.Committees; missed.Window >= epochEnd {
+			epochEnd = h.nextEpochAfter(missed.Window)
 		}
 		if committee, _, seated := h.EpochFor(missed.Window).Seat(collector); missed.Committees == nil || seated && missed.Awaits(committee) {
 			return min(h.Passed, missed.Window-1)
@@ -122,7 +129,7 @@ func (m *Miss) apply(c *change) ([]byte, error) {
 	entry, _ := h.FindMissed(m.Window)
 	entry.Window = m.Window
 	h.miss(entry)
-	return nil, c.save(keyChain, h.Chain)
+	return nil, c.saveChain()
 }
 
 // miss adds an entry to Missed, or replaces that of its window.
@@ -158,7 +165,7 @@ func (n *Narrow) apply(c *change) ([]byte, error) {
 	}
 	h.Missed = slices.Clone(h.Missed)
 	h.Missed[at].Committees = n.Committees
-	return nil, c.save(keyChain, h.Chain)
+	return nil, c.saveChain()
 }
 
 // RankLate is how 0.5.0 ended the list of a window that was deferred without a set. Its alerts are those of the window's

@@ -58,6 +58,7 @@ type Store struct {
 	// Only the log's calls touch these.
 	head     Head
 	blind    blindBase
+	missed   []MissedWindow // that have keys
 	owners   *facts.Index
 	position Position
 }
@@ -78,7 +79,8 @@ func NewStore(read func(func(raftlog.Reader) error) error) *Store {
 // Load implements raftlog.Machine.
 func (s *Store) Load(r raftlog.Reader) error {
 	var head Head
-	if err := errors.Join(load(r, keySetup, &head.Setup), load(r, keyChain, &head.Chain), load(r, keyMetricConfigs, &head.MetricConfigs)); err != nil {
+	missed, err := head.loadChain(r)
+	if err := errors.Join(err, load(r, keySetup, &head.Setup), load(r, keyMetricConfigs, &head.MetricConfigs)); err != nil {
 		return err
 	}
 	if err := head.recoverLateChain(r); err != nil {
@@ -97,7 +99,6 @@ func (s *Store) Load(r raftlog.Reader) error {
 			head.unlabelled = &set
 		}
 	}
-	var err error
 	if head.Renewals, err = loadRenewals(r); err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (s *Store) Load(r raftlog.Reader) error {
 	}
 	s.owners = indexFacts(head.Facts, head.Current)
 	blind, err := lastBase(r, head.Last, math.MaxInt32)
-	s.head, s.blind = head, blind
+	s.head, s.blind, s.missed = head, blind, missed
 	return errors.Join(err, s.loadPosition(r))
 }
 
@@ -126,7 +127,7 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &change{tx: tx, head: &s.head, blind: &s.blind, owners: s.owners}
+	c := &change{tx: tx, head: &s.head, blind: &s.blind, missed: &s.missed, owners: s.owners}
 	if s.head.factsUnstored {
 		if err := c.storeFacts(); err != nil {
 			return nil, err

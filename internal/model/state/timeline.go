@@ -82,6 +82,16 @@ func (h *Head) Epochs(yield func(*ActiveEpoch) bool) {
 	}
 }
 
+// nextEpochAfter returns the first window of the epoch that follows a window's, or one beyond all.
+func (h *Head) nextEpochAfter(window int64) int64 {
+	for active := range h.Epochs {
+		if active.First > window {
+			return active.First
+		}
+	}
+	return math.MaxInt64
+}
+
 // Newest returns the last epoch whose first window is fixed. It has every edit that has been committed.
 func (h *Head) Newest() *ActiveEpoch { return h.EpochFor(math.MaxInt64) }
 

@@ -27,10 +27,14 @@ func (c *change) saveSetup() ([]byte, error) { return nil, c.save(keySetup, c.he
 // load leaves value alone if the key has none.
 func load(r raftlog.Reader, key []byte, value any) error {
 	data, err := r.Get(key)
-	switch {
-	case err != nil || len(data) == 0:
+	if err != nil || len(data) == 0 {
 		return err
-	case data[0] != valueVersion:
+	}
+	return decodeValue(key, data, value)
+}
+
+func decodeValue(key, data []byte, value any) error {
+	if len(data) == 0 || data[0] != valueVersion {
 		return fmt.Errorf("%q is stored in an unknown format: run a newer quorvet", key)
 	}
 	return json.Unmarshal(data[1:], value)

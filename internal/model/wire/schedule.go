@@ -48,9 +48,9 @@ func (s Schedule) Overdue(window int64, t time.Time) bool { return window <= s.L
 // that is more. It counts from the close, or from the end of an outage that came in between.
 func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }
 
-// LongestBacklog is how many of an outage's last windows get their faults: 1,080, or the
+// LongestBacklog is how many of an outage's last windows get their faults: 8,640, or the
 // horizon if that is more. Older ones are deferred with every line blind, and take no reports.
-func (s Schedule) LongestBacklog() int64 { return max(1080, s.Horizon()) }
+func (s Schedule) LongestBacklog() int64 { return max(8640, s.Horizon()) }
 
 // ReportLife is the age, in windows, beyond which the cluster never waits for a report.
 func (s Schedule) ReportLife() int64 { return s.LongestBacklog() + s.Horizon() }
