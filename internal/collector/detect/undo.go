@@ -34,6 +34,8 @@ type notedLevel struct {
 	// Terms and Tolerance are those of the config under which it was healthy. They are 0 for an anchor.
 	Terms     uint64
 	Tolerance float64
+	// Former is the series' former level then. Another one shows that accept_after has since moved its baseline.
+	Former float64
 }
 
 func (u *undo) note(line string, n notedLevel) {
@@ -79,7 +81,7 @@ func (d *Detector) noteLevels(m *metric, was terms) {
 		if o := m.bindings[slot]; s.notable(m) && !s.Retired {
 			l := s.baseline(m) // It has learnt nothing from a fault.
 			l.Now, l.Alerting = l.Usual, false
-			m.undo.note(d.lines[o.Line], notedLevel{l, o, s.Selector, s.Own, s.Reader.Span, m.latest, was.Sum, was.tolerance(l.Usual)})
+			m.undo.note(d.lines[o.Line], notedLevel{l, o, s.Selector, s.Own, s.Reader.Span, m.latest, was.Sum, was.tolerance(l.Usual), s.Baseline.Former.Level})
 		}
 	}
 }
@@ -101,15 +103,15 @@ func (d *Detector) restoreLevels(id MetricID, was terms) {
 		for _, noted := range m.undo.Levels[name] {
 			level := noted.Baseline.Usual
 			tightened := was.tolerance(level) > max(noted.Tolerance, now.tolerance(level)) && !m.status && len(m.sides) > 0
-			if (tightened || noted.Terms == now.Sum) && !slices.Contains(restored, noted.Selector) {
-				d.restoreLevel(line, id, noted)
+			if (tightened || noted.Terms == now.Sum) && !slices.Contains(restored, noted.Selector) && d.restoreLevel(line, id, noted) {
 				restored = append(restored, noted.Selector)
 			}
 		}
 	}
 }
 
-func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) {
+// restoreLevel reports whether the level still counts.
+func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) bool {
 	m, l := d.metrics[id], noted.Baseline
 	siblings, _ := d.siblings(line, id)
 	at := slices.IndexFunc(siblings, func(r ref) bool { return noted.isOf(m, r.slot) })
@@ -120,9 +122,12 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) {
 			s.Reader.Span.Rise, s.Reader.Span.Length, s.Reader.Span.Midway = 0, 0, true
 		}
 		s.Own = noted.Own && s.Inherited && !s.Recalled
-		return
+		return true
 	}
 	s := m.at(siblings[at].slot)
+	if f := s.Baseline.Former; f.Accepted && f.Level != noted.Former {
+		return false
+	}
 	l = noted.levelFor(m, s)
 	b, healthy := &s.Baseline, series{Reader: s.Reader, Baseline: baselineFrom(l)} // A fault may have widened its own tolerance and noise.
 	healthy.Baseline.Fractional, healthy.Baseline.Varied = b.Fractional, b.Varied
@@ -130,6 +135,7 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) {
 	if !s.faulty() && !stayed && s.take(m, l) {
 		s.Own = noted.Own
 	}
+	return true
 }
 
 // settleRecalled takes the first level of traffic that has been ignored. Unless that is a deep fall, the series learns afresh.
@@ -167,7 +173,7 @@ func (s Series) tolerated(l Baseline) bool {
 // noteAnchor is for a series that has passed its check against an anchor's level.
 func (s Series) noteAnchor(l Baseline) {
 	if own, o := s.series(), s.m.bindings[s.slot]; s.tolerated(l) {
-		s.m.undo.note(s.d.lines[o.Line], notedLevel{Baseline: l, Binding: o, Selector: own.Selector, Own: true, Span: own.Reader.Span, At: own.Reader.LastTime})
+		s.m.undo.note(s.d.lines[o.Line], notedLevel{Baseline: l, Binding: o, Selector: own.Selector, Own: true, Span: own.Reader.Span, At: own.Reader.LastTime, Former: own.Baseline.Former.Level})
 	}
 }
 
