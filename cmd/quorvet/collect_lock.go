@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -18,9 +19,10 @@ const lockWait = 5 * time.Second
 // left unguarded, since a collector goes on reporting without its disk.
 func lockData(ctx context.Context, data string) (unlock func(), _ error) {
 	_ = os.MkdirAll(data, 0o755)
-	dir, err := os.Open(data)
-	unlock = func() { dir.Close() }
-	for began := time.Now(); err == nil && errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK); {
+	// The folder itself may be the collector's, whose lock joins and renewals wait for.
+	lock, err := os.OpenFile(filepath.Join(data, "collector.lock"), os.O_RDONLY|os.O_CREATE, 0o644)
+	unlock = func() { lock.Close() }
+	for began := time.Now(); err == nil && errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK); {
 		if time.Since(began) >= lockWait || clock.Sleep(ctx, 20*time.Millisecond) != nil {
 			unlock()
 			return nil, fmt.Errorf("a collector is already running on %s: stop it first", data)

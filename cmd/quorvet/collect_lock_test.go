@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,4 +58,15 @@ func TestACollectorWaitsForOneThatIsStopping(t *testing.T) {
 		must.Get(lockData(t.Context(), data))()
 		must.Get(lockData(t.Context(), filepath.Join(os.DevNull, "data")))()
 	})
+}
+
+// Joins and renewals lock the collector's folder, which --data may name too.
+func TestARunningCollectorHoldsUpNoRenewal(t *testing.T) {
+	home := t.TempDir()
+	defer must.Get(lockData(t.Context(), home))()
+	dir := must.Get(os.Open(home))
+	defer dir.Close()
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		t.Errorf("a renewal would wait for ever: %v", err)
+	}
 }
