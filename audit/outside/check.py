@@ -141,6 +141,11 @@ class Checker(PeopleChecker):
     def heard(self, line: str, w: int) -> bool:
         return bool(sum(line in self.said.get((name, w), ()) for name in self.roles) >= self.majority)
 
+    def clearly_alerts(self, line: str, w: int) -> bool:
+        """A write whose answer was lost may still have counted. Strengths are rounded down."""
+        least = 0.8 * self.e_value(1e-12) / self.majority
+        return any(a["line"] == line and a["e"] >= least for a in self.get(w)["alerts"] + self.get(w, "/late")["alerts"])
+
     def seen_dim(self, line: str, w: int) -> bool:
         """Whether a line has lost light, and most of its committee has had five samples of that."""
         spell = itertools.takewhile(lambda v: self.world.dim(self.committee[line]["kind"], line, v), itertools.count(w, -1))
@@ -238,7 +243,7 @@ class Checker(PeopleChecker):
             if (line := re.split("[=&]", r["path"])[1])[-1] != "9":
                 kind = self.committee[line]["kind"]
                 clear = [w for w, state in histories[line].items() if state == "alert" and self.world.down(kind, line, w)
-                         and (kind == "probed" or self.heard(line, w))]
+                         and (kind == "probed" or self.heard(line, w) or w not in states or self.clearly_alerts(line, w))]
                 self.expect(body["items"] or not clear, "I1 I10 a clear fault is in an incident", line, *clear[:1])
                 node = {f"{line[:-1]}{n}" for n in range(10)}
                 sudden = clear and not any(state == "alert" and w < clear[0] for other in node for w, state in histories[other].items())
