@@ -64,3 +64,30 @@ func TestKnownIssueAModuleThatBeginsToMeasureItsLightAlerts(t *testing.T) {
 		knownbug.Shows(t, strings.HasSuffix(got, "A"), "a line with the same light as its neighbour reads %s", got)
 	})
 }
+
+func TestAFallUnderZeroDecibelsAlertsThoughNoLineHasBeenThere(t *testing.T) {
+	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
+		for _, metric := range []string{"tx_power_dbm", "rx_power_dbm", "input_power_instant", "downstream_power_dbmv"} {
+			b := newBench(t, "", assignment(0, names(0, 2)))
+			well := "link_up=1," + metric + "=0"
+			b.pollTwo(70, every, well, well)
+			wantLetters(t, b.pollTwo(60, every, "link_up=1,"+metric+"=-8", well), `.{0,24}A+`)
+			wantLetters(t, b.pollTwo(60, every, well, well), `.{0,24}\.+`)
+		}
+	})
+}
+
+// 0.5.0's profile had OpenConfig's input power as signed.
+func TestALightThatWasLearntAtZeroIsStillLitUnderNewTerms(t *testing.T) {
+	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
+		for up, want := range []string{`\?*\.+`, `.{0,12}A+`} {
+			data := t.TempDir()
+			b := newBenchWith(t, data, assignment(0, names(0, 2)), rules{"*input_power_instant": {Signed: true}})
+			b.pollLight(70, every, "input_power_instant", up, 0)
+			b.stop()
+			b = newBench(t, data, assignment(0, names(0, 2)))
+			wantLetters(t, b.pollLight(60, every, "input_power_instant", 1, -12), want)
+			b.stop()
+		}
+	})
+}

@@ -60,6 +60,7 @@ func (d *Detector) convert(id MetricID, was terms) {
 	d.redefine(id, m.revised)
 	m.conform(profile.Meaning{Metric: profile.Metric{Measures: was.Measures, States: was.States, Healthy: was.Healthy}})
 	d.restoreLevels(id, was)
+	d.keepLit(m)
 }
 
 // rearrange drops the series that the config ignores, and gives the others the labels that it names.

@@ -57,10 +57,26 @@ const lightStep = 0.01
 // onuProfile declares the light of ONUs. None works at 0 dBm, and their port may be up without them.
 const onuProfile = "gpon"
 
+func (m *metric) mayWorkAtZero() bool {
+	return m.quantity == decibels && m.config.Bad == Low && m.config.Profile != onuProfile
+}
+
+// keepLit follows a change of a metric's terms. A light that the earlier ones learnt at 0 has had its warm-up, so it is lit if its line is up.
+func (d *Detector) keepLit(m *metric) {
+	if !m.mayWorkAtZero() {
+		return
+	}
+	for slot, s := range m.series.edit {
+		if s.Baseline.Age >= WarmUp && s.neverLive(m) && d.linksUp(int(m.bindings[slot].Line)) {
+			s.Baseline.noteLife(m, []float64{lightStep})
+		}
+	}
+}
+
 // reviewLights follows each window. A dark receiver's line is down, so one that reads 0 through a warm-up in which its line is up is lit.
 func (d *Detector) reviewLights() {
 	for id, m := range d.metrics {
-		if m.quantity != decibels || m.config.Bad != Low || m.config.Profile == onuProfile {
+		if !m.mayWorkAtZero() {
 			continue
 		}
 		for slot := range m.bindings {
