@@ -426,7 +426,8 @@ func (t *sideTest) size(found peaks) (p, rarest float64) {
 		move := (heightOf(int(rung))-origin)*t.noise - t.step
 		chance := float64(tails.chance[span][rungOf(move*perNoise)]) * samples
 		rarest = min(rarest, chance)
-		if span == 0 && !lone || move+drift <= t.harm[t.side] {
+		// The lowest rung holds every value that is better than the level, however far that has drifted.
+		if span == 0 && !lone || rung == 0 || move+drift <= t.harm[t.side] {
 			continue
 		}
 		if kept {
