@@ -2,11 +2,13 @@ package collector
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -131,6 +133,29 @@ func TestACollectorThatHasOnlyLostItsDiskGetsNoAllowanceForDistance(t *testing.T
 	wantLetters(t, storyOfAnUnseenRise(t, "rtt_ms", 20.5, 35.5), `\?{0,24}A+`)
 	wantLetters(t, storyOfAnUnseenRise(t, "rtt_ms", 20.5, 22), `\?{0,25}\.+`)
 	wantLetters(t, storyOfAnUnseenRise(t, "rtt_ms", 30.5, 45.5), `\?{0,25}\.+`)
+}
+
+// Sets wait for a committee that has fallen silent, so the cluster's first word is from before the loss, and calls the line well.
+func TestADelayThatRisesWithTheLossOfADiskNeverReadsHealthy(t *testing.T) {
+	onePort := func(line string, _ int64) levels {
+		if slices.Contains(names(0, 4), line) {
+			return rtt(90)
+		}
+		return rtt(20)
+	}
+	for stale := range 8 {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchKeeping(t, "", gauge("rtt_ms", 20.5, 0.1))
+			before := b.currentLineTable().assignment.Schedule().LastClosed(b.now()) - 2
+			b.mu.Lock()
+			b.faults = func() (wire.ActiveFaults, int64) { return troubleOf(nil, nil), before }
+			b.mu.Unlock()
+			b.feedModel(stale, onePort)
+			b.tell(troubleOf(nil, []uint32{0, 1, 2, 3}))
+			b.feedModel(60, onePort)
+			wantStory(t, b.sent(), 3, `\?{0,24}A+`)
+		})
+	}
 }
 
 // Other collectors may measure it differently, as they do a delay.

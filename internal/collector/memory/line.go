@@ -180,11 +180,11 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	l.watched = !l.reported && news.Fresh && faulty && !blind
 	l.explained = faulty && (l.explained || l.clear && m.detector.Worsened(position, l.trusts))
 	// An honest member that was sure of the line has passed it, in a window in which this collector did not.
-	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn
+	// The first news may be of a window that this collector passed itself, before it lost its disk.
+	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn && news.Window >= l.since
 	for _, c := range p.missing {
 		c.missing, c.calm = c.missing+m.window, spell{} // A guess lapses while its series is not calm.
-		// The first news may be of a window that this collector passed itself, before it lost its disk.
-		c.excused = c.excused || vouched && l.reported && l.sampled && news.Window >= l.since
+		c.excused = c.excused || vouched && l.reported && l.sampled
 		c.done = !c.awaited(l) && c.missing > forgetAfter
 	}
 	for i, s := range p.all {
