@@ -10,7 +10,7 @@ A model ran `audit/outside/full_size.py` on 12 cores of a busy machine. Its buil
 | [A large batch is let go](bugs/large-batch-stays-in-memory.md) | 110 | 0 | 1 | 980 to 1,043 |
 
 The last two lost no clear fault. **No run has stayed within the manual's 860 MiB.**
-The election came as the put of labels was applied, when the old leader's memory peaked. Its cause is not known. The flushes that follow a large batch were new in that run, and are not ruled out.
+The election came as the put of labels was applied, when the old leader's memory peaked. Its [likely cause](bugs/large-batch-stops-the-log.md) is the flushes that follow a large batch, which were new in that run.
 
 ## Where the rest goes
 

@@ -1,5 +1,11 @@
 package raftlog
 
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
 // largeBatch is more than anything but an edit of most lines writes at once.
 const largeBatch = 32 << 20
 
@@ -10,6 +16,12 @@ const largeBatch = 32 << 20
 func (s *store) releaseLargeBatch() {
 	const spareSlots = 4
 	s.releasing.Go(func() {
+		// Until the batch is flushed, Pebble would stall another flush, and with it every write.
+		for s.db.Metrics().MemTable.Size >= largeBatch {
+			if clock.Sleep(s.closing, 50*time.Millisecond) != nil {
+				return
+			}
+		}
 		for range spareSlots + 1 {
 			s.order <- struct{}{} // It starts a new write-ahead log.
 			flushed, err := s.db.AsyncFlush()

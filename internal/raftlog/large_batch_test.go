@@ -5,8 +5,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 	"weak"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
@@ -36,4 +41,36 @@ func TestALargeBatchLeavesMemoryOnceItIsFlushed(t *testing.T) {
 		}
 	}
 	write(largeBatch) // The store must close in the midst of this, too.
+}
+
+// A leader whose log waits hands over the lead.
+func TestTheLogIsWrittenWhileALargeBatchIsFlushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flush := make(chan struct{})
+		disk := errorfs.Wrap(memdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+				<-flush
+			}
+			return nil
+		}))
+		f, err := openFolder(disk, "/data", testCluster)
+		check(t, err)
+		s, err := openStore(f, storeName, slog.New(slog.DiscardHandler))
+		check(t, err)
+		write := func(size int) error {
+			tx := s.begin()
+			tx.Set([]byte("key"), make([]byte, size))
+			return s.commit(tx.batch, true)
+		}
+		check(t, write(largeBatch))
+		time.Sleep(time.Second)
+		written := make(chan error, 1)
+		go func() { written <- write(100) }()
+		if synctest.Wait(); len(written) == 0 {
+			t.Error("a small write waits for the flush")
+		}
+		close(flush)
+		check(t, <-written)
+		check(t, s.close())
+	})
 }
