@@ -13,5 +13,5 @@ A spare link does not carry them. Its second Status names their revision, so a c
 
 **Tests.** `TestAStatusNeitherWaitsForLargeFactsNorOvertakesThem`, `TestAVotersNetworkCarriesALargeEditBeforeItsLinksTimeOut` (274 KB on every link before), `TestFactsOfAnySizeNeedNoFetch`.
 
-**Cost.** A collector of 0.5.0 ignores the new frame, and fetches after its next Status. A small edit just after a large one still waits for its committee's large frame.
+**Cost.** A collector of 0.5.0 ignores the new frame, and [fetches instead](old-collectors-miss-large-edit.md). A small edit just after a large one still waits for its committee's large frame.
 The simulated fleet, which uses no addresses, does not unpack these frames. A real collector does, on its own machine.

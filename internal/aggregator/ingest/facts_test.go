@@ -163,7 +163,7 @@ func TestAStatusNeitherWaitsForLargeFactsNorOvertakesThem(t *testing.T) {
 			member.expect(t, start, start, start)
 			spare.expect(t, start, start, start)
 			<-in.factFrames.making
-			member.expect(t, want)
+			member.expect(t, want, wire.Facts{From: want.To, To: want.To})
 			ping()
 			member.expect(t, start+1)
 			spare.expect(t, start+1)
@@ -178,12 +178,12 @@ func TestACommitteesLinksShareTheFactsOfALargeEdit(t *testing.T) {
 	}
 }
 
-// Two of a collector's three links are in use.
+// After a failure, all its links may be in use.
 func TestAVotersNetworkCarriesALargeEditBeforeItsLinksTimeOut(t *testing.T) {
 	const links, gigabit = 7000, 125e6
 	inUse, _ := readdress(t, wire.KindPing)
 	spare, _ := readdress(t, wire.KindSparePing)
-	if float64(links*(2*inUse+spare)/3) > gigabit*(wire.LinkTimeout-wire.StatusDelay).Seconds() || spare > 1000 {
+	if float64(links*inUse) > gigabit*(wire.LinkTimeout-wire.StatusDelay).Seconds() || spare > 1000 {
 		t.Errorf("a link in use carries %d bytes, and a spare one %d", inUse, spare)
 	}
 }

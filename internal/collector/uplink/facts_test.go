@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -55,6 +56,23 @@ func TestFactsOfAnySizeNeedNoFetch(t *testing.T) {
 					t.Errorf("facts of %d lines left revision %d of %d with %q, after %d fetches", len(told.Lines), got.Revision, told.To, got.Next.Addresses, c.fetches)
 				}
 			})
+		}
+	})
+}
+
+// Its next Status may be a window away, and by then it has reported the old addresses as dead.
+func TestACollectorThatIgnoresLargeFactsFetchesAtOnce(t *testing.T) {
+	scenario(t, func(*cluster) {}, func(t *testing.T, c *cluster) {
+		frames := bytes.NewBuffer(wire.Facts{From: 1, To: 2, Lines: make([]wire.LineFacts, wire.MostPlainFacts+1)}.Frame())
+		if kind, _, err := wire.ReadFrame(frames, frames.Len()); err != nil || kind != wire.KindLargeFacts {
+			t.Fatalf("the first frame is of kind %d: %v", kind, err)
+		}
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() { c.revision = 2 })
+		c.tell("a", frames.Bytes())
+		time.Sleep(wire.StatusDelay / 2)
+		if got := c.uplink.Assignment().Revision; got != 2 {
+			t.Errorf("the collector has revision %d", got)
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 const KindFacts Kind = 28
 
 // KindLargeFacts is a Facts of over MostPlainFacts lines: From and To in 8 bytes each, and then the lines as compressed JSON.
-// It too may be ignored. A spare link does not carry it.
+// A spare link does not carry it. A KindFacts with only the new revision follows, so a collector that ignores it fetches at once.
 const KindLargeFacts Kind = 34
 
 // MostPlainFacts is the most lines in a KindFacts.
@@ -37,14 +37,15 @@ type LineFacts struct {
 	AddressSinceMS int64   `json:"address_since_ms,omitempty"`
 }
 
-// Frame returns f as a whole frame.
+// Frame returns f as a link carries it.
 func (f Facts) Frame() []byte {
 	if len(f.Lines) <= MostPlainFacts {
 		body, _ := json.Marshal(f) // It is plain data.
 		return Frame(KindFacts, body)
 	}
 	lines, _ := compressJSON(f.Lines)
-	return Frame(KindLargeFacts, append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, f.From), f.To), lines...))
+	packed := Frame(KindLargeFacts, append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, f.From), f.To), lines...))
+	return slices.Concat(packed, Facts{From: f.To, To: f.To}.Frame())
 }
 
 // DecodeFacts reads the body of a KindFacts or KindLargeFacts frame, or only its revisions.
