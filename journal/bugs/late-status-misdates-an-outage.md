@@ -6,9 +6,9 @@
 
 **Cause.** Such a collector [guesses the time](../start-without-a-cluster.md), and moves its reports if the first Status disagrees. It believed that Status however long it had been under way.
 
-**Fix.** A link's first Status is no older than the link. If it would move reports, and that age leaves in doubt by how many windows, the collector links again. The third link is believed, but moves nothing if its delay can explain the difference.
+**Fix.** A link's first Status is no older than the link. If that age leaves in doubt by how many windows reports must move, the collector links again. The third link is believed, but moves nothing if its delay can explain the difference.
 Keeping every guess that the delay can explain needs no new link. But it would miss a wrong clock whenever an aggregator is slow to answer.
 
 **Test.** `TestALateStatusMovesNoReportToAWrongWindow`.
 
-**Cost.** Up to two more rounds of handshakes for such a collector. If its clock is wrong, and all three answers take over half a window, its reports can still be misdated by that delay.
+**Cost.** Up to two more rounds of handshakes for such a collector. If its clock is wrong, and all three answers take over half a window, its reports can still be misdated by that delay: `TestKnownIssueAWrongClockAndAPathThatStaysSlowMisdateReports`.

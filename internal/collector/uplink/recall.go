@@ -117,7 +117,7 @@ func (u *Uplink) fetched() *wire.Assignment {
 }
 
 // guessedWrongBy returns by how many windows the guess was behind, given the offset in a link's first Status. That may be as old
-// as the link, so one that was held up looks like a guess that was ahead. An error calls for a new link. It needs u.mu.
+// as the link, so one that was held up makes any guess seem further ahead. An error calls for a new link. It needs u.mu.
 func (u *Uplink) guessedWrongBy(l *link, offset time.Duration) (int64, error) {
 	if u.saved == nil {
 		return 0, nil
@@ -125,7 +125,7 @@ func (u *Uplink) guessedWrongBy(l *link, offset time.Duration) (int64, error) {
 	window, behind := u.saved.assignment.Schedule().Window, offset-time.Duration(u.clock.offset.Load())
 	least, most := int64(behind.Round(window)/window), int64((behind+time.Since(l.began)).Round(window)/window)
 	switch {
-	case least == 0, least == most, !slices.ContainsFunc(u.pending, func(p *pending) bool { return p.guessed }):
+	case least == most, !slices.ContainsFunc(u.pending, func(p *pending) bool { return p.guessed }):
 		return least, nil
 	case l.began.Before(u.saved.doubtedAt): // It may have met the same delay.
 		return 0, errStaleTime

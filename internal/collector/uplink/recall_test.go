@@ -63,27 +63,52 @@ func TestALateStatusMovesNoReportToAWrongWindow(t *testing.T) {
 		if seed%3 == 1 {
 			wrongBy = (3 + random.Int64N(50)) * (1 - 2*random.Int64N(2))
 		}
-		scenario(t, afterARun(t, func(*testing.T, *cluster) {}), func(t *testing.T, c *cluster) {
-			window := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now())
-			c.send(window)
-			ahead := time.Until(c.uplink.Now()) + time.Duration(wrongBy)*10*time.Second
-			answerIn := func(transit time.Duration) {
-				for _, n := range c.nodes {
-					c.locked(func() { n.down, n.ahead, n.transit = false, ahead, transit })
-				}
-			}
-			answerIn(transit)
-			if time.Sleep(5 * time.Second); !staysSlow {
-				answerIn(0)
-			}
-			time.Sleep(2 * time.Minute)
-			c.uplink.mu.Lock()
-			defer c.uplink.mu.Unlock()
-			if moved, guessing := c.uplink.pending[0].window-window, !c.uplink.clock.set; guessing || moved != wrongBy {
-				t.Errorf("seed %d: a Status of %v ago moved a report by %d windows, want %d; still guessing: %v", seed, transit, moved, wrongBy, guessing)
-			}
-		})
+		if moved := movedByALateStatus(t, wrongBy, transit, staysSlow); moved != wrongBy {
+			t.Errorf("seed %d: a Status of %v ago moved a report by %d windows, want %d", seed, transit, moved, wrongBy)
+		}
 	}
+}
+
+// The Status is about as late as the clock is slow.
+func TestALateStatusConfirmsNoSlowClock(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 8 {
+		transit := 5*time.Second + time.Duration(1+random.IntN(14_000))*time.Millisecond
+		wrongBy := int64((transit + 5*time.Second) / (10 * time.Second))
+		if moved := movedByALateStatus(t, wrongBy, transit, false); moved != wrongBy {
+			t.Errorf("a Status of %v ago moved a report by %d windows, want %d", transit, moved, wrongBy)
+		}
+	}
+}
+
+func TestKnownIssueAWrongClockAndAPathThatStaysSlowMisdateReports(t *testing.T) {
+	moved := movedByALateStatus(t, 3, 10*time.Second, true)
+	knownbug.Shows(t, moved != 3, "the report is moved by %d windows, of 3", moved)
+}
+
+// movedByALateStatus returns by how many windows a report of an outage is moved, if the clock was wrongBy windows behind.
+func movedByALateStatus(t *testing.T, wrongBy int64, transit time.Duration, staysSlow bool) (moved int64) {
+	scenario(t, afterARun(t, func(*testing.T, *cluster) {}), func(t *testing.T, c *cluster) {
+		window := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now())
+		c.send(window)
+		ahead := time.Until(c.uplink.Now()) + time.Duration(wrongBy)*10*time.Second
+		answerIn := func(transit time.Duration) {
+			for _, n := range c.nodes {
+				c.locked(func() { n.down, n.ahead, n.transit = false, ahead, transit })
+			}
+		}
+		answerIn(transit)
+		if time.Sleep(5 * time.Second); !staysSlow {
+			answerIn(0)
+		}
+		time.Sleep(2 * time.Minute)
+		c.uplink.mu.Lock()
+		defer c.uplink.mu.Unlock()
+		if moved = c.uplink.pending[0].window - window; !c.uplink.clock.set {
+			t.Errorf("it is still guessing after a Status of %v ago", transit)
+		}
+	})
+	return moved
 }
 
 // Its poller's clock may have been right, and then the report was made of an earlier window's samples.
