@@ -70,3 +70,31 @@ func TestAChangeInAStreamThatIsFarAheadOfTheGuessedTimeIsKept(t *testing.T) {
 		p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{1: `A+`})
 	})
 }
+
+func TestAStateFromAFastDeviceDoesNotComeBackOnceTheTimeIsKnown(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		ahead             time.Duration
+		first, last, want string
+	}{
+		{time.Hour, "UP", "DOWN", `A+`},
+		{time.Hour, "DOWN", "UP", `\.+`},
+		{270 * time.Second, "UP", "DOWN", `[A?]+`},
+	} {
+		t.Run(c.ahead.String()+c.first, func(t *testing.T) {
+			inPlant(t, nil, func(p *plant) {
+				for line := range 8 {
+					p.setLink(line, "UP")
+				}
+				p.warm()
+				p.guessed.Store(true)
+				p.stream(window)
+				p.sayState(c.first, -c.ahead)
+				p.sayState(c.last, 0)
+				p.guessed.Store(false)
+				p.stream(4 * time.Minute)
+				p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{1: c.want})
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@
 
 **Fix.** While the time is guessed, a line with a sample that is far ahead also keeps its states. The test gets them again once the time is known.
 At first they were only kept. A repaired link then went on alerting through the outage.
+The copies [came back in a wrong order](kept-kafka-states-come-back-by-date.md), so the consumer now keeps only states that it reads late. The collector holds the others.
 
 **Test.** `TestAChangeInAStreamThatIsFarAheadOfTheGuessedTimeIsKept`.
 

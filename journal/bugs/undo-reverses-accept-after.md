@@ -7,6 +7,7 @@
 **Cause.** An undone config brings back the level that was noted at its change. Only an operator's acceptance dropped such notes.
 
 **Fix.** A note no longer counts once `accept_after` has moved its series' baseline. A metric that is ignored meanwhile loses its series, and so that knowledge.
+That [hid a second fall](undo-misses-a-fall-after-accept-after.md), so a tighter tolerance is an exception.
 
 **Test.** `TestAnUndoneConfigDoesNotTakeBackWhatAcceptAfterHasAccepted`.
 

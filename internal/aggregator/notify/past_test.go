@@ -109,3 +109,15 @@ func TestKnownIssueWorkThatOutlastedItsSilenceDoesNotPageOnceItIsResolved(t *tes
 		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) == 0, "the pages are %q", m.pages) })
 	})
 }
+
+func TestKnownIssueOneLineThatFailsAfterSilencedWorkPagesIfTheClusterWasDown(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Must(t, silence(85*time.Second, incident.Place{Node: "node-0"}))
+		c.Play(3, port...)
+		missed := miss(t, c, 40)
+		c.Play(7)
+		c.Late(missed[35], port[0])
+		c.Play(20)
+		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) > 0, "the pages are %q", m.pages) })
+	})
+}

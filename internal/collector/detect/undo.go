@@ -103,7 +103,7 @@ func (d *Detector) restoreLevels(id MetricID, was terms) {
 		for _, noted := range m.undo.Levels[name] {
 			level := noted.Baseline.Usual
 			tightened := was.tolerance(level) > max(noted.Tolerance, now.tolerance(level)) && !m.status && len(m.sides) > 0
-			if (tightened || noted.Terms == now.Sum) && !slices.Contains(restored, noted.Selector) && d.restoreLevel(line, id, noted) {
+			if (tightened || noted.Terms == now.Sum) && !slices.Contains(restored, noted.Selector) && d.restoreLevel(line, id, noted, tightened) {
 				restored = append(restored, noted.Selector)
 			}
 		}
@@ -111,7 +111,7 @@ func (d *Detector) restoreLevels(id MetricID, was terms) {
 }
 
 // restoreLevel reports whether the level still counts.
-func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) bool {
+func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel, tightened bool) bool {
 	m, l := d.metrics[id], noted.Baseline
 	siblings, _ := d.siblings(line, id)
 	at := slices.IndexFunc(siblings, func(r ref) bool { return noted.isOf(m, r.slot) })
@@ -125,10 +125,15 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel) bool {
 		return true
 	}
 	s := m.at(siblings[at].slot)
-	if f := s.Baseline.Former; f.Accepted && f.Level != noted.Former {
-		return false
-	}
 	l = noted.levelFor(m, s)
+	if f, home := s.Baseline.Former, s.Baseline.Home; f.Accepted && f.Level != noted.Former {
+		if !tightened || s.Baseline.Age < WarmUp {
+			return false
+		}
+		if home.Known { // That is the accepted level, and a fall from it may have been hidden too.
+			l.Usual, l.Now = home.Level, home.Level
+		}
+	}
 	b, healthy := &s.Baseline, series{Reader: s.Reader, Baseline: baselineFrom(l)} // A fault may have widened its own tolerance and noise.
 	healthy.Baseline.Fractional, healthy.Baseline.Varied = b.Fractional, b.Varied
 	stayed := b.Age >= WarmUp && !healthy.apart(m, b.Level, l.Usual) || s.traffic(m) && !farUnder(min(b.Level, b.Last), l.Usual-l.Below)

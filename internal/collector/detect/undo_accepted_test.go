@@ -3,6 +3,7 @@ package detect
 import (
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -26,4 +27,47 @@ func TestAnUndoneConfigDoesNotTakeBackWhatAcceptAfterHasAccepted(t *testing.T) {
 	b.quiet(80, lowest)
 	b.Reconfigure(config("tolerance: 2"))
 	b.within(5, lowest)
+}
+
+func TestAnUndoneToleranceFindsAFallFromTheLevelThatAcceptAfterTook(t *testing.T) {
+	t.Parallel()
+	config := func(tolerance string) Config {
+		return must.Get(ParseConfig([]byte("accept_after: 5m\nmetrics: {snr_margin_db: {tolerance: " + tolerance + "}}")))
+	}
+	for _, fallsAgain := range []bool{false, true} {
+		b := newBench(t, 10, config("2"))
+		b.metric = "snr_margin_db"
+		b.quiet(60, b.around(30))
+		b.Reconfigure(config("6"))
+		lower, lowest := with(b.around(22), b.around(30)), with(b.around(18.5), b.around(30))
+		b.within(5, lower)
+		b.alertsOf(80, lower)
+		if fallsAgain {
+			b.quiet(600, lowest)
+		}
+		if b.Reconfigure(config("2")); fallsAgain {
+			b.within(5, lowest)
+			b.alertsOf(10, lower)
+		}
+		b.quiet(10, lower)
+	}
+}
+
+// Errors have no home, so nothing says whether they have risen again since they were accepted.
+func TestKnownIssueATighterToleranceTakesBackErrorsThatAcceptAfterTook(t *testing.T) {
+	config := func(tolerance string) Config {
+		return must.Get(ParseConfig([]byte("accept_after: 5m\nmetrics: {crc_errors: {kind: gauge, tolerance: " + tolerance + "}}")))
+	}
+	b := newBench(t, 10, config("20"))
+	b.metric = "crc_errors"
+	b.quiet(60, b.around(30))
+	b.Reconfigure(config("100"))
+	higher := with(b.around(1000), b.around(30))
+	b.within(20, higher)
+	b.alertsOf(80, higher)
+	b.quiet(10, higher)
+	b.Reconfigure(config("20"))
+	b.alertsOf(20, higher)
+	p := b.next(higher)[0]
+	knownbug.Shows(t, p <= b.alert, "the accepted line has p = %g", p)
 }

@@ -14,7 +14,7 @@ func (d *Duty) date(stamp, now time.Time) time.Time {
 // farAhead is a little less than the time by which a sample must be early for the host to refuse it.
 const farAhead = 4 * time.Minute
 
-// awaitsTime reports whether a line's states must be kept for the true time. The host may refuse them now, and nobody will send them again.
+// awaitsTime reports whether a line's old states must be kept for the true time. The host may refuse them now, and nobody will send them again.
 func (h *hearing) awaitsTime(duty *Duty) bool { return h.misdated && duty.Guessed }
 
 // A timeWatch notices when the host's time goes back, as it does if the machine's clock was fast at the start.

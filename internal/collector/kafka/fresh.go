@@ -138,11 +138,6 @@ func (f *freshFilter) siftPresent(s *feed.Sample, here *carried, newest bool, no
 		line.Behind = 0
 	}
 	if !f.duty.stale(age, interval, usual) {
-		if isState && line.awaitsTime(f.duty) {
-			again := *s
-			again.Freshness = stream.Stale
-			f.keep(f.partition.waiting, &again)
-		}
 		return true
 	}
 	if s.Freshness = stream.Stale; newest {
