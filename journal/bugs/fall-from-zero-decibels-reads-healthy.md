@@ -6,8 +6,8 @@
 
 **Cause.** A series that is mostly 0 was taken for a count of events, which is not tested for a fall. Only `signed`, or another line's level under zero, turned that off.
 
-**Fix.** A gauge in decibels is never taken for that. It was not enough to do so only once it is under zero: the low side then had no healthy past, and took the fault for its usual share.
+**Fix.** A gauge that rests at 0 dB is never taken for that. It was not enough to do so only once it is under zero: the low side then had no healthy past, and took the fault for its usual share.
 
 **Test.** `TestAFallUnderZeroDecibelsAlertsThoughNoLineHasBeenThere`, and `audit/outside/upgrade_metrics.py`.
 
-**Cost.** None known.
+**Cost.** None known. At first it took in every gauge in decibels, which [deafened other lines](flapping-signals-deafen-other-lines.md).

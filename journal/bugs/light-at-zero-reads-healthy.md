@@ -13,5 +13,5 @@ A line that also has an unused port is still a known issue, since nothing ties a
 
 **Cost.** A module that reads 0 because it measures nothing alerts if it begins to measure while its link stays up. The lights of the `gpon` profile are left out, as no ONU works at 0 dBm.
 
-**What failed.** Leaving unused ports out of the links that must be up did not pass the known issue's test. That showed a second cause: if a collector has no light below 0, zero is taken for the least value, and nothing under it is tested. So the fall is missed there even with all links up.
+**What failed.** Leaving unused ports out of the links that must be up did not pass the known issue's test. That showed a second cause: if a collector has no light below 0, zero is taken for the least value, and nothing under it is tested. So the fall is missed there even with all links up. That cause has [since been fixed](fall-from-zero-decibels-reads-healthy.md).
 With both changed, it alerted in 50 of 50 windows. But so did an unused port's dark receiver once it was plugged in, which had alerted in none.

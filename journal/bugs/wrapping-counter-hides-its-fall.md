@@ -9,7 +9,7 @@
 **Fix, in part.** The line is blind once eight steps in a row are suddenly under a third of the usual. It cannot alert, since a rise to 1.07 wraps gives the same samples.
 
 **What failed.** At first only one step had to be sudden. A healthy daily cycle then went blind as it passed a whole number of wraps. Now all eight must be.
-A fall from 5.6 wraps to 0.56 moves each step by only 0.04 of a wrap, which is within its noise. That is **open**.
+A fall from 5.6 wraps to 0.56 moves each step by only 0.04 of a wrap, which is within its noise. That is **open**, and so is a fall to a rate that [the counter has had before](download-blinds-a-wrapping-counter.md).
 
 **Tests.** `TestAFallOfACounterThatWrapsQuicklyIsNotHealthy`, `TestACounterWhoseLapsChangeSlowlyIsHealthy`, `TestKnownIssueAFallOfACounterThatStillWrapsQuicklyReadsHealthy`.
 

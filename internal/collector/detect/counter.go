@@ -50,6 +50,7 @@ type reader struct {
 	Wraps        uint8 // rises by wrapCost with each step across half of 32 bits, and drops by one with each other step
 	// Blurred says that it wraps in so many polls that it may do so twice in one. Its samples then show only whether it moves.
 	Blurred bool
+	Slowest float32 // its least step while it was not blurred, as a share of a lap; 0 if it had none
 
 	Span span
 	// SwitchedAt is the time from which the samples are another poller's. No rate may be taken across it.
@@ -170,6 +171,9 @@ func (r *reader) noteWraps(samples []sample) {
 			r.Wraps = min(r.Wraps, 6*wrapCost) + wrapCost
 		case step > 0:
 			r.Wraps = max(r.Wraps, 1) - 1
+		}
+		if step := float32(lapShare(last, one.value)); step > 0 && last > 0 && !r.Blurred {
+			r.Slowest = min(cmp.Or(r.Slowest, 1), step)
 		}
 		last = one.value
 	}

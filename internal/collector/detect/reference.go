@@ -77,7 +77,8 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	} else if b.Steps < trustedSteps && (size > b.Step/10 || unit+m.step > 0) { // Its only steps so far may have been a fault's.
 		y.step = max(unit, min(b.Step, max(m.step, min(size/10, cmp.Or(m.coarse, size)), size/100)))
 	}
-	signed := m.signed || m.quantity == decibels // They can fall under zero, though no line has yet.
+	// A signal that rests at 0 dB can fall under it, though no line has yet. One that flaps to 0 would only teach its outages as bursts.
+	signed := m.signed || m.quantity == decibels && size+b.Noise < m.settling(0)
 	y.mostlyZero = (!signed || s.Reader.Counter) && (b.Zeros > 0.3 && (size < 3*max(y.step, b.Noise) || b.Idle) || b.Between)
 	youth := 1 + 8/float64(b.Age)
 	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth

@@ -137,7 +137,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		before = samples[0].value
 	}
 	if r.Blurred {
-		s.Baseline.Laps.follow(before, samples)
+		s.Baseline.Laps.follow(before, samples, cmp.Or(r.Slowest, 1))
 		r.Wraps = max(r.Wraps, 3*wrapCost*uint8(oneIf(s.sunk()))) // Or it would learn its fall as it ceased to be blurred.
 	}
 	previous := r.LastTime

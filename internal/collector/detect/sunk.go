@@ -43,14 +43,18 @@ type laps struct {
 	Short  uint8   // steps in a row that are far under Usual, up to shortSteps
 }
 
-func (l *laps) follow(before float64, samples []sample) {
+// lapShare returns how far round its lap a counter has gone between two totals.
+func lapShare(from, to float64) float64 { return (to-from)/lap + oneIf(to < from) }
+
+// follow takes the counter's slowest step from before it was blurred. A return to that is only the end of a download.
+func (l *laps) follow(before float64, samples []sample, slowest float32) {
 	for _, one := range samples {
-		step := math.Mod(one.value-before+lap, lap) / lap
+		step := lapShare(before, one.value)
 		if before = one.value; !(step > 0) { // A stop has its own test.
 			continue
 		}
 		move := math.Remainder(step-float64(l.Lately), 1)
-		if farUnder(step, float64(l.Usual)) && (l.Short == shortSteps || math.Abs(move) > suddenLap) {
+		if farUnder(step, float64(min(l.Usual, slowest))) && (l.Short == shortSteps || math.Abs(move) > suddenLap) {
 			l.Short = min(l.Short+1, shortSteps)
 		} else {
 			l.Short, l.Usual = 0, l.Usual+(float32(step)-l.Usual)/levelMemory

@@ -29,7 +29,11 @@ func TestAFallOfACounterThatWrapsQuicklyIsNotHealthy(t *testing.T) {
 		}
 		b.alertsOf(2, laps(usual))
 		b.sighted(10, laps(usual))
-		b.quiet(100, laps(usual)) // One that is not blurred is blind while it keeps wrapping.
+		if b.metrics[0].at(0).Reader.Blurred {
+			b.sighted(100, laps(usual))
+		} else {
+			b.quiet(100, laps(usual)) // It is blind while it keeps wrapping, as it was before its fall.
+		}
 		b.alertsOf(20, laps(fallen))
 		b.Accept(0)
 		if healthy := b.healthyOf(400, laps(fallen)); healthy < 400-2*(WarmUp+1) { // It warms up again if it ceases to be blurred.
@@ -80,5 +84,18 @@ func TestATrunkThatOnceSurgedIsHealthyAsItsEveningEnds(t *testing.T) {
 	b.alertsOf(20, times(1))
 	for window := range 500 {
 		b.sighted(1, times(math.Pow(0.05, float64(window)/500)))
+	}
+}
+
+func TestTheEndOfADownloadThatBlursACounterLeavesItsLineHealthy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		b, laps := lapping(t, seed)
+		idle, download := 0.001+0.05*b.random.Float64(), 0.5+0.3*b.random.Float64()
+		b.quiet(100, laps(idle))
+		b.alertsOf(60+b.random.IntN(200), laps(download))
+		b.alertsOf(300, laps(idle)) // It warms up again as it ceases to be blurred.
+		b.sighted(100, laps(idle))
+		b.within(20, laps(0))
 	}
 }
