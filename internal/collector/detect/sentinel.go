@@ -61,7 +61,7 @@ func (m *metric) mayWorkAtZero() bool {
 	return m.quantity == decibels && m.config.Bad == Low && m.config.Profile != onuProfile
 }
 
-// keepLit follows a change of a metric's terms. A light that the earlier ones learnt at 0 has had its warm-up, so it is lit if its line is up.
+// keepLit follows a load or a change of terms. A light that an earlier release or config learnt at 0 has had its warm-up, so it is lit if its line is up.
 func (d *Detector) keepLit(m *metric) {
 	if !m.mayWorkAtZero() {
 		return
