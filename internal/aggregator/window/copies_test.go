@@ -89,6 +89,9 @@ func TestLiarsAtTheCutoffDeferNoList(t *testing.T) {
 			if got := r.result(); got.late.Status != wire.Published || got.final > wire.Cutoff+time.Second {
 				t.Errorf("seed %d: %+v after %v", seed, got.late, got.final)
 			}
+			if got := r.amended(); !got.late.Complete || got.final > wire.Deadline {
+				t.Errorf("seed %d, with the addendum: %v", seed, got)
+			}
 		})
 	}
 }
