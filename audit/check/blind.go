@@ -56,7 +56,8 @@ func (h *hearing) splitBlinds(line string) bool {
 
 // justResumed reports whether an outage ended under 10 s before a set was committed.
 func (c *checker) justResumed(w *window) bool {
-	const outage = 3 * time.Second
+	// An outage is over 3 s without a leader. One that has lost its majority steps down within 1 s, and its followers notice 0.35 s later.
+	const outage = 3*time.Second + 1350*time.Millisecond
 	from := w.committed.Add(c.slack - cutoff)
 	return c.timeline.ever(from, w.committed, func(at record.Time) bool { return !c.timeline.possible(at.Add(-outage-c.slack), at) })
 }

@@ -40,3 +40,29 @@ func TestADeadMinorityKeepsAnOutagesListOpenForOnlyAMinute(t *testing.T) {
 		}
 	})
 }
+
+// All of a committee but one seat come back from an outage. Three windows later, only that seat reports.
+func TestKnownIssueASeatThatReturnsAsItsCommitteeFallsSilentDefersAList(t *testing.T) {
+	t.Parallel()
+	for _, wasAway := range []bool{false, true} {
+		scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+			silent := r.schedule.At(time.Now()) + 3
+			for ; r.window <= silent+30; r.window++ {
+				r.prompt(1, normal)
+				for seat := range seats {
+					if seat > 0 && r.window != silent || seat == 0 && (!wasAway || r.window >= silent) {
+						r.send(0, seat, 0, normal)
+					}
+				}
+			}
+			r.window = silent
+			got := r.result()
+			if got.took > time.Second || got.final > 5*time.Minute || !wasAway && got.late.Status != wire.Published {
+				t.Error(got)
+			}
+			if wasAway {
+				knownbug.Shows(t, got.late.Status != wire.Published, "%v", got)
+			}
+		})
+	}
+}
