@@ -8,7 +8,7 @@
 
 **Fix.** [Views are compared by their seats](core-liar-and-dead-owner-hide-fault.md), and only a commit since the close counts.
 
-**Tests.** `TestLiarsAtTheCutoffMakeNoListIncomplete`, `TestASlowCommitOfAnEarlierWindowDefersNoList`.
+**Tests.** `TestLiarsAtTheCutoffDeferNoList`, `TestASlowCommitOfAnEarlierWindowDefersNoList`.
 
 **One slow commit.** A leader whose last commit had taken over half of the deadline still chose `deferred`, since the label's own might be as slow. Without that guess, steadily slow disks would give `published` records that come late.
 It now measures in place of guessing. It commits a `Noop`, or a late list once more, until one is quick enough or the deadline has passed. So `deferred` is always true.
