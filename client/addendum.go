@@ -33,7 +33,7 @@ func (f *lateFollower) watchAddendum(list *Late) {
 	}
 }
 
-// addendaPerRound bounds a follower's requests. A committee that is silent for hours keeps a thousand addenda open.
+// addendaPerRound bounds a follower's requests. A committee that is silent for hours keeps thousands of addenda open.
 const addendaPerRound = 20
 
 // offerAddenda offers what the addenda whose round it is have gained.

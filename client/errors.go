@@ -29,7 +29,8 @@ type Error struct {
 	Message string `json:"error"`
 	// Next, with ErrGone, is the first later window or event that can be asked for.
 	Next int64 `json:"next,omitempty"`
-	// Backlog, with ErrNotFound for a missed window's late list, has all missed windows whose lists are open.
+	// Backlog, with ErrNotFound for a missed window's late list, has the missed windows whose lists are open.
+	// Of over 4,096, it has that many in a row, which include the one that was asked for.
 	Backlog []int64 `json:"backlog,omitempty"`
 	// BlindLines, with ErrConflict, is how many lines a quarantine would blind.
 	BlindLines int `json:"blind_lines,omitempty"`

@@ -83,7 +83,7 @@ func (f *lateFollower) offer(ctx context.Context, late *Late, err error) {
 	}
 }
 
-// lateUnlessMissed is Late, but does not wait for a missed window. It returns all those whose lists are open instead.
+// lateUnlessMissed is Late, but does not wait for a missed window. It returns [Error.Backlog] instead.
 func (c *Client) lateUnlessMissed(ctx context.Context, number int64, wait time.Duration) (late *Late, backlog []int64, err error) {
 	late, err = c.readLate(ctx, fmt.Sprintf("/v1/windows/%d/late?wait=%dms&pass=true", number, wait.Milliseconds()), wait)
 	if refusal, ok := errors.AsType[*Error](err); ok && len(refusal.Backlog) > 0 {
@@ -136,7 +136,7 @@ func (f *lateFollower) followMissed(ctx context.Context) {
 				break
 			}
 			if backlog != nil {
-				open = backlog
+				open = append(open, backlog...)
 				continue
 			}
 			f.offer(ctx, late, err)

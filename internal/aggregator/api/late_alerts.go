@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -47,9 +48,20 @@ func (s *server) late(c *call) (any, error) {
 	}
 	open := refuse(http.StatusNotFound, "the late alerts of window %d are not final yet", number)
 	if _, missed := head.FindMissed(number); missed {
-		open.Backlog = head.Backlog()
+		open.Backlog = backlogAround(head, number)
 	}
 	return nil, open
+}
+
+// mostBacklog keeps a refusal within the 64 KiB that clients read.
+const mostBacklog = 4096
+
+// backlogAround returns the backlog, or as long a stretch of it as fits, which has a given window.
+func backlogAround(head *state.Head, window int64) []int64 {
+	backlog := head.Backlog()
+	at, _ := slices.BinarySearch(backlog, window)
+	end := min(at+mostBacklog, len(backlog))
+	return backlog[max(0, end-mostBacklog):end]
 }
 
 func (s *server) lateSoFar(c *call) (any, error) {

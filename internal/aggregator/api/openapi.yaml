@@ -978,7 +978,7 @@ components:
       properties:
         error: {type: string}
         next: {type: integer, format: int64, description: "With 410, the first later window or event that exists."}
-        backlog: {type: array, items: {type: integer, format: int64}, description: "With 404 for a missed window's late list, all missed windows whose lists are open."}
+        backlog: {type: array, items: {type: integer, format: int64}, description: "With 404 for a missed window's late list, the missed windows whose lists are open. Of over 4,096, it has that many in a row, which include this one."}
         blind_lines: {type: integer, format: int64, description: "With 409, the lines that a quarantine would blind."}
         decided: {type: integer, format: int64, description: "With a report's 409, the last window up to which no late list waits for the caller's committee. Drop every report up to it."}
     Summary:
