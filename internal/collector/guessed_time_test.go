@@ -71,7 +71,7 @@ func TestAChangeThatIsEarlyByAGuessedTimeCountsOnceTheTimeIsKnown(t *testing.T) 
 			b.ahead.Store(int64(10 * time.Minute))
 			time.Sleep(window)
 			b.guessed.Store(false)
-			b.send(6, always(deviceIsAlive))
+			b.send(2, always(deviceIsAlive))
 			b.wantRows(5, pick(down, 5, 0), 0, deviceIsAlive)
 			if b.stop(); len(openStateLog(disk(data)).early()) > 0 {
 				t.Errorf("seed %d: the next run would take the changes again", seed)
@@ -130,4 +130,30 @@ func TestAChangeThatIsTestedByATimeThatIsAheadGoesOnAlerting(t *testing.T) {
 		b.send(1, always(deviceIsAlive))
 		b.wantRows(30, 30, 0, deviceIsAlive)
 	})
+}
+
+// A state in a label comes as a series for each word, and a write from before the power cut is sent again.
+func TestHeldChangesKeepTheirOrderAndOutlastARepeatedWrite(t *testing.T) {
+	t.Parallel()
+	for _, form := range []string{`interface,line=L0,name=a oper_status="%s" %d`, "interface,line=L0,name=a,oper_status=%s oper_status=1 %d"} {
+		for changes := 1; changes <= 4; changes++ {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, "", assignment(0, names(0, 1)))
+				first := b.now().UnixMilli()
+				b.write(form, "UP", first)
+				b.send(25, always(deviceIsAlive))
+				b.guessed.Store(true)
+				for i := range changes {
+					b.write(form, pick(i%2 == 0, "DOWN", "UP"), b.now().Add(10*time.Minute).UnixMilli())
+					b.send(1, always(deviceIsAlive))
+				}
+				b.write(form, "UP", first)
+				b.ahead.Store(int64(10 * time.Minute))
+				time.Sleep(window)
+				b.guessed.Store(false)
+				b.send(2, always(deviceIsAlive))
+				b.wantRows(5, 5*(changes%2), 0, deviceIsAlive)
+			})
+		}
+	}
 }

@@ -21,7 +21,8 @@ import (
 const (
 	// samplesFolder, in the data folder, has a file for each open window. Its name has the number of their format.
 	samplesFolder = "samples-1"
-	// syncPatience is how long a poller waits for the disk. To hold it up for longer would lose more samples than a power cut does.
+	// syncPatience is how long a poller waits for the disk, in one write or in a run of them.
+	// To hold it up for longer would lose more samples than a power cut does.
 	syncPatience = time.Second / 2
 	// pageSamples is the most that one page has, which keeps the encoder's buffers small.
 	pageSamples = 512
@@ -40,6 +41,9 @@ type sampleLog struct {
 	// Only write uses these. It reuses them, since a collector has so little room for garbage that any is costly.
 	spareSamples []loggedSample
 	spareFile    *sampleFile
+	// busy is by how much the disk's work has outlasted its rest of late. Its rest began at idleSince.
+	busy      time.Duration
+	idleSince time.Time
 
 	mu        sync.Mutex
 	unwritten []loggedSample
@@ -47,7 +51,7 @@ type sampleLog struct {
 	reported int64
 	// next is closed once the unwritten samples are on the disk, and current once those before them are. Either may be nil.
 	next, current chan struct{}
-	// slow says that nobody waits for the disk, until it has been quick again.
+	// slow says that nobody waits for the disk, until it has time to spare again.
 	slow bool
 	sync func(*os.File) error
 }
@@ -94,6 +98,9 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 		defer l.mu.Unlock()
 		if s.Sum == nil && len(l.unwritten) < mostUnwritten { // The next run adds up its own totals.
 			l.unwritten = append(l.unwritten, loggedSample{s.Series, max(schedule.At(at), l.reported+1), at.UnixNano(), s.Value, s.Word})
+		}
+		if len(l.unwritten) == mostReused { // One write may have more than mostUnwritten.
+			l.wake()
 		}
 	})
 	receipt.Synced = l.await
@@ -224,7 +231,8 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	close(l.current)
-	if l.slow = time.Since(began) >= syncPatience; l.slow {
+	l.busy, l.idleSince = min(max(0, l.busy-began.Sub(l.idleSince))+time.Since(began), 2*syncPatience), time.Now()
+	if l.slow = l.busy >= syncPatience; l.slow {
 		return errors.Join(err, errSlowDisk)
 	}
 	return err

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -110,4 +112,55 @@ func TestADiskThatHangsHoldsUpOneWriteOnly(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each sync is quick, but a poller that waited for them all would fall further behind in every window.
+func TestAPollerThatWritesOneSampleAtATimeKeepsUp(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		b.onSync(func(*os.File) error { time.Sleep(20 * time.Millisecond); return nil })
+		for range 3 {
+			began := time.Now()
+			for value := range 200 {
+				b.write("noise,line=L0 db=%d", value)
+			}
+			if took := time.Since(began); took > syncPatience {
+				t.Errorf("the writes took %v", took)
+			}
+			time.Sleep(window)
+		}
+	})
+}
+
+func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		synctest.Wait()
+		part := slices.Repeat([]feed.Sample{{Series: &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: &feed.Name{Metric: "noise_db"}}}}, pageSamples)
+		missing := 0
+		for ; missing <= mostUnwritten; missing += len(part) {
+			loggingSink{b.Collector}.Take(part, false, new(feed.Receipt))
+			synctest.Wait()
+		}
+		b.sampleLog.await()
+		for _, path := range must.Get(filepath.Glob(filepath.Join(data, samplesFolder, "*"))) {
+			readSamples(path, func(samples []feed.Sample) { missing -= len(samples) })
+		}
+		if missing != 0 {
+			t.Errorf("%d samples are missing", missing)
+		}
+	})
+}
+
+func TestKnownIssueASlowDiskLeavesConfirmedSamplesUnsynced(t *testing.T) {
+	data, unsynced := t.TempDir(), false
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		var synced atomic.Bool
+		b.onSync(func(*os.File) error { time.Sleep(time.Second); synced.Store(true); return nil })
+		unsynced = b.write("link,line=L0 up=0") == http.StatusNoContent && !synced.Load()
+	})
+	knownbug.Shows(t, unsynced, "a write was confirmed before its sync")
 }

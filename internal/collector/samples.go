@@ -32,7 +32,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		result := c.observe(s, at, uptime)
 		if c.tookState {
 			receipt.Keep, c.tookState = c.stateLog.keep, false
-			receipt.Again = !c.holdIfEarly(s, local, result) || receipt.Again
+			receipt.Again = !c.holdIfEarly(s, at, local, result) || receipt.Again
 		} else if log != nil && (result == taken || result == delayed) {
 			log(s, at)
 		}

@@ -306,3 +306,15 @@ func (d *Detector) withHeldStates(b *batch, id MetricID, samples []sample) []sam
 	}
 	return samples
 }
+
+// InLabel reports whether the stream has given a state in a label. Other streams then give its other words.
+func (st *Stream) InLabel() bool { return st.odd != nil && st.odd.state != nil }
+
+// NewestOf returns the time of the newest sample that the stream's series has taken, or 0.
+func (d *Detector) NewestOf(st *Stream) int64 {
+	if st.generation != d.generation || st.refusal != Taken {
+		return 0
+	}
+	_, o := d.bound(st.ref)
+	return o.Source.Newest.Time
+}
