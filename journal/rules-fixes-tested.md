@@ -31,3 +31,5 @@ That leaves out known issues and limits. Names lack their `Test`.
 | OnlyAClearFaultMakesALateAlert, AWeakLateAlertNeedsAWindowWithNoSetAndARankingThatAdmitsIt | The changelog has weak late alerts. The ranking is still checked. |
 | ASetBeyondTheHorizonMustAdmitTheFaultsThatItLost, AnOutageKeepsReportsWithinTheHorizon, BeyondTheHorizonOnlyAnOpenListTakesReports | The same checks, at the longer bound. |
 | LossOnALimitedModemStaysBlindThoughLiarsHideIt, LossOnALimitedModemIsBlindAfterAboutAMinuteUntilItsRepair | Renamed. The second lets the faulty lines alert, as the changelog says. |
+
+A second reader checked the new bound in `justResumed`. It only decides when an excuse is withheld, which the rule at a327eeb4 never did. So the audit is still stricter than it was.

@@ -8,9 +8,11 @@ A model ran `audit/outside/full_size.py` on 12 cores of a busy machine. Its buil
 | With compressed facts, and fewer copies in [puts](bugs/large-put-is-copied.md) and [reports](bugs/report-grows-with-each-storm.md) | About 30, then stopped | 2 | Not counted | 1,192 |
 | [No Status waits for facts](bugs/statuses-wait-for-large-facts.md) | 60 | 0 | 0 | 1,025 to 1,182 |
 | [A large batch is let go](bugs/large-batch-stays-in-memory.md) | 110 | 0 | 1 | 980 to 1,043 |
+| 94776dec, with no profiles | 200 | 0 | 5 terms, at two puts | 994 to 1,066 |
 
-The last two lost no clear fault. **No run has stayed within the manual's 860 MiB.**
-The election came as the put of labels was applied, when the old leader's memory peaked. Its [likely cause](bugs/large-batch-stops-the-log.md) is the flushes that follow a large batch, which were new in that run.
+The last three lost no clear fault. **No run has stayed within the manual's 860 MiB.**
+The first election came as the put of labels was applied, when the old leader's memory peaked. Its [likely cause](bugs/large-batch-stops-the-log.md) is the flushes that follow a large batch, which were new in that run.
+The run of 200 windows had those flushes too. But its second change of leader came with a put of only 200,000 addresses, and is not explained. No run at this size has had the later fix.
 
 ## Where the rest goes
 
