@@ -61,8 +61,8 @@ func TestAChangeThatIsEarlyByAGuessedTimeCountsOnceTheTimeIsKnown(t *testing.T) 
 				}
 				b.send(random.IntN(4), always(deviceIsAlive))
 			}
-			if seed%2 == 0 {
-				must.Do(b.save())
+			if seed%2 == 0 { // This is what a save does to the log. Only the bench's own saver may run a whole one.
+				must.Do(b.stateLog.trim(must.Get(b.snapshot()).changes))
 			}
 			restarted := must.Get(New(Config{Window: window, Data: data}))
 			b.mu.Lock()
