@@ -82,11 +82,14 @@ func (n *Notifier) Watch(ctx context.Context, latest func(context.Context) int64
 type stall struct {
 	tracked int64
 	since   time.Time // when that last moved, or was as recent as it need be
+	looked  time.Time
 }
 
 func (s *stall) update(store *state.Store) {
 	behind := incidents.Overdue(store)
-	if tracked, _ := store.Tracked(); behind == 0 || tracked != s.tracked { // A store that cannot be read is repaired, and has its own alert.
+	woke := time.Since(s.looked) > startup // The tracker may have been frozen too.
+	s.looked = time.Now()
+	if tracked, _ := store.Tracked(); woke || behind == 0 || tracked != s.tracked { // A store that cannot be read is repaired, and has its own alert.
 		s.tracked, s.since = tracked, time.Now()
 	}
 }

@@ -30,6 +30,38 @@ func TestSomeoneIsToldWhenIncidentsAreNotTracked(t *testing.T) {
 	})
 }
 
+func TestAWatchdogThatWakesFromAFreezeGivesTheIncidentsTimeToCatchUp(t *testing.T) {
+	for _, windows := range []int{40, 60, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			c := incidentstest.New(t)
+			n, managers := newNotifier(t, c, "a")
+			freeze := make(chan chan struct{}, 1)
+			c.Go(func(ctx context.Context) {
+				n.Watch(ctx, func(context.Context) int64 {
+					select {
+					case thaw := <-freeze:
+						<-thaw
+					default:
+					}
+					return c.Head().Latest
+				})
+			})
+			c.Go(n.Lead)
+			stop := c.Lead()
+			c.Play(100)
+			thaw := make(chan struct{})
+			freeze <- thaw
+			stop()
+			c.Play(windows)
+			close(thaw)
+			c.Play(1)
+			c.Lead()
+			c.Play(7)
+			managers["a"].expect(t, nil)
+		})
+	}
+}
+
 func TestANewClusterWithALagRaisesNoOutageBeforeItsFirstWindowIsDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)
