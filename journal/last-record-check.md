@@ -25,3 +25,6 @@ The first five ran again on 85e62047, which has the last fix:
 | 4103 | No rule broke. |
 | 4104 | No rule broke. |
 | 4105 | No rule broke. |
+
+With seed 4102, one window's addendum gained seven alerts 6 to 10 s after a backup, and that backup was then restored. The follower had six of them before the disks were lost.
+The manual says that a restore loses those, and the two rules do not allow for it. They are unchanged.
