@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -154,7 +155,18 @@ func TestChangesSentTogetherAreAllMade(t *testing.T) {
 	for i := range 6 {
 		senders.Go(func() { must.Get(c.Client(identity.Operator).AddNote(t.Context(), 1, fmt.Sprint("client ", i))) })
 		senders.Go(func() {
-			newCaller(t, c, 0, identity.Operator).expect(http.StatusOK, http.MethodPost, "/v1/incidents/1/notes", fmt.Sprintf(`{"text": "curl %d"}`, i))
+			curl := newCaller(t, c, 0, identity.Operator)
+			// On a starved machine a request can take over a second, and must then be sent again.
+			for heldUp := true; heldUp; {
+				began := time.Now()
+				response := curl.open(http.MethodPost, "/v1/incidents/1/notes", fmt.Sprintf(`{"text": "curl %d"}`, i))
+				took, body := time.Since(began), string(must.Get(io.ReadAll(response.Body)))
+				must.Do(response.Body.Close())
+				heldUp = took >= time.Second && response.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, "held up")
+				if !heldUp && response.StatusCode != http.StatusOK {
+					t.Errorf("note %d got %d after %v: %s", i, response.StatusCode, took, body)
+				}
+			}
 		})
 	}
 	senders.Wait()
