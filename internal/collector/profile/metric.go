@@ -24,6 +24,9 @@ import (
 // MaxValue is the largest size of a sample, or of a number in a config.
 const MaxValue = 1e30
 
+// LongestAge is the oldest that any sample may be when it arrives.
+const LongestAge = time.Hour
+
 // Kind says how a metric's samples are read.
 type Kind string
 
@@ -99,6 +102,8 @@ type Metric struct {
 	// Span is the time over which a counter's rate is taken. Restarts is how often it starts again from zero.
 	Span     time.Duration `yaml:"span"`
 	Restarts time.Duration `yaml:"restarts"`
+	// MaxAge is how old a sample may be when it arrives. Zero leaves that to the pace of the metric's polls.
+	MaxAge time.Duration `yaml:"max_age"`
 
 	// States gives the code of each word, and Healthy the codes that are no fault.
 	States  map[string]float64 `yaml:"states"`
@@ -130,6 +135,8 @@ func (m Metric) check() error {
 		return fmt.Errorf("scale is %g: use a number above 0, such as 0.1 for tenths of a decibel", m.Scale)
 	case min(m.Burst, m.Span, m.Restarts) < 0:
 		return errors.New("burst, span or restarts is negative")
+	case m.MaxAge < 0 || m.MaxAge > LongestAge:
+		return fmt.Errorf("max_age is %v: use a time of up to %v, such as 5m", m.MaxAge, LongestAge)
 	case (m.Measures == State || m.Measures.Probes()) && (m.Kind == Counter || m.Limit != nil):
 		return fmt.Errorf("a metric that measures %s is no counter, and takes no limit", m.Measures)
 	}
@@ -148,6 +155,7 @@ func (m Metric) over(base Metric) Metric {
 	m.Allowed, m.Burst, m.Distance = cmp.Or(m.Allowed, base.Allowed), cmp.Or(m.Burst, base.Burst), cmp.Or(m.Distance, base.Distance)
 	m.Span, m.Restarts, m.OnChange = cmp.Or(m.Span, base.Span), cmp.Or(m.Restarts, base.Restarts), m.OnChange || base.OnChange
 	m.Labels, m.Signed, m.Overload = slices.Concat(m.Labels, base.Labels), m.Signed || base.Signed, cmp.Or(m.Overload, base.Overload)
+	m.MaxAge = cmp.Or(m.MaxAge, base.MaxAge)
 	if m.NoReading == nil {
 		m.NoReading = base.NoReading
 	}
