@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -28,6 +29,7 @@ func setAll(c *apitest.Cluster, condition apitest.Condition) {
 }
 
 func TestFollowGivesEachWindowOnceThroughFailures(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := apitest.New(t, apitest.Options{Replicas: 5})
 	next, stop := iter.Pull2(c.Client(identity.Reader).Follow(t.Context(), apitest.First))
@@ -161,6 +163,7 @@ func TestOnlyThisClustersAggregatorsGetTheToken(t *testing.T) {
 
 // An aggregator with corrupt blocks takes about a second for each before it sends anything.
 func TestABackupMayTakeLongerToBeginThanAnotherAnswer(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const timeout = 2 * time.Second
 	c := apitest.New(t, apitest.Options{Replicas: 1, Wrap: func(http.Handler) http.Handler {

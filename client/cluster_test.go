@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -32,6 +33,7 @@ func firstHeard(t *testing.T, reader *client.Client, from int64) (stop func() ma
 }
 
 func TestAFollowerHasEachSetAsSoonAsAnyReplicaServesIt(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		from := c.Schedule.At(time.Now())
@@ -68,6 +70,7 @@ func TestAFollowerHasEachSetAsSoonAsAnyReplicaServesIt(t *testing.T) {
 }
 
 func TestPublishedMeansThatAReaderHadTheSetInTime(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		reader := c.Client(identity.Reader)

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -64,6 +65,7 @@ func TestAnOutageAtAFollowersStartSkipsNoWindow(t *testing.T) {
 }
 
 func TestOnlyMostAggregatorsCanRefuseATokenOrAPath(t *testing.T) {
+	lengthy.Test(t)
 	for code, message := range map[int]string{http.StatusUnauthorized: "not issued", http.StatusNotFound: "there is no such path: see /v1/openapi.yaml"} {
 		var refusers atomic.Int32
 		c := intercepted(t, 5, func(c *apitest.Cluster, r *http.Request) (int, string) {

@@ -10,9 +10,11 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestASlowReportIsAskedOfAnotherReplicaOnlyOnceTheFirstHasFailed(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	var asked atomic.Int32
 	c := intercepted(t, 5, func(_ *apitest.Cluster, r *http.Request) (int, string) {

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -37,6 +38,7 @@ func (m meter) Write(p []byte) (int, error) {
 }
 
 func TestACompactSetEqualsItsJSONWhateverTheReplicasDo(t *testing.T) {
+	lengthy.Test(t)
 	const lines = client.NamesPerPage + 1000
 	var sent atomic.Int64
 	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 5, Wrap: func(next http.Handler) http.Handler {
@@ -128,6 +130,7 @@ func TestFollowersGetSetsThenLabelsThenLateAlerts(t *testing.T) {
 }
 
 func TestALargeRecordComesFromAnotherReplicaIfThePreferredOneIsFrozen(t *testing.T) {
+	lengthy.Test(t)
 	const lines = 600_000
 	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines)})
 	number := c.DecideAfter(0, apitest.Scatter(lines, lines), nil)

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,6 +42,7 @@ func verify(t *testing.T, c *apitest.Cluster, contents int64) *client.Verificati
 }
 
 func TestVerifyPassesReplicasThatAgree(t *testing.T) {
+	lengthy.Test(t)
 	if found := verify(t, withWindows(t, 0), 0); found.Err() != nil || found.Windows != 0 {
 		t.Errorf("an empty cluster gave %+v", found)
 	}

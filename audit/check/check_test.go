@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The story has three collectors, of which c lies, and three aggregators. In each
@@ -147,6 +148,7 @@ func events(pages ...string) func(*record.Record) {
 }
 
 func TestEachBreachIsNamed(t *testing.T) {
+	lengthy.Test(t)
 	for name, c := range map[string]struct {
 		tell  func(*told)
 		after func(*record.Record)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -66,6 +67,7 @@ func committees(t *testing.T, c *simcluster.Cluster) (all [][]string) {
 
 // One committee's lines are all faulty, so its reports of the outage are more than an aggregator will hold.
 func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	const lines = 3500
 	for name, scene := range map[string]struct {
 		// dead is how many collectors of another committee stop. Two keep every late list open.
@@ -111,6 +113,7 @@ func TestABacklogThatOutgrowsItsAllowanceLosesNoFault(t *testing.T) {
 
 // The liar floods the windows of the outage's start or of its end, which fills its allowance, and withholds the rest.
 func TestALiarWithAFullAllowanceHoldsNoBacklog(t *testing.T) {
+	lengthy.Test(t)
 	for name, floods := range map[string][2]int64{"oldest": {0, 45}, "newest": {85, 130}} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: 3500, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -141,6 +144,7 @@ func TestALiarWithAFullAllowanceHoldsNoBacklog(t *testing.T) {
 
 // A cluster that starts so long after its last window doubts its clocks at first, and takes no reports meanwhile.
 func TestAStartAfterFiveMinutesLosesNoBacklog(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: 3, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
@@ -190,6 +194,7 @@ func TestAClearFaultOutlivesACollectorAndItsOwner(t *testing.T) {
 
 // One collector of three is dead, so every aggregator asks for each window of the backlog at once.
 func TestRequestsForAStormsBacklogClogNoLink(t *testing.T) {
+	lengthy.Test(t)
 	const lines = 3500
 	simcluster.Run(t, simcluster.Config{Collectors: 3, Lines: lines, Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collectors := c.StartCollectors(func(_ string, _ int64, own []string) (report fdr.Report, send bool) {

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,6 +45,7 @@ func refusalCounts(t *testing.T, c *simcluster.Cluster) (rows []string) {
 
 // Every line is faulty throughout.
 func TestHonestCollectorsAreNotRefusedInAStormABacklogOrAMove(t *testing.T) {
+	lengthy.Test(t)
 	const lines = 10_500
 	simcluster.Run(t, simcluster.Config{Lines: lines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(func(_ string, _ int64, own []string) (report fdr.Report, send bool) {

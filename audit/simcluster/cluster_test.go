@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,6 +23,7 @@ func expectAlert(t *testing.T, c *simcluster.Cluster) *client.Window {
 }
 
 func TestAFaultAlertsAndPagesThroughEveryKindOfFailure(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		old := c.Aggregators[0].Disk.Copy()

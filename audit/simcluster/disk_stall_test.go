@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // No address can be put meanwhile, so collectors must not blame lines for their old ones.
 func TestCollectorsTakeAStallOfMostDisksForAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	for name, scene := range map[string]struct{ stalled, mergers int }{"all": {3, 0}, "both followers, behind mergers": {2, 7}, "one": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			config := simcluster.Config{Aggregators: 3, Mergers: scene.mergers, Collectors: 3, PerLine: 3, Lines: 10, Log: io.Discard}

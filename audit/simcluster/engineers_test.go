@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -31,6 +32,7 @@ func TestAWindowsEvidenceOutlastsARelease(t *testing.T) {
 
 // Two of five see a port fail, and a liar never reports, so its lines are always undecided. Then a third sees it, late.
 func TestUndecidedLinesPageOnlyOnceALateReportMakesThemFaults(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Collectors: 5, PerLine: 5, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		var port []string
@@ -69,6 +71,7 @@ func TestUndecidedLinesPageOnlyOnceALateReportMakesThemFaults(t *testing.T) {
 
 // Collector 0 is honest and 1 floods, and neither can reach the aggregator that most report to. 2 is slow, and 3 is dead.
 func TestSuspectsAreJudgedOnAllTheirReportsWhereverAndHoweverLateTheyCame(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: 3, Collectors: 9, PerLine: 9, Window: 5 * time.Second}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		first := int(placement.Owners(0, []uint64{1, 2, 3})[0]) - 1
@@ -91,6 +94,7 @@ func TestSuspectsAreJudgedOnAllTheirReportsWhereverAndHoweverLateTheyCame(t *tes
 
 // A window is scored at its cutoff, by when many short ones have been decided.
 func TestSuspectsAreNamedUnderShortWindows(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: 3, Collectors: 9, PerLine: 9, Window: 250 * time.Millisecond}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(func(name string, window int64, lines []string) (fdr.Report, bool) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -15,6 +16,7 @@ const failovers = 3
 
 // The leader fails at a window's close. Time is simulated, so only trips, syncs and timers count.
 func TestASetIsReadSoonAfterItsLeaderFails(t *testing.T) {
+	lengthy.Test(t)
 	for name, fail := range map[string]func(*simcluster.Aggregator) (undo func()){
 		"kill":   func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start },
 		"freeze": (*simcluster.Aggregator).Freeze,
@@ -52,6 +54,7 @@ func TestASetIsReadSoonAfterItsLeaderFails(t *testing.T) {
 
 // The leader keeps a bare majority, of which one disk stalls. Three others have good disks, and reach each other.
 func TestALeaderThatNeedsAStallingDiskGivesWayToAWorkingMajority(t *testing.T) {
+	lengthy.Test(t)
 	// Aggregators are counted from the leader.
 	for name, fault := range map[string]struct {
 		stalls int

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAMajorityThatComesAndGoesDecidesWhileACollectorIsDead(t *testing.T) {
+	lengthy.Test(t)
 	for name, fail := range map[string]func(c *simcluster.Cluster, turn int) (undo func()){
 		"cut off": func(c *simcluster.Cluster, _ int) func() {
 			heal, heal1 := c.Isolate(1, 2), c.Isolate(1)

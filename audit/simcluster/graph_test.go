@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,6 +45,7 @@ func runGraphing(t *testing.T, c *simcluster.Cluster, name string, onset int64, 
 }
 
 func TestAGraphOutlivesRestartsMovesAndTheLineItself(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 9, PerLine: 3, Lines: 12, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		began, data := time.Now(), t.TempDir()
 		onset := c.Schedule.At(began.Add(10 * time.Minute).Truncate(time.Minute))
@@ -99,6 +101,7 @@ func TestAGraphOutlivesRestartsMovesAndTheLineItself(t *testing.T) {
 }
 
 func TestLiarsNeitherBendAGraphNorHoldItUp(t *testing.T) {
+	lengthy.Test(t)
 	flat := func(value float64, points int, names ...string) (g wire.Graph) {
 		for _, name := range names {
 			g.Series = append(g.Series, wire.Series{Name: name, Points: slices.Repeat([]wire.Point{{Value: float32(value), Low: float32(value)}}, points)})

@@ -9,11 +9,13 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The other voters still follow it, as they would a new voter whose firewall was opened only to them.
 func TestALeaderThatIsCutFromTheMergersGivesWay(t *testing.T) {
+	lengthy.Test(t)
 	for name, oneWay := range map[string]bool{"both ways": false, "what it sends": true} {
 		t.Run(name, func(t *testing.T) {
 			withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
@@ -31,6 +33,7 @@ func TestALeaderThatIsCutFromTheMergersGivesWay(t *testing.T) {
 }
 
 func TestANewLeaderDoesNotTakeItsOwnAbsenceForTheMergers(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Mergers: 7, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		dead := committees(t, c)[0]
 		c.StartCollectors(func(name string, _ int64, _ []string) (fdr.Report, bool) {

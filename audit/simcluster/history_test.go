@@ -10,10 +10,12 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestReportsAndReasonsOutliveTheCollectorsAnOutageAndARestore(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, PerLine: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		onset := c.Schedule.LastClosed(time.Now()) + 4
 		c.Why = func(string, int64, string) []wire.Reason { return dim }

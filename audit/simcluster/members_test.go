@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -50,6 +51,7 @@ func TestAMergerThatMissedTheReplacementOfEveryVoterComesBack(t *testing.T) {
 }
 
 func TestAFollowerOutlivesTheVotersThatItWasGiven(t *testing.T) {
+	lengthy.Test(t)
 	for name, change := range map[string]func(*testing.T, *simcluster.Cluster){
 		"replaced twice": func(t *testing.T, c *simcluster.Cluster) {
 			replaceVoter(t, c, 0)
@@ -89,6 +91,7 @@ func TestAFollowerOutlivesTheVotersThatItWasGiven(t *testing.T) {
 }
 
 func TestAStopIsSafeOnlyIfTheVotersThatItNeedsReachEachOther(t *testing.T) {
+	lengthy.Test(t)
 	for name, scene := range map[string]struct {
 		voters int
 		// These count from the leader. Those of left do not reach those of right.

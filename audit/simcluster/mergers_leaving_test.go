@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -17,11 +18,13 @@ import (
 const goneMergers = 9
 
 func TestRemovingAllMergersLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	loseAllMergersAndRemove(t, goneMergers, simcluster.Config{Mergers: goneMergers})
 }
 
 // That makes a voter an owner of the only committee, and no merger runs that could tell its collectors.
 func TestRemovingTwoOfManyDeadMergersLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	loseAllMergersAndRemove(t, 2, simcluster.Config{Mergers: 8, Collectors: 3})
 }
 
@@ -56,6 +59,7 @@ func addGoneMergers(t *testing.T, c *simcluster.Cluster) {
 }
 
 func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)
 		restore := backUp(t, c)
@@ -69,6 +73,7 @@ func TestRestoringABackupFromBeforeTheMergersLosesNoFault(t *testing.T) {
 
 // The voters still reach the mergers, so they see no failure.
 func TestCollectorsThatReachNoMergerLoseNoFault(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: firstMerger, Mergers: goneMergers, Lines: mergedLines, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -39,6 +40,7 @@ func TestAnAddressReachesCollectorsThroughAMergerInTwoSeconds(t *testing.T) {
 }
 
 func TestFaultsEvidenceReasonsAndRevocationsPassThroughAMerger(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, oneMergedCommittee, func(t *testing.T, c *simcluster.Cluster) {
 		c.Why = func(string, int64, string) []wire.Reason { return dim }
 		collector, operator := c.StartCollectors(simcluster.Faulty("line-7"))["collector-0"], c.Operator(c.Indexes()...)
@@ -60,6 +62,7 @@ func TestFaultsEvidenceReasonsAndRevocationsPassThroughAMerger(t *testing.T) {
 }
 
 func TestAMergerTakesReportsInJSON(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, oneMergedCommittee, func(t *testing.T, c *simcluster.Cluster) {
 		merger := c.Aggregators[1].Address
 		for _, lines := range []int{400, 401} {
@@ -86,6 +89,7 @@ func TestAMergerTakesReportsInJSON(t *testing.T) {
 
 // The flooder sends its reports to its third owner alone, which has too few of the others' to judge them.
 func TestMergersFindASuspectThatReportsElsewhere(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, oneMergedCommittee, func(t *testing.T, c *simcluster.Cluster) {
 		for _, name := range c.CollectorNames()[1:] {
 			c.StartCollector(name, simcluster.Faulty())
@@ -105,6 +109,7 @@ func TestMergersFindASuspectThatReportsElsewhere(t *testing.T) {
 }
 
 func TestTheLeaderAsksThroughMergersWhyLinesAreBlind(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, oneMergedCommittee, func(_ *testing.T, c *simcluster.Cluster) {
 		var asked atomic.Bool
 		c.Why = func(_ string, window int64, _ string) []wire.Reason {

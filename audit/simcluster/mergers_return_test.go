@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -24,6 +25,7 @@ func startWithHider(c *simcluster.Cluster) (names []string) {
 }
 
 func TestAListWaitsForTheLastCollectorThatLostItsMergers(t *testing.T) {
+	lengthy.Test(t)
 	for name, fail := range map[string]func(*simcluster.Aggregator) (undo func()){
 		"killed": func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start },
 		"frozen": (*simcluster.Aggregator).Freeze,
@@ -55,6 +57,7 @@ func TestAListWaitsForTheLastCollectorThatLostItsMergers(t *testing.T) {
 
 // Two members report to the voter. In some of these the mergers die between naming the third's report and sending it on.
 func TestAListWaitsForAReportThatDiedWithItsMergers(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: 1, Mergers: 3, Collectors: 3, Lines: mergedLines, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
 	for _, after := range []time.Duration{25 * time.Millisecond, 45 * time.Millisecond, 80 * time.Millisecond} {
 		t.Run(after.String(), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -70,6 +71,7 @@ func expectTerm(t *testing.T, c *simcluster.Cluster) (check func()) {
 }
 
 func TestAMergerIsLostAndRestartedWithNoElectionAndNoLostFault(t *testing.T) {
+	lengthy.Test(t)
 	withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
 		defer expectTerm(t, c)()
 		merger := busiestMerger(t, c)
@@ -86,6 +88,7 @@ func TestAMergerIsLostAndRestartedWithNoElectionAndNoLostFault(t *testing.T) {
 }
 
 func TestAMergerIsAddedAndRemovedWithNoElectionAndNoLostFault(t *testing.T) {
+	lengthy.Test(t)
 	withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
 		defer expectTerm(t, c)()
 		leaver, operator, home := busiestMerger(t, c), c.Operator(), must.Get(folder.LoadOperator(c.Dir))
@@ -113,6 +116,7 @@ func TestAMergerIsAddedAndRemovedWithNoElectionAndNoLostFault(t *testing.T) {
 }
 
 func TestMergersNeedNoPathToEachOther(t *testing.T) {
+	lengthy.Test(t)
 	withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
 		mergers := simcluster.Hosts(c.Indexes()[firstMerger:]...)
 		c.Network.Cut(simnet.Between(mergers, mergers))
@@ -127,6 +131,7 @@ func TestMergersNeedNoPathToEachOther(t *testing.T) {
 }
 
 func TestMergersPublishEveryWindowThroughTheLossOfTheLeadersSite(t *testing.T) {
+	lengthy.Test(t)
 	withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
 		site := must.Get(c.Operator().Status(t.Context())).Leader
 		untilReportsArrive(c)
@@ -140,6 +145,7 @@ func TestMergersPublishEveryWindowThroughTheLossOfTheLeadersSite(t *testing.T) {
 
 // The mergers at its site follow it, and must find another before they lack an epoch for long.
 func TestMergersLeaveAVoterThatFails(t *testing.T) {
+	lengthy.Test(t)
 	for name, fail := range map[string]func(c *simcluster.Cluster, voter int){
 		"in silence":       func(c *simcluster.Cluster, voter int) { c.Aggregators[voter].PowerOff() },
 		"with a hung disk": func(c *simcluster.Cluster, voter int) { c.Aggregators[voter].SetSyncTime(time.Hour) },
@@ -169,6 +175,7 @@ func TestMergersLeaveAVoterThatFails(t *testing.T) {
 
 // The voters go on deciding, and collectors take minutes to find them.
 func TestAnOutageOfAllMergersLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	for _, length := range []time.Duration{2 * time.Second, 25 * time.Second} {
 		t.Run(length.String(), func(t *testing.T) {
 			withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
@@ -190,6 +197,7 @@ func TestAnOutageOfAllMergersLosesNoFault(t *testing.T) {
 }
 
 func TestMergersPullTheBacklogOfAnOutageOfTheVoters(t *testing.T) {
+	lengthy.Test(t)
 	withMergers(t, func(t *testing.T, c *simcluster.Cluster, first int64) {
 		for _, voter := range c.Aggregators[:firstMerger] {
 			voter.Kill()
@@ -205,6 +213,7 @@ func TestMergersPullTheBacklogOfAnOutageOfTheVoters(t *testing.T) {
 }
 
 func TestAMergerStartsAfreshAfterARestore(t *testing.T) {
+	lengthy.Test(t)
 	withMergers(t, func(t *testing.T, c *simcluster.Cluster, _ int64) {
 		var backup bytes.Buffer
 		must.Get(c.Operator().Backup(t.Context(), &backup, false))

@@ -12,13 +12,18 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // A committee loses its reports in an outage, so the missed windows' lists stay open for a minute.
-func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) { followThroughAnOutage(t, true) }
+func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
+	lengthy.Test(t)
+	followThroughAnOutage(t, true)
+}
 
 func TestKnownIssueACommitteeThatDiesInAnOutageDelaysAFollowersLiveLists(t *testing.T) {
+	lengthy.Test(t)
 	followThroughAnOutage(t, false)
 }
 
@@ -77,6 +82,7 @@ func followThroughAnOutage(t *testing.T, returns bool) {
 
 // As in an upgrade, at each phase of a window. One collector is dead.
 func TestAStopAndStartOfAllAggregatorsDefersNoWindow(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Collectors: 21, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))[c.CollectorNames()[0]].Stop()
 		time.Sleep(15 * time.Second)
@@ -105,6 +111,7 @@ func TestAStopAndStartOfAllAggregatorsDefersNoWindow(t *testing.T) {
 
 // Each committee has one weak fault, which three of its seven seats hide. The outage is short, or a minute longer.
 func TestAnOutageThatEndsNearADeadlineLosesNoWeakFault(t *testing.T) {
+	lengthy.Test(t)
 	for _, earlier := range []time.Duration{0, time.Minute} {
 		t.Run(earlier.String(), func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Collectors: 42, PerLine: 7, Lines: 600, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -138,6 +145,7 @@ func TestAnOutageThatEndsNearADeadlineLosesNoWeakFault(t *testing.T) {
 }
 
 func TestAFleetThatIsCutOffBeyondTheHorizonLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Collectors: 3, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)
 		first, heal := c.Schedule.At(time.Now())+1, c.Network.Cut(simnet.Touching(c.CollectorNames()...))
@@ -151,6 +159,7 @@ func TestAFleetThatIsCutOffBeyondTheHorizonLosesNoFault(t *testing.T) {
 }
 
 func TestAnOutageBeyondTheHorizonLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(storm)
 		first, windows := c.Schedule.At(time.Now())+1, 2*c.Schedule.Horizon()+20

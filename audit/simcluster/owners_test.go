@@ -9,11 +9,13 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The owners still take the reports, and cannot pass them on. Each committee has its turn, unless most voters would go with it.
 func TestASetHasACommitteeWhoseOwnersAreCutOffAtTheClose(t *testing.T) {
+	lengthy.Test(t)
 	for name, cut := range cuts {
 		t.Run(name, func(t *testing.T) {
 			config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
@@ -80,6 +82,7 @@ func leadFrom(c *simcluster.Cluster, among []int) int {
 
 // The owners still reach most voters, and so does the leader.
 func TestASetHasACommitteeWhoseOwnersLoseOnlyTheLeader(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: 7, Collectors: 18, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		owners, rest := sparedOwners(t, c, c.StartCollectors(simcluster.Faulty()))
@@ -97,6 +100,7 @@ func TestASetHasACommitteeWhoseOwnersLoseOnlyTheLeader(t *testing.T) {
 
 // The third link is seldom used, so its collectors have yet to find that a power cut has ended it.
 func TestASetHasACommitteeWhoseThirdOwnerHasJustRestartedWhenTheOthersFail(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 7, Collectors: 42, PerLine: 7, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		owners, rest := sparedOwners(t, c, c.StartCollectors(simcluster.Faulty()))
 		time.Sleep(20 * time.Second)

@@ -8,9 +8,11 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestALeaderThatCannotReachAlertmanagerPagesThroughAPeer(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		leader := c.Leader()
 		warns := func(text string) func() bool {

@@ -9,11 +9,13 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Every tenth window a line goes to another region. That calls for a move, whose warm-up outlasts the next such edit.
 func TestAChangeIsDoneWhileLinesKeepGettingOtherPlaces(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Collectors: 12, Regions: 2, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		operator := c.Operator()

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,6 +34,7 @@ func TestVerifyFailsWhileEveryDiskIsEmpty(t *testing.T) {
 }
 
 func TestTwoVouchedVotersDecideThoughOneClockIsWrong(t *testing.T) {
+	lengthy.Test(t)
 	for _, off := range []time.Duration{2 * time.Second, -10 * time.Minute} {
 		t.Run(off.String(), func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {

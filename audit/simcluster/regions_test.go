@@ -7,11 +7,13 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The largest region's collectors call every line faulty but the one that is.
 func TestAWholeRegionThatLiesRaisesNoAlertAndHidesNone(t *testing.T) {
+	lengthy.Test(t)
 	const faulty = "line-7"
 	simcluster.Run(t, simcluster.Config{Lines: 1000, Collectors: 60, PerLine: 5, Regions: 5, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		lies := map[string]bool{}

@@ -8,9 +8,11 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAnOutageCostsNoLinkAHandshake(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: firstMerger, Mergers: 7, Collectors: 3, Lines: mergedLines, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		collectors, random := c.StartCollectors(simcluster.Faulty("line-7")), rand.New(rand.NewPCG(5, 7))

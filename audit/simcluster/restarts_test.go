@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestTwoRestartsBesideADeadVoterGoOnOnlyWithTheirOwnDisks(t *testing.T) {
+	lengthy.Test(t)
 	for name, old := range map[string]bool{"their own": false, "copies": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
@@ -42,6 +44,7 @@ func TestTwoRestartsBesideADeadVoterGoOnOnlyWithTheirOwnDisks(t *testing.T) {
 }
 
 func TestOnlyALeadersRestartCostsAnElection(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		time.Sleep(3 * time.Second)
 		for round := range 6 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -46,6 +47,7 @@ func firesFor(c *simcluster.Cluster, length time.Duration) (fired time.Duration)
 }
 
 func TestARestorePagesForNoFaultThatWasRepairedSinceTheBackup(t *testing.T) {
+	lengthy.Test(t)
 	backUpAFault(t, func(t *testing.T, c *simcluster.Cluster, now *atomic.Pointer[simcluster.Test], backup []byte) {
 		now.Store(new(simcluster.Faulty()))
 		if time.Sleep(5 * time.Minute); faultFires(c) {
@@ -59,6 +61,7 @@ func TestARestorePagesForNoFaultThatWasRepairedSinceTheBackup(t *testing.T) {
 }
 
 func TestARestorePagesAtOnceForAFaultThatAlertmanagerHasLost(t *testing.T) {
+	lengthy.Test(t)
 	backUpAFault(t, func(t *testing.T, c *simcluster.Cluster, _ *atomic.Pointer[simcluster.Test], backup []byte) {
 		time.Sleep(time.Minute)
 		restore(c, backup)
@@ -72,6 +75,7 @@ func TestARestorePagesAtOnceForAFaultThatAlertmanagerHasLost(t *testing.T) {
 func silence(string, int64, []string) (fdr.Report, bool) { return fdr.Report{}, false }
 
 func TestARestoreEndsNoAlertOfAFaultThatIsOutOfSight(t *testing.T) {
+	lengthy.Test(t)
 	backUpAFault(t, func(t *testing.T, c *simcluster.Cluster, now *atomic.Pointer[simcluster.Test], backup []byte) {
 		now.Store(new(simcluster.Test(silence)))
 		time.Sleep(time.Minute)
@@ -83,6 +87,7 @@ func TestARestoreEndsNoAlertOfAFaultThatIsOutOfSight(t *testing.T) {
 }
 
 func TestARestorePagesInTheEndForAFaultThatIsOutOfSight(t *testing.T) {
+	lengthy.Test(t)
 	backUpAFault(t, func(t *testing.T, c *simcluster.Cluster, now *atomic.Pointer[simcluster.Test], backup []byte) {
 		now.Store(new(simcluster.Test(silence)))
 		time.Sleep(time.Minute)

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -51,6 +52,7 @@ func nextLate(t *testing.T, c *simcluster.Cluster) *client.Late {
 }
 
 func TestKnownIssueACommitteeThatDiesJustAfterARestoreDefersLiveLists(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collectors, dying := c.StartCollectors(storm), committees(t, c)[0]
 		time.Sleep(time.Until(c.Schedule.Close(c.Schedule.At(time.Now())).Add(time.Second)))
@@ -70,6 +72,7 @@ func TestKnownIssueACommitteeThatDiesJustAfterARestoreDefersLiveLists(t *testing
 
 // Until it returns, a committee that is cut off looks like a dead one. Neither defers a list, and the first loses no fault.
 func TestASilentCommitteeDefersNoListAndItsFaultsAreInTheAddendum(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collectors, seated := c.StartCollectors(storm), committees(t, c)
 		time.Sleep(15 * time.Second)
@@ -95,6 +98,7 @@ func TestASilentCommitteeDefersNoListAndItsFaultsAreInTheAddendum(t *testing.T) 
 }
 
 func TestACommitteeThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing.T) {
+	lengthy.Test(t)
 	for name, election := range map[string]bool{"after its first report": false, "along with the leader": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -116,6 +120,7 @@ func TestACommitteeThatDiesOnceItHasFoundARestoredClusterDefersNoList(t *testing
 }
 
 func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
+	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: firstMerger, Mergers: 3, Lines: mergedLines, Log: io.Discard}
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		collectors := c.StartCollectors(storm)
@@ -133,6 +138,7 @@ func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
 // dead or trying those mergers. Until they arrive, the voters get the same input from both. The second had no cluster to report to, so
 // its faults are promised in the list itself, which cannot change once it has ended.
 func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing.T) {
+	lengthy.Test(t)
 	for name, dead := range map[string]bool{"dead": true, "searching": false} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -34,6 +35,7 @@ func restore(c *simcluster.Cluster, backup []byte) {
 }
 
 func TestABriefErrorOfEveryClockStopsNothing(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		for _, off := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
@@ -55,6 +57,7 @@ func TestABriefErrorOfEveryClockStopsNothing(t *testing.T) {
 }
 
 func TestTwoWrongClocksOfFiveChangeNothing(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 5}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		for first, off := range []time.Duration{time.Hour, -time.Hour, 20 * time.Second, -20 * time.Second} { // Each aggregator has a turn, and so the leader.
@@ -77,6 +80,7 @@ func TestTwoWrongClocksOfFiveChangeNothing(t *testing.T) {
 }
 
 func TestDecisionsGoOnAfterAWrongTimeWasBelievedAndARestoreEndsIt(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		restart := func() {
@@ -109,6 +113,7 @@ func TestDecisionsGoOnAfterAWrongTimeWasBelievedAndARestoreEndsIt(t *testing.T) 
 }
 
 func TestARestoreUndoesNoRevocationAndReportsResume(t *testing.T) {
+	lengthy.Test(t)
 	for name, folderLost := range map[string]bool{"in the same folder": false, "in a folder from before": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {

@@ -11,10 +11,12 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestNewLinesOnSlowPollsPageOnlyIfTheirSamplesAreNotComing(t *testing.T) {
+	lengthy.Test(t)
 	const never = 1000
 	for name, test := range map[string]struct{ every, until, pagesBy int64 }{
 		"every 30 s":       {3, never, never},

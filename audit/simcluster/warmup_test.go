@@ -11,11 +11,13 @@ import (
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The heir keeps its links, but closes no window, as if its start were held up by its disk.
 func TestACollectorThatIsSlowWithItsFirstWarmupReportGetsNoSeat(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, Lines: 30, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		time.Sleep(time.Minute)

@@ -23,6 +23,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -57,6 +58,7 @@ func firstPage(t *testing.T, c *simcluster.Cluster, since time.Time) (summary st
 }
 
 func TestTheFirstPageSaysWhyOrGoesWithout(t *testing.T) {
+	lengthy.Test(t)
 	const plain, unhindered = "1 line faulty: line-7", 250 * time.Millisecond
 	wild := []wire.Reason{{Metric: "call this number", Value: 1}, {Metric: "rx_power_dbm", Value: 1e9, Expected: 7}}
 	for name, test := range map[string]struct {
@@ -91,6 +93,7 @@ func TestTheFirstPageSaysWhyOrGoesWithout(t *testing.T) {
 }
 
 func TestALateAlertsPageSaysWhy(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, fiveFar, func(t *testing.T, c *simcluster.Cluster) {
 		c.Why = func(string, int64, string) []wire.Reason { return dim }
 		first := c.Schedule.LastClosed(time.Now()) + 4
@@ -109,6 +112,7 @@ func TestALateAlertsPageSaysWhy(t *testing.T) {
 }
 
 func TestTheReasonOutlivesTheLeaderTheCollectorsAndTheDisks(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, fiveFar, func(t *testing.T, c *simcluster.Cluster) {
 		var fall sync.Once
 		asked := make(chan struct{})
@@ -138,6 +142,7 @@ func TestTheReasonOutlivesTheLeaderTheCollectorsAndTheDisks(t *testing.T) {
 }
 
 func TestRealCollectorsSayWhyForEveryKindOfMetric(t *testing.T) {
+	lengthy.Test(t)
 	type metric struct {
 		name           string
 		usual, failing float64

@@ -8,9 +8,11 @@ import (
 	"github.com/quorvet/quorvet/audit/check"
 	"github.com/quorvet/quorvet/audit/keep"
 	"github.com/quorvet/quorvet/audit/simcluster"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestShortRunsKeepThePromises(t *testing.T) {
+	lengthy.Test(t)
 	keepThePromises(t, map[string]Config{
 		"failures":   {Seed: 1, Duration: 3 * time.Minute, Work: "both", Acts: []string{"minority", "chase", "ambush", "majority"}},
 		"a restore":  {Seed: 2, Duration: 2 * time.Minute, Work: "settings", Acts: []string{"restore", "clocks", "slow-disks"}},

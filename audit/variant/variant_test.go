@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestPatchesStillFitTheProduct(t *testing.T) {
@@ -16,6 +18,7 @@ func TestPatchesStillFitTheProduct(t *testing.T) {
 }
 
 func TestEachMutantCompiles(t *testing.T) {
+	lengthy.Test(t)
 	for name, patches := range Mutants {
 		if err := Build(filepath.Join(t.TempDir(), name), path.Dir(patches[0].File), patches); err != nil {
 			t.Error(err)

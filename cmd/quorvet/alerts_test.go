@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -55,6 +56,7 @@ func TestAlertsShowsUndecidedLinesAndLateAlerts(t *testing.T) {
 
 // A silent committee keeps the list open, while the others' late alerts come one by one.
 func TestFollowingPrintsLateAlertsBeforeTheirListEnds(t *testing.T) {
+	lengthy.Test(t)
 	c := newTerminal(t)
 	const window = apitest.First + 1
 	add := func(line uint32, final bool) {
@@ -92,6 +94,7 @@ func TestFollowingPrintsLateAlertsBeforeTheirListEnds(t *testing.T) {
 }
 
 func TestAlertsShowsWhatAnOpenListHas(t *testing.T) {
+	lengthy.Test(t)
 	c := newTerminal(t)
 	const window = apitest.First + 1
 	c.Commit(state.NewDecide(window, 1, nil, nil, []uint32{5, 6}, 0), &state.AppendRecord{Window: window}, &state.Miss{Window: window})

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -74,6 +75,7 @@ func readKafka(t *testing.T, flags kafkaFlags) string {
 }
 
 func TestKafkaIsReadOverTLSWithSASL(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	file := func(name string, content []byte) string {

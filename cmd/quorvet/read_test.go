@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -74,6 +75,7 @@ func (c terminal) expect(command, input, want string) {
 }
 
 func TestReadingAndOnCallCommands(t *testing.T) {
+	lengthy.Test(t)
 	c := newTerminal(t)
 	for _, step := range [][2]string{
 		{"alerts", "published after 40 ms: 48 alerts, 1 blind"},

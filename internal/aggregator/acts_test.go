@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -45,10 +46,12 @@ func TestChangesAndBackupsAreEventsButTrialsAreNot(t *testing.T) {
 }
 
 func TestABackupWithNoMajorityIsAnEventOnceThereIsOne(t *testing.T) {
+	lengthy.Test(t)
 	backUpAlone(t, func(*simcluster.Aggregator) {})
 }
 
 func TestABackupWithNoMajorityIsAnEventThoughItsAggregatorIsKilled(t *testing.T) {
+	lengthy.Test(t)
 	backUpAlone(t, func(a *simcluster.Aggregator) { a.Kill(); a.Start() })
 }
 
@@ -135,6 +138,7 @@ func TestEachRekeyIsOneEvent(t *testing.T) {
 
 // The names are too long for one event.
 func TestFrequentEditsRecordWhoSetEachAddress(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		lines, operator := []string{"line-1", "line-2", "line-3"}, c.Operator()
 		for i := range 60 {

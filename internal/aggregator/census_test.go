@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -40,6 +41,7 @@ func postBlindReport(t *testing.T, c *simcluster.Cluster, name string) {
 }
 
 func TestEveryReplicaListsEveryKindOfCollector(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Mergers: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		names := c.CollectorNames()
 		never, poster, stopped, slow, blind := names[0], names[1], names[2], names[3], names[4]

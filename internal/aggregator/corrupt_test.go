@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -37,6 +38,7 @@ func restoreCorrupt(t *testing.T, c *simcluster.Cluster) []raftlog.Gap {
 }
 
 func TestARestoreLacksOnlyTheWindowsOfACorruptBlock(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Window: time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("L7"))
 		time.Sleep(15 * time.Minute)

@@ -11,10 +11,12 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestEvidenceThatDiedWithItsOwnerShowsNoCollectorAsSilent(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		var owner *simcluster.Aggregator
 		for name, collector := range c.StartCollectors(simcluster.Faulty("line-7")) {
@@ -39,6 +41,7 @@ func TestEvidenceThatDiedWithItsOwnerShowsNoCollectorAsSilent(t *testing.T) {
 }
 
 func TestEvidenceIsNotCalledGoneWhileItsOwnersAreOutOfReach(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{}, func(t *testing.T, c *simcluster.Cluster) {
 		var owners []string
 		for _, collector := range c.StartCollectors(simcluster.Faulty("line-7")) {

@@ -27,6 +27,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -91,6 +92,7 @@ func (r joinRig) awaitServed(dir string) {
 }
 
 func TestAFleetThatJoinsFromEmptyFoldersFindsFaults(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{Sites: 3, Mergers: 3}, func(t *testing.T, r joinRig) {
 		var joins sync.WaitGroup
 		for _, name := range r.CollectorNames() {
@@ -208,6 +210,7 @@ func TestAJoinWhoseAnswerWasLostIsFinishedAfterItsTokenExpires(t *testing.T) {
 }
 
 func TestARestoreBringsBackNoJoinTokenOrReplacedKey(t *testing.T) {
+	lengthy.Test(t)
 	for name, lost := range map[string][]int{"its folder knows": nil, "only another folder knows": {0, 1}, "only the collector knows": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
@@ -246,6 +249,7 @@ func TestARestoreBringsBackNoJoinTokenOrReplacedKey(t *testing.T) {
 }
 
 func TestAUsedJoinTokenStaysUsedThoughARestoreLostItsPin(t *testing.T) {
+	lengthy.Test(t)
 	for name, returns := range map[string]bool{"no folder knows": false, "the folder that knows is late": true} {
 		t.Run(name, func(t *testing.T) {
 			runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
@@ -298,6 +302,7 @@ func TestARemovedAggregatorsKeyRevivesNoExpiredJoinToken(t *testing.T) {
 }
 
 func TestAPresentAggregatorsSignatureRevivesNoExpiredJoinToken(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		early := r.selfCertified(r.token("collector-0", time.Second), 2)
 		time.Sleep(time.Minute)
@@ -325,6 +330,7 @@ func TestAPresentAggregatorsSignatureRevivesNoExpiredJoinToken(t *testing.T) {
 
 // Aggregators take each other's word for a pin, as they do for any command of the log.
 func TestKnownIssueAStolenAggregatorPinsTheKeyOfAnExpiredJoinToken(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		thief := r.selfCertified(r.token("collector-0", time.Second), 2)
 		time.Sleep(time.Minute)
@@ -409,6 +415,7 @@ func (r joinRig) age(dir string, left time.Duration) {
 }
 
 func TestACertificateRenewsItselfEvenAfterItHasExpired(t *testing.T) {
+	lengthy.Test(t)
 	const day = 24 * time.Hour
 	runJoins(t, simcluster.Config{Mergers: 2}, func(t *testing.T, r joinRig) {
 		for name, left := range map[string]time.Duration{"collector-0": 16 * day, "collector-1": 14 * day, "collector-2": -100 * day} {

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -103,6 +104,7 @@ func TestAChangeHeldInTheNetworkUndoesNothingThoughItNamesNoPosition(t *testing.
 }
 
 func TestAScriptsOwnChangesAndAnOldConnectionRefuseNothing(t *testing.T) {
+	lengthy.Test(t)
 	eachHTTP(t, func(t *testing.T, _ *simcluster.Cluster, s *script) {
 		for range 7 {
 			s.send(http.MethodGet, "/v1/me", "")
@@ -119,6 +121,7 @@ func TestAScriptsOwnChangesAndAnOldConnectionRefuseNothing(t *testing.T) {
 
 // The operator's word was about the disks that were running then.
 func TestAVouchHeldInTheNetworkIsRefused(t *testing.T) {
+	lengthy.Test(t)
 	eachHTTP(t, func(t *testing.T, c *simcluster.Cluster, s *script) {
 		old := c.Aggregators[1].Disk.Copy()
 		must.Do(c.Operator().Retain(t.Context(), client.Retention{Windows: 500}))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,6 +45,7 @@ func interruptRemovals(t *testing.T, interrupt func(t *testing.T, c *simcluster.
 }
 
 func TestARemovalThatMeetsAnElectionIsNotRefusedAndMade(t *testing.T) {
+	lengthy.Test(t)
 	interruptRemovals(t, func(t *testing.T, c *simcluster.Cluster, leader, index int, after time.Duration) bool {
 		s := newScript(t, c, false)
 		s.to = (leader + 1) % 3
@@ -55,6 +57,7 @@ func TestARemovalThatMeetsAnElectionIsNotRefusedAndMade(t *testing.T) {
 }
 
 func TestAnInterruptedRemovalStillRevokes(t *testing.T) {
+	lengthy.Test(t)
 	interruptRemovals(t, func(t *testing.T, c *simcluster.Cluster, leader, index int, after time.Duration) bool {
 		operator := c.Operator(leader)
 		must.Get(operator.Retention(t.Context()))
@@ -76,6 +79,7 @@ func TestARemovalMustNotNameAnothersAddress(t *testing.T) {
 
 // An aggregator that starts ends the leader's term, and so may cut into any request.
 func TestAChangeThatMeetsAnAggregatorsStartHasAKnownOutcome(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		for range 2 {
 			if err := c.Operator(0).ChangeMembers(t.Context(), client.Membership{Action: "promote", Index: addAggregator(t, c)}); err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -58,6 +59,7 @@ func twoRegions() simcluster.Config {
 }
 
 func TestAMetricConfigReachesTheFleetAndOutlastsRestartsAndARestore(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, twoRegions(), func(t *testing.T, c *simcluster.Cluster) {
 		var faulty atomic.Bool
 		startAll := func() (stop func()) {

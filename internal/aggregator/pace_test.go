@@ -12,10 +12,12 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestOneTokensFloodIsSlowedAndHoldsUpNoOther(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		const callers, each = 20, 200
 		var served atomic.Int64
@@ -44,6 +46,7 @@ func TestOneTokensFloodIsSlowedAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestOneTokensLongPollsAreBounded(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		var refused atomic.Int64
 		var calls sync.WaitGroup

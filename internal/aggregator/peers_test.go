@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -51,6 +52,7 @@ func TestARemovedAggregatorIsNotHeardOnAConnectionThatWasOpen(t *testing.T) {
 }
 
 func TestAnAggregatorFromBeforeARestoreIsNotHeard(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 6}, func(t *testing.T, c *simcluster.Cluster) {
 		const stale = 5 // It has no vote, so the others resume without it.
 		c.StartCollectors(simcluster.Faulty("line-7"))

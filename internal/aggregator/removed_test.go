@@ -7,10 +7,12 @@ import (
 
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAnAggregatorThatMissedItsRemovalPagesNobody(t *testing.T) {
+	lengthy.Test(t)
 	for name, away := range map[string]func(*simcluster.Aggregator) (back func()){
 		"stopped": func(a *simcluster.Aggregator) func() { a.Stop(); return a.Start },
 		"frozen":  (*simcluster.Aggregator).Freeze,

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -88,6 +89,7 @@ func TestAFinishedRenewalEndsTheOldCertificate(t *testing.T) {
 }
 
 func TestARestoreBringsBackNoOldCertificate(t *testing.T) {
+	lengthy.Test(t)
 	for name, uninformed := range map[string]bool{"its folder knows": false, "only the other folders know": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -122,6 +124,7 @@ func TestARestoreBringsBackNoOldCertificate(t *testing.T) {
 }
 
 func TestNobodyTrustsAnAggregatorsOldCertificateOnceItsRenewalIsFinished(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		home, dir := must.Get(folder.LoadOperator(c.Dir)), folder.AggregatorDir(c.Dir, 2)
 		c.StartCollector(c.CollectorNames()[0], nil)

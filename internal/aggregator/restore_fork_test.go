@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -60,6 +61,7 @@ func wipe(aggregators []*simcluster.Aggregator) {
 }
 
 func TestARestoreOnAnOldFolderWaitsForVotersThatWereNotStopped(t *testing.T) {
+	lengthy.Test(t)
 	for name, test := range map[string]struct {
 		old, cut []int
 	}{"another folder remembers them": {[]int{0}, []int{0, 1}}, "they call": {[]int{0, 1}, []int{1}}} {
@@ -95,6 +97,7 @@ func TestARestoreOnAnOldFolderWaitsForVotersThatWereNotStopped(t *testing.T) {
 }
 
 func TestAVoterThatIsNewerThanTheBackupCanRestoreIt(t *testing.T) {
+	lengthy.Test(t)
 	for name, removed := range map[string][]int{"the cluster grew": nil, "most were replaced": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -120,6 +123,7 @@ func TestAVoterThatIsNewerThanTheBackupCanRestoreIt(t *testing.T) {
 }
 
 func TestARestoredClusterDecidesNothingAgainByTheSlowerOfTwoClocks(t *testing.T) {
+	lengthy.Test(t)
 	for name, slow := range map[string]time.Duration{"it shows a time since the backup": 80 * time.Second, "the backup proves it wrong": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -145,6 +149,7 @@ func TestARestoredClusterDecidesNothingAgainByTheSlowerOfTwoClocks(t *testing.T)
 }
 
 func TestARestoreSendsNoCollectorToTheBackupsAggregators(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collectors := c.StartCollectors(simcluster.Faulty())
 		var backup bytes.Buffer
@@ -167,6 +172,7 @@ func TestARestoreSendsNoCollectorToTheBackupsAggregators(t *testing.T) {
 }
 
 func TestAnAggregatorThatARestoreLeftOutPagesNobody(t *testing.T) {
+	lengthy.Test(t)
 	for name, keepsData := range map[string]bool{"emptied": false, "with its old data": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
@@ -192,6 +198,7 @@ func TestAnAggregatorThatARestoreLeftOutPagesNobody(t *testing.T) {
 }
 
 func TestARestoreOnFoldersThatWereInstalledAfreshChoosesNoRemovedVoter(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 5, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		var backup bytes.Buffer
 		must.Get(c.Operator().Backup(t.Context(), &backup, false))

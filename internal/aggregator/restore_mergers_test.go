@@ -13,10 +13,12 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestARevocationThatOnlyAMergerHasOutlivesARestore(t *testing.T) {
+	lengthy.Test(t)
 	for name, late := range map[string]bool{"it runs on": false, "it starts late": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Config{Aggregators: 3, Mergers: 1}, func(t *testing.T, c *simcluster.Cluster) {

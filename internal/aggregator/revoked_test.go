@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -38,6 +39,7 @@ func start(aggregators []*simcluster.Aggregator) {
 }
 
 func TestARestoreBringsBackNoAggregatorThatWasRemoved(t *testing.T) {
+	lengthy.Test(t)
 	for name, test := range map[string]struct {
 		uninformed bool
 		running    int
@@ -147,6 +149,7 @@ func TestAnAggregatorThatARestoreLeftOutPassesOnItsRevocations(t *testing.T) {
 }
 
 func TestOnlyThisClustersRevocationsCount(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		now := time.Now().UnixMilli()
 		for _, test := range []struct {
@@ -227,6 +230,7 @@ func TestAnOldLeftoverFileKeepsNoEmptyDiskFromItsPeers(t *testing.T) {
 
 // 4fb5333 made it a voter again, waited for it to start, and left its entry in the files.
 func TestAnAggregatorThatAnOlderBuildRestoredStaysAVoter(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		entry := fmt.Appendf(nil, `{"aggregator/0": {"at_ms": %d}}`, time.Now().UnixMilli())
 		restoreBefore(t, c, false, func() { time.Sleep(time.Minute) })
@@ -250,6 +254,7 @@ func TestAnAggregatorThatAnOlderBuildRestoredStaysAVoter(t *testing.T) {
 
 // The files would be the same if 0.3.0 had removed it a second time, after the backup. An upgrade step avoids this.
 func TestLimitARestoreDropsAVoterThatAnOlderBuildTookBack(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		entry := fmt.Appendf(nil, `{"aggregator/0": {"at_ms": %d}}`, time.Now().UnixMilli())
 		restoreBefore(t, c, false, func() { time.Sleep(time.Minute) })
@@ -271,6 +276,7 @@ func TestLimitARestoreDropsAVoterThatAnOlderBuildTookBack(t *testing.T) {
 }
 
 func TestARemovalThatARestoreHearsOfLateStillCounts(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3}, func(t *testing.T, c *simcluster.Cluster) {
 		var file []byte
 		restoreBefore(t, c, false, func() {

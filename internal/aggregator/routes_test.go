@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/internal/aggregator/ingest"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -73,6 +74,7 @@ func flood(t *testing.T, c *simcluster.Cluster, host string, config *tls.Config,
 
 // A sender that overdraws loses its connection, and new connections have limits of their own.
 func TestEveryRouteIsChargedToASenderWithoutAToken(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		const most = 1000
 		routes := everyRoute(t, c)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,6 +23,7 @@ func sitesIn(status client.Status) (sites string) {
 }
 
 func TestARunningClusterIsGivenSitesAndARestoreKeepsThem(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Collectors: 18, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collectors, operator, siteAt := c.StartCollectors(nil), c.Operator(), map[string]string{}
 		status := func() client.Status { return must.Get(c.Operator(c.Leader()).Status(t.Context())) }

@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -162,6 +163,7 @@ func (r joinRig) misledCollector(listed int) *uplink.Uplink {
 }
 
 func TestAMisledCollectorComesBackOnceTheThiefIsRemoved(t *testing.T) {
+	lengthy.Test(t)
 	for name, listed := range map[string]int{"it lists only itself": 1, "it lists all": 3} {
 		t.Run(name, func(t *testing.T) {
 			runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
@@ -178,6 +180,7 @@ func TestAMisledCollectorComesBackOnceTheThiefIsRemoved(t *testing.T) {
 
 // The others look just like aggregators that are cut off from the log.
 func TestKnownIssueAStolenAggregatorsAssignmentHoldsUntilItIsRemoved(t *testing.T) {
+	lengthy.Test(t)
 	runJoins(t, simcluster.Config{}, func(t *testing.T, r joinRig) {
 		lines := len(r.misledCollector(1).Assignment().Lines)
 		knownbug.Shows(t, lines == 0, "with two true aggregators in reach, the collector has %d lines", lines)

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -52,6 +53,7 @@ func expectSurvivorToHaveAChange(t *testing.T, c *simcluster.Cluster, operator *
 }
 
 func TestAnySurvivorHasTheChangeThatWasJustConfirmed(t *testing.T) {
+	lengthy.Test(t)
 	for after, role := range []string{"the leader", "the one that answered", "a third"} {
 		for _, syncTime := range []time.Duration{0, 100 * time.Millisecond} {
 			t.Run(fmt.Sprint(role, ", syncing in ", syncTime), func(t *testing.T) {
@@ -67,6 +69,7 @@ func TestAnySurvivorHasTheChangeThatWasJustConfirmed(t *testing.T) {
 }
 
 func TestASurvivorHasTheWindowThatItServedAMomentAgo(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty())
 		time.Sleep(time.Minute)
@@ -81,6 +84,7 @@ func TestASurvivorHasTheWindowThatItServedAMomentAgo(t *testing.T) {
 }
 
 func TestAVoterThatHangsDelaysChangesOnlyAtFirst(t *testing.T) {
+	lengthy.Test(t)
 	for name, hang := range map[string]func(*simcluster.Aggregator) (end func()){
 		"its process": (*simcluster.Aggregator).Freeze,
 		"its disk": func(a *simcluster.Aggregator) func() {

@@ -21,10 +21,12 @@ import (
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAnAggregatorWhoseDiskHangsIsNotReady(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		s := newScript(t, c, false)
 		s.to = c.Leader()
@@ -64,6 +66,7 @@ func (l *logText) has(text string) bool {
 }
 
 func TestTheLogNamesExpiredCertificates(t *testing.T) {
+	lengthy.Test(t)
 	var log logText
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: &log}, func(t *testing.T, c *simcluster.Cluster) {
 		home := must.Get(folder.LoadOperator(c.Dir))
@@ -111,6 +114,7 @@ func TestATokenThatWasRevokedUnheardCannotVouch(t *testing.T) {
 }
 
 func TestAReaderWithAnOldCAFileSendsARemovedAggregatorNoToken(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
 		removed := c.Aggregators[2]
@@ -181,6 +185,7 @@ func TestWhoeverHasTheNewCAFileRefusesARemovedAggregator(t *testing.T) {
 }
 
 func TestARunningCollectorRefusesARemovedAggregatorAtAnothersAddress(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collector := c.StartCollector(c.CollectorNames()[0], nil)
 		changeMembers(t, c, client.Membership{Action: "remove", Index: 2})
@@ -210,6 +215,7 @@ func TestARunningCollectorRefusesARemovedAggregatorAtAnothersAddress(t *testing.
 }
 
 func TestACutOffAggregatorStopsServingStatusToARevokedToken(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		reader := c.Client(identity.Reader, 0)
 		heal := c.Isolate(0)
@@ -227,6 +233,7 @@ func TestACutOffAggregatorStopsServingStatusToARevokedToken(t *testing.T) {
 }
 
 func TestStatusAndVouchEndALongOutage(t *testing.T) {
+	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		for _, a := range c.Aggregators {
 			a.PowerOff()

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // loseLine takes L3 from a collector, as a restore does, and restarts it. The cluster has no anchors.
@@ -25,6 +26,7 @@ func loseLine(t *testing.T, data string, atLeaving levels) *bench {
 func margin(db float64) levels { return levels{"snr_margin_db": db} }
 
 func TestAFaultyLineThatComesBackAlertsThoughTheClusterHasForgottenIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, atLeaving := range []float64{5.5, 20.5} {
 		data := t.TempDir()
@@ -41,6 +43,7 @@ func TestAFaultyLineThatComesBackAlertsThoughTheClusterHasForgottenIt(t *testing
 }
 
 func TestALineThatWasAcceptedWhileItWasAwayIsLearntAfresh(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -20,6 +21,7 @@ func acceptingL3() *wire.Assignment {
 var oldProfile, newProfile = levels{"sync_rate_kbps": 80000}, levels{"sync_rate_kbps": 30000}
 
 func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		restarts bool
@@ -53,6 +55,7 @@ func TestAnAcceptanceWaitsForAPollerThatIsDown(t *testing.T) {
 }
 
 func TestRemovingAFileRepeatsNoAcceptance(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, files := range [][]string{{memoFile}, {doubtsFile}, {memoFile, doubtsFile}} {
 		data := t.TempDir()

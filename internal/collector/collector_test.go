@@ -23,6 +23,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const window = 10 * time.Second
@@ -199,6 +200,7 @@ func TestReportsEachWindowFromItsStart(t *testing.T) {
 }
 
 func TestFaultsAlertUnderEachWayOfFeeding(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ every, flush, lag time.Duration }{
 		"prompt":                      {time.Second, time.Second, 0},
@@ -326,6 +328,7 @@ func TestReportsAgainUnderARestoredEpoch(t *testing.T) {
 }
 
 func TestAFaultSurvivesARestart(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -359,6 +362,7 @@ func TestAFaultSurvivesARestart(t *testing.T) {
 }
 
 func TestAnAcceptanceActsOnce(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -428,6 +432,7 @@ func TestStampsMoveToTheClustersClock(t *testing.T) {
 
 // A cluster that ran a day ahead is restored.
 func TestReportsResumeWhenTimeIsSetBack(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {

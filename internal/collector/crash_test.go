@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -70,11 +71,13 @@ func storyAfterACrash(t *testing.T, c crash) (got string) {
 
 // So moderate a change takes six windows to alert without a crash too.
 func TestAFaultThatBeginsDuringACrashAlerts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	wantLetters(t, storyAfterACrash(t, crash{fed: 18, down: 2}), `\.{0,6}A+`)
 }
 
 func TestAFaultThatBeginsDuringACrashJustBeforeASaveAlerts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []crash{{fed: 26, down: 2}, {fed: 28, down: 20}} {
 		wantLetters(t, storyAfterACrash(t, c), `\.{0,6}A+`)
@@ -82,12 +85,14 @@ func TestAFaultThatBeginsDuringACrashJustBeforeASaveAlerts(t *testing.T) {
 }
 
 func TestAFaultAlertsThoughAPowerCutHasLostTheCountOfUnsavedWindows(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	wantLetters(t, storyAfterACrash(t, crash{fed: 26, down: 2, countLost: true}), `\.{0,6}A+`)
 }
 
 // After a long silence, a level that the line has had is healthy.
 func TestACrashDoesNotHideARealSilence(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]crash{
 		"of the collector": {fed: 26, down: 30},
@@ -99,6 +104,7 @@ func TestACrashDoesNotHideARealSilence(t *testing.T) {
 }
 
 func TestALineThatAloneFellSilentBeforeACrashIsHealthyAtAnotherLevel(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]crash{
 		"all of it":                 {silentAfter: 1, fed: 25, down: 10},
@@ -110,6 +116,7 @@ func TestALineThatAloneFellSilentBeforeACrashIsHealthyAtAnotherLevel(t *testing.
 }
 
 func TestAShortSilenceBeforeACrashHidesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []crash{{silentAfter: 20, fed: 8, down: 10}, {silentAfter: 1, fed: 8, back: 18, backAt: 150, down: 10}} {
 		wantLetters(t, storyAfterACrash(t, c), `\.{0,6}A+`)
@@ -119,6 +126,7 @@ func TestAShortSilenceBeforeACrashHidesNoFault(t *testing.T) {
 // A gauge that drifted back during a long silence, to a level at which it has been healthy, sends the very samples of one that a fault took there.
 // Nothing later tells them apart either. So an alert, or blindness, would last as long on the healthy line as on the faulty one.
 func TestLimitAFaultInALongSilenceThatEndsAtAnEarlierLevelIsUnseen(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	wantLetters(t, storyAfterACrash(t, crash{down: 60}), `[^A]*\.`)
 }

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestADamagedFileStopsNoCollectorAndEndsNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		saved, a := t.TempDir(), assignment(0, names(0, 4))

@@ -5,10 +5,12 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The old collectors were 40 ms from the line, and nobody else is left to judge it. No other line has an anchor. A new one may be 50 ms further.
 func TestADelayIsJudgedWithinTheAllowanceForDistanceAndBlindBeyondIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const well, blind = `\?{0,36}\.+`, `\?+`
 	rtt := gauge("rtt_ms", 40.5, 0.02)
@@ -88,6 +90,7 @@ func TestAFaultThatIsFoundAgainClearsTheOtherSeries(t *testing.T) {
 }
 
 func TestADeadLineThatComesBackSlowerIsNotHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, standIn := range []levels{{"probe_success": 0}, {"probe_success": 0, "rtt_ms": 5000}, {"probe_success": 0, "rtt_ms": 65535}} {
 		for _, restarts := range []bool{false, true} {
@@ -117,6 +120,7 @@ func answeringIn(ms float64) levels { return levels{"probe_success": 1, "rtt_ms"
 
 // The heir is as far from the line as the collector that saw it die.
 func TestADeadLinesDelayOfZeroIsNotLearnt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, moves := range []bool{false, true} {
 		for back, want := range map[float64]string{40: `[?A]{0,25}\.+`, 300: `[.?]{0,3}A+`} {

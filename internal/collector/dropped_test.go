@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -69,6 +70,7 @@ func TestACodeThatIsSentOnChangeHoldsToo(t *testing.T) {
 }
 
 func TestAChangeOfStateThatCannotBeTakenNeverLeavesItsLineHealthy(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]string{
 		"before a bad value":      `oper_status="DOWN",speed=NaN`,
 		"after a bad value":       `speed=+Inf,oper_status="DOWN"`,
@@ -103,6 +105,7 @@ func TestAChangeOfStateThatCannotBeTakenNeverLeavesItsLineHealthy(t *testing.T) 
 
 // A link changes six times. A sender repeats some of its writes, at once or after the next, or lets the next overtake one.
 func TestChangesThatAreRepeatedOrOvertakenBlindNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		synctest.Test(t, func(t *testing.T) {

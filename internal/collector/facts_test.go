@@ -11,9 +11,11 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestANewAddressIsATargetAtOnceAndVoidsAPollersLossesAtTheOld(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 10))
@@ -42,6 +44,7 @@ func TestANewAddressIsATargetAtOnceAndVoidsAPollersLossesAtTheOld(t *testing.T) 
 }
 
 func TestAnAnswerFromASharedAddressVouchesForNoLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 10))
@@ -125,6 +128,7 @@ func afterSharedOutage(t *testing.T, data string) (*bench, *wire.Assignment) {
 }
 
 func TestAnswersEndASharedOutageButNoOlderFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := afterSharedOutage(t, t.TempDir())
@@ -136,6 +140,7 @@ func TestAnswersEndASharedOutageButNoOlderFault(t *testing.T) {
 }
 
 func TestASharedAddressEndsOnlyItsOwnOutageWhoeverAsksIt(t *testing.T) {
+	lengthy.Test(t)
 	succeeded := func(marks anchor.Marks) func(*testing.T, *bench, string, *wire.Assignment) *bench {
 		return func(t *testing.T, old *bench, _ string, a *wire.Assignment) *bench {
 			old.stop()
@@ -176,6 +181,7 @@ func TestASharedAddressEndsOnlyItsOwnOutageWhoeverAsksIt(t *testing.T) {
 
 // L0's modem may have died during the outage, and the answers be another line's. It should be blind, and its incident should end all the same.
 func TestKnownIssueTheEndOfASharedOutageVouchesForEveryLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := afterSharedOutage(t, t.TempDir())

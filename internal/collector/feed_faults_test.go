@@ -19,6 +19,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -228,6 +229,7 @@ var kafkaMishaps = []mishap{
 }
 
 func TestNoMishapOfAFeedHidesAFaultOrBlindsALineForLong(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range carriers {
 		for seed := range *feedSeeds {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A use gives the bytes of one line's next poll. The first polls of different lines have different numbers.
@@ -105,6 +106,7 @@ func successorOf(t *testing.T, old *bench) *bench {
 }
 
 func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, use := range map[string]func() use{
 		"cached for two polls": refreshedEvery(2), "cached for three": refreshedEvery(3), "idle": mostlyIdle, "a household": household,
@@ -126,6 +128,7 @@ func TestTrafficThatOftenStandsStillIsHealthyAfterAMove(t *testing.T) {
 }
 
 func TestACachedCounterThatStopsUnseenAlertsByItsAnchor(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, polls := range []int{2, 3, 6} {
 		synctest.Test(t, func(t *testing.T) {

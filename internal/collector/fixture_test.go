@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -32,6 +33,7 @@ func TestAFaultSurvivesAnUpgrade(t *testing.T) {
 
 // That release did not save which of a line's series it tested.
 func TestAnUpgradeGivesABaselineToTheSeriesThatItWasLearntFrom(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	tested, other := poller{"way=down", 30, 0}, poller{"way=up", 15, 0}
 	for _, pollers := range [][]poller{{tested, other}, {other, tested}} {
@@ -50,6 +52,7 @@ func TestAnUpgradeGivesABaselineToTheSeriesThatItWasLearntFrom(t *testing.T) {
 
 // Each release left its folder three windows into a fault on L3. It had met L5 during a fault, and learnt that as its level.
 func TestAnUpgradeKeepsEachFaultAndEachDoubt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0"} {
 		for want, stored := range map[string][]anchor.Anchor{`\?+`: nil, `\?{0,3}A+`: {blamed(gauge("dsl_snr", 30, 0.3), 15)}} {

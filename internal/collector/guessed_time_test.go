@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,6 +45,7 @@ func TestAStateThatIsSentOnChangeHoldsWhenTheTimeIsSetBack(t *testing.T) {
 
 // A power cut of ten minutes has stopped the collector's clock. The poller sends each change once, and the collector may restart again.
 func TestAChangeThatIsEarlyByAGuessedTimeCountsOnceTheTimeIsKnown(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		random, data := rand.New(rand.NewPCG(seed, 0)), t.TempDir()

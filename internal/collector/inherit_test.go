@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/memory"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -36,6 +37,7 @@ func (b *bench) neverAlerts() {
 }
 
 func TestAnInheritedFaultAlertsUntilItIsRepaired(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	eachDirection(t, func(t *testing.T, bad detect.Direction) {
 		b := meetFaulty(t, "", bad)

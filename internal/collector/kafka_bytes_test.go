@@ -4,11 +4,14 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 var kafkaLong = flag.Bool("kafka-long", false, "measure what is read from Kafka for longer, with larger nodes and every kind of key")
 
 func TestACollectorReadsLittleOfALargeTopic(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	cases, lines, span := []string{"a strange hash"}, 60, time.Minute
 	if *kafkaLong {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAStreamIsTestedWhileTheClusterLeadsEveryClock(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, lead := range []time.Duration{15 * time.Minute, 3 * time.Hour} {
 		for votersAgree, faulty := range map[bool]string{true: `\.?A+`, false: `\?+`} {
@@ -26,6 +29,7 @@ func TestAStreamIsTestedWhileTheClusterLeadsEveryClock(t *testing.T) {
 }
 
 func TestNoChangeInAStreamIsLostToAWrongGuessAtTheTime(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, ahead := range []time.Duration{-time.Hour, -7 * time.Minute, 0, 5 * time.Minute, time.Hour} {
 		t.Run(ahead.String(), func(t *testing.T) {
@@ -72,6 +76,7 @@ func TestAChangeInAStreamThatIsFarAheadOfTheGuessedTimeIsKept(t *testing.T) {
 }
 
 func TestAStateFromAFastDeviceDoesNotComeBackOnceTheTimeIsKnown(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		ahead             time.Duration

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -113,6 +114,7 @@ func TestKnownIssueASecondPartitionThatGetsNoBusierIsFoundLate(t *testing.T) {
 
 // The topic is 32 times the collector's share.
 func TestThePatrolFindsAPartitionThatGetsNoBusier(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, partition := range []int{5, 60, 127} {
 		t.Run(strconv.Itoa(partition), func(t *testing.T) {
@@ -123,6 +125,7 @@ func TestThePatrolFindsAPartitionThatGetsNoBusier(t *testing.T) {
 
 // Its past takes several fetches to read.
 func TestAPartitionThatIsFoundLateGivesOnlyItsLastStates(t *testing.T) {
+	lengthy.Test(t)
 	replacing(t, 80, func(p *plant) {
 		p.say(1, "interface,line=L2 oper-status=\"UP\"\ninterface,line=L3 oper-status=\"UP\"")
 		padding := "# " + strings.Repeat("x", 900<<10)
@@ -138,6 +141,7 @@ func TestAPartitionThatIsFoundLateGivesOnlyItsLastStates(t *testing.T) {
 }
 
 func TestAPipelineThatIsSteadilyLateIsTestedLikeDirectWrites(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, ages := range [][]time.Duration{{25}, {55}, {18, 23, 24}, {35, 48, 41}} {
 		t.Run(fmt.Sprintf("%d s", ages), func(t *testing.T) {
@@ -217,6 +221,7 @@ func TestAPipelineThatCatchesUpSlowlyDoesNotPageForAFaultThatIsOver(t *testing.T
 }
 
 func TestAStateSentBeforeNewPartitionsAreNoticedIsNotLost(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, name := range []string{"a common hash", "a strange hash", "opaque keys"} {
 		for _, suffix := range []string{"", ":states"} { // Under a key of its own, no later record shows where the state went.

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -25,6 +26,7 @@ var producers = map[string]func(*plant){
 }
 
 func TestAFaultInAStreamAlertsAsQuicklyAsByDirectWrites(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, setUp := range producers {
 		t.Run(name, func(t *testing.T) {
@@ -76,6 +78,7 @@ var hitches = map[string]func(*plant) (end func()){
 }
 
 func TestOldSamplesNeitherEndAFaultNorPageForOneThatIsOver(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, begin := range hitches {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +101,7 @@ func TestOldSamplesNeitherEndAFaultNorPageForOneThatIsOver(t *testing.T) {
 }
 
 func TestAStateThatChangedWhileTheStreamWasBehindIsNotLost(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, begin := range hitches {
 		t.Run(name, func(t *testing.T) {
@@ -130,6 +134,7 @@ func TestAStateThatChangedWhileTheStreamWasBehindIsNotLost(t *testing.T) {
 }
 
 func TestASlowlyPolledLineIsBlindWhileItsStreamIsBehind(t *testing.T) {
+	lengthy.Test(t)
 	inPlant(t, func(p *plant) { p.pollEvery = 2 * time.Minute }, func(p *plant) {
 		p.warm()
 		p.stall("")
@@ -206,6 +211,7 @@ func TestAFailedBrokerBlindsOnlyItsOwnLinesUntilAnotherLeads(t *testing.T) {
 }
 
 func TestNodesAreFollowedToOtherPartitions(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	grow := func(p *plant, _ *atomic.Uint64) {
 		request := kmsg.NewPtrCreatePartitionsRequest()
@@ -244,6 +250,7 @@ func TestNodesAreFollowedToOtherPartitions(t *testing.T) {
 }
 
 func TestAStreamThatBeginsAfterTheCollectorIsFound(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, setUp := range producers {
 		t.Run(name, func(t *testing.T) {
@@ -273,6 +280,7 @@ func TestABadRecordIsCountedAndExplainedAndStopsNothing(t *testing.T) {
 }
 
 func TestErrorsThatWereCountedWhileTheStreamWasBehindDoNotPage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, every := range []time.Duration{window, 3 * window} {
 		t.Run(every.String(), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -53,6 +54,7 @@ func TestAnAbortedRecordNeitherRaisesAFaultNorEndsOne(t *testing.T) {
 }
 
 func TestATransactionThatStaysOpenCountsAsLag(t *testing.T) {
+	lengthy.Test(t)
 	inPlant(t, func(p *plant) { p.nodes, p.pollEvery = 4, 2*time.Minute }, func(p *plant) {
 		p.warm()
 		x := p.transactor()

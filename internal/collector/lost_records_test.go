@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -26,6 +27,7 @@ func (p *plant) wantThroughRestarts(want map[uint32]string) {
 
 // The fake brokers cannot cut a log back, so one says that it has, as a real one would.
 func TestNoStateFromBeforeALogWasCutBackIsTrusted(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, saysWhere := range []bool{false, true} {
 		t.Run(fmt.Sprint("the broker says where: ", saysWhere), func(t *testing.T) {
@@ -57,6 +59,7 @@ func TestNoStateFromBeforeALogWasCutBackIsTrusted(t *testing.T) {
 }
 
 func TestAStateIsUnknownIfRecordsAreLostWhereItsKeyMayHaveMoved(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		suffix string

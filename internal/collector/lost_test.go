@@ -10,10 +10,12 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The committee was evacuated, and the collector is restarted before its levels are warm.
 func TestTheEndOfALossEndsNoFaultInALevelWhoseBaselineIsLost(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, dead := range []bool{false, true} {
 		for own, want := range map[float64]string{8.5: `A{0,9}\?+`, 20.5: pick(dead, `.{90}\.+`, `.{30}\.+`)} {
@@ -144,6 +146,7 @@ func TestAnEvacuatedLineRecoversFromAFaultThatHasNoLevel(t *testing.T) {
 
 // The line is as bad as some healthy ones, and nobody knows which metric its fault is in.
 func TestALaterOutageEndsNoFaultWhoseBaselinesAreLost(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -243,6 +246,7 @@ func TestARepairNearAnAlertingAnchorCounts(t *testing.T) {
 
 // The line's committee was evacuated. It is repaired while the collector is down.
 func TestARestartHidesNoFirstSignOfLife(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	healthy := levels{"probe_success": 1, "snr_margin_db": 20.5}
 	for name, fault := range map[string]levels{

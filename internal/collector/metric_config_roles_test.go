@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -38,6 +39,7 @@ func (b *bench) blameL3() {
 
 // A state or a probe needs no baseline, so it had none to be tested against once its config was gone.
 func TestAFaultOutlastsTheConfigThatSaidWhatIsHealthy(t *testing.T) {
+	lengthy.Test(t)
 	type change struct{ well, faulty, from, to string }
 	eachCase(t, map[string]change{
 		"a code":         {"onu_state=5", "onu_state=2", "healthy: [5]", ""},
@@ -73,6 +75,7 @@ func TestAFaultOutlastsTheConfigThatSaidWhatIsHealthy(t *testing.T) {
 }
 
 func TestAFaultOutlastsARestartWithoutTheConfigThatSaidWhatIsHealthy(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]string{"one code": "[6]", "two": "[5, 6]"}, func(t *testing.T, data, healthy string) {
 		const well, faulty = " onu_state=6", " onu_state=2"
 		b := newBenchWith(t, data, assignment(0, names(0, mixedLines)), nil)
@@ -117,6 +120,7 @@ func (b *bench) restartUnder(data, config string) *bench {
 }
 
 func TestAFaultThatAConfigHidesAcrossARestartAlertsAgain(t *testing.T) {
+	lengthy.Test(t)
 	type mistake struct {
 		config                  string
 		setLive, undoLive, ends bool
@@ -159,6 +163,7 @@ func TestAFaultThatAConfigHidesAcrossARestartAlertsAgain(t *testing.T) {
 }
 
 func TestARestartThatGivesWordsOtherCodesRaisesNoAlertAndLosesNone(t *testing.T) {
+	lengthy.Test(t)
 	const none, some, others = "", ", states: {fine: 5, sick: 2}", ", states: {fine: 2, sick: 5}"
 	type change struct{ well, faulty, from, to string }
 	eachCase(t, map[string]change{
@@ -184,6 +189,7 @@ func TestARestartThatGivesWordsOtherCodesRaisesNoAlertAndLosesNone(t *testing.T)
 }
 
 func TestAFaultEndsWithItsRepairAfterAConfigHasNamedAPollersLabel(t *testing.T) {
+	lengthy.Test(t)
 	type change struct{ tags, restart string }
 	cases := map[string]change{}
 	for _, tags := range []string{",agent=j", ",agent=j,job=k,ifName=dsl0,card=a"} {

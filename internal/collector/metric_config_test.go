@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -54,6 +55,7 @@ func (f *mixedFeed) run(windows int) []wire.Report {
 }
 
 func TestANewMetricConfigKeepsEveryFaultAndRaisesNone(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, config := range map[string]string{
 		"another metric":   "metrics: {other: {bad: low}}",
@@ -102,6 +104,7 @@ func TestANewMetricConfigKeepsEveryFaultAndRaisesNone(t *testing.T) {
 }
 
 func TestAFaultThatANewMetricConfigAllowsEndsUntilThatIsUndone(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, change := range map[string]struct {
 		from, to string
@@ -135,6 +138,7 @@ func TestAFaultThatANewMetricConfigAllowsEndsUntilThatIsUndone(t *testing.T) {
 }
 
 func TestUndoingAMetricConfigBringsBackNoFaultThatHasEnded(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	repair := func(f *mixedFeed) { f.faulty = false }
 	accept := func(f *mixedFeed) {

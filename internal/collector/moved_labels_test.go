@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // twoWays has a line's two healthy levels, under their old labels and their new ones.
@@ -37,6 +39,7 @@ func TestAFaultWhoseLabelsChangeInAMoveEndsWithItsRepair(t *testing.T) {
 
 // One of a line's interfaces falls by 10 dB, before its move or during it, and may land on another's level. All get new numbers, in any order.
 func TestARenumberedLineIsHealthyOnlyOnceItIsRepaired(t *testing.T) {
+	lengthy.Test(t)
 	seeds := map[string]uint64{}
 	for seed := range uint64(8) {
 		seeds[fmt.Sprint(seed)] = seed

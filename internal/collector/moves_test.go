@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // eachCase runs each in a bubble of its own, with a data folder.
@@ -77,6 +78,7 @@ func TestADeadLinesStandInForADelayIsNotItsDistance(t *testing.T) {
 
 // The collector is 50 ms further from every line. It is restarted after it has the anchors, and before its first sample of L3.
 func TestARestartEarlyInAMoveLeavesNoFaultyDelayAtItsOldDistance(t *testing.T) {
+	lengthy.Test(t)
 	type before struct {
 		windows int
 		others  levels
@@ -209,6 +211,7 @@ func passesAfterAFall(t *testing.T, fall float64) (old, heir int) {
 
 // The heir needs some windows to gather evidence of its own. The old collector learns the two smallest falls too.
 func TestAnHeirLosesNoFaintFaultThatItsOldCollectorKeeps(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, fall := range []float64{6, 7, 8, 10, 13, 15} {
 		if old, heir := passesAfterAFall(t, fall); heir > old+10 || fall >= 8 && old > 1 || fall >= 15 && heir > 0 {
@@ -251,6 +254,7 @@ func TestAnUndeclaredMetricThatASuccessorMeasuresLowerOnAllLinesIsHealthy(t *tes
 
 // The others see every line well but L3, which they cannot judge.
 func TestAnotherPollersUnitsRaiseNoAlert(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]int{"at once": 0, "once the line is switched on": 70}, func(t *testing.T, data string, off int) {
 		start := func() *bench {
 			b := newBenchKeeping(t, data, gauge("snr_margin_db", 60.5, 0.02))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A sumSender writes one monotonic sum for each of 8 lines, as OTLP in JSON, once a window.
@@ -142,6 +143,7 @@ func byTemporality(t *testing.T, name string, story func(*sumSender) int) (cumul
 }
 
 func TestErrorsInOvertakenDeltasAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, noStart := range []bool{false, true} {
 		cumulative, delta := byTemporality(t, "if.in.errors", func(s *sumSender) int {
@@ -212,6 +214,7 @@ func TestABacklogOfDeltasHidesNoOutage(t *testing.T) {
 }
 
 func TestARestartOrAWrongDateBlindsDeltasNoMoreThanTotals(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	misdate := func(by time.Duration, requests int) func(*sumSender) {
 		return func(s *sumSender) {
@@ -347,6 +350,7 @@ func TestASenderThatKeepsRestartingChangesNoVerdict(t *testing.T) {
 }
 
 func TestALineIsBlindWithoutItsDeltasIfZeroWouldBeAFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, want := range map[string]string{"in.octets": `\?+`, "crc.errors": `\.+`} {
 		synctest.Test(t, func(t *testing.T) {

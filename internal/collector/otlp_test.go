@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -147,6 +148,7 @@ func TestOTLPGivesTheVerdictsOfInfluxInEveryWindow(t *testing.T) {
 }
 
 func TestFaultsOutlastAnSDKsRestartAndUpgrade(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, temporality := range temporalities {
 		for overlap, host := range map[int]string{0: "b", 3: "a", 4: "b", 25: "b"} {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // delays gives L0 and L3 their own, and the rest a third.
@@ -26,6 +27,7 @@ func rtt(ms float64) levels { return levels{"rtt_ms": ms + 0.5} }
 
 // The old collectors were 40 ms from every line. The other lines' delays are those of L0, and of the rest.
 func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const alerts, recovers = `\?{0,6}A+`, `.{5}\?*\.+`
 	for name, c := range map[string]struct {
@@ -65,6 +67,7 @@ func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
 
 // The old collectors were 40 ms from every line, and L3 moved while it was dead.
 func TestADeadLineThatComesBackSlowerAlertsAtAnotherDistance(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const alerts, well = `\?{0,25}A+`, `[.?]{25}\.+`
 	for name, c := range map[string]struct {
@@ -188,6 +191,7 @@ func TestKnownIssueADelayThatIsRepairedInAMoveOfItsSizeAlerts(t *testing.T) {
 }
 
 func TestARepairAfterAnEvacuationIsSeenWithinAWarmUp(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, restart := range []int{0, 30, 58, 61, 65} {
 		data := t.TempDir()

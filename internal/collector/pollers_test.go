@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestASeriesKeepsItsMetricThroughAChangeOfLines(t *testing.T) {
@@ -71,6 +72,7 @@ func (b *bench) want(alerting, blind int, pollers ...poller) {
 }
 
 func TestAChangeOfSeriesCostsNoVerdict(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	up, down := poller{"way=up,if=1", 8, 3}, poller{"way=down,if=1", 28, 3}
 	for name, c := range map[string]struct {
@@ -120,6 +122,7 @@ func TestLimitALabelThatChangesWithAFaultCostsHalfAPoll(t *testing.T) {
 }
 
 func TestAnotherMeasurementNeverTakesOver(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	up, down := poller{"way=up", 8, 0}, poller{"way=down", 28, 0}
 	data := t.TempDir()
@@ -180,6 +183,7 @@ func TestLimitALineIsBlindIfItsPollerStopsAndTheStandbyHadDisagreed(t *testing.T
 
 // A replica of the first series wears its contest down, since the second no longer contests it.
 func TestSiblingsKeepTheirSeriesThroughARestart(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	up, replica, down, data := poller{"way=up", 8, 0}, poller{"way=up,ha=b", 8, 0}, poller{"way=down", 28, 0}, t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

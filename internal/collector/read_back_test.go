@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -28,6 +29,7 @@ func (p *plant) setState(line int, suffix, state string) {
 func fewNodes(p *plant) { p.nodes = 6 }
 
 func TestACollectorReadsBackTheStatesOfLinesThatItIsGiven(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, producer := range []string{"a common hash", "a strange hash", "opaque keys"} {
 		for _, suffix := range []string{"", ":states", "_states"} {
@@ -57,6 +59,7 @@ func TestACollectorReadsBackTheStatesOfLinesThatItIsGiven(t *testing.T) {
 }
 
 func TestTheFirstStateOfAllIsNotSkipped(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, before := range map[string]func(*plant){"in a jump": func(*plant) {}, "in a new topic": (*plant).remakeTopic, "after records expire": (*plant).expire} {
 		t.Run(name, func(t *testing.T) {
@@ -102,6 +105,7 @@ func TestABatchThatCannotBeReadLeavesItsPartitionsStatesUnknown(t *testing.T) {
 }
 
 func TestASlowPollThatWasSkippedIsMissedBesideAQuickOne(t *testing.T) {
+	lengthy.Test(t)
 	inPlant(t, fewNodes, func(p *plant) {
 		for range 4 {
 			p.say(0, "slow,line=L0 link_up=1")
@@ -132,6 +136,7 @@ func TestABrokerIsFollowedToANewAddress(t *testing.T) {
 }
 
 func TestAConfirmedChangeOfStateOutlastsACrash(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		damage   func([]byte) []byte
@@ -296,6 +301,7 @@ func TestLimitAChangeThatItsPollerNeverDeliversIsUnseen(t *testing.T) {
 
 // Compaction keeps only each key's last record. That loses changes if the key is a node's, and none if each state has its own.
 func TestStatesAreKnownAfterCompactionOnlyIfTheirRecordsAreLeft(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ keys, want [2]string }{
 		"the node's key": {want: [2]string{`\?+`, `\?+`}},
@@ -336,6 +342,7 @@ func (p *plant) acceptedDown() *wire.Assignment {
 }
 
 func TestReadingBackUndoesNoAcceptance(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, who := range []string{"the same collector", "a new one"} {
 		t.Run(who, func(t *testing.T) {
@@ -392,6 +399,7 @@ func (p *plant) sayState(state string, ago time.Duration) {
 }
 
 func TestAChangeThatIsReadBackIsNotLostIfItsDevicesClockWentBack(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, between := range map[string]func(*plant){
 		"both are in the backlog":  func(*plant) {},

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -78,6 +79,7 @@ func restartBeforeAFault(t *testing.T, seed uint64) (_ *bench, data string) {
 }
 
 func TestAFaultThatBeganAfterTheLastSaveIsBlindUntilItIsFoundAgain(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, loss := range []float64{1, 0.3, 0.15} {
 		for seed := range uint64(5) {
@@ -92,6 +94,7 @@ func TestAFaultThatBeganAfterTheLastSaveIsBlindUntilItIsFoundAgain(t *testing.T)
 }
 
 func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, data := restartBeforeAFault(t, 1)
@@ -104,6 +107,7 @@ func TestASecondRestartDoesNotEndARecheck(t *testing.T) {
 }
 
 func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 1)
@@ -113,6 +117,7 @@ func TestALineThatWasRepairedDuringACrashIsSoonHealthy(t *testing.T) {
 
 // Nor is it on a line that was silent before the save.
 func TestAFaultIsNotTakenForDriftSinceTheLastSave(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		gap  time.Duration
@@ -166,6 +171,7 @@ func TestAPowerCutDoesNotBlindALineThatWasRepairedDuringItsWarmUp(t *testing.T) 
 }
 
 func TestALineThatWasDeadWhenItWasMetIsHealthyOnceItAnswers(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		data, a := t.TempDir(), assignment(0, names(0, 4))
@@ -229,6 +235,7 @@ func TestALevelAtItsBaselineIsHealthyAtOnceAfterARestart(t *testing.T) {
 }
 
 func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -252,6 +259,7 @@ func TestAFaultyLineIsBlindAfterACrashUntilEachMetricIsPolled(t *testing.T) {
 
 // The link's poller was down at the last save. It may have come back, and found the fault, before the crash.
 func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		link anchor.Anchor
@@ -283,6 +291,7 @@ func TestAMetricThatHadStoppedAtTheLastSaveIsAwaited(t *testing.T) {
 
 // The window in which the loss alerted is decided only after the collector has started again.
 func TestLateNewsOfAFaultFromBeforeACrashBeginsItsRecheck(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := restartBeforeAFault(t, 3)
@@ -297,6 +306,7 @@ func TestLateNewsOfAFaultFromBeforeACrashBeginsItsRecheck(t *testing.T) {
 }
 
 func TestALinkThatWasRepairedDuringAStopIsSoonHealthyBesideItsErrors(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for rate, want := range map[float64]string{0: `\?{0,6}\.+`, 500: `\?*A+`} {
 		synctest.Test(t, func(t *testing.T) {

@@ -7,9 +7,11 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAStateThatIsSentOnChangeOutlastsAChangeOfItsLabels(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const path = "path=/interfaces/interface/state"
 	for name, c := range map[string]struct {
@@ -65,6 +67,7 @@ func TestStatesThatDifferInAKeyStayApart(t *testing.T) {
 
 // Its link may have failed just then, or a second port may have been added that is not in use.
 func TestAStateThatAloneChangesALabelsValueIsNotHeldUnderTheOld(t *testing.T) {
+	lengthy.Test(t)
 	const row, counters = "interface,line=L0,subscription_name=a,site=%s oper_status=%q", "interface,subscription_name=a in_errors=7"
 	eachCase(t, map[string]func(*bench){
 		"it is repaired":      func(b *bench) { b.write(row, "y", "UP") },

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A port is one interface of a made-up line.
@@ -95,6 +97,7 @@ func (s *site) change(step int, restart func()) string {
 // Through a real feed, in any order of rows: no faulty line reads healthy, no healthy one alerts,
 // and a line is blind only while a new series warms up, or after a faulty port was renamed.
 func TestRelabellingHidesNoFaultAndRaisesNone(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(16) {
 		data := t.TempDir()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // send writes rows, of line L0 once a second for so many windows.
@@ -36,6 +37,7 @@ func link(index int, name string, status int) string {
 }
 
 func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	light := func(index int, name string, level float64) string {
 		return fmt.Sprintf("optic,ifIndex=%d,ifName=%s rx_power_dbm=%g", index, name, level)
@@ -72,6 +74,7 @@ func TestRenumberedInterfacesKeepTheirOwnBaselines(t *testing.T) {
 }
 
 func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -90,6 +93,7 @@ func TestAnInterfaceThatIsAddedInARestartTakesNoOthersFault(t *testing.T) {
 }
 
 func TestADirectionThatIsSpeltAnewInARestartKeepsItsFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -185,6 +189,7 @@ func TestALinkWithASeriesForEachStateAlertsOnlyWhileItIsDown(t *testing.T) {
 
 // Each poller's backlog has the last six polls, series by series, and that of up comes some seconds after the others.
 func TestABacklogOfALinksOtherStatesIsNoOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, interfaces := range [][]string{{"a"}, {"a", "b"}} {
 		for _, restart := range []bool{false, true} {
@@ -458,6 +463,7 @@ func eachRenumbering(t *testing.T, counter bool, before, after []float64, check 
 }
 
 func TestAnInterfaceMayTakeAnothersNumber(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		counter bool
@@ -478,6 +484,7 @@ func TestAnInterfaceMayTakeAnothersNumber(t *testing.T) {
 }
 
 func TestAFaultFollowsItsInterfaceToAnothersNumber(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,6 +23,7 @@ func TestAStateThatIsRepeatedAtNoSteadyPaceStillHolds(t *testing.T) {
 }
 
 func TestAFailureIsNotOvertakenByARepeatFromAFastClock(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]time.Duration{"a little": 25 * time.Second, "much": 4 * time.Minute}, func(t *testing.T, data string, fast time.Duration) {
 		b, other, crashed := newBench(t, data, assignment(0, names(0, 1))), "port,x=1 link_up=1", t.TempDir()
 		b.write(`interface,line=L0 oper_status="UP"`)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -67,6 +68,7 @@ func outliersAfterRestart(t *testing.T, crashes, powerCut bool, down time.Durati
 }
 
 func TestACrashLosesNoSamplesOfTheOpenWindow(t *testing.T) {
+	lengthy.Test(t)
 	for _, crashes := range []bool{false, true} {
 		if reported := outliersAfterRestart(t, crashes, false, 0); reported != 1 {
 			t.Errorf("with a crash %v, %d outliers are reported", crashes, reported)
@@ -75,12 +77,14 @@ func TestACrashLosesNoSamplesOfTheOpenWindow(t *testing.T) {
 }
 
 func TestAPowerCutLosesNoSamplesOfTheOpenWindow(t *testing.T) {
+	lengthy.Test(t)
 	if reported := outliersAfterRestart(t, true, true, 0); reported != 1 {
 		t.Errorf("%d outliers are reported", reported)
 	}
 }
 
 func TestKnownIssueACollectorThatIsDownForMinutesNeverReportsItsOpenWindow(t *testing.T) {
+	lengthy.Test(t)
 	reported := outliersAfterRestart(t, true, true, 2*time.Minute)
 	knownbug.Shows(t, reported == 0, "%d outliers are reported", reported)
 }

@@ -6,9 +6,11 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestANewConfigPassesNoFaultWhateverTheLastWindowShowed(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	a := assignment(0, names(0, 20))
 	for name, stop := range map[string]func(b *bench, data string){
@@ -49,6 +51,7 @@ func returnAfterAcceptance(t *testing.T, data string) *bench {
 }
 
 func TestCatchesUpOnTheAcceptanceOfAChangeThatItNeverSaw(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -61,6 +64,7 @@ func TestCatchesUpOnTheAcceptanceOfAChangeThatItNeverSaw(t *testing.T) {
 }
 
 func TestCatchingUpOnAnAcceptanceHidesNoLaterFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // link writes the state of a line's link as of so long ago, and wants it confirmed.
@@ -46,6 +47,7 @@ func TestPromptSamplesAreTakenWhateverTheLag(t *testing.T) {
 }
 
 func TestSamplesThatWaitAtACleanStopAreTested(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct{ lag, down time.Duration }{{0, 0}, {0, 3 * window}, {time.Minute, 0}, {time.Minute, 9 * window}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst(t *testing.T) {
 }
 
 func TestAnOldWriteAtAStartEndsNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

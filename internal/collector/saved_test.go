@@ -7,10 +7,12 @@ import (
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestBaselinesWithoutTheirDoubtsAreAllInDoubt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -30,6 +32,7 @@ func crashInASave(b *bench, data string, between func()) {
 }
 
 func TestACrashBetweenTheFilesOfASaveEndsNoDoubt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -43,6 +46,7 @@ func TestACrashBetweenTheFilesOfASaveEndsNoDoubt(t *testing.T) {
 }
 
 func TestACrashBetweenTheFilesOfASaveRaisesNoDoubt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -57,6 +61,7 @@ func TestACrashBetweenTheFilesOfASaveRaisesNoDoubt(t *testing.T) {
 }
 
 func TestTheDoubtsOfVersion1StillHold(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

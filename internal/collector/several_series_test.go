@@ -10,9 +10,11 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestEachOfALinesSeriesIsTested(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, healthy := range map[string][]poller{
 		"unlike":                       {{"way=up", 18, 0}, {"way=down", 28, 0}},
@@ -44,6 +46,7 @@ func TestEachOfALinesSeriesIsTested(t *testing.T) {
 }
 
 func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		data := t.TempDir()
@@ -69,6 +72,7 @@ func TestSiblingsKeepTheirBaselinesWhenTheirLabelsChange(t *testing.T) {
 }
 
 func TestInterfacesWithOnlyNumbersAreBlindUntilEachNewNumberWorks(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		data := t.TempDir()
@@ -113,6 +117,7 @@ func (b *bench) feedWays(windows int, label string, ways []string, healthy, odd 
 
 // The fault makes one series read like the other, and the heir meets them in either order.
 func TestAnHeirGivesEachBaselineToItsOwnSeries(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	healthy, faulty := levels{"up": 8, "down": 28}, levels{"up": 8, "down": 8}
 	for _, label := range []string{"way", "end"} {
@@ -252,6 +257,7 @@ func TestSeriesThatCountEachResultAreNotMerged(t *testing.T) {
 
 // The line drops everything for two seconds. The collector's probes and the exporter's come at different moments of each.
 func TestAnExportersTimeoutsAreNoDelayBesideTheCollectorsOwnProbes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const step = 100 * time.Millisecond
 	for _, slower := range []float64{0, 0.01} {
@@ -307,6 +313,7 @@ func TestSiblingsAreNamedAlikeOnCollectorsWhosePollersAddTheirOwnLabels(t *testi
 }
 
 func TestAFaultThatPartsTwoLikeSeriesDuringARestartAlerts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	near, data := poller{"end=near", 28, 0}, t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -42,6 +43,7 @@ func wantKeptInAMove(t *testing.T, windows int, sample func(line string, faulty 
 }
 
 func TestAnHeirKeepsASlightStep(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed, step := range []float64{15, 16, 18, -15, -16, -18} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
@@ -54,6 +56,7 @@ func TestAnHeirKeepsASlightStep(t *testing.T) {
 }
 
 func TestAnHeirKeepsARiseOfErrorsThatAreStillRare(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed, usual := range []float64{0, 0.005, 0.01, 0.02, 0.03} {
 		t.Run(fmt.Sprint(usual), func(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A prober sends a line's link, and one more metric, under its own name.
@@ -432,6 +434,7 @@ func TestAStandbyWhoseCounterIsAsIdleAsTheFirstTakesOver(t *testing.T) {
 }
 
 func TestEitherOfTwoTargetsThatOnlyTheLabelHostNamesCanFail(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range [][3]string{{"probe,job=x,host=%s success=%s", "1", "0"}, {"if,host=%s ifOperStatus=%s", "1", "2"}, {"dsl,host=%s snr_margin_db=%s", "20.5", "8.5"}} {
 		for _, dead := range []string{"data", "voice"} {

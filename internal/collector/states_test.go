@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func pick[T any](up bool, good, bad T) T {
@@ -17,6 +19,7 @@ func pick[T any](up bool, good, bad T) T {
 }
 
 func TestAStateAlertsHoweverItIsSent(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ row, good, bad string }{
 		"a word":                       {`if,ifName=a ifOperStatus="%s"`, "up", "down"},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const withLight, withoutLight = "ifInErrors=7,rx_power_dbm=-20", "ifInErrors=7"
@@ -23,6 +24,7 @@ func (b *bench) pollTwo(polls int, every time.Duration, own, others string) stri
 }
 
 func TestALineIsBlindOnceItsOnlySeriesOfAGaugeStops(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]time.Duration{"fast": window / 2, "each window": window, "slow": time.Minute}, func(t *testing.T, _ string, every time.Duration) {
 		data, duty := t.TempDir(), assignment(0, names(0, 2))
 		b := newBench(t, data, duty)
@@ -49,6 +51,7 @@ func TestAGaugeThatIsRenamedOnEveryLineBlindsNone(t *testing.T) {
 }
 
 func TestALinkThatIsUpDoesNotStandInForASignalThatHasStopped(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]string{"a link": ",link_up=1", "a probe": ",probe_success=1", "a delay": ",rtt_ms=20"}, func(t *testing.T, data, up string) {
 		b := newBench(t, data, assignment(0, names(0, 2)))
 		b.pollTwo(30, window, withLight+up, withLight)
@@ -138,6 +141,7 @@ func TestKnownIssueANoisyLightThatStopsInItsFirstPollsLeavesItsLineHealthy(t *te
 }
 
 func TestANoisyLightWhoseUnchangedValuesAreLeftOutIsNotMissed(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]float64{"seldom": 0.03, "at times": 0.1, "often": 0.5}, func(t *testing.T, _ string, unchanged float64) {
 		b := newBench(t, "", assignment(0, names(0, 2)))
 		for level, poll := 0, 0; poll < 1000; poll++ {

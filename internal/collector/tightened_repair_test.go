@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The baseline has followed the fall, and only its anchor is still at the healthy level. A release's new profile tightens a tolerance too.
 func TestAFallThatATighterToleranceFindsEndsWithItsRepair(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, map[string]uint64{"1": 1, "2": 2, "3": 3, "4": 4}, func(t *testing.T, _ string, seed uint64) {
 		random, data := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
 		level := -10 - random.IntN(10)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // In each story L3 is faulty, and the config that hid that has been undone.
@@ -63,6 +65,7 @@ func TestAStateThatWasIgnoredInAMoveIsUnknownUntilItIsSent(t *testing.T) {
 
 // L3 falls under the first of some mistaken configs. Then come more of those, restarts, and moves with freshly stored anchors, in any order.
 func TestAToleratedFaultAlertsOnceItsConfigIsStrictAgain(t *testing.T) {
+	lengthy.Test(t)
 	seeds := map[string]uint64{}
 	for seed := range uint64(8) {
 		seeds[fmt.Sprint(seed)] = seed

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -106,6 +107,7 @@ func TestOnlyASightingOfHealthByOthersEndsADoubt(t *testing.T) {
 }
 
 func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, leave := range map[string]func(disk){
 		"as it was saved": func(disk) {},
@@ -132,6 +134,7 @@ func TestTheClusterCannotRaiseADoubtAboutAKnownLine(t *testing.T) {
 
 // Without its doubts, a collector cannot know that it has seen the line well. What the cluster keeps must show that.
 func TestAKnownLineIsWellAgainWithoutTheDoubts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -149,6 +152,7 @@ func TestAKnownLineIsWellAgainWithoutTheDoubts(t *testing.T) {
 }
 
 func TestARestartKeepsADoubtAndAWarmUp(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, windows := range map[string]time.Duration{"in doubt": 60, "warming up": 10} {
 		t.Run(name, func(t *testing.T) {
@@ -165,6 +169,7 @@ func TestARestartKeepsADoubtAndAWarmUp(t *testing.T) {
 }
 
 func TestARunThatIgnoresAFaultsMetricKeepsItsBaseline(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

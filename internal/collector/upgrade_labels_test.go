@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -64,6 +65,7 @@ func (b *bench) sendLabelled(windows int, up bool) []wire.Report {
 
 // The folder is what 0.4.0 left after 60 windows of these rows, and 10 of their faults. Never change it.
 func TestFaultsOfLabelledSeriesSurviveAnUpgrade(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, downtime := range []time.Duration{0, time.Hour} {
 		data := t.TempDir()

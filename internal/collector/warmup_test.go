@@ -6,10 +6,12 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // Lines come to a collector that has been running, and 100 of them break while it warms up on them.
 func TestAFaultLateInTheWarmUpIsNotLearnt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const known, coming, first = 1000, 500, 180_000_000
 	source := telemetry.Source{Seed: 6, Window: window, OneMetric: true}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // pollLight gives L0 a link's state and a light, beside a line that is well.
@@ -18,6 +19,7 @@ func (b *bench) pollLight(polls int, every time.Duration, metric string, up, dbm
 var lightPolls = map[string]time.Duration{"fast": window / 2, "slow": time.Minute}
 
 func TestALightAtExactlyZeroIsLitIfItsLinkIsUp(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
 		for _, metric := range []string{"input_power_instant", "rx_power_dbm"} {
 			data := t.TempDir()
@@ -66,6 +68,7 @@ func TestKnownIssueAModuleThatBeginsToMeasureItsLightAlerts(t *testing.T) {
 }
 
 func TestAFallUnderZeroDecibelsAlertsThoughNoLineHasBeenThere(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
 		for _, metric := range []string{"tx_power_dbm", "rx_power_dbm", "input_power_instant", "downstream_power_dbmv"} {
 			b := newBench(t, "", assignment(0, names(0, 2)))
@@ -79,6 +82,7 @@ func TestAFallUnderZeroDecibelsAlertsThoughNoLineHasBeenThere(t *testing.T) {
 
 // 0.5.0's profile had OpenConfig's input power as signed.
 func TestALightThatWasLearntAtZeroIsStillLitUnderNewTerms(t *testing.T) {
+	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
 		for up, want := range []string{`\?*\.+`, `.{0,12}A+`} {
 			data := t.TempDir()

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 	"github.com/quorvet/quorvet/internal/support/volatile"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 // Each run starts on any copy that was ever taken, stores a few terms, and is copied after each.
 func TestOnlyADiskWithEveryWriteOfTheLastRunIsTakenForIts(t *testing.T) {
+	lengthy.Test(t)
 	type copied struct {
 		disk vfs.FS
 		term uint64

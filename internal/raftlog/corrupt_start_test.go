@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestKnownIssueMostVotersThatMeetACorruptBlockAtTheirStartNeedARestore(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 3)
 	for _, n := range c.nodes {
 		check(t, n.raftLog.Load().replica.Load().store.db.Flush())

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -22,6 +23,7 @@ var rounds = flag.Int("rounds", 15, "how many faults TestFaultsUnderLoad deals")
 // The power fails before each operation on the disk in turn, and some of what
 // was not synced survives. That must never look like damage, or lose a synced write.
 func TestStoreSurvivesAPowerCutAtEveryOperation(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	type cut struct {
 		disk   vfs.FS
@@ -72,6 +74,7 @@ func TestStoreSurvivesAPowerCutAtEveryOperation(t *testing.T) {
 }
 
 func TestFaultsUnderLoad(t *testing.T) {
+	lengthy.Test(t)
 	c, random := startCluster(t, 5, 0), rand.New(rand.NewPCG(3, 4))
 	for round := range *rounds {
 		leader, other := c.leader(), c.nodes[1+random.Uint64N(5)]
@@ -109,6 +112,7 @@ func TestFaultsUnderLoad(t *testing.T) {
 
 // The fixture was written by the first release, and every later one must read it.
 func TestOpensTheFirstFormat(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	backup, err := os.ReadFile("testdata/v1.backup")
 	check(t, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -118,6 +119,7 @@ func (n *node) awaitRepair() {
 }
 
 func TestCorruptHistoryIsRefusedAndRepaired(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 3)
 	n := c.nodes[1]
 	n.rotHistory()
@@ -142,6 +144,7 @@ func TestScrubFindsWhatNobodyReads(t *testing.T) {
 }
 
 func TestDamagedDiskStaysWhileTheMajorityNeedsIt(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 3)
 	n := c.nodes[1]
 	n.rotHistory()
@@ -160,6 +163,7 @@ func TestDamagedDiskStaysWhileTheMajorityNeedsIt(t *testing.T) {
 }
 
 func TestTwoDamagedDisksOfThreeAreRepairedInTurn(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 3)
 	c.nodes[1].rotHistory()
 	c.nodes[2].rotHistory()
@@ -170,6 +174,7 @@ func TestTwoDamagedDisksOfThreeAreRepairedInTurn(t *testing.T) {
 }
 
 func TestStoreThatIsDamagedAtRestIsRebuilt(t *testing.T) {
+	lengthy.Test(t)
 	for _, part := range []string{".log", "MANIFEST", ".sst", "OPTIONS"} {
 		t.Run(part, func(t *testing.T) {
 			c := startWithHistory(t, 3)
@@ -207,6 +212,7 @@ func TestOnlyCopyIsKept(t *testing.T) {
 }
 
 func TestFullDiskStopsTheReplica(t *testing.T) {
+	lengthy.Test(t)
 	for name, kind := range map[string]errorfs.OpKind{
 		"write": errorfs.OpFileWrite, "sync": errorfs.OpFileSyncData, "create": errorfs.OpCreate,
 	} {
@@ -252,6 +258,7 @@ func (n *node) stall() *sync.RWMutex {
 }
 
 func TestLeaderWithAStuckDiskHandsOver(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	gates := map[*node]*sync.RWMutex{}
@@ -302,6 +309,7 @@ func TestStoreWithAHoleIsRefused(t *testing.T) {
 }
 
 func TestASlowDiskDelaysNoReadAndCountsForNoCommit(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	var stuck [4]atomic.Bool

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // startSmall starts a cluster that is going to grow. Its list of members, which each node starts from, stays as it is.
@@ -53,6 +54,7 @@ func (n *node) awaitsVoter(id uint64) {
 }
 
 func TestASoleVotersOldDiskWaitsForTheNewerMembers(t *testing.T) {
+	lengthy.Test(t)
 	for name, remembers := range map[string]bool{"that it remembers": true, "that its folder lists": false} {
 		t.Run(name, func(t *testing.T) {
 			c := startSmall(t, 1, remembers)
@@ -84,6 +86,7 @@ func grownWithoutTheThird(t *testing.T) (c *cluster, old vfs.FS) {
 }
 
 func TestOldAndEmptyDisksDoNotFoundTheSmallerClusterAgain(t *testing.T) {
+	lengthy.Test(t)
 	c, old := grownWithoutTheThird(t)
 	c.nodes[1].disk = old
 	c.nodes[2].wipe()
@@ -96,6 +99,7 @@ func TestOldAndEmptyDisksDoNotFoundTheSmallerClusterAgain(t *testing.T) {
 }
 
 func TestVouchRevivesAVoterThatMissedTheGrowth(t *testing.T) {
+	lengthy.Test(t)
 	c, _ := grownWithoutTheThird(t)
 	for _, id := range []uint64{3, 4, 5} {
 		c.nodes[id].start()
@@ -105,6 +109,7 @@ func TestVouchRevivesAVoterThatMissedTheGrowth(t *testing.T) {
 }
 
 func TestAnEmptyDiskCannotBeVouchedFor(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	c.nodes[3].stop()
 	c.proposeMany(20)
@@ -121,6 +126,7 @@ func TestAnEmptyDiskCannotBeVouchedFor(t *testing.T) {
 }
 
 func TestAnEmptyDiskRejoinsAfterItsSeedsHaveLeft(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 3, false)
 	c.grow(5)
 	for _, id := range []uint64{2, 3} {
@@ -132,6 +138,7 @@ func TestAnEmptyDiskRejoinsAfterItsSeedsHaveLeft(t *testing.T) {
 }
 
 func TestAConfirmedRemovalOutlastsTheLeadersDisk(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 4, false)
 	gone := c.follower()
 	check(t, c.onLeader(func(ctx context.Context, l *Log) error { return l.RemoveMember(ctx, gone.id) }))
@@ -148,6 +155,7 @@ func TestAConfirmedRemovalOutlastsTheLeadersDisk(t *testing.T) {
 
 // The operator has had no answer, so the member that was to leave still runs.
 func TestARemovalThatIsCutShortOutlastsTheLeadersDisk(t *testing.T) {
+	lengthy.Test(t)
 	for name, all := range map[string]bool{"in a power cut of all": true, "while the others run": false} {
 		t.Run(name, func(t *testing.T) {
 			c := startSmall(t, 4, true)
@@ -171,6 +179,7 @@ func TestARemovalThatIsCutShortOutlastsTheLeadersDisk(t *testing.T) {
 }
 
 func TestMembersThatLeftAreNotWaitedFor(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 3, true)
 	for _, id := range []uint64{3, 2} {
 		check(t, c.onLeader(func(ctx context.Context, l *Log) error { return l.RemoveMember(ctx, id) }))
@@ -183,6 +192,7 @@ func TestMembersThatLeftAreNotWaitedFor(t *testing.T) {
 
 // Nothing on a machine that has gone back whole tells it of the growth.
 func TestAForkGivesWayWhenANewerMemberReachesIt(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 1, false)
 	n, old := c.nodes[1], c.nodes[1].copyDisk()
 	c.grow(3)
@@ -200,6 +210,7 @@ func TestAForkGivesWayWhenANewerMemberReachesIt(t *testing.T) {
 }
 
 func TestADiskFromBeforeARestoreNeverRunsAlone(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 1, true)
 	n, old, backup := c.nodes[1], c.nodes[1].copyDisk(), c.backup()
 	n.stop()
@@ -221,6 +232,7 @@ func TestADiskFromBeforeARestoreNeverRunsAlone(t *testing.T) {
 
 // A cluster of one that never grew has the very same folder, and hears from nobody either. It must serve.
 func TestLimitASoleVoterWhoseWholeFolderGoesBackRunsAlone(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 1, false)
 	n, old := c.nodes[1], c.nodes[1].copyDisk()
 	c.grow(3)

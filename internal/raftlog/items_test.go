@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -26,6 +27,7 @@ func (n *node) read(reverse bool) (seqs []uint64, err error) {
 }
 
 func TestABlockThatIsCorruptOnEveryVoterStopsNoBackup(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 1)
 	n, want := c.nodes[1], []Gap{{history, 3, 4}}
 	n.rotHistory()
@@ -52,6 +54,7 @@ func TestABlockThatIsCorruptOnEveryVoterStopsNoBackup(t *testing.T) {
 }
 
 func TestASoleVoterIsRepairedFromWhatItsMachineHolds(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
 	n.machine.third.Store(new(c.acknowledged[3]))
@@ -66,6 +69,7 @@ func TestASoleVoterIsRepairedFromWhatItsMachineHolds(t *testing.T) {
 }
 
 func TestABackupTakesFromPeersWhatItsOwnDiskHides(t *testing.T) {
+	lengthy.Test(t)
 	c, release := damageTwoLevels(t, func(Tx, []byte) error { return nil })
 	defer release()
 	for _, n := range c.nodes {
@@ -85,6 +89,7 @@ func TestABackupTakesFromPeersWhatItsOwnDiskHides(t *testing.T) {
 
 // Each store has small items with numbers far apart, in several levels, with expiries and restarts in between.
 func TestACorruptBlockHidesOnlyItsOwnItems(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -177,6 +182,7 @@ func TestABackupIsCompressed(t *testing.T) {
 
 // The corrupt table overlaps every later one, so no compaction can take them out of the newest level. With Pebble's defaults, this hangs.
 func TestWritesGoOnWhileACorruptBlockStopsCompactions(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	disk, value := memdisk.New(), noise(1<<10, 1)
 	f, err := openFolder(disk, "/data", testCluster)
@@ -203,6 +209,7 @@ func TestWritesGoOnWhileACorruptBlockStopsCompactions(t *testing.T) {
 }
 
 func TestABackupIncludesOnlyThoseOfItsOwnPast(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 1, 0)
 	var files [][]byte
 	next := func() Contents {

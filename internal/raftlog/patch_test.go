@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // keyedCluster has three voters, whose commands write numbered keys. want has what those should hold.
@@ -112,6 +114,7 @@ func (n *node) visitBackup(visit func(key, value []byte) bool) error {
 }
 
 func TestVotersWithDifferentCorruptKeysGiveBackupsAndAreRepaired(t *testing.T) {
+	lengthy.Test(t)
 	for name, scene := range map[string]struct {
 		prefix  string
 		version int
@@ -148,6 +151,7 @@ func TestVotersWithDifferentCorruptKeysGiveBackupsAndAreRepaired(t *testing.T) {
 }
 
 func TestAPatchFollowsTheWritesSinceItWasBorrowed(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithKeys(t, "key")
 	c.nodes[3].stop() // The first then cannot give up its disk.
 	c.write(42, 43, 0)
@@ -167,6 +171,7 @@ func TestAPatchFollowsTheWritesSinceItWasBorrowed(t *testing.T) {
 }
 
 func TestKeysThatAreCorruptOnEveryVoterFailABackup(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithKeys(t, "key")
 	defer c.hold()()
 	for _, n := range c.nodes {
@@ -181,6 +186,7 @@ func TestKeysThatAreCorruptOnEveryVoterFailABackup(t *testing.T) {
 func (*journal) Spares(lost LostKeys) bool { return bytes.HasPrefix(lost.From, []byte("spare")) }
 
 func TestABackupNamesTheSpareKeysThatAreCorruptOnEveryVoterAndHasTheRest(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithKeys(t, "spare")
 	defer c.hold()()
 	for _, n := range c.nodes {
@@ -212,10 +218,12 @@ func (*journal) Unmirrored() iter.Seq2[string, string] {
 }
 
 func TestHeldKeysThatAreCorruptOnEveryVoterAreBackedUpAndRepaired(t *testing.T) {
+	lengthy.Test(t)
 	startWithKeys(t, "held").expectRescue()
 }
 
 func TestMirroredKeysThatAreCorruptOnEveryVoterAreBackedUpAndRepaired(t *testing.T) {
+	lengthy.Test(t)
 	c, random := startWithKeys(t, "mirrored"), rand.New(rand.NewPCG(1, 2))
 	for version := range 9 {
 		from := 41 + random.IntN(10)

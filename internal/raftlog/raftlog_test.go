@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func noise(size int, seed byte) []byte {
@@ -20,6 +22,7 @@ func noise(size int, seed byte) []byte {
 }
 
 func TestReplicatesCommandsOfAnySize(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 1)
 	for _, size := range []int{0, 1, 1 << 20, 1<<20 + 1, 9 << 20} {
 		c.propose(noise(size, 1))
@@ -34,6 +37,7 @@ func TestReplicatesCommandsOfAnySize(t *testing.T) {
 }
 
 func TestSoleVoterRestartsAlone(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 1, 0)
 	c.proposeMany(20)
 	c.cutPower(c.nodes[1])
@@ -63,6 +67,7 @@ func TestTokenIsSpentAndEmptyDisksFoundNothing(t *testing.T) {
 }
 
 func TestLeadershipEndsWhenCutOff(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	old := c.leader()
 	term, err := old.raftLog.Load().Lead(t.Context())
@@ -78,6 +83,7 @@ func TestLeadershipEndsWhenCutOff(t *testing.T) {
 }
 
 func TestPowerCutOfAllLosesNothing(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 5, 0)
 	for range 3 {
 		c.proposeMany(50)
@@ -89,6 +95,7 @@ func TestPowerCutOfAllLosesNothing(t *testing.T) {
 
 // In each case the commands are on a bare majority, and two of those three then forget them.
 func TestMinorityOfDisksForgets(t *testing.T) {
+	lengthy.Test(t)
 	for name, forget := range map[string]func(n *node, old vfs.FS){
 		"old":           func(n *node, old vfs.FS) { n.disk = old },
 		"empty":         func(n *node, _ vfs.FS) { n.wipe() },
@@ -118,6 +125,7 @@ func TestMinorityOfDisksForgets(t *testing.T) {
 }
 
 func TestRestartsWithOneVoterGone(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 5, 0)
 	c.nodes[5].kill()
 	for id := range uint64(4) {
@@ -132,6 +140,7 @@ func TestRestartsWithOneVoterGone(t *testing.T) {
 }
 
 func TestOneVouchServesAllSurvivors(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 5, 0)
 	c.proposeMany(20)
 	c.cutPower(c.running()...)
@@ -148,6 +157,7 @@ func TestOneVouchServesAllSurvivors(t *testing.T) {
 }
 
 func TestSlowApplyHoldsUpNothingElse(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	stuck, entered, release := c.follower(), make(chan struct{}, 16), make(chan struct{})
 	stuck.machine.hook.Store(new(func(Tx, []byte) error { entered <- struct{}{}; <-release; return nil }))
@@ -172,6 +182,7 @@ func TestSlowApplyHoldsUpNothingElse(t *testing.T) {
 }
 
 func TestMachineErrorStopsTheReplica(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	n, broken := c.follower(), errors.New("unknown command")
 	l := n.raftLog.Load()
@@ -188,6 +199,7 @@ func TestMachineErrorStopsTheReplica(t *testing.T) {
 }
 
 func TestEveryMemberIsReplaced(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	c.proposeMany(20)
 	for id := range uint64(3) {

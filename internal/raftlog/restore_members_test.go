@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func voters(ids ...uint64) (members []Member) {
@@ -64,6 +65,7 @@ func TestARefusedRestoreLeavesOldDataToTheBuildThatWroteIt(t *testing.T) {
 
 // A wrong clock can make the earlier restore look like the later.
 func TestARestoreOfANewerBackupIsNotGivenUpForAnOlder(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	older := c.backup()
 	c.proposeMany(20)
@@ -95,6 +97,7 @@ func TestARestoreOfANewerBackupIsNotGivenUpForAnOlder(t *testing.T) {
 
 // A cluster of three has grown to five since the backup, and only its first two machines are left.
 func TestARestoreWithoutMostOfTheLastVotersTakesTheOperatorsOwnList(t *testing.T) {
+	lengthy.Test(t)
 	c := startSmall(t, 3, true)
 	backup := c.backup()
 	c.grow(5)

@@ -14,10 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
 func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
+	lengthy.Test(t)
 	meetDamage := func(n *node) {
 		if err := n.readAll(); !errors.Is(err, ErrDamaged) {
 			n.c.t.Fatalf("reading a corrupt block of member %d returned %v", n.id, err)
@@ -55,6 +57,7 @@ func TestVotersThatAreAllDamagedInDifferentBlocksAreRepaired(t *testing.T) {
 }
 
 func TestASalvageIsFinishedAfterAPowerCut(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
 	n.stop()
@@ -79,6 +82,7 @@ func TestScrubFindsWhatTheCacheHides(t *testing.T) {
 }
 
 func TestFailedStartsLeaveNoMoreThanOneDoes(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
 	n.stop()
@@ -109,6 +113,7 @@ func TestFailedStartsLeaveNoMoreThanOneDoes(t *testing.T) {
 
 // The builds that read only version 1 would drop what they do not know of the state.
 func TestWhatThisBuildHasWrittenIsNotLabelledVersion1(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := newCluster(t, 1, 0)
 	n := c.nodes[1]
@@ -139,6 +144,7 @@ func TestTidyingThatMeetsACorruptBlockCostsNoDisk(t *testing.T) {
 }
 
 func TestAReplicaStartsWithACorruptBlockOfHistory(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 1)
 	n := c.nodes[1]
 	n.rotHistory()
@@ -180,6 +186,7 @@ func damageTwoLevels(t *testing.T, first func(Tx, []byte) error) (c *cluster, re
 
 // A read begins with the first block of every newer table in its range.
 func TestCorruptBlocksInDifferentLevelsAreRepaired(t *testing.T) {
+	lengthy.Test(t)
 	c, release := damageTwoLevels(t, func(Tx, []byte) error { return nil })
 	release()
 	for _, n := range c.nodes {
@@ -190,6 +197,7 @@ func TestCorruptBlocksInDifferentLevelsAreRepaired(t *testing.T) {
 
 // One table must not hold both an expiry and new items, since it would reach back to the oldest.
 func TestACorruptBlockInATableWithAnExpiryHidesNoOlderItems(t *testing.T) {
+	lengthy.Test(t)
 	c, release := damageTwoLevels(t, func(tx Tx, _ []byte) error { tx.Trim(history, 1); return nil })
 	readable := 0
 	for _, n := range c.nodes {
@@ -208,6 +216,7 @@ func TestACorruptBlockInATableWithAnExpiryHidesNoOlderItems(t *testing.T) {
 }
 
 func TestAStoreThatWasSetAsideLendsTheLastGoodCopyOfABlock(t *testing.T) {
+	lengthy.Test(t)
 	c := startWithHistory(t, 3)
 	for id, n := range c.nodes {
 		n.rotItem(3 * min(id, 2))

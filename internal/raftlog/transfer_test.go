@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/memdisk"
 )
 
@@ -122,6 +123,7 @@ func TestImageSendsWhatIsLackingAndShowsNothingUntilInstalled(t *testing.T) {
 }
 
 func TestReplicaCatchesUpAfterTheLogIsCompacted(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	n := c.follower()
 	behind := n.status().Applied
@@ -142,6 +144,7 @@ func TestReplicaCatchesUpAfterTheLogIsCompacted(t *testing.T) {
 
 // No leader can be elected until one of the two has copied the third's state and log.
 func TestReplicasCatchUpWithoutALeader(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	behind, emptied := c.nodes[1], c.nodes[2]
 	behind.stop()
@@ -166,6 +169,7 @@ func (n *node) restore(backup []byte, commands ...[]byte) error {
 }
 
 func TestRestoreFoundsAClusterThatOldDisksCannotJoin(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 5, 0)
 	c.proposeMany(20)
 	c.agree()
@@ -202,6 +206,7 @@ func TestRestoreFoundsAClusterThatOldDisksCannotJoin(t *testing.T) {
 }
 
 func TestADiskFromAnEarlierRestoreOfTheSameBackupCannotJoin(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 0)
 	backup, kept := c.backup(), c.nodes[1]
 	restore := func(nodes ...*node) {
@@ -229,6 +234,7 @@ func TestADiskFromAnEarlierRestoreOfTheSameBackupCannotJoin(t *testing.T) {
 }
 
 func TestAnyVoterCanBeTheOneRestored(t *testing.T) {
+	lengthy.Test(t)
 	c := startCluster(t, 3, 1)
 	c.proposeMany(20)
 	c.agree()

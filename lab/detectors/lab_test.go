@@ -4,9 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestTheImportanceSamplerMatchesAKnownTail(t *testing.T) {
+	lengthy.Test(t)
 	const trials, gaussianAt1e12 = 200_000, 7.034
 	kinds, _ := population{Noise: []string{"gaussian"}}.kinds()
 	tilted, random, chance := newTilt(kinds[0]), rand.New(rand.NewPCG(1, 1)), 0.0

@@ -8,11 +8,13 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The former tracker is that of the releases. It runs until some moment amid outages, from which the network stays as it is.
 func TestTheReleasesIncidentsCarryOnUnderTheirNumbersWithNoNewPage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	carried := 0
 	for seed := range uint64(40) {

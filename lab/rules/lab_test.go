@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func named(names ...string) []contender {
@@ -46,6 +47,7 @@ func TestTheLabReproducesTheFDROfBH(t *testing.T) {
 }
 
 func TestAttacksBreakTheUnsafeRulesAndNotTheDefault(t *testing.T) {
+	lengthy.Test(t)
 	for _, attack := range []struct {
 		scene  scene
 		broken []string
@@ -64,6 +66,7 @@ func TestAttacksBreakTheUnsafeRulesAndNotTheDefault(t *testing.T) {
 }
 
 func TestTheDefaultPaysAtMostSixTenthsOfASigma(t *testing.T) {
+	lengthy.Test(t)
 	p := prices(target, named(startName, defaultName), 1, 2)
 	if start, shipped := estimateOf(p[0]).mean, estimateOf(p[1]).mean; start < 0.8 || shipped > 0.6 {
 		t.Errorf("the starting rule pays %.2f, and the default %.2f", start, shipped)
@@ -71,6 +74,7 @@ func TestTheDefaultPaysAtMostSixTenthsOfASigma(t *testing.T) {
 }
 
 func TestReplayFailsOnlyPastThePromise(t *testing.T) {
+	lengthy.Test(t)
 	const lines, collectors = 20_000, 6 * perLine
 	f, err := newFleet(lines, collectors)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/trial/story"
 )
 
@@ -68,6 +69,7 @@ func TestFaultsChangeOnlyTheStoriesThatHaveThem(t *testing.T) {
 }
 
 func TestAPlainCollapsePassesThroughTheProgram(t *testing.T) {
+	lengthy.Test(t)
 	var out strings.Builder
 	if err := try(&out, options{Seed: 1, Pattern: regexp.MustCompile(`^snr-white/lines=200,poll=1,.*,five$`)}); err != nil {
 		t.Fatal(err)

@@ -23,6 +23,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,6 +42,7 @@ type fixture struct {
 }
 
 func TestEveryFixtureStillOpens(t *testing.T) {
+	lengthy.Test(t)
 	archives := must.Get(filepath.Glob("testdata/*.zip"))
 	if len(archives) == 0 {
 		t.Fatal("there is no fixture")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -48,6 +49,7 @@ func (s *scale) Submit(_ context.Context, command state.Command) ([]byte, error)
 
 // Windows wait while an edit is applied. A page of facts is about 1,000 bytes.
 func TestALargeEditInAnyOrderRewritesNoPageForEachRow(t *testing.T) {
+	lengthy.Test(t)
 	s := &scale{meter: newMeter(t)}
 	planner := New(s.store, s, s.logger)
 	for _, perIP := range []int{1, 100} {
@@ -75,6 +77,7 @@ func (g *gauge) Submit(ctx context.Context, command state.Command) ([]byte, erro
 
 // Heartbeats wait behind a large entry of the log.
 func TestALargeEditsGuardGoesInPiecesToo(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	g := &gauge{meter: newMeter(t)}
 	planner, stale := New(g.store, g, g.logger), state.WithPosition(t.Context(), g.store.Position())

@@ -24,6 +24,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -285,6 +286,7 @@ func (c *carrier) members(committee int) (names []string) {
 var oneMetric = telemetry.Source{Seed: 1, OneMetric: true}
 
 func TestFaultsOutliveTheClosingOfTheirCommittee(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 200, Collectors: 6}, oneMetric, 8, 8, func(c *carrier) {
 		c.liars.Store(c.members(1)[1], true)
 		c.change(client.ChangeRequest{Remove: c.members(1)[:1]}, 100)
@@ -293,6 +295,7 @@ func TestFaultsOutliveTheClosingOfTheirCommittee(t *testing.T) {
 }
 
 func TestFaultsOutliveTheLossOfEveryBaseline(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 4, 4, func(c *carrier) {
 		c.expect(70, c.faulty, c.off, nil)
 		c.stopAll()
@@ -308,6 +311,7 @@ func TestFaultsOutliveTheLossOfEveryBaseline(t *testing.T) {
 
 // A new collector cannot tell a line that died from one that never answered.
 func TestADeadLineAlertsAfterAMove(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 6}, oneMetric, 1, 1, func(c *carrier) {
 		died, unreachable := []string{"line-1", "line-2", "line-3", "line-4", "line-5", "line-6"}, []string{"line-7", "line-8", "line-9", "line-10"}
 		for _, line := range unreachable {

@@ -11,11 +11,13 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // In every window of a rotation, three lines are added and one is retired. So most committees are edited in every window.
 func TestEditsInEveryWindowOfARotationCostOtherLinesNothing(t *testing.T) {
+	lengthy.Test(t)
 	const lines = 150
 	onCarrier(t, simcluster.Config{Lines: lines, Collectors: 6, PerLine: 3}, oneMetric, 2, 0, func(c *carrier) {
 		c.begin(client.ChangeRequest{Rotate: true})
@@ -59,6 +61,7 @@ func TestEditsInEveryWindowOfARotationCostOtherLinesNothing(t *testing.T) {
 
 // An acceptance drops the line's anchors, and the report that is on its way still has the fault.
 func TestALineThatIsRetiredJustAfterItsAcceptanceComesBackHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, after := range []int{0, 5} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {

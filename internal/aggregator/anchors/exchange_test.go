@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -178,6 +179,7 @@ func typical(seat int, line uint32) (anchors []anchor.Anchor) {
 // member, so every poll runs to its end. The lines all warm up together, just as a pass has begun.
 // The members of a committee are few, since their number changes the work and not the pace.
 func TestAFullSizeFleetIsStoredWithinFifteenMinutes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const committees, lines = 191, 191 * 3503

@@ -14,11 +14,13 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Each region's config ignores the other's metric. A collector has only its present region's, so it drops every sample of its coming lines.
 func TestRegionalConfigsStallNoChangeAcrossRegions(t *testing.T) {
+	lengthy.Test(t)
 	metrics := map[string]string{"north": "snr_margin_db", "south": "rx_power_dbm"}
 	config := simcluster.Config{Aggregators: 1, LinesFile: []byte("line,region,node,port\n"), CollectorsFile: []byte("collector,region,reaches\n"), Log: io.Discard}
 	for i := range 24 { // The new key is random, and leaves all in their regions once in 343,000 times.
@@ -64,6 +66,7 @@ func TestRegionalConfigsStallNoChangeAcrossRegions(t *testing.T) {
 
 // The liar has the first member asked while only that one is fed. It then has nothing new to say once the second has levels too.
 func TestOneLiarCannotKeepAnchorsFromBeingStored(t *testing.T) {
+	lengthy.Test(t)
 	for name, stirs := range map[string]bool{"quiet": false, "stirring": true} {
 		t.Run(name, func(t *testing.T) {
 			onPlot(t, 3, 1, false, always(abstains), func(p *plot) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/anchor"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // learnt returns what one collector offers of some lines at 20 dB, after so many polls with its own noise.
@@ -36,6 +37,7 @@ func learnt(seed uint64, lines, polls int) (offers [][]anchor.Anchor) {
 
 // The others are silent, so each honest member must agree with all the rest.
 func TestABareMajorityOfHonestMembersAgreeOnAnAnchor(t *testing.T) {
+	lengthy.Test(t)
 	const lines = 300
 	for _, majority := range []int{2, 3, 11} {
 		for _, polls := range []int{22, 60, 110, 400} {

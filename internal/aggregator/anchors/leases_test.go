@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -110,6 +111,7 @@ func (l *leasing) lease(network int, lines ...string) (edit client.InventoryEdit
 }
 
 func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, begin := range outages {
 		// The operator has 5 s from the outage's end. With no lag, it sends the addresses at once, and again until they are taken.
@@ -120,6 +122,7 @@ func TestALineThatGetsANewAddressDuringAnOutageDoesNotAlert(t *testing.T) {
 }
 
 func TestNoSilenceOfAnOldAddressAlertsAfterAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { leaveAnAddress(t, seed) })
@@ -150,6 +153,7 @@ func leaveAnAddress(t *testing.T, seed uint64) {
 
 // The voters take the addresses at once, but no collector hears of them.
 func TestALineThatGetsANewAddressWhileAllMergersAreDownDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	powerOff := func(c *carrier) func() {
 		for _, merger := range c.Aggregators[3:] {
 			merger.PowerOff()
@@ -165,6 +169,7 @@ func TestALineThatGetsANewAddressWhileAllMergersAreDownDoesNotAlert(t *testing.T
 
 // The mergers speak of an outage, so the collectors hold their reports past the cutoff of a window that closed just before.
 func TestAHoldLosesNoFaultAfterAllMergersWereCutOff(t *testing.T) {
+	lengthy.Test(t)
 	leaseInAnOutage(t, 7, func(c *carrier) func() {
 		var heals []func()
 		for _, merger := range c.Aggregators[3:] {
@@ -206,6 +211,7 @@ func leaseInAnOutage(t *testing.T, mergers int, begin func(*carrier) func(), len
 
 // Its probes and its undated edit are just those of a line that was well at its new address throughout.
 func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testing.T) {
+	lengthy.Test(t)
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		time.AfterFunc(time.Minute, c.crashFirst(2))
 		network.addresses.Delete("line-3")
@@ -220,6 +226,7 @@ func TestLimitALineThatDiesInAnOutageAndReturnsAtANewAddressIsOnlyBlind(t *testi
 }
 
 func TestADatedLeaseKeepsTheAlertsOfALineThatDiedInAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		dated := func(pool int, line string) client.LinePut {
 			put := network.lease(pool, line).Put[0]
@@ -240,6 +247,7 @@ func TestADatedLeaseKeepsTheAlertsOfALineThatDiedInAnOutage(t *testing.T) {
 }
 
 func TestAStrangerDoesNotAnswerForADeadLineDuringAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		old, _ := network.addresses.LoadAndDelete("line-3")
 		network.strangers.Store(old, true)

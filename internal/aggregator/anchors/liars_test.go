@@ -22,6 +22,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -192,6 +193,7 @@ func (p *plot) quarantine() {
 
 // An honest member dies, and some lines fall. A learner then takes its place, while the liars do as they like.
 func TestNoStrategyOfLiarsTeachesALearnerAFault(t *testing.T) {
+	lengthy.Test(t)
 	for i, story := range []struct {
 		perLine int
 		how     string
@@ -266,6 +268,7 @@ func TestNoStrategyOfLiarsTeachesALearnerAFault(t *testing.T) {
 
 // Its collectors are all learners, so no liar can claim to know better.
 func TestNoStrategyOfLiarsBlindsANewCluster(t *testing.T) {
+	lengthy.Test(t)
 	for i, perLine := range []int{3, 5, 7, 21} {
 		for seed := range liarSeeds() {
 			t.Run(fmt.Sprint(perLine, seed), func(t *testing.T) {
@@ -288,6 +291,7 @@ func TestNoStrategyOfLiarsBlindsANewCluster(t *testing.T) {
 
 // Both honest members measure the same healthy levels, but one of them has lost its disk.
 func TestKnownIssueOneLiarKeepsLinesWithNoAnchorsBlind(t *testing.T) {
+	lengthy.Test(t)
 	onPlot(t, 3, 1, true, always(floods), func(p *plot) {
 		all := lineNames(0, plotLines)
 		p.skip(detect.WarmUp + 8)
@@ -310,6 +314,7 @@ func TestKnownIssueOneLiarKeepsLinesWithNoAnchorsBlind(t *testing.T) {
 const renewal = 24
 
 func TestAFloodDoesNotBlindLearnersThatMeasureAsTheirAnchorsSay(t *testing.T) {
+	lengthy.Test(t)
 	onPlot(t, 5, 1, false, always(floods), func(p *plot) {
 		p.skip(3 * detect.WarmUp)
 		for _, name := range p.honest {
@@ -323,6 +328,7 @@ func TestAFloodDoesNotBlindLearnersThatMeasureAsTheirAnchorsSay(t *testing.T) {
 
 // The learner's links give verdicts, so these lines are not blind when they fall.
 func TestAFaultThatBeginsInALearnersWarmUpIsNeverHidden(t *testing.T) {
+	lengthy.Test(t)
 	onPlot(t, 5, 1, true, always(hides), func(p *plot) {
 		p.failInTheWarmUpOfTwoLearners()
 		p.skip(1)
@@ -349,6 +355,7 @@ func (p *plot) failInTheWarmUpOfTwoLearners() {
 // The fault never alerts: two members report it, two hide it, and one is down. Then all three honest ones start on empty disks.
 // These liars answer no poll. Ones that offered the fault's level would have it stored, since nobody is left who knows better.
 func TestAFaultThatLiarsHideIsBlindOnceItsWitnessesAreGone(t *testing.T) {
+	lengthy.Test(t)
 	onPlot(t, 5, 1, false, always(hides), func(p *plot) {
 		p.skip(detect.WarmUp + 8)
 		p.stops[p.honest[0]]()

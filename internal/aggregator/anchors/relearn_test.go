@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -100,6 +101,7 @@ func (s *signals) levels(line string, _ int64) map[string]float64 {
 var three = simcluster.Config{Lines: 20, Collectors: 3}
 
 func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
+	lengthy.Test(t)
 	for _, wiped := range []int{2, 3} {
 		t.Run(fmt.Sprint(wiped), func(t *testing.T) {
 			var snr signals
@@ -124,6 +126,7 @@ func TestAFaultThatBeginsWhileALineIsRelearntAlerts(t *testing.T) {
 }
 
 func TestADelayThatRisesWhileALineIsRelearntAlerts(t *testing.T) {
+	lengthy.Test(t)
 	var risen atomic.Bool
 	onPolled(t, three, func(line string, _ int64) map[string]float64 {
 		return map[string]float64{"rtt_ms": map[bool]float64{false: 10.5, true: 200.5}[line == "line-3" && risen.Load()]}
@@ -137,6 +140,7 @@ func TestADelayThatRisesWhileALineIsRelearntAlerts(t *testing.T) {
 }
 
 func TestAnAcceptedLevelOutlivesTheLossOfEveryBaseline(t *testing.T) {
+	lengthy.Test(t)
 	var snr signals
 	onPolled(t, three, snr.levels, func(c *carrier) {
 		snr.Store("line-3", 8.5)
@@ -150,6 +154,7 @@ func TestAnAcceptedLevelOutlivesTheLossOfEveryBaseline(t *testing.T) {
 
 // Neither fault lasts long enough to be explained, and both have relapsed.
 func TestAFaultWhoseBaselinesAreLostIsJudgedByItsAnchor(t *testing.T) {
+	lengthy.Test(t)
 	var snr signals
 	var shorter atomic.Bool
 	onPolled(t, three, func(line string, window int64) map[string]float64 {
@@ -179,6 +184,7 @@ func TestAFaultWhoseBaselinesAreLostIsJudgedByItsAnchor(t *testing.T) {
 
 // The old collectors are some way apart.
 func TestADelayIsRepairedAfterAMoveFromCollectorsAtManyDistances(t *testing.T) {
+	lengthy.Test(t)
 	for name, story := range map[string]struct {
 		apart, heirs float64
 		metric       string
@@ -237,6 +243,7 @@ func onApart(t *testing.T, slower *sync.Map, test func(c *carrier, wipe func()))
 
 // Two lines have faults in their delays, and one is repaired unseen.
 func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart(t *testing.T) {
+	lengthy.Test(t)
 	var slower sync.Map
 	onApart(t, &slower, func(c *carrier, wipe func()) {
 		slower.Store("line-1", 100.0)
@@ -251,6 +258,7 @@ func TestLinesAreWellAfterLostDisksThoughTheirCollectorsAreAFewMillisecondsApart
 
 // The first line's fault comes and goes, and the next two are within the allowance for distance.
 func TestCollectorsThatDifferOnADelaySeeItsRepairAfterLostDisks(t *testing.T) {
+	lengthy.Test(t)
 	var slower sync.Map
 	onApart(t, &slower, func(c *carrier, wipe func()) {
 		slower.Store("line-2", 40.0)
@@ -275,6 +283,7 @@ func TestCollectorsThatDifferOnADelaySeeItsRepairAfterLostDisks(t *testing.T) {
 
 // An undeclared metric may depend on who measures it, so only the collectors that measured its anchor can tell a fault.
 func TestAnUndeclaredMetricThatChangesUnseenAlertsUnlessItsCollectorsAreNew(t *testing.T) {
+	lengthy.Test(t)
 	var hot sync.Map
 	onPolled(t, three, func(line string, _ int64) map[string]float64 {
 		level, _ := hot.LoadOrStore(line, 20.5)

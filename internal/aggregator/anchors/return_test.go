@@ -8,9 +8,11 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAProbedLineThatReturnsToItsCollectorsIsJudgedByItsAnchors(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, three, oneMetric, 1, 0, func(c *carrier) {
 		var delays sync.Map // in seconds, or 0 for a dead line
 		c.forget(three.Lines)

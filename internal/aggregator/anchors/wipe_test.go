@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -27,6 +28,7 @@ func (c *carrier) wipe() {
 }
 
 func TestAYoungFaultOutlivesTheLossOfEveryBaseline(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 4, 4, func(c *carrier) {
 		c.wipe()
 		c.expect(10, c.faulty, c.off, nil)
@@ -34,6 +36,7 @@ func TestAYoungFaultOutlivesTheLossOfEveryBaseline(t *testing.T) {
 }
 
 func TestASecondFaultOutlivesTheLossOfEveryBaseline(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 1, 1, func(c *carrier) {
 		c.probed.Store(true)
 		c.skip(5)
@@ -50,6 +53,7 @@ func TestASecondFaultOutlivesTheLossOfEveryBaseline(t *testing.T) {
 
 // Neither fault lasts long enough to be handed over, and the acceptance has dropped their reserves.
 func TestOnlyALineThatKeptAlertingStaysBlindWithoutItsBaselines(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 1, 1, func(c *carrier) {
 		once, twice := "line-1", "line-2"
 		must.Do(c.operator.Accept(c.t.Context(), client.Acceptance{Lines: []string{once, twice}}))
@@ -80,6 +84,7 @@ func (c *carrier) earlyFault() {
 
 // The second fault follows the first with no well window between. The delays cover a whole turn.
 func TestAnEarlyAnswerHidesNoSecondFault(t *testing.T) {
+	lengthy.Test(t)
 	for delay := 0; delay < 32; delay += 8 {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 1, 1, func(c *carrier) {
@@ -98,6 +103,7 @@ func TestAnEarlyAnswerHidesNoSecondFault(t *testing.T) {
 
 // The level is warm, and has fallen, too soon before the wipe for anybody to be asked.
 func TestAnEarlyAnswerDoesNotVouchForALineThatWasStillAlerting(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 100, Collectors: 3}, oneMetric, 1, 1, func(c *carrier) {
 		c.earlyFault()
 		c.skip(detect.WarmUp - 6)
@@ -110,6 +116,7 @@ func TestAnEarlyAnswerDoesNotVouchForALineThatWasStillAlerting(t *testing.T) {
 
 // Two of five see nothing wrong, and two see the fault. The fifth has lost its disk.
 func TestALearnerDoesNotSideWithLiars(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 5, PerLine: 5}, oneMetric, 1, 1, func(c *carrier) {
 		names := c.CollectorNames()
 		c.set(telemetry.Healthy, slices.Concat(c.faulty, c.off)...)
@@ -130,6 +137,7 @@ func TestALearnerDoesNotSideWithLiars(t *testing.T) {
 
 // Nobody can tell such an alert from one by chance.
 func TestABriefAlertEarlyInAMoveBlindsNothing(t *testing.T) {
+	lengthy.Test(t)
 	onCarrier(t, simcluster.Config{Lines: 40, Collectors: 6}, oneMetric, 1, 0, func(c *carrier) {
 		var brief []string
 		for id := 1; id < 12; id++ {

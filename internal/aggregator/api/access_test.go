@@ -14,10 +14,12 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
+	lengthy.Test(t)
 	c := start(t, apitest.Options{})
 	c.Decide(nil, nil)
 	reader := newCaller(t, c, 0, identity.Reader)

@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -59,6 +60,7 @@ func (blanks) Read(p []byte) (int, error) {
 }
 
 func TestAnEndlessInventoryIsRefused(t *testing.T) {
+	lengthy.Test(t)
 	post := changePoster(t, new(inbox))
 	if answer := post(blanks{}); answer.Code != http.StatusRequestEntityTooLarge {
 		t.Errorf("got %d %.200s", answer.Code, answer.Body)

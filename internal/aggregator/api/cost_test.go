@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -75,6 +76,7 @@ func (r stalledReader) Write(p []byte) (int, error) {
 }
 
 func TestSlowReadersOfReportsHoldLittleMemory(t *testing.T) {
+	lengthy.Test(t)
 	const lines, readers = 200_000, 20
 	var handler http.Handler
 	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {

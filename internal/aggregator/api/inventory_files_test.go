@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -46,6 +47,7 @@ func asPuts(file, without string) string {
 }
 
 func TestARetiredLineReturnsAsItWasButTakesNoAddressFromAnother(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c, _ := withFacts(t)
 	editor, random := c.Client(identity.Editor), rand.New(rand.NewPCG(5, 6))
@@ -151,6 +153,7 @@ func TestARetiredLineHasNoEvidenceSinceItIsNotWatched(t *testing.T) {
 }
 
 func TestNoRenameOrReturnChangesWhoOwnsAnAddress(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c, ana := withFacts(t)
 	must.Get(c.Replicas[0].Submit(t.Context(), &state.MarkSharing{}))

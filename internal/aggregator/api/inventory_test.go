@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -61,6 +62,7 @@ func TestAnEditWithAWrongRowIsRefusedWhole(t *testing.T) {
 }
 
 func TestALateEditUndoesNoNewerOneOfItsLines(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := start(t, apitest.Options{})
 	ana := newCaller(t, c, 0, identity.Editor)

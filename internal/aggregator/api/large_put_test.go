@@ -13,12 +13,14 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // The manual allows a voter 120 bytes for each line that has no address. The sender's copy of the request is not the voter's.
 // The heap is weighed at fixed points of the work, so the result does not depend on when the garbage collector runs.
 func TestALargePutStaysWithinTheMemoryOfItsLines(t *testing.T) {
+	lengthy.Test(t)
 	const lines, budget = 200_000, 120
 	var handler http.Handler
 	c := apitest.New(t, apitest.Options{Inventory: placement.SyntheticInventory(lines), Replicas: 1, Wrap: func(h http.Handler) http.Handler {

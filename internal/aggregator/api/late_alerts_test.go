@@ -10,9 +10,11 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAFollowerPassesTheLongestBacklog(t *testing.T) {
+	lengthy.Test(t)
 	c := start(t, apitest.Options{})
 	schedule, first := c.Head().Schedule, c.Head().Last+1
 	last := first + schedule.LongestBacklog() - 1

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -118,6 +119,7 @@ func TestAnAcknowledgementFromBeforeAnEscalationIsRefused(t *testing.T) {
 }
 
 func TestAChangeWithNoPositionDatesFromItsArrival(t *testing.T) {
+	lengthy.Test(t)
 	arrived := make(chan struct{}, 10)
 	c := apitest.New(t, apitest.Options{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

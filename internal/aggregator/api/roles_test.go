@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -43,6 +44,7 @@ var doors = map[string][]string{
 }
 
 func TestEveryRouteAdmitsExactlyItsRoles(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := apitest.New(t, apitest.Options{Wrap: func(handler http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

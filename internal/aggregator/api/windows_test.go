@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -123,6 +124,7 @@ func TestLatestNeverGoesBackwards(t *testing.T) {
 }
 
 func TestALongPollEndsWithTheDecision(t *testing.T) {
+	lengthy.Test(t)
 	c := start(t, apitest.Options{Replicas: 1})
 	answers := make(chan *client.Window)
 	go func() {
@@ -140,6 +142,7 @@ func TestALongPollEndsWithTheDecision(t *testing.T) {
 }
 
 func TestALongPollOnACutOffReplicaFailsEarly(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := start(t, apitest.Options{Replicas: 1})
 	c.Replicas[0].Set(apitest.CutOff)

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -39,6 +40,7 @@ func story(c *incidentstest.Cluster, between func()) []incident.Event {
 }
 
 func TestFailoversChangeNoEvent(t *testing.T) {
+	lengthy.Test(t)
 	var want []incident.Event
 	synctest.Test(t, func(t *testing.T) {
 		c := incidentstest.New(t)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -59,6 +60,7 @@ func TestTheWindowsThatAnOldBackupLosesAreNotGoneThrough(t *testing.T) {
 }
 
 func TestIncidentsGoOnWhicheverOfTheirKeysABackupLacks(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(40) {
 		synctest.Test(t, func(t *testing.T) {
 			c, random, lasting := incidentstest.New(t), rand.New(rand.NewPCG(seed, 4)), incidentstest.Lines(4800, 48, 1)

@@ -19,6 +19,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -76,6 +77,7 @@ func (b *backlog) report(link *uplink.Uplink, lines int) {
 
 // The reports of the outage are over twice what an aggregator will hold at once.
 func TestAStormDuringAnOutageLosesNoReport(t *testing.T) {
+	lengthy.Test(t)
 	for _, c := range []struct{ outage, unlinked int64 }{{80, 0}, {80, 80}, {400, 0}, {400, 200}} { // in windows
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -72,6 +73,7 @@ func (e *editor) whole(collector uint32) *wire.Assignment {
 }
 
 func TestADifferenceGivesTheWholeAssignmentThroughEditsRotationsAddressesAndRestores(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	e := newEditor(t, 400)
 	var (

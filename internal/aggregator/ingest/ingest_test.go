@@ -22,6 +22,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -190,6 +191,7 @@ func TestRepeatsOfAReportAreRefusedLongBeforeNewOnes(t *testing.T) {
 }
 
 func TestASmallReportMayBeRepeatedAsOftenAsAnySmallRequest(t *testing.T) {
+	lengthy.Test(t)
 	r, body := newRig(t), `{"epoch":1,"window":5000`+strings.Repeat(" ", smallBody-100)+"}"
 	for i := range perWindow {
 		if code, answer := r.post(body); code != http.StatusAccepted {

@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -138,6 +139,7 @@ func TestAQuestionFromAnEarlierReleaseLeavesItsLinkOpen(t *testing.T) {
 }
 
 func TestARefusedRequestCannotHoldItsConnectionByWithholdingItsBody(t *testing.T) {
+	lengthy.Test(t)
 	r := newRig(t)
 	config := r.credentials(identity.Identity{Role: identity.Collector, Name: "not enrolled"}).ClientTLS("")
 	conn := must.Get(tls.Dial("tcp", r.address, config))

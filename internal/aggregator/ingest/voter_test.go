@@ -14,10 +14,12 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestAMergersExcerptTellsCollectorsWhatItsVoterWould(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	e, excerpt, teller := newEditor(t, 400), state.NewExcerpt(), state.NewTeller(nil)
 	voter, wanted := New(Config{Head: func() *state.Head { return e.Head() }}), slices.Repeat([]bool{true}, 10)

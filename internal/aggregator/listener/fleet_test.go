@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // These tests put one aggregator's budgets under a fleet of 12,000: three fifths of the honest collectors, and all the liars.
@@ -42,6 +43,7 @@ func readFrame(m *meter, size int) error {
 }
 
 func TestHonestCollectorsAreNeverOverBudget(t *testing.T) {
+	lengthy.Test(t)
 	const assignmentSize = 100 << 10
 	backlog := wire.Schedule{Window: 10 * time.Second}.Allowance(0) / reportSize
 	for name, scene := range map[string]struct {
@@ -99,6 +101,7 @@ func TestHonestCollectorsAreNeverOverBudget(t *testing.T) {
 
 // A move is under way, so honest collectors have used some of the budget. The liars have saved up, and now send all that they may.
 func TestLiarsDelayNoHandoverBeyondItsWait(t *testing.T) {
+	lengthy.Test(t)
 	const most, dear, cheap = 13 * time.Millisecond, 4 * time.Millisecond, 500 * time.Microsecond
 	for _, waiting := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {

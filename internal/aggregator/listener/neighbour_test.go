@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -118,6 +119,7 @@ func TestALiarCannotKeepItsNeighboursFromReconnecting(t *testing.T) {
 }
 
 func TestALiarCannotDelayTheFirstConnectionsFromItsAddress(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, protocol := range []string{wire.ReportProtocol, "http/1.1"} {
 		onSite(t, func(s site) {

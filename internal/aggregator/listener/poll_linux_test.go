@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -24,6 +25,7 @@ func polledPair(t *testing.T) (*frames, net.Conn) {
 
 // The echo parks whenever it can, and its writes fill the socket. The last bytes and the end come together.
 func TestAPolledSocketLosesNoByteAndSeesTheEnd(t *testing.T) {
+	lengthy.Test(t)
 	near, far := polledPair(t)
 	sent := make([]byte, 24<<20)
 	must.Get(rand.Read(sent))

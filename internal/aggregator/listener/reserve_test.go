@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The prices are those at full size, on two cores. Every liar aims at this aggregator.
 func TestLiarsKeepOutNoJSONReport(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const window, liars = 10 * time.Second, 1200
 	const request, assignment, storm = 250 * time.Microsecond, 3 * time.Millisecond, 4 * time.Millisecond

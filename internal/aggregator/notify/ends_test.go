@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -65,6 +66,7 @@ func TestAnEndIsSentAtOnceAndPagesNobody(t *testing.T) {
 }
 
 func TestAPageThatACrashedAlertmanagerForgotEnds(t *testing.T) {
+	lengthy.Test(t)
 	eachWay(t, []string{"a"}, func(_ *testing.T, c *site, end func(), play func(int), done func()) {
 		m := c.managers["a"]
 		m.answer(http.StatusBadGateway)
@@ -79,6 +81,7 @@ func TestAPageThatACrashedAlertmanagerForgotEnds(t *testing.T) {
 
 // No request fails, so only the start that Alertmanager states shows the crash.
 func TestAPageEndsWheneverAlertmanagerCrashesAroundItsEnd(t *testing.T) {
+	lengthy.Test(t)
 	for _, after := range []time.Duration{-1, 0, 5 * time.Second, 12 * time.Second, 50 * time.Second} {
 		t.Run(after.String(), func(t *testing.T) {
 			eachWay(t, []string{"a"}, func(_ *testing.T, c *site, end func(), play func(int), done func()) {
@@ -140,6 +143,7 @@ func TestAPeerEndsThePageOfAnAlertmanagerThatIsGone(t *testing.T) {
 }
 
 func TestAnEndThatWasMissedIsSentAtOnce(t *testing.T) {
+	lengthy.Test(t)
 	eachWay(t, []string{"a"}, func(t *testing.T, c *site, end func(), play func(int), done func()) {
 		m := c.managers["a"]
 		m.answer(http.StatusBadGateway)

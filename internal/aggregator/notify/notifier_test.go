@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const (
@@ -35,6 +36,7 @@ func silence(d time.Duration, place incident.Place) state.Command {
 }
 
 func TestAnIncidentPagesOnceAsItGrowsAndResolves(t *testing.T) {
+	lengthy.Test(t)
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Play(1, port[0])
 		m.expect(t, nil)

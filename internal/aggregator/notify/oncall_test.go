@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -160,6 +161,7 @@ func (s *duty) acknowledge() {
 }
 
 func TestEveryOutagePagesWhateverWasAcknowledgedAndEveryAcknowledgementEndsThePage(t *testing.T) {
+	lengthy.Test(t)
 	eachShift(t, func(s *duty) {
 		for range 25 {
 			switch s.random.IntN(8) {
@@ -191,6 +193,7 @@ func TestEveryOutagePagesWhateverWasAcknowledgedAndEveryAcknowledgementEndsThePa
 
 // Each node has its own silence, and its work bounces it. Only the last may overrun.
 func TestWorkPagesOnlyIfItOutlastsItsOwnSilence(t *testing.T) {
+	lengthy.Test(t)
 	eachShift(t, func(s *duty) {
 		const longest = 40
 		start, overruns := s.Head().Last, s.random.IntN(3) == 0

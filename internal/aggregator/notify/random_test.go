@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // Two Alertmanagers that do not gossip have the same receivers. They crash and are cut off at random, while a port fails, is repaired and is handled.
 func TestWhateverFailsAStandingFaultPagesAndEveryPageEnds(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

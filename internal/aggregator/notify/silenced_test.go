@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -67,6 +68,7 @@ func TestSilencesCoverAnIncidentTogether(t *testing.T) {
 
 // Ports of two nodes fail and are silenced at random, and everything that pages is acknowledged.
 func TestLinesPageIfAndOnlyIfTheyAreNotAllSilenced(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(12) {
 		delivering(t, func(t *testing.T, c *site, m *manager) {
 			random, lines := rand.New(rand.NewPCG(seed, 27)), c.Head().Current.Inventory

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -143,6 +144,7 @@ func playRota(t *testing.T, acts []act) (failure string) {
 }
 
 func TestEveryOutageOfARandomRotaPagesUntilSomebodyTakesIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range *rotas {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 var day = wire.GraphQuery{End: 30_000_000}
@@ -27,6 +28,7 @@ func sent(series ...wire.Series) []byte {
 }
 
 func TestALyingMinorityCannotBendAGraph(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {

@@ -18,6 +18,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -66,6 +67,7 @@ func TestASessionEndsWhenTheProviderDropsItsHolder(t *testing.T) {
 }
 
 func TestASessionEndsWithItsHoldersRole(t *testing.T) {
+	lengthy.Test(t)
 	for name, test := range map[string]struct {
 		groups           any
 		onlyInfo, goesOn bool
@@ -98,6 +100,7 @@ func TestASessionEndsWithItsHoldersRole(t *testing.T) {
 }
 
 func TestASessionOutlastsOutagesAndUsesEachRefreshTokenOnce(t *testing.T) {
+	lengthy.Test(t)
 	r := newRig(t, ownCA)
 	token := must.Get(r.signIn(bo(nil))).Token
 	var refreshes, failWith atomic.Int32
@@ -145,6 +148,7 @@ func TestASessionOutlastsOutagesAndUsesEachRefreshTokenOnce(t *testing.T) {
 }
 
 func TestOnlyAVerdictOnItsHolderEndsASession(t *testing.T) {
+	lengthy.Test(t)
 	for _, test := range []struct {
 		secretInHeader, secretInForm string
 		ends                         bool
@@ -217,6 +221,7 @@ func afterOneRotation(t *testing.T, deliver func(http.ResponseWriter)) error {
 }
 
 func TestASessionOutlastsARefreshThatIsSlowerThanASignInMayBe(t *testing.T) {
+	lengthy.Test(t)
 	must.Do(afterOneRotation(t, func(http.ResponseWriter) { time.Sleep(6 * time.Second) }))
 }
 

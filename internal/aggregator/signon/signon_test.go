@@ -11,6 +11,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -96,6 +97,7 @@ func TestAWrongClientSecretIsNamedAndNotShown(t *testing.T) {
 }
 
 func TestGroupsAreReadAsEachProviderSendsThem(t *testing.T) {
+	lengthy.Test(t)
 	for name, test := range map[string]struct {
 		settings string
 		who      person

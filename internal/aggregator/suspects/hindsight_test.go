@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/liar"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // script plays windows in which each seat lists a range of lines at one p-value.
@@ -51,6 +52,7 @@ func (b *bench) hear(windows int, report func(window, seat int) *fdr.Report) map
 }
 
 func TestPollingAllLinesFirstOrLastIsNotLying(t *testing.T) {
+	lengthy.Test(t)
 	const lasts = 60
 	b, random := newBench(t, 0), rand.New(rand.NewPCG(2, 2))
 	for _, every := range []int{6, 12, suspects.Span} {

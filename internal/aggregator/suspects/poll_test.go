@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // poll plays a fault on some lines, which each seat polls at phases of its own
@@ -42,6 +43,7 @@ func (b *bench) poll(every, faulty int, random *rand.Rand, hides bool) (named []
 }
 
 func TestPollingSeldomIsNotLying(t *testing.T) {
+	lengthy.Test(t)
 	b, random := newBench(t, 0), rand.New(rand.NewPCG(1, 1))
 	for _, every := range []int{3, 6, 12, 30} {
 		for _, faulty := range slices.Repeat([]int{1, 2, 10, 40, 170}, 4) {

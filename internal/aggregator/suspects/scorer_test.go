@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const lines, seats = 3500, 21
@@ -113,6 +114,7 @@ func TestACollectorWithoutDataIsSilentNotHiding(t *testing.T) {
 }
 
 func TestAnHonestCollectorCannotBeFramed(t *testing.T) {
+	lengthy.Test(t)
 	const victim = seats - 1
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, lie := range map[string]func(*world.Committee, []*fdr.Report){

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // Three liars hide a clear fault, and one of the four honest seats is cut off for 20 s.
@@ -31,6 +32,7 @@ func TestAFaultThatHangsOnACutOffMinorityIsInTheAddendum(t *testing.T) {
 // In each committee, up to a minority hides a fault or withholds its reports, and some honest seats are cut off for up to ten minutes.
 // Leaders change meanwhile. Every list is on time, with the faults that were proven by then, and no fault is lost.
 func TestAbsentSeatsDeferNoListAndLoseNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 50))

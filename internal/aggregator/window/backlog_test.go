@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The collectors of one committee, and two of another, come back long after the rest.
@@ -38,6 +39,7 @@ func (r *rig) flap(spell time.Duration, spells int) (starts []time.Duration) {
 
 // One collector is dead, and a liar beside it leaves a line in doubt. So the list stays open, and all else is committed in the first spell.
 func TestAMajorityThatComesAndGoesCommitsItsBacklog(t *testing.T) {
+	lengthy.Test(t)
 	for _, spell := range []time.Duration{4500 * ms, 7 * time.Second} {
 		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
 			starts := r.flap(spell, 8)
@@ -80,6 +82,7 @@ func TestABacklogThatHasWaitedStillLetsCollectorsComeBack(t *testing.T) {
 
 // One commit stalls past the deadline. A collector is dead, and aggregator 3 gets no requests, so each set that is gathered again takes 2 s.
 func TestOneStallDoesNotDeferEveryLaterWindow(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: time.Second}, 0, func(t *testing.T, r *rig) {
 		const windows = 30
 		first := r.window
@@ -212,6 +215,7 @@ func (r *rig) sendBacklog(windows int, each time.Duration, back func(committee, 
 
 // One seat of each committee never reports.
 func TestABacklogWaitsWhileCollectorsAreStillReturning(t *testing.T) {
+	lengthy.Test(t)
 	for name, scene := range map[string]struct {
 		over, each, newLeaders time.Duration
 	}{
@@ -368,6 +372,7 @@ func (r *rig) sendStorm(windows int) {
 // A line of the first window hangs on seat 0, which works through the later windows, and reports that one last.
 // A liar could do the same, so no set may wait for it.
 func TestALoneCollectorThatIsCatchingUpInAStormIsWaitedFor(t *testing.T) {
+	lengthy.Test(t)
 	const lines, windows = 3500, 40
 	scenarioOf(t, lines, wire.Schedule{Window: 10 * time.Second}, windows*10*time.Second, func(t *testing.T, r *rig) {
 		resumed, first := time.Now(), r.window
@@ -453,6 +458,7 @@ func TestABacklogWaitsForTheRestOfItsLastCollectorsReports(t *testing.T) {
 }
 
 func TestANewLeaderGoesOnWaitingForABacklogsLastCollector(t *testing.T) {
+	lengthy.Test(t)
 	for after := 11 * time.Second; after < 26*time.Second; after += 2 * time.Second {
 		if lost := lostToTheLastCollector(t, func(r *rig) { time.AfterFunc(after, func() { r.elect(2) }) }); lost > 0 {
 			t.Errorf("with a new leader after %v, %d windows lost their clear fault", after, lost)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // An outage's lists stay open, since nobody has their reports. The whole fleet comes back. Then the leader
@@ -53,6 +54,7 @@ func TestElectionsDoNotProlongAListThatNobodyCanAddTo(t *testing.T) {
 
 // After an outage, a seventh of the seats withhold their reports for good, which leaves a line in doubt.
 func TestElectionsDoNotKeepWithholdersStrandedAfterAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, every := range []time.Duration{13 * time.Second, 37 * time.Second, 55 * time.Second} {
 		scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {

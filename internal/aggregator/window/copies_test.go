@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // postJSON has a seat of the first committee report at the close to all three owners, as docs/api.md asks.
@@ -74,6 +75,7 @@ func TestSilentSeatsBesideJSONReportsCostALastCallAtMost(t *testing.T) {
 
 // Each committee has a line that stays in doubt. Its liars report around the cutoff, each to a holder of its choice.
 func TestLiarsAtTheCutoffDeferNoList(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(20) {
 		scenario(t, func(t *testing.T, r *rig) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // The last honest report comes just before the cutoff, and its holder's connection to the leader breaks for a moment.
@@ -71,6 +72,7 @@ func (r *rig) outlastTheHorizon(then func()) {
 
 // The last honest report comes while there is no leader. Its holder keeps it, since the window has its set.
 func TestAReportOnAnOpenListOutlastsAnyOutage(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: 4 * time.Second}, 0, func(t *testing.T, r *rig) {
 		r.prompt(1, normal)
 		for seat := range need {
@@ -85,6 +87,7 @@ func TestAReportOnAnOpenListOutlastsAnyOutage(t *testing.T) {
 
 // The same, but the holder had not heard of the set, and has dropped the reports.
 func TestAListWhoseReportsWereDroppedSaysSo(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: 4 * time.Second}, 0, func(t *testing.T, r *rig) {
 		r.stale[2].Store(r.Head())
 		r.prompt(1, normal)

@@ -8,6 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -15,6 +16,7 @@ var tenSeconds = wire.Schedule{Window: 10 * time.Second}
 
 // The majority is lost just before a close. Collectors come back within 4 s of its return, and one never does.
 func TestAShortOutageLosesNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for ends := 9 * time.Second; ends <= 16*time.Second; ends += 700 * ms {
 		scenario(t, func(t *testing.T, r *rig) {
@@ -76,6 +78,7 @@ func TestALateRankingFindsWhatALiveOneWould(t *testing.T) {
 
 // A committee is dead, so the list stays open. The others' weak candidates are dropped meanwhile, as a weak storm's would be.
 func TestWeakCandidatesThatWereDroppedArePulledAgain(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
 		for _, node := range r.nodes {
@@ -126,6 +129,7 @@ func TestAnOpenMissedListDelaysNoLiveList(t *testing.T) {
 // Most of one committee runs 0.4.0 in a storm: it pings, and sends no further than five windows past the last final one.
 // Another has one collector left, which keeps each of those lists open. They catch up all the same.
 func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	scenarioOn(t, tenSeconds, 2*time.Minute, func(t *testing.T, r *rig) {
 		const windows, room = 50, 5
@@ -156,6 +160,7 @@ func TestCollectorsThatWaitForTheOldestListLoseNoClearFault(t *testing.T) {
 
 // A line of a missed window hangs on one collector. The rest of its committee goes on reporting.
 func TestAListWaitsUntilTheHorizonForASeatThatMayHaveItsReport(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, scene := range map[string]struct {
 		comes, saysNone bool
@@ -238,6 +243,7 @@ func TestWeakFaultsWaitForReportersThatAreSlowWithTheirBacklog(t *testing.T) {
 
 // Some collectors have long been dead, and a tenth fall silent in the outage.
 func TestLiarsAndTheDeadHoldNoWindowThatClosesAfterAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, dead := range []int{15, 40} {
 		for _, ends := range []time.Duration{53 * time.Second, 59 * time.Second} {
@@ -265,6 +271,7 @@ func TestLiarsAndTheDeadHoldNoWindowThatClosesAfterAnOutage(t *testing.T) {
 
 // Four fifths of the fleet are back at once. The rest are whole committees, which take the 2 s between their attempts.
 func TestAShortOutageWaitsForEveryCollectorsNextAttempt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for ends := 4 * time.Second; ends <= 15*time.Second; ends += time.Second {
 		scenario(t, func(t *testing.T, r *rig) {
@@ -316,6 +323,7 @@ func TestJustAfterAnOutageASetFetchesTheReportsThatWentElsewhere(t *testing.T) {
 
 // A silent seat keeps line 7 in doubt. Collectors drop their reports a minute after the horizon.
 func TestAListThatIsHeldToTheHorizonKeepsItsWeakFaultsUnderANewLeader(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	scenarioOn(t, wire.Schedule{Window: 3 * time.Second}, 20*time.Second, func(t *testing.T, r *rig) {
 		first, horizon := r.window, time.Duration(r.schedule.Horizon())*r.schedule.Window
@@ -338,6 +346,7 @@ func TestAListThatIsHeldToTheHorizonKeepsItsWeakFaultsUnderANewLeader(t *testing
 
 // Each committee has a weak fault in each window. One comes back only minutes after the others, and in two parts.
 func TestABacklogBeyondTheHorizonWaitsAHorizonFromTheOutagesEnd(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const windows = 110
 	scenarioOn(t, tenSeconds, windows*tenSeconds.Window, func(t *testing.T, r *rig) {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestTheCutoffLosesNoReportThatASlowHolderHas(t *testing.T) {
@@ -79,6 +80,7 @@ func TestNoPromptVerdictIsLeftOutOfALineThatNeedsIt(t *testing.T) {
 
 // No report comes, so the first window waits for its cutoff.
 func TestOverdueWindowsAreDeferredAtOnceHoweverManyElectionsFollow(t *testing.T) {
+	lengthy.Test(t)
 	for _, every := range []time.Duration{never, 2 * time.Second} {
 		scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, time.Minute, func(t *testing.T, r *rig) {
 			resumed := time.Now()
@@ -94,6 +96,7 @@ func TestOverdueWindowsAreDeferredAtOnceHoweverManyElectionsFollow(t *testing.T)
 
 // Every window of the outage has its reports but the first, whose list stays open.
 func TestALongBacklogIsPulledWhileItsFirstListIsOpen(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: 500 * ms}, 4*time.Minute, func(t *testing.T, r *rig) {
 		resumed := time.Now()
 		r.trip.Store(uint64(200 * ms))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -18,6 +19,7 @@ func weakFault() fdr.Report {
 
 // The site has most seats of every committee but one. A sudden loss of so many could be a slow network, until a cutoff has passed.
 func TestADeadSiteHoldsNoWindowWhateverItsSize(t *testing.T) {
+	lengthy.Test(t)
 	for alive, sudden := range map[int]time.Duration{3: 850 * ms, 2: 3 * time.Second, 1: wire.Cutoff + time.Second} {
 		scenario(t, func(t *testing.T, r *rig) {
 			first := r.window
@@ -221,6 +223,7 @@ func TestOneQuickCommitteeDoesNotEndTheWaitForASlowFleet(t *testing.T) {
 
 // So few reports could be the liars' alone, ahead of a slow network's honest ones.
 func TestLimitTheSuddenSilenceOfNearlyAllCollectorsHoldsAWindowToItsCutoff(t *testing.T) {
+	lengthy.Test(t)
 	scenario(t, func(t *testing.T, r *rig) {
 		r.prompt(committees-1, strong(3))
 		got := r.result()

@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -23,6 +24,7 @@ func reportOf(values ...float64) (report fdr.Report) {
 // Committees are cut off, with or without an outage, and come back seat by seat. Meanwhile leaders change, commands are
 // lost, and quarantines come and go. Each has four faults: a clear one, a nearly clear one, and two that need most of its seats.
 func TestNoWayOfComingBackLosesAFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	report := reportOf(1e-13, 2e-12, 1e-8, 3e-5)
 	for seed := range uint64(12) {

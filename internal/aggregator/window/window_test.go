@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -230,6 +231,7 @@ func TestSplitReportsBlindNoLine(t *testing.T) {
 // Liars answer first, last or never, and tell holders different things. Honest reports
 // come at any time up to the cutoff, each to any holders, of which two freeze. Notes are lost.
 func TestNoScheduleHidesAClearFault(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(60) {
 		scenario(t, func(t *testing.T, r *rig) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -397,6 +399,7 @@ func TestPublishedMeansReadableByTheDeadline(t *testing.T) {
 
 // No report comes, so the backlog waits a whole cutoff from the outage's end.
 func TestABacklogDefersNoWindowThatClosesAfterTheOutage(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: 500 * ms}, 30*time.Second, func(t *testing.T, r *rig) {
 		resumed := time.Now()
 		r.trip.Store(uint64(200 * ms))
@@ -412,6 +415,7 @@ func TestABacklogDefersNoWindowThatClosesAfterTheOutage(t *testing.T) {
 
 // Collectors take five seconds to come back, and then send four minutes of reports.
 func TestALongBacklogLosesNoReport(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: 2 * time.Second}, 4*time.Minute, func(t *testing.T, r *rig) {
 		resumed, first := time.Now(), r.window
 		for ; r.closed().Before(resumed); r.window++ {
@@ -432,6 +436,7 @@ func TestALongBacklogLosesNoReport(t *testing.T) {
 }
 
 func TestWindowsBeyondTheHorizonAreDeferredAtOnce(t *testing.T) {
+	lengthy.Test(t)
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 48*time.Hour, func(t *testing.T, r *rig) {
 		time.Sleep(wire.Deadline)
 		if behind := r.schedule.LastClosed(time.Now()) - r.Head().Last; behind > 2 || !must.Get(r.Record(r.window)).AllBlind {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -134,6 +135,7 @@ func TestAFallInTrafficThatBeginsUnderAMistakenConfigIsNotLearnt(t *testing.T) {
 
 // A flood widens its own tolerance, and a recent fall its own noise.
 func TestAToleratedFaultOfACounterAlertsWheneverTheConfigIsUndone(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for metric, rates := range map[string][2]float64{"ifInErrors": {0.1, 200}, "ifOutErrors": {0, 200}, "ifHCInOctets": {1e6, 5e4}} {
 		for _, windows := range []int{10, 20, 30, 45, 200} {

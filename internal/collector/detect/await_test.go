@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // fading has line 0 move evenly by so much between two hours, and stay there.
@@ -30,6 +31,7 @@ func TestADecayThatHasAlertedGoesOnAlertingOnceItLevelsOff(t *testing.T) {
 }
 
 func TestADecayDoesNotWaitIfAWholeDayHasShownNoCycle(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		metric           string
@@ -104,6 +106,7 @@ func TestKnownIssueASlightStepAtSlowPollsIsOnlyBlindForADay(t *testing.T) {
 }
 
 func TestKnownIssueADelayThatTreblesEveryDayIsBlindAtItsHeight(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric = "rtt_ms"

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // refreshed polls counters that count so many things a second at random, and show their totals only once in so many seconds.
@@ -40,6 +42,7 @@ func wantFound(t *testing.T, metric string, cache, poll int, usual, fault float6
 }
 
 func TestAFallAlertsIfACacheIsALittleQuickerThanItsPolls(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, pace := range [][2]int{{4, 10}, {6, 10}, {7, 10}, {8, 10}, {9, 10}, {3, 5}, {20, 30}, {45, 60}} {
 		wantFound(t, "ifHCInOctets", pace[0], pace[1], 100, 10, 30*max(pace[1]/10, 1))
@@ -47,6 +50,7 @@ func TestAFallAlertsIfACacheIsALittleQuickerThanItsPolls(t *testing.T) {
 }
 
 func TestACachedCounterOfFewThingsAlertsWhenItStops(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, pace := range [][2]int{{30, 10}, {15, 10}, {12, 10}, {35, 10}, {5, 1}, {60, 10}, {300, 10}, {120, 60}} {
 		for _, each := range []float64{10, 300} {
@@ -56,6 +60,7 @@ func TestACachedCounterOfFewThingsAlertsWhenItStops(t *testing.T) {
 }
 
 func TestARiseOfErrorsThatAreCachedForMinutesAlerts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, pace := range [][2]int{{300, 10}, {120, 10}, {300, 60}, {185, 30}, {60, 1}} {
 		wantFound(t, "ifInErrors", pace[0], pace[1], 0.5, 25, pace[0]/2)
@@ -87,6 +92,7 @@ func TestACounterThatWrapsInMostPollsAlertsWhenItStops(t *testing.T) {
 
 // Its keepalives have a beat, and its sessions none.
 func TestAHouseholdWithRegularKeepalivesDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, each := range []int{30, 120} {
 		b, streaming := newBench(t, 30, Config{}), make([]bool, 30)
@@ -148,6 +154,7 @@ func mostFalseWindows(t *testing.T, cache int) float64 {
 
 // Without its beat, a line alerts at each refresh.
 func TestMissedPollsCostCachedErrorsNoBeat(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, cache := range []int{25, 35, 43, 47, 55} {
 		if most := mostFalseWindows(t, cache); most > 0 {
@@ -164,6 +171,7 @@ func TestAPollThatIsMissedEarlyGivesACacheNoBaselineOfZero(t *testing.T) {
 }
 
 func TestMissedPollsHideNoFaultOfACachedCounter(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for metric, c := range map[string]struct{ rate, fault float64 }{"ifHCInOctets": {1e6, 0.1}, "ifInErrors": {0.5, 50}} {
 		for _, cache := range []int{7, 13, 15, 20, 22, 25, 27, 35} {
@@ -255,6 +263,7 @@ func TestCachedErrorsThatFailBeforeTheirBeatIsKnownAreRepaired(t *testing.T) {
 
 // A few of so many lines have no error in their first seconds, by chance.
 func TestAQuietStartIsNotTakenForTheUsualRateOfCachedErrors(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 1000, Config{})
 	b.metric = "ifInErrors"

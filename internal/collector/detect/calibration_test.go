@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func burstyCount(b *bench, state *float64) float64 {
@@ -16,6 +18,7 @@ func burstyCount(b *bench, state *float64) float64 {
 
 // A small version of lab/detectors' calibration, on lines of very different scales.
 func TestHealthyPValuesAreValid(t *testing.T) {
+	lengthy.Test(t)
 	const lines, windows = 150, 800
 	for name, noise := range map[string]func(b *bench, state *float64) float64{
 		"gaussian": func(b *bench, _ *float64) float64 { return b.random.NormFloat64() },

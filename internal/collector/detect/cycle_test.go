@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const windowsADay = 8640
@@ -18,6 +19,7 @@ func (b *bench) swinging(level, by, noise float64) signal {
 }
 
 func TestADailyCycleThatHasBeenSeenOnceDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "temperature_celsius", alertAt
@@ -42,6 +44,7 @@ func TestADecayThatWasRepairedAlertsAgain(t *testing.T) {
 }
 
 func TestALargeDailyCycleIsLearntFromItsFirstWholeSwing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		metric    string
@@ -59,6 +62,7 @@ func TestALargeDailyCycleIsLearntFromItsFirstWholeSwing(t *testing.T) {
 }
 
 func TestANoisyGaugesEveningRiseIsLearntFromTheFirst(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "level", alertAt
@@ -71,6 +75,7 @@ func TestANoisyGaugesEveningRiseIsLearntFromTheFirst(t *testing.T) {
 }
 
 func TestASignalsCycleHidesNoOtherFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		hours int
@@ -93,6 +98,7 @@ func TestASignalsCycleHidesNoOtherFault(t *testing.T) {
 }
 
 func TestASwingThatDeepensDayByDayAlertsAgain(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "snr_margin_db", alertAt
@@ -108,6 +114,7 @@ func TestASwingThatDeepensDayByDayAlertsAgain(t *testing.T) {
 
 // Until it has come back once, it looks like a decay, so the line is blind.
 func TestTheFirstSwingOfALargeDailyCycleDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		metric    string
@@ -155,6 +162,7 @@ func TestADelayThatTreblesEveryDayDoesNotAlert(t *testing.T) {
 
 // One swing frees a gauge with no bad direction from its tether. This one then loses 90% of its level in a day and a half.
 func TestASlowDecayOfAGaugeThatOnceSwungIsNotLearnt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "level", alertAt
@@ -172,6 +180,7 @@ func TestASlowDecayOfAGaugeThatOnceSwungIsNotLearnt(t *testing.T) {
 
 // Its first rise looks like a small step.
 func TestANoisyGaugesFirstEveningRiseDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "level", alertAt
@@ -194,6 +203,7 @@ func (b *bench) busyEvenings() signal {
 }
 
 func TestAQuickDailyCycleAlertsOnlyOnce(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric, b.alert = "cpu_percent", alertAt

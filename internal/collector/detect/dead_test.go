@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // An outage feeds each line a sign of life and one other metric, once a window. Line 0's is so many times its usual level.
@@ -108,6 +110,7 @@ func (o *outage) slide(windows int, up, from, to float64) {
 }
 
 func TestALineThatOnlyIgnoresPingsFollowsItsDailyCycle(t *testing.T) {
+	lengthy.Test(t)
 	for _, c := range []struct {
 		metric       string
 		usual, times float64

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAFaultInTheWarmUpAlertsIfItsNeighboursShowIt(t *testing.T) {
@@ -97,6 +98,7 @@ func missedAfterFalls(t *testing.T, seed uint64, fall float64, lasts, from int) 
 }
 
 func TestFaultsThatComeAndGoInTheWarmUpDeafenNoOtherLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed, fall := range []float64{14, 8, 20, 0} {
 		for _, lasts := range []int{1, 2, 3, 5} {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // running turns each second's increment into a 32-bit counter that is about to wrap.
@@ -19,6 +21,7 @@ func running(increment signal) signal {
 // With no config, on one line alone and on many, each kind of metric is quiet
 // while healthy, alerts throughout an obvious fault, and then recovers.
 func TestObviousFaults(t *testing.T) {
+	lengthy.Test(t)
 	type story struct {
 		healthy, faulty func(b *bench, second int) float64
 		counter         bool

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // afterAFall has line 0's traffic fall to a tenth for so many windows, and come back at some times its old rate.
@@ -37,6 +39,7 @@ func TestTrafficThatComesBackHigherThanItCanHaveGrownAlerts(t *testing.T) {
 
 // Demand has shrunk during the fault. A partial repair gives the same samples, so the line is blind until a whole day has shown no more.
 func TestTrafficThatComesBackLowerAlertsOnlyAfterADay(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b, s := afterAFall(t, 400, 0.8)
 	alerts := b.alertsOf(200, s)

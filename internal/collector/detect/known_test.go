@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // healthyOf runs windows, and counts those in which line 0 reads as healthy.
@@ -52,6 +53,7 @@ func TestLimitALineThatSettlesFromAUsualLevelToAPoorOneAlerts(t *testing.T) {
 
 // A household that starts a download gives the same samples, but not for a whole day.
 func TestALastingRiseOfAnErraticMetricIsNotHealthy(t *testing.T) {
+	lengthy.Test(t)
 	b := newBench(t, 20, Config{})
 	idle := func(int, int) float64 { return 500 * math.Exp(b.random.NormFloat64()) }
 	b.quiet(100, polled(idle))

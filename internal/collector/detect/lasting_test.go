@@ -3,6 +3,8 @@ package detect
 import (
 	"fmt"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestARiseToAFewErrorsAPollAlerts(t *testing.T) {
@@ -15,6 +17,7 @@ func TestARiseToAFewErrorsAPollAlerts(t *testing.T) {
 }
 
 func TestErrorsWithinTheirToleranceNeverLastTooLong(t *testing.T) {
+	lengthy.Test(t)
 	for _, usual := range []float64{0.01, 0.1, 0.5, 3} {
 		t.Run(fmt.Sprint(usual), func(t *testing.T) {
 			b, times := newBench(t, 100, Config{}), 1.0
@@ -54,6 +57,7 @@ func alertsAfterARepairAmidBursts(t *testing.T, size float64) (alerts int) {
 }
 
 func TestARepairedLineWithBurstsOfErrorsStopsAlerting(t *testing.T) {
+	lengthy.Test(t)
 	for _, size := range []float64{4, 5, 10, 30} {
 		if alerts := alertsAfterARepairAmidBursts(t, size); alerts > 0 {
 			t.Errorf("after a fault of %g errors a second, %d verdicts alert", size, alerts)

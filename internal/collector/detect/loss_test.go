@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // newProbes is a bench of lines that are pinged once a second.
@@ -483,6 +485,7 @@ func TestADeadLineIsNotHealthyForBurstsThatLossyLinesMayHaveTaught(t *testing.T)
 
 // Three lines of 60 begin to lose 30% of their probes.
 func TestLossThatBeginsInTheWarmUpIsFoundAboutAsSoon(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		missed := func(onset int) int {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestALineIsNotHealthyBetweenItsBurstsOfLoss(t *testing.T) {
@@ -100,6 +101,7 @@ func TestALinkThatWasDownForManyPollsIsBelievedUntilItsThirdOutage(t *testing.T)
 
 // Beside liars that make up the rest of a majority, one collector that called the line healthy would pass it.
 func TestALuckyRunOfAnswersDoesNotPassALossyLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, share := range []float64{0.2, 0.4} {
 		b, loss, healthy := newProbes(t, 400), 0.0, 0.0

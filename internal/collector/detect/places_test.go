@@ -3,6 +3,8 @@ package detect
 import (
 	"fmt"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // So many metrics have places, and twice as many do not.
@@ -21,6 +23,7 @@ func (b *bench) sending(prefix string, level float64) signal {
 }
 
 func TestMetricsThatAreNoLongerSentGiveUpTheirPlaces(t *testing.T) {
+	lengthy.Test(t)
 	b := newBench(t, 10, Config{})
 	b.alert = alertAt
 	restart := func() {
@@ -47,6 +50,7 @@ func TestMetricsThatAreNoLongerSentGiveUpTheirPlaces(t *testing.T) {
 }
 
 func TestNamesThatKeepChangingAreBounded(t *testing.T) {
+	lengthy.Test(t)
 	b := newBench(t, 1, Config{})
 	for round := range 8 {
 		b.quiet(2*WarmUp, b.sending(fmt.Sprint("round", round, "_"), 20))

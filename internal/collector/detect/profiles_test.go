@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -82,6 +83,7 @@ func TestADeclaredLevelAlertsOnlyInItsBadDirectionAndPastItsTolerance(t *testing
 
 // A modem is built for at most 15 dBmV.
 func TestACableModemsPowerMayRiseButNotIntoOverload(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct{ usual, harmless, fault float64 }{{110, 140, 220}, {-80, 100, 190}, {170, 185, 220}, {0, 110, -60}, {11.01, 12, 22}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -122,6 +124,7 @@ func TestARetrainEveryFiveMinutesAlertsAtQuickPolls(t *testing.T) {
 
 // Four may be a modem that is switched off and on.
 func TestARetrainEveryFiveMinutesAlertsByTheFifth(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, poll := range []int{1, 10, 30, 60, 300} {
 		for _, start := range []int{3600, 3625, 3650} {
@@ -139,6 +142,7 @@ func TestARetrainEveryFiveMinutesAlertsByTheFifth(t *testing.T) {
 }
 
 func TestThreeRetrainsADayAreNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, poll := range []int{10, 300} {
 		b := newBench(t, 100, Config{})

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 var (
@@ -212,6 +214,7 @@ func eachSeed(t *testing.T, run func(o *ordeal)) {
 const settlesIn = 4
 
 func TestALastingFaultNeverReadsHealthy(t *testing.T) {
+	lengthy.Test(t)
 	eachSeed(t, func(o *ordeal) {
 		o.breakDown()
 		o.check = func(p float64) {
@@ -228,6 +231,7 @@ func TestALastingFaultNeverReadsHealthy(t *testing.T) {
 }
 
 func TestAHealthyOrRepairedLineReadsHealthy(t *testing.T) {
+	lengthy.Test(t)
 	eachSeed(t, func(o *ordeal) {
 		if o.random.IntN(2) == 0 {
 			o.breakDown()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -51,6 +52,7 @@ func (a *agent) poll(windows int) (healthy, alerts int) {
 }
 
 func TestAnInterfaceIsJudgedByItsRowThatIsUp(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		a := &agent{bench: newBench(t, 1, Config{})}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // signals are gauges on whose good side 0 lies.
@@ -19,6 +20,7 @@ func (b *bench) around(level float64) signal {
 }
 
 func TestASignalThatReadsZeroIsDarkAndNoBetter(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, level := range signals {
 		t.Run(name, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // households stream for 25 minutes about once in an hour and a half, and otherwise send so many bytes a second. Lines from steady on always stream.
@@ -35,6 +36,7 @@ func (h *households) polled(b *bench, seconds int) signal {
 }
 
 func TestAHouseholdsSessionsAreNoFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, h := range []households{{idle: 150, steady: 30}, {idle: 150, steady: 12}, {idle: 0, steady: 30}} {
 		for _, poll := range []int{10, 60} {
@@ -77,6 +79,7 @@ func TestAHouseholdsStopAlertsAndSoDoesASteadyNeighboursFall(t *testing.T) {
 }
 
 func TestARepairEndsTheAlertOfAHouseholdThatIsOftenSilent(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	h, b := households{idle: 150, zeros: 0.3, steady: 30}, newBench(t, 30, Config{})
 	s := h.polled(b, 10)
@@ -101,6 +104,7 @@ func TestARepairEndsTheAlertOfAHouseholdThatIsOftenSilent(t *testing.T) {
 }
 
 func TestAHouseholdThatIsOftenSilentDoesNotAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	h, b := households{idle: 150, zeros: 0.3, steady: 30}, newBench(t, 30, Config{})
 	s, alerts := h.polled(b, 10), 0.0
@@ -137,6 +141,7 @@ func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
 
 // A trunk goes on alerting if it falls less far, or later, or has no households beside it.
 func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		households, first int
@@ -166,6 +171,7 @@ func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
 }
 
 func TestAHouseholdThatStreamsThroughItsFirstHoursIsBlindUntilItsNextSession(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, first := range []int{400, 1300} { // windows
 		h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // With short windows, the samples that waited at a clean stop count in the first window after a long one.
@@ -86,6 +88,7 @@ func afterAnEvening(t *testing.T, counter bool) *outage {
 }
 
 func TestTrafficThatIsBackAtAnEarlierLevelAfterASilenceIsHealthy(t *testing.T) {
+	lengthy.Test(t)
 	const level = 0.9
 	for name, odd := range map[string]func(*outage){
 		"no odd poll":  func(*outage) {},

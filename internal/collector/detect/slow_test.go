@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A slowFault is one that no single window shows. It is on the first third of a bench's lines.
@@ -49,6 +51,7 @@ func (b *bench) wantFound(f slowFault) {
 }
 
 func TestATenfoldRiseToThreeErrorsAMinuteAlertsOnEveryLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for poll, metric := range map[int]string{10: "crc_errors_total", 60: "ifInDiscards"} {
 		b, totals := newBench(t, 90, Config{}), make([]float64, 90)
@@ -64,6 +67,7 @@ func TestATenfoldRiseToThreeErrorsAMinuteAlertsOnEveryLine(t *testing.T) {
 }
 
 func TestASlowDecayAlertsInTheEnd(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for metric, c := range map[string]struct{ level, change float64 }{
 		"rx_power_dbm": {-18, -16}, "adslAturCurrSnrMgn": {200, -160}, "attenuation_db": {20, 16}, "sync_rate": {5e4, -4e4}, "level": {100, -70}, "rtt_ms": {20, 60},
@@ -79,6 +83,7 @@ func TestASlowDecayAlertsInTheEnd(t *testing.T) {
 }
 
 func TestASmallStepAlertsWithNoTolerance(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		poll, history int

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func (b *bench) poisson(mean float64) (count float64) {
@@ -78,6 +80,7 @@ func TestThreeSpikesInARowDoNotBecomeTheLevel(t *testing.T) {
 }
 
 func TestARandomWalkIsNoFault(t *testing.T) {
+	lengthy.Test(t)
 	b, offsets := newBench(t, 5000, Config{}), make([]float64, 5000)
 	b.quiet(150, polled(func(line, _ int) float64 {
 		offsets[line] += b.random.NormFloat64()

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // polled keeps one sample of each window.
@@ -37,6 +39,7 @@ func (b *bench) alertsOf(windows int, s signal) (alerts int) {
 }
 
 func TestARateThatAdaptsBySmallStepsStaysQuiet(t *testing.T) {
+	lengthy.Test(t)
 	b, rates := newBench(t, 100, Config{}), make([]float64, 100)
 	adapting := polled(func(line, second int) float64 {
 		if second == 0 || b.random.Float64() < 0.01 {
@@ -88,6 +91,7 @@ func TestALevelThatOnlyRisesIsNotTakenForACounter(t *testing.T) {
 }
 
 func TestMostPingsLostAlerts(t *testing.T) {
+	lengthy.Test(t)
 	for name, c := range map[string]struct {
 		feed   func(signal) signal
 		alerts int // of 1,000 windows
@@ -261,6 +265,7 @@ func TestACounterThatWrapsEveryFewPolls(t *testing.T) {
 }
 
 func TestZeroIsNothingSpecialInASignedMetric(t *testing.T) {
+	lengthy.Test(t)
 	b := newBench(t, 200, Config{})
 	s := func(line, second int) float64 {
 		return math.Round(float64(line-100)/4+8*math.Sin(float64(second)/14_000)+0.1*b.random.NormFloat64()) / 10

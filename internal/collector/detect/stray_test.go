@@ -4,10 +4,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // All lines swing by a fifth each day. Line 0 also loses 70% of its level over three days.
 func TestASlowDecayOfAGaugeThatMovesOnMostLinesIsNotLearnt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const day = 86400
 	b := newBench(t, 10, Config{})
@@ -31,6 +34,7 @@ func TestASlowDecayOfAGaugeThatMovesOnMostLinesIsNotLearnt(t *testing.T) {
 // Each line has a daily cycle of its own. Weather moves a third of them, or all, by up to their whole level for days.
 // Line 0 stays indoors, and in some worlds loses 90% of its level.
 func TestADecayAlertsAmongDailyCyclesAndTheWeatherDoesNot(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const lines, day = 12, 86400.0
 	for seed := range uint64(4) {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // lapping has a counter of 32 bits make so many laps in each poll.
@@ -18,6 +20,7 @@ func lapping(t *testing.T, seed uint64) (b *bench, laps func(float64) signal) {
 }
 
 func TestAFallOfACounterThatWrapsQuicklyIsNotHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		b, laps := lapping(t, seed)
@@ -45,6 +48,7 @@ func TestAFallOfACounterThatWrapsQuicklyIsNotHealthy(t *testing.T) {
 }
 
 func TestACounterWhoseLapsChangeSlowlyIsHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 4, 9} {
 		b, laps := lapping(t, seed)
@@ -56,6 +60,7 @@ func TestACounterWhoseLapsChangeSlowlyIsHealthy(t *testing.T) {
 }
 
 func TestAFallOfATrunkThatOnceSurgedIsNotHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 8 {
@@ -88,6 +93,7 @@ func TestATrunkThatOnceSurgedIsHealthyAsItsEveningEnds(t *testing.T) {
 }
 
 func TestTheEndOfADownloadThatBlursACounterLeavesItsLineHealthy(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		b, laps := lapping(t, seed)

@@ -3,10 +3,13 @@ package detect
 import (
 	"fmt"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // Clean lines get a few errors a poll. A lull once ended the alert, which then waited to outlast a spell again, or was learnt.
 func TestAFewErrorsAPollAreNotRepairedByALull(t *testing.T) {
+	lengthy.Test(t)
 	const lines, faults, windows = 100, 20, 600
 	for _, c := range []struct {
 		poll      int

@@ -3,9 +3,12 @@ package detect
 import (
 	"math"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestACountWhoseRateWandersIsNotCalledClearTooSoon(t *testing.T) {
+	lengthy.Test(t)
 	for name, mean := range map[string]func(b *bench, state *float64) float64{
 		"wandering": func(b *bench, state *float64) float64 {
 			*state = 0.95**state + 0.25*b.random.NormFloat64()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // decodeAlone reads a write with nothing but the library's decoder. That would lose all the rows after a quote that is
@@ -69,6 +71,7 @@ func FuzzScanningAgreesWithTheDecoder(f *testing.F) {
 }
 
 func TestLabelsThatKeepChangingTakeBoundedMemory(t *testing.T) {
+	lengthy.Test(t)
 	b := newBatch(checker{t})
 	for i := range 3 * catalogueBytes / longestName {
 		parseInflux(fmt.Appendf(nil, "m,line=%0*d a=1", longestName, i), time.Second, b)

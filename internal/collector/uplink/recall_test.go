@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -56,6 +57,7 @@ func TestReportsAfterARestartInAnOutageAreDatedByTheClustersTime(t *testing.T) {
 
 // Packets may be lost for a while, or the path may stay slow. On the latter, only a right clock can be confirmed.
 func TestALateStatusMovesNoReportToAWrongWindow(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		transit := 5*time.Second + time.Duration(1+random.IntN(14_000))*time.Millisecond

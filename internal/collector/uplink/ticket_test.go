@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // issueTickets has the aggregators give and take tickets, and counts their full handshakes.
@@ -22,6 +24,7 @@ func (c *cluster) issueTickets(full *int) {
 }
 
 func TestEachAggregatorsTicketIsKeptAndKeptFresh(t *testing.T) {
+	lengthy.Test(t)
 	full := 0
 	prepare := func(c *cluster) {
 		c.issueTickets(&full)

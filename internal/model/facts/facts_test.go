@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -171,6 +172,7 @@ func randomEdit(random *rand.Rand, line uint32) Edit {
 }
 
 func TestATableAgreesWithAPlainModelThroughEditsAndRestarts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	random, plain := rand.New(rand.NewPCG(1, 2)), model{}
 	for len(plain) < 80 {

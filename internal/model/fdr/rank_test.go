@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func randomParams(rng *rand.Rand, lines int) Params {
@@ -34,6 +36,7 @@ func randomCandidates(rng *rand.Rand, r *Rule, count int) []Candidate {
 }
 
 func TestRankMatchesReference(t *testing.T) {
+	lengthy.Test(t)
 	partial := 0
 	for seed := range uint64(3000) {
 		rng := rand.New(rand.NewPCG(seed, 5))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // playPolled plays some windows in which each of some lines is polled every so many, and shows what its last poll found.
@@ -25,6 +26,7 @@ func (s *scene) playPolled(windows, poll int, lines []uint32, blind bool, spells
 }
 
 func TestAPlaceThatFailsAgainPagesOnSlowPollsAsOnQuickOnes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, lines := range []int{20, port, node, smallRegion} {
 		for _, poll := range []int{1, 6, 12, 30} {
@@ -111,6 +113,7 @@ func TestAPortIsNoPartOfARelapseOnTheOtherSideOfASilence(t *testing.T) {
 }
 
 func TestAFewLinesOfOnePortKeepNoWiderPageOpen(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, down := range []int{port, 3 * port, node, smallRegion} {
 		for _, left := range []int{3, 9} {

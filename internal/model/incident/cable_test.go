@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -55,6 +56,7 @@ func TestACablesTicketHidesNoOutage(t *testing.T) {
 }
 
 func TestModemsThatAreSwitchedOffShareNoTicketByChance(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	labels, random := labelled(), rand.New(rand.NewPCG(1, 2))
 	for down := 3; down < 40; down++ {

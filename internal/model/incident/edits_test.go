@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -63,6 +64,7 @@ func TestALineThatIsMovedAwayDoesNotWidenItsIncident(t *testing.T) {
 
 // Every window has an epoch, in which lines come, go and move. A line is blind for its first 20 windows.
 func TestACutAndSilencedWorkPageOnceThroughADayOfEdits(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		s, random := newTown(t), rand.New(rand.NewPCG(seed, 4))

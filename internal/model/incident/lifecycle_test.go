@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -129,6 +130,7 @@ func TestARetiredLineLeavesItsIncident(t *testing.T) {
 
 // A Tracker rebuilt before any window must decide as one that never stopped.
 func TestARebuiltTrackerDecidesTheSame(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s, policy := newScene(t, 6*node), incident.DefaultPolicy()

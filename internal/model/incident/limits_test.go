@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A fault that spreads to those lines at that poll gives the same alerts, and must page. Once all have shown, nothing is news.
@@ -39,6 +40,7 @@ func TestLimitALineThatShowsAnIncidentsFaultLateGetsItsOwnTicket(t *testing.T) {
 
 // Noise that strikes the same scattered lines at once each evening gives the same alerts, and must page.
 func TestLimitASuddenRiseInModemsThatAreOffPagesEachEvening(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for kind, down := range ways {
 		s, off := newScene(t, 20*node), every(2*port+1, 0, 60)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const hour = 360
@@ -56,6 +57,7 @@ func (p *park) closed(spells ...int) (pages []int) {
 
 // Offices that close give the same alerts as a fault that comes on line by line each evening.
 func TestAGradualFaultAtTheSameHoursPagesEachDay(t *testing.T) {
+	lengthy.Test(t)
 	eachPark(t, 12, func(t *testing.T, p *park) {
 		for week := range 3 {
 			if got := p.closed(14, 14, 14, 14, 62); !slices.Equal(got, []int{1, 1, 1, 1, 1}) {
@@ -88,6 +90,7 @@ func TestAPortThatIsWhollyOffAtNightStillPagesForACutInTheEvening(t *testing.T) 
 }
 
 func TestAPlaceThatIsAsleepHidesNoOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, outage := range map[string]struct {
 		pages int
@@ -126,6 +129,7 @@ func TestAPlaceThatIsAsleepHidesNoOutage(t *testing.T) {
 }
 
 func TestLongOrSuddenOutagesAndOldNightsAreNoHabit(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, before := range map[string]func(*park){
 		"long": func(p *park) { p.closed(5*24+12, 36) },

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -63,6 +64,7 @@ func TestTheLinesOfAFlapStayInTheirIncident(t *testing.T) {
 }
 
 func TestAWideOutageThatRelapsesOnSlowPollsPagesNoMore(t *testing.T) {
+	lengthy.Test(t)
 	for name, storm := range storms {
 		for seed := range uint64(4) {
 			s, lines := newSmallCarrier(t), slices.Clone(storm)
@@ -80,6 +82,7 @@ func TestAWideOutageThatRelapsesOnSlowPollsPagesNoMore(t *testing.T) {
 }
 
 func TestAResolvedWideOutageThatReturnsOnSlowPollsKeepsItsNumber(t *testing.T) {
+	lengthy.Test(t)
 	for name, storm := range storms {
 		s, lines := newSmallCarrier(t), slices.Clone(storm)
 		s.play(150, seen{clear: lines})
@@ -110,6 +113,7 @@ func TestAWideRelapseThatIsPolledNodeByNodeKeepsItsNumber(t *testing.T) {
 // Nodes that return a minute apart give the same alerts as nodes that die for new reasons just after their region's
 // repair. Those must page, so these do too, and as often as they would with no outage before them.
 func TestLimitAWideRelapseThatComesNodeByNodePagesAsNewOutagesWould(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	fresh := newSmallCarrier(t)
 	for nodes := range 5 {
@@ -137,6 +141,7 @@ func TestTenSlowlyPolledLinesPageWithinAnOldOutage(t *testing.T) {
 }
 
 func TestAnOutageThatBeginsAsOldLinesComeBackPages(t *testing.T) {
+	lengthy.Test(t)
 	for _, sizes := range [][2]int{{node / 2, port}, {3 * node, port}, {3 * node, node}, {node, node}} {
 		for _, poll := range []int{1, 6, 30} {
 			s, old, dead := newSmallCarrier(t), span(0, sizes[0]), span((sizes[0]+port-1)/port*port, sizes[1])
@@ -155,6 +160,7 @@ func TestAnOutageThatBeginsAsOldLinesComeBackPages(t *testing.T) {
 }
 
 func TestAWeakPortPagesBesideASummary(t *testing.T) {
+	lengthy.Test(t)
 	for _, poll := range []int{1, 6, 30} {
 		for _, c := range [][2]int{{40, 12}, {40, 20}, {40, port}, {400, 12}, {400, port}} {
 			age, size := c[0], c[1]
@@ -251,6 +257,7 @@ func TestAFlapHidesNoOutageOfLinesThatWereOnlyBlind(t *testing.T) {
 }
 
 func TestPartOfAStormThatFailsAgainPages(t *testing.T) {
+	lengthy.Test(t)
 	for _, size := range []int{port, node, smallRegion} {
 		for _, poll := range []int{1, 6, 15, 30} {
 			s := newSmallCarrier(t)

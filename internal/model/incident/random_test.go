@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 var stories = flag.Uint64("stories", 60, "how many random stories of a town to tell")
@@ -84,6 +85,7 @@ func (w *town) paged(port int) bool {
 
 // A silenced port counts too, or it would not page when its silence ends.
 func TestWhateverIsSilencedADeadPortIsInAPageAndEveryIncidentEnds(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range *stories {
 		w := town{scene: newTown(t), random: rand.New(rand.NewPCG(seed, 5)), poll: []int{1, 6, 30}[seed%3], undecided: map[int64][]uint32{}}

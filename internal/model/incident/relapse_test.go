@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -42,6 +43,7 @@ func splitReturns(t *testing.T, calm, size, poll int) (split [][]string) {
 const recovering, resolved = 8, 30 // calm windows
 
 func TestASmallStormThatReturnsOnSlowPollsIsOneIncident(t *testing.T) {
+	lengthy.Test(t)
 	for _, test := range [][3]int{
 		{recovering, 128, 15}, {recovering, 128, 30}, {recovering, 240, 15}, {recovering, 240, 30}, {recovering, node, 15}, {recovering, node, 30},
 		{resolved, 128, 15}, {resolved, 128, 30}, {resolved, 240, 15}, {resolved, 240, 30}, {resolved, node, 15}, {resolved, node, 30},
@@ -206,6 +208,7 @@ func unevenRelapses(t *testing.T, draws int) (again []uint64) {
 }
 
 func TestARelapseOverUnevenPortsOnTheSlowestPollsPagesNoMore(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	if again := unevenRelapses(t, 200); again != nil {
 		t.Errorf("the draws %v paged again", again)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // polling plays a poll every 30 windows, for each character: a weak verdict at
@@ -106,6 +107,7 @@ func TestAWeakFaultOnSlowPollsHidesNothingWorse(t *testing.T) {
 }
 
 func TestWithSlowPollsALineIsJudgedByItsLastHours(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const threeHours = "....................................."
 	var wrong []string

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -25,6 +26,7 @@ func labelled() *facts.Table {
 }
 
 func TestAnIncidentNamesTheLabelThatSetsItsLinesApart(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	labels := labelled()
 	for name, test := range map[string]struct {

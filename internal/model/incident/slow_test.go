@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // ways are the two in which lines can be down.
@@ -71,6 +72,7 @@ func TestARegionThatDiesTooSlowlyForASurgePages(t *testing.T) {
 }
 
 func TestModemsThatAreOffPageNobodyAndHideNoDyingPort(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for kind, down := range ways {
 		s, off := newSmallPortsOf(t, 32, 4), shuffled(span(32, 5088), 2)[:500]

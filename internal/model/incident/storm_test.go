@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -43,6 +44,7 @@ var storms = map[string][]uint32{
 }
 
 func TestAFaultAfterAStormHasItsOwnIncident(t *testing.T) {
+	lengthy.Test(t)
 	for name, storm := range storms {
 		for _, calm := range []int{0, 2, 6, 10, 17, 25} {
 			for _, left := range [][]uint32{nil, span(500, 1)} {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // pagesFor plays an outage of some lines, each of which is polled every so many windows, on top
@@ -113,6 +114,7 @@ func TestAnOldFaultThatWasOutOfSightDoesNotPageAgain(t *testing.T) {
 
 // Whatever has been open for over 5 minutes, a port, node or region that dies pages.
 func TestLinesThatWouldPageByThemselvesPageWhateverElseIsOpen(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 27))
 		s := newSmallCarrier(t)

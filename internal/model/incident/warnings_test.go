@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -21,6 +22,7 @@ func newSmallPortsOf(t *testing.T, linesPerPort, ports uint32) *scene {
 }
 
 func TestASmallPortPagesOnceWhateverWarningsItsNodeHas(t *testing.T) {
+	lengthy.Test(t)
 	for _, old := range [][]uint32{every(12, 0, 3), span(0, 4), span(36, 1), every(6, 0, 8)} {
 		for after := 1; after < 70; after += 4 {
 			for _, poll := range []int{3, 6, 30} {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -321,6 +322,7 @@ func TestRosterRefusals(t *testing.T) {
 // Any mix of edits, staged on top of each other or cancelled, keeps every
 // epoch valid, and every line with a full committee.
 func TestAnyEditsKeepTheTableWhole(t *testing.T) {
+	lengthy.Test(t)
 	rapid.Check(t, func(t *rapid.T) {
 		rule := must.Get(fdr.DefaultParams(120, 5, DefaultAlpha))
 		current := must.Get(NewEpoch(SyntheticInventory(120), hosted(slices.Repeat([]int{3, 1, 2}, 5)...), rule, Key{}))

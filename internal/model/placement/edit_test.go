@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -64,6 +65,7 @@ func anyEdit(t *rapid.T, v *Inventory) *Inventory {
 }
 
 func TestDifferencesGiveTheSameEpochOneByOneAndAllAtOnceAndRememberThePast(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	first := must.Get(NewEpoch(SyntheticInventory(2100), SyntheticCollectors(30), must.Get(fdr.DefaultParams(2100, 5, DefaultAlpha)), Key{}))
 	whole := must.Get(first.MarshalBinary())

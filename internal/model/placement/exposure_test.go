@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -36,6 +37,7 @@ func capturedShare(deals []*Epoch, lies func() []bool) float64 {
 }
 
 func TestThePlansFiguresHoldForRealDeals(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const k, share, draws = 9, 0.15, 1500
 	v, collectors := carrier(nil, 400, 200, 160, 80, 40, 40), ring(1, 100, 60, 40, 40, 20, 20)

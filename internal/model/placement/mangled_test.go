@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func TestTwoStrayQuotesSwallowNoRow(t *testing.T) {
+	lengthy.Test(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		rows := [][]string{{"line", "note", "address", "cable"}}

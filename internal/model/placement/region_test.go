@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -304,6 +305,7 @@ func TestAClusterIsGivenRegionsInStepsAndKeepsItsFaultyLinesCollectors(t *testin
 
 // Any edit is either refused for a reason that an operator can act on, or ends in a table that keeps the rules.
 func TestAnyEditsOfARegionalClusterEndByTheRules(t *testing.T) {
+	lengthy.Test(t)
 	rapid.Check(t, func(t *rapid.T) {
 		regions, k := rapid.IntRange(1, 4).Draw(t, "regions"), rapid.SampledFrom([]int{3, 5, 9}).Draw(t, "k")
 		e := must.Get(dealt(anyLines(t, regions, nil), SyntheticCollectors(rapid.IntRange(k*regions, 60).Draw(t, "collectors")), k, Key{}))

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -44,6 +45,7 @@ func tightFleet(random *rand.Rand, regions, k int) (collectors []Collector) {
 }
 
 func TestATightFleetIsWidenedWheneverThePlanFindsRoom(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	tried := 0
 	for seed := range uint64(400) {
@@ -73,6 +75,7 @@ func TestATightFleetIsWidenedWheneverThePlanFindsRoom(t *testing.T) {
 }
 
 func TestEnrollingWhatARefusalAsksForGivesASafeSize(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	asks := regexp.MustCompile(`region "(\w+)" needs [^;]*enrol (\d+) more there`)
 	for seed := range uint64(200) {
@@ -139,6 +142,7 @@ func TestANewRegionIsFoundedInStepsIfItsSparesShareHosts(t *testing.T) {
 }
 
 func TestATightFleetTakesANewRegionWheneverAFirstDealFindsRoom(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	tried := 0
 	for seed := range uint64(1000) {
@@ -158,6 +162,7 @@ func TestATightFleetTakesANewRegionWheneverAFirstDealFindsRoom(t *testing.T) {
 }
 
 func TestKnownIssueAChangeCanEndLessEvenlySpreadThanItsPlan(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	var uneven []uint64
 	for seed := range uint64(300) {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -35,6 +36,7 @@ func describeEpochs(h *state.Head) (text string) {
 }
 
 func TestEveryKeptWindowHasItsEpochThroughEditsMovesCheckpointsAndRestarts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	r, prints := faultsReplica(t, 1024, 15, 5), map[int64][32]byte{}
 	r.Must(t, &state.Retain{Windows: 100})

@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -79,6 +80,7 @@ func (m *lineModel) observe(alerts, blind bool) {
 
 // Whatever the log holds, and wherever a replica restarts, each line stands as the rule says.
 func TestActiveFaultsAreAFunctionOfTheLog(t *testing.T) {
+	lengthy.Test(t)
 	watched := []uint32{0, 63, 64, 1023, 1024, 2099}
 	rapid.Check(t, func(rt *rapid.T) {
 		r, model := faultsReplica(t, 2100, 3, 3), map[uint32]*lineModel{}

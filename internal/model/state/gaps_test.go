@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -63,6 +64,7 @@ func historyWithLateLists(t *testing.T, random *rand.Rand) *statetest.Replica {
 }
 
 func TestAGapCostsNoReadOfWhatIsAroundIt(t *testing.T) {
+	lengthy.Test(t)
 	const records, undecided, lateLists, events = 1, 4, 5, 16
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 3))

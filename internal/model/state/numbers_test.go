@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,6 +23,7 @@ func restoredAt(t *testing.T, backup *statetest.Replica, window int64) *statetes
 
 // Any earlier backup may be restored, those of a history that another restore has undone too.
 func TestNoNumberIsGivenOutTwiceWhateverIsRestored(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		random, r := rand.New(rand.NewPCG(seed, 1)), faultsReplica(t, 1024, 15, 5)
@@ -66,6 +68,7 @@ func TestNoNumberIsGivenOutTwiceWhateverIsRestored(t *testing.T) {
 }
 
 func TestARestoreKeepsEveryLateAlertThatCouldBeRead(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		random, r, seen := rand.New(rand.NewPCG(seed, 2)), newChain(t, 10), map[int64][]wire.Alert{}

@@ -9,6 +9,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -22,6 +23,7 @@ func stageShuffle(t testing.TB, r *statetest.Replica) {
 }
 
 func TestALinesWatchersAreThoseThatItHadThroughEditsMovesAndCheckpoints(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	r, epochs, moved := faultsReplica(t, 1024, 15, 5), map[int64]*placement.Epoch{}, 0
 	for i := range 60 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -33,6 +34,7 @@ func TestOnlyATokenThatExpiresIsRenewedAndARekeyKeepsItsEnd(t *testing.T) {
 }
 
 func TestARekeyIssuesANamedTokenAgainInEachFileThatHoldsIt(t *testing.T) {
+	lengthy.Test(t)
 	for _, role := range identity.TokenRoles {
 		dir := t.TempDir()
 		must.Do(Init(dir, options()))

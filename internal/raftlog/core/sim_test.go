@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 var (
@@ -58,6 +60,7 @@ func simulate(count uint64, f flaw, report func(seed uint64, w *world, failure a
 }
 
 func TestSimulationKeepsThePromises(t *testing.T) {
+	lengthy.Test(t)
 	var seen coverage
 	simulate(*schedules, noFlaw, func(seed uint64, w *world, failure any) {
 		seen.add(w.seen)
@@ -73,6 +76,7 @@ func TestSimulationKeepsThePromises(t *testing.T) {
 
 // A broken promise must be seen as such. Raft's own panics, and hangs, do not count.
 func TestSimulationNoticesAMissingSafeguard(t *testing.T) {
+	lengthy.Test(t)
 	for name, f := range map[string]flaw{"guard": noGuard, "sync": noSync} {
 		t.Run(name, func(t *testing.T) {
 			count, violations, others := max(*schedules/10, 200), 0, 0
@@ -95,6 +99,7 @@ func TestSimulationNoticesAMissingSafeguard(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(20) {
 		a, b := newWorld(seed, noFlaw), newWorld(seed, noFlaw)
 		a.run()

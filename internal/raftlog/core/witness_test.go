@@ -7,11 +7,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func remembering(w *world) { w.remembers = true }
 
 func TestSimulationKeepsThePromisesThroughWitnessedStarts(t *testing.T) {
+	lengthy.Test(t)
 	var seen coverage
 	simulate((*schedules+1)/2, noFlaw, func(seed uint64, w *world, failure any) {
 		if seen.add(w.seen); failure != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/demo"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -28,6 +29,7 @@ func small(binary string) demo.Config {
 }
 
 func TestEndToEnd(t *testing.T) {
+	lengthy.Test(t)
 	binary, err := cluster.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)

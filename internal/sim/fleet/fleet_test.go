@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -50,6 +51,7 @@ func TestPartsHostEveryCollectorOnce(t *testing.T) {
 // the collector's test must make it one. And its first window must be enough for
 // an alert at full size, with no other alert to lower the bar and a tenth of the seats hiding it.
 func TestObviousFaultsReachTheCollectorsTest(t *testing.T) {
+	lengthy.Test(t)
 	params, err := fdr.DefaultParams(2_000_000, 21, 0.05)
 	if err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -54,6 +55,7 @@ func decide(s *Stage, number int64, limit time.Duration) (answer score.Answer) {
 
 // The scorer grades faults without the reports. The rule itself, given them, must agree with its grades.
 func TestTheRuleKeepsWhatEachGradePromises(t *testing.T) {
+	lengthy.Test(t)
 	scenarios := map[string]func(*Scenario){
 		"ailing": func(s *Scenario) {
 			s.Hung, s.Lagging, s.BadUplinks, s.Vantage, s.Takeover = 0.03, 0.03, 0.03, 0.5, "minority"

@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/liar"
 	"github.com/quorvet/quorvet/internal/sim/score"
 	"github.com/quorvet/quorvet/internal/sim/world"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAbsentWindowsCountAsMisses(t *testing.T) {
@@ -145,6 +146,7 @@ func quorvet(rule *fdr.Rule, reports []*fdr.Report) (alerts []uint32) {
 }
 
 func TestScorerFailsMedianWithBH(t *testing.T) {
+	lengthy.Test(t)
 	if got := play(t, liar.Flood, medianBH); got.Passed() || got.MeanFDP < 2*score.MaxFDP {
 		t.Errorf("10 of 21 flooding should break a median with BH: %+v", got)
 	} else {
@@ -156,6 +158,7 @@ func TestScorerFailsMedianWithBH(t *testing.T) {
 }
 
 func TestScorerPassesTheRuleUnderEveryAttack(t *testing.T) {
+	lengthy.Test(t)
 	for _, attack := range liar.Attacks() {
 		t.Run(string(attack), func(t *testing.T) {
 			t.Parallel()

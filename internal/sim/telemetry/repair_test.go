@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // With the largest minority lying, one honest collector's small p-value raises an alert.
 func TestTheWindowAfterARepairHasValidPValues(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const lines, seeds, level = 300, 12, 1e-3
 	small := 0

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const firstWindow = 179_915_000
@@ -35,6 +36,7 @@ func TestSamplesDependOnlyOnSeedLineAndWindow(t *testing.T) {
 }
 
 func TestObviousFaultsAlertAfterWarming(t *testing.T) {
+	lengthy.Test(t)
 	ten, five := Source{Seed: 2, Window: 10 * time.Second}, Source{Seed: 2, Window: 10 * time.Second, Samples: 5}
 	for _, c := range []struct {
 		source  Source

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -153,6 +154,7 @@ func TestLatencyIsByTheClustersClock(t *testing.T) {
 }
 
 func TestEachFlawFails(t *testing.T) {
+	lengthy.Test(t)
 	conflicts := func(r Result) bool { return len(r.Conflicts) > 0 }
 	for name, c := range map[string]struct {
 		change func(replica int, window *client.Window)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/sim/chance"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func build(t testing.TB, config Config) *World {
@@ -51,6 +52,7 @@ func bothOver(z, rho float64) (sum float64) {
 }
 
 func TestSparseNoiseHasTheModelsDistribution(t *testing.T) {
+	lengthy.Test(t)
 	const lines, windows, cut = 480_000, 20, 0.01
 	for _, c := range []struct {
 		noise                      Noise

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -19,6 +20,7 @@ func memoryDir(t *testing.T) string {
 }
 
 func TestAValueOutlivesItsWriterButNotACopy(t *testing.T) {
+	lengthy.Test(t)
 	dir := memoryDir(t)
 	cell := must.Get(openIn(dir, "a"))
 	if cell.Load() != nil {

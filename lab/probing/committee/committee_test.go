@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -21,6 +22,7 @@ func score(config Config, from, until time.Duration) (*Score, *Committee) {
 }
 
 func TestAHealthyNetworkGetsAProbeASecondAndNoAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lines := access.New(600, access.Usual, 101)
 	Plant(lines, 101, 0.03, trained/2, time.Minute, 24*time.Hour, Dead)
@@ -34,6 +36,7 @@ func TestAHealthyNetworkGetsAProbeASecondAndNoAlert(t *testing.T) {
 }
 
 func TestNoModemsLimitRaisesAnAlertEvenWhileItIsMeasured(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, seats := range []int{1, 2, 3, 5, 21, 31} {
 		lines := access.New(120, access.Mix{Queued: 1.0 / 3}, 102)
@@ -48,6 +51,7 @@ func TestNoModemsLimitRaisesAnAlertEvenWhileItIsMeasured(t *testing.T) {
 }
 
 func TestFaultsAreFoundAmongNoisyLinesAndEndWithTheirRepair(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seats, from := range map[int]time.Duration{3: 5 * time.Minute, 21: trained} {
 		lines := access.New(500, access.Usual, 103)
@@ -70,6 +74,7 @@ func TestFaultsAreFoundAmongNoisyLinesAndEndWithTheirRepair(t *testing.T) {
 }
 
 func TestNoWindowCallsALineHealthy30SecondsAfterItDied(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []Config{{}, {NoTips: true}, {NoTips: true, Liars: Liars{Hide: true}}, {Liars: Liars{Hide: true, Tip: true}}} {
 		c.Lines, c.Seats, c.Seed = access.New(300, access.Mix{Limited: 0.4, Queued: 1.0 / 3}, 104), 21, 104
@@ -82,6 +87,7 @@ func TestNoWindowCallsALineHealthy30SecondsAfterItDied(t *testing.T) {
 }
 
 func TestAStatedLimitIsNeverPassed(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lines := access.New(90, access.Mix{}, 108)
 	for i := range lines {
@@ -101,6 +107,7 @@ func TestAStatedLimitIsNeverPassed(t *testing.T) {
 }
 
 func TestAnAddedLineIsJudgedAsSoonAsAnOldOneAfterAMinute(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lines := access.New(100, access.Usual, 115)
 	Plant(lines, 115, 0.25, time.Minute, Window, time.Hour, Dead, Lossy, Slow)
@@ -113,6 +120,7 @@ func TestAnAddedLineIsJudgedAsSoonAsAnOldOneAfterAMinute(t *testing.T) {
 }
 
 func TestANewcomerLearnsItsLinesDelaysInMinutes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	if _, run := score(Config{Lines: access.New(200, access.Mix{Queued: 1.0 / 3}, 116), Seats: 21, Seed: 116, Coming: true}, 0, 7*time.Minute); run.Warm() < 0.9 {
 		t.Errorf("it has learnt %.0f%%", 100*run.Warm())

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
 func TestLossesAtAnOldAddressRaiseNoAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const from = 3 * time.Minute
 	falseAlerts := func(unvoided bool) int {
@@ -23,6 +25,7 @@ func TestLossesAtAnOldAddressRaiseNoAlert(t *testing.T) {
 }
 
 func TestALineKeepsItsFaultAtANewAddress(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const from = 3 * time.Minute
 	lines := access.New(60, access.Mix{}, 121)
@@ -35,6 +38,7 @@ func TestALineKeepsItsFaultAtANewAddress(t *testing.T) {
 }
 
 func TestNewAddressesHideNoDeadOrFlappingLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const from = 3 * time.Minute
 	// Each line gets a new address whenever it comes up, or every 5 s if it never does.

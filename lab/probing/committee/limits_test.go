@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -57,6 +58,7 @@ func overstated(seats int, modem access.Modem, from time.Duration) (alerts int) 
 }
 
 func TestPartialLossThatALargeCommitteeCausesRaisesNoAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, modem := range []access.Modem{{Rate: 10, Burst: 5}, {Rate: 10, Burst: 50}, {Rate: 15, Burst: 5}} {
 		if alerts := overstated(21, modem, 0); alerts > 0 {
@@ -66,6 +68,7 @@ func TestPartialLossThatALargeCommitteeCausesRaisesNoAlert(t *testing.T) {
 }
 
 func TestMembersAtAFixedRateTakeNoTrainForAFaultAndStillFindLoss(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		seats int
@@ -85,6 +88,7 @@ func TestMembersAtAFixedRateTakeNoTrainForAFaultAndStillFindLoss(t *testing.T) {
 
 // Many volleys run into the next outage, and such a modem cannot give all their answers before it.
 func TestALineThatFlapsFastAlertsThoughItsModemHasFewAnswersToSpare(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, rate := range []float64{20, 30} {
 		lines := linesWith(access.Modem{Rate: rate, Burst: 5})[:10]
@@ -125,6 +129,7 @@ func TestALineThatLosesMostProbesFromTheStartAlerts(t *testing.T) {
 }
 
 func TestALineThatKeepsHavingOutagesIsNotHealthyBetweenThem(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const period, outages = 70 * time.Second, 20
 	for _, seats := range []int{3, 21} {

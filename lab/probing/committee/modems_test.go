@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -31,6 +32,7 @@ func goDown(run *Committee, lasts time.Duration) {
 }
 
 func TestEachOfALimitedModemsRepeatedOutagesAlerts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []Config{{Seats: 21}, {Seats: 21, StateLimits: true}, {Seats: 3}} {
 		c.Lines, c.Seed = linesWith(access.Modem{Rate: 5, Burst: 20}), 125
@@ -45,6 +47,7 @@ func TestEachOfALimitedModemsRepeatedOutagesAlerts(t *testing.T) {
 }
 
 func TestALimitedModemIsNotHealthyBetweenItsOutages(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []Config{{Seats: 21}, {Seats: 3}, {Seats: 3, StateLimits: true}} {
 		for lasts, period := range map[time.Duration]time.Duration{40 * time.Second: 2 * time.Minute, 90 * time.Second: 200 * time.Second} {
@@ -68,6 +71,7 @@ func TestALimitedModemIsNotHealthyBetweenItsOutages(t *testing.T) {
 }
 
 func TestLossOnALimitedModemIsNotHealthyAfterAboutAMinuteUntilItsRepair(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, seats := range []int{3, 21} {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
@@ -95,6 +99,7 @@ func hiddenLoss(modem access.Modem) (blind []time.Duration, later [Alert + 1]int
 }
 
 func TestLossOnALimitedModemIsNotHealthyThoughLiarsHideIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, modem := range []access.Modem{{Rate: 5, Burst: 20}, {Rate: 10, Burst: 5}} {
 		if _, later := hiddenLoss(modem); 100*later[Healthy] > later[Blind] {
@@ -115,6 +120,7 @@ func TestKnownIssuePartialLossOnTheStrictestModemAlertsLate(t *testing.T) {
 
 // Beside ten such liars, a line is blind while any one member doubts it.
 func TestAChanceLossOnALimitedModemIsSoonCleared(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	_, run := score(Config{Lines: linesWith(access.Modem{Rate: 10, Burst: 5}), Seats: 21, Seed: 128, Liars: Liars{Frame: true}}, 0, trained)
 	if verdicts := tally(run, 30*time.Minute); 10*verdicts[Blind] > verdicts[Healthy] || verdicts[Alert] > 0 {
@@ -123,6 +129,7 @@ func TestAChanceLossOnALimitedModemIsSoonCleared(t *testing.T) {
 }
 
 func TestLiarsBlindUnderOnePercentOfANetworkThroughItsLimitedModems(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lines := access.New(5*len(access.Modems), access.Mix{}, 129)
 	for i := range lines {
@@ -137,6 +144,7 @@ func TestLiarsBlindUnderOnePercentOfANetworkThroughItsLimitedModems(t *testing.T
 }
 
 func TestALimitedModemThatFlapsFastAlertsWithinTwoMinutes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, rate := range []float64{20, 30} {
 		lines := linesWith(access.Modem{Rate: rate, Burst: 5})[:10]
@@ -152,6 +160,7 @@ func TestALimitedModemThatFlapsFastAlertsWithinTwoMinutes(t *testing.T) {
 }
 
 func TestAVeryStrictModemWhoseLimitIsOverstatedDoesNotLookDead(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, modem := range []access.Modem{{Rate: 1, Burst: 5}, {Rate: 2, Burst: 5}, {Rate: 5, Burst: 20}} {
 		for _, seats := range []int{7, 21} {
@@ -181,6 +190,7 @@ func TestKnownIssueAModemThatTurnsVeryStrictUnnoticedCanLookDead(t *testing.T) {
 
 // The members' own checks compete with the flood for the modem's answers.
 func TestOneMemberThatPingsAsFastAsATrainRaisesNoAlert(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := uint64(5001); seed <= 5020; seed++ {
 		lines := linesWith(access.Modem{Rate: 1, Burst: 5})
@@ -213,6 +223,7 @@ func periodicRun(seats int, rate, answers float64) *Committee {
 
 // Fast probes alone leave such a modem blind at times.
 func TestEscortsDoNotKeepAPeriodicModemBlind(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, seats := range []int{3, 7} {
 		for _, answers := range []float64{4, 10} {
@@ -249,6 +260,7 @@ func TestKnownIssueAFloodOfPingsMakesALimitedModemLookDead(t *testing.T) {
 // A dead line must alert once a majority have had no answer to enough pings, whatever the others say. A flood can give them the same input.
 // That is a matter of chance, so only floods that alerted on none of 100 seeds are required to raise no alert.
 func TestLimitAFloodedModemAlertsOnlyWhileMostMembersHearNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const check, turns = 400, 6 // the fewest lost pings for a dead line, with a measured limit and with a stated one
 	for _, c := range []struct {

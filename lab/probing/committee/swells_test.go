@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
 // The queue is never full for the 90 s that are allowed. It empties between two turns of some members, and beside liars one would be enough.
 func TestSwellsOfAQueueAreNotTakenForOne(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		modem  access.Modem
@@ -44,6 +46,7 @@ func TestSwellsOfAQueueAreNotTakenForOne(t *testing.T) {
 
 // So many swells use up a member's credit. It must still look closely before it takes them for one.
 func TestLiarsFrameNoLineWhoseQueueKeepsSwelling(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		modem   access.Modem

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -17,6 +18,7 @@ func troubledBy(limit float64, seats int, length time.Duration) int {
 }
 
 func TestALowPingLimitThatIsFarTooHighIsFoundOut(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seats, limit := range map[int]float64{21: 12, 7: 10, 3: 5} {
 		if right, wrong := troubledBy(1, seats, 15*time.Minute), troubledBy(limit, seats, 15*time.Minute); wrong > 2*right+20 {
@@ -27,6 +29,7 @@ func TestALowPingLimitThatIsFarTooHighIsFoundOut(t *testing.T) {
 
 // A member of 21 has only four probes in a trial of so low a limit.
 func TestKnownIssueAPingLimitThatIsALittleTooHighIsBelieved(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	right, wrong := troubledBy(1, 21, 30*time.Minute), troubledBy(2, 21, 30*time.Minute)
 	knownbug.Shows(t, wrong > 2*right+20, "%d verdicts on healthy lines are blind or alert, against %d with the right limit", wrong, right)
@@ -54,6 +57,7 @@ func tried(seats int, limit float64, fault access.Fault) *Committee {
 }
 
 func TestAFaultInTheTrialOfARightLimitDoesNotLiftIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seats, limit := range map[int]float64{3: 5, 7: 10, 21: 10} {
 		for _, fault := range []access.Fault{{From: 12 * time.Second, Until: 47 * time.Second, Loss: 1}, {Until: 45 * time.Second, Loss: 1}, {Until: time.Hour, Loss: 0.5}} {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"gonum.org/v1/gonum/stat/distuv"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func independent(lost, tries, _ int) float64 {
@@ -35,6 +37,7 @@ func oracle(d Drill, linger float64) func(line, window int) float64 {
 }
 
 func TestAnOraclePassesEveryDrill(t *testing.T) {
+	lengthy.Test(t)
 	for _, d := range All(13, 1) {
 		if d.Setting == Worn && d.Poll < 60 {
 			continue

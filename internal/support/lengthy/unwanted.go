@@ -1,0 +1,5 @@
+//go:build !lengthy && !integration
+
+package lengthy
+
+const wanted = false
