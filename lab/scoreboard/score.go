@@ -1,0 +1,148 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/lab/trial/jury"
+)
+
+// resolvedAfter is how long a line must go without an alert before its next one is a new incident.
+const resolvedAfter = 2 * time.Minute
+
+// A fault is a stretch of a line's life.
+type fault struct {
+	from, until time.Duration
+	// firstPoll is the first that could show it, and excusedUntil the first that could show its repair.
+	firstPoll, excusedUntil time.Duration
+}
+
+// A truth is what really happened to a line.
+type truth struct {
+	faults []fault // in order, and apart
+	// neighbour says that the line is only there for company.
+	neighbour bool
+}
+
+// A tally is what one run found. Its times are in windows of one line.
+type tally struct {
+	// Well is the time in which lines were healthy. They alerted for False of it, and were blind for Blind.
+	Well, False, Blind int
+	// Incidents counts the false ones. An alert that outlasts a repair is False, and no new incident.
+	Incidents      int
+	Faults, Missed int
+	// Ill is the time in faults, from their first poll. They read healthy for Hidden of it, and blind for Unsure.
+	Ill, Hidden, Unsure int
+	// Delays has the seconds from each onset to its alert, in order.
+	Delays []float64
+	// FDP is the mean share of a window's alerts that were false, where the committee is the whole network.
+	FDP float64
+}
+
+// A score follows the verdicts of a run.
+type score struct {
+	tally
+	lines   []scoredLine
+	from    time.Duration
+	windows int
+	log     func(line int, at time.Duration, what string)
+}
+
+type scoredLine struct {
+	truth     // without the faults that are over
+	found     bool
+	alertedAt time.Duration
+}
+
+func newScore(truths []truth, from time.Duration, log func(line int, at time.Duration, what string)) *score {
+	s := &score{from: from, log: log}
+	for _, t := range truths {
+		s.lines = append(s.lines, scoredLine{truth: t, alertedAt: -day})
+	}
+	return s
+}
+
+// add takes the window that closed at some time. The verdicts in alone are only for the FDP.
+func (s *score) add(closed time.Duration, verdicts, alone []jury.Verdict) {
+	if closed <= s.from {
+		return
+	}
+	alerts, wrong := 0, 0
+	for i := range s.lines {
+		l := &s.lines[i]
+		if len(l.faults) > 0 && closed-window > l.faults[0].excusedUntil {
+			s.endFault(i)
+		}
+		well := len(l.faults) == 0 || closed <= l.faults[0].from
+		if alone[i] == jury.Alert {
+			alerts++
+			if well {
+				wrong++
+			}
+		}
+		switch {
+		case l.neighbour:
+		case well:
+			s.addWell(i, closed, verdicts[i])
+		default:
+			s.addIll(l, closed, verdicts[i])
+		}
+		if verdicts[i] == jury.Alert {
+			l.alertedAt = closed
+		}
+	}
+	s.windows++
+	s.FDP += float64(wrong) / float64(max(alerts, 1))
+}
+
+func (s *score) addWell(line int, closed time.Duration, verdict jury.Verdict) {
+	s.Well++
+	switch verdict {
+	case jury.Blind:
+		s.Blind++
+	case jury.Alert:
+		s.False++
+		if closed-s.lines[line].alertedAt > resolvedAfter {
+			s.Incidents++
+			s.log(line, closed, "false incident")
+		}
+	}
+}
+
+func (s *score) addIll(l *scoredLine, closed time.Duration, verdict jury.Verdict) {
+	f := l.faults[0]
+	if verdict == jury.Alert && !l.found {
+		l.found, s.Delays = true, append(s.Delays, (closed-f.from).Seconds())
+	}
+	if closed <= f.firstPoll || closed > f.until {
+		return
+	}
+	s.Ill++
+	switch verdict {
+	case jury.Healthy:
+		s.Hidden++
+	case jury.Blind:
+		s.Unsure++
+	}
+}
+
+func (s *score) endFault(line int) {
+	l := &s.lines[line]
+	s.Faults++
+	if !l.found {
+		s.Missed++
+		s.log(line, l.faults[0].from, "missed fault")
+	}
+	l.faults, l.found = l.faults[1:], false
+}
+
+func (s *score) finish() *tally {
+	for line := range s.lines {
+		for len(s.lines[line].faults) > 0 {
+			s.endFault(line)
+		}
+	}
+	s.FDP /= float64(s.windows)
+	slices.Sort(s.Delays)
+	return &s.tally
+}
