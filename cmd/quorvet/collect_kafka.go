@@ -22,6 +22,9 @@ type kafkaFlags struct {
 	Brokers      []string `name:"kafka" placeholder:"HOST:PORT" help:"Read samples from these Kafka brokers."`
 	Topic        string   `name:"kafka-topic" placeholder:"NAME" help:"The topic. Each record's key should be its node's name."`
 	Format       string   `name:"kafka-format" placeholder:"FORMAT" help:"How the records are written: influx, otlp, otlp-json or gnmic. Default: influx."`
+	Hash         string   `name:"kafka-hash" placeholder:"HASH" help:"The producers' hash of keys: murmur2, fnv1a or crc32. Only the partitions of the collector's nodes are then read. Default: read all."`
+	Keys         []string `name:"kafka-keys" placeholder:"PATTERN" help:"With --kafka-hash, every key that a node's records have, such as {node}:57400:lines. Default: {node}."`
+	Partitions   []string `name:"kafka-partitions" placeholder:"N-M" help:"Read only these partitions, whatever their keys."`
 	TLS          bool     `name:"kafka-tls" help:"Use TLS to brokers on loopback too. Others get it by default."`
 	NoTLS        bool     `name:"kafka-no-tls" help:"Read samples, and sign in, unencrypted beyond loopback too."`
 	CA           string   `name:"kafka-ca" placeholder:"FILE" help:"The authorities of the brokers' certificates. Default: this machine's."`
@@ -54,7 +57,8 @@ func (f kafkaFlags) makeRoom() {
 func (f kafkaFlags) config(naming feed.Naming) (config kafka.Config, err error) {
 	config = kafka.Config{
 		Brokers: f.Brokers, Topic: f.Topic, Format: cmp.Or(feed.Format(strings.ToLower(f.Format)), feed.Influx), Naming: naming,
-		User: f.User, Mechanism: f.SASL, Password: func() (string, error) { return folder.ReadToken(f.PasswordFile) },
+		Choice: kafka.Choice{Hash: f.Hash, Keys: f.Keys, Partitions: f.Partitions},
+		User:   f.User, Mechanism: f.SASL, Password: func() (string, error) { return folder.ReadToken(f.PasswordFile) },
 	}
 	switch asksForTLS := f.TLS || f.CA != "" || f.Cert != ""; {
 	case len(f.Brokers) == 0 || f.Topic == "":

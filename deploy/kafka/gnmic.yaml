@@ -1,5 +1,6 @@
 # Has gnmic stream each device's interfaces to Kafka. Name each target as its node in the inventory. The collectors need:
 #   --kafka kafka-1.example.net:9092 --kafka-topic telemetry --kafka-format gnmic --line-label source,interface_name
+# A collector's log then gives the --kafka-hash and --kafka-keys with which it need not read the whole topic.
 # gnmic takes the devices' credentials from GNMIC_USERNAME and GNMIC_PASSWORD.
 targets:
   olt-7:

@@ -1,6 +1,7 @@
 # Has an OpenTelemetry Collector, of the contrib distribution, pass metrics on to Kafka.
 # Each point, or its resource, needs the attributes "node" and "line". The collectors need:
 #   --kafka kafka-1.example.net:9092 --kafka-topic telemetry --kafka-format otlp
+# Its keys name no node, so every collector reads the whole topic. In a large plant, give each region a topic.
 receivers:
   otlp:
     protocols:

@@ -162,6 +162,5 @@ func (c *Collector) addKafkaMetrics(add promauto.Factory) {
 	gauge("partitions", "Partitions that the collector follows.", func() float64 { return float64(consumer.Stats().Partitions) })
 	counter("bad_records_total", "Records, or whole batches, that could not be read in full.", func() int64 { return consumer.Stats().BadRecords })
 	counter("followed_bytes_total", "Bytes received from the partitions that it follows.", func() int64 { return consumer.Stats().FollowedBytes })
-	counter("search_bytes_total", "Bytes received in search of its partitions.", func() int64 { return consumer.Stats().SearchBytes })
 	counter("own_bytes_total", "Uncompressed bytes of its own nodes' records.", func() int64 { return consumer.Stats().OwnBytes })
 }

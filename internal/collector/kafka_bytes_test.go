@@ -8,14 +8,14 @@ import (
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
-var kafkaLong = flag.Bool("kafka-long", false, "measure what is read from Kafka for longer, with larger nodes and every kind of key")
+var kafkaLong = flag.Bool("kafka-long", false, "measure what is read from Kafka for longer, with larger nodes")
 
 func TestACollectorReadsLittleOfALargeTopic(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	cases, lines, span := []string{"a strange hash"}, 60, time.Minute
+	cases, lines, span := []string{"a stated hash"}, 60, time.Minute
 	if *kafkaLong {
-		cases, lines, span = []string{"a common hash", "a strange hash", "gnmic's keys", "opaque keys"}, 240, 5*time.Minute
+		cases, lines, span = []string{"a stated hash", "stated keys"}, 240, 5*time.Minute
 	}
 	for _, name := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -28,9 +28,9 @@ func TestACollectorReadsLittleOfALargeTopic(t *testing.T) {
 					p.stream(d)
 					now := p.read()
 					own := float64(now.OwnBytes - before.OwnBytes)
-					followed, searched := float64(now.FollowedBytes-before.FollowedBytes)/own, float64(now.SearchBytes-before.SearchBytes)/own
-					p.t.Logf("%s: %.1f times its own bytes from %d partitions, and %.1f in search", when, followed, now.Partitions, searched)
-					return followed + searched
+					followed := float64(now.FollowedBytes-before.FollowedBytes) / own
+					p.t.Logf("%s: %.1f times its own bytes from %d partitions", when, followed, now.Partitions)
+					return followed
 				}
 				measure("the first minute", time.Minute)
 				before := p.tally.of(taken) + p.tally.of(delayed)

@@ -12,12 +12,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// large is a plant that the patrol takes long to go round.
+// large is a plant of which the collector needs a hundredth.
 func large(producer string) func(*plant) {
 	return func(p *plant) {
 		producers[producer](p)
@@ -105,38 +104,31 @@ func replacing(t *testing.T, partition int, test func(*plant)) {
 	})
 }
 
-func TestKnownIssueASecondPartitionThatGetsNoBusierIsFoundLate(t *testing.T) {
-	replacing(t, 100, func(p *plant) {
-		got := story(p.streamAlso(9, secondKey, 1), 2)
-		knownbug.Shows(p.t, got == ".........", "a line that is down reads %s", got)
-	})
-}
-
-// The topic is 32 times the collector's share.
-func TestThePatrolFindsAPartitionThatGetsNoBusier(t *testing.T) {
+func TestASecondPartitionThatGetsNoBusierIsReadAtOnce(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	for _, partition := range []int{5, 60, 127} {
+	for _, partition := range []int{5, 60, 100, 127} {
 		t.Run(strconv.Itoa(partition), func(t *testing.T) {
-			replacing(t, partition, func(p *plant) { wantStory(p.t, p.streamAlso(50, secondKey, 1), 2, `\.{0,45}A+`) })
+			replacing(t, partition, func(p *plant) { wantStory(p.t, p.streamAlso(4, secondKey, 1), 2, `A+`) })
 		})
 	}
 }
 
 // Its past takes several fetches to read.
-func TestAPartitionThatIsFoundLateGivesOnlyItsLastStates(t *testing.T) {
+func TestAPartitionThatIsReadLateGivesOnlyItsLastStates(t *testing.T) {
 	lengthy.Test(t)
 	replacing(t, 80, func(p *plant) {
 		p.say(1, "interface,line=L2 oper-status=\"UP\"\ninterface,line=L3 oper-status=\"UP\"")
+		p.stream(window)
+		p.stop()
 		padding := "# " + strings.Repeat("x", 900<<10)
-		records := []string{`interface,line=L2 oper-status="DOWN"`, `interface,line=L3 oper-status="DOWN"`, padding, padding, padding, `interface,line=L2 oper-status="UP"`, 44: ""}
-		var reports []wire.Report
-		for _, record := range records {
+		for _, record := range []string{`interface,line=L2 oper-status="DOWN"`, `interface,line=L3 oper-status="DOWN"`, padding, padding, padding, `interface,line=L2 oper-status="UP"`} {
 			p.say(1, "%s", record)
 			p.queued[len(p.queued)-1].Key = []byte(secondKey(1))
-			reports = append(reports, p.stream(window)...)
+			p.stream(window)
 		}
-		p.wantStories(reports, `\.+`, map[uint32]string{3: `\.+A+`})
+		p.restartAfter(0)
+		p.wantStories(p.stream(6*window), `\??\.+`, map[uint32]string{3: `\??A+`})
 	})
 }
 
@@ -223,11 +215,15 @@ func TestAPipelineThatCatchesUpSlowlyDoesNotPageForAFaultThatIsOver(t *testing.T
 func TestAStateSentBeforeNewPartitionsAreNoticedIsNotLost(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	for _, name := range []string{"a common hash", "a strange hash", "opaque keys"} {
+	for _, name := range []string{"a stated hash", "a common hash", "a strange hash", "opaque keys"} {
 		for _, suffix := range []string{"", ":states"} { // Under a key of its own, no later record shows where the state went.
 			for _, heardAfter := range []time.Duration{0, 3 * time.Minute} {
 				t.Run(fmt.Sprintf("%s%s after %v", name, suffix, heardAfter), func(t *testing.T) {
-					inPlant(t, producers[name], func(p *plant) {
+					inPlant(t, func(p *plant) {
+						if producers[name](p); p.choice.Hash != "" {
+							p.choice.Keys = []string{"{node}", "{node}" + suffix}
+						}
+					}, func(p *plant) {
 						setAll := func(state string) {
 							for line := range 8 {
 								p.say(line/2, "interface,line=L%d oper-status=%q", line, state)
@@ -246,7 +242,7 @@ func TestAStateSentBeforeNewPartitionsAreNoticedIsNotLost(t *testing.T) {
 						p.stream(heardAfter)
 						p.startProducer()
 						setAll("DOWN")
-						p.wantStories(p.stream(9*window), pick(name == "a common hash", `[.?]{0,3}A+`, `([.?]{0,4}|A\?{1,3})A+`), nil)
+						p.wantStories(p.stream(9*window), pick(name == "a common hash" || name == "a stated hash", `[.?]{0,3}A+`, `([.?]{0,4}|A\?{1,3})A+`), nil)
 					})
 				})
 			}

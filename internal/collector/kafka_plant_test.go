@@ -47,6 +47,7 @@ type plant struct {
 	partitioner                  kgo.Partitioner
 	keyOf                        func(node int) []byte
 	stamp                        func() time.Time // of a record
+	choice                       kafka.Choice
 	faulty                       map[string]bool
 	dead                         map[int]bool
 	queued                       []*kgo.Record // what the producer has not sent
@@ -107,7 +108,7 @@ func (p *plant) start(t *testing.T, a *wire.Assignment) {
 	b := newBench(t, p.data, a)
 	b.ahead.Store(int64(p.guess))
 	b.guessed.Store(p.guess != 0)
-	run := must.Get(b.Consumer(kafka.Config{Brokers: p.brokers.ListenAddrs(), Topic: topic, Format: cmp.Or(p.format, feed.Influx), Naming: feed.DefaultNaming(), Dial: p.dial}))
+	run := must.Get(b.Consumer(kafka.Config{Brokers: p.brokers.ListenAddrs(), Topic: topic, Format: cmp.Or(p.format, feed.Influx), Naming: feed.DefaultNaming(), Dial: p.dial, Choice: p.choice}))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { must.Do(run(ctx)) })

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -22,7 +23,13 @@ var producers = map[string]func(*plant){
 	"a strange hash": func(p *plant) { p.partitioner = strangeHash(new(atomic.Uint64)) },
 	"gnmic's keys":   func(p *plant) { p.keyOf = func(node int) []byte { return []byte(nodeName(node) + ":57400:::ports") } },
 	"opaque keys":    func(p *plant) { p.keyOf = func(node int) []byte { return fmt.Append(nil, "\xff", node) } },
-	"no keys":        func(p *plant) { p.keyOf = func(int) []byte { return nil } },
+	"a stated hash":  func(p *plant) { p.choice.Hash = "murmur2" },
+	"stated keys": func(p *plant) {
+		p.keyOf = func(node int) []byte { return []byte(nodeName(node) + ":57400:::ports") }
+		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, n int) int { return int(crc32.ChecksumIEEE(key) % uint32(n)) })
+		p.choice = kafka.Choice{Hash: "crc32", Keys: []string{"{node}:57400:::ports", "{node}:57400:::states"}}
+	},
+	"no keys": func(p *plant) { p.keyOf = func(int) []byte { return nil } },
 }
 
 func TestAFaultInAStreamAlertsAsQuicklyAsByDirectWrites(t *testing.T) {
@@ -62,7 +69,7 @@ func TestAFaultInAStreamAlertsAsQuicklyAsByDirectWrites(t *testing.T) {
 				p.stall("none")
 				p.stream(window)
 				fault("L4", 4)
-				if got := p.read().Partitions; got > 4 && name != "no keys" || p.tally.of(unassigned) > 0 {
+				if got := p.read().Partitions; p.choice.Hash != "" && got > 4*max(1, len(p.choice.Keys)) || p.tally.of(unassigned) > 0 {
 					p.t.Errorf("it follows %d partitions, and took %d samples of other lines", got, p.tally.of(unassigned))
 				}
 			})
@@ -229,8 +236,8 @@ func TestNodesAreFollowedToOtherPartitions(t *testing.T) {
 		want    string
 	}{
 		"more partitions":                 {false, grow, `\.+`},
-		"more partitions, a strange hash": {true, grow, `\.?\?{0,4}\.+`},
-		"another hash":                    {true, func(_ *plant, salt *atomic.Uint64) { salt.Add(7) }, `\.?\?{0,4}\.+`},
+		"more partitions, a strange hash": {true, grow, `\.+`},
+		"another hash":                    {true, func(_ *plant, salt *atomic.Uint64) { salt.Add(7) }, `\.+`},
 		"the topic is made again":         {false, remake, `\??\.+`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -238,6 +245,8 @@ func TestNodesAreFollowedToOtherPartitions(t *testing.T) {
 			inPlant(t, func(p *plant) {
 				if c.strange {
 					p.partitioner = strangeHash(&salt)
+				} else {
+					p.choice.Hash = "murmur2"
 				}
 			}, func(p *plant) {
 				p.warm()
@@ -263,7 +272,7 @@ func TestAStreamThatBeginsAfterTheCollectorIsFound(t *testing.T) {
 }
 
 func TestABadRecordIsCountedAndExplainedAndStopsNothing(t *testing.T) {
-	inPlant(t, nil, func(p *plant) {
+	inPlant(t, producers["a stated hash"], func(p *plant) {
 		p.warm()
 		p.say(0, "not a point")
 		p.say(1, "\x00\xff")

@@ -14,7 +14,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -263,23 +262,22 @@ func TestThePastOfAStreamByGNMIIsReadToItsStart(t *testing.T) {
 
 func TestAnotherNodesKeyShowsWhereADeepStateIs(t *testing.T) {
 	inPlant(t, fewNodes, func(p *plant) {
-		for range 48 { // Its partition has fewer records, and is searched first.
+		for range 48 {
 			p.queued = append(p.queued, kgo.KeyStringRecord("olt-9:states", "#"+strings.Repeat("x", 900<<10)), kgo.KeyStringRecord("olt-0:states", ""))
 		}
 		wantLetters(p.t, p.buried(":states", 0), `[.?]{0,3}A+`)
 	})
 }
 
-func TestKnownIssueAStateDeepInAPartitionThatIsNotFollowedIsFoundLate(t *testing.T) {
+func TestAStateDeepInAPartitionOfItsOwnIsFound(t *testing.T) {
 	inPlant(t, func(p *plant) {
 		fewNodes(p)
 		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int { return len(key) })
 	}, func(p *plant) {
-		for range 40 { // Another partition has fewer records, and is searched first.
+		for range 40 {
 			p.queued = append(p.queued, kgo.KeyStringRecord("x", "#"+strings.Repeat("x", 900<<10)), kgo.KeyStringRecord("olt-9:states", ""))
 		}
-		got := p.buried(":states", 0)
-		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
+		wantLetters(p.t, p.buried(":states", 0), `[.?]{0,3}A+`)
 	})
 }
 

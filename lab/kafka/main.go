@@ -28,7 +28,13 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-const ownNodes, allNodes, linesEach = 4, 20, 875
+const ownNodes, allNodes, linesEach, partitions = 4, 20, 875, 64
+
+// partitionOf puts each of the collector's nodes where murmur2 would, and the others beside them.
+func partitionOf(node int) int32 {
+	own := &kgo.Record{Key: fmt.Append(nil, "olt-", node%ownNodes)}
+	return int32(kgo.StickyKeyPartitioner(nil).ForTopic("").Partition(own, partitions))
+}
 
 var (
 	program  = flag.String("quorvet", "./quorvet", "the program to run")
@@ -42,7 +48,7 @@ func main() {
 	flag.Parse()
 	dir := must.Get(os.MkdirTemp("", "kafka-lab"))
 	defer os.RemoveAll(dir)
-	brokers := kfake.MustCluster(kfake.SeedTopics(ownNodes, "telemetry"))
+	brokers := kfake.MustCluster(kfake.SeedTopics(partitions, "telemetry"))
 	defer brokers.Close()
 	codec := map[bool]kgo.CompressionCodec{false: kgo.NoCompression(), true: kgo.ZstdCompression()}[*compress]
 	producer := must.Get(kgo.NewClient(kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.DefaultProduceTopic("telemetry"),
@@ -56,7 +62,7 @@ func main() {
 	start("aggregator", filepath.Join(fleet, "aggregators/0"))
 	byHTTP, byKafka := collector{dir: filepath.Join(fleet, "collectors/collector-0")}, collector{dir: filepath.Join(fleet, "collectors/collector-1")}
 	start("collector", byHTTP.dir, "--listen", "127.0.0.1:0")
-	start("collector", byKafka.dir, "--listen", "127.0.0.1:0", "--kafka", strings.Join(brokers.ListenAddrs(), ","), "--kafka-topic", "telemetry")
+	start("collector", byKafka.dir, "--listen", "127.0.0.1:0", "--kafka", strings.Join(brokers.ListenAddrs(), ","), "--kafka-topic", "telemetry", "--kafka-hash", "murmur2")
 	time.Sleep(5 * time.Second)
 
 	ticks := time.Tick(time.Second)
@@ -93,7 +99,7 @@ func poll(producer *kgo.Client, url string) {
 				line, key, 30+rand.Float64(), 20+rand.Float64(), 12+rand.Float64(), 50_000+rand.IntN(100), now))
 		}
 		for part := range slices.Chunk(rows, *points) {
-			records = append(records, &kgo.Record{Key: key, Value: slices.Concat(part...), Partition: int32(node % ownNodes)})
+			records = append(records, &kgo.Record{Key: key, Value: slices.Concat(part...), Partition: partitionOf(node)})
 		}
 		if node < ownNodes {
 			request(http.MethodPost, url, slices.Concat(rows...))

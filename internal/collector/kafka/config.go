@@ -24,6 +24,7 @@ type Config struct {
 	Topic   string
 	Format  feed.Format
 	Naming  feed.Naming
+	Choice  Choice
 	Encrypt Encryption
 	// TLS, if set, is called for each connection that is encrypted, so new certificates and authorities need no restart.
 	TLS func() (*tls.Config, error)

@@ -1,18 +1,14 @@
 // Package kafka feeds a collector from a topic that carries the samples of a whole plant.
 //
-// A collector needs a few of the topic's partitions, and only the producers know which. So two jobs run side by side:
+// A collector needs a few of the topic's partitions, and only the producers know which. It never guesses:
 //
-//   - search.go looks into partitions for the collector's nodes and lines, first where the hashes of hashes.go would put them,
-//     and where growth.go has counted more records than usual.
-//   - follow.go reads the partitions in which they were found. If it falls behind, it jumps to the present.
+//   - choice.go computes them from what the operator has stated. If that is nothing, they are all.
+//   - follow.go reads them. If it falls behind, it jumps to the present.
 //
 // fresh.go keeps old samples from the test, and status.go says which lines may not be called healthy meanwhile.
 //
 // brokers.go makes the requests through franz-go, and batches.go reads the answers. That library's own consumer is not used:
 // it does not say when a partition has been read to its end, and it decodes every record, though most are for other collectors.
-//
-// The first places to look are those of the hashes of Java, Sarama and librdkafka. A sweep reads one poll's worth of every
-// partition. There are at most four in a row, and then one an hour, unless the nodes or the number of partitions change.
 //
 // A line is behind if its partition was last read to its end over half a window ago, plus the lag, and at least 2 s ago.
 // It is also behind after a jump, until it has a fresh sample, and while hold.go finds its partition held up by a transaction.
@@ -20,15 +16,15 @@
 // A state that is sent only on change is known only if every record since has been read. So nothing is passed over for good:
 //
 //   - What a jump skips is the partition's backlog, and is read next. If any such state is in use, its lines stay behind until then.
-//   - past.go reads back from where a partition was first followed, and dig.go finds partitions that have only old states.
+//   - past.go reads back from where a partition was first followed.
 //   - states.go holds old states until the later records are read. If some cannot be, losses.go has the host forget the states.
 package kafka
 
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,16 +90,17 @@ func (d *Duty) nodeOf(key []byte) []byte {
 
 // A Consumer reads one topic for one collector, in no consumer group. It is safe for concurrent use.
 type Consumer struct {
-	config Config
-	host   Host
-	logger *slog.Logger
-	// The search has connections of its own, so that it never holds up the samples.
-	following, searching *brokers
+	config  Config
+	host    Host
+	logger  *slog.Logger
+	chooser chooser
+	brokers *brokers
 
 	layout                              atomic.Pointer[layout]
 	failed                              atomic.Bool // since the layout was last asked for
 	ownBytes, badRecords                atomic.Int64
 	failureLog, badLog, keyLog, lossLog rate.Sometimes
+	adviceLog                           rate.Sometimes
 	pastPace                            *rate.Limiter
 
 	parsing sync.Mutex // guards the next four, and is taken before mu
@@ -118,7 +115,9 @@ type Consumer struct {
 	partitions  map[int32]*partition
 	lines       map[string]*hearing
 	knownStates knownStates
-	keylessAt   time.Time // when one of the lines last came in a record with no key
+	chosen      map[int32]bool // the partitions to follow. Others are left once the lines have gone from them.
+	prunedFor   int32          // the generation of the duty whose lines are kept
+	keys        keySample
 }
 
 // New returns a consumer that goes on from what an earlier one saved, which may be nothing.
@@ -127,10 +126,14 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 	if err != nil {
 		return nil, err
 	}
+	chooser, err := config.Choice.check()
+	if err != nil {
+		return nil, err
+	}
 	c := &Consumer{
 		config: config, host: host, logger: logger.With("topic", config.Topic), partitions: map[int32]*partition{}, lines: map[string]*hearing{},
-		following: &brokers{options: options, topic: config.Topic, host: host}, searching: &brokers{options: options, topic: config.Topic, host: host},
-		pastPace: rate.NewLimiter(pastRate, fetchBytes),
+		chooser: chooser, brokers: &brokers{options: options, topic: config.Topic, host: host}, keys: keySample{},
+		pastPace: rate.NewLimiter(pastRate, fetchBytes), adviceLog: rate.Sometimes{Interval: 24 * time.Hour},
 	}
 	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog} {
 		log.Interval = time.Minute
@@ -142,32 +145,26 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 
 // Run feeds the host until ctx ends. It outlasts any failure of the brokers.
 func (c *Consumer) Run(ctx context.Context) error {
-	for _, b := range []*brokers{c.following, c.searching} {
-		if err := b.open(); err != nil {
-			return err
-		}
-		defer b.client.Close()
+	if err := c.brokers.open(); err != nil {
+		return err
 	}
+	defer c.brokers.client.Close()
 	var jobs sync.WaitGroup
 	defer unwind.Wait(&jobs)
-	jobs.Go(func() { newSearch(c).run(ctx) })
 	var asked time.Time
-	var addresses map[int32]string // as the following connections know them
 	for known := map[int32]bool{noLeader: true}; ctx.Err() == nil; _ = clock.Sleep(ctx, 2*tick) {
-		if !c.host.Ready() || !c.failed.Swap(false) && time.Since(asked) < layoutEvery {
+		if !c.host.Ready() {
 			continue
 		}
-		l, err := c.searching.layout(ctx)
-		if err == nil && !maps.Equal(l.addresses, addresses) { // Each set of connections learns the addresses only from its own answers.
-			if l, err = c.following.layout(ctx); err == nil {
-				addresses = l.addresses
-			}
+		if c.failed.Swap(false) || time.Since(asked) >= layoutEvery {
+			c.askForLayout(ctx)
+			asked = time.Now()
 		}
-		if asked = time.Now(); err != nil {
-			c.fail(ctx, err)
+		l := c.layout.Load()
+		if l == nil {
 			continue
 		}
-		c.adopt(l)
+		c.choose(len(l.leaders))
 		for _, leader := range l.leaders {
 			if !known[leader] {
 				known[leader] = true
@@ -178,11 +175,35 @@ func (c *Consumer) Run(ctx context.Context) error {
 	return nil
 }
 
+func (c *Consumer) askForLayout(ctx context.Context) {
+	l, err := c.brokers.layout(ctx)
+	if err == nil {
+		err = c.adopt(l)
+	}
+	if err != nil {
+		c.fail(ctx, err)
+		return
+	}
+	duty := c.host.Duty()
+	c.advise(&duty, len(l.leaders))
+}
+
 // adopt forgets the partitions of a topic that has been deleted and made again.
-func (c *Consumer) adopt(l *layout) {
+// A topic never loses partitions, so a shorter list under the same id is only out of date. Brokers before Kafka 2.8 give no id.
+func (c *Consumer) adopt(l *layout) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pruneStreams(c.host.Now())
+	known := 0
+	if before := c.layout.Load(); before != nil {
+		known = len(before.leaders)
+	}
+	for number := range c.partitions {
+		known = max(known, int(number)+1)
+	}
+	if l.id == c.topicID && l.id != [16]byte{} && len(l.leaders) < known {
+		return fmt.Errorf("a broker knows only %d of the topic's %d partitions", len(l.leaders), known)
+	}
 	for number, p := range c.partitions {
 		if l.id != c.topicID || int(number) >= len(l.leaders) {
 			c.loseRecords(number, p)
@@ -191,6 +212,25 @@ func (c *Consumer) adopt(l *layout) {
 	}
 	c.topicID = l.id
 	c.layout.Store(l)
+	return nil
+}
+
+// choose notes which partitions to follow, and forgets what is no longer the collector's.
+func (c *Consumer) choose(partitions int) {
+	duty := c.host.Duty()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.chosen = c.chooser.choose(&duty, partitions)
+	if duty.Generation != c.prunedFor {
+		c.prunedFor = duty.Generation
+		c.pruneLines(&duty)
+	}
+	for number, p := range c.partitions {
+		// A partition that carries states may be silent for as long as none changes.
+		if !c.chosen[number] && (len(p.Lines) == 0 || len(duty.OnChange) == 0 && p.deserted()) {
+			delete(c.partitions, number)
+		}
+	}
 }
 
 func (c *Consumer) fail(ctx context.Context, err error) {

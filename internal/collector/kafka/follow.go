@@ -23,6 +23,9 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 			continue
 		}
 		l := c.layout.Load()
+		if err := c.takeUp(ctx, l, leader); err != nil {
+			c.fail(ctx, err)
+		}
 		claimed := c.claim(l, leader)
 		if len(claimed) == 0 {
 			continue
@@ -41,6 +44,28 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 	}
 }
 
+// takeUp begins to follow a broker's chosen partitions. A state comes only once, so the records of the last longestPoll are their backlog.
+func (c *Consumer) takeUp(ctx context.Context, l *layout, leader int32) error {
+	var numbers []int32
+	c.mu.Lock()
+	for number := range c.chosen {
+		if c.partitions[number] == nil && l.leader(number) == leader {
+			numbers = append(numbers, number)
+		}
+	}
+	c.mu.Unlock()
+	since := c.host.Now().Add(-longestPoll)
+	offsets, err := c.brokers.seek(ctx, leader, numbers, since)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, number := range numbers {
+		if offset, known := offsets[number]; known && l.id == c.topicID {
+			c.follow(number, place{cursor{Offset: offset}, since})
+		}
+	}
+	return err
+}
+
 // claim keeps a partition's old and new leaders from being read at once.
 func (c *Consumer) claim(l *layout, leader int32) map[int32]*partition {
 	c.mu.Lock()
@@ -49,7 +74,6 @@ func (c *Consumer) claim(l *layout, leader int32) map[int32]*partition {
 	for number, p := range c.partitions {
 		if l.leader(number) == leader && !p.busy {
 			claimed[number], p.busy = p, true
-			p.takeUpUnparsed()
 		}
 	}
 	return claimed
@@ -101,7 +125,7 @@ func (r *round) jump(ctx context.Context) error {
 
 func (r *round) jumpTo(ctx context.Context, numbers []int32, since time.Time) error {
 	now := r.host.Now()
-	offsets, err := r.following.seek(ctx, r.leader, numbers, since)
+	offsets, err := r.brokers.seek(ctx, r.leader, numbers, since)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, number := range numbers {
@@ -136,7 +160,7 @@ func (r *round) readPresent(ctx context.Context) error {
 		}
 	}
 	asked := r.host.Now() // The answer may be held up on its way, so it vouches for no later time.
-	chunks, err := r.following.fetch(ctx, r.layout, r.leader, offsets, wait)
+	chunks, err := r.brokers.fetch(ctx, r.layout, r.leader, offsets, wait)
 	for number, got := range chunks {
 		p := r.claimed[number]
 		if errors.Is(got.err, kerr.OffsetOutOfRange) {
@@ -149,7 +173,9 @@ func (r *round) readPresent(ctx context.Context) error {
 		next := r.take(number, p, got, span{thePresent, p.at.Offset, math.MaxInt64, p.at.ReadAt})
 		r.more = r.more || p.at.Offset < next && next < got.end
 		r.mu.Lock()
-		if p.at.cursor = (cursor{next, cmp.Or(got.lastEpoch(), p.at.Epoch)}); p.hold.excuses(got, asked) && next >= got.end {
+		p.at.cursor = cursor{next, cmp.Or(got.lastEpoch(), p.at.Epoch)}
+		leaderLags := got.written < next // A new leader may not yet know how much is committed.
+		if p.hold.excuses(got, asked) && next >= got.end && !leaderLags {
 			p.at.ReadAt = asked
 		}
 		r.mu.Unlock()
@@ -160,7 +186,7 @@ func (r *round) readPresent(ctx context.Context) error {
 // restart goes to the present in a partition that no longer has the offset: it has expired, or the log has been cut back.
 func (r *round) restart(ctx context.Context, number int32, p *partition, cutAt *int64) error {
 	now := r.host.Now()
-	offsets, err := r.following.seek(ctx, r.leader, []int32{number}, now.Add(-r.duty.freshFor(0)))
+	offsets, err := r.brokers.seek(ctx, r.leader, []int32{number}, now.Add(-r.duty.freshFor(0)))
 	offset, known := offsets[number]
 	if !known {
 		return err
@@ -175,7 +201,7 @@ func (r *round) readBackAfterLoss(ctx context.Context, number int32, p *partitio
 		return err
 	}
 	now := r.host.Now()
-	recent, err := r.following.seek(ctx, r.leader, []int32{number}, now.Add(-longestPoll))
+	recent, err := r.brokers.seek(ctx, r.leader, []int32{number}, now.Add(-longestPoll))
 	if from, known := recent[number]; known {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -198,16 +224,16 @@ func (r *round) readBacklog(ctx context.Context) error {
 			}
 		}
 	}
-	chunks, err := r.following.fetch(ctx, r.layout, r.leader, offsets, 0)
+	chunks, err := r.brokers.fetch(ctx, r.layout, r.leader, offsets, 0)
 	for number, got := range chunks {
 		switch p := r.claimed[number]; {
-		case got.err == nil && p.backlog.from < got.written:
+		case got.err == nil: // An answer with no records says nothing about them, so they are asked for again.
 			next := r.take(number, p, got, span{theBacklog, p.backlog.from, p.backlog.to, p.Resume.ReadAt})
 			r.more = r.more || next > p.backlog.from
 			r.mu.Lock()
 			p.backlog.from = next
 			r.mu.Unlock()
-		case got.err == nil || errors.Is(got.err, kerr.OffsetOutOfRange):
+		case errors.Is(got.err, kerr.OffsetOutOfRange):
 			err = cmp.Or(err, r.readBackAfterLoss(ctx, number, p, p.at.Offset, gap{p.backlog.from, got.cutAt}))
 		default:
 			err = cmp.Or(err, got.err)
@@ -257,33 +283,22 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 	if within.part != thePast && got.compacted(within.from, within.to) {
 		r.loseToCompaction(number, p)
 	}
-	unnamed := p.Unnamed
 	r.mu.Unlock()
 	r.filter = freshFilter{Consumer: r.Consumer, partition: p, part: within.part, duty: &r.duty}
 	reader := r.readerOf(within.part)
-	// Most records have the key and the second of the one before.
-	var key []byte
-	var named bool
-	var second, bytes int64
-	next = r.following.eachRecord(got, within.from, func(one *record) {
+	var key []byte // Most records have that of the one before.
+	var bytes int64
+	byKey, begun, wanted := r.chooser.byKey(&r.duty), false, false
+	next = r.brokers.eachRecord(got, within.from, func(one *record) {
 		if one.millis <= 0 { // It has no time, so it gets the earliest at which it can have been written. Failing that, its offset keeps the order.
 			one.millis = max(within.since.UnixMilli(), one.offset+1)
 		}
-		if string(one.key) != string(key) {
-			key, named, second = append(key[:0], one.key...), r.duty.nodeOf(one.key) != nil, -1
+		if !begun || string(one.key) != string(key) {
+			key, begun, wanted = append(key[:0], one.key...), true, !byKey || r.duty.nodeOf(one.key) != nil
+			r.sampleKey(key, number, within.part)
 		}
-		if !named && !unnamed || one.offset >= within.to {
+		if !wanted || one.offset >= within.to {
 			return
-		}
-		if named && one.millis/1000 != second && within.part != thePast {
-			second = one.millis / 1000
-			r.mu.Lock()
-			p.hearKey(one.key, &r.duty).note(r.duty.date(one.time(), r.host.Now()), r.host.Now(), r.duty.Window)
-			r.mu.Unlock()
-		}
-		if keyless := len(one.key) == 0; keyless != r.filter.keyless {
-			reader.Flush()
-			r.filter.keyless = keyless
 		}
 		bytes += one.size()
 		reader.SetOffset(one.offset)
@@ -298,13 +313,21 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		}
 	})
 	reader.Flush()
-	if unnamed {
+	if !byKey {
 		bytes = bytes * r.filter.own / max(1, r.filter.all)
 	}
 	if within.part == thePresent {
 		r.ownBytes.Add(bytes)
 	}
 	return min(next, within.to)
+}
+
+func (c *Consumer) sampleKey(key []byte, number int32, in part) {
+	if in == thePresent {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.keys.add(key, number)
+	}
 }
 
 func (c *Consumer) countBad(number int32, offset int64, err error) {

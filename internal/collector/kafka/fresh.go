@@ -50,7 +50,6 @@ type freshFilter struct {
 	partition  *partition
 	part       part
 	duty       *Duty
-	keyless    bool
 	own, all   int64 // samples
 	superseded int   // stale states that newer ones have displaced
 }
@@ -112,9 +111,7 @@ func (f *freshFilter) hear(line string, t, now time.Time) (here *carried, newest
 	case here == nil:
 		here = f.carry(f.partition, line, now)
 	}
-	if here.lastAt = now; f.keyless {
-		f.keylessAt = now
-	}
+	here.lastAt = now
 	if newest = here.line.note(t, now, f.duty.Window); newest {
 		here.line.arrive(now.Sub(t), now)
 	}

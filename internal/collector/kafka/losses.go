@@ -23,9 +23,9 @@ func (r *round) endOf(ctx context.Context, number int32, lost gap) (int64, error
 	if lost.cutAt != nil {
 		return *lost.cutAt, nil
 	}
-	offsets, err := r.following.offsets(ctx, r.leader, []int32{number}, theStart)
+	offsets, err := r.brokers.offsets(ctx, r.leader, []int32{number}, theStart)
 	if err == nil && offsets[number] <= lost.offset {
-		offsets, err = r.following.offsets(ctx, r.leader, []int32{number}, theEnd)
+		offsets, err = r.brokers.offsets(ctx, r.leader, []int32{number}, theEnd)
 	}
 	return offsets[number], err
 }

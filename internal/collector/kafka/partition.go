@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// longestPoll bounds the time between a line's polls, as far as the search is concerned.
+	// longestPoll bounds the time between a line's polls.
 	longestPoll = 15 * time.Minute
-	// These bound the keys that are remembered of one partition, and the series of one line.
-	mostKeys, mostStreams = 256, 2048
+	// mostStreams bounds the series that are remembered of one line.
+	mostStreams = 2048
 )
 
 // A place is how far a partition has been read.
@@ -22,15 +22,12 @@ type place struct {
 	ReadAt time.Time `json:"read_at"`
 }
 
-// A partition is one that carries some of the collector's lines. Its exported fields outlast a restart.
+// A partition is one that may carry some of the collector's lines. Its exported fields outlast a restart.
 type partition struct {
 	// Resume is the last place before which nothing was left to do: no backlog, and no state that waits.
 	Resume place `json:"resume"`
-	// Unnamed says that it has the lines under keys that name none of the nodes. All its records must then be parsed.
-	Unnamed bool `json:"unnamed,omitempty"`
-	// Among is how many partitions the topic had when this one was found.
+	// Among is how many partitions the topic had when this one was first followed.
 	Among int                 `json:"among"`
-	Keys  map[string]*hearing `json:"keys"` // that name nodes
 	Lines map[string]*carried `json:"lines"`
 	// Floor is the offset below which no state is trusted: see losses.go.
 	Floor int64 `json:"floor,omitempty"`
@@ -42,12 +39,10 @@ type partition struct {
 	hold     hold
 	busy     bool // a fetch is under way
 	// The backlog is what was passed over, and is still to be read. There is none if from >= to.
-	// unparsed is what the search has added to it while a fetch may have been under way.
-	backlog, unparsed struct{ from, to int64 }
-	waiting           oldStates // of the present and the backlog
-	past              past
-	stateAt           *int64 // the offset at which a dig has seen a state, until the past has been read that far
-	generation        int32  // of the duty that the past is read for
+	backlog    struct{ from, to int64 }
+	waiting    oldStates // of the present and the backlog
+	past       past
+	generation int32 // of the duty that the past is read for
 }
 
 func (p *partition) hasBacklog() bool { return p.backlog.from < p.backlog.to }
@@ -58,14 +53,6 @@ func (p *partition) addBacklog(from, to int64) {
 	}
 	if p.backlog.from, p.backlog.to = from, to; from < p.Resume.Offset {
 		p.Resume.cursor = cursor{Offset: from}
-	}
-}
-
-// takeUpUnparsed has a partition read again, if the search has found the lines under keys that were passed over.
-func (p *partition) takeUpUnparsed() {
-	if u := &p.unparsed; u.from < u.to {
-		p.addBacklog(u.from, p.at.Offset)
-		p.past, u.to = pastBefore(min(u.from, p.at.Offset)), 0
 	}
 }
 
@@ -95,7 +82,7 @@ func (c *Consumer) carry(p *partition, line string, now time.Time) *carried {
 	return here
 }
 
-// A hearing is what has come of one key, line or series.
+// A hearing is what has come of one line or series.
 type hearing struct {
 	// Interval is the time between its polls, in whole windows, or 0 if that is not known yet.
 	Interval time.Duration `json:"interval,omitempty"`
@@ -149,14 +136,6 @@ func hearingOf(hearings map[string]*hearing, name string) *hearing {
 	return h
 }
 
-// hearKey takes a record's key, which names a node. Keys that never repeat cannot fill the memory.
-func (p *partition) hearKey(key []byte, duty *Duty) *hearing {
-	if len(p.Keys) >= mostKeys && p.Keys[string(key)] == nil {
-		key = duty.nodeOf(key)
-	}
-	return hearingOf(p.Keys, string(key))
-}
-
 // note takes the time of a sample, and reports whether it is newer than all before. Only then is it news.
 func (h *hearing) note(t, now time.Time, window time.Duration) (newest bool) {
 	if t.After(now) {
@@ -179,9 +158,6 @@ func (p *partition) silent(h *hearing, window time.Duration) bool {
 
 // hearAll gives everything that the partition carried time to come again.
 func (p *partition) hearAll(now time.Time) {
-	for key := range p.Keys {
-		hearingOf(p.Keys, key).heardAt = now
-	}
 	for _, here := range p.Lines {
 		here.line.heardAt = now
 	}
@@ -191,7 +167,7 @@ func (p *partition) hearAll(now time.Time) {
 func (c *Consumer) follow(number int32, from place) *partition {
 	p := c.partitions[number]
 	if p == nil {
-		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Keys: map[string]*hearing{}, Lines: map[string]*carried{}}
+		p = &partition{Resume: from, at: from, foundAt: c.host.Now(), Lines: map[string]*carried{}}
 		p.waiting, p.past, p.watch = oldStates{}, pastBefore(from.Offset), timeWatch{p.foundAt}
 		if l := c.layout.Load(); l != nil {
 			p.Among = len(l.leaders)
@@ -201,22 +177,13 @@ func (c *Consumer) follow(number int32, from place) *partition {
 	return p
 }
 
-// prune forgets what is no longer the collector's, and leaves the partitions that have nothing more for it. The caller holds the lock.
-func (c *Consumer) prune(duty *Duty, now time.Time) {
+// pruneLines forgets the lines that are no longer the collector's. The caller holds the lock.
+func (c *Consumer) pruneLines(duty *Duty) {
 	maps.DeleteFunc(c.lines, func(line string, _ *hearing) bool { return !duty.hasLine(line) })
-	for number, p := range c.partitions {
-		maps.DeleteFunc(p.Keys, func(key string, _ *hearing) bool { return duty.nodeOf([]byte(key)) == nil })
+	for _, p := range c.partitions {
 		maps.DeleteFunc(p.Lines, func(line string, _ *carried) bool { return !duty.hasLine(line) })
-		empty := len(p.Keys)+len(p.Lines) == 0 && p.at.ReadAt.After(p.foundAt) && !p.hasBacklog() && p.stateAt == nil
-		// A partition that carries states may be silent for as long as none changes.
-		if (empty || len(duty.OnChange) == 0 && p.deserted()) && !c.keyless(now) {
-			delete(c.partitions, number)
-		}
 	}
 }
-
-// keyless reports whether the lines come in records with no key, which a producer may put in any partition.
-func (c *Consumer) keyless(now time.Time) bool { return now.Sub(c.keylessAt) < longestPoll }
 
 // deserted reports whether all of a partition's lines have long since moved to others.
 func (p *partition) deserted() bool {

@@ -55,26 +55,20 @@ func (r *round) readPast(ctx context.Context) error {
 		if r.more || p.past.to == 0 || p.hasBacklog() || len(p.waiting) > 0 || p.lateBy(&r.duty, r.host.Now()) > 0 {
 			continue
 		}
-		if p.past.bytes < freePast || (r.duty.LacksStates || r.awaitsState(p)) && r.pastPace.AllowN(time.Now(), fetchBytes) {
+		if p.past.bytes < freePast || r.duty.LacksStates && r.pastPace.AllowN(time.Now(), fetchBytes) {
 			return r.readStretch(ctx, number, p)
 		}
 	}
 	return nil
 }
 
-func (c *Consumer) awaitsState(p *partition) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return p.stateAt != nil
-}
-
 func (r *round) readStretch(ctx context.Context, number int32, p *partition) error {
 	w := &p.past
-	chunks, err := r.following.fetch(ctx, r.layout, r.leader, map[int32]cursor{number: {Offset: w.at}}, 0)
+	chunks, err := r.brokers.fetch(ctx, r.layout, r.leader, map[int32]cursor{number: {Offset: w.at}}, 0)
 	got, answered := chunks[number]
 	switch {
 	case errors.Is(got.err, kerr.OffsetOutOfRange):
-		starts, err := r.following.offsets(ctx, r.leader, []int32{number}, theStart)
+		starts, err := r.brokers.offsets(ctx, r.leader, []int32{number}, theStart)
 		if err != nil {
 			return err
 		}
@@ -83,8 +77,8 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 		clear(w.states) // What followed them has expired.
 	case !answered || got.err != nil:
 		return cmp.Or(err, got.err)
-	case len(got.batches) == 0:
-		w.at = w.to
+	case len(got.batches) == 0: // A broker answers so if its older storage is slow. The records are asked for again.
+		return nil
 	default:
 		w.at = r.take(number, p, got, span{thePast, w.at, w.to, time.Time{}})
 		w.bytes, w.stretchBytes = w.bytes+len(got.batches), w.stretchBytes+len(got.batches)
@@ -95,9 +89,7 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 		w.states.deliver(r.host, p, func(line string) bool { // Another partition may have lost records meanwhile.
 			return r.partitions[number] == p && p.Lines[line] != nil && p.Lines[line].Floor < w.to
 		})
-		if w.stepBack(); p.stateAt != nil && w.to <= *p.stateAt {
-			p.stateAt = nil
-		}
+		w.stepBack()
 	}
 	return nil
 }

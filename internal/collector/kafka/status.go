@@ -50,20 +50,21 @@ func (c *Consumer) Behind() map[string]time.Duration {
 // Stats counts what a consumer has done.
 type Stats struct {
 	Partitions int // that it follows
-	// FollowedBytes and SearchBytes are what the brokers sent. OwnBytes are the uncompressed records of the collector's nodes.
-	FollowedBytes, SearchBytes, OwnBytes int64
-	BadRecords                           int64
+	// FollowedBytes are what the brokers sent. OwnBytes are the uncompressed records of the collector's nodes.
+	FollowedBytes, OwnBytes int64
+	BadRecords              int64
 }
 
 // Stats returns the counts so far.
 func (c *Consumer) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Stats{len(c.partitions), c.following.bytes.Load(), c.searching.bytes.Load(), c.ownBytes.Load(), c.badRecords.Load()}
+	return Stats{len(c.partitions), c.brokers.bytes.Load(), c.ownBytes.Load(), c.badRecords.Load()}
 }
 
 // Version is the format of Saved. Version 1 does not say which lines have states in a partition, so any may.
-const Version = 2
+// Versions 1 and 2 also have the keys that were found in each partition, which are not needed.
+const Version = 3
 
 // Saved is where a consumer stopped.
 type Saved struct {
@@ -92,8 +93,7 @@ func (c *Consumer) restore(saved Saved) {
 			continue
 		}
 		p := c.follow(number, was.Resume)
-		p.Unnamed, p.Among, p.Floor = was.Unnamed, was.Among, was.Floor
-		maps.Copy(p.Keys, was.Keys)
+		p.Among, p.Floor = was.Among, was.Floor
 		for line, here := range was.Lines {
 			if saved.Version == 1 || here == nil {
 				here = &carried{States: true, Among: was.Among}

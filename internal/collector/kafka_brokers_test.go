@@ -1,0 +1,144 @@
+package collector
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// answerEmpty has the brokers answer some fetches with no records and no error. They say that the partition ends at an offset.
+func (p *plant) answerEmpty(times int32, asked func(offset int64) bool, end func() int64) *atomic.Int32 {
+	var answered atomic.Int32
+	p.brokers.ControlKey(kmsg.Fetch.Int16(), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		p.brokers.KeepControl()
+		wanted := r.(*kmsg.FetchRequest).Topics[0]
+		if answered.Load() >= times || !asked(wanted.Partitions[0].FetchOffset) {
+			return nil, nil, false
+		}
+		answered.Add(1)
+		answer, partition := r.ResponseKind().(*kmsg.FetchResponse), kmsg.NewFetchResponseTopicPartition()
+		partition.HighWatermark, partition.LastStableOffset = end(), end()
+		answer.Topics = []kmsg.FetchResponseTopic{{Topic: topic, TopicID: wanted.TopicID, Partitions: []kmsg.FetchResponseTopicPartition{partition}}}
+		return answer, nil, true
+	})
+	return &answered
+}
+
+func onePartition(p *plant) { p.nodes, p.partitions = 4, 1 }
+
+// Brokers answer so if a read of their remote storage takes long.
+func TestAnEmptyAnswerSkipsNoOldState(t *testing.T) {
+	t.Parallel()
+	for _, times := range []int32{1, 30} {
+		t.Run(fmt.Sprint(times), func(t *testing.T) {
+			inPlant(t, onePartition, func(p *plant) {
+				p.stop()
+				p.setState(1, "", "UP")
+				for range 100 {
+					p.queued = append(p.queued, kgo.KeyStringRecord(nodeName(0), "#"))
+				}
+				p.setState(1, "", "DOWN")
+				time.Sleep(time.Hour)
+				end := p.brokers.PartitionInfo(topic, 0).HighWatermark
+				answered := p.answerEmpty(times, func(offset int64) bool { return offset < end }, func() int64 { return end })
+				p.data = p.t.TempDir()
+				p.restartAfter(0)
+				wantStory(p.t, p.stream(5*window), 1, `[.?]?A+`)
+				if answered.Load() != times {
+					p.t.Errorf("%d answers were empty", answered.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestANewLeaderThatLagsLosesNoState(t *testing.T) {
+	inPlant(t, onePartition, func(p *plant) {
+		p.setState(0, "", "UP")
+		p.setState(1, "", "UP")
+		p.warm()
+		p.stop()
+		skipped := p.brokers.PartitionInfo(topic, 0).HighWatermark
+		p.setState(1, "", "DOWN")
+		p.stream(2 * time.Minute)
+		answered := p.answerEmpty(5, func(offset int64) bool { return offset <= skipped }, func() int64 { return 1 })
+		p.restartAfter(0)
+		p.stream(2 * window)
+		p.wantStories(p.stream(3*window), `\.+`, map[uint32]string{1: `A+`})
+		if answered.Load() == 0 {
+			p.t.Error("no leader lagged")
+		}
+	})
+}
+
+func TestAnOldListOfPartitionsLosesNoState(t *testing.T) {
+	inPlant(t, fewNodes, func(p *plant) {
+		for line := range 8 {
+			p.setState(line, "", "UP")
+		}
+		p.warm()
+		request := kmsg.NewPtrMetadataRequest()
+		request.Topics = []kmsg.MetadataRequestTopic{{Topic: new(topic)}}
+		old, err := request.RequestWith(p.t.Context(), p.producer)
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		old.Topics[0].Partitions = []kmsg.MetadataResponseTopicPartition{{}}
+		p.expire() // So no state can be read again.
+		var answered atomic.Bool
+		p.brokers.ControlKey(kmsg.Metadata.Int16(), func(r kmsg.Request) (kmsg.Response, error, bool) {
+			answered.Store(true)
+			old.SetVersion(r.GetVersion())
+			return old, nil, true
+		})
+		if p.wantStories(p.stream(6*window), `\.+`, nil); !answered.Load() {
+			p.t.Error("the collector never asked")
+		}
+	})
+}
+
+func TestOnlyTheStatedPartitionsAreRead(t *testing.T) {
+	inPlant(t, func(p *plant) {
+		p.keyOf = func(node int) []byte { return []byte{byte(node)} }
+		p.partitioner = kgo.StickyKeyPartitioner(func(key []byte, _ int) int { return int(key[0]) })
+		p.choice.Partitions = []string{"0-2", " 3", "900"}
+	}, func(p *plant) {
+		if p.warm(); p.read().Partitions != 4 {
+			p.t.Errorf("it follows %d partitions", p.read().Partitions)
+		}
+	})
+}
+
+func TestTheLogNamesTheFlagsThatFitTheRecords(t *testing.T) {
+	t.Parallel()
+	const fit = `recent_records_fit="--kafka-hash crc32 --kafka-keys {node}:57400:::ports"`
+	for name, c := range map[string]struct {
+		change       func(*plant)
+		level, story string
+	}{
+		"nothing is stated": {func(p *plant) { p.choice.Hash, p.choice.Keys = "", nil }, "INFO", `\?*\.+`},
+		"a wrong hash":      {func(p *plant) { p.choice.Hash = "fnv1a" }, "WARN", `\?+`},
+		"a wrong key":       {func(p *plant) { p.choice.Keys = nil }, "WARN", `\?+`},
+		"all is right":      {func(*plant) {}, "", `\?*\.+`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, func(p *plant) { producers["stated keys"](p); p.nodes = 60; c.change(p) }, func(p *plant) {
+				wantStory(p.t, p.stream(5*window), 0, c.story)
+				var level string
+				for line := range strings.Lines(p.log.String()) {
+					if strings.Contains(line, fit) {
+						level = strings.TrimPrefix(strings.Fields(line)[1], "level=")
+					}
+				}
+				if level != c.level {
+					p.t.Errorf("the advice has level %q, and not %q:\n%s", level, c.level, p.log.String())
+				}
+			})
+		})
+	}
+}
