@@ -22,6 +22,8 @@ const (
 	checkWait = 4 * time.Second
 	// checkLife is how long an outcome is offered to the log. It may have the only grant that still works.
 	checkLife = time.Minute
+	// mostBorrowers bounds the earlier sessions that may check a new one. Still earlier ones reach it through those.
+	mostBorrowers = 8
 )
 
 // checkSession returns once any check that is due or under way has had its say, or its time.
@@ -29,14 +31,17 @@ func (s *server) checkSession(c *call) {
 	if !identity.IsSession(c.token) || !s.Cluster.Serving() {
 		return
 	}
-	token, key := c.token, identity.SessionKey(c.token)
 	ctx, cancel := context.WithTimeout(c.Context(), checkWait)
 	defer cancel()
+	s.awaitCheck(ctx, identity.SessionKey(c.token), identity.SealOf(c.token))
+}
+
+func (s *server) awaitCheck(ctx context.Context, key string, seal identity.Seal) {
 	session := s.Store.Head().Sessions[key]
 	due := s.Cluster.Now().Sub(cmp.Or(session.Checked, session.Began)).Abs() >= checkEvery
 	if due && session.Grant != "" && s.SignOn != nil && s.mayCheck() {
 		select {
-		case <-s.sessionChecks.DoChan(key, func() (any, error) { return struct{}{}, s.askProvider(token, session) }):
+		case <-s.sessionChecks.DoChan(key, func() (any, error) { return struct{}{}, s.askProvider(key, seal, session) }):
 		case <-ctx.Done():
 		}
 	}
@@ -55,10 +60,10 @@ func (s *server) mayCheck() bool {
 }
 
 // askProvider goes on though the request has ended, or its sender could call every check off.
-func (s *server) askProvider(token string, session state.Session) error {
+func (s *server) askProvider(key string, seal identity.Seal, session state.Session) error {
 	ctx, cancel := context.WithTimeout(context.Background(), checkLife)
 	defer cancel()
-	grant, err := identity.OpenWithSession(token, session.Grant)
+	grant, err := seal.Open(session.Grant)
 	if err != nil {
 		return err
 	}
@@ -66,7 +71,7 @@ func (s *server) askProvider(token string, session state.Session) error {
 		s.checkFailedAt.Store(new(s.Store.Position()))
 		return err
 	}
-	begin := &state.BeginSessionCheck{Key: identity.SessionKey(token), Follows: session.Checked, At: s.Cluster.Now().UTC()}
+	begin := &state.BeginSessionCheck{Key: key, Follows: session.Checked, At: s.Cluster.Now().UTC()}
 	if _, err := s.Cluster.Submit(ctx, begin); err != nil {
 		// If only the answer was lost, the check is this aggregator's.
 		if s.barrier(ctx) != nil || isRefusal(err) || !s.Store.Head().Sessions[begin.Key].Checked.Equal(begin.At) {
@@ -74,7 +79,10 @@ func (s *server) askProvider(token string, session state.Session) error {
 		}
 	}
 	grant, err = s.SignOn.Recheck(ctx, identity.Identity{Role: session.Role, Name: session.Name}, grant)
-	var outcome state.Command = &state.PassSessionCheck{Key: begin.Key, At: begin.At, Grant: identity.SealWithSession(token, grant)}
+	if errors.Is(err, signon.ErrDropped) && s.heirVouches(ctx, seal, session, grant) {
+		err = nil
+	}
+	var outcome state.Command = &state.PassSessionCheck{Key: begin.Key, At: begin.At, Grant: seal.Replace(session.Grant, grant)}
 	if errors.Is(err, signon.ErrWithdrawn) {
 		s.Logger.Info("ending a session", "name", session.Name, "reason", err)
 		outcome = &state.EndSessions{Key: begin.Key}
@@ -86,4 +94,24 @@ func (s *server) askProvider(token string, session state.Session) error {
 			return cmp.Or(err, s.barrier(ctx))
 		}
 	}
+}
+
+// heirVouches reports whether a later session of the same person passes its check, in place of one whose grant the provider has dropped.
+// Some providers keep one grant for each person, so a second sign-in drops the first. The later session is checked even if nobody uses it.
+func (s *server) heirVouches(ctx context.Context, seal identity.Seal, session state.Session, grant []byte) bool {
+	sessions := s.Store.Head().Sessions
+	for _, key := range sessions.Of(session.Name) {
+		heir := sessions[key]
+		heirSeal, lent := seal.Borrow(heir.Grant)
+		if !lent {
+			continue
+		}
+		if heirGrant, err := heirSeal.Open(heir.Grant); err != nil || !signon.SameHolder(grant, heirGrant) {
+			continue
+		}
+		s.awaitCheck(ctx, key, heirSeal)
+		_, open := s.Store.Head().Sessions[key]
+		return open && heir.Role.Includes(session.Role)
+	}
+	return false
 }

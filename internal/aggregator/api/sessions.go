@@ -63,7 +63,13 @@ func (s *server) signIn(c *call) (any, error) {
 	answer := publicSession(session)
 	answer.Token = identity.NewSession(person.Identity, session.Expires)
 	if person.Grant != nil {
-		session.Grant = identity.SealWithSession(answer.Token, person.Grant)
+		var earlier []string // The provider may have dropped their grants for this one.
+		sessions := s.Store.Head().Sessions
+		keys := sessions.Of(person.Name)
+		for _, key := range keys[:min(len(keys), mostBorrowers)] {
+			earlier = append(earlier, sessions[key].Grant)
+		}
+		session.Grant = identity.SealOf(answer.Token).Close(person.Grant, earlier...)
 	}
 	if err := s.open(c.Context(), &state.OpenSession{Key: identity.SessionKey(answer.Token), Session: session}); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -18,10 +19,29 @@ import (
 // ErrWithdrawn says that a session must end. Any other failure of Recheck says nothing of its holder.
 var ErrWithdrawn = errors.New("the provider no longer vouches for the session")
 
+// ErrDropped is the kind of ErrWithdrawn in which the provider only does not know the grant. Dex says so once its holder has signed in again.
+var ErrDropped = fmt.Errorf("%w: invalid_request", ErrWithdrawn)
+
+// servingFor is how long a good answer shows that the provider works.
+const servingFor = 5 * time.Minute
+
 // grant is what Recheck needs to ask the provider about a person who is not there.
 type grant struct {
 	Subject      string `json:"subject"`
 	RefreshToken string `json:"refresh_token"`
+	// FailedAt is when the provider last gave a server's error for it, if that was its last answer.
+	FailedAt time.Time `json:"failed_at,omitzero"`
+}
+
+func (g grant) encode() []byte {
+	text, _ := json.Marshal(g) //nolint:gosec // The caller seals it.
+	return text
+}
+
+// SameHolder reports whether two values of Person.Grant are of one account.
+func SameHolder(one, other []byte) bool {
+	var a, b grant
+	return json.Unmarshal(one, &a) == nil && json.Unmarshal(other, &b) == nil && a.Subject == b.Subject
 }
 
 // encodeGrant returns nil if the provider gave no refresh token.
@@ -29,8 +49,7 @@ func encodeGrant(subject string, tokens *oauth2.Token) []byte {
 	if tokens.RefreshToken == "" {
 		return nil
 	}
-	text, _ := json.Marshal(grant{subject, tokens.RefreshToken}) //nolint:gosec // The caller seals it.
-	return text
+	return grant{Subject: subject, RefreshToken: tokens.RefreshToken}.encode()
 }
 
 // Recheck asks whether the person with a Person.Grant still has a name and a role.
@@ -44,9 +63,13 @@ func (p *Provider) Recheck(ctx context.Context, who identity.Identity, granted [
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshPatience)
 		defer cancel()
 		tokens, err := d.refresh(oidc.ClientContext(ctx, p.refreshes), g.RefreshToken)
-		if err != nil {
+		if errors.Is(err, errServer) {
+			granted = grant{g.Subject, g.RefreshToken, time.Now()}.encode()
+			return p.judgeFailure(g.FailedAt, err)
+		} else if err != nil {
 			return err
 		}
+		p.servedAt.Store(new(time.Now()))
 		granted = encodeGrant(g.Subject, tokens)
 		said, err := p.refreshedClaims(ctx, d, tokens)
 		if err != nil {
@@ -65,6 +88,17 @@ func (p *Provider) Recheck(ctx context.Context, who identity.Identity, granted [
 	return granted, err
 }
 
+// judgeFailure takes a server's error for a grant. Dex gives the same one for a person who has been removed as when its directory is down.
+// It is no outage if the provider has served somebody else since it last failed this grant. Its holder could then sign in again, unless removed.
+func (p *Provider) judgeFailure(failedBefore time.Time, err error) error {
+	served := p.servedAt.Load()
+	servesOthers := served != nil && served.After(failedBefore) && time.Since(*served) < servingFor
+	if servesOthers && !failedBefore.IsZero() {
+		return fmt.Errorf("%w: it fails this one again, and serves others", ErrWithdrawn)
+	}
+	return err
+}
+
 // refresh tries both ways to send the client's secret. The library would too, but would hide the first one's verdict behind the second's failure.
 func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.Token, error) {
 	styles := []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
@@ -79,7 +113,9 @@ func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.T
 			return tokens, nil
 		}
 		answer, answered := errors.AsType[*oauth2.RetrieveError](err)
-		if !answered {
+		if errors.Is(err, errServer) {
+			return nil, fmt.Errorf("%w: %w", ErrUnreachable, errServer)
+		} else if !answered {
 			return nil, unreachable(err)
 		}
 		if code := answer.ErrorCode; code == "invalid_grant" || code == "access_denied" {
@@ -89,7 +125,7 @@ func (d *discovery) refresh(ctx context.Context, refreshToken string) (*oauth2.T
 	}
 	// Some say this of a token that they have dropped, but others of the way that they do not take.
 	if codes = slices.Compact(codes); slices.Equal(codes, []string{"invalid_request"}) {
-		return nil, fmt.Errorf("%w: %s", ErrWithdrawn, codes[0])
+		return nil, ErrDropped
 	}
 	return nil, fmt.Errorf("the provider refused the aggregator (%.40q): check client_id and client_secret", codes)
 }

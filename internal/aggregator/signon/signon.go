@@ -45,6 +45,8 @@ var ErrUnreachable = errors.New("the sign-on provider cannot be used just now, b
 // ErrInterrupted says that the provider took the code, which works once, and then failed.
 var ErrInterrupted = errors.New("the sign-on provider failed in mid sign-in, so start again")
 
+var errServer = errors.New("500 Internal Server Error")
+
 // Provider is safe for concurrent use.
 type Provider struct {
 	config config
@@ -54,13 +56,15 @@ type Provider struct {
 	// Strangers can fill the turns of sign-ins, so rechecks have their own.
 	turns, rechecks *semaphore.Weighted
 	found           atomic.Pointer[discovery]
+	servedAt        atomic.Pointer[time.Time] // when it last gave tokens
 }
 
 // discovery is what the provider has said of itself.
 type discovery struct {
 	*oidc.Provider
-	oauth *oauth2.Config
-	at    time.Time
+	oauth       *oauth2.Config
+	asksConsent bool
+	at          time.Time
 }
 
 func newProvider(settings config, roots *x509.CertPool) *Provider {
@@ -81,6 +85,9 @@ func (o outageAsError) RoundTrip(request *http.Request) (*http.Response, error) 
 	answer, err := o.RoundTripper.RoundTrip(request)
 	if err == nil && (answer.StatusCode >= http.StatusInternalServerError || answer.StatusCode == http.StatusTooManyRequests) {
 		answer.Body.Close()
+		if answer.StatusCode == http.StatusInternalServerError {
+			return nil, errServer
+		}
 		return nil, errors.New(answer.Status)
 	}
 	return answer, err
@@ -104,8 +111,13 @@ func nonceOf(challenge string) string { return oauth2.S256ChallengeFromVerifier(
 // Begin returns the URL at which a person signs in.
 func (p *Provider) Begin(ctx context.Context, console, challenge string) (url string, err error) {
 	err = p.ask(ctx, p.turns, console, func(_ context.Context, d *discovery, redirect oauth2.AuthCodeOption) error {
-		url = d.oauth.AuthCodeURL(stateOf(challenge), redirect, oidc.Nonce(nonceOf(challenge)),
-			oauth2.SetAuthURLParam("code_challenge", challenge), oauth2.SetAuthURLParam("code_challenge_method", "S256"))
+		options := []oauth2.AuthCodeOption{
+			redirect, oidc.Nonce(nonceOf(challenge)), oauth2.SetAuthURLParam("code_challenge", challenge), oauth2.SetAuthURLParam("code_challenge_method", "S256"),
+		}
+		if d.asksConsent {
+			options = append(options, oauth2.SetAuthURLParam("prompt", "consent"))
+		}
+		url = d.oauth.AuthCodeURL(stateOf(challenge), options...)
 		return nil
 	})
 	return url, err
@@ -122,6 +134,7 @@ func (p *Provider) Finish(ctx context.Context, proof client.SignIn) (person Pers
 		if err != nil {
 			return explainExchange(err)
 		}
+		p.servedAt.Store(new(time.Now()))
 		id, err := d.verify(ctx, tokens)
 		if err == nil && id.Nonce != nonceOf(challenge) {
 			err = errors.New("its nonce is not that of this sign-in")
@@ -183,9 +196,19 @@ func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 	if p.config.ClientSecret == "" {
 		endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
-	d := &discovery{provider, &oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret, Endpoint: endpoint, Scopes: p.scopes(ctx, provider)}, time.Now()}
+	oauth := &oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret, Endpoint: endpoint, Scopes: p.scopes(ctx, provider)}
+	d := &discovery{Provider: provider, oauth: oauth, asksConsent: needsConsent(provider, oauth.Scopes), at: time.Now()}
 	p.found.Store(d)
 	return d, nil
+}
+
+// needsConsent reports whether a sign-in must say prompt=consent, without which OpenID Connect has a provider ignore offline_access.
+// Entra ID, which names its cloud in its description, does not need it, and then turns away people who may not give consent themselves.
+func needsConsent(provider *oidc.Provider, scopes []string) bool {
+	var entra struct {
+		Cloud string `json:"cloud_instance_name"`
+	}
+	return slices.Contains(scopes, oidc.ScopeOfflineAccess) && provider.Claims(&entra) == nil && entra.Cloud == ""
 }
 
 // scopes asks for groups only where that is offered. Dex and Okta send none without it, and others refuse a scope that they do not know.

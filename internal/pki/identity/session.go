@@ -1,8 +1,6 @@
 package identity
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -25,25 +23,4 @@ func IsSession(token string) bool { return strings.HasPrefix(token, sessionToken
 func SessionKey(token string) string {
 	digest := sha256.Sum256([]byte(token))
 	return tokenEncoding.EncodeToString(digest[:])
-}
-
-// SealWithSession encrypts a secret so that only the holder of a session's token can have it read. The log and the backups then hold no secret.
-func SealWithSession(token string, secret []byte) string {
-	return tokenEncoding.EncodeToString(sessionCipher(token).Seal(nil, nil, secret, nil))
-}
-
-// OpenWithSession is the inverse of SealWithSession.
-func OpenWithSession(token, sealed string) ([]byte, error) {
-	data, err := tokenEncoding.DecodeString(sealed)
-	if err != nil {
-		return nil, err
-	}
-	return sessionCipher(token).Open(nil, nil, data, nil)
-}
-
-func sessionCipher(token string) cipher.AEAD {
-	key := sha256.Sum256([]byte("quorvet session seal 1\x00" + token))
-	block, _ := aes.NewCipher(key[:])              // The size is valid.
-	aead, _ := cipher.NewGCMWithRandomNonce(block) // It takes any AES.
-	return aead
 }
