@@ -15,7 +15,8 @@ func (s *Server) wireIncidents() {
 	policy := incident.DefaultPolicy()
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
-		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield, Policy: policy, Logger: s.Logger,
+		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
+		Reasons: s.allReasons, Now: s.Now, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
@@ -29,6 +30,15 @@ func (s *Server) whyBlind(ctx context.Context, line uint32) wire.Reason {
 	q := s.question(head.Latest, line, nil)
 	q.Window = wire.Now
 	return s.reasons.Ask(ctx, near, q)
+}
+
+// allReasons returns every reason that a majority of a line's collectors give for one of the newest windows.
+func (s *Server) allReasons(ctx context.Context, window int64, line uint32) []wire.Reason {
+	if s.yield(ctx) != nil {
+		return nil
+	}
+	near, _ := s.holders(s.store.Head(), window, line)
+	return s.reasons.AskForAll(ctx, near, s.question(window, line, nil))
 }
 
 // yield waits while a window is being gathered, for at most its lull.

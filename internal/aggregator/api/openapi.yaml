@@ -1237,7 +1237,7 @@ components:
       required: [seq, type, at, text]
       properties:
         seq: {type: integer, format: int64, description: "From 1, the same on every replica. Only a restore skips numbers."}
-        type: {type: string, enum: [opened, grew, escalated, spread, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
+        type: {type: string, enum: [opened, grew, escalated, spread, shifted, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
         at: {type: string, format: date-time}
         window: {type: integer, format: int64}
         incident: {type: integer, format: int64}

@@ -40,10 +40,14 @@ type Runner struct {
 	Evidence func(ctx context.Context, window int64, line uint32) ([]wire.Testimony, error)
 	// Why returns what a majority of them give as the reason, or none. said is their Evidence, or nil for a window just decided.
 	Why func(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
+	// Reasons, if set, returns all that a majority of them give for a window just decided.
+	Reasons func(ctx context.Context, window int64, line uint32) []wire.Reason
 	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
 	WhyBlind func(ctx context.Context, line uint32) wire.Reason
 	// Holds is told which pages should wait for their reasons.
 	Holds *Holds
+	// Now is the cluster's time, by which silences begin.
+	Now func() time.Time
 	// Yield, if set, returns once no window needs the processor, or with ctx's error.
 	Yield  func(ctx context.Context) error
 	Policy incident.Policy
@@ -88,9 +92,12 @@ type pass struct {
 	epoch     *placement.Epoch // the last one used
 	committed int64
 	lateSeq   uint64           // the last late news whose changes are committed
+	mutes     uint64           // as in state.Progress
 	late      []state.LateNews // the news since, as far as it was read
 	work      time.Duration    // on the windows since
 	abandoned int              // the last windows taken that were missed
+	outage    int64            // as in incident.Window
+	survey    chan answered    // nil unless one is under way
 	waits     map[string]wait  // by region
 	damaged   bool             // it has waited in vain for a sound voter to take over
 }
@@ -116,6 +123,7 @@ func (p *pass) follow(ctx context.Context) error {
 		if err := p.step(ctx, window); err != nil {
 			return err
 		}
+		p.startSurvey(ctx)
 	}
 }
 
@@ -154,6 +162,7 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 		return err
 	}
 	p.schedule, p.committed, p.lateSeq = head.Schedule, tracking.Through, tracking.LateSeq
+	p.mutes = tracking.Mutes
 	p.tracker = incident.NewTracker(p.Policy, head.Schedule)
 	p.tracker.RecallSightings(tracking.Sightings)
 	p.tracker.RecallMeasured(tracking.Measured)
@@ -175,6 +184,9 @@ func (p *pass) resume(ctx context.Context, head *state.Head) error {
 		if err := cmp.Or(p.withoutDamaged(ctx, p.recall(window)), p.yield(ctx)); err != nil {
 			return err
 		}
+	}
+	if p.outage, err = p.lastLongOutage(); p.withoutDamaged(ctx, err) != nil {
+		return err
 	}
 	p.tracker.Restore(tracking.Next, tracking.Saved, tracking.Usual, head.Current.Inventory)
 	return nil
@@ -244,15 +256,21 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
+	w.Outage = p.outage
 	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })
 	}
+	if _, err := p.heed(); err != nil {
+		return err
+	}
+	p.finishSurvey()
 	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked
 	p.count(w)
-	if err = cmp.Or(err, ctx.Err()); err != nil || len(changes) == 0 && !p.checkpointDue(window) {
+	unchanged := len(changes) == 0 && !p.tracker.HasNewMutes()
+	if err = cmp.Or(err, ctx.Err()); err != nil || unchanged && !p.checkpointDue(window) {
 		return err
 	}
 	if err := p.commit(ctx, p.lateSeq, changes); err != nil {
@@ -267,6 +285,24 @@ func (p *pass) count(w incident.Window) {
 	if p.abandoned++; !incident.Missed(w.Summary) {
 		p.abandoned = 0
 	}
+	if p.abandoned >= incident.LongOutage {
+		p.outage = w.Window
+	}
+}
+
+// lastLongOutage returns the last window of such an outage, if one has ended within the Tracker's memory, or else 0.
+func (p *pass) lastLongOutage() (last int64, err error) {
+	missed := 0
+	err = p.Store.Summaries(max(0, p.committed-incident.Memory-incident.LongOutage), p.committed+1, false, func(summary wire.Summary) bool {
+		missed++
+		if !incident.Missed(summary) {
+			missed = 0
+		} else if missed >= incident.LongOutage {
+			last = summary.Window
+		}
+		return true
+	})
+	return last, err
 }
 
 // checkpointDue reports whether to commit though nothing has changed. No window expires until then.
@@ -283,6 +319,11 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	window := max(p.committed, p.tracker.Last())
 	command := state.NewTrack(p.committed, window, changes)
 	command.AfterLate, command.Late, command.Usual = p.lateSeq, lateSeq, new(p.tracker.Usual())
+	command.AfterMutes = p.mutes
+	if marks := p.tracker.NewMutes(); len(marks) > 0 {
+		command.Mute = &state.Mute{At: p.Now().UTC(), Marks: marks}
+		p.mutes++
+	}
 	command.AddSightings(p.tracker.NewSightings())
 	command.AddMeasured(p.tracker.NewlyMeasured())
 	if window/incident.Reopen != p.committed/incident.Reopen {

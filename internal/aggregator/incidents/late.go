@@ -10,11 +10,15 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
-// followLate tracks late alerts as they are committed, until a window has its
+// followLate tracks late alerts as they are committed, and heeds silences, until a window has its
 // record. It never waits for a list to be final, since a liar can put that off.
 func (p *pass) followLate(ctx context.Context, until int64) error {
 	for {
 		head, changed := p.Store.Watch()
+		next, err := p.followSilences(ctx)
+		if err != nil {
+			return err
+		}
 		if stepped, err := p.stepLate(ctx, head); err != nil || head.Last >= until {
 			return err
 		} else if stepped { // A backlog is read a piece at a time.
@@ -22,6 +26,7 @@ func (p *pass) followLate(ctx context.Context, until int64) error {
 		}
 		select {
 		case <-changed:
+		case <-next:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

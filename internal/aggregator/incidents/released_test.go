@@ -59,6 +59,13 @@ func TestTheFirstReleasesLogReplaysToTheSameIncidents(t *testing.T) {
 
 		c.Lead()
 		c.Play(3, slices.Sorted(slices.Values(slices.Concat(fixture.Shown.Members...)))...)
+		for at := range fixture.Shown.Incidents { // That release stored no mutes.
+			i := &fixture.Shown.Incidents[at]
+			if by := must.Get(c.Incident(i.ID, time.Now())).SilencedBy; by != 0 {
+				since, _ := must.Get(c.Silences())[by-1].Span()
+				i.Muted = incident.Mute{By: by, Since: since}
+			}
+		}
 		if got := show(c.Store); !reflect.DeepEqual(got, fixture.Shown) {
 			t.Errorf("the same faults under a new leader give\n%+v", got)
 		}

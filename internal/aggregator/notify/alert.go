@@ -2,7 +2,8 @@
 //
 // An incident has a ticket, which fires for its whole life, and a page, which fires while it is critical and
 // nobody has acknowledged it. Each is a notice in the log's outbox. The leader keeps the outbox in step with the
-// incidents (outbox.go), and sends it to every Alertmanager (receiver.go).
+// incidents (outbox.go), and sends it to every Alertmanager (receiver.go). It reads no windows and no silences:
+// the tracker decides which incidents page, and which are muted.
 //
 // Alertmanager passes an end on only if it remembers that the alert fired, and it forgets that in a crash.
 // So an end is entrusted only to a witness: a run of Alertmanager that has had the alert firing. While no witness

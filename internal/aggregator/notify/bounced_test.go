@@ -7,7 +7,6 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // From a line's third outage, its collectors give no verdict for some minutes after each repair.
@@ -19,7 +18,7 @@ func TestFinishedWorkDoesNotPageIfItBouncedItsLinesThreeTimes(t *testing.T) {
 		pages          []string
 	}{
 		"it is finished":    {wire.Paused, 40, 0, nil},
-		"its poller is off": {"", 13, 0, []string{critical}},
+		"its poller is off": {"", 15, 0, []string{critical}},
 		"it fails again":    {wire.Paused, 20, 1, []string{critical}},
 		"it stays blind":    {wire.Paused, 74, 0, []string{critical}},
 	} {
@@ -38,8 +37,7 @@ func TestFinishedWorkDoesNotPageIfItBouncedItsLinesThreeTimes(t *testing.T) {
 	}
 }
 
-// Collectors are asked why lines are blind only in every sixth window.
-func TestKnownIssueWorkThatBouncedItsLinesPagesIfItEndsInItsLastMinute(t *testing.T) {
+func TestWorkThatBouncedItsLinesDoesNotPageThoughItEndsInItsLastMinute(t *testing.T) {
 	t.Parallel()
 	blindBecause(t, wire.Paused, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
 		c.Must(t, silence(105*time.Second, incident.Place{Node: "node-0"}))
@@ -47,6 +45,7 @@ func TestKnownIssueWorkThatBouncedItsLinesPagesIfItEndsInItsLastMinute(t *testin
 		for range 40 {
 			c.Decide(nil, port, nil)
 		}
-		m.with(func() { knownbug.Shows(t, len(m.pages) > 0, "the pages are %q", m.pages) })
+		m.expect(t, nil)
+		m.expectTickets(t, nil)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -24,16 +23,6 @@ func TestKnownIssueAPageNeverEndsIfAlertmanagerCrashesWithItsEndUndelivered(t *t
 		m.crash()
 		c.Play(40)
 		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
-	})
-}
-
-// The other lines have not yet been well for long enough to leave the incident.
-func TestKnownIssueOneLineThatIsDownJustAfterSilencedWorkPages(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
-		c.Play(9, port...)
-		c.Play(40, port[0])
-		m.with(func() { knownbug.Shows(t, len(of("critical", m.pages)) > 0, "the pages are %q", m.pages) })
 	})
 }
 

@@ -46,7 +46,6 @@ type Notifier struct {
 
 	probes     troubles // by URL
 	unreadable atomic.Bool
-	graced     atomic.Bool // some incident is held back only because it looks repaired
 	leading    atomic.Pointer[dispatch]
 }
 
@@ -116,31 +115,27 @@ func (n *Notifier) Lead(ctx context.Context) {
 // version changes when the alerts may have.
 type version struct {
 	event uint64
-	// A line can join an incident with no event, and so take it out of the silences that are in force.
-	tracked int64
-	// Any window or late alert may confirm an incident just after a restore, or show just after a silence that a repair has not held.
-	latest int64
-	late   uint64
+	// Mutes make no event. Nor does what confirms an incident, for which the rest of this counts just after a restore.
+	tracked state.Progress
+	last    int64
 }
 
 func (n *Notifier) version() (v version, err error) {
-	head, graced := n.Store.Head(), n.graced.Load()
-	if graced || confirming(head, head.Last) {
-		v.latest, v.late = head.Latest, head.LateSeq
+	if v.tracked, err = n.Store.TrackingProgress(); err != nil {
+		return v, err
 	}
-	silences, err := n.Store.Silences()
-	if err == nil && (graced || len(incident.InForce(silences, n.Now())) > 0) {
-		v.tracked, err = n.Store.Tracked()
+	if head := n.Store.Head(); confirming(head, head.Last-1) {
+		v.last = head.Last
+	} else {
+		v.tracked = state.Progress{Mutes: v.tracked.Mutes}
 	}
-	if err == nil {
-		v.event, err = n.Store.LastEvent()
-	}
+	v.event, err = n.Store.LastEvent()
 	return v, err
 }
 
 // send offers all current alerts, and returns how soon to do so again.
 func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
-	b, next, err := n.update(ctx, d.contact())
+	b, err := n.update(ctx, d.contact())
 	if n.unreadable.Store(err != nil); err != nil {
 		if ctx.Err() == nil {
 			n.Logger.Warn("cannot bring the outbox up to date", "error", err)
@@ -148,28 +143,28 @@ func (n *Notifier) send(ctx context.Context, d *dispatch) time.Duration {
 		return retry
 	}
 	d.offer(b)
-	return next
+	return resend
 }
 
 // update commits what has changed of the notices, and returns them.
-func (n *Notifier) update(ctx context.Context, contact contact) (_ *bulletin, next time.Duration, err error) {
+func (n *Notifier) update(ctx context.Context, contact contact) (*bulletin, error) {
 	for {
 		outbox, err := n.Store.Outbox()
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		standings, next, err := n.read(ctx, outbox)
+		standings, err := n.read(outbox)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		changes, err := n.changes(outbox, standings, contact)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		} else if len(changes.Notices) == 0 && outbox.Revision > 0 {
-			return n.bulletin(outbox, standings), next, nil
+			return n.bulletin(outbox, standings), nil
 		}
 		if _, err := n.Commit(ctx, changes); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
 }
@@ -208,27 +203,17 @@ func (n *Notifier) bulletin(outbox state.Outbox, standings []standing) *bulletin
 	return b
 }
 
-// read returns the incidents that are recent or have notices, and how soon a silence may change them.
-func (n *Notifier) read(ctx context.Context, outbox state.Outbox) (standings []standing, next time.Duration, err error) {
-	var all, released []incident.Incident
-	var silences []incident.Silence
-	var now time.Time
-	for changed := true; changed && err == nil; {
-		released, err = n.Holds.Without(func() (_ []incident.Incident, err error) {
-			all, err = n.Store.Current(n.Now().Add(-lifetime))
-			return slices.Clone(all), err
-		})
-		if err == nil {
-			silences, err = n.Store.Silences()
-		}
-		if now = n.Now(); err == nil {
-			changed, err = n.mute(ctx, all, silences, now)
-		}
-	}
-	doubts := n.doubts(all)
+// read returns the incidents that are recent or have notices.
+func (n *Notifier) read(outbox state.Outbox) (standings []standing, err error) {
+	var all []incident.Incident
+	now, head := n.Now(), n.Store.Head()
+	released, err := n.Holds.Without(func() (_ []incident.Incident, err error) {
+		all, err = n.Store.Current(now.Add(-lifetime))
+		return slices.Clone(all), err
+	})
 	for _, i := range all {
 		taken, failure := n.taken(&i)
-		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubts[i.ID], held: !has(released, i.ID)}), cmp.Or(err, failure)
+		standings, err = append(standings, standing{Incident: i, taken: taken, doubt: doubtOf(&i, head), held: !has(released, i.ID)}), cmp.Or(err, failure)
 	}
 	for id := range outbox.Notices {
 		if has(all, id) {
@@ -242,7 +227,7 @@ func (n *Notifier) read(ctx context.Context, outbox state.Outbox) (standings []s
 			standings = append(standings, standing{Incident: *old})
 		}
 	}
-	return standings, untilChange(silences, now, resend), err
+	return standings, err
 }
 
 // has searches incidents that ascend by id.

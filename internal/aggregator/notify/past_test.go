@@ -3,11 +3,13 @@ package notify_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestAnOutageThatIsFoundAfterwardsRingsAndEndsUnlessItWasSilenced(t *testing.T) {
@@ -50,6 +52,19 @@ func TestANewLeaderDoesNotRingAgainForAnOutageOfHoursAgo(t *testing.T) {
 	})
 }
 
+// foundAfterwards is the page of the third incident, which follows a fault and an outage of the cluster.
+const foundAfterwards = "QuorvetFault critical 3"
+
+// expectFaultPages checks every page so far, but those of the cluster's own outages.
+func (m *manager) expectFaultPages(t *testing.T, want ...string) {
+	t.Helper()
+	m.with(func() {
+		if pages := of("QuorvetFault critical", m.pages); !slices.Equal(pages, want) {
+			t.Errorf("the pages are %q, want %q", pages, want)
+		}
+	})
+}
+
 // miss plays an outage of the cluster, and returns its windows.
 func miss(t *testing.T, c *site, count int64) (windows []int64) {
 	for n := range count {
@@ -62,7 +77,7 @@ func miss(t *testing.T, c *site, count int64) (windows []int64) {
 
 func TestWorkThatEndsInAnOutageOfTheClusterPagesIfItOutlastedItsSilence(t *testing.T) {
 	for _, backlog := range []int{1, 7, 15} {
-		for faulty, want := range map[int][]string{4: nil, 12: {critical}} {
+		for faulty, want := range map[int][]string{4: nil, 12: {foundAfterwards}} {
 			delivering(t, func(t *testing.T, c *site, m *manager) {
 				c.Must(t, silence(85*time.Second, incident.Place{Node: "node-0"}))
 				c.Play(3, port...)
@@ -83,7 +98,7 @@ func TestWorkThatEndsInAnOutageOfTheClusterPagesIfItOutlastedItsSilence(t *testi
 }
 
 // The tracker hears of the faults in missed windows, but not that lines were well in them.
-func TestKnownIssueASecondFailureInAnOutageOfTheClusterStaysAcknowledged(t *testing.T) {
+func TestASecondFailureInALongOutageOfTheClusterPagesAgain(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Play(3, port...)
 		c.Must(t, &state.Acknowledge{Incident: 1, Stamp: incident.Stamp{By: "ana", At: time.Now()}})
@@ -94,11 +109,11 @@ func TestKnownIssueASecondFailureInAnOutageOfTheClusterStaysAcknowledged(t *test
 			c.Late(window, port...)
 		}
 		c.Play(20, port...)
-		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) < 2, "the pages are %q", m.pages) })
+		m.expectFaultPages(t, critical, secondPage)
 	})
 }
 
-func TestKnownIssueWorkThatOutlastedItsSilenceDoesNotPageOnceItIsResolved(t *testing.T) {
+func TestWorkThatOutlastedItsSilenceIsFoundAfterwardsThoughItIsResolved(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Must(t, silence(85*time.Second, incident.Place{Node: "node-0"}))
 		c.Play(3, port...)
@@ -106,11 +121,11 @@ func TestKnownIssueWorkThatOutlastedItsSilenceDoesNotPageOnceItIsResolved(t *tes
 		c.Play(25)
 		c.Late(missed[12], port...)
 		c.Play(5)
-		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) == 0, "the pages are %q", m.pages) })
+		m.expectFaultPages(t, foundAfterwards)
 	})
 }
 
-func TestKnownIssueOneLineThatFailsAfterSilencedWorkPagesIfTheClusterWasDown(t *testing.T) {
+func TestOneLineThatFailsAfterSilencedWorkGetsOnlyATicketThoughTheClusterWasDown(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Must(t, silence(85*time.Second, incident.Place{Node: "node-0"}))
 		c.Play(3, port...)
@@ -118,6 +133,47 @@ func TestKnownIssueOneLineThatFailsAfterSilencedWorkPagesIfTheClusterWasDown(t *
 		c.Play(7)
 		c.Late(missed[35], port[0])
 		c.Play(20)
-		m.with(func() { knownbug.Shows(t, len(of("QuorvetFault critical", m.pages)) > 0, "the pages are %q", m.pages) })
+		m.expectFaultPages(t)
+		m.expectTickets(t, nil, "QuorvetFault warning 3")
 	})
+}
+
+func TestOnlyALongOutageOfTheClusterEndsAnAcknowledgementAndOnlyIfTheFaultShowsAgain(t *testing.T) {
+	for _, story := range []struct {
+		missed, blind int
+		down          []uint32
+		pages         []string
+	}{
+		{incident.LongOutage - 1, 0, port, []string{critical}},
+		{incident.LongOutage, 0, port, []string{critical, secondPage}},
+		{incident.LongOutage, 20, port, []string{critical, secondPage}},
+		{500, 0, port, []string{critical, secondPage}},
+		{40, 2, port[:1], []string{critical}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := onDuty(t)
+			s.Play(3, port...)
+			s.Must(t, acknowledgement(1))
+			s.elect(story.missed)
+			for range story.blind {
+				s.Decide(nil, port, nil)
+			}
+			s.elect(0)
+			s.Play(3, story.down...)
+			s.Must(t, acknowledgement(1))
+			s.Play(40, story.down...)
+			s.pager.expectFaultPages(t, story.pages...)
+		})
+	}
+}
+
+// onDuty starts a leader that an election can replace. Each setting changes its Runner first.
+func onDuty(t *testing.T, settings ...func(*incidents.Runner)) *duty {
+	s := &duty{site: &site{Cluster: incidentstest.New(t)}, t: t}
+	for _, set := range settings {
+		set(&s.Runner)
+	}
+	s.notifier, s.managers = newNotifier(t, s.Cluster, "a")
+	s.pager, s.stopTracking, s.stop = s.managers["a"], s.Lead(), s.Go(s.notifier.Lead)
+	return s
 }

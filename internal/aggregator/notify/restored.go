@@ -2,7 +2,6 @@ package notify
 
 import (
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -40,48 +39,18 @@ func confirming(head *state.Head, window int64) bool {
 	return lost != 0 && window <= lost+incident.Memory
 }
 
-// doubts judges some incidents, from the log alone.
-func (n *Notifier) doubts(incidents []incident.Incident) map[incident.ID]doubt {
-	w, found := newWindows(n.Store), map[incident.ID]doubt{}
-	lost := lastLost(w.head)
-	for _, i := range incidents {
-		switch {
-		case i.Sampled() > lost || i.Escalated.After(n.Schedule.End(lost)):
-		case i.State == incident.Recovering && confirming(w.head, i.Since), i.State == incident.Open && confirming(w.head, w.head.Last):
-			found[i.ID] = w.leastDoubt(&i, lost)
-		}
+// doubtOf goes by what the tracker has confirmed.
+func doubtOf(i *incident.Incident, head *state.Head) doubt {
+	lost, lastOpen := lastLost(head), head.Last
+	if i.State == incident.Recovering {
+		lastOpen = i.Since
 	}
-	return found
-}
-
-// leastDoubt returns what all the windows after a restore leave unconfirmed. An incident that cannot be checked is raised.
-func (w *windows) leastDoubt(i *incident.Incident, lost int64) doubt {
-	lines, ever, err := w.store.IncidentLines(i.ID)
-	if err != nil {
-		return doubtsNone
-	}
-	if len(lines) == 0 {
-		lines = ever
-	}
-	least := doubtsBoth
-	for window := lost + 1; window <= min(w.head.Latest, lost+incident.Memory) && least != doubtsNone; window++ {
-		seen, err := w.read(window)
-		if err != nil {
-			return doubtsNone
-		}
-		least = min(least, doubtAfter(seen, i.Kind, lines))
-	}
-	return least
-}
-
-// doubtAfter returns what one window leaves unconfirmed. Blindness shows nothing either way, since collectors take a while to return.
-func doubtAfter(seen verdicts, kind incident.Kind, lines lineset.Set) doubt {
-	alerting, judged := lines.CountIn(seen.faulty), lines.Len()-lines.CountIn(seen.blind)
+	news := i.Sampled() > lost || i.Escalated.After(head.Schedule.End(lost))
 	switch {
-	case kind == incident.Outage && !seen.deferred, alerting == 0 && len(lines) > 0:
-		return doubtsBoth
-	case 4*alerting < judged:
+	case !i.State.Live() || !confirming(head, lastOpen) || news || i.Confirmed.Page > lost:
+		return doubtsNone
+	case i.Confirmed.Ticket > lost:
 		return doubtsPage
 	}
-	return doubtsNone
+	return doubtsBoth
 }

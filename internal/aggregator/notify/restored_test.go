@@ -33,7 +33,8 @@ func TestARestoredIncidentStaysConfirmedAsItsLinesMend(t *testing.T) {
 	restoringACut(t, func(t *testing.T, c *incidentstest.Cluster, m *manager) {
 		c.Play(2, port...)
 		c.Must(t, silence(15*time.Second, incident.Place{Node: "node-0"}))
-		c.Play(2, port[0])
+		c.Play(4, port[0])
+		c.Play(3, port[:10]...)
 		next := fmt.Sprint(" ", c.Head().Floor+1)
 		m.expect(t, []string{critical + next}, critical, critical+next)
 		m.expectTickets(t, []string{warning + next}, warning, warning+next)

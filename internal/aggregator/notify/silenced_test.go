@@ -33,7 +33,7 @@ func TestAnAcknowledgedOutageThatOutlastsASilencePagesAgain(t *testing.T) {
 			c.Must(t, commands...)
 			c.Play(3, port...)
 			m.expect(t, nil, critical)
-			c.Play(4, port...)
+			c.Play(9, port...)
 			m.expect(t, []string{secondPage}, critical, secondPage)
 			c.Must(t, acknowledgement(1))
 			m.expect(t, nil, critical, secondPage)

@@ -24,6 +24,7 @@ package reason
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,8 +93,24 @@ func New(mesh *peer.Mesh, send Send) *Asker {
 
 // Ask puts a question through some aggregators, and returns the majority's reason, or none.
 func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.Reason {
+	return agree(a.gather(ctx, aggregators, q), q.Majority)
+}
+
+// AskForAll is Ask, and returns the other metrics on which a majority agree too.
+func (a *Asker) AskForAll(ctx context.Context, aggregators []uint64, q Question) (reasons []wire.Reason) {
+	answers := a.gather(ctx, aggregators, q)
+	for best := agree(answers, q.Majority); best.Valid(); best = agree(answers, q.Majority) {
+		reasons = append(reasons, best)
+		for collector, said := range answers {
+			answers[collector] = slices.DeleteFunc(slices.Clone(said), func(r wire.Reason) bool { return r.Metric == best.Metric })
+		}
+	}
+	return reasons
+}
+
+func (a *Asker) gather(ctx context.Context, aggregators []uint64, q Question) Answers {
 	if len(q.Collectors) < q.Majority {
-		return wire.Reason{}
+		return nil
 	}
 	replies := make(chan Answers, len(aggregators))
 	ctx, done := context.WithCancel(ctx)
@@ -117,7 +134,7 @@ func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.
 			replies <- answers
 		}()
 	}
-	return agree(q.collect(ctx, Answers{}, replies, len(aggregators)), q.Majority)
+	return q.collect(ctx, Answers{}, replies, len(aggregators))
 }
 
 // inquire sends a question to those of the collectors that are linked here, and returns them.

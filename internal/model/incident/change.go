@@ -1,6 +1,9 @@
 package incident
 
-import "github.com/quorvet/quorvet/internal/model/lineset"
+import (
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
 
 // Cohort is some lines whose trouble began in the same window.
 type Cohort struct {
@@ -18,6 +21,8 @@ type Change struct {
 	Forget []int64
 	// Unseen is how many new lines end an acknowledgement, or 0 if no number does.
 	Unseen int
+	// Reason, if valid, replaces the incident's.
+	Reason wire.Reason
 }
 
 // Gained returns all the lines that joined.
@@ -27,6 +32,9 @@ func (c *Change) Gained() lineset.Set { return LinesOf(c.Joined) }
 func (c *Change) Title() string {
 	if c.Incident.Lines == 0 {
 		return c.Incident.Title()
+	}
+	if c.Reason.Valid() {
+		return c.Incident.Headline() + " (" + c.Reason.String() + ")"
 	}
 	return c.Incident.Headline()
 }

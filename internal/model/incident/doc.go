@@ -37,6 +37,11 @@
 //   - A port that grows to its node within a minute does not page again, unless it was acknowledged.
 //   - Scattered faults that become an outage page again if they were scattered for over a minute.
 //
+// # Silences and causes (mute.go, survey.go)
+//
+// Only the Tracker mutes an incident or releases it. If a released incident has weak alerts, all its lines count as down.
+// A metric is one of an incident's causes if a third of its surveyed lines give it. Small whole numbers are taken for codes.
+//
 // # Lines that are left or moved (remnant.go, rewire.go)
 //
 // An incident follows its lines if their place is renamed, or many are moved. When too few lines to page are left of a

@@ -13,7 +13,8 @@ const (
 	EventOpened         EventType = "opened"
 	EventGrew           EventType = "grew" // markedly more lines, or a wider scope
 	EventEscalated      EventType = "escalated"
-	EventSpread         EventType = "spread" // so many lines have joined or returned since its page that it pages again
+	EventSpread         EventType = "spread"  // so many lines have joined or returned since its page that it pages again
+	EventShifted        EventType = "shifted" // the lines that are still down give another reason
 	EventRecovering     EventType = "recovering"
 	EventRelapsed       EventType = "relapsed"
 	EventFlapping       EventType = "flapping"

@@ -83,6 +83,10 @@ type Incident struct {
 	Struck int64 `json:"struck_window,omitempty"`
 	// Paused is the last window in which its lines were found to work, though they had no verdicts.
 	Paused int64 `json:"paused_window,omitempty"`
+	// Causes are what its lines have given as their reasons, since its latest outage began.
+	Causes causes `json:"causes,omitempty"`
+	// Confirmed is set only after a restore.
+	Confirmed Confirmed `json:"confirmed,omitzero"`
 
 	Quiet      int `json:"quiet_lines,omitempty"` // those of a fault's Lines that are not blind, and have not alerted within Memory
 	PeakOthers int `json:"peak_others,omitempty"` // up to 0.4.0: those of a fault's Peak that had joined it without data
@@ -106,7 +110,7 @@ type Incident struct {
 	Handling
 }
 
-// Handling is the part of an incident that is not the Tracker's doing.
+// Handling is the part of an incident that the log keeps up by itself. A Change has none of it.
 type Handling struct {
 	Reason       wire.Reason `json:"reason,omitzero"` // why the strongest line of its Sample that has one alerted
 	Acknowledged *Stamp      `json:"acknowledged,omitempty"`

@@ -17,6 +17,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 	} else {
 		t.history.read(alerts, t.topology.Len())
 	}
+	confirmed := t.confirmRestored()
 	if !missed && age < recent {
 		t.history.markClear(t.decisive)
 		return t.placeLate()
@@ -26,8 +27,12 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 	if standing := faults.In(t.history.unsettled); len(standing) > 0 {
 		t.history.clear.Include(standing)
 		changes = t.placeLate()
+	} else if confirmed {
+		changes = t.changes()
 	}
-	return append(changes, t.record(t.withWarned(t.unrecorded(faults), faults, silences), silences)...)
+	changes = append(changes, t.record(t.withWarned(t.unrecorded(faults), faults, silences), silences)...)
+	t.muteCovered()
+	return changes
 }
 
 func (t *Tracker) placeLate() []Change {

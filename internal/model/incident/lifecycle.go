@@ -59,6 +59,7 @@ func (t *Tracker) reopen(c *tracked) {
 
 // changes brings every incident up to date, and returns what has changed.
 func (t *Tracker) changes() (changes []Change) {
+	t.reviewMutes()
 	for _, c := range t.cases {
 		if !c.State.Live() && c.before == nil {
 			continue
@@ -68,6 +69,7 @@ func (t *Tracker) changes() (changes []Change) {
 		}
 		c.pending = pending{}
 	}
+	t.muteCovered()
 	return changes
 }
 
@@ -92,6 +94,9 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if c.State != Merged {
 		t.recordPeak(c)
 		t.recordStrike(c)
+		if anew := c.back || c.Struck != was.Struck; anew && !c.reason.Valid() {
+			c.Causes, c.survey = nil, surveying{}
+		}
 		t.countReturns(c, gained.Without(news))
 		t.page(c, news.Without(c.heirs).Len())
 		t.advanceRecovery(c)
@@ -102,7 +107,9 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		c.events = slices.Insert(c.events, 0, EventOpened)
 	}
 	regrouped := c.moved || len(gained)+len(change.Left) > 0
-	if !regrouped && !c.paused && len(c.events) == 0 && c.Blind == was.Blind && c.Quiet == was.Quiet && c.Settles == was.Settles && c.Struck == was.Struck {
+	recounted := c.Blind != was.Blind || c.Quiet != was.Quiet || c.learnt
+	retimed := c.paused || c.confirmed || c.Settles != was.Settles || c.Struck != was.Struck
+	if !regrouped && !recounted && !retimed && len(c.events) == 0 {
 		return Change{}, false
 	}
 	if c.Updated, c.Size = t.now, max(c.Lines, t.topology.size(c.site)); c.Lines > 0 && (regrouped || c.Worst == nil) {
@@ -112,6 +119,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		}
 	}
 	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
+	change.Reason = c.reason
 	if len(c.heirs) > 0 && news.Without(c.heirs).Len() < change.Unseen { // The log would count them as new lines.
 		change.Unseen = 0
 	}

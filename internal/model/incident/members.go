@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // tracked is an incident with its lines. Lines always counts the cohorts, and no cohort is empty.
@@ -16,22 +17,27 @@ type tracked struct {
 	ever    lineset.Set // it misses the lines that joined in this window
 	// silenced says that its lines are. An incident without lines takes silenced ones or others.
 	silenced bool
+	survey   surveying
+	muted    Mute
 	pending
 }
 
 // pending is what the present window has done to an incident so far.
 type pending struct {
-	isNew   bool
-	back    bool                  // it has been reopened
-	pages   bool                  // it was resolved, and is live again
-	widened bool                  // its page stands for a wider place from now on
-	moved   bool                  // its scope has changed
-	whole   bool                  // its place was found to have one cause
-	paused  bool                  // its lines were found to be blind because they work again
-	again   bool                  // its trouble has shown for the first time since a restore
-	before  map[int64]lineset.Set // the cohorts that changed, as they were
-	heirs   lineset.Set           // the lines that it has taken back under new ids
-	events  []EventType
+	isNew     bool
+	back      bool                  // it has been reopened
+	pages     bool                  // it was resolved, and is live again
+	widened   bool                  // its page stands for a wider place from now on
+	moved     bool                  // its scope has changed
+	whole     bool                  // its place was found to have one cause
+	paused    bool                  // its lines were found to be blind because they work again
+	again     bool                  // its trouble has another cause, or has shown for the first time since a restore or a long outage
+	learnt    bool                  // its Causes have grown
+	reason    wire.Reason           // its new one, if its lines have shifted to another cause
+	confirmed bool                  // its Confirmed has changed
+	before    map[int64]lineset.Set // the cohorts that changed, as they were
+	heirs     lineset.Set           // the lines that it has taken back under new ids
+	events    []EventType
 }
 
 func (c *tracked) note(event EventType) {

@@ -45,8 +45,9 @@ func (t *Tracker) struck(c *tracked) int64 {
 	return c.Struck
 }
 
-// strikeRestored takes trouble that shows after a restore for another outage. The lost windows may have held its repair.
-func (t *Tracker) strikeRestored(lost int64) {
+// strikeAfterGap takes trouble that shows after a restore, or a long outage of the cluster, for another outage.
+// The windows up to the lost one may have held its repair.
+func (t *Tracker) strikeAfterGap(lost int64) {
 	since := t.window - lost
 	if lost == 0 || since > Memory {
 		return

@@ -10,16 +10,22 @@ import (
 // If they are news, it begins as recovering, and so has a ticket and perhaps a page like any other. If not, it begins as resolved.
 
 // unrecorded returns the lines that are in no incident of a fault, and were in none at the time of their alerts.
+// An incident that nobody has heard of, since it is muted, counts only while their silence excused them.
 func (t *Tracker) unrecorded(lines lineset.Set) lineset.Set {
-	var blind lineset.Set
+	var unheard lineset.Set
 	for _, c := range t.cases {
-		if c.Kind == Blind {
-			blind = blind.Union(LinesOf(c.cohorts).In(lines.Word))
+		if c.Kind == Blind || c.muted.By != 0 {
+			unheard = unheard.Union(LinesOf(c.cohorts).In(lines.Word))
 		}
 	}
-	lines = lines.In(t.free).Union(blind)
+	lines = lines.In(t.free).Union(unheard)
 	for _, c := range t.cases {
-		if c.Kind == Fault && !c.Past && !c.Scattered && c.Window <= t.source && (c.State == Open || t.source < c.Since) {
+		stood := c.Window <= t.source && (c.State == Open || t.source < c.Since)
+		switch {
+		case c.Kind != Fault || c.Past:
+		case c.muted.By != 0 && t.muting.inventory != nil:
+			lines = lines.Without(t.excusedAmong(c, lines))
+		case stood && !c.Scattered:
 			lines = lines.Without(c.ever)
 		}
 	}
@@ -58,6 +64,9 @@ func (t *Tracker) withWarned(lines, faults lineset.Set, silences []Silence) line
 func (t *Tracker) severityOwed(lines lineset.Set, silences []Silence) Severity {
 	unpaged, unticketed := lines, lines
 	for _, c := range t.cases {
+		if c.muted.By != 0 {
+			continue
+		}
 		if c.Paged >= t.source {
 			unpaged = unpaged.Without(c.ever)
 		}
@@ -111,10 +120,11 @@ func (t *Tracker) record(lines lineset.Set, silences []Silence) []Change {
 	return []Change{change}
 }
 
-// pastIncident finds or opens the one for some lines. News needs one that is live.
+// pastIncident finds or opens the one for some lines. News needs one that is live, and not muted.
 func (t *Tracker) pastIncident(lines lineset.Set, news bool) *tracked {
 	for _, c := range slices.Backward(t.cases) {
-		if c.Past && (c.State.Live() || !news && t.now.Sub(c.Updated) < young*t.schedule.Window) {
+		heard := c.State.Live() && (!news || c.muted.By == 0)
+		if c.Past && (heard || !news && t.now.Sub(c.Updated) < young*t.schedule.Window) {
 			return c
 		}
 	}

@@ -11,13 +11,17 @@ import (
 
 // notePauses finds the pages whose lines have just gone blind because they work again.
 func (t *Tracker) notePauses(paused func(lineset.Set) lineset.Set) {
-	if paused == nil || t.window%recent != 0 {
+	if paused == nil {
 		return
 	}
 	const each, inAll = 3, 256
 	samples, asked := map[*tracked]lineset.Set{}, lineset.Set(nil)
 	for _, c := range t.cases {
-		if c.Kind != Fault || c.Severity != Critical || c.count(t.history.dark) == 0 || len(samples) >= inAll/each {
+		due := c.Severity == Critical && t.window%recent == 0
+		if c.muted.By != 0 { // Its silence may end in any window.
+			due = t.window-c.Paused > 1
+		}
+		if !due || c.Kind != Fault || c.count(t.history.dark) == 0 || len(samples) >= inAll/each {
 			continue
 		}
 		lines := LinesOf(c.cohorts).In(func(at int) uint64 { return t.history.dark(at) & t.history.alerts.any(at, recent+1) })

@@ -48,6 +48,9 @@ func (s side) place() {
 		showing, fresh = s.history.dark, s.history.lost(shortestDark, longestDark)
 	}
 	troubled := lineset.Select(s.topology.Len(), func(at int) uint64 { return s.has(at) & fresh(at) })
+	if repaired := s.repairedWork(); len(repaired) > 0 {
+		troubled = troubled.Without(repaired)
+	}
 	if len(troubled) == 0 {
 		return
 	}
@@ -96,7 +99,7 @@ func (s side) grouping(troubled lineset.Set) *grouping {
 // It returns the other lines. They stay loose there, so a place within that fails again still pages.
 func (s side) takeBack(troubled lineset.Set, sure lineset.Mask) lineset.Set {
 	hosts := slices.DeleteFunc(slices.Clone(s.cases), func(c *tracked) bool {
-		waiting := c.State == Recovering && c.Kind == Fault && c.site.tier <= tierPort
+		waiting := c.State == Recovering && c.Kind == Fault && c.site.tier <= tierPort && !s.isFinishedWork(c)
 		return !s.admits(c) || c.Scattered || !waiting && (c.State != Open || s.spent(c))
 	})
 	slices.SortStableFunc(hosts, func(a, b *tracked) int { return cmp.Compare(a.site.tier, b.site.tier) })
@@ -174,7 +177,7 @@ func (s side) pieces(c *cluster) []*tracked {
 func (s side) host(c *cluster, pieces []*tracked) *tracked {
 	here := func(severity Severity, live bool) *tracked {
 		return s.find(c.site, func(h *tracked) bool {
-			if h == s.leaving && c.lines < s.policy.PageLines {
+			if (h == s.leaving || s.isFinishedWork(h)) && c.lines < s.policy.PageLines {
 				return false
 			}
 			over := h.Scattered && h.State == Open && s.window > h.Settles // What follows a surge is another.

@@ -32,6 +32,8 @@ const (
 	Memory = 32
 	// Reopen is how long after resolving an incident can come back under its id.
 	Reopen = 360
+	// LongOutage is how many missed windows in a row end all acknowledgements. An incident could have been resolved in them.
+	LongOutage = recent + shortestHold
 
 	recent       = 6   // for judging persistence; also how long a line must look well
 	lately       = 8   // for judging alerts that come with pauses

@@ -42,7 +42,7 @@ func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *place
 	t.next = next
 	t.makeRoom(inventory.Len())
 	for _, s := range saved {
-		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever}
+		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever, muted: s.Muted}
 		c.Handling, t.cases = Handling{}, append(t.cases, c)
 		c.Height, c.Nightly = cmp.Or(c.Height, c.Peak), false
 		t.file(c)

@@ -140,20 +140,32 @@ func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory)
 	return Mute{By: inForce[needed].ID, Since: since}
 }
 
-// HeldUntil sorts some lines by when the last of their silences ends. Those that have none are under the zero time.
-func HeldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inventory) map[time.Time]lineset.Set {
-	byEnd := map[time.Time]lineset.Set{}
-	for line := range lines.All() {
-		at, last := inventory.Place(line), time.Time{}
-		place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
-		for _, s := range silences {
-			if _, until := s.Span(); until.After(last) && s.Place.Holds(place) {
-				last = until
-			}
-		}
-		held := byEnd[last]
-		held.Push(line)
-		byEnd[last] = held
+// heldLines is some lines, and the last of their silences to end, if they have any.
+type heldLines struct {
+	by    *Silence
+	lines lineset.Set
+}
+
+// heldUntil sorts some lines by the last of their silences to end.
+func heldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inventory) []heldLines {
+	silences = slices.SortedStableFunc(slices.Values(silences), func(a, b Silence) int {
+		_, first := a.Span()
+		_, second := b.Span()
+		return second.Compare(first)
+	})
+	held := make([]heldLines, len(silences)+1)
+	for n := range silences {
+		held[n+1].by = &silences[n]
 	}
-	return byEnd
+	byName := slices.ContainsFunc(silences, func(s Silence) bool { return s.Place.Line != "" })
+	var known placement.Place // A storm's lines come place by place.
+	var group *heldLines
+	for line := range lines.All() {
+		if at := inventory.Place(line); group == nil || byName || at != known {
+			place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
+			known, group = at, &held[1+slices.IndexFunc(silences, func(s Silence) bool { return s.Place.Holds(place) })]
+		}
+		group.lines.Push(line)
+	}
+	return slices.DeleteFunc(held, func(h heldLines) bool { return len(h.lines) == 0 })
 }

@@ -22,6 +22,8 @@ type Window struct {
 	Silences []Silence
 	// Lost is the last earlier window that a restore has lost, or 0.
 	Lost int64
+	// Outage is the last window of the latest run of LongOutage missed ones, or 0. It is needed only for Memory windows.
+	Outage int64
 	// Labels are the lines' labels as they are now, if they have any.
 	Labels *facts.Table
 	// Warming, if set, returns those of a few blind lines whose collectors have samples, and are still learning from them.
@@ -44,6 +46,7 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //  3. Each such place's lines go to its incident (place.go).
 //  4. The others are scattered. They page only if they far exceed the usual rate (scatter.go).
 //  5. Old lines and young ones together page for a place that has far more down than its neighbours (slow.go).
+//  6. Incidents that have outlasted their silences are released (mute.go).
 //
 // Its decisions depend only on the changes made so far, on Usual, on its sightings, on which lines have ever had a verdict, and on the last Memory published
 // windows with their late alerts. So one that is given those (restore.go) goes on as the one that made the changes would have.
@@ -55,6 +58,7 @@ type Tracker struct {
 	usual   Usual
 	diary   diary
 	backlog backlog
+	muting  muting
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
 	at      map[site][]*tracked
@@ -69,6 +73,7 @@ type Tracker struct {
 	silenced  lineset.Bitmap // nil if there are no silences
 	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
 	decisive  float64
+	lost      int64 // as in the newest Window
 	window    int64
 	now       time.Time // the window's end
 	source    int64     // the window whose alerts are being placed: an earlier one, if they are late
@@ -108,7 +113,10 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	} else {
 		t.raiseOutage()
 	}
-	t.strikeRestored(w.Lost)
+	if !Missed(w.Summary) {
+		t.strikeAfterGap(max(w.Lost, w.Outage))
+	}
+	t.confirmRestored()
 	return t.changes(), nil
 }
 
@@ -131,7 +139,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.resilence(before)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
-	t.darkPorts, t.labels = nil, w.Labels
+	t.darkPorts, t.labels, t.lost = nil, w.Labels, w.Lost
 	t.history.add(w, t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
 	return nil

@@ -69,10 +69,13 @@ func (t *Tracker) warmingUp(regions map[site]*lineset.Set, warming func(lineset.
 }
 
 // sampleOf picks up to n lines. Steps of the golden ratio spread them evenly, and keep time with no port or committee.
-func sampleOf(lines lineset.Set, n int) lineset.Set {
+func sampleOf(lines lineset.Set, n int) lineset.Set { return sampleFrom(lines, n, 0) }
+
+// sampleFrom is sampleOf, after so many steps. Samples that follow each other come to all the lines in time.
+func sampleFrom(lines lineset.Set, n, steps int) lineset.Set {
 	var picks []int
 	for i, all := 0, float64(lines.Len()); i < n; i++ {
-		picks = append(picks, int(all*math.Mod(float64(i)*math.Phi, 1)))
+		picks = append(picks, int(all*math.Mod(float64(steps+i)*math.Phi, 1)))
 	}
 	slices.Sort(picks)
 	picks, at := slices.Compact(picks), -1

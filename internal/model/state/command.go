@@ -18,9 +18,9 @@ import (
 // change: a command that must behave differently is a new kind.
 type Kind uint16
 
-// KnownCommandLevel numbers the releases that added commands. Level 8 has every kind from 2048 on.
+// KnownCommandLevel numbers the releases that added commands. Level 8 has the kinds from 2048 on, and level 9 those from 2700 and a Track that mutes.
 // No command waits for a level: a build of another level can neither open a data folder nor join the log.
-const KnownCommandLevel = 8
+const KnownCommandLevel = 9
 
 // Command is one change to the state. Its exported fields are stored as JSON.
 type Command interface {

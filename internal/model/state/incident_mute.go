@@ -10,15 +10,10 @@ import (
 
 // Mute records which incidents silences have begun or ceased to keep from the pager.
 // The pager takes the first for the incident's end. So the second must page, and ends an acknowledgement.
+// It is now committed only as part of a Track.
 type Mute struct {
-	At    time.Time  `json:"at"`
-	Marks []MuteMark `json:"marks"`
-}
-
-// MuteMark is an incident's new Muted.
-type MuteMark struct {
-	Incident incident.ID   `json:"incident"`
-	Muted    incident.Mute `json:"muted,omitzero"`
+	At    time.Time           `json:"at"`
+	Marks []incident.MuteMark `json:"marks"`
 }
 
 // Kind implements Command.
@@ -46,15 +41,6 @@ func (m *Mute) apply(c *change) ([]byte, error) {
 		}
 	}
 	return nil, nil
-}
-
-// Silenced says whether some silences cover all of an incident's lines at a time. It is zero if not.
-func (s *Store) Silenced(i *incident.Incident, silences []incident.Silence, at time.Time) (incident.Mute, error) {
-	inForce := incident.InForce(silences, at)
-	if len(inForce) == 0 {
-		return incident.Mute{}, nil
-	}
-	return view(s, func(r raftlog.Reader) (incident.Mute, error) { return s.silenced(r, i, inForce) })
 }
 
 // silenced goes by the lines that are affected or, if none is, by all that were.

@@ -91,8 +91,7 @@ func (s *Store) Current(since time.Time) ([]incident.Incident, error) {
 
 // Tracking is where a new leader takes up the incidents.
 type Tracking struct {
-	Through   int64  // the last window whose changes are committed, or 0
-	LateSeq   uint64 // the same, for late alerts
+	Progress
 	Next      incident.ID
 	Usual     *incident.Usual  // nil if no leader of this release has tracked
 	Saved     []incident.Saved // those that are live or can reopen
@@ -105,7 +104,10 @@ func (s *Store) Tracking() (Tracking, error) {
 	schedule := s.Head().Schedule
 	return view(s, func(r raftlog.Reader) (t Tracking, err error) {
 		last, err := s.Head().issued(r, keyIncidentCount)
-		if err := errors.Join(err, load(r, keyTracked, &t.Through), load(r, keyTrackedLate, &t.LateSeq), load(r, keyUsual, &t.Usual)); err != nil {
+		if err := errors.Join(err, load(r, keyUsual, &t.Usual)); err != nil {
+			return t, err
+		}
+		if t.Progress, err = readProgress(r); err != nil {
 			return t, err
 		}
 		if t.Measured, err = readMeasured(r); err != nil {

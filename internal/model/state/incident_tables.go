@@ -14,9 +14,10 @@ import (
 const streamEvents raftlog.Stream = 16 // by sequence number
 
 var (
-	keyTracked       = []byte("incident/tracked")      // the last window whose changes are committed
-	keyTrackedLate   = []byte("incident/tracked-late") // the same, for Head.LateSeq
-	keyUsual         = []byte("incident/usual")        // the tracker's usual rates, as of keyTracked
+	keyTracked       = []byte("incident/tracked")       // the last window whose changes are committed
+	keyTrackedLate   = []byte("incident/tracked-late")  // the same, for Head.LateSeq
+	keyTrackedMutes  = []byte("incident/tracked-mutes") // how many Tracks have had a Mute
+	keyUsual         = []byte("incident/usual")         // the tracker's usual rates, as of keyTracked
 	keyIncidentCount = []byte("incident/count")
 	keyEventCount    = []byte("incident/event-count")
 	keySilenceCount  = []byte("incident/silence-count")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -23,6 +24,9 @@ type Track struct {
 	Late      uint64          `json:"late,omitempty"`
 	Changes   []trackedChange `json:"changes,omitempty"`
 	Usual     *incident.Usual `json:"usual,omitempty"`
+	// Mute follows the changes. A Track that has one needs no new window. AfterMutes counts the earlier Tracks that had one.
+	Mute       *Mute  `json:"mute,omitempty"`
+	AfterMutes uint64 `json:"after_mutes,omitempty"`
 	// The lines of Sightings follow those of the changes.
 	Sightings []incident.Sighting `json:"sightings,omitempty"`
 	// Measured says that lines ends with those that have had their first verdict.
@@ -42,6 +46,7 @@ type trackedChange struct {
 	Onsets   []int64              `json:"onsets,omitempty"`
 	Forget   []int64              `json:"forget,omitempty"`
 	Unseen   int                  `json:"unseen,omitempty"`
+	Reason   wire.Reason          `json:"reason,omitzero"`
 	// OnlyBlind is the new row of tableOnlyBlind. Only retired kinds have one.
 	OnlyBlind []byte `json:"only_blind,omitempty"`
 }
@@ -50,7 +55,7 @@ type trackedChange struct {
 func NewTrack(after, window int64, changes []incident.Change) *Track {
 	t := &Track{After: after, Window: window}
 	for _, c := range changes {
-		change := trackedChange{Incident: c.Incident, Title: c.Title(), Events: c.Events, Forget: c.Forget, Unseen: c.Unseen}
+		change := trackedChange{Incident: c.Incident, Title: c.Title(), Events: c.Events, Forget: c.Forget, Unseen: c.Unseen, Reason: c.Reason}
 		for _, cohort := range c.Joined {
 			change.Onsets, t.lines = append(change.Onsets, cohort.Onset), cohort.Lines.Append(t.lines)
 		}
@@ -65,15 +70,19 @@ func (*Track) Kind() Kind { return 2250 }
 func (t *Track) bulk() *[]byte { return &t.lines }
 
 func (t *Track) apply(c *change) ([]byte, error) {
-	var tracked int64
-	var trackedLate uint64
-	if err := errors.Join(load(c.tx, keyTracked, &tracked), load(c.tx, keyTrackedLate, &trackedLate)); err != nil {
+	progress, err := readProgress(c.tx)
+	if err != nil {
 		return nil, err
+	}
+	tracked, trackedLate := progress.Through, progress.LateSeq
+	if t.AfterMutes != progress.Mutes {
+		return refuse("incidents have been muted %d times, and not %d", progress.Mutes, t.AfterMutes)
 	}
 	if t.AfterLate != trackedLate || t.Late < trackedLate || t.Late > c.head.LateSeq {
 		return refuse("late alerts are tracked through %d, so %d cannot follow %d", trackedLate, t.Late, t.AfterLate)
 	}
-	if t.After != tracked || t.Window < tracked || t.Window == tracked && t.Late == trackedLate || t.Window > c.head.Last {
+	idle := t.Window == tracked && t.Late == trackedLate && t.Mute == nil
+	if t.After != tracked || t.Window < tracked || idle || t.Window > c.head.Last {
 		return refuse("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After)
 	}
 	changes, sightings, measured, err := t.decode(c.head.Current.Inventory.Len())
@@ -90,6 +99,12 @@ func (t *Track) apply(c *change) ([]byte, error) {
 			if err := c.absorb(change.Incident.ID, t.Window); err != nil {
 				return nil, err
 			}
+		}
+	}
+	if t.Mute != nil {
+		_, err := t.Mute.apply(c)
+		if err = errors.Join(err, c.save(keyTrackedMutes, progress.Mutes+1)); err != nil {
+			return nil, err
 		}
 	}
 	if !t.Expire.IsZero() && !t.withoutOnsets { // The retired kinds keep no silence.
@@ -161,6 +176,9 @@ func (t *Track) track(c *change, change incident.Change, stored *trackedChange) 
 	}
 	if !t.keepsHandling && slices.Contains(change.Events, incident.EventRelapsed) {
 		err = errors.Join(err, c.forgetCause(&i))
+	}
+	if stored.Reason.Valid() {
+		i.Reason = stored.Reason
 	}
 	change.Incident.Handling = i.Handling
 	i = change.Incident
@@ -250,3 +268,18 @@ func (s *Store) Tracked() (int64, error) {
 		return window, err
 	})
 }
+
+// Progress says how much of a tracker's work is committed. Each Track changes it.
+type Progress struct {
+	Through int64  // the last window whose changes are committed, or 0
+	LateSeq uint64 // the same, for late alerts
+	Mutes   uint64 // the Tracks that had a Mute
+}
+
+func readProgress(r raftlog.Reader) (p Progress, err error) {
+	err = errors.Join(load(r, keyTracked, &p.Through), load(r, keyTrackedLate, &p.LateSeq), load(r, keyTrackedMutes, &p.Mutes))
+	return p, err
+}
+
+// TrackingProgress returns the Progress of the incidents.
+func (s *Store) TrackingProgress() (Progress, error) { return view(s, readProgress) }

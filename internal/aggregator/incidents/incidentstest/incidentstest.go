@@ -38,7 +38,7 @@ func NewWithLag(t *testing.T, lag time.Duration) *Cluster {
 	}
 	c := &Cluster{Replica: statetest.New(t, wire.Schedule{Window: Schedule.Window, Lag: lag}, epoch, Schedule.At(time.Now())), t: t}
 	c.Runner = incidents.Runner{
-		Store: c.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
+		Store: c.Store, Now: time.Now, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler),
 		Commit: func(_ context.Context, command state.Command) ([]byte, error) { return c.Commit(command) },
 		Evidence: func(_ context.Context, _ int64, line uint32) ([]wire.Testimony, error) {
 			return []wire.Testimony{{Collector: line, Verdict: wire.Outlier}}, nil

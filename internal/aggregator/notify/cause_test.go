@@ -1,0 +1,107 @@
+package notify_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
+
+var (
+	dyingGasp  = wire.Reason{Metric: "onu_state", Value: 5, Expected: 4}
+	signalLost = wire.Reason{Metric: "onu_state", Value: 2, Expected: 4}
+	ranging    = wire.Reason{Metric: "onu_state", Value: 3, Expected: 4}
+	noAnswer   = wire.Reason{Metric: "probe_success", Value: 0, Expected: 1}
+	linkDown   = wire.Reason{Metric: "link_up", Value: 0, Expected: 1}
+)
+
+// phase is some windows, in which some lines are down for reasons.
+type phase struct {
+	windows int
+	down    []uint32
+	why     func(window int64, line uint32) []wire.Reason
+}
+
+func always(reasons ...wire.Reason) func(int64, uint32) []wire.Reason {
+	return func(int64, uint32) []wire.Reason { return reasons }
+}
+
+// except gives some lines one reason, and the rest another.
+func except(lines []uint32, theirs, rest wire.Reason) func(int64, uint32) []wire.Reason {
+	return func(_ int64, line uint32) []wire.Reason {
+		if slices.Contains(lines, line) {
+			return []wire.Reason{theirs}
+		}
+		return []wire.Reason{rest}
+	}
+}
+
+func dimLight(window int64, line uint32) []wire.Reason {
+	return []wire.Reason{{Metric: fmt.Sprintf("rx_dbm{onu=%d}", line), Value: -30 - float64(window/10%8), Expected: -20}}
+}
+
+// The first page is acknowledged after 30 s, and so is any other at the end of its phase. Each phase has a new leader.
+func TestAnAcknowledgementCoversOneCause(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	street, lostGasps := incidentstest.Lines(0, 192, 1), incidentstest.Lines(3, 19, 10)
+	powerCut := phase{36, street, except(lostGasps, signalLost, dyingGasp)}
+	for name, story := range map[string]struct {
+		phases []phase
+		news   wire.Reason
+	}{
+		"the power stays off":           {phases: []phase{powerCut, powerCut}},
+		"it returns to all but a port":  {phases: []phase{powerCut, {60, port, always(dyingGasp)}}},
+		"it returns, and a port is cut": {[]phase{powerCut, {12, port, always(signalLost)}, {60, port, always(signalLost)}}, signalLost},
+		"only the cut port has power":   {[]phase{powerCut, {24, street, except(port, signalLost, dyingGasp)}}, signalLost},
+		"the port was cut from the start": {
+			[]phase{{3, street, except(port, signalLost, dyingGasp)}, {12, port, always(signalLost)}}, signalLost,
+		},
+		"probes fail throughout":    {[]phase{{9, street, always(noAnswer, dyingGasp)}, {12, port, always(noAnswer, signalLost)}}, signalLost},
+		"another metric takes over": {[]phase{powerCut, {12, port, always(linkDown)}}, linkDown},
+		"only the link stays down":  {[]phase{{9, street, always(dyingGasp, linkDown)}, {42, port, always(linkDown)}}, linkDown},
+		"it goes back and forth": {
+			[]phase{powerCut, {12, port, always(signalLost)}, {12, port, always(dyingGasp)}, {12, port, always(signalLost)}}, signalLost,
+		},
+		"nine lines are cut":              {phases: []phase{powerCut, {60, port[:9], always(signalLost)}}},
+		"modems range as they return":     {phases: []phase{powerCut, {5, street, always(ranging)}}},
+		"a slow poll adds a reason":       {phases: []phase{{9, street, always(noAnswer)}, {60, street, always(dyingGasp, noAnswer)}}},
+		"a slow poll is last to mend":     {phases: []phase{{9, street, always(noAnswer, dyingGasp)}, {30, street, always(dyingGasp)}}},
+		"a level drifts":                  {phases: []phase{{90, street, dimLight}}},
+		"a port has other equipment":      {phases: []phase{{90, street, except(port[:24], linkDown, dyingGasp)}}},
+		"collectors give no more reasons": {phases: []phase{powerCut, {60, street, always()}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var now atomic.Pointer[phase]
+				s := onDuty(t, func(r *incidents.Runner) {
+					r.Reasons = func(_ context.Context, window int64, line uint32) []wire.Reason { return now.Load().why(window, line) }
+				})
+				now.Store(&story.phases[0])
+				s.Play(3, street...)
+				for _, p := range story.phases {
+					s.Must(t, acknowledgement(1))
+					s.elect(0)
+					now.Store(&p)
+					s.Play(p.windows, p.down...)
+					if page := s.pager.find(secondPage); page.Labels != nil && page.Annotations["value"] != fmt.Sprint(story.news.Value) {
+						t.Errorf("the second page says %q", page.Annotations["summary"])
+					}
+				}
+				s.Play(30)
+				want := []string{critical}
+				if story.news.Valid() {
+					want = append(want, secondPage)
+				}
+				s.pager.expect(t, nil, want...)
+			})
+		})
+	}
+}
