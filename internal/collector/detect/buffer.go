@@ -36,10 +36,12 @@ const (
 	Untrusted
 	// Crowded means that there is no room for another metric, or another series of the line.
 	Crowded
+	// Doubled is only the reason for a mark: see doubled.go. The samples themselves are taken.
+	Doubled
 )
 
 func (o Outcome) String() string {
-	return [...]string{"taken", "delayed", "late", "early", "invalid", "full", "ignored", "standby", "untrusted", "crowded"}[o]
+	return [...]string{"taken", "delayed", "late", "early", "invalid", "full", "ignored", "standby", "untrusted", "crowded", "doubled"}[o]
 }
 
 const (
@@ -248,13 +250,13 @@ type scratch struct {
 }
 
 // firstSeries splits off the first series' samples, and puts them in time order.
-func firstSeries(samples []sample) (group, rest []sample) {
+func firstSeries(m *metric, s *series, samples []sample) (group, rest []sample) {
 	n, ordered := 1, true
 	for ; n < len(samples) && samples[n].slot == samples[0].slot; n++ {
 		ordered = ordered && samples[n].offset > samples[n-1].offset
 	}
 	if !ordered {
-		return inTimeOrder(samples[:n]), samples[n:]
+		return s.inTimeOrder(m, samples[:n]), samples[n:]
 	}
 	return samples[:n], samples[n:]
 }
@@ -288,13 +290,4 @@ func (s *scratch) group(samples []sample, wanted []bool) []sample {
 		}
 	}
 	return s.grouped
-}
-
-// inTimeOrder sorts one series' samples. Of those at one time it keeps the
-// least, so that the order of arrival changes nothing.
-func inTimeOrder(group []sample) []sample {
-	slices.SortFunc(group, func(a, b sample) int {
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.value, b.value))
-	})
-	return slices.CompactFunc(group, func(a, b sample) bool { return a.offset == b.offset })
 }

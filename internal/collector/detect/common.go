@@ -252,7 +252,7 @@ func chanceOf(bad, tries float32) float64 {
 func (d *Detector) Warnings() (warnings []string) {
 	const advice = "give it a tolerance or a limit that healthy lines stay within, or ignore it"
 	for _, m := range d.metrics {
-		warnings = d.warnOfStop(m, m.warnOfKind(warnings))
+		warnings = d.warnOfStop(m, m.warnOfKind(m.warnOfDoubles(warnings)))
 		switch stay := max(m.habits[high].stay, m.habits[low].stay, m.habits[limit].stay); {
 		case m.warned:
 		case m.restless:

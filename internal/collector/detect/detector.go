@@ -190,7 +190,7 @@ func (d *Detector) HoldsState(name string) bool {
 	return config.OnChange && !config.Ignore
 }
 
-// Observe takes one sample that has no labels, in any order. Of two with the same line, metric and time, one counts.
+// Observe takes one sample that has no labels, in any order. Of two with the same line, metric and time, one counts: see inTimeOrder.
 func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Outcome {
 	if uint(line) >= uint(len(d.lines)) || uint(metric) >= uint(len(d.metrics)) || !valid(v) {
 		return Invalid

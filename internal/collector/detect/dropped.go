@@ -26,6 +26,7 @@ var whyDropped = map[Outcome]string{
 	Early:   "its samples are dated in the future: check its poller's clock and precision",
 	Invalid: "its samples are malformed, or too large to be readings",
 	Full:    "there was no room for its samples",
+	Doubled: whyDoubled,
 	Crowded: "the line has more metrics or series than can be tested: ignore some",
 }
 
@@ -52,7 +53,7 @@ func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result O
 		default:
 			d.mark(line, st, result, until)
 		}
-	case Ignored:
+	case Ignored, Doubled:
 	}
 }
 

@@ -124,7 +124,7 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 		}
 		wasTold, polled := m.series.read(slot, s).Told, len(samples) > 0 && int(samples[0].slot) == slot
 		if line := m.bindings[slot].Line; polled {
-			group, samples = firstSeries(samples)
+			group, samples = firstSeries(m, s, samples)
 			at.slot, at.dead, at.paces = int32(slot), dead[line], d.paces[d.lines[line]]
 			at.teaches = (int64(slot)+b.window/turnLength)%turns == 0
 			s.step(m, group, at, &d.scratch)

@@ -217,6 +217,9 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	}
 	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), s.Time, s.Value)
 	if o := &m.bindings[r.slot]; (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
+		if s.Time == o.Source.Newest.Time && s.Value != o.Source.Newest.Value {
+			d.noteDoubled(r, s)
+		}
 		d.noteRepeat(r, s)
 		if o.note(s, s.Time); m.total >= 0 {
 			d.noteTotal(r, s)
@@ -348,7 +351,7 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
-	if m.role != noRole && !replica && o.Source.TakesTurns(&odd.rival, one) {
+	if !replica && o.Source.TakesTurns(&odd.rival, one) && s.mayTakeTurn(m, o, one.Value) {
 		odd.rival.Hold(one, arrived)
 		return d.feedHeld(st)
 	}

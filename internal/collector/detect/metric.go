@@ -70,6 +70,7 @@ type metric struct {
 	tails  [2]tails
 	scaled [2]tails // see scale.go
 	common
+	doubled, warnedOfDoubles                  bool // see doubled.go
 	warned, warnedOfKind, warnedOfStop, shown bool
 }
 

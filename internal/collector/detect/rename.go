@@ -64,3 +64,16 @@ func (s *series) passTo(heir *series) {
 	heir.Selector, heir.Reader, heir.Until, heir.late = own.Selector, own.Reader, own.Until, own.late
 	s.forget()
 }
+
+// mayTakeTurn reports whether a stream that comes only in the polls that a series' source leaves out may feed it too.
+// A link or a probe has no baseline to spoil. Anything else must go on from the source's value, or it may measure another thing.
+func (s *series) mayTakeTurn(m *metric, o *binding, value float64) bool {
+	newest := o.Source.Newest.Value
+	switch {
+	case m.role != noRole:
+		return true
+	case s.Reader.Counter:
+		return value >= newest && value-newest <= longestStep*max(s.Baseline.Level, s.Baseline.Last)*float64(s.Reader.Interval)/1e9
+	}
+	return !s.unlike(m, value, newest)
+}

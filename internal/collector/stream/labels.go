@@ -5,8 +5,8 @@
 // labels.go and identity.go sort a stream's labels, source.go says which stream feeds a series, and state.go reads a state from a label.
 //
 // Two values of host become two series once they keep giving different values, unless host is listed under replicas, or another
-// label names the target: server, url, target, agent_host, source or hostname. A probe's streams that never come in the
-// same poll are one series, since the label gives its result.
+// label names the target: server, url, target, agent_host, source or hostname. Streams that never come in the
+// same poll are one series, if they are of a link or a probe, or their values agree: the label gives a result or a state.
 //
 // Any new series of the metric takes the place of a healthy one that stops. That of a faulty one must show the same fault, or
 // be the line's only one. A level keeps its baseline when its ifIndex changes, if the new series has the same level or is

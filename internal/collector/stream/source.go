@@ -49,7 +49,7 @@ func (src *Source) Note(s Sample) {
 	src.step = gap
 }
 
-// TakesTurns reports whether a rival comes only in polls that the source leaves out. Its label then gives each poll's result.
+// TakesTurns reports whether a rival comes only in polls that the source leaves out. Its label then gives each poll's result, or the step that a modem is at.
 // A stream that measures something else comes whether the source does or not.
 func (src *Source) TakesTurns(r *Rival, s Sample) bool {
 	half := src.step / 2

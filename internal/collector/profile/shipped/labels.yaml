@@ -7,7 +7,8 @@ labels:
   - ifName|interface|interface_name|network.interface.name|ifDescr|ifIndex
   - way|dir|direction|network.io.direction
   - lane
-  - channel|channel_id|channel_index
+  # A bare channel may be only its row in a table, which a modem lists in any order.
+  - channel_id|dcid|ucid|frequency|frequency_hz|frequency_mhz|freq|channel|channel_index
   - band
   - phase
   - port
