@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -53,6 +51,7 @@ func TestStatesThatDifferInAKeyStayApart(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.write("interface,line=L0,subscription_name=a,unit=2 oper_status=%q", "DOWN") // A subscription begins with all its states.
 		for _, change := range []struct {
 			index    int
 			state    string
@@ -109,14 +108,29 @@ func TestAnUnusedPortStaysAcceptedWhenItsStateIsSentAgain(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALinkThatIsRepairedUnderNewLabelsGoesOnAlerting(t *testing.T) {
+// The link may have been repaired under its new labels. Or it is still down, and a backup has come up.
+func TestALinkThatMayHaveBeenRepairedUnderNewLabelsIsBlind(t *testing.T) {
 	t.Parallel()
+	settlements := map[string]struct {
+		settle   func(*bench)
+		alerting int
+	}{
+		"the old one is sent as down": {func(b *bench) { b.write(siteState, "x", "DOWN") }, 5},
+		"the old one is sent as up":   {func(b *bench) { b.write(siteState, "x", "UP") }, 0},
+		"the new one fails":           {func(b *bench) { b.write(siteState, "y", "DOWN") }, 5},
+		"it is accepted":              {func(b *bench) { b.acceptNow(0) }, 0},
+	}
 	for _, states := range []string{"x UP, x DOWN, y UP", "x UP, x DOWN, y DOWN, y UP"} {
-		t.Run(states, func(t *testing.T) {
-			wantAfterStates(t, states, func(b *bench, got string) {
-				knownbug.Shows(b.t, strings.HasSuffix(got, "A"), "a line that is up reads %s", got)
+		for name, c := range settlements {
+			t.Run(states+": "+name, func(t *testing.T) {
+				wantAfterStates(t, states, func(b *bench, got string) {
+					wantLetters(b.t, got, `\?+`)
+					b.wantExplained("L0", "under other labels")
+					c.settle(b)
+					b.wantRows(5, c.alerting, 0, siteCounters)
+				})
 			})
-		})
+		}
 	}
 }
 

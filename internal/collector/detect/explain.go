@@ -102,6 +102,8 @@ func (d *Detector) WhyBlind(line int) string {
 func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weight int) {
 	current := s.current(o, end)
 	switch {
+	case o.rare().Rivalled && !s.Retired:
+		return "another state has come under other labels, and may be the same link: have its device send both again, or accept the line", 9
 	case o.unsure() && !s.Retired:
 		return "a change of it may have been lost: have its device send it again, or accept the line", 9
 	case o.rare().swapped:

@@ -32,7 +32,8 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 			same = heir.Reach == unreached
 		}
 		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
-		goesOn = same && its.Began > s.HeldSince || sole && follows && !s.unlike(m, now, was.Level)
+		backWell := sole && follows && !s.unlike(m, now, was.Level) && !o.rare().Rivalled
+		goesOn = same && its.Began > s.HeldSince || backWell
 	case follows && its.Source.Renumbers(*o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
 		// The heir must be well within its tolerance, or the two be all that is left once the others have paired off.
 		left := heir.Baseline.Age > 1 && heir.Baseline.Age < WarmUp &&

@@ -33,8 +33,9 @@ func (d *Detector) reviewReplaced(r ref, siblings []ref) {
 	s.Retired = true
 }
 
-// rivalled reports whether the series under a link's declared labels have come one after another, and the last has only been down.
-// That may be an unused port, or this link after changes of labels that nothing else has had.
+// rivalled reports whether the series under a link's declared labels have come one after another, and the last contradicts this one.
+// It may be another port, or this link after changes of labels that nothing else has had. So a last one that has only been down
+// may be unused or a fault, and one that is up while this one is down may be a backup or a repair.
 func (d *Detector) rivalled(r ref, siblings []ref) bool {
 	m, o := d.bound(r)
 	alike := make([]ref, 0, 8)
@@ -54,5 +55,11 @@ func (d *Detector) rivalled(r ref, siblings []ref) bool {
 	last := alike[len(alike)-1]
 	its := &m.bindings[last.slot]
 	accepted := its.rare().Settled >= min(its.Began, its.Source.Newest.Time)
-	return last != r && !accepted && o.onChange(m) && m.at(last.slot).Reach == unreached
+	if last == r || accepted || !o.onChange(m) {
+		return false
+	}
+	if m.role == linkState && m.failure(o.Source.Newest.Value) > 0 {
+		return m.failure(its.Source.Newest.Value) == 0
+	}
+	return m.at(last.slot).Reach == unreached
 }
