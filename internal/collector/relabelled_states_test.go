@@ -2,10 +2,10 @@ package collector
 
 import (
 	"fmt"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"strings"
 	"testing"
 	"testing/synctest"
-	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestAStateThatIsSentOnChangeOutlastsAChangeOfItsLabels(t *testing.T) {

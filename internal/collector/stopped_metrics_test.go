@@ -2,12 +2,11 @@ package collector
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -41,12 +40,47 @@ func TestALineIsBlindOnceItsOnlySeriesOfAGaugeStops(t *testing.T) {
 	})
 }
 
-func TestAGaugeThatIsRenamedOnEveryLineBlindsNone(t *testing.T) {
+// optionalLight is the config for a light that is left out on purpose.
+var optionalLight = rules{"port_rx_power_dbm": {Optional: true}}
+
+func TestADeclaredGaugeThatStopsOnEveryLineBlindsThemUntilTheConfigSaysSo(t *testing.T) {
+	eachCase(t, map[string]struct{ before, after string }{
+		"it is dropped":  {withLight, withoutLight},
+		"it is renamed":  {withLight, withoutLight + ",light_dbm=-20"},
+		"its link is up": {withLight + ",link_up=1", withoutLight + ",link_up=1"},
+	}, func(t *testing.T, data string, c struct{ before, after string }) {
+		duty := assignment(0, names(0, 2))
+		b := newBench(t, data, duty)
+		b.pollTwo(30, window, c.before, c.before)
+		wantLetters(t, b.pollTwo(50, window, c.after, c.after), `\.{0,3}\?+`)
+		b.wantExplained("L0", `"port_rx_power_dbm": {optional: true}`)
+		b.stop()
+		b = newBenchWith(t, data, duty, optionalLight)
+		wantLetters(t, b.pollTwo(10, window, c.after, c.after), `\??\.+`)
+	})
+}
+
+func TestALineIsBlindOnceAllItsChannelsStop(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b, renamed := newBench(t, "", assignment(0, names(0, 2))), withoutLight+",light_dbm=-20"
+		b, up := newBench(t, "", assignment(0, names(0, 1))), link(1, "cable", 1)
+		b.send(30, always(up, "modem,channel=1 snr_db=38", "modem,channel=2 snr_db=37"))
+		wantLetters(t, b.storyOf(60, always(up)), `\.?\?+`)
+	})
+}
+
+// A release before this rule may have saved the series of a metric that was renamed long ago.
+func TestAGaugeThatHadStoppedEverywhereBeforeItWasDueIsNotMissed(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		duty := assignment(0, names(0, 2))
+		b := newBenchWith(t, data, duty, optionalLight)
 		b.pollTwo(30, window, withLight, withLight)
-		wantLetters(t, b.pollTwo(50, window, renamed, renamed), `\.+`)
+		b.pollTwo(50, window, withoutLight, withoutLight)
+		b.stop()
+		b = newBench(t, data, duty)
+		wantLetters(t, b.pollTwo(10, window, withoutLight, withoutLight), `\??\.+`)
 	})
 }
 
@@ -64,10 +98,10 @@ func TestALinkThatIsUpDoesNotStandInForASignalThatHasStopped(t *testing.T) {
 	})
 }
 
-func TestASignalWhoseUnchangedValuesAreLeftOutBlindsNoLineThatIsUp(t *testing.T) {
+func TestAnOptionalSignalWhoseUnchangedValuesAreLeftOutBlindsNoLine(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
+		b := newBenchWith(t, "", assignment(0, names(0, 2)), optionalLight)
 		for poll := range 90 {
 			moving := fmt.Sprintf("link_up=1,rx_power_dbm=-20.%d", poll%2)
 			heartbeat := poll%20 == 9
@@ -77,27 +111,22 @@ func TestASignalWhoseUnchangedValuesAreLeftOutBlindsNoLineThatIsUp(t *testing.T)
 	})
 }
 
-func TestKnownIssueAGaugeThatStopsMayLeaveItsLineHealthy(t *testing.T) {
-	eachCase(t, map[string]struct{ gauge, link, others string }{
-		"it is undeclared, and its link is up": {",level=20", ",link_up=1", ",level=20"},
-		"it stops on every line":               {",rx_power_dbm=-20", "", ""},
-	}, func(t *testing.T, _ string, c struct{ gauge, link, others string }) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
-		b.pollTwo(30, window, withoutLight+c.gauge+c.link, withoutLight+c.gauge)
-		got := b.pollTwo(10, window, withoutLight+c.link, withoutLight+c.others)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose gauge is unknown reads %s", got)
-	})
-}
-
-// L1 is polled, or its subscription has reconnected.
-func TestAnotherLinesRepeatsDoNotBlindOneThatLeavesThemOut(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
-		for poll := range 50 {
-			b.pollTwo(1, window, pick(poll < 30, fmt.Sprintf("link_up=1,rx_power_dbm=-20.%d", poll%2), "link_up=1"), withLight)
-		}
-		wantLetters(t, story(b.sent(), 0), `\?{0,2}\.+`)
+// Nothing says what an undeclared gauge is. Both worlds send the same samples: it stops on one line, whose link is up.
+// In one it is the quality of a call that has ended, and a line that was blind between calls would hardly ever be judged.
+// In the other it is a level whose sensor has failed. Only the config tells them apart.
+func TestLimitAnUndeclaredGaugeThatStopsIsNotMissed(t *testing.T) {
+	type world struct {
+		declared rules
+		want     string
+	}
+	eachCase(t, map[string]world{
+		"a call has ended":    {rules{"port_level": {Kind: detect.Gauge, Optional: true}}, `\.+`},
+		"a sensor has failed": {rules{"port_level": {Kind: detect.Gauge}}, `\.{0,3}\?+`},
+		"nobody has said":     {nil, `\.+`},
+	}, func(t *testing.T, _ string, w world) {
+		b := newBenchWith(t, "", assignment(0, names(0, 2)), w.declared)
+		b.pollTwo(30, window, "link_up=1,level=20", "link_up=1,level=20")
+		wantLetters(t, b.pollTwo(10, window, "link_up=1", "link_up=1,level=20"), w.want)
 	})
 }
 
@@ -132,18 +161,19 @@ func TestANoisyLightThatStopsIsMissed(t *testing.T) {
 	})
 }
 
-func TestKnownIssueANoisyLightThatStopsInItsFirstPollsLeavesItsLineHealthy(t *testing.T) {
+func TestANoisyLightThatStopsInItsFirstPollsIsMissed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		got := afterNoisyLight(t, 50, window)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose light is unknown reads %s", got)
+		for _, polls := range []int{3, 50} {
+			wantLetters(t, afterNoisyLight(t, polls, window), `\.{0,3}\?+`)
+		}
 	})
 }
 
-func TestANoisyLightWhoseUnchangedValuesAreLeftOutIsNotMissed(t *testing.T) {
+func TestAnOptionalNoisyLightWhoseUnchangedValuesAreLeftOutIsNotMissed(t *testing.T) {
 	lengthy.Test(t)
 	eachCase(t, map[string]float64{"seldom": 0.03, "at times": 0.1, "often": 0.5}, func(t *testing.T, _ string, unchanged float64) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
+		b := newBenchWith(t, "", assignment(0, names(0, 2)), optionalLight)
 		for level, poll := 0, 0; poll < 1000; poll++ {
 			own := "link_up=1"
 			if b.random.Float64() >= unchanged {

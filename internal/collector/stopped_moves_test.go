@@ -1,14 +1,11 @@
 package collector
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
-func TestKnownIssueALineWhoseLightHasStoppedReadsHealthyAfterAMove(t *testing.T) {
+func TestALineWhoseLightHasStoppedIsBlindAfterAMove(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		stopped := false
@@ -20,7 +17,9 @@ func TestKnownIssueALineWhoseLightHasStoppedReadsHealthyAfterAMove(t *testing.T)
 		stopped = true
 		wantStory(t, old.feedModel(20, model), 3, `\.*\?+`)
 		old.stop()
-		got := story(newBenchKeeping(t, "", old.offered(0)...).feedModel(100, model), 3)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line whose light is unknown reads %s", got)
+		b := newBenchKeeping(t, "", old.offered(0)...)
+		wantStory(t, b.feedModel(100, model), 3, `\?+`)
+		stopped = false
+		wantStory(t, b.feedModel(40, model), 3, `\?*\.+`)
 	})
 }

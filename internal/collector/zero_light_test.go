@@ -2,12 +2,10 @@ package collector
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -18,7 +16,8 @@ func (b *bench) pollLight(polls int, every time.Duration, metric string, up, dbm
 
 var lightPolls = map[string]time.Duration{"fast": window / 2, "slow": time.Minute}
 
-func TestALightAtExactlyZeroIsLitIfItsLinkIsUp(t *testing.T) {
+// Its module may have begun to measure, or it may have lost 12 dB.
+func TestALightThatLeavesZeroForALevelThatNoOtherLineHasIsBlind(t *testing.T) {
 	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
 		for _, metric := range []string{"input_power_instant", "rx_power_dbm"} {
@@ -27,8 +26,13 @@ func TestALightAtExactlyZeroIsLitIfItsLinkIsUp(t *testing.T) {
 			b.pollLight(70, every, metric, 1, 0)
 			b.stop()
 			b = newBench(t, data, assignment(0, names(0, 2)))
-			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `.{0,12}A+`)
+			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `.?\?+`)
+			b.wantExplained("L0", "it had only been 0")
 			wantLetters(t, b.pollLight(60, every, metric, 1, 0), `.{0,12}\.+`)
+			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `.?\?+`)
+			b.acceptNow(0)
+			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `\?*\.+`)
+			wantLetters(t, b.pollLight(60, every, metric, 1, -22), `.{0,12}A+`)
 			b.stop()
 		}
 	})
@@ -44,47 +48,55 @@ func TestTheRepairOfADarkReceiverWhoseLinkWasDownIsNoFault(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAFallOfALightThatWasAlwaysExactlyZeroIsLearnt(t *testing.T) {
+func TestAFallOfALightThatWasAlwaysExactlyZeroIsNotLearnt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		for _, light := range []string{"port,x=1 rx_power_dbm=0", "port,x=1 rx_power_dbm=-12"} {
 			b.send(50, always(link(1, "used", 1), link(2, "unused", 2), light))
 		}
-		got := story(b.sent(), 0)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line that has lost 12 dB reads %s", got)
+		wantLetters(t, story(b.sent(), 0), `\?*\.+\?{49,}`)
 	})
 }
 
 // It had read 0 because it measured nothing.
-func TestKnownIssueAModuleThatBeginsToMeasureItsLightAlerts(t *testing.T) {
+func TestAModuleThatBeginsToMeasureItsLightIsHealthy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 2)))
 		b.pollLight(70, window, "rx_power_dbm", 1, 0)
-		got := b.pollLight(60, window, "rx_power_dbm", 1, -8)
-		knownbug.Shows(t, strings.HasSuffix(got, "A"), "a line with the same light as its neighbour reads %s", got)
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -8), `[.?]{0,2}\.+`)
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -16), `.{0,12}A+`)
 	})
 }
 
-func TestAFallUnderZeroDecibelsAlertsThoughNoLineHasBeenThere(t *testing.T) {
+func TestModulesThatAllBeginToMeasureTheirLightAreHealthy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.pollTwo(70, window, "link_up=1,rx_power_dbm=0", "link_up=1,rx_power_dbm=0")
+		wantLetters(t, b.pollTwo(60, window, "link_up=1,rx_power_dbm=-19.5", "link_up=1,rx_power_dbm=-18.5"), `[.?]{0,3}\.+`)
+	})
+}
+
+func TestAFallUnderZeroDecibelsIsNotHealthyThoughNoLineHasBeenThere(t *testing.T) {
 	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
-		for _, metric := range []string{"tx_power_dbm", "rx_power_dbm", "input_power_instant", "downstream_power_dbmv"} {
+		for metric, want := range map[string]string{"tx_power_dbm": "A", "downstream_power_dbmv": "A", "rx_power_dbm": `\?`, "input_power_instant": `\?`} {
 			b := newBench(t, "", assignment(0, names(0, 2)))
 			well := "link_up=1," + metric + "=0"
 			b.pollTwo(70, every, well, well)
-			wantLetters(t, b.pollTwo(60, every, "link_up=1,"+metric+"=-8", well), `.{0,24}A+`)
+			wantLetters(t, b.pollTwo(60, every, "link_up=1,"+metric+"=-8", well), `.{0,24}`+want+`+`)
 			wantLetters(t, b.pollTwo(60, every, well, well), `.{0,24}\.+`)
 		}
 	})
 }
 
 // 0.5.0's profile had OpenConfig's input power as signed.
-func TestALightThatWasLearntAtZeroIsStillLitUnderNewTerms(t *testing.T) {
+func TestAFallOfALightThatWasLearntAtZeroIsNotLearntUnderNewTerms(t *testing.T) {
 	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
-		for up, want := range []string{`\?*\.+`, `.{0,12}A+`} {
+		for up, want := range []string{`\?*\.+`, `.?\?+`} {
 			data := t.TempDir()
 			b := newBenchWith(t, data, assignment(0, names(0, 2)), rules{"*input_power_instant": {Signed: true}})
 			b.pollLight(70, every, "input_power_instant", up, 0)

@@ -29,7 +29,11 @@ func (d *Detector) AcceptAsOf(line int, given time.Time) (alerting bool) {
 		s.Retired = s.Until < (d.buffer.closed+1)*d.buffer.length
 	}
 	for _, r := range d.index[line].refs {
-		if m, o := d.bound(r); m.config.OnChange {
+		m, o := d.bound(r)
+		if o.leftZero() {
+			o.Rare.UpAtZero = false
+		}
+		if m.config.OnChange {
 			o.editRare().Settled = max(o.rare().Settled, min(o.Source.Newest.Time, given.UnixNano()))
 		}
 	}

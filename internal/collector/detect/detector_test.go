@@ -79,7 +79,7 @@ func TestOrderAndRepeatsChangeNothing(t *testing.T) {
 	}
 }
 
-func TestOfTwoSamplesAtOneTimeTheLowerCounts(t *testing.T) {
+func TestOfTwoSamplesAtOneTimeTheNearerToTheBaselineCounts(t *testing.T) {
 	b := newBench(t, 1, tolerant(0))
 	b.quiet(2*WarmUp, b.noisy)
 	verdict := func(values ...float64) []float64 {
@@ -91,15 +91,15 @@ func TestOfTwoSamplesAtOneTimeTheLowerCounts(t *testing.T) {
 		}
 		return trial.Close(int64(firstTest + b.window))
 	}
-	for _, pair := range [][2]float64{{100, 103}, {97, 100}} {
-		low, high := pair[0], pair[1]
-		want := verdict(low)
-		if same(want, verdict(high)) {
-			t.Fatalf("%v and %v both give %v", low, high, want)
+	for _, pair := range [][2]float64{{100, 103}, {100, 97}} {
+		near, far := pair[0], pair[1]
+		want := verdict(near)
+		if same(want, verdict(far)) {
+			t.Fatalf("%v and %v both give %v", near, far, want)
 		}
-		for _, order := range [][]float64{{low, high}, {high, low}} {
+		for _, order := range [][]float64{{near, far}, {far, near}} {
 			if got := verdict(order...); !same(got, want) {
-				t.Errorf("%v give %v, and %v alone gives %v", order, got, low, want)
+				t.Errorf("%v give %v, and %v alone gives %v", order, got, near, want)
 			}
 		}
 	}

@@ -106,6 +106,8 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return "another state has come under other labels, and may be the same link: have its device send both again, or accept the line", 9
 	case o.unsure() && !s.Retired:
 		return "a change of it may have been lost: have its device send it again, or accept the line", 9
+	case o.leftZero() && !s.Retired:
+		return "it had only been 0, and is now dimmer than any other line's: if it has only begun to measure, accept the line", 9
 	case o.rare().swapped:
 		return "it has changed rates with another ifIndex: if they were only numbered anew, accept the line, and send ifName", 9
 	case !current && s.HeldSince != 0:
@@ -114,6 +116,8 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return "its poller has stopped, and the standby had given other values: bring it back, or accept the line", 8
 	case current && s.contradicted(m) != "":
 		return s.contradicted(m), 8
+	case !current && s.missed(m, o, end) && !o.sibling && m.due:
+		return m.whyDue(), 7
 	case !current && s.missed(m, o, end):
 		return "it has stopped, and no new series has taken its place: bring it back, or accept the line", 7
 	case current && s.Reach == unreached && m.role == linkState && !m.config.Declared():

@@ -34,10 +34,6 @@ type binding struct {
 	sibling bool // its line has other series of its metric
 	// Claimed says that Source is known. It is not for a series that an earlier release saved: see claim.go.
 	Claimed bool
-	// Unchanged counts the polls in which a signal came again with the same value: see noteRepeat.
-	Unchanged uint8
-	// Unbroken counts the polls in a row in which it came at all.
-	Unbroken uint8
 	// Unlike counts the recent polls in which a replica's value was far from the source's.
 	Unlike  uint8
 	excused bool  // its line can do without it: see reviewSiblings
@@ -67,8 +63,9 @@ type rarities struct {
 	Summed bool
 	// swapped says that it may have changed numbers with a sibling: see renumber.go.
 	swapped bool
-	// upSince is when a light at zero was first seen with its links up: see reviewLights.
-	upSince int64
+	// UpAtZero says that it is a light that has only been 0 while its links were up, as they have been since upSince: see zero_light.go.
+	UpAtZero bool
+	upSince  int64
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.

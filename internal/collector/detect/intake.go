@@ -220,7 +220,6 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 		if s.Time == o.Source.Newest.Time && s.Value != o.Source.Newest.Value {
 			d.noteDoubled(r, s)
 		}
-		d.noteRepeat(r, s)
 		if o.note(s, s.Time); m.total >= 0 {
 			d.noteTotal(r, s)
 		}

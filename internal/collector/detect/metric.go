@@ -46,6 +46,7 @@ type metric struct {
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 	liveness            liveness
+	due                 bool // see due.go
 	revised             bool // see revise
 	worded              bool // it has come as words
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
@@ -86,6 +87,7 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	m.probeTime, m.volume = strings.Contains(fullName, probeDuration), volumeName.MatchString(fullName)
 	m.aimsAtZero = config.Signed || config.Bad == Low && strings.Contains(profile.Fold(fullName), "dbmv")
 	m.revised, m.openScale = revised, !revised && config.Measures == profile.Loss && config.Stated.Scale == 0
+	m.due = config.Due()
 	m.counterName, m.likelyGauge, m.physical = config.LikelyCounter, config.LikelyGauge, config.Physical
 	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code
 	m.liveness, m.result = livenessOf(m.role, m.quantity), config.Measures == profile.Result || config.Measures == profile.PollError

@@ -14,7 +14,7 @@ const manyMetrics = MaxMetrics * 5 / 8
 func (b *bench) sending(prefix string, level float64) signal {
 	return polled(func(line, second int) float64 {
 		for i := range manyMetrics {
-			if id, tested := b.Metric(fmt.Sprint(prefix, i, "_snr_db")); tested {
+			if id, tested := b.Metric(fmt.Sprint(prefix, i, "_snr")); tested {
 				b.Observe(line, id, timeOf(second), 20+(level-20)*oneIf(line == 0 && i == manyMetrics-1)+0.2*b.random.NormFloat64())
 			}
 		}

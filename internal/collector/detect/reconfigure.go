@@ -36,6 +36,7 @@ type terms struct {
 	Sum       uint64 // of the whole meaning
 	Ignore    bool
 	OnChange  bool
+	Due       bool
 	Measures  profile.Measure
 	States    map[string]float64
 	Healthy   []float64
@@ -48,7 +49,7 @@ func termsOf(m profile.Meaning) terms {
 		limit = *m.Limit
 	}
 	m.Limit, m.Stated.Limit = nil, nil
-	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.OnChange, m.Measures, m.States, m.Healthy, m.Tolerance}
+	return terms{xxhash.Sum64(fmt.Appendf(nil, "%#v %v", m, limit)), m.Ignore, m.OnChange, m.Due(), m.Measures, m.States, m.Healthy, m.Tolerance}
 }
 
 // convert brings a metric's series from earlier terms to those of the present config.
@@ -60,7 +61,10 @@ func (d *Detector) convert(id MetricID, was terms) {
 	d.redefine(id, m.revised)
 	m.conform(profile.Meaning{Metric: profile.Metric{Measures: was.Measures, States: was.States, Healthy: was.Healthy}})
 	d.restoreLevels(id, was)
-	d.keepLit(m)
+	d.forgetZeros(m)
+	if m.due && !was.Due {
+		d.becomeDue(m)
+	}
 }
 
 // rearrange drops the series that the config ignores, and gives the others the labels that it names.

@@ -176,7 +176,6 @@ func (d *Detector) Load(data []byte) error {
 		if was := m.savedUnder; was != nil && was.Sum != termsOf(m.config).Sum {
 			d.convert(MetricID(id), *was)
 		}
-		d.keepLit(m)
 	}
 	maps.Copy(d.relabelled, h.Relabelled)
 	maps.Copy(d.marks, h.Marks)

@@ -39,7 +39,8 @@ func (m *metric) zeroIsBlank(level float64) bool {
 	return m.improves(-level) && (m.quantity == decibels || m.config.Bad == Low) && m.role == noRole && !m.aimsAtZero && math.Abs(level) > m.settling(level)
 }
 
-// noteLife takes a gauge's values. A dark signal gives exactly 0, so one that has stood there and moves a little is not dark.
+// noteLife takes a gauge's values. A receiver that is dark, or measures nothing, gives exactly 0.
+// A real reading has noise, so one that has stood there and moves a little is a level.
 func (b *baseline) noteLife(m *metric, values []float64) {
 	if b.Level != 0 || b.Noise != 0 || b.Age < seeds || m.quantity != decibels || m.config.Bad != Low {
 		return
@@ -49,72 +50,6 @@ func (b *baseline) noteLife(m *metric, values []float64) {
 			b.Noise = max(b.Noise, math.Abs(v)/seeds)
 		}
 	}
-}
-
-// lightStep is the least change of light that devices report, in decibels.
-const lightStep = 0.01
-
-// onuProfile declares the light of ONUs. None works at 0 dBm, and their port may be up without them.
-const onuProfile = "gpon"
-
-func (m *metric) mayWorkAtZero() bool {
-	return m.quantity == decibels && m.config.Bad == Low && m.config.Profile != onuProfile
-}
-
-// keepLit follows a load or a change of terms. A light that an earlier release or config learnt at 0 has had its warm-up, so it is lit if its line is up.
-func (d *Detector) keepLit(m *metric) {
-	if !m.mayWorkAtZero() {
-		return
-	}
-	for slot, s := range m.series.edit {
-		if s.Baseline.Age >= WarmUp && s.neverLive(m) && d.linksUp(int(m.bindings[slot].Line)) {
-			s.Baseline.noteLife(m, []float64{lightStep})
-		}
-	}
-}
-
-// reviewLights follows each window. A dark receiver's line is down, so one that reads 0 through a warm-up in which its line is up is lit.
-func (d *Detector) reviewLights() {
-	for id, m := range d.metrics {
-		if !m.mayWorkAtZero() {
-			continue
-		}
-		for slot := range m.bindings {
-			if m.bindings[slot].Source.Newest.Value == 0 {
-				d.reviewLight(ref{int32(id), int32(slot)})
-			}
-		}
-	}
-}
-
-func (d *Detector) reviewLight(r ref) {
-	m, s, o := d.view(r)
-	if s.Baseline.Age < seeds || s.Baseline.Level != 0 || !s.neverLive(m) {
-		return
-	}
-	switch own, now, interval := o.editRare(), s.Reader.LastTime, s.Reader.Interval; {
-	case !d.linksUp(int(o.Line)):
-		own.upSince = 0
-	case own.upSince == 0:
-		own.upSince = now
-	case float32(now-own.upSince) > WarmUp*interval:
-		m.at(r.slot).Baseline.noteLife(m, []float64{lightStep})
-	}
-}
-
-// linksUp reports whether a line has links or probes, and all were up when they were last tested.
-func (d *Detector) linksUp(line int) (up bool) {
-	for _, r := range d.index[line].refs {
-		if d.metrics[r.metric].role == noRole {
-			continue
-		}
-		if m, s, o := d.view(r); !s.Retired {
-			if up = s.Reach >= justReached && !o.unsure() && m.failure(s.Reader.LastValue) == 0; !up {
-				return false
-			}
-		}
-	}
-	return up
 }
 
 // blankZeros turns such zeros among a gauge's values into missing readings. It leaves them if its other readings have come near 0 too.

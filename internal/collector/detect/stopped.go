@@ -2,8 +2,6 @@ package detect
 
 import (
 	"time"
-
-	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A line's other metrics may go on when the line is dead: its port still has a temperature.
@@ -11,7 +9,7 @@ import (
 // Such a metric is no longer awaited after an acceptance, or once no line has had it for retiredAfter.
 const retiredAfter = 24 * time.Hour
 
-// Any other metric is no longer awaited once no line has had it for goneAfter and three polls.
+// Any other metric that is not due (see due.go) is no longer awaited once no line has had it for goneAfter and three polls.
 const goneAfter = 5 * time.Minute
 
 // A liveness is how directly a metric shows whether its line is up.
@@ -36,7 +34,7 @@ func livenessOf(r role, q quantity) liveness {
 // awaited reports whether a line needs a series' samples in a window with this end.
 func (s *series) awaited(m *metric, end int64) bool {
 	worked := s.Reach >= justReached || m.role == noRole && s.Baseline.Age > 0
-	return worked && !s.Retired && end-m.latest <= int64(retiredAfter)
+	return worked && !s.Retired && (m.due || end-m.latest <= int64(retiredAfter))
 }
 
 // noteLiveness takes one series into a line's verdict. current says that its samples are coming.
@@ -52,39 +50,7 @@ func (v *verdict) noteLiveness(m *metric, s *series, current bool, end int64) {
 // switched off, and may be missing because the line has failed, as the light of a dark modem is. Errors may be sent only when there are any.
 func (s *series) vanished(m *metric, o *binding, end int64) bool {
 	goesOn := m.latest > s.Until && float32(end-m.latest) <= float32(goneAfter)+3*s.Reader.Interval
-	return goesOn && !o.sibling && !m.errors() && !o.rare().Summed && !m.config.OnChange && s.works(m) && s.awaited(m, end)
-}
-
-// A signal is sent even when unchanged once that has been seen in sureRepeats polls.
-// One that has come in surePolls in a row is due all the same: if it is left out when unchanged, it is hardly ever so.
-const sureRepeats, surePolls = 3, 60
-
-// noteRepeat takes a series' next sample. A sender that leaves out unchanged values repeats one only at its heartbeat, or as it
-// reconnects. Either may fall on a poll by chance, so each return from a silence counts the other way.
-func (d *Detector) noteRepeat(r ref, s stream.Sample) {
-	m, o := d.bound(r)
-	repeats := o.Unchanged < pollRepeats && s.Value == o.Source.Newest.Value
-	switch gap := float32(s.Time - o.Source.Newest.Time); {
-	case o.Unchanged+o.Unbroken > 0 && gap > stoppedPolls*m.slowest:
-		o.Unchanged, o.Unbroken = max(o.Unchanged, 1)-1, 0
-	case (repeats || o.Unbroken < surePolls) && gap > 0 && m.alwaysThere():
-		_, own, _ := d.view(r)
-		interval := own.Reader.Interval
-		o.Unchanged += uint8(oneIf(repeats && max(gap-interval, interval-gap) <= gap/8))
-		if o.Unbroken < surePolls {
-			o.Unbroken = (o.Unbroken + 1) * uint8(oneIf(gap < 1.5*interval))
-		}
-	}
-}
-
-// alwaysThere reports whether a metric is known to be a level that a working line has at all times, as the quality of a call is not.
-func (m *metric) alwaysThere() bool {
-	return m.liveness == showsNothing && (m.quantity == decibels || m.config.Profile != "" && m.config.Kind == Gauge)
-}
-
-// overdueAt reports whether a series that has vanished is missed even on a line that is up.
-func (s *series) overdueAt(m *metric, o *binding, end int64) bool {
-	return (o.Unchanged >= sureRepeats || o.Unbroken == surePolls) && float32(end-s.Reader.LastTime) > stoppedPolls*m.slowest
+	return goesOn && !o.sibling && !m.errors() && !o.rare().Summed && !m.config.OnChange && !m.config.Optional && s.works(m) && s.awaited(m, end)
 }
 
 // unproven reports whether nothing shows any more that the line is up.
@@ -98,11 +64,14 @@ func (s *series) works(m *metric) bool {
 	return s.Baseline.Age >= WarmUp
 }
 
-// missed reports whether a line cannot be called healthy without one of several series, which has stopped.
+// missed reports whether a line cannot be called healthy without a series that has stopped.
 // An interface or a channel that fails may vanish from a poll, while the others go on.
-// So does a delta of zero, which for traffic would have been a fault.
+// So does a delta of zero, which for traffic would have been a fault. For a gauge that is due, see due.go.
 func (s *series) missed(m *metric, o *binding, end int64) bool {
-	return (o.sibling || o.hidesZero(m)) && !o.excused && s.works(m) && s.awaited(m, end)
+	if o.excused || m.config.Optional || !s.awaited(m, end) {
+		return false
+	}
+	return (o.sibling || o.hidesZero(m)) && s.works(m) || s.lapsed(m, end)
 }
 
 func (o *binding) hidesZero(m *metric) bool {
@@ -117,7 +86,7 @@ func (d *Detector) spare(m *metric, s *series, o *binding) bool {
 }
 
 // reviewSiblings follows each window. A series is excused while another with the same declared labels works, or while none of its
-// siblings is sent either. One that stopped while it was healthy is retired once a new one works: it has been renamed or replaced.
+// siblings is sent either and it is not due. One that stopped while it was healthy is retired once a new one works: it has been renamed or replaced.
 // Spare series are dropped after a day.
 func (d *Detector) reviewSiblings(end int64) {
 	expired := func(m *metric, s *series, o *binding) bool {
@@ -193,7 +162,7 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 			s.Retired, its.Began = true, o.Began // It replaces only one.
 		}
 	}
-	o.excused = twin || !sent && !current && !o.hidesZero(m)
+	o.excused = twin || !sent && !current && !o.hidesZero(m) && !m.due
 	if stale := end-s.Until > int64(retiredAfter); stale && sent && s.HeldSince == 0 && (twin || !s.works(m)) {
 		s.Retired = true
 	}

@@ -141,9 +141,10 @@ func (s Series) Anchor() (a anchor.Anchor, _ bool) {
 	a.Key = s.Key
 	a.Mark(anchor.Blamed, s.Alerting() || own.faulty() || own.suspect() || s.AlertedLately())
 	a.Mark(anchor.Worked, m.role != noRole && own.Reach >= justReached)
-	a.Mark(anchor.Pending, s.Learning())
+	o := &m.bindings[s.slot]
+	a.Mark(anchor.Pending, s.Learning() || o.leftZero())
 	a.Mark(anchor.Stopped, s.Stopped)
-	if s.Warm() && (own.faulty() || !own.fitful(m)) {
+	if s.Warm() && (own.faulty() || !own.fitful(m) && !o.leftZero() && !s.d.neverUp(int(o.Line))) {
 		l, y := s.handedOn(), own.lastReference(m)
 		tolerance := math.Inf(1)
 		for _, side := range m.sides {

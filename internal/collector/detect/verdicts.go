@@ -99,12 +99,12 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.unused = to.unused || current
 		return
 	}
-	if o.unsure() || o.Rare != nil && o.Rare.swapped {
+	if o.unsure() || o.leftZero() || o.Rare != nil && o.Rare.swapped {
 		to.unknown = to.unknown || !s.Retired
 		return
 	}
 	if to.noteLiveness(m, s, current, end); !current && s.vanished(m, o, end) {
-		to.awaited, to.unknown = max(to.awaited, implies), to.unknown || s.overdueAt(m, o, end)
+		to.awaited = max(to.awaited, implies)
 	}
 	if s.late.end == end && current {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})

@@ -53,7 +53,9 @@ type check struct {
 	fitted bool
 	// excused says that the others have seen the line well without its samples.
 	excused bool
-	done    bool // its series has become Own, and needs nothing more
+	// due says that its metric is one that no line can do without, whatever the others have seen.
+	due  bool
+	done bool // its series has become Own, and needs nothing more
 	// fault is the furthest that it has been outside the anchor.
 	fault float32
 

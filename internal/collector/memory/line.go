@@ -184,7 +184,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	vouched := news.Well(position) && news.Fresh && news.Window > l.passedIn && news.Window >= l.since
 	for _, c := range p.missing {
 		c.missing, c.calm = c.missing+m.window, spell{} // A guess lapses while its series is not calm.
-		c.excused = c.excused || vouched && l.reported && l.sampled
+		c.excused = !c.due && (c.excused || vouched && l.reported && l.sampled)
 		c.done = !c.awaited(l) && c.missing > forgetAfter
 	}
 	for i, s := range p.all {

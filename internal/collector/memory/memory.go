@@ -185,6 +185,9 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 			l.seen[a.Metric] = sighting{Ignored: true}
 		}
 		c := cmp.Or(before[a.Key], new(check))
+		due, optional := m.detector.Expects(a.Metric)
+		c.due = due
+		a.Mark(anchor.Stopped, a.Has(anchor.Stopped) || optional)
 		if c.unheard = l.seen[a.Metric].Ignored && m.detector.HoldsState(a.Metric); c.unheard {
 			a.Mark(anchor.Stopped, false)
 		}

@@ -100,6 +100,20 @@ func (m Meaning) Declared() bool {
 	return m.Profile != "" || m.Stated.Measures != "" || m.Stated.Healthy != nil
 }
 
+// Due reports whether the metric is known to be a level that a working line has at all times, as the quality of a call is not.
+func (m Meaning) Due() bool {
+	if m.Optional || m.OnChange || m.Ignore {
+		return false
+	}
+	switch m.Measures {
+	case Decibels:
+		return true
+	case "", Code:
+		return m.Kind == Gauge && (m.Declared() || m.Stated.Kind == Gauge && m.Key != "")
+	}
+	return false // Links, probes and delays stand in for each other, and errors may be sent only when there are any.
+}
+
 // Settled reports whether no samples can change the metric's kind. Some pollers send a count for each poll
 // under the name of a profile's counter, so there the kind is only what is expected.
 func (m Meaning) Settled() bool {
@@ -178,5 +192,6 @@ func (m Meaning) String() string {
 	add("span", m.Span, m.Span > 0)
 	add("restarts", m.Restarts, m.Restarts > 0)
 	add("on_change", true, m.OnChange)
+	add("optional", true, m.Optional)
 	return strings.Join(keys, ", ")
 }

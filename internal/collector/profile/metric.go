@@ -83,6 +83,8 @@ type Metric struct {
 	Ignore   bool      `yaml:"ignore"`
 	// Scale is what a value of 1 stands for: so many seconds, decibels, or of all probes.
 	Scale float64 `yaml:"scale"`
+	// Optional says that a working line may leave it out, so that the line is judged without it.
+	Optional bool `yaml:"optional"`
 	// Signed says that 0 is a level like any other, and not that of a dead line.
 	Signed bool `yaml:"signed"`
 	// NoReading lists the values that a device sends when it has none.
@@ -156,6 +158,7 @@ func (m Metric) over(base Metric) Metric {
 	m.Span, m.Restarts, m.OnChange = cmp.Or(m.Span, base.Span), cmp.Or(m.Restarts, base.Restarts), m.OnChange || base.OnChange
 	m.Labels, m.Signed, m.Overload = slices.Concat(m.Labels, base.Labels), m.Signed || base.Signed, cmp.Or(m.Overload, base.Overload)
 	m.MaxAge = cmp.Or(m.MaxAge, base.MaxAge)
+	m.Optional = m.Optional || base.Optional
 	if m.NoReading == nil {
 		m.NoReading = base.NoReading
 	}

@@ -1,0 +1,44 @@
+package detect
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A declared gauge, or a level in decibels, is due on each line on which it has worked: it may be missing because the line has failed,
+// or a change to its poller may be hiding a fault. After stoppedPolls its line is blind until it is back, ignored, optional or accepted.
+
+// lapsed reports whether a series is due, and has missed enough polls by some time.
+func (s *series) lapsed(m *metric, end int64) bool {
+	poll := cmp.Or(s.Reader.Interval, m.slowest)
+	late := poll > 0 && float32(end-s.Reader.LastTime) > stoppedPolls*poll
+	neverRead := s.Baseline.Last == 0 && s.neverLive(m)
+	return m.due && late && !neverRead
+}
+
+// Expects reports whether a metric is due, or else optional. The test need not have met it.
+func (d *Detector) Expects(name string) (due, optional bool) {
+	if id, known := d.ids[name]; known {
+		return d.metrics[id].due, d.metrics[id].config.Optional
+	}
+	meaning := d.meaning(name)
+	return meaning.Due(), meaning.Optional
+}
+
+func (m *metric) whyDue() string {
+	return fmt.Sprintf("it has stopped: bring it back, or accept the line. If that is meant, add this to the config's metrics: %q: {optional: true}", m.name)
+}
+
+// becomeDue is for a metric that was not due under its last terms. If no line was sending it by then, none misses it now.
+func (d *Detector) becomeDue(m *metric) {
+	var latest int64
+	for _, other := range d.metrics {
+		latest = max(latest, other.latest)
+	}
+	if latest-m.latest <= int64(goneAfter)+stoppedPolls*int64(m.slowest) {
+		return
+	}
+	for _, s := range m.series.edit {
+		s.Retired = s.Retired || s.HeldSince == 0
+	}
+}

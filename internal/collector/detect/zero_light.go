@@ -1,0 +1,147 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+// A real reading has noise, so a light that has only been exactly 0 dBm is no reading: see neverLive. Its first other level is learnt afresh.
+// But if its line was working meanwhile, 0 may have been true, and that level a fall. Only the other lines can tell:
+// the line is blind until one of them is as dim and healthy, the light is back at 0, or the line is accepted.
+
+// lightStep is the least change of light that devices report, in decibels.
+const lightStep = 0.01
+
+// onuProfile declares the light of ONUs. None works at 0 dBm, and their port may be up without them.
+const onuProfile = "gpon"
+
+func (m *metric) mayWorkAtZero() bool {
+	return m.quantity == decibels && m.config.Bad == Low && m.config.Profile != onuProfile
+}
+
+// leftZero reports whether a series is such a light, and its new level is yet to be explained.
+func (o *binding) leftZero() bool {
+	return o.Rare != nil && o.Rare.UpAtZero && o.Source.Newest.Value != 0
+}
+
+// reviewLights follows each window.
+func (d *Detector) reviewLights() {
+	for id, m := range d.metrics {
+		if !m.mayWorkAtZero() {
+			continue
+		}
+		var left []int32
+		for slot := range m.bindings {
+			if o := &m.bindings[slot]; o.leftZero() {
+				left = append(left, int32(slot))
+			} else if o.Source.Newest.Value == 0 {
+				d.reviewZero(ref{int32(id), int32(slot)})
+			}
+		}
+		if left != nil {
+			m.explainLevels(left)
+		}
+	}
+}
+
+// reviewZero takes a light whose newest sample is 0. Its link may be read more often than it is, so that must be up for a whole warm-up.
+func (d *Detector) reviewZero(r ref) {
+	m, s, o := d.view(r)
+	switch isZero := s.Baseline.Age >= seeds && s.Baseline.Level == 0; {
+	case o.rare().UpAtZero && s.Baseline.Level != 0:
+		m.at(r.slot).forgetBaseline()
+	case !isZero || !s.neverLive(m):
+	case !d.linksUp(int(o.Line)):
+		o.editRare().upSince = 0
+	default:
+		_, s, _ = d.view(r)
+		own := o.editRare()
+		if own.upSince == 0 {
+			own.upSince = s.Reader.LastTime
+		}
+		own.UpAtZero = own.UpAtZero || time.Duration(s.Reader.LastTime-own.upSince) > WarmUp*time.Duration(s.Reader.Interval)
+	}
+}
+
+// explainLevels clears those of some lights that are near 0, or no dimmer than a healthy one on another line.
+func (m *metric) explainLevels(slots []int32) {
+	type light struct {
+		level float64
+		line  int32
+	}
+	var dimmest, next light // of two lines
+	for slot, s := range m.series.all {
+		one := light{s.Baseline.Last, m.bindings[slot].Line}
+		switch {
+		case s.Baseline.Age == 0 || s.troubled() || m.unlit(one.level):
+		case one.level < dimmest.level && one.line != dimmest.line:
+			dimmest, next = one, dimmest
+		case one.level < dimmest.level:
+			dimmest = one
+		case one.level < next.level && one.line != dimmest.line:
+			next = one
+		}
+	}
+	for _, slot := range slots {
+		o, other := &m.bindings[slot], dimmest
+		if other.line == o.Line {
+			other = next
+		}
+		if level := o.Source.Newest.Value; !noReading(level) && level >= other.level-math.Abs(m.tolerance(other.level)) {
+			o.Rare.UpAtZero = false
+		}
+	}
+}
+
+// forgetZeros is for baselines from an earlier release or config, which took such a 0 for a level.
+func (d *Detector) forgetZeros(m *metric) {
+	if !m.mayWorkAtZero() || m.aimsAtZero {
+		return
+	}
+	for slot := range m.bindings {
+		o := &m.bindings[slot]
+		if o.Source.Newest.Value != 0 {
+			continue
+		}
+		up, s := d.linksUp(int(o.Line)), m.at(int32(slot))
+		b := &s.Baseline
+		neverMoved := b.Level == 0 && b.Least == 0 && b.Most == 0 && b.Last == 0
+		if neverMoved && b.Age >= WarmUp && b.Noise <= lightStep && !s.troubled() {
+			o.editRare().UpAtZero = up
+			s.forgetBaseline()
+		}
+	}
+}
+
+// linksUp reports whether a line has links or probes, and all that are in use were up when they were last tested.
+func (d *Detector) linksUp(line int) (up bool) {
+	for _, r := range d.index[line].refs {
+		if d.metrics[r.metric].role == noRole {
+			continue
+		}
+		m, s, o := d.view(r)
+		if unused := o.sibling && s.Reach == unreached; s.Retired || unused {
+			continue
+		}
+		up = s.Reach >= justReached && !o.unsure() && m.failure(s.Reader.LastValue) == 0
+		if !up {
+			return false
+		}
+	}
+	return up
+}
+
+// neverUp reports whether a line has a link, and none of its links or probes has ever worked. Its other metrics are then those of a dead line.
+func (d *Detector) neverUp(line int) (hasLink bool) {
+	for _, r := range d.index[line].refs {
+		if d.metrics[r.metric].role == noRole {
+			continue
+		}
+		m, s, _ := d.view(r)
+		if s.Reach != unreached {
+			return false
+		}
+		hasLink = hasLink || m.role == linkState
+	}
+	return hasLink
+}
