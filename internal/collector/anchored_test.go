@@ -2,6 +2,7 @@ package collector
 
 import (
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -124,15 +125,17 @@ func TestOnlyThoseWhoAreSentASeriesCanExcuseAWorseLevel(t *testing.T) {
 	})
 }
 
+// Others who see a line well excuse a series that this collector lacks, unless it is due.
 func TestALineIsBlindUntilEachOfItsSeriesHasCome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, link := newBenchKeeping(t, "", worked("link_up"), gauge("snr_margin_db", 20.5, 0.02)), levels{"link_up": 1}
+	eachCase(t, map[string]string{"snr": `\?{0,3}\.+`, "snr_margin_db": `\?+`}, func(t *testing.T, _ string, seenWell string) {
+		metric := path.Base(t.Name())
+		b, link := newBenchKeeping(t, "", worked("link_up"), gauge(metric, 20.5, 0.02)), levels{"link_up": 1}
 		b.tell(troubleOf(nil, l3))
 		reports := b.feedLevels(60, link, link)
 		wantStory(t, reports, 3, `\?+`)
-		b.wantReason("series_missing snr_margin_db")
-		wantStory(t, reports, 2, `\?{0,3}\.+`) // The others see it well.
-		wantStory(t, b.feedLevels(30, link, levels{"link_up": 1, "snr_margin_db": 8.5}), 3, `\?+A+`)
+		b.wantReason("series_missing " + metric)
+		wantStory(t, reports, 2, seenWell)
+		wantStory(t, b.feedLevels(30, link, levels{"link_up": 1, metric: 8.5}), 3, `\?+A+`)
 	})
 }
 

@@ -27,14 +27,14 @@ func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 	m.doubled = true
 }
 
-// agrees reports whether a value may be another reading of what a series' newest sample measured, taken at about the same time.
+// agrees reports whether one verdict serves for both a value and a series' newest sample.
 func (s *series) agrees(m *metric, o *binding, value float64) bool {
 	newest := o.Source.Newest.Value
 	switch {
 	case value == newest:
 		return true
-	case m.role != noRole:
-		return m.failure(value) == m.failure(newest)
+	case m.role != noRole: // The worse is tested, which judges both, unless it is of an unused port.
+		return s.Reach != unreached || m.failure(value) == m.failure(newest)
 	case s.Reader.Counter:
 		onePoll := o.Source.Slope() * float64(s.Reader.Interval) / 1e9
 		return math.Abs(value-newest) <= onePoll/2

@@ -71,7 +71,10 @@ func (s *series) missed(m *metric, o *binding, end int64) bool {
 	if o.excused || m.config.Optional || !s.awaited(m, end) {
 		return false
 	}
-	return (o.sibling || o.hidesZero(m)) && s.works(m) || s.lapsed(m, end)
+	if o.sibling || o.hidesZero(m) {
+		return s.works(m)
+	}
+	return s.lapsed(m, end)
 }
 
 func (o *binding) hidesZero(m *metric) bool {
