@@ -87,6 +87,8 @@ func (m *Meaning) complete() {
 		m.Kind, m.Bad, m.Scale = Gauge, cmp.Or(m.Bad, High), cmp.Or(m.Scale, 1)
 	case Decibels:
 		m.Scale = cmp.Or(m.Scale, 1)
+	case Power:
+		m.Kind, m.Bad = cmp.Or(m.Kind, Gauge), cmp.Or(m.Bad, Low)
 	case Delay, Failures, Errors, Corrections:
 		m.Bad = cmp.Or(m.Bad, High)
 	}
@@ -106,7 +108,7 @@ func (m Meaning) Due() bool {
 		return false
 	}
 	switch m.Measures {
-	case Decibels:
+	case Decibels, Power:
 		return true
 	case "", Code:
 		return m.Kind == Gauge && (m.Declared() || m.Stated.Kind == Gauge && m.Key != "")

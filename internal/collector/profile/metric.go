@@ -63,6 +63,7 @@ const (
 	PollError   Measure = "poll_error"  // 0 unless the poller could not probe
 	Delay       Measure = "delay"       // its scale is in seconds
 	Decibels    Measure = "decibels"    // its scale is in dB
+	Power       Measure = "power"       // light or a signal in watts, or any part of one
 	Usage       Measure = "usage"       // a count of calls or users, which may grow from nothing
 	Traffic     Measure = "traffic"     // octets or packets
 	Failures    Measure = "failures"    // drops, timeouts or errored seconds
@@ -70,7 +71,7 @@ const (
 	Corrections Measure = "corrections" // errors that did no harm
 )
 
-var measures = []Measure{State, Code, Success, Loss, Result, PollError, Delay, Decibels, Usage, Traffic, Failures, Errors, Corrections}
+var measures = []Measure{State, Code, Success, Loss, Result, PollError, Delay, Decibels, Power, Usage, Traffic, Failures, Errors, Corrections}
 
 // Probes reports whether a measure is a probe's outcome.
 func (m Measure) Probes() bool { return m == Success || m == Loss || m == Result }

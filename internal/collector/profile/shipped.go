@@ -43,11 +43,13 @@ type declaration struct {
 type index struct {
 	byName           map[string]declaration // by the folded name
 	patterns         []declaration          // longest first
+	numbered         map[string]declaration // by the folded name, less the numbers of instances
+	endings          map[string]declaration // by the folded words that end a name
 	labels, replicas []string
 }
 
 var shipped = sync.OnceValue(func() *index {
-	all := &index{byName: map[string]declaration{}}
+	all := &index{byName: map[string]declaration{}, numbered: map[string]declaration{}, endings: map[string]declaration{}}
 	for _, name := range Names() {
 		if err := all.load(name); err != nil {
 			panic(fmt.Errorf("the shipped profile %s: %w", name, err))
@@ -70,10 +72,16 @@ func (all *index) load(profile string) error {
 			all.patterns = append(all.patterns, d)
 			continue
 		}
-		if d.name = Fold(name); all.byName[d.name].profile != "" {
-			return fmt.Errorf("%s is in %s too", name, all.byName[d.name].profile)
+		names := all.byName
+		if strings.HasPrefix(name, "*_") {
+			names = all.endings
+		} else if d.name = Fold(name); strings.Contains(name, "#") {
+			names = all.numbered
 		}
-		all.byName[d.name] = d
+		if other := names[Fold(name)].profile; other != "" {
+			return fmt.Errorf("%s is in %s too", name, other)
+		}
+		names[Fold(name)] = d
 	}
 	return err
 }
@@ -94,10 +102,16 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 	}
 	words, ownWords, longest, known := wordsOf(name), len(wordsOf(own)), 0, false
 	for from := range words {
-		run := ""
+		run, unnumbered := "", ""
 		for to := from; to < len(words); to++ {
 			run += words[to]
 			d, declared := all.byName[run]
+			if strings.Trim(words[to], "0123456789") != "" {
+				unnumbered += words[to]
+				if instance, has := all.numbered[unnumbered]; has {
+					d, declared = instance, true
+				}
+			}
 			if known = known || declared && !d.Ignore; !declared || len(run) <= longest {
 				continue
 			}
@@ -116,15 +130,41 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 			return all.patterns[i], true
 		}
 	}
-	return best, false
+	return all.findEnding(own)
 }
+
+// hump is where a word begins in a name such as phyCellId.
+var hump = regexp.MustCompile(`([a-z])([A-Z])`)
+
+// counting is of the words which show that a name's end only says what is counted, as in errors_by_vlan.
+var counting = regexp.MustCompile(`^(by|per|bad|wrong|invalid|unknown|duplicate|errors|drops|dropped|discards|bytes|octets|packets|pkts)$`)
+
+// findEnding returns the declaration of a name's last words. The longest run of them wins.
+func (all *index) findEnding(name string) (declaration, bool) {
+	words := wordsOf(hump.ReplaceAllString(name, "${1}_$2"))
+	if slices.ContainsFunc(words, counting.MatchString) {
+		return declaration{}, false
+	}
+	if last := len(words) - 1; last > 0 && slices.Contains(fieldWords, words[last]) {
+		words = words[:last]
+	}
+	for from := range words {
+		if d, declared := all.endings[strings.Join(words[from:], "")]; declared {
+			return d, true
+		}
+	}
+	return declaration{}, false
+}
+
+// fieldWords are what pollers call a metric's only field.
+var fieldWords = []string{"value", "gauge", "untyped"}
 
 // mayEndIn reports whether some words after a declared name leave its meaning as it is.
 func (d declaration) mayEndIn(words []string) bool {
 	for _, word := range words {
 		_, isUnit := units[d.Measures][word]
 		switch {
-		case isUnit, word == "value", word == "gauge", word == "untyped", labelLike.MatchString("_"+word) && !strings.HasPrefix(word, "rate"):
+		case isUnit, slices.Contains(fieldWords, word), labelLike.MatchString("_"+word) && !strings.HasPrefix(word, "rate"):
 		case d.Ignore && derived.MatchString(word):
 		case d.Kind == Counter && slices.Contains([]string{"total", "counter", "count"}, word):
 		case d.Measures == State && word == "info":

@@ -1,0 +1,14 @@
+# LTE and 5G modems, under the names that mktxp, ModemManager and TR-181 share. Each signal is in decibels, whether or not its name says so.
+version: 1
+metrics:
+  "{rsrp,rsrq}": &signal {measures: decibels, bad: low}
+  "{sinr,lte_snr}": &ratio {<<: *signal, signed: true}
+  # A modem has these only while it uses 5G. Some give an RSSI only on older networks, and Wi-Fi stations come and go.
+  "{{nr,5g,nr5g}_{rsrp,rsrq},rssi}": {<<: *signal, optional: true}
+  "{nr,5g,nr5g}_{sinr,snr}": {<<: *ratio, optional: true}
+  modemmanager_signal_quality: {kind: gauge, bad: low}
+
+  # These change when the modem is handed to another cell.
+  "*_{cellid,pci,earfcn,arfcn,nrarfcn,uarfcn,tac,lac,mcc,mnc,plmn,eci,enb,access_technology}": &ignored {ignore: true}
+  "*_{lte,nr,5g,nr5g,cell}_{band,bandwidth,channel,frequency}": *ignored
+  "modemmanager_signal_refresh_rate": *ignored
