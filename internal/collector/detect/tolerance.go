@@ -11,6 +11,8 @@ const (
 	defaultTolerance = 0.1 // of the level
 	defaultDecibels  = 2
 	errorsTolerance  = 3 // times the level
+	// defaultPowerFall is defaultDecibels as a share of a level in watts.
+	defaultPowerFall = 0.369
 	// probeSlack is for the delays of a probe's own host, in seconds.
 	probeSlack = 0.01
 	// leastDelay is for probers that give whole milliseconds.
@@ -58,6 +60,8 @@ func (m *metric) tolerance(level float64) float64 {
 		return max(defaultTolerance*level, leastDelay/m.config.Scale)
 	case m.quantity == decibels:
 		return m.decibels(level)
+	case m.config.Measures == profile.Power:
+		return defaultPowerFall * math.Abs(level)
 	case m.role != noRole:
 		return grossLoss / m.failure(1)
 	case m.quantity == corrections:

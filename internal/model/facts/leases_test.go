@@ -94,6 +94,9 @@ func TestTheStartOfALeaseIsAPastTimeWithAZone(t *testing.T) {
 	now := time.Date(2026, 3, 1, 14, 5, 0, 0, time.UTC)
 	for text, valid := range map[string]bool{
 		"2026-03-01T14:05:00Z": true, "2026-03-01 15:05:00.000+01:00": true,
+		"2026-03-01T14:05:00+0000": true, "2026-03-01 14:05:00+00": true, "2026-03-01 15:05:00.000000 +01": true, "2026-03-01t14:05:00z": true,
+		"2026-03-01 14:05:00 UTC": true, "Sun, 01 Mar 2026 14:05:00 GMT": true, "1772373900": true, "1772373900000": true,
+		"0": false, "3600": false, "20260301": false, "20260301140500": false, "1.77237E+09": false, "NaN": false, "2026-03-01": false,
 		"2026-03-01T14:05:00": false, "2026-03-01T15:05:00Z": false, "0001-01-01T00:00:00Z": false, "yesterday": false,
 	} {
 		if got, err := ParseSince(text, now); (err == nil) != valid || valid && got.String() != "2026-03-01T14:05:00Z" {

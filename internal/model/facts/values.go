@@ -9,6 +9,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // An Address is where a line is probed: an IP address in 16 bytes, and a port or 0. The zero address is none.
@@ -60,14 +62,22 @@ func (a Address) String() string {
 // Since is when a line got its address, in Unix milliseconds. Zero is unknown.
 type Since int64
 
-// ParseSince reads a time with its zone. Empty text is unknown.
+// earliestSince is when Unix seconds got their tenth digit. A smaller number is more likely an age, or a date with no marks.
+const earliestSince = 1e9
+
+// ParseSince reads a time with its zone, or Unix time. Empty text is unknown.
 func ParseSince(text string, now time.Time) (Since, error) {
 	if text == "" {
 		return 0, nil
 	}
-	at, err := time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(text, " ", "T", 1)))
-	if err != nil || at.Unix() <= 0 {
-		return 0, fmt.Errorf("address_since %.60q is not a time with its zone, like 2026-03-01T14:05:00Z; leave it empty if it is not known", text)
+	at, local, err := table.ParseTime(strings.ToUpper(text))
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("address_since %w; leave it empty if it is not known", err)
+	case local:
+		return 0, fmt.Errorf("address_since %.60q has no zone; write it like 2026-03-01T14:05:00Z", text)
+	case at.Unix() < earliestSince:
+		return 0, fmt.Errorf("address_since %.60q is in the year %d; leave it empty if it is not known", text, at.Year())
 	}
 	if at.Sub(now) > time.Minute { // It would keep the address from every line that really gets it meanwhile.
 		return 0, fmt.Errorf("address_since %.60q is in the future; check its zone, and the sender's clock", text)

@@ -86,7 +86,7 @@ func (r Row) placedIn(previous *Inventory) Place {
 
 // optional returns a cell that may be left empty, or "" for what exports write in place of that.
 func optional(field string) string {
-	if table.Missing(field) || slices.Contains([]string{"\u2013", "\u2014", `\N`, "NaN", "nan"}, field) {
+	if table.Missing(field) || slices.Contains([]string{"\u2013", "\u2014", "NaN", "nan"}, field) {
 		return ""
 	}
 	return field

@@ -11,17 +11,20 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
 
 // maxNames bounds the metrics that are remembered. The rest can only be ignored ones.
 const maxNames = 1000
 
-// A metric is one name in a file's metric column.
+// A metric is one name in a file's metric column, less any labels.
 type metric struct {
 	name     string
+	meaning  profile.Meaning
 	id       detect.MetricID
 	tested   bool
+	labelled bool // in some row
 	firstRow int
 	rows     int
 	on       []bool // by line
@@ -60,15 +63,20 @@ type metrics struct {
 	config detect.Config
 	byName map[string]*metric
 	list   []*metric // in the order in which they first appear
+	byID   []*metric // those that are tested
 }
 
 func (ms *metrics) find(rows *table.Reader, name string, detector *detect.Detector) (*metric, error) {
 	if m := ms.byName[name]; m != nil {
 		return m, nil
 	}
-	m := &metric{name: strings.Clone(name), firstRow: rows.Row()}
-	if m.id, m.tested = detector.Metric(name); !m.tested && !detector.Ignores(name) {
+	m := &metric{name: strings.Clone(name), meaning: ms.config.Of(name, 0), firstRow: rows.Row()}
+	if m.id, m.tested = detector.Metric(name); !m.tested && !m.meaning.Ignore {
 		return nil, rows.Errorf("metric %q is one too many: name it in the config, or ignore some (%d are tested without)", name, detect.MaxMetrics)
+	}
+	if m.tested {
+		ms.byID = append(ms.byID, make([]*metric, max(int(m.id)+1-len(ms.byID), 0))...)
+		ms.byID[m.id] = m
 	}
 	if m.tested || len(ms.list) < maxNames {
 		ms.byName[m.name], ms.list = m, append(ms.list, m)
@@ -80,7 +88,7 @@ func (ms *metrics) find(rows *table.Reader, name string, detector *detect.Detect
 // unless the config names it.
 func (ms *metrics) check() error {
 	for _, m := range ms.list {
-		if _, named := ms.config.Metrics[m.name]; named || ms.config.Of(m.name, 0).Profile != "" && !ms.respelt(m) {
+		if _, named := ms.config.Metrics[m.name]; named || m.meaning.Profile != "" && !ms.respelt(m) {
 			continue
 		}
 		for _, meant := range ms.list {

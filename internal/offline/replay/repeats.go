@@ -34,15 +34,14 @@ func (r *Recording) checkRepeats(start int64, blocks [][]byte) error {
 		decode(block, func(s sample) { all = append(all, s) })
 	}
 	compare := func(a, b sample) int {
-		return cmp.Or(cmp.Compare(a.line, b.line), cmp.Compare(a.metric, b.metric), cmp.Compare(a.offset, b.offset))
+		return cmp.Or(cmp.Compare(a.line, b.line), cmp.Compare(a.metric, b.metric), cmp.Compare(a.labels, b.labels), cmp.Compare(a.offset, b.offset))
 	}
 	slices.SortFunc(all, compare)
 	for i, b := range all[1:] {
 		if a := all[i]; compare(a, b) == 0 && a.value != b.value {
-			m := slices.IndexFunc(r.metrics.list, func(m *metric) bool { return m.tested && uint32(m.id) == a.metric })
-			return fmt.Errorf("line %q has two values of %q at %s, %v and %v: if they are two series, such as up and down, give each its own metric; "+
+			return fmt.Errorf("line %q has two values of %q at %s, %v and %v: if they are two series, such as up and down, give each its own metric or labels; "+
 				"otherwise write times in full, with their seconds and their zone",
-				r.Lines[a.line], r.metrics.list[m].name, time.Unix(0, start+a.offset).UTC().Format(time.RFC3339Nano), min(a.value, b.value), max(a.value, b.value))
+				r.Lines[a.line], r.nameOf(a), time.Unix(0, start+a.offset).UTC().Format(time.RFC3339Nano), min(a.value, b.value), max(a.value, b.value))
 		}
 	}
 	return nil

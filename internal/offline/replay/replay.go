@@ -8,8 +8,6 @@ import (
 	"io"
 	"math"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -39,6 +37,8 @@ type Recording struct {
 	detector *detect.Detector
 	lines    placement.Numbering
 	metrics  metrics
+	labels   labelSets
+	streams  map[streamKey]*detect.Stream // of the metrics that have labels
 	spool    spool
 	order    order
 	hours    localHours
@@ -59,6 +59,8 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 	r := &Recording{
 		window:   options.Window,
 		hours:    localHours{},
+		labels:   newLabelSets(),
+		streams:  map[streamKey]*detect.Stream{},
 		detector: detect.New(options.Config, options.Window),
 		metrics:  metrics{config: options.Config, byName: map[string]*metric{}},
 		spool:    spool{memory: cmp.Or(options.Memory, defaultMemory), windows: map[int64]*bucket{}},
@@ -107,19 +109,19 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	if err != nil {
 		return rows.Errorf("line: %w", err)
 	}
-	m, err := r.metrics.find(rows, metricName, r.detector)
+	series, err := r.labels.cut(metricName, r.metrics.config)
+	if err != nil {
+		return rows.Errorf("%w", err)
+	}
+	m, err := r.metrics.find(rows, series.metric, r.detector)
 	if err != nil {
 		return err
 	}
+	m.labelled = m.labelled || series.labels != 0
 	if m.note(line); !m.tested {
 		return nil
 	}
-	value, err := valueOf(rows, text)
-	if first, _ := utf8.DecodeRuneInString(text); err != nil && unicode.IsLetter(first) { // A garbled number is no word.
-		if code, isState := r.detector.CodeOf(metricName, text); isState {
-			value, err = code, nil
-		}
-	}
+	value, err := r.valueOf(rows, m, text)
 	switch {
 	case err != nil:
 		return err
@@ -134,7 +136,7 @@ func (r *Recording) add(rows *table.Reader, fields []string, last *cursor) error
 	if r.Samples++; last.hour != nil {
 		last.hour.rows++
 	}
-	return r.spool.add(last.bucket, sample{last.offset, value, line, uint32(m.id)})
+	return r.spool.add(last.bucket, sample{last.offset, value, line, uint32(m.id), series.labels})
 }
 
 // seek moves the cursor to a row's time.
@@ -163,14 +165,6 @@ func (r *Recording) line(name string) (uint32, error) {
 		r.detector.AddLine(r.lines.Name(line))
 	}
 	return line, err
-}
-
-// valueOf reads the ways of writing "no reading" as NaN.
-func valueOf(rows *table.Reader, text string) (float64, error) {
-	if table.Missing(text) {
-		return math.NaN(), nil
-	}
-	return rows.Float(text)
 }
 
 // Warnings names the metrics that the windows so far have shown to be too noisy for a quick test.

@@ -19,6 +19,7 @@ type sample struct {
 	offset       int64 // from the window's start, in nanoseconds
 	value        float64
 	line, metric uint32
+	labels       uint32 // see labelSets
 }
 
 // A spool sorts samples by window, in bounded memory. Whenever that is full, it
@@ -145,7 +146,7 @@ func (r *sortedRun) take(window int64) ([]byte, error) {
 }
 
 func (s sample) appendTo(to []byte) []byte {
-	for _, n := range [...]uint64{uint64(s.offset), uint64(s.line), uint64(s.metric)} {
+	for _, n := range [...]uint64{uint64(s.offset), uint64(s.line), uint64(s.metric), uint64(s.labels)} {
 		to = binary.AppendUvarint(to, n)
 	}
 	return binary.LittleEndian.AppendUint64(to, math.Float64bits(s.value))
@@ -153,13 +154,13 @@ func (s sample) appendTo(to []byte) []byte {
 
 func decode(block []byte, visit func(sample)) {
 	for len(block) > 0 {
-		var numbers [3]uint64
+		var numbers [4]uint64
 		for i := range numbers {
 			n, size := binary.Uvarint(block)
 			numbers[i], block = n, block[size:]
 		}
 		visit(sample{
-			offset: int64(numbers[0]), line: uint32(numbers[1]), metric: uint32(numbers[2]),
+			offset: int64(numbers[0]), line: uint32(numbers[1]), metric: uint32(numbers[2]), labels: uint32(numbers[3]),
 			value: math.Float64frombits(binary.LittleEndian.Uint64(block)),
 		})
 		block = block[8:]

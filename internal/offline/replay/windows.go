@@ -55,12 +55,18 @@ func (r *Recording) observe(number int64) error {
 	start := number * int64(r.window)
 	blocks, err := r.spool.take(number)
 	ordered := true
+	var labelled []sample
 	for _, block := range blocks {
 		decode(block, func(s sample) {
 			ordered = r.order.ascending(s, start, len(r.Lines)) && ordered
-			r.detector.Observe(int(s.line), detect.MetricID(s.metric), time.Unix(0, start+s.offset), s.value)
+			if r.metrics.byID[s.metric].labelled {
+				labelled = append(labelled, s)
+			} else {
+				r.detector.Observe(int(s.line), detect.MetricID(s.metric), time.Unix(0, start+s.offset), s.value)
+			}
 		})
 	}
+	r.takeLabelled(start, labelled)
 	if !ordered {
 		return r.checkRepeats(start, blocks)
 	}

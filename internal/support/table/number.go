@@ -24,7 +24,7 @@ func Missing(field string) bool {
 		return false
 	}
 	switch strings.ToUpper(field) {
-	case "", "-", "NA", "N/A", "#N/A", "NULL", "NONE":
+	case "", "-", "NA", "N/A", "#N/A", "NULL", "NONE", `\N`:
 		return true
 	}
 	return false
