@@ -9,7 +9,7 @@
 //   - intake.go finds its series, in the index that index.go keeps. state.go reads a state from a word or a label.
 //   - on_change.go holds a state that is sent only when it changes. dropped.go marks the line of a sample that cannot be tested.
 //   - sentinel.go knows the values that are no readings, and totals.go works out a prober's loss and delay from its totals.
-//   - buffer.go holds it until its window closes, then sorts and deduplicates.
+//   - buffer.go holds it until its window closes, then sorts it. doubled.go takes two values for one time.
 //   - stragglers.go sets aside what is older than the last sample tested.
 //   - dead.go keeps a dead line's zeros from being learnt.
 //   - counter.go turns a counter's totals into rates, over the spans of span.go, which allow for stale polls.
@@ -23,7 +23,7 @@
 //   - drift.go keeps a baseline from following a slow decay, or a small step. cycle.go tells those from a daily cycle.
 //     await.go says what has no verdict until a day has shown which it is, and stray.go finds the decays that are left.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
-//   - verdicts.go joins a line's metrics, and stopped.go says which it cannot do without.
+//   - verdicts.go joins a line's metrics, and stopped.go and due.go say which it cannot do without.
 //
 // A line's p-value is the smallest of all its tests', multiplied by the number of tests.
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
