@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
 )
@@ -57,12 +58,15 @@ func (c *checker) anyCutOff(w *window) bool {
 	})
 }
 
+// fetching is how long a working cluster may take to get the reports of collectors that were kept away.
+const fetching = time.Minute + 2*cutoff
+
 // addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away.
 // It cannot if the cluster had worked for long enough before the backup to fetch their reports.
 func (c *checker) addendumCut(w *window) bool {
 	closed := c.Close(w.Number)
 	return w.late != nil && !w.lateAlerts().Complete && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
 		return f.Effect == record.Undone && closed <= f.End && f.Start <= w.committed.Add(c.Horizon()) &&
-			c.keptAway(closed, w.final) && (f.Start < closed || !c.timeline.working(f.Start.Add(-returning), f.Start))
+			c.keptAway(closed, w.final) && (f.Start < closed || !c.timeline.working(f.Start.Add(-fetching), f.Start))
 	})
 }

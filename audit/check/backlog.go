@@ -7,7 +7,7 @@ import (
 	"github.com/quorvet/quorvet/audit/record"
 )
 
-// An outage, or collectors that cannot reach it, make the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
+// An outage makes the cluster miss windows. Their late lists may end in any order, and nothing may wait for them.
 
 const (
 	// deferring is how long a working cluster may take to commit a window that is past its deadline.
@@ -16,8 +16,8 @@ const (
 	lingering = 2 * time.Minute
 	// listPatience is how long after an outage one may wait for a report.
 	listPatience = 5 * time.Minute
-	// returning is how long a list waits for the rest of a committee, after one of its collectors has come back. That may take a cutoff to show.
-	returning = time.Minute + 2*cutoff
+	// longestAway is how long after an outage, or the silence of half of a committee, a set may wait on a collector's weak faults.
+	longestAway = 5*time.Minute + cutoff
 )
 
 // unranked reports whether a window was deferred with no set.
@@ -51,79 +51,42 @@ func (w *window) lacksCommittee(e *epoch) bool {
 	})
 }
 
-// A silence reports whether too many collectors sent nothing on a window.
-type silence func(*window, *epoch, []record.Report) bool
-
-// heldUpInBulk reports whether most of a committee's reports can have missed a window's cutoff, which liars alone cannot bring about.
-func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports map[int64][]record.Report, silent silence) bool {
+// heldUpInBulk reports whether half of a committee's reports can have missed a window's cutoff, which liars alone cannot bring about.
+func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports []record.Report) bool {
 	w, closed := c.windows[number], c.Close(number)
 	if c.interrupted(number) {
 		return true
 	}
-	keptAway := !c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) || c.orphaned(closed, reports[number])
+	keptAway := !c.timeline.working(closed.Add(-2*cutoff), closed.Add(cutoff)) || c.orphaned(closed, reports)
 	if w == nil || epochs[w.Epoch] == nil || c.probed() {
 		return keptAway
 	}
-	return w.lacksCommittee(epochs[w.Epoch]) && (keptAway || silent(w, epochs[w.Epoch], reports[number]))
+	return w.lacksCommittee(epochs[w.Epoch]) && (keptAway || c.halfSilent(w, epochs[w.Epoch], reports))
 }
 
-// findMissed notes the windows whose lists may have waited. A dead committee is no cause for that, though it leaves weak faults undecided.
+// findMissed notes the windows whose lists may have waited, and those at whose close collectors may have been away.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
-	c.missed, _ = c.followAbsences(epochs, reports, c.nearlyAllSilent)
-	_, c.comingBack = c.followAbsences(epochs, reports, c.halfSilent)
-}
-
-// followAbsences returns the windows with deferred lists whose reports were held up in bulk, or that lacked
-// a collector which had yet to come back from that. It also returns all at whose close any had yet to.
-func (c *checker) followAbsences(epochs map[uint64]*epoch, reports map[int64][]record.Report, silent silence) (missed, comingBack map[int64]bool) {
-	missed, comingBack = map[int64]bool{}, map[int64]bool{}
-	var awayUntil, longest record.Time
-	var back map[string]bool
-	newest := c.Last
+	c.missed, c.comingBack = map[int64]bool{}, map[int64]bool{}
+	awayUntil, newest := c.EarlierOpenUntil.Add(longestAway), c.Last
 	for number := range c.sightings {
 		newest = max(newest, number)
 	}
 	for number := c.First; number <= newest; number++ {
-		w, closed := c.windows[number], c.Close(number)
-		bulk := c.heldUpInBulk(number, epochs, reports, silent)
-		if bulk || closed.Add(-c.slack) <= c.EarlierOpenUntil {
-			awayUntil, longest, back = closed.Add(returning), closed.Add(c.Horizon()), map[string]bool{}
+		if c.heldUpInBulk(number, epochs, reports[number]) {
+			awayUntil = max(awayUntil, c.Close(number).Add(longestAway))
 		}
-		lacking := bulk
-		if comingBack[number] = closed <= min(awayUntil, longest); comingBack[number] && !bulk {
-			if !c.timeline.steady(closed.Add(-2*cutoff), closed.Add(deadline)) { // A new leader does not know who is back.
-				clear(back)
-			}
-			lacking = w == nil || c.lacksOneAway(w, epochs[w.Epoch], reports[number], back)
-			for _, r := range reports[number] {
-				if !back[r.Collector] {
-					awayUntil, back[r.Collector] = closed.Add(returning), r.Sent <= closed.Add(prompt) && w != nil && !c.mayBeAbsent(r.Collector, w)
-				}
-			}
-		}
-		// Readers do not wait for the lists after the record's last, and a restore takes those that are open.
-		switch unread := w == nil || w.late == nil; {
-		case w != nil && w.undecided != nil && len(w.undecided.Lines) == 0, !unread && w.late.Status != "deferred":
-		case unread && number <= c.Last && c.sighting(number, lateStage).gone == 0 && !c.interrupted(number):
-		default:
-			missed[number] = lacking
-		}
+		c.comingBack[number] = c.Close(number) <= awayUntil
+		c.missed[number] = c.interrupted(number) && c.windows[number].listMayBeDeferred()
 	}
-	return missed, comingBack
 }
 
-// lacksOneAway reports whether a collector that is not back had sent no report that must have counted by the cutoff.
-func (c *checker) lacksOneAway(w *window, e *epoch, reports []record.Report, back map[string]bool) bool {
-	if e == nil || c.probed() {
+// listMayBeDeferred is also true of a window that nobody read.
+func (w *window) listMayBeDeferred() bool {
+	if w == nil {
 		return true
 	}
-	timely := c.timely(w, e, reports)
-	for collector := range e.duties {
-		if !back[collector] && (!timely[collector] || c.cutOff(collector, w)) {
-			return true
-		}
-	}
-	return false
+	inDoubt := w.undecided == nil || len(w.undecided.Lines) > 0
+	return inDoubt && (w.late == nil || w.late.Status == "deferred")
 }
 
 // checkBacklog wants a window that is past its deadline to be committed at once, and its list to end.

@@ -37,7 +37,7 @@ func (c *checker) checkLateLabel(w *window) {
 	due := c.Close(w.Number).Add(deadline + c.slack)
 	// Lists are final in order, and after their records, so one may have waited for a window that a fault held up.
 	switch absent := c.sighting(w.Number, lateStage).absent; {
-	case c.interrupted(w.Number), c.missed[w.Number]:
+	case c.interrupted(w.Number):
 	case w.late.Status != "published":
 		c.fail(NotDeferred, w.Number, "its late list is %s, though a majority of recovered voters was connected throughout", w.late.Status)
 	case absent > due.Add(labelling):
@@ -54,11 +54,6 @@ func (c *checker) timely(w *window, e *epoch, reports []record.Report) map[strin
 		}
 	}
 	return sent
-}
-
-// nearlyAllSilent reports whether four fifths of all seats sent none.
-func (c *checker) nearlyAllSilent(w *window, e *epoch, reports []record.Report) bool {
-	return 5*len(c.timely(w, e, reports)) <= len(e.panels)*e.perLine
 }
 
 // halfSilent reports whether half of some committee sent none.

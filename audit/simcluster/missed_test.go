@@ -11,7 +11,6 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -22,7 +21,7 @@ func TestAFollowerGetsLiveListsWhileMissedOnesAreOpen(t *testing.T) {
 	followThroughAnOutage(t, true)
 }
 
-func TestKnownIssueACommitteeThatDiesInAnOutageDelaysAFollowersLiveLists(t *testing.T) {
+func TestACommitteeThatDiesInAnOutageDelaysNoLiveListOfAFollower(t *testing.T) {
 	lengthy.Test(t)
 	followThroughAnOutage(t, false)
 }
@@ -62,16 +61,14 @@ func followThroughAnOutage(t *testing.T, returns bool) {
 		for window := first; window <= live+10; window++ {
 			closed := c.Schedule.Close(window)
 			due := resumed.Add(max(0, closed.Sub(resumed)) + 5*time.Minute)
-			if window >= live && returns || closed.Sub(resumed) > time.Minute+wire.Cutoff {
+			if window >= live {
 				due = closed.Add(wire.Deadline)
 			}
 			if came[window].IsZero() || came[window].After(due) {
 				t.Errorf("the list of window %d was due at %v, and came at %v", window-first, due, came[window])
 			}
 		}
-		if took := came[live].Sub(c.Schedule.Close(live)); !returns {
-			defer knownbug.Shows(t, took > wire.Deadline, "a live list took %v", took)
-		} else if took > wire.Deadline || !came[first].After(came[live]) || len(came) != int(live+11-first) {
+		if took := came[live].Sub(c.Schedule.Close(live)); !came[first].After(came[live]) || returns && len(came) != int(live+11-first) {
 			t.Errorf("a live list took %v, the first came %v after it, and %d came in all", took, came[first].Sub(came[live]), len(came))
 		}
 		if verified := must.Get(c.Operator().Verify(t.Context(), client.VerifyOptions{})); len(verified.Problems) > 0 || verified.LateLists == 0 {

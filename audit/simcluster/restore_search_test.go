@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -51,7 +51,7 @@ func nextLate(t *testing.T, c *simcluster.Cluster) *client.Late {
 	return nil
 }
 
-func TestKnownIssueACommitteeThatDiesJustAfterARestoreDefersLiveLists(t *testing.T) {
+func TestACommitteeThatDiesJustAfterARestoreDefersNoLiveList(t *testing.T) {
 	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: firstMerger, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		collectors, dying := c.StartCollectors(storm), committees(t, c)[0]
@@ -62,11 +62,13 @@ func TestKnownIssueACommitteeThatDiesJustAfterARestoreDefersLiveLists(t *testing
 			collectors[name].Stop()
 		}
 		late := nextLate(t, c)
-		if set, took := must.Get(c.Operator().Window(t.Context(), late.Number)), time.Since(c.Schedule.Close(late.Number)); set.Status != client.Published || set.AlertCount == 0 || took > 5*time.Minute {
+		if set, took := must.Get(c.Operator().Window(t.Context(), late.Number)), time.Since(c.Schedule.Close(late.Number)); set.Status != client.Published || set.AlertCount == 0 || took > wire.Deadline {
 			t.Errorf("the set is %s with %d alerts, and its list took %v", set.Status, set.AlertCount, took)
 		}
 		expectLateStatus(t, c, client.Published)
-		knownbug.Shows(t, late.Status != client.Published, "the late list is %s", late.Status)
+		if late.Status != client.Published {
+			t.Errorf("the late list is %s", late.Status)
+		}
 	})
 }
 

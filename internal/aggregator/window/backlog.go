@@ -25,17 +25,10 @@ const (
 	weakBudget = 4_000_000
 )
 
-// misses reports whether a live list stays open past its cutoff, since it needs a report that had no cluster to go to.
+// misses reports whether a list stays open past its cutoff. Only an outage since the close can make it, if it still needs a report.
 func (t *tally) misses(m moment) bool {
-	if cutShort := t.phase == open && m.interrupted() && !m.now.Before(m.closed.Add(wire.Cutoff)); t.phase != finished && !cutShort {
-		return false
-	}
-	for i := range t.committees {
-		if t.needs(i) && (m.interrupted() || t.committees[i].lacks(t.committees[i].stranded)) {
-			return true
-		}
-	}
-	return false
+	due := t.phase == finished || t.phase == open && !m.now.Before(m.closed.Add(wire.Cutoff))
+	return due && m.interrupted() && !t.complete()
 }
 
 // mayGrow reports whether a report that a missed window needs may still come, as of its last turn. That is so
@@ -46,7 +39,7 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 		return false
 	case t.turnAt.Before(b.beganAt.Add(wire.Cutoff)): // Collectors must first replace their links to the last leader.
 		return true
-	case t.turnAt.Before(later(b.Since, m.closed).Add(backlogPatience)):
+	case t.turnAt.Before(later(b.Resumed, m.closed).Add(backlogPatience)):
 		return true
 	case b.pastHorizon(t.head.Schedule, t.key.Window, t.turnAt):
 		return false
@@ -62,14 +55,14 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 }
 
 func (b *backlog) pastHorizon(schedule wire.Schedule, window int64, at time.Time) bool {
-	last, reached := schedule.LastClosed(at), schedule.LastClosed(later(b.Since, b.UnreachedAt))
+	last, reached := schedule.LastClosed(at), schedule.LastClosed(later(b.Resumed, b.Last))
 	return max(window, reached) < last-schedule.Horizon() || window < last-schedule.ReportLife()
 }
 
 // listWaits reports whether a missed window's list is to go on waiting, and not leave that to its addendum.
 // It does while collectors are still coming back.
 func (b *backlog) listWaits(t *tally, now time.Time) bool {
-	waited := now.Sub(later(b.Since, t.head.Schedule.Close(t.key.Window)))
+	waited := now.Sub(later(b.Resumed, t.head.Schedule.Close(t.key.Window)))
 	if waited < backlogPatience || t.turnAt.Before(b.beganAt.Add(wire.Cutoff)) {
 		return true
 	}
@@ -147,7 +140,7 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 func (all *tallies) parkedIsDue(head *state.Head, window int64, now time.Time) bool {
 	p, b := all.parked[window], &all.backlog
 	rest := min(max(parkedRest, now.Sub(p.missedAt)/40), max(longestRest, time.Duration(len(head.Missed))*idleTurn))
-	return !p.dueAt.After(now) && (b.away.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(head.Schedule, window, now))
+	return !p.dueAt.After(now) && (b.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(head.Schedule, window, now))
 }
 
 // conclude ends a list that needs no more turns, once the log has all its alerts. One that has dropped its weak

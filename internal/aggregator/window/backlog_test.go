@@ -237,7 +237,7 @@ func TestABacklogWaitsWhileCollectorsAreStillReturning(t *testing.T) {
 				time.AfterFunc(time.Duration(turn)*scene.newLeaders, func() { r.elect(uint64(turn%5 + 1)) })
 			}
 			for w := range windows {
-				if got := r.result(); len(got.found()) != 2*committees || !got.late.Complete || !r.closed().Before(resumed) && got.Status != wire.Published {
+				if got := r.since(resumed); len(got.found()) != 2*committees || !got.late.Complete || !r.closed().Before(resumed) && got.Status != wire.Published {
 					t.Errorf("%s: window %d is %v", name, w, got)
 				}
 				r.window++
@@ -297,6 +297,7 @@ func TestABacklogWaitsForAHolderThatIsSlowToMergeIt(t *testing.T) {
 func TestALateListWaitsForALoneCollectorThatIsCatchingUp(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 2*time.Minute, func(t *testing.T, r *rig) {
 		const windows = 16
+		resumed := time.Now()
 		for w := range time.Duration(windows) {
 			r.prompt(1, normal)
 			for seat := range need {
@@ -306,7 +307,7 @@ func TestALateListWaitsForALoneCollectorThatIsCatchingUp(t *testing.T) {
 		}
 		r.window -= windows
 		for w := range windows {
-			if got := r.result(); len(got.found()) != 1 || w == 0 && got.took > 2*time.Minute+time.Second {
+			if got := r.since(resumed); len(got.found()) != 1 || w == 0 && got.took > 2*time.Minute+time.Second {
 				t.Errorf("window %d has the alerts %v, and its set took %v", w, got.found(), got.took)
 			}
 			r.window++
@@ -339,6 +340,7 @@ func TestALiarThatKeepsGainingHoldsOnlyALateListAndNotForGood(t *testing.T) {
 func TestALullOnSlowLinksDoesNotEndABacklog(t *testing.T) {
 	scenarioOn(t, wire.Schedule{Window: 10 * time.Second}, 2*time.Minute, func(t *testing.T, r *rig) {
 		const windows = 12
+		resumed := time.Now()
 		for w := range time.Duration(windows) {
 			r.prompt(1, normal)
 			for seat := range seats {
@@ -348,7 +350,7 @@ func TestALullOnSlowLinksDoesNotEndABacklog(t *testing.T) {
 		}
 		r.window -= windows
 		for w := range windows {
-			if got := r.result(); len(got.found()) != 1 {
+			if got := r.since(resumed); len(got.found()) != 1 {
 				t.Errorf("window %d: %v", w, got)
 			}
 			r.window++

@@ -81,9 +81,9 @@
 // that is announced after its window's close.
 //
 // A set never waits for the past. A window that is past its deadline is committed at once, with no set, and the live
-// ones follow. Such a window is missed, and so is one that at its cutoff needs a report which had no cluster to go
-// to: see [tally.misses]. Any other list ends at its cutoff. If it still needs a report, its window is missed from then on,
-// and further alerts go into its addendum. So does one that [backlog.listWaits] gives up on.
+// ones follow. Such a window is missed, and so is any other that closed before the outage ended and still needs a report at its
+// cutoff. Any other list ends at its cutoff, whoever is absent. If it still needs a report, its window is missed from then on,
+// and further alerts go into its addendum. So do those of a list that [backlog.listWaits] gives up on.
 //
 // Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:
@@ -107,7 +107,7 @@
 //	gathering -> gathered, or resting at its deadline
 //	gathered  -> open, or resting at its deadline
 //	open      -> finished when no line is in doubt, or at the cutoff; missing if an outage came first
-//	finished  -> missing if it needs a stranded seat; resting if it needs any other
+//	finished  -> resting if it needs a report; missing if an outage came first
 //	missing   -> resting
 //	resting   -> pulling
 //	pulling   -> resting or ended

@@ -115,7 +115,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
-		all.backlog.callRoll(t, m)
+		all.backlog.noteAway(t, m)
 		if t.misses(m) {
 			t.phase = missing
 		}
@@ -143,7 +143,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
 		pause = min(pause, 10*tallyTick)
 	}
-	all.tellComeback(all.backlog.comeback)
+	all.tellSilences(all.backlog.silences)
 	return pause
 }
 

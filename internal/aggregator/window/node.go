@@ -76,7 +76,7 @@ type Node struct {
 	announced map[uint64]time.Time
 	// announcedLate is the latest of those that came after its epoch's first close.
 	announcedLate time.Time
-	comeback      comeback
+	silences      silences
 }
 
 type sender interface {
@@ -199,7 +199,7 @@ func (n *Node) receive(from uint64, note note) {
 		last.mutualAt = now
 	}
 	n.peers[from] = heartbeat{now, note.Started, note.EpochAt, last.mutualAt, note.Decided, note.Epoch, note.Leader, note.Leads, note.Absent, note.Unheard}
-	n.hearComeback(note)
+	n.hearSilences(note)
 	n.mu.Unlock()
 	leader, _ := n.Leader()
 	if from == leader {
@@ -237,7 +237,7 @@ func (n *Node) send(head *state.Head, to uint64, note note) {
 	}
 	now, last := n.Clock.Now(), n.peers[to]
 	if note.Delivery == nil && note.Request == nil && to != n.self && !head.IsMerger(n.self) && !head.IsMerger(to) {
-		note.Comeback = new(n.comeback)
+		note.Silences = new(n.silences)
 	}
 	note.Unheard = to != n.self && (!last.fresh(now) || last.missed(head, head.Decided()+1, now))
 	if !n.lost(head, leader, now) {

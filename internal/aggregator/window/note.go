@@ -31,8 +31,8 @@ type note struct {
 	Absent []absence
 	// Stalled is the time of a leader's last commit, while it can make no other.
 	Stalled time.Time
-	// Comeback goes with the heartbeats between replicas.
-	Comeback *comeback
+	// Silences goes with the heartbeats between replicas.
+	Silences *silences
 	Delivery *delivery
 	Request  *request
 }

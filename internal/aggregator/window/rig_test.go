@@ -340,6 +340,18 @@ func (r *rig) amended() result {
 	return got
 }
 
+// since is result for a window that closed before an outage ended. A later one's list must be on time, and it is then amended.
+func (r *rig) since(resumed time.Time) result {
+	got := r.result()
+	if r.closed().Before(resumed) {
+		return got
+	}
+	if got.late.Status != wire.Published {
+		r.t.Errorf("a live window's list is %v", got.late.Status)
+	}
+	return r.amended()
+}
+
 // result is what became of a window.
 type result struct {
 	*wire.Record

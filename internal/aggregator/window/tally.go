@@ -117,9 +117,9 @@ type committee struct {
 	weak   []evidence
 	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
 	awaited uint64
-	// arrived are the seats that holders have named ahead of their views, and away and stranded those that had yet to come back at the close.
+	// arrived are the seats that holders have named ahead of their views, and away those that had yet to come back at the close.
 	// In a turn, holders name all that they have lately heard from.
-	arrived, away, stranded uint64
+	arrived, away uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
 	// recounted says that its holders must be told which seats count now.
@@ -171,7 +171,7 @@ func (t *tally) recount(head *state.Head) (holds bool) {
 			if t.phase >= open {
 				return false
 			}
-			*c = committee{firstOwner: c.firstOwner, counted: counted, away: c.away, stranded: c.stranded, thin: c.thin, recounted: true}
+			*c = committee{firstOwner: c.firstOwner, counted: counted, away: c.away, thin: c.thin, recounted: true}
 			t.phase, t.calledAt = gathering, time.Time{}
 			for _, a := range t.holders {
 				a.held[i] = 0

@@ -30,7 +30,7 @@ type turns struct {
 }
 
 func (t *tally) beginTurn(m moment, b *backlog) *request {
-	t.phase, t.byOwners = pulling, !t.ending && !t.turnAt.After(b.away.returnedAt) && m.now.Sub(t.missedAt) < backlogPatience
+	t.phase, t.byOwners = pulling, !t.ending && !t.turnAt.After(b.returnedAt) && m.now.Sub(t.missedAt) < backlogPatience
 	t.turnAt, t.calledAt = m.now, m.now
 	for _, a := range t.holders {
 		clear(a.held)
