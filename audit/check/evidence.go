@@ -181,7 +181,7 @@ type hearing struct {
 	returning map[*panel]int
 	// lacking says that some line may be in doubt for good, for want of a report.
 	lacking bool
-	// thin says that the set may have lacked reports that liars alone cannot have kept back.
+	// thin says that the set may have lacked reports that liars alone cannot have kept back, or that an aggregator had just taken.
 	thin bool
 
 	falseAlerts, degraded int
@@ -199,7 +199,8 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w, e)
-	h.thin = c.comingBack[w.Number] || w.lacksCommittee(e)
+	straggled := slices.ContainsFunc(reports, func(r record.Report) bool { return r.Sent > c.Close(w.Number).Add(prompt) && r.Sent <= w.decided() })
+	h.thin = c.comingBack[w.Number] || w.lacksCommittee(e) || straggled
 	h.judgeLists()
 	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
 	for _, report := range reports {

@@ -9,7 +9,6 @@ import (
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
-	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // startWithHider has the first of a committee of three hide every fault, so each needs both other reports.
@@ -24,7 +23,7 @@ func startWithHider(c *simcluster.Cluster) (names []string) {
 	return names
 }
 
-func TestAListWaitsForTheLastCollectorThatLostItsMergers(t *testing.T) {
+func TestAnAddendumWaitsForTheLastCollectorThatLostItsMergers(t *testing.T) {
 	lengthy.Test(t)
 	for name, fail := range map[string]func(*simcluster.Aggregator) (undo func()){
 		"killed": func(a *simcluster.Aggregator) func() { a.Kill(); return a.Start },
@@ -47,16 +46,14 @@ func TestAListWaitsForTheLastCollectorThatLostItsMergers(t *testing.T) {
 				}
 				time.Sleep(10 * time.Second)
 				heal()
-				if late := must.Get(c.Operator().Late(t.Context(), window, time.Minute)); len(late.Alerts) != mergedLines {
-					t.Errorf("the late list has %d of %d faults", len(late.Alerts), mergedLines)
-				}
+				expectRecorded(t, c, window)
 			})
 		})
 	}
 }
 
 // Two members report to the voter. In some of these the mergers die between naming the third's report and sending it on.
-func TestAListWaitsForAReportThatDiedWithItsMergers(t *testing.T) {
+func TestAnAddendumWaitsForAReportThatDiedWithItsMergers(t *testing.T) {
 	lengthy.Test(t)
 	config := simcluster.Config{Aggregators: 1, Mergers: 3, Collectors: 3, Lines: mergedLines, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
 	for _, after := range []time.Duration{25 * time.Millisecond, 45 * time.Millisecond, 80 * time.Millisecond} {
@@ -72,10 +69,7 @@ func TestAListWaitsForAReportThatDiedWithItsMergers(t *testing.T) {
 				}
 				time.Sleep(16 * time.Second)
 				c.Aggregators[1].Start()
-				set, late := must.Get(c.Operator().Summary(t.Context(), window, time.Minute)), must.Get(c.Operator().Late(t.Context(), window, time.Minute))
-				if set.AlertCount+len(late.Alerts) != mergedLines {
-					t.Errorf("the set has %d of %d faults, and the late list %d", set.AlertCount, mergedLines, len(late.Alerts))
-				}
+				expectRecorded(t, c, window)
 			})
 		})
 	}

@@ -41,6 +41,17 @@ func expectLateStatus(t *testing.T, c *simcluster.Cluster, want client.WindowSta
 	}
 }
 
+// expectRecorded wants a storm's late list to be on time. With its set and addendum, it must have every fault within a minute more.
+func expectRecorded(t *testing.T, c *simcluster.Cluster, window int64) {
+	t.Helper()
+	set, late := must.Get(c.Operator().Summary(t.Context(), window, time.Minute)), must.Get(c.Operator().Late(t.Context(), window, time.Minute))
+	lacking := mergedLines - set.AlertCount - late.AlertCount
+	added, _, err := c.Operator().Addendum(t.Context(), window, max(0, lacking-1), time.Minute)
+	if late.Status != client.Published || len(added) != lacking {
+		t.Errorf("of %d faults, the set has %d, the %s list %d and the addendum %d: %v", mergedLines, set.AlertCount, late.Status, late.AlertCount, len(added), err)
+	}
+}
+
 func nextLate(t *testing.T, c *simcluster.Cluster) *client.Late {
 	window := c.Schedule.At(time.Now())
 	for got, err := range c.Operator().FollowLate(t.Context(), window) {
@@ -137,9 +148,8 @@ func TestRemovingAMergerBesideADeadCommitteeDefersNoList(t *testing.T) {
 }
 
 // Mergers are added after the backup. At the restore, all collectors are started afresh but those of one committee, which are either
-// dead or trying those mergers. Until they arrive, the voters get the same input from both. The second had no cluster to report to, so
-// its faults are promised in the list itself, which cannot change once it has ended.
-func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing.T) {
+// dead or trying those mergers. Neither defers a list, and the second loses no fault.
+func TestAfterARestoreNoListWaitsForACommitteeThatHasYetToComeBack(t *testing.T) {
 	lengthy.Test(t)
 	for name, dead := range map[string]bool{"dead": true, "searching": false} {
 		t.Run(name, func(t *testing.T) {
@@ -161,13 +171,12 @@ func TestLimitAfterARestoreListsWaitForACommitteeThatHasYetToComeBack(t *testing
 					}
 				}
 				first := c.Schedule.At(time.Now().Add(5*time.Second)) + 1
-				if time.Sleep(time.Until(c.Schedule.Start(first))); dead {
-					expectLateStatus(t, c, client.Deferred)
-					expectLateStatus(t, c, client.Published)
-					return
+				time.Sleep(time.Until(c.Schedule.Start(first)))
+				expectLateStatus(t, c, client.Published)
+				expectLateStatus(t, c, client.Published)
+				for window := first; window <= first+3 && !dead; window++ {
+					expectRecorded(t, c, window)
 				}
-				expectLateStatus(t, c, client.Deferred)
-				expectAlerts(t, c, first, first+3, mergedLines)
 			})
 		})
 	}

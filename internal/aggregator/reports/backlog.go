@@ -49,6 +49,26 @@ func (s *Store) Rest(key Key, needed func(committee int) bool) {
 	}
 }
 
+// A Holding is the seats of one committee whose reports on a window are here.
+type Holding struct {
+	Key
+	Pick
+}
+
+// NewlyMissed returns the committees of missed windows in which a report has been taken since the last call.
+func (s *Store) NewlyMissed() (grown []Holding) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for held := range s.newlyMissed {
+		if w := s.windows[held.Key]; w != nil {
+			held.Seats = w.slots[held.Committee].seats
+			grown = append(grown, held)
+		}
+	}
+	clear(s.newlyMissed)
+	return grown
+}
+
 // TakeNone notes a collector's word that it has no report on a window which was pulled.
 func (s *Store) TakeNone(collector uint32, window int64) {
 	active := s.head().EpochFor(window)

@@ -41,6 +41,8 @@ type Store struct {
 	callers []uint32
 	// epochs are those that have been current, back to the last that may still take reports.
 	epochs []*state.ActiveEpoch
+	// newlyMissed has the committees that NewlyMissed has yet to return. Their Seats are 0.
+	newlyMissed map[Holding]bool
 	// backlog is the bytes that count against backlogBytes.
 	backlog int
 	// finals has Head.Final as it was at finalsAt, and a cutoff before. Every collector has had time to hear of the first.
@@ -91,7 +93,7 @@ type slot struct {
 
 // New returns an empty report store that follows a state and the cluster's time.
 func New(head func() *state.Head, now func() time.Time) *Store {
-	return &Store{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}}
+	return &Store{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{}}
 }
 
 // lastOver returns the last window up to which only missed ones take reports. One that is final takes them
@@ -261,6 +263,9 @@ func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, comm
 	}
 	if s.put(w, committee, seat, findings); how == copied {
 		slot.copies |= 1 << seat
+	}
+	if _, missed := head.FindMissed(key.Window); missed {
+		s.newlyMissed[Holding{key, Pick{Committee: committee}}] = true
 	}
 	a.taken, a.posts = a.taken+1, how == posted
 	return true, nil

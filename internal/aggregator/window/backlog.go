@@ -20,6 +20,7 @@ const (
 	// It grows further if there are so many that a turn would come more often than this.
 	idleTurn = 100 * time.Millisecond
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
+	// As many windows again may join it if their reports are at hand.
 	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
 	weakBudget = 4_000_000
@@ -77,7 +78,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	m := at(head.Decided() + 1)
 	yielding := all.liveNeedsRoom(head, m)
 	var due []int64
-	var busy bool
+	var underWay batch
 	var weak, uncommitted int
 	for _, missed := range head.Missed {
 		t := all.windows[keyOf(head, missed.Window)]
@@ -85,7 +86,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
-			if all.parkedIsDue(head, missed.Window, m.now) {
+			if all.unasked[missed.Window].useful || all.parkedIsDue(head, missed.Window, m.now) {
 				due = append(due, missed.Window)
 			}
 			continue
@@ -108,10 +109,10 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		t.overstayed = t.thorough && !missed.Addendum && !all.backlog.listWaits(t, m.now)
 		weak, uncommitted = weak+t.weakLines(), uncommitted+t.found()
 		switch {
-		case t.phase == resting && !t.over && !t.dueAt.After(m.now):
+		case t.phase == resting && !t.over && (!t.dueAt.After(m.now) || all.unasked[missed.Window].useful):
 			due = append(due, missed.Window)
 		case t.phase == pulling:
-			busy = true
+			underWay.add(t)
 		}
 		all.park(head, t, missed)
 	}
@@ -119,9 +120,23 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		return
 	}
 	all.proposeMissedLists(head)
-	if !busy && uncommitted <= linesPerBatch {
-		all.beginTurns(head, due, at)
+	if underWay.windows > 0 { // Its turns may wait seconds for collectors, and reports that are at hand must not.
+		due = slices.DeleteFunc(due, func(window int64) bool { return !all.hasReportsAtHand(head, window) })
 	}
+	if uncommitted <= linesPerBatch {
+		all.beginTurns(head, due, underWay, at)
+	}
+}
+
+// batch is the size of some turns.
+type batch struct{ windows, lines int }
+
+func (b *batch) add(t *tally) { b.windows, b.lines = b.windows+1, b.lines+t.neededLines() }
+
+// hasReportsAtHand reports whether holders are known to have what makes a new view of a missed window.
+func (all *tallies) hasReportsAtHand(head *state.Head, window int64) bool {
+	t := all.windows[keyOf(head, window)]
+	return all.unasked[window].useful || t != nil && t.scattered
 }
 
 // park frees the tally of a window that is older than the horizon, once the log has all that it found.
@@ -130,7 +145,7 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 	if missed.Window >= head.Decided()-head.Schedule.Horizon() || t.phase != resting || t.ending || t.overstayed || !t.settled || t.found() > 0 {
 		return
 	}
-	if len(t.doubtful()) == missed.Narrowed() && !slices.ContainsFunc(t.committees, func(c committee) bool { return c.split }) {
+	if len(t.doubtful()) == missed.Narrowed() && !t.scattered {
 		all.parked[missed.Window] = turns{missedAt: t.missedAt, turnAt: t.turnAt, dueAt: t.dueAt}
 		delete(all.windows, t.key)
 	}
@@ -165,27 +180,31 @@ func (all *tallies) liveNeedsRoom(head *state.Head, next moment) bool {
 	return linking || next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
 }
 
-// beginTurns takes first the windows that are ending, then those that have waited longest, and of those the oldest.
-func (all *tallies) beginTurns(head *state.Head, due []int64, at func(window int64) moment) {
+// beginTurns takes first the windows that are ending, then those with reports at hand, then those that have waited longest.
+// Among equals it takes the oldest.
+func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, at func(window int64) moment) {
 	place := func(window int64) int64 {
-		turns := all.parked[window]
-		if t := all.windows[keyOf(head, window)]; t != nil && t.ending {
+		last, t := all.parked[window], all.windows[keyOf(head, window)]
+		if t != nil && t.ending {
 			return math.MinInt64
 		} else if t != nil && t.phase >= resting {
-			turns = t.turns
+			last = t.turns
 		}
-		return turns.turnAt.UnixMilli()
+		if all.hasReportsAtHand(head, window) {
+			return math.MinInt64 + 1
+		}
+		return last.turnAt.UnixMilli()
 	}
 	slices.SortStableFunc(due, func(a, b int64) int { return cmp.Compare(place(a), place(b)) })
-	room := linesPerBatch
-	for i, window := range due[:min(len(due), windowsPerBatch)] {
+	for _, window := range due[:max(0, min(len(due), windowsPerBatch, 2*windowsPerBatch-turns.windows))] {
 		t := all.tally(head, keyOf(head, window))
 		if !all.inherit(head, t) {
 			continue
 		}
-		if room -= t.neededLines(); room < 0 && i > 0 {
+		if turns.add(t); turns.lines > linesPerBatch && turns.windows > 1 {
 			return
 		}
+		delete(all.unasked, window)
 		all.broadcast(head, note{Request: t.beginTurn(at(t.key.Window), &all.backlog)})
 	}
 }

@@ -167,15 +167,20 @@ func (t *tally) recoveredAt(m moment) time.Time {
 	if slices.ContainsFunc(t.committees, func(c committee) bool { return c.counted != 0 && c.merged == 0 }) {
 		turnedOut = later(turnedOut, m.resumed.Add(longPatience+soonestCall))
 	}
-	latest := m.closed.Add(wire.Deadline - lastWait)
-	if latest.Sub(m.resumed) < wire.Cutoff/2 {
+	if m.pressed() {
 		return turnedOut
 	}
+	latest := m.closed.Add(wire.Deadline - lastWait)
 	if schedule := t.head.Schedule; !t.halfAt.Before(m.start) {
 		live := later(m.closed, schedule.Close(schedule.LastClosed(m.resumed)+1))
 		latest = earlier(latest, later(live.Add(longPatience+soonestCall), t.halfAt.Add(longPatience/2)))
 	}
 	return earlier(turnedOut, earlier(latest, m.resumed.Add(wire.Cutoff)))
+}
+
+// pressed reports whether an outage has left a window little of its time: it closed over 8 s before the end.
+func (m moment) pressed() bool {
+	return m.closed.Add(wire.Deadline-lastWait).Sub(m.resumed) < wire.Cutoff/2
 }
 
 // recovering reports whether that wait is still on.

@@ -30,9 +30,10 @@
 // The shares below 99% are of the reports that an earlier window had by its cutoff. So dead collectors are soon not
 // waited for, while slow ones are.
 //
-// Before that, an owner tells the leader which seats it has. If a view leaves lines undecided, and another aggregator
-// has named seats that it lacks, the leader fetches those reports and merges them itself. The set waits for that once,
-// and for about 100,000 lines at most. In a storm, the leader fetches the reports of only so many lines at a time.
+// Before that, an owner tells the leader which seats it has. If another aggregator has named seats that a view lacks, and
+// those could make a line alert or end its blindness, the leader fetches them and merges them itself. The set waits for that
+// once, and for about 100,000 lines at most. It names as undecided the lines that any others at hand could make alerts.
+// In a storm, the leader fetches the reports of only so many lines at a time.
 //
 // # When an owner fails
 //
@@ -48,7 +49,7 @@
 //   - For a committee whose owners are all silent, a late list waits under 3 s longer, or 4 s if they have just failed.
 //     A set waits under 3 s, if they failed in the last 10 s. For that, a third owner that restarted in the last minute
 //     counts as failed.
-//   - If an owner is silent while another's view leaves lines undecided, the set waits for the leader's request, since
+//   - If an owner is silent while another's view lacks reports that matter, the set waits for the leader's request, since
 //     the other copies may be with a third.
 //   - If an aggregator has not answered about late alerts 2 s after the cutoff, the others ask for the reports that it
 //     had. A new leader waits 0.4 s for it.
@@ -94,6 +95,7 @@
 //  4. The leader commits the alerts that those prove, and then which committees it still waits for. The others'
 //     collectors drop their reports.
 //
+// A window gets the next turn if reports that make a new view have come unasked.
 // Later turns ask only for the seats that were missing, and for the rest if one of those has come. The leader itself
 // merges reports that are split between owners. A window ends when no report that it needs may still come: see
 // [backlog.mayGrow]. A tally holds nothing that the log and the reports cannot give again, so it starts afresh under a

@@ -30,6 +30,8 @@ type holders struct {
 	// rested says that a turn has ended since the backlog was last shed.
 	rested  bool
 	standby standby
+	// toldUnasked is when the leader was last told of reports on missed windows.
+	toldUnasked time.Time
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
 	// asker is who has last sent a request in this term, while no leader was known.
@@ -53,7 +55,7 @@ func (n *Node) hold(ctx context.Context) {
 		pause := all.step(head)
 		timer.Reset(pause)
 		var grown <-chan struct{}
-		if len(all.windows)+len(all.pullers) > 0 && pause > 2*holderTick {
+		if len(all.windows)+len(all.pullers)+len(head.Missed) > 0 && pause > 2*holderTick {
 			grown = n.Reports.Grown()
 		}
 		select {
@@ -158,6 +160,7 @@ func (all *holders) step(head *state.Head) time.Duration {
 			pause = min(pause, max(holderTick, min(now.Sub(m.start)/100, answerTime/3)))
 		}
 	}
+	pause = min(pause, all.tellUnasked(head))
 	return min(pause, all.stepPullers(head, now))
 }
 

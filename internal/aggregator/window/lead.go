@@ -24,6 +24,8 @@ type tallies struct {
 	backlog backlog
 	// parked has what is left of the missed windows' tallies that were freed.
 	parked map[int64]turns
+	// unasked is by missed window.
+	unasked map[int64]unasked
 	// leadership is nil or over on a follower.
 	leadership context.Context
 	// reign counts the times that this node has begun to lead.
@@ -40,7 +42,7 @@ type tallies struct {
 }
 
 func (n *Node) lead(ctx context.Context) {
-	all := tallies{Node: n, windows: map[reports.Key]*tally{}, parked: map[int64]turns{}, committed: make(chan func(), 4), outcomes: map[int64]*Outcome{}}
+	all := tallies{Node: n, windows: map[reports.Key]*tally{}, parked: map[int64]turns{}, unasked: map[int64]unasked{}, committed: make(chan func(), 4), outcomes: map[int64]*Outcome{}}
 	defer unwind.Wait(&all.commits)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -57,6 +59,7 @@ func (n *Node) lead(ctx context.Context) {
 			}
 		}
 		maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || head.LateFinal(window) })
+		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || head.LateFinal(window) })
 		if timer.Stop(); leading {
 			timer.Reset(all.step(head))
 		}
@@ -87,8 +90,11 @@ func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
 
 func (all *tallies) take(d delivered) {
 	head, _ := all.Store.Watch()
+	for _, held := range d.Delivery.Unasked {
+		all.takeUnasked(head, held)
+	}
 	key := d.Delivery.Key
-	if !unfinished(head, key) {
+	if len(d.Delivery.Unasked) > 0 || !unfinished(head, key) {
 		return
 	}
 	t := all.tally(head, key)
@@ -129,7 +135,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		if advance(t).interrupted() {
 			interrupted = append(interrupted, t)
 		} else if t.phase == gathered && now.Sub(t.endedAt) >= soonestCall { // Their reports may be just behind.
-			overtaken = giveWay(interrupted, at)
+			overtaken = giveWay(interrupted, at(window).closed, at)
 		}
 	}
 	all.proposeSets(head, overtaken)
@@ -147,16 +153,19 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	return pause
 }
 
-// giveWay ends the wait of the windows that an outage interrupted, since a later one is ready. Those that still
-// wait for their turnout would lose weak faults if they were ranked, so it returns the last to defer, or 0.
-func giveWay(interrupted []*tally, at func(window int64) moment) (deferred int64) {
+// giveWay shortens the wait of the windows that an outage interrupted, since one that closed at a later time is ready.
+// Those that the outage has left little time, and that still wait for their turnout, are deferred: it returns the last, or 0.
+func giveWay(interrupted []*tally, laterClose time.Time, at func(window int64) moment) (deferred int64) {
 	for _, t := range interrupted {
-		if m := at(t.key.Window); t.phase == gathering && m.now.Sub(m.resumed) >= longPatience && !later(t.turnedOutAt, t.calledAt).Before(m.start) {
+		m := at(t.key.Window)
+		hadItsChance := !later(t.turnedOutAt, t.calledAt).Before(m.start) && m.now.Sub(m.resumed) >= longPatience
+		heldLongEnough := !m.pressed() && m.now.Sub(laterClose) >= longPatience+soonestCall
+		if t.phase == gathering && (hadItsChance || heldLongEnough) {
 			t.phase, t.endedAt = gathered, m.now
 		}
 	}
 	for _, t := range interrupted {
-		if t.phase != gathering {
+		if t.phase != gathering || !at(t.key.Window).pressed() {
 			break
 		}
 		deferred = t.key.Window

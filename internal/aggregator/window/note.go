@@ -47,6 +47,8 @@ type delivery struct {
 	Arrived []reports.Pick
 	// Reports are those that a request fetched.
 	Reports []reports.Batch
+	// Unasked has the committees of missed windows in which a report has come between turns. A delivery with those has nothing else.
+	Unasked []reports.Holding
 	// Answers is the last call to which the holder has nothing to add. Held then has every wanted committee.
 	Answers time.Time
 	// None comes with the answer to a pull. It has the seats whose collectors have said that they have no report.
@@ -86,6 +88,8 @@ type packedView struct {
 	// Provisional says that it lacks most of the collectors that report on links. It then rests on
 	// JSON reports, which every owner gets, and the others are likely to be with another holder.
 	Provisional bool
+	// Curable is as in fdr.View.
+	Curable bool
 	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested and barely contested lines.
 	Lists []byte
 	// Possible has those lines of fdr.View in the form of the candidates, if there are any.
@@ -96,10 +100,13 @@ type packedView struct {
 type view struct {
 	seats                               uint64
 	degraded                            int
-	provisional                         bool
+	provisional, curable                bool
 	blind, undecided, contested, barely []uint32
 	candidates, possible                levelled
 }
+
+// unsettled reports whether the reports that a view lacks could make some line alert, or end its blindness.
+func (v *view) unsettled() bool { return len(v.undecided) > 0 || v.possible.len() > 0 || v.curable }
 
 // levelled is a packed set of positions, and two bytes of level for each.
 type levelled struct{ positions, levels []byte }
@@ -114,7 +121,7 @@ func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited
 }
 
 func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
-	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Lists: packLevelled(v.Candidates)}
+	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Curable: v.Curable, Lists: packLevelled(v.Candidates)}
 	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested} {
 		p.Lists = lineset.AppendPacked(p.Lists, list)
 	}
@@ -147,7 +154,7 @@ func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, curable: p.Curable}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
 		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)

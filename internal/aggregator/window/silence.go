@@ -70,7 +70,7 @@ func (b *backlog) noteAway(t *tally, m moment) {
 		if m.closed.Sub(a.since) > longestAway {
 			a.seats = 0
 		}
-		absent := c.counted &^ (c.known | c.merged | c.arrived)
+		absent := c.counted &^ (c.atHand() | c.merged)
 		if silent := t.phase == finished && c.merged == 0 && t.needs(i); silent {
 			*a = absentees{a.seats | absent, later(a.since, m.closed)}
 			// Each open window keeps its epoch in memory, so one dead committee must not hold every edit of hours.

@@ -115,7 +115,7 @@ type committee struct {
 	// doubts are the positions of the undecided lines that may yet alert. weak has what is known of those, and of the weak alerts.
 	doubts []uint32
 	weak   []evidence
-	// awaited are the seats that were known of when its first view came, if that lacked some and left lines undecided.
+	// awaited are the seats that were known of when its first view came, if that lacked some and was unsettled.
 	awaited uint64
 	// arrived are the seats that holders have named ahead of their views, and away those that had yet to come back at the close.
 	// In a turn, holders name all that they have lately heard from.

@@ -21,6 +21,8 @@ type turns struct {
 	missedAt, turnAt, dueAt time.Time
 	// thorough says that its last turn got all that could be got, and overstayed that its list has also waited long enough.
 	thorough, overstayed bool
+	// scattered says that its last turn found some committee split, whose reports the next must fetch.
+	scattered bool
 	// expectant says that its last turn lacked reports of a committee that is still coming back.
 	expectant bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
@@ -86,7 +88,8 @@ func (t *tally) endTurn(m moment, b *backlog) {
 		t.mergeFetched(i)
 	}
 	t.rankWeak()
-	split, unasked := false, false
+	t.scattered = false
+	partial := false
 	t.expectant = false
 	for i := range t.committees {
 		c, held := &t.committees[i], uint64(0)
@@ -94,13 +97,13 @@ func (t *tally) endTurn(m moment, b *backlog) {
 			held |= a.held[i]
 		}
 		c.split, c.fetching = t.needs(i) && majority(held, c.counted) && !c.covers(held), false
-		split, unasked = split || c.split, unasked || t.needs(i) && (t.byOwners || !c.wanted)
+		t.scattered, partial = t.scattered || c.split, partial || t.needs(i) && (t.byOwners || !c.wanted)
 		t.expectant = b.comingBack(i, c, m.now) && t.needs(i) || t.expectant
 	}
 	clear(t.holders)
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
-	t.thorough = !split && !unasked
-	if t.over = t.ending && t.thorough; !t.ending && !split {
+	t.thorough = !t.scattered && !partial
+	if t.over = t.ending && t.thorough; !t.ending && !t.scattered {
 		t.dueAt = m.now.Add(min(max(repeat, m.now.Sub(t.missedAt)/8), wire.Cutoff))
 	}
 }

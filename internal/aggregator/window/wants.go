@@ -12,14 +12,17 @@ import (
 // calm reports whether the window is no storm, as far as the leader can tell yet.
 func (t *tally) calm() bool { return t.viewBytes < calmViewBytes }
 
-// awaitStrays has the set wait for the reports that could settle a first view's undecided lines, if another holder has them already.
-// Those that come later are not awaited, so liars can cost a set one fetch at most.
+// awaitStrays has the set wait for the reports that could change what a first view says of some line, if another holder has them already.
+// Those that come later are left to the late list, so liars can cost a set one fetch at most.
 func (t *tally) awaitStrays(committee int, first *view) {
 	c := &t.committees[committee]
-	if elsewhere := (c.arrived | c.known) & c.counted &^ first.seats; elsewhere != 0 && len(first.undecided) > 0 && t.awaitedLines < linesPerFetch {
+	if elsewhere := c.atHand() &^ first.seats; elsewhere != 0 && first.unsettled() && t.awaitedLines < linesPerFetch {
 		c.awaited, t.awaitedLines = first.seats|elsewhere, t.awaitedLines+len(t.activeEpoch.Committees[committee].Lines)
 	}
 }
+
+// atHand returns the seats whose reports some holder has told of.
+func (c *committee) atHand() uint64 { return (c.arrived | c.known) & c.counted }
 
 // wants lists the committees to ask for. news are those that no request has asked for yet. lacking
 // says that the phase has reason to go on, and mendable that holders have what would make a better view.
@@ -37,7 +40,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 		all, better := held|c.merged, majority(held, c.counted) && count(held) > count(c.merged)
 		most = max(most, count(c.merged))
 		w := want{Committee: i, Counted: c.counted, Merged: c.merged, Ask: c.counted}
-		hanging := t.phase == gathering && count(c.merged) < count(c.awaited) && len(c.view.undecided) > 0
+		hanging := t.phase == gathering && count(c.merged) < count(c.awaited) && c.view.unsettled()
 		split := hanging || majority(all, c.counted) && count(all) > most
 		switch {
 		case t.phase == open:
@@ -46,7 +49,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
 		case split && m.start.Sub(m.resumed) < wire.Cutoff && t.calm():
 			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
-		case c.merged != 0 && len(c.view.undecided) > 0 && t.owner(m, i) == nil:
+		case c.merged != 0 && c.view.unsettled() && t.owner(m, i) == nil:
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
 		case c.merged != 0 && !c.view.provisional && !hanging:
 			// The rest may be just behind, or its holder may not have told of it yet.

@@ -33,6 +33,8 @@ type View struct {
 	Contested []uint32
 	// BarelyContested are those of them that Degraded does not count.
 	BarelyContested []uint32
+	// Curable says that some blind or contested line would be neither, if the awaited reports passed it.
+	Curable bool
 }
 
 // workspace has a merge's tables, which are reused. The first three have an entry for each line.
@@ -77,6 +79,9 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		}
 		if strong >= need || strong+absent < need {
 			continue
+		}
+		if strong+absent-awaited < need {
+			view.Curable = true
 		}
 		if k-absent >= need {
 			view.Contested = append(view.Contested, uint32(line))

@@ -1,0 +1,100 @@
+package window
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Just a majority have data on a line, and one of those reaches only an aggregator that is not its owner.
+func TestALineWithFewVerdictsIsNotBlindIfOneGoesToAnotherAggregator(t *testing.T) {
+	t.Parallel()
+	for name, said := range map[string][]fdr.Report{
+		"too few verdicts": {normal, normal, normal, {NoData: []uint32{7}}, {NoData: []uint32{7}}, {NoData: []uint32{7}}},
+		"contested":        {normal, normal, normal, strong(7), strong(7), {NoData: []uint32{7}}},
+	} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.prompt(1, normal)
+			for seat, report := range said {
+				r.send(0, seat, 0, report)
+			}
+			r.post(0, seats-1, 0, normal, r.Head().Owners(0)[wire.Owners])
+			if got := r.result(); got.BlindLines > 0 || got.took > 250*ms {
+				t.Errorf("%s: %v", name, got)
+			}
+		})
+	}
+}
+
+// No seat has data on a line, so the report that has gone elsewhere can change nothing.
+func TestASetFetchesNoStrayReportThatCannotMatter(t *testing.T) {
+	t.Parallel()
+	scenario(t, func(t *testing.T, r *rig) {
+		r.locked(func() {
+			r.lose = func(_, _ uint64, n note) bool {
+				if n.Request != nil {
+					t.Errorf("the leader asks for %+v", n.Request.Wants)
+				}
+				return false
+			}
+		})
+		r.prompt(1, normal)
+		for seat := range seats - 1 {
+			r.send(0, seat, 0, fdr.Report{NoData: []uint32{7}})
+		}
+		r.post(0, seats-1, 0, normal, r.Head().Owners(0)[wire.Owners])
+		if got := r.result(); got.BlindLines != 1 {
+			t.Error(got)
+		}
+	})
+}
+
+// Each committee's weak fault alerts only with every report. One of those goes to an aggregator that owns another committee.
+// However long that one takes to tell of it, a set that is ranked afterwards loses no fault.
+func TestAWeakFaultIsNotLostWhileAnAggregatorHasItsLastReport(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct {
+		// sent is when that report is, and others when those of committee 1 are.
+		sent, others time.Duration
+		spoil        func(r *rig, holder uint64)
+		inSet        bool
+	}{
+		"before the first view": {inSet: true},
+		"after it":              {sent: 110 * ms, others: 130 * ms},
+		"and the fetch is lost": {spoil: func(r *rig, holder uint64) {
+			r.lose = func(from, _ uint64, n note) bool {
+				return from == holder && n.Delivery != nil && len(n.Delivery.Reports) > 0 && time.Since(r.closed()) < 4*time.Second
+			}
+		}},
+	} {
+		scenario(t, func(t *testing.T, r *rig) {
+			weak, holder := reportOf(1e-4), r.strayHolder()
+			if scene.spoil != nil {
+				r.locked(func() { scene.spoil(r, holder) })
+			}
+			r.prompt(2, weak)
+			for seat := range seats {
+				r.send(1, seat, scene.others, weak)
+			}
+			for seat := range seats - 1 {
+				r.send(0, seat, 0, weak)
+			}
+			r.post(0, seats-1, scene.sent, weak, holder)
+			got := r.result()
+			if len(got.found()) != committees || !got.late.Complete || got.late.Status != wire.Published || scene.inSet && len(got.Alerts) != committees {
+				t.Errorf("%s: %v", name, got)
+			}
+		})
+	}
+}
+
+// strayHolder returns a follower that is no owner of committee 0.
+func (r *rig) strayHolder() uint64 {
+	others := r.Head().Owners(0)[wire.Owners:]
+	if others[0] == 1 {
+		return others[1]
+	}
+	return others[0]
+}

@@ -1,0 +1,59 @@
+package window
+
+import (
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/state"
+)
+
+// A report on a missed window can come between its turns, as those in JSON do. Its holder tells the leader, which gives that
+// window the next turn if the reports at hand make a new view. If the note is lost, the window's usual turn finds them.
+
+// unaskedEvery is the least time between a holder's notes of that kind, since a backlog brings thousands of reports.
+const unaskedEvery = 100 * time.Millisecond
+
+// tellUnasked returns how long its work holds if nothing happens. It must precede the pullers' steps, which tell of the rest.
+func (all *holders) tellUnasked(head *state.Head) time.Duration {
+	if wait := unaskedEvery - time.Since(all.toldUnasked); wait > 0 {
+		return wait
+	}
+	var news []reports.Holding
+	for _, held := range all.Reports.NewlyMissed() {
+		if p := all.pullers[held.Key]; p == nil || p.answered {
+			news = append(news, held)
+		}
+	}
+	if len(news) > 0 && all.leader != 0 {
+		all.send(head, all.leader, note{Delivery: &delivery{Unasked: news}})
+		all.toldUnasked = time.Now()
+	}
+	return time.Hour
+}
+
+// unasked is what holders have told of one missed window since its last turn began.
+type unasked struct {
+	// seats is by committee.
+	seats map[int]uint64
+	// useful says that some committee's seats are enough for a new view. Liars alone cannot make that so.
+	useful bool
+}
+
+func (all *tallies) takeUnasked(head *state.Head, held reports.Holding) {
+	entry, missed := head.FindMissed(held.Window)
+	if !missed || !unfinished(head, held.Key) || !entry.Awaits(held.Committee) {
+		return
+	}
+	told := all.unasked[held.Window]
+	if told.seats == nil {
+		told.seats = map[int]uint64{}
+	}
+	told.seats[held.Committee] |= held.Seats
+	seats, seen := told.seats[held.Committee], uint64(0)
+	if t := all.windows[held.Key]; t != nil {
+		seen = t.committees[held.Committee].known | t.committees[held.Committee].merged
+	}
+	enough := count(seats|seen) >= head.EpochFor(held.Window).Merger.Need()
+	told.useful = told.useful || enough && seats&^seen != 0
+	all.unasked[held.Window] = told
+}
