@@ -36,7 +36,7 @@ func expectRecovery(t *testing.T, c *simcluster.Cluster, first int64, ended time
 	expectSets(t, c, live, last, alerts)
 }
 
-// expectAlerts wants each of some windows to have so many alerts, in its set or late. It waits for no list to end.
+// expectAlerts wants each of some windows to have so many alerts, in its set or late. The addendum counts only if the list was on time. It waits for no list to end.
 func expectAlerts(t *testing.T, c *simcluster.Cluster, first, last int64, alerts int) {
 	t.Helper()
 	reader := c.Operator()
@@ -45,6 +45,11 @@ func expectAlerts(t *testing.T, c *simcluster.Cluster, first, last int64, alerts
 		var late []client.Alert
 		if err == nil && got.AlertCount < alerts {
 			late, _, err = reader.LateSoFar(t.Context(), window, alerts-got.AlertCount-1, 30*time.Second)
+		}
+		if lacking := alerts - got.AlertCount - len(late); err == nil && lacking > 0 && must.Get(reader.Late(t.Context(), window, 0)).Status == client.Published {
+			var added []client.Alert
+			added, _, err = reader.Addendum(t.Context(), window, lacking-1, 30*time.Second)
+			late = append(late, added...)
 		}
 		if err != nil || got.AlertCount+len(late) != alerts {
 			t.Fatalf("window %d of %d has %d alerts and %d late ones, want %d: %v", window-first, last-first+1, got.AlertCount, len(late), alerts, err)

@@ -5,6 +5,7 @@ package simcluster_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,7 +49,8 @@ func TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded(t
 		time.Sleep(time.Duration(c.Schedule.LongestBacklog()+5) * c.Schedule.Window)
 		c.Aggregators[0].Start()
 		time.Sleep(time.Minute)
-		showsLostFaults(t, c, first)
+		found := recordedFaults(t, c, first)
+		knownbug.Shows(t, found < mergedLines, "%d of %d faults are recorded", found, mergedLines)
 	})
 }
 
@@ -77,21 +79,41 @@ func TestACommitteeThatIsCutOffBeyondTheHorizonLosesNoFault(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFrequentEditsShortenTheWaitForACommitteeThatIsCutOff(t *testing.T) {
+// Each window has an edit, for over two horizons. A few retire lines of the committee that is cut off. Then the aggregator restarts.
+func TestFrequentEditsDoNotShortenTheWaitForACommitteeThatIsCutOff(t *testing.T) {
 	simcluster.Run(t, simcluster.Config{Aggregators: 1, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		first, heal := cutOffACommittee(t, c)
-		for i := range c.Schedule.Horizon() + 5 {
+		blind := must.Get(c.Operator().Blind(t.Context(), first+1))
+		for i := range 2*c.Schedule.Horizon() + 10 {
 			edit := client.InventoryEdit{Put: []client.LinePut{{Line: fmt.Sprint("new-", i)}}}
 			if i > 0 {
 				edit.Retire = []string{fmt.Sprint("new-", i-1)}
 			}
+			if i%60 == 5 {
+				edit.Retire = append(edit.Retire, blind.Lines[i/60])
+			}
 			must.Get(c.Operator().EditInventory(t.Context(), edit))
 			time.Sleep(c.Schedule.Window)
 		}
-		time.Sleep(time.Duration(c.Schedule.Horizon()+10) * c.Schedule.Window)
+		c.Aggregators[0].Kill()
+		c.Aggregators[0].Start()
+		time.Sleep(time.Minute)
+		last := c.Schedule.LastClosed(time.Now())
 		heal()
 		time.Sleep(time.Minute)
-		showsLostFaults(t, c, first)
+		for window := first + 1; window <= last; window++ {
+			// Its collectors never heard of the new lines.
+			undecided := must.Get(c.Operator().Undecided(t.Context(), window)).Lines
+			known := slices.DeleteFunc(undecided, func(line string) bool { return !slices.Contains(blind.Lines, line) })
+			added, final, err := c.Operator().Addendum(t.Context(), window, 0, 0)
+			added = append(added, must.Get(c.Operator().Late(t.Context(), window, 0)).Alerts...)
+			lost := slices.DeleteFunc(slices.Clone(known), func(line string) bool {
+				return slices.ContainsFunc(added, func(a client.Alert) bool { return a.Line == line })
+			})
+			if len(lost) > 0 || len(known) < len(blind.Lines)-4 || !final {
+				t.Fatalf("window %d, final %v, lacks the faults of %v, of %d: %v", window-first, final, lost, len(known), err)
+			}
+		}
 	})
 }
 
@@ -141,12 +163,6 @@ func cutOffACommittee(t *testing.T, c *simcluster.Cluster) (first int64, heal fu
 	first, heal = c.Schedule.At(time.Now()), c.Network.Cut(simnet.Touching(committees(t, c)[0]...))
 	time.Sleep(time.Minute)
 	return first, heal
-}
-
-func showsLostFaults(t *testing.T, c *simcluster.Cluster, window int64) {
-	t.Helper()
-	found := recordedFaults(t, c, window)
-	knownbug.Shows(t, found < mergedLines, "%d of %d faults are recorded", found, mergedLines)
 }
 
 // recordedFaults takes a window of a storm, which must have ended, and must at least admit a loss.

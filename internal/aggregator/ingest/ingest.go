@@ -138,8 +138,8 @@ func (in *Server) LargestReport() int {
 	}
 	lines := 0
 	for active := range head.Epochs {
-		for _, committee := range active.Committees {
-			lines = max(lines, len(committee.Lines))
+		for i, committee := range active.Committees {
+			lines = max(lines, len(committee.Lines), head.LongestFolded(i))
 		}
 	}
 	in.largest.Store(&largestReport{head.Revision, head.NextNumber(), wire.MaxReportSize(lines)})
@@ -197,7 +197,7 @@ func (c caller) committee(active *state.ActiveEpoch) int {
 func (c caller) mostLines() (lines int) {
 	for active := range c.head.Epochs {
 		if committee := c.committee(active); committee >= 0 {
-			lines = max(lines, len(active.Committees[committee].Lines))
+			lines = max(lines, len(active.Committees[committee].Lines), c.head.LongestFolded(committee))
 		}
 	}
 	return lines

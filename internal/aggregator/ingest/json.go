@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -54,7 +55,8 @@ func (in *Server) jsonLimit(c caller) (limit int, _ *wire.Refusal) {
 				}
 			}
 		}
-		limit = max(limit, size)
+		retired := max(0, c.head.LongestFolded(committee)-len(active.Committees[committee].Lines))
+		limit = max(limit, size+retired*(jsonPerLine+placement.MaxNameLength))
 	}
 	return limit + jsonOverhead + whyRoom(c.mostLines()), nil
 }
@@ -88,7 +90,7 @@ func (in *Server) takeJSON(c caller, body []byte) (*receipt, *wire.Refusal) {
 	if edits, _ := active.EditsSince(committee, key.Epoch); live && len(edits) > 0 && key.Window >= c.head.Schedule.FirstAnnounceable(c.head.Schedule.Close(edits[0].First-1)) {
 		return nil, reports.Outdated(key, active.Revision(committee))
 	}
-	lister, theirs, _ := reports.Lister(in.Head(), active, c.id, key.Epoch)
+	lister, theirs, _ := reports.Lister(in.Head(), active, c.id, key)
 	names, refusal := in.namer(lister, theirs)
 	if refusal != nil {
 		return nil, refusal

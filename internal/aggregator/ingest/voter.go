@@ -132,7 +132,10 @@ func newGlossary(committee placement.Committee, voter Voter) (*glossary, error) 
 }
 
 func (g *glossary) Name(line uint32) string {
-	at, _ := slices.BinarySearch(g.lines, line)
+	at, listed := slices.BinarySearch(g.lines, line)
+	if !listed {
+		return ""
+	}
 	return g.names.Name(g.numbers[at])
 }
 

@@ -71,11 +71,11 @@ func (s *Store) NewlyMissed() (grown []Holding) {
 
 // TakeNone notes a collector's word that it has no report on a window which was pulled.
 func (s *Store) TakeNone(collector uint32, window int64) {
-	active := s.head().EpochFor(window)
-	committee, seat, seated := active.Seat(collector)
+	head := s.head()
+	committee, seat, seated := head.SeatsFor(window).Seat(collector)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w := s.windows[Key{window, active.Number}]; w != nil && seated {
+	if w := s.windows[Key{window, head.EpochNumberFor(window)}]; w != nil && seated {
 		w.slots[committee].none |= 1 << seat
 	}
 }
@@ -140,6 +140,9 @@ func (s *Store) shed(head *state.Head, now time.Time) {
 		w := s.windows[key]
 		if !head.Schedule.Overdue(key.Window, now) || over(head, now, key.Window) || w.pulled {
 			continue
+		}
+		if key.Window < head.Decided()-wire.EvidenceWindows { // Its own epoch may be folded, and must not stay unfolded for its sake.
+			w.activeEpoch = head.SeatsFor(key.Window)
 		}
 		for committee := range w.slots {
 			if w.slots[committee].findings == nil {

@@ -15,16 +15,23 @@ import (
 
 // Lister returns the epoch that knows a collector's list at a revision, for a window of the active one, and its committee there. That is
 // a later epoch for a collector that has heard of a change before it reported: its assignment no longer has the window's own list.
-// If none knows the list, it returns the active one.
-func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, revision uint64) (_ *state.ActiveEpoch, committee int, known bool) {
+// For one that was cut off it can be an earlier epoch, since a committee forgets its old lists. If none knows the list, it returns the active one.
+func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, reported Key) (_ *state.ActiveEpoch, committee int, known bool) {
 	knows := func(e *state.ActiveEpoch) (committee int, known bool) {
 		if committee, _, known = e.Seat(collector); known {
-			_, known = e.EditsSince(committee, revision)
+			_, known = e.EditsSince(committee, reported.Epoch)
 		}
 		return committee, known
 	}
 	if committee, known = knows(active); known {
 		return active, committee, true
+	}
+	if reported.Window <= head.Decided() { // Before that, it can still fetch its list and report again.
+		if then := head.EarlierFrom(reported.Epoch); then != nil && (then.Number > active.Number || then.Move() == active.Move()) {
+			if theirs, known := knows(then); known {
+				return then, theirs, true
+			}
+		}
 	}
 	for later := range head.Epochs {
 		if later.Number > active.Number && (later.Move() == active.Move() || later.Number <= head.Current.Number) {
@@ -65,7 +72,7 @@ func (s *Store) asListed(lines, listed []uint32) ([]uint32, error) {
 
 // checkRevision refuses a report whose positions this replica cannot interpret.
 func checkRevision(head *state.Head, active *state.ActiveEpoch, collector uint32, committee int, reported Key) *wire.Refusal {
-	if _, _, known := Lister(head, active, collector, reported.Epoch); committee >= 0 && known {
+	if _, _, known := Lister(head, active, collector, reported); committee >= 0 && known {
 		return nil
 	}
 	switch own := active.Revision(committee); {

@@ -69,6 +69,7 @@ type account struct {
 }
 
 type window struct {
+	// activeEpoch has its seats. It has its lines too, unless the window is too old to be evidence.
 	activeEpoch *state.ActiveEpoch
 	slots       []slot // by committee
 	bytes       int
@@ -129,6 +130,7 @@ func stale(head *state.Head, now time.Time, window int64) bool {
 
 // epochFor is Head.EpochFor, also for a final window that still takes reports. It is nil if this store never saw that epoch.
 func (s *Store) epochFor(head *state.Head, window int64) *state.ActiveEpoch {
+	active := head.EpochFor(window) // It may have to unfold, so it holds no lock.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.epochs) == 0 || s.epochs[len(s.epochs)-1].Number != head.Current.Number {
@@ -137,7 +139,6 @@ func (s *Store) epochFor(head *state.Head, window int64) *state.ActiveEpoch {
 	for len(s.epochs) > 1 && s.epochs[1].First <= lastOver(head, s.now())+1 {
 		s.epochs = slices.Delete(s.epochs, 0, 1)
 	}
-	active := head.EpochFor(window)
 	for _, before := range slices.Backward(s.epochs) {
 		if window < active.First && before.First < active.First {
 			active = before
@@ -156,11 +157,13 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	refuse := func(code int, format string, args ...any) (*state.ActiveEpoch, int, int, *wire.Refusal) {
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
-	active = s.epochFor(head, key.Window)
+	if !over(head, now, key.Window) {
+		active = s.epochFor(head, key.Window)
+	}
 	switch current := head.Schedule.At(now.Add(lead)); {
 	case key.Window > current:
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
-	case over(head, now, key.Window), active == nil:
+	case active == nil:
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
 	case stale(head, now, key.Window):
 		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
@@ -207,7 +210,7 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	if refusal != nil {
 		return refusal
 	}
-	lister, theirs, _ := Lister(s.head(), active, collector, key.Epoch)
+	lister, theirs, _ := Lister(s.head(), active, collector, key)
 	listed, _ := lister.LinesAt(theirs, key.Epoch)
 	lines, err := s.asListed(active.Committees[committee].Lines, listed)
 	if err != nil {

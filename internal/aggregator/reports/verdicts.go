@@ -83,7 +83,7 @@ func (s *Store) review(key Key, active *state.ActiveEpoch, committee int, use fu
 func (s *Store) activeEpoch(key Key) *state.ActiveEpoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w := s.windows[key]; w != nil {
+	if w := s.windows[key]; w != nil && w.activeEpoch.Number == key.Epoch {
 		return w.activeEpoch
 	}
 	return nil

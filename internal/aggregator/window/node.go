@@ -320,7 +320,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 	}
 	announced, merger := n.noteEpochs(head, now), head.IsMerger(n.self)
 	return func(window int64) moment {
-		resumed, epoch := resumed, head.EpochFor(window).Number
+		resumed, epoch := resumed, head.EpochNumberFor(window)
 		closed, decided := head.Schedule.Close(window), window <= head.Decided()
 		if announced[epoch].After(closed) {
 			resumed = later(resumed, announced[epoch])
@@ -350,7 +350,7 @@ func (n *Node) moments(head *state.Head, hasLeader bool) func(window int64) mome
 
 // silent reports whether a window must do without an aggregator, given its last heartbeat. It needs n.mu.
 func (n *Node) silent(last heartbeat, head *state.Head, window int64, now time.Time) bool {
-	return window > head.Decided() && last.missed(head, window, now) || last.lacks(head.EpochFor(window).Number) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2
+	return window > head.Decided() && last.missed(head, window, now) || last.lacks(head.EpochNumberFor(window)) || now.Sub(later(last.at, n.started)) > 5*idleBeat/2
 }
 
 // liveWindows returns the closed windows that have no set, and can still be published.
@@ -360,11 +360,11 @@ func liveWindows(head *state.Head, now time.Time) (first, last int64) {
 
 // unfinished reports whether a key names a window whose set or late list is still to be committed.
 func unfinished(head *state.Head, key reports.Key) bool {
-	return !head.LateFinal(key.Window) && head.EpochFor(key.Window).Number == key.Epoch
+	return !head.LateFinal(key.Window) && head.EpochNumberFor(key.Window) == key.Epoch
 }
 
 func keyOf(head *state.Head, window int64) reports.Key {
-	return reports.Key{Window: window, Epoch: head.EpochFor(window).Number}
+	return reports.Key{Window: window, Epoch: head.EpochNumberFor(window)}
 }
 
 // untilNextClose is capped, since the cluster's clock may be set meanwhile.

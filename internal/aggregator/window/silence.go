@@ -73,10 +73,7 @@ func (b *backlog) noteAway(t *tally, m moment) {
 		absent := c.counted &^ (c.atHand() | c.merged)
 		if silent := t.phase == finished && c.merged == 0 && t.needs(i); silent {
 			*a = absentees{a.seats | absent, later(a.since, m.closed)}
-			// Each open window keeps its epoch in memory, so one dead committee must not hold every edit of hours.
-			if t.unreached() || int64(len(t.head.Earlier)) <= t.head.Schedule.Horizon() {
-				b.Last = later(b.Last, m.closed)
-			}
+			b.Last = later(b.Last, m.closed)
 		}
 		c.away |= a.seats
 		if t.phase < open && !m.interrupted() {
@@ -86,17 +83,6 @@ func (b *backlog) noteAway(t *tally, m moment) {
 			a.seats &= absent
 		}
 	}
-}
-
-// unreached reports whether over four fifths of a window's committees have no view.
-func (t *tally) unreached() bool {
-	absent := 0
-	for i := range t.committees {
-		if t.committees[i].merged == 0 && t.needs(i) {
-			absent++
-		}
-	}
-	return 5*absent > 4*len(t.committees)
 }
 
 // hearSilences keeps the newest word. Within a term, only the leader's own can be newer. It needs n.mu.

@@ -53,7 +53,7 @@ func (all *tallies) takeUnasked(head *state.Head, held reports.Holding) {
 	if t := all.windows[held.Key]; t != nil {
 		seen = t.committees[held.Committee].known | t.committees[held.Committee].merged
 	}
-	enough := count(seats|seen) >= head.EpochFor(held.Window).Merger.Need()
+	enough := count(seats|seen) >= head.SeatsFor(held.Window).Merger.Need()
 	told.useful = told.useful || enough && seats&^seen != 0
 	all.unasked[held.Window] = told
 }

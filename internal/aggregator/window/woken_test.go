@@ -12,26 +12,25 @@ import (
 func TestAnAddendumTakesAnAlertAsSoonAsTheReportsAtHandProveIt(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	for _, holders := range []uint64{1, 3} {
-		scenario(t, func(t *testing.T, r *rig) {
-			const windows = 110
-			first := r.window
-			for ; r.window < first+windows+10; r.window++ {
-				r.prompt(1, normal)
+	scenario(t, func(t *testing.T, r *rig) {
+		const windows = 100
+		first := r.window
+		for ; r.window < first+windows+10; r.window++ {
+			r.prompt(1, normal)
+		}
+		for i, age := range []int64{windows - 2, windows - 5, 60, 50, 30, 9} {
+			holders := uint64(1 + i%2*2)
+			sent := r.schedule.Close(first + windows + int64(i)).Add(time.Duration(3500+900*i) * ms)
+			r.window = first + windows - age
+			for seat := range seats {
+				r.post(0, seat, sent.Sub(r.closed()), strong(uint32(i)), 2+uint64(seat)%holders)
 			}
-			for i, age := range []int64{windows - 2, windows - 5, 60, 30, 9} {
-				sent := r.schedule.Close(first + windows + int64(i)).Add(time.Duration(3500+900*i) * ms)
-				r.window = first + windows - age
-				for seat := range seats {
-					r.post(0, seat, sent.Sub(r.closed()), strong(uint32(i)), 2+uint64(seat)%holders)
+			time.Sleep(time.Until(sent.Add(time.Second)))
+			r.locked(func() {
+				if r.alerted[r.line(0, uint32(i))].IsZero() {
+					t.Errorf("a second after %d aggregators took its reports, a window that is %d old has no alert", holders, age)
 				}
-				time.Sleep(time.Until(sent.Add(time.Second)))
-				r.locked(func() {
-					if r.alerted[r.line(0, uint32(i))].IsZero() {
-						t.Errorf("a second after %d aggregators took its reports, a window that is %d old has no alert", holders, age)
-					}
-				})
-			}
-		})
-	}
+			})
+		}
+	})
 }

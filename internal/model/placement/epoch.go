@@ -106,6 +106,8 @@ type Epoch struct {
 	Edit     Edit   `json:"edit,omitzero"`
 
 	key Key // draws the next change
+	// unfolded is set if it has the inventory of a later epoch. See fold.go.
+	unfolded *unfolding
 
 	seatsOnce sync.Once
 	seats     []slot // by collector
@@ -161,6 +163,9 @@ func (e *Epoch) CollectorID(name string) (uint32, bool) {
 func (e *Epoch) Position(line uint32) (committee int, position uint32, ok bool) {
 	if e.Inventory == nil {
 		return e.search(line)
+	}
+	if e.unfolded != nil {
+		return e.unfoldedPosition(line)
 	}
 	home := e.homeIndex().At(line)
 	if home == 0 {

@@ -59,12 +59,17 @@ func (r epochReader) follow(source *epochSource, number uint64) (*placement.Epoc
 	return r.known[number].After(differences...)
 }
 
-// loadEpochs reads those that the setup and the chain locate.
+// keptWhileLoading is how far apart the folded epochs are that stay whole until all are loaded. A move is
+// a difference from the epoch in which it was staged, and without a base nearby it would share no memory.
+const keptWhileLoading = 128
+
+// loadEpochs reads those that the setup and the chain locate. It folds as it goes, since they may not all fit in memory.
 func (h *Head) loadEpochs(r raftlog.Reader) error {
 	tenures := slices.Concat(h.Earlier, h.Tenures[:], h.Coming)
 	slices.SortFunc(tenures, func(a, b Tenure) int { return cmp.Compare(a.Epoch, b.Epoch) }) // Each is then the base of the next.
 	reader, loaded := epochReader{r, map[uint64]*placement.Epoch{}}, map[Tenure]*ActiveEpoch{}
-	for _, tenure := range tenures {
+	var previous *ActiveEpoch
+	for i, tenure := range tenures {
 		if tenure.Epoch == 0 {
 			continue
 		}
@@ -78,6 +83,18 @@ func (h *Head) loadEpochs(r raftlog.Reader) error {
 		if loaded[tenure], err = activeEpoch(epoch, tenure.First); err != nil {
 			return err
 		}
+		if previous != nil && h.folds(previous, loaded[tenure]) {
+			h.folded.add(new(previous.Fold(epoch)))
+			delete(loaded, previous.tenure())
+			if i%keptWhileLoading != 0 {
+				delete(reader.known, previous.Number)
+			}
+		}
+		if tenure.Epoch < h.Tenures[0].Epoch {
+			previous = loaded[tenure]
+		} else {
+			previous = nil
+		}
 	}
 	h.place(loaded)
 	return nil
@@ -87,7 +104,9 @@ func (h *Head) loadEpochs(r raftlog.Reader) error {
 func (h *Head) place(loaded map[Tenure]*ActiveEpoch) {
 	h.Current, h.Next, h.earlier, h.coming = loaded[h.Tenures[0]], loaded[h.Tenures[1]], nil, nil
 	for _, tenure := range h.Earlier {
-		h.earlier = append(h.earlier, loaded[tenure])
+		if _, folded := h.folded.find(tenure.Epoch); !folded {
+			h.earlier = append(h.earlier, loaded[tenure])
+		}
 	}
 	for _, tenure := range h.Coming {
 		h.coming = append(h.coming, loaded[tenure])

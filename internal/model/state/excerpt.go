@@ -36,7 +36,10 @@ type News struct {
 	Renewals Renewals
 	Pins     Pins
 	Outlines []placement.Outline
-	Revised  map[int]Revisions
+	// Folds has the epochs that have been folded since, or all if Afresh is set. OldestFold comes with Chain, and is 0 if there is none.
+	Folds      []*placement.Fold
+	OldestFold uint64
+	Revised    map[int]Revisions
 	// MetricConfigs has all of them if Reconfigured is set, since gob makes nil of an empty map.
 	MetricConfigs MetricConfigs
 	Reconfigured  bool
@@ -62,6 +65,7 @@ func (s *Store) Take(news *News) error {
 			head.unlabelled = &wire.Set{Window: news.Decided}
 		}
 	}
+	head.takeFolds(news)
 	if err := head.takeOutlines(news.Outlines); err != nil {
 		return err
 	}
@@ -93,6 +97,15 @@ func (s *Store) Take(news *News) error {
 	return nil
 }
 
+// takeFolds has h keep folded just the epochs that its voter does.
+func (h *Head) takeFolds(news *News) {
+	if news.Afresh || news.Chain != nil && news.OldestFold == 0 {
+		h.folded = folds{}
+	}
+	h.folded.dropBefore(news.OldestFold)
+	h.folded.add(news.Folds...)
+}
+
 // takeOutlines gives h the epochs that its setup and its chain now locate.
 func (h *Head) takeOutlines(outlines []placement.Outline) (err error) {
 	epochs, loaded := map[uint64]*placement.Epoch{}, map[Tenure]*ActiveEpoch{}
@@ -105,8 +118,8 @@ func (h *Head) takeOutlines(outlines []placement.Outline) (err error) {
 		}
 	}
 	for _, tenure := range slices.Concat(h.Earlier, h.Tenures[:], h.Coming) {
-		switch {
-		case tenure.Epoch == 0 || loaded[tenure] != nil:
+		switch _, folded := h.folded.find(tenure.Epoch); {
+		case tenure.Epoch == 0 || loaded[tenure] != nil || folded:
 		case epochs[tenure.Epoch] == nil:
 			return ErrNoEpoch
 		default:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -46,14 +47,34 @@ func (s *Store) Held(stream raftlog.Stream, from, _ uint64) iter.Seq2[uint64, []
 		if stream != streamEpochs && stream != streamCheckpoints {
 			return
 		}
-		var inUse []*placement.Epoch
-		for active := range s.Head().Epochs {
-			inUse = append(inUse, active.Epoch)
-		}
-		if bundle, err := bundleOf(inUse...); err == nil {
+		if bundle, err := s.Head().bundleInUse(); err == nil {
 			yield(from, bundle)
 		}
 	}
+}
+
+// largestBundle is the size at which a bundle is given up, before it takes the aggregator's memory.
+const largestBundle = 1 << 30
+
+// bundleInUse returns the bundle of all the epochs that take reports.
+func (h *Head) bundleInUse() ([]byte, error) {
+	var whole []*placement.Epoch
+	for active := range h.Epochs {
+		whole = append(whole, active.Epoch)
+	}
+	bundle, err := bundleOf(whole...)
+	for _, tenure := range h.Earlier {
+		if _, folded := h.folded.find(tenure.Epoch); !folded {
+			continue
+		}
+		if err != nil || len(bundle) > largestBundle {
+			return nil, cmp.Or(err, errors.New("the epochs in use are too many to bundle"))
+		}
+		var part []byte
+		part, err = bundleOf(h.earlierEpoch(tenure).Storable())
+		bundle = append(bundle, bytes.TrimPrefix(part, []byte(bundleMagic))...)
+	}
+	return bundle, err
 }
 
 // Unbroken returns the first run of windows in [from, to) whose records, or else late lists, have no gap. If there is none, the run is empty.

@@ -39,8 +39,9 @@ type Head struct {
 	Renewals Renewals
 	// Pins has the collectors that have joined with a token.
 	Pins Pins
-	// earlier holds the epochs before Current that have a window after Final, oldest first.
+	// earlier and folded hold the epochs before Current that have a window after Final, oldest first. See folded.go.
 	earlier []*ActiveEpoch
+	folded  folds
 	// coming holds the edits after Current, and recent some epochs that are over. Both are oldest first. See timeline.go.
 	coming []*ActiveEpoch
 	recent []recentEpoch
@@ -129,7 +130,7 @@ type Chain struct {
 	// LateDigest is that of the last list with undecided lines to end, and LateLast its window.
 	LateDigest wire.Digest `json:"late_digest,omitzero"`
 	LateLast   int64       `json:"late_last,omitempty"`
-	// Earlier locates Head.earlier in the stream of epochs.
+	// Earlier locates Head.earlier and Head.folded in the stream of epochs.
 	Earlier []Tenure `json:"earlier,omitempty"`
 	// Kept lists the lost windows whose sets a restore kept, and LateLost those whose late lists it lost.
 	Kept     []Span `json:"kept,omitempty"`

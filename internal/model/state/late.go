@@ -158,12 +158,7 @@ func (h *Head) advanceFinal() {
 	if h.Final = h.Passed; len(h.Missed) > 0 {
 		h.Final = min(h.Passed, h.Missed[0].Window-1)
 	}
-	for len(h.earlier) > 0 && h.EpochFor(h.Final+1) != h.earlier[0] {
-		h.earlier, h.Earlier = slices.Clone(h.earlier[1:]), h.Earlier[1:]
-	}
-	if len(h.earlier) == 0 {
-		h.earlier, h.Earlier = nil, nil
-	}
+	h.dropEarlier()
 }
 
 // mergeAlerts adds to an ascending list the alerts of lines that are not on it.

@@ -59,9 +59,9 @@ func (h *Head) FinalOnceSent(collector uint32, sent int64) int64 {
 			continue
 		}
 		if others = missed.Committees; missed.Window >= epochEnd {
-			epochEnd = h.nextEpochAfter(missed.Window)
+			epochEnd = h.seatsEnd(missed.Window)
 		}
-		if committee, _, seated := h.EpochFor(missed.Window).Seat(collector); missed.Committees == nil || seated && missed.Awaits(committee) {
+		if committee, _, seated := h.SeatsFor(missed.Window).Seat(collector); missed.Committees == nil || seated && missed.Awaits(committee) {
 			return min(h.Passed, missed.Window-1)
 		}
 	}

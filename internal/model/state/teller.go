@@ -24,6 +24,8 @@ type Teller struct {
 	told    Head
 	epochs  []uint64
 	configs MetricConfigs
+	// folded is the number of the last epoch whose fold was told.
+	folded uint64
 	// bulletins is nil before the first News.
 	bulletins map[int]Bulletin
 	// past has the revisions as they were at pastAt, and before that at least retargetsKept earlier.
@@ -84,6 +86,13 @@ func (t *Teller) tellEpochs(head *Head, news *News) {
 		base, epochs = active.Epoch, append(epochs, active.Number)
 	}
 	t.epochs = epochs
+	if news.Chain != nil && len(head.folded.list) > 0 {
+		news.OldestFold = head.folded.list[0].Number
+	}
+	if untold, _ := head.folded.find(t.folded + 1); untold < len(head.folded.list) {
+		news.Folds = head.folded.list[untold:]
+		t.folded = news.Folds[len(news.Folds)-1].Number
+	}
 }
 
 func (t *Teller) tellBulletins(head *Head, wanted []bool, news *News) {

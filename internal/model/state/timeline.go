@@ -12,7 +12,7 @@ import (
 
 // An epoch that the head holds is in one of these states:
 //
-//	earlier   All its windows are decided, and some still take reports.
+//	earlier   All its windows are decided, and some still take reports. An old one may be folded.
 //	Current   It has the next window to be decided. Collectors are told its lines.
 //	coming    An edit whose first window is fixed. Collectors hear of it when it is Current.
 //	Next      A move. It is staged until Activate fixes its first window. Collectors warm up on it.
@@ -52,6 +52,9 @@ func (a *ActiveEpoch) startsBy(window int64) bool {
 
 // EpochFor returns the epoch of a window after Final, or nil if there is none yet.
 func (h *Head) EpochFor(window int64) *ActiveEpoch {
+	if at, earlier := h.earlierAt(window); earlier {
+		return h.earlierEpoch(h.Earlier[at])
+	}
 	active := h.Current
 	for _, edit := range h.coming {
 		if edit.startsBy(window) {
@@ -61,13 +64,11 @@ func (h *Head) EpochFor(window int64) *ActiveEpoch {
 	if h.Next.startsBy(window) && (active == nil || active.Number < h.Next.Number) {
 		return h.Next
 	}
-	for i := len(h.earlier) - 1; i >= 0 && window < active.First; i-- {
-		active = h.earlier[i]
-	}
 	return active
 }
 
 // Epochs yields every epoch that may still take reports, oldest first: those of the windows after Final.
+// It leaves out those that are folded, each of which has the seats of the next.
 func (h *Head) Epochs(yield func(*ActiveEpoch) bool) {
 	beforeNext := len(h.coming)
 	for h.Next != nil && beforeNext > 0 && h.coming[beforeNext-1].Number > h.Next.Number {
@@ -82,8 +83,15 @@ func (h *Head) Epochs(yield func(*ActiveEpoch) bool) {
 	}
 }
 
-// nextEpochAfter returns the first window of the epoch that follows a window's, or one beyond all.
-func (h *Head) nextEpochAfter(window int64) int64 {
+// seatsEnd returns a later window, before which the seats stay those of some window.
+func (h *Head) seatsEnd(window int64) int64 {
+	if at, earlier := h.earlierAt(window); earlier {
+		next := h.Current.First
+		if at+1 < len(h.Earlier) {
+			next = h.Earlier[at+1].First
+		}
+		return max(next, h.SeatsFor(window).First)
+	}
 	for active := range h.Epochs {
 		if active.First > window {
 			return active.First
@@ -156,6 +164,7 @@ func (c *change) enterEpoch() error {
 		h.recent = slices.Clone(h.recent[1:])
 	}
 	if now == before {
+		h.foldOld()
 		return nil
 	}
 	if before != nil {
@@ -163,6 +172,7 @@ func (c *change) enterEpoch() error {
 		h.remember(before, window)
 	}
 	h.Current, h.Tenures[0] = now, now.tenure()
+	h.foldOld()
 	h.setComing(slices.DeleteFunc(slices.Clone(h.coming), func(a *ActiveEpoch) bool { return a.startsBy(window) }))
 	for _, move := range [...]*ActiveEpoch{before, h.Next} {
 		if now.IsEdit() && move.startsBy(window) && (move == h.Next || !move.IsEdit()) {
