@@ -18,7 +18,7 @@ type Outcome uint8
 const (
 	// Taken samples count in their window.
 	Taken Outcome = iota
-	// Delayed samples missed their window by under MaxDelay. They count in the oldest open one.
+	// Delayed samples missed their window by no more than slow_polls.go allows. They count in the oldest open one.
 	Delayed
 	// Late samples missed their window by more, and are dropped.
 	Late
@@ -47,7 +47,7 @@ func (o Outcome) String() string {
 const (
 	// MaxWaiting bounds the samples that wait for their windows to close, at 16 bytes each.
 	MaxWaiting = 1 << 25
-	// MaxDelay is how long before the oldest open window a sample may be and still count in it.
+	// MaxDelay is how long before the oldest open window any sample may be and still count in it.
 	MaxDelay = time.Minute
 	// MaxValue is the largest size of a sample.
 	MaxValue   = profile.MaxValue
@@ -57,16 +57,19 @@ const (
 	unopened   = math.MinInt64
 )
 
-// A sample's offset is from its batch's origin, in units of 2^shift nanoseconds.
+// A sample's offset gives its time within its batch. From fineOffsets up, it counts units of 2^shift nanoseconds from the batch's origin.
+// Lower ones are for the samples that are over MaxDelay old, and count milliseconds back from there. So offsets sort as times do.
 type sample struct {
 	slot, offset uint32
 	value        float64
 }
 
+const fineOffsets = 1 << 31
+
 // A batch is one open window's samples, by metric, as they arrived.
 type batch struct {
 	window, start int64
-	origin        int64 // MaxDelay before start, in units of 2^shift nanoseconds
+	origin        int64 // such that fineOffsets is MaxDelay before start, in units of 2^shift nanoseconds
 	samples       [][]sample
 }
 
@@ -126,6 +129,18 @@ func (b *buffer) add(slot uint32, metric MetricID, at int64, v float64) Outcome 
 	return outcome
 }
 
+// addAged adds a sample that is over MaxDelay old, and under profile.LongestAge, to the oldest open window.
+func (b *buffer) addAged(slot uint32, metric MetricID, at int64, v float64) Outcome {
+	if b.waiting >= MaxWaiting {
+		return Full
+	}
+	b.latest = b.batchOf(b.closed + 1)
+	const ms = int64(time.Millisecond)
+	before := (b.latest.start-int64(MaxDelay))/ms - at/ms
+	b.put(metric, sample{slot, uint32(fineOffsets - before), v})
+	return Delayed
+}
+
 // put adds a sample to the latest batch.
 func (b *buffer) put(metric MetricID, s sample) {
 	to := b.latest
@@ -163,7 +178,7 @@ func (b *buffer) batchOf(window int64) *batch {
 			to, _ = spareBatches.Get().(*batch)
 		}
 		to.window, to.start = window, window*b.length
-		to.origin = (to.start - int64(MaxDelay)) >> b.shift
+		to.origin = (to.start-int64(MaxDelay))>>b.shift - fineOffsets
 		b.open[window] = to
 	}
 	return to

@@ -22,7 +22,8 @@ const mostMarks = 32
 const sharedMark stream.Labels = "..."
 
 var whyDropped = map[Outcome]string{
-	Late:    "its samples come too late to be tested: check its poller's clock and backlog, or ignore it",
+	Delayed: "its last poll came far later than its pace, so the reading may be old: check whether its poller or device is overloaded",
+	Late:    "its samples come too late to be tested: check its poller's clock and backlog, or state its max_age",
 	Early:   "its samples are dated in the future: check its poller's clock and precision",
 	Invalid: "its samples are malformed, or too large to be readings",
 	Full:    "there was no room for its samples",
@@ -33,10 +34,10 @@ var whyDropped = map[Outcome]string{
 // noteOutcome sets or clears the mark of a stream, given what became of its sample.
 func (d *Detector) noteOutcome(line int, st *Stream, one stream.Sample, result Outcome) {
 	switch at := one.Time; result {
-	case Taken, Delayed, Standby, Untrusted:
-		if len(d.marks) > 0 {
-			d.unmark(line, st)
-		}
+	case Taken, Delayed:
+		d.notePoll(line, st, at)
+	case Standby, Untrusted:
+		d.unmark(line, st)
 	case Crowded:
 		d.mark(line, st, result, d.missedBy(st, at, 0))
 	case Late, Early, Invalid, Full:
@@ -104,6 +105,9 @@ func (d *Detector) mark(line int, st *Stream, why Outcome, until int64) {
 }
 
 func (d *Detector) unmark(line int, st *Stream) {
+	if len(d.marks) == 0 {
+		return
+	}
 	marks := d.marks[d.lines[line]]
 	if i := slices.IndexFunc(marks, st.left); i >= 0 {
 		d.marks[d.lines[line]] = slices.Delete(marks, i, i+1)

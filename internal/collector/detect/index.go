@@ -72,6 +72,8 @@ type rarities struct {
 	Heir string
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
+	// These are the time of its last sample that was over MaxDelay old, and the gap before that: see slow_polls.go.
+	agedAt, agedGap int64
 }
 
 func (o *binding) rare() rarities {

@@ -25,6 +25,9 @@ type Stream struct {
 	generation int32
 	refusal    Outcome
 
+	// fedAt is the time of its last sample that was tested, in this run.
+	fedAt int64
+
 	begun               bool
 	identified, revised bool // it has been, with its metric as it then was
 	id                  *stream.Identity
@@ -155,7 +158,7 @@ func (d *Detector) admit(line int, st *Stream, one stream.Sample, s Sample, refu
 	} else if refusal != Taken {
 		return refusal
 	}
-	if s.Freshness != stream.Fresh && !m.config.OnChange {
+	if (s.Freshness != stream.Fresh || d.pastMaxAge(m, one.Time)) && !m.config.OnChange {
 		if _, own, _ := d.view(st.ref); own.Reach == untried && (st.odd == nil || st.odd.state == nil) {
 			d.noteWorked(st.ref, one)
 		}
@@ -216,6 +219,9 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 		return d.feedState(r, s, stream.Fresh)
 	}
 	result := d.buffer.add(uint32(r.slot), MetricID(r.metric), s.Time, s.Value)
+	if result == Late {
+		result = d.feedAged(r, s)
+	}
 	if o := &m.bindings[r.slot]; (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
 		if s.Time == o.Source.Newest.Time && s.Value != o.Source.Newest.Value {
 			d.noteDoubled(r, s)

@@ -18,6 +18,7 @@ const (
 type places struct {
 	taken, kept int
 	latest      int64 // the time of any metric's last sample
+	paced       bool  // some series has confirmed its polling interval
 }
 
 func (p places) full() bool { return p.taken >= MaxMetrics || p.kept >= mostKept }
@@ -26,7 +27,7 @@ func (d *Detector) countPlaces() {
 	p := &d.places
 	*p = places{}
 	for _, m := range d.metrics {
-		p.latest = max(p.latest, m.latest)
+		p.latest, p.paced = max(p.latest, m.latest), p.paced || m.slowest > 0
 	}
 	for _, m := range d.metrics {
 		m.undo.expire(p.latest)

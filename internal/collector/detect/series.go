@@ -35,7 +35,12 @@ type moment struct {
 	paces paces
 }
 
-func (at moment) timeOf(s sample) int64 { return (at.origin + int64(s.offset)) << at.shift }
+func (at moment) timeOf(s sample) int64 {
+	if s.offset < fineOffsets {
+		return at.start - int64(MaxDelay) - (fineOffsets-int64(s.offset))*int64(time.Millisecond)
+	}
+	return (at.origin + int64(s.offset)) << at.shift
+}
 
 // A series is one metric of one line. Exported fields, here and in the types below it, are what is saved.
 // Only Selector and Reader.Troubled may hold pointers: see packed.go.

@@ -16,7 +16,7 @@ import (
 type savedSamples struct {
 	Window         int64
 	Metric         string
-	Lines, Offsets []uint32 // Lines has slots, from version 7 on
+	Lines, Offsets []uint32 // Lines has slots, from version 7 on. Offsets count from fineOffsets, and wrap below it from version 10 on.
 	Values         []float64
 }
 
@@ -30,7 +30,7 @@ func (d *Detector) encodeWaiting(encoder *gob.Encoder) error {
 			for part := range slices.Chunk(samples, samplesPerValue) {
 				saved = savedSamples{window, d.metrics[id].name, saved.Lines[:0], saved.Offsets[:0], saved.Values[:0]}
 				for _, s := range part {
-					saved.Lines, saved.Offsets, saved.Values = append(saved.Lines, s.slot), append(saved.Offsets, s.offset), append(saved.Values, s.value)
+					saved.Lines, saved.Offsets, saved.Values = append(saved.Lines, s.slot), append(saved.Offsets, s.offset-fineOffsets), append(saved.Values, s.value)
 				}
 				if err := encoder.Encode(&saved); err != nil {
 					return err
@@ -64,7 +64,7 @@ func (d *Detector) restoreWaiting(all []savedSamples) {
 		if id, tested := d.ids[saved.Metric]; tested && int(slices.Max(saved.Lines)) < d.metrics[id].series.len() {
 			b.latest = b.batchOf(saved.Window)
 			for i, slot := range saved.Lines {
-				b.put(id, sample{slot, saved.Offsets[i], saved.Values[i]})
+				b.put(id, sample{slot, saved.Offsets[i] + fineOffsets, saved.Values[i]})
 			}
 		}
 	}

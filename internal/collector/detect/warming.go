@@ -1,25 +1,53 @@
 package detect
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// WarmingUp returns the polling interval of a line whose samples are coming and will give it a baseline, or 0.
+// WarmingUp returns the polling interval of a line whose samples are coming and will give it verdicts, or 0.
 // It does so for a few polls after that, since the line's other collectors may be behind.
 func (d *Detector) WarmingUp(line int) (interval time.Duration) {
 	const spare = 4
-	const secondPoll = 32 // One poll shows no interval, so the next is awaited for so many windows.
+	if len(d.index[line].refs) == 0 {
+		return d.firstRound()
+	}
 	for _, r := range d.index[line].refs {
-		if p := d.metrics[r.metric].series.packed(int(r.slot)); peek(p, &layout.Baseline.Age) > WarmUp+spare && !peek(p, &layout.Inherited) {
+		p := d.metrics[r.metric].series.packed(int(r.slot))
+		paceless := peek(p, &layout.Reader.Interval) == 0 || peek(p, &layout.Reader.Unconfirmed)
+		if peek(p, &layout.Baseline.Age) > WarmUp+spare && !peek(p, &layout.Inherited) && !paceless {
 			continue // Most are long warm, and need not be unpacked.
 		}
 		m, s, _ := d.view(r)
 		justWarm := len(m.sides) > 0 && s.Baseline.Age >= WarmUp && s.Baseline.Age <= WarmUp+spare
+		learning, answers := justWarm || s.warming(m), m.role != noRole && s.Reach >= justReached
 		switch {
-		case !justWarm && !s.warming(m):
-		case s.Reader.Interval == 0 && d.buffer.closed*d.buffer.length-s.Reader.LastTime <= secondPoll*d.buffer.length:
-			interval = max(interval, time.Duration(secondPoll*d.buffer.length))
-		case s.Until >= (d.buffer.closed+1)*d.buffer.length:
+		case paceless && (learning || answers):
+			interval = max(interval, d.awaitsPace(s.Reader.LastTime, cmp.Or(s.Reader.Interval, m.slowest)))
+		case learning && s.Until >= d.present():
 			interval = max(interval, time.Duration(s.Reader.Interval), time.Duration(d.buffer.length))
 		}
 	}
 	return interval
+}
+
+// firstRound returns how long a line may wait for its first poll, while other lines have had theirs and none has had a second.
+// A poller spreads its polls over their interval.
+func (d *Detector) firstRound() time.Duration {
+	if d.places.paced {
+		return 0
+	}
+	return d.awaitsPace(d.places.latest, 0)
+}
+
+// awaitsPace returns the time within which a series' next poll is due, while too few have come to show their pace. It is 0 once that poll is overdue.
+func (d *Detector) awaitsPace(last int64, interval float32) time.Duration {
+	wait := max(time.Duration(min(interval, float32(longestPeriod))), time.Duration(d.buffer.length))
+	if interval == 0 {
+		wait = longestGuess
+	}
+	if last == 0 || time.Duration(d.present()-last) > wait+wait/2 {
+		return 0
+	}
+	return wait
 }

@@ -193,6 +193,7 @@ func (m Meaning) String() string {
 	add("overload", m.Overload, m.Overload != 0)
 	add("span", m.Span, m.Span > 0)
 	add("restarts", m.Restarts, m.Restarts > 0)
+	add("max_age", m.MaxAge, m.MaxAge > 0)
 	add("on_change", true, m.OnChange)
 	add("optional", true, m.Optional)
 	return strings.Join(keys, ", ")

@@ -46,7 +46,7 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	for first := 0; w.AllBlind && first < ids; first += 64 {
 		dark[first/64] = ^uint64(0) >> max(0, first+64-ids)
 	}
-	h.measure(dark, ids)
+	h.measure(dark)
 	dark.Exclude(undecided)
 	h.blind.push(dark)
 	h.blind.backfill(dark, h.issued[0]) // Those have never been seen.
@@ -62,9 +62,13 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	h.never = h.blind.always(h.never)
 }
 
-// measure notes that all the lines below an id have had a verdict, but for the dark ones.
-func (h *history) measure(dark lineset.Bitmap, ids int) {
-	lines := lineset.Select(ids, func(at int) uint64 { return ^uint64(0) >> max(0, 64*at+64-ids) &^ dark[at] &^ h.measured.Word(at) })
+// measure notes the lines that have a verdict in a new window, and had one in the last. A single one shows no service:
+// a slow poller's first poll gives it, and the line is then blind until the second shows how long a poll stands.
+func (h *history) measure(dark lineset.Bitmap) {
+	ids := h.issued[0]
+	lines := lineset.Select(ids, func(at int) uint64 {
+		return ^uint64(0) >> max(0, 64*at+64-ids) &^ (dark.Word(at) | h.dark(at) | h.measured.Word(at))
+	})
 	h.measured = append(h.measured, make(lineset.Bitmap, max(0, len(dark)-len(h.measured)))...)
 	h.measured.Include(lines)
 	h.newlyMeasured = h.newlyMeasured.Union(lines)
@@ -204,7 +208,7 @@ const lastingDark = 2 * recent
 // A modem that is always off has no verdicts to lose.
 func (h *history) lost(shortest, longest int) lineset.Mask {
 	return func(at int) (lines uint64) {
-		still := ^h.never.Word(at)
+		still := h.measured.Word(at) &^ h.never.Word(at)
 		for dark := 1; dark <= longest && still != 0; dark++ {
 			if still &= h.blind.word(at, dark-1); dark >= shortest {
 				onlyOnce := ^uint64(0) // One verdict amid none is a blip too.

@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/offline/backtest"
 	"github.com/quorvet/quorvet/internal/offline/replay"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 const window = 10 * time.Second
@@ -94,5 +95,30 @@ func TestTheWarmUpOfSlowPollsIsNoIncident(t *testing.T) {
 	var text strings.Builder
 	if err := result.Print(&text, display.Text); err != nil || !strings.Contains(text.String(), "incidents: 0") {
 		t.Errorf("%v\n%s", err, &text)
+	}
+}
+
+// A link's first poll gives one verdict, and the second shows how long a poll stands. A poller may spread its polls over their interval.
+func TestTheFirstRoundsOfSlowPollsAreNoIncident(t *testing.T) {
+	lengthy.Test(t)
+	const lines = 60
+	for _, every := range []int{30, 60, 300, 900} {
+		for _, reading := range []string{"ifOperStatus,1", "rx_power_dbm,-19.4"} {
+			for _, spread := range []int{0, every} {
+				var csv, text strings.Builder
+				csv.WriteString("time,line,metric,value\n")
+				for sample := range 30 * lines {
+					poll, line := sample/lines, sample%lines
+					fmt.Fprintf(&csv, "%d,line-%d,%s\n", 1_772_000_000+poll*every+line*spread/lines, line, reading)
+				}
+				result, err := run(t, csv.String(), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if err := result.Print(&text, display.Text); err != nil || !strings.Contains(text.String(), "incidents: 0") {
+					t.Errorf("%s every %d s, spread over %d s: %v\n%s", reading, every, spread, err, &text)
+				}
+			}
+		}
 	}
 }

@@ -1,0 +1,152 @@
+package collector
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
+
+// A walker polls a link. It reads the state as a walk begins, and writes it as the walk ends.
+type walker struct {
+	*bench
+	every, takes time.Duration
+	stampsEnd    bool
+	cutAt        time.Time
+}
+
+// walk plays some polls, and returns the status of the last write.
+func (w *walker) walk(polls int) (status int) {
+	for range polls {
+		stamp := time.Now()
+		up := w.cutAt.IsZero() || stamp.Before(w.cutAt)
+		if time.Sleep(w.takes); w.stampsEnd {
+			stamp = time.Now()
+		}
+		status = w.write("port,line=L0 link_up=%d %d", pick(up, 1, 0), stamp.UnixMilli())
+		time.Sleep(w.every - w.takes)
+	}
+	return status
+}
+
+// since returns the link's story from some time on.
+func (w *walker) since(from time.Time) string {
+	var story strings.Builder
+	for _, r := range w.sent() {
+		switch {
+		case w.schedule().Start(r.Window).Before(from):
+		case len(r.NoData) > 0:
+			story.WriteByte('?')
+		case len(r.Lines) > 0:
+			story.WriteByte('A')
+		default:
+			story.WriteByte('.')
+		}
+	}
+	return story.String()
+}
+
+func TestAWalkThatTakesMostOfItsIntervalFindsACut(t *testing.T) {
+	lengthy.Test(t)
+	for _, every := range []time.Duration{100 * time.Second, 5 * time.Minute, 15 * time.Minute} {
+		for _, stampsEnd := range []bool{false, true} {
+			t.Run(fmt.Sprint(every, stampsEnd), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := walker{bench: newBench(t, "", assignment(0, names(0, 1))), every: every, takes: every * 19 / 20, stampsEnd: stampsEnd}
+					w.walk(4)
+					from := time.Now()
+					if status := w.walk(4); status != http.StatusNoContent || strings.Trim(w.since(from), ".") != "" {
+						t.Errorf("the write got %d, and the healthy link reads %s", status, w.since(from))
+					}
+					w.cutAt = time.Now()
+					w.walk(1)
+					from = time.Now().Add(window)
+					if w.walk(3); strings.Trim(w.since(from), "A") != "" {
+						t.Errorf("the cut link reads %s", w.since(from))
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestMaxAgeReplacesThePaceAsTheBoundOnASamplesAge(t *testing.T) {
+	for _, c := range []struct {
+		maxAge, age time.Duration
+		story       string
+	}{
+		{0, 5 * time.Minute, `\?+`},
+		{10 * time.Minute, 5 * time.Minute, `\.+A+`},
+		{10 * time.Minute, 11 * time.Minute, `\?+`},
+		{20 * time.Second, 40 * time.Second, `\?+`},
+		{0, 40 * time.Second, `\.+A+`},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBenchWith(t, "", assignment(0, names(0, 1)), rules{"port_link_up": {MaxAge: c.maxAge}})
+			for poll := range 12 {
+				b.write("port,line=L0 link_up=%d %d", pick(poll < 6, 1, 0), time.Now().Add(-c.age).UnixMilli())
+				time.Sleep(window)
+			}
+			wantStory(t, b.sent(), 0, c.story)
+		})
+	}
+}
+
+func TestAnAgedSampleOutlastsARestart(t *testing.T) {
+	data, config := t.TempDir(), rules{"port_link_up": {MaxAge: time.Hour}}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		for poll := range 4 {
+			time.Sleep(window)
+			b.write("port,line=L0 link_up=%d %d", pick(poll < 3, 1, 0), time.Now().Add(-50*time.Minute).UnixMilli())
+		}
+		b.stop()
+		b = newBenchWith(t, data, assignment(0, names(0, 1)), config)
+		time.Sleep(window)
+		wantStory(t, b.sent(), 0, `A`)
+	})
+}
+
+// The poller stamps each walk's end, so the walk that was under way at the cut says that the link is up.
+func TestAnOverloadedPollerDoesNotPassALinkThatWasCutDuringItsWalk(t *testing.T) {
+	for _, quickPolls := range []int{0, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			w := walker{bench: newBench(t, "", assignment(0, names(0, 1))), every: time.Minute, takes: time.Second, stampsEnd: true}
+			w.walk(quickPolls)
+			w.every, w.takes = 8*time.Minute, 7*time.Minute
+			w.walk(pick(quickPolls == 0, 1, 0))
+			w.cutAt = time.Now().Add(2 * time.Minute)
+			w.walk(1)
+			w.wantExplained("L0", "overloaded")
+			if w.walk(2); strings.Contains(w.since(w.cutAt), ".") || !strings.Contains(w.since(w.cutAt), "A") {
+				t.Errorf("after %d quick polls, the cut link reads %s", quickPolls, w.since(w.cutAt))
+			}
+		})
+	}
+}
+
+// In one world each poll takes a second, and the link is cut just before one. In the other it takes seven minutes, is stamped
+// as it ends, and the link was cut as the one before began. The collector gets the same writes at the same times.
+// In between, the link is up in the first world and dead in the second.
+func TestLimitASteadyWalkThatIsStampedAtItsEndHidesACutUntilTheNext(t *testing.T) {
+	const every, slow = 8 * time.Minute, 7 * time.Minute
+	var stories []string
+	var dead []bool
+	for _, world := range []struct{ takes, cut time.Duration }{{time.Second, 5*every + slow - 2*time.Second}, {slow, 4*every + time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := walker{bench: newBench(t, "", assignment(0, names(0, 1))), every: every, takes: world.takes, stampsEnd: true}
+			began := time.Now()
+			w.cutAt = began.Add(world.cut)
+			time.Sleep(slow - world.takes)
+			w.walk(6)
+			stories, dead = append(stories, w.since(began)[:6*every/window-1]), append(dead, w.cutAt.Before(began.Add(5*every)))
+		})
+	}
+	if stories[0] != stories[1] || dead[0] == dead[1] || stories[0][5*every/window] != '.' {
+		t.Errorf("the worlds read\n%s\n%s\nand are dead before the last walk: %v", stories[0], stories[1], dead)
+	}
+}
