@@ -70,3 +70,25 @@ func TestARunningCollectorHoldsUpNoRenewal(t *testing.T) {
 		t.Errorf("a renewal would wait for ever: %v", err)
 	}
 }
+
+// NFS takes flock for a lock on the file's bytes, which needs a file that is open for writing. Some file systems have no locks.
+func TestNoCollectorPassesALockThatFails(t *testing.T) {
+	nfs := func(fd, how int) error {
+		if _, err := syscall.Write(fd, nil); err != nil {
+			return err
+		}
+		return syscall.Flock(fd, how)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		data := t.TempDir()
+		defer must.Get(lockDataWith(t.Context(), data, nfs))()
+		if _, err := lockDataWith(t.Context(), data, nfs); err == nil || !strings.Contains(err.Error(), "already running") {
+			t.Errorf("on NFS, the second gave %v", err)
+		}
+		for _, failure := range []error{syscall.EBADF, syscall.ENOLCK} {
+			if _, err := lockDataWith(t.Context(), data, func(int, int) error { return failure }); err == nil || !strings.Contains(err.Error(), "cannot lock") {
+				t.Errorf("with %v, the second gave %v", failure, err)
+			}
+		}
+	})
+}

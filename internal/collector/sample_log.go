@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -21,9 +22,6 @@ import (
 const (
 	// samplesFolder, in the data folder, has a file for each open window. Its name has the number of their format.
 	samplesFolder = "samples-1"
-	// syncPatience is how long a poller waits for the disk, in one write or in a run of them.
-	// To hold it up for longer would lose more samples than a power cut does.
-	syncPatience = time.Second / 2
 	// pageSamples is the most that one page has, which keeps the encoder's buffers small.
 	pageSamples = 512
 	// mostUnwritten bounds the samples that wait for a disk that hangs.
@@ -41,19 +39,28 @@ type sampleLog struct {
 	// Only write uses these. It reuses them, since a collector has so little room for garbage that any is costly.
 	spareSamples []loggedSample
 	spareFile    *sampleFile
-	// busy is by how much the disk's work has outlasted its rest of late. Its rest began at idleSince.
-	busy      time.Duration
-	idleSince time.Time
+	// ended has the paths of the files that have failed, by window. What they had synced before is still needed.
+	ended map[int64][]string
 
 	mu        sync.Mutex
 	unwritten []loggedSample
 	// reported is the last window that needs its samples no more.
 	reported int64
-	// next is closed once the unwritten samples are on the disk, and current once those before them are. Either may be nil.
-	next, current chan struct{}
-	// slow says that nobody waits for the disk, until it has time to spare again.
-	slow bool
-	sync func(*os.File) error
+	// next is the round that will write the unwritten samples, and current the last that has begun. Either may be nil.
+	next, current *round
+	// losses counts the times that samples were left off the disk, and failure says why the last were.
+	losses  int
+	failure error
+	sync    func(*os.File) error
+}
+
+// A round writes and syncs all the samples that have come since the last began.
+type round struct {
+	began time.Time // zero once it has ended
+	done  chan struct{}
+	// These are the log's at its end.
+	losses  int
+	failure error
 }
 
 type loggedSample struct {
@@ -69,8 +76,11 @@ type sampleFile struct {
 	encoder *gob.Encoder
 	numbers map[*feed.Series]int
 	page    samplePage
-	dirty   bool  // it has samples that are not synced
-	failure error // after which nothing is added, since pages make no sense without those before
+	dirty   bool // it has samples that are not synced
+	synced  bool // it has some that are
+	// failure ends the file. After a failed sync the system may have dropped some of it, though a later sync succeeds,
+	// and pages make no sense without those before.
+	failure error
 }
 
 // A samplePage has some samples, in columns. They refer to series by the order in which the file's pages have named them.
@@ -94,40 +104,82 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 	}
 	l, schedule := c.sampleLog, c.schedule()
 	c.take(samples, local, receipt, func(s *feed.Sample, at time.Time) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if s.Sum == nil && len(l.unwritten) < mostUnwritten { // The next run adds up its own totals.
-			l.unwritten = append(l.unwritten, loggedSample{s.Series, max(schedule.At(at), l.reported+1), at.UnixNano(), s.Value, s.Word})
-		}
-		if len(l.unwritten) == mostReused { // One write may have more than mostUnwritten.
-			l.wake()
-		}
+		l.add(loggedSample{s.Series, schedule.At(at), at.UnixNano(), testedValue(s), s.Word}, receipt)
 	})
-	receipt.Synced = l.await
 }
 
-// await returns once the samples so far are on the disk, unless that fails or is too slow.
-func (l *sampleLog) await() {
-	l.mu.Lock()
-	done, slow := l.current, l.slow
-	if len(l.unwritten) > 0 {
-		if l.next == nil {
-			l.next = make(chan struct{})
-		}
-		done = l.next
-		l.wake()
+// testedValue returns a taken sample's value. A sum of deltas is moved to go on from its series' last total, so the next run can take it as it is.
+func testedValue(s *feed.Sample) float64 {
+	if s.Sum == nil {
+		return s.Value
 	}
-	l.mu.Unlock()
-	if done == nil || slow {
+	return s.Value + s.Route.(*route).stream.Base()
+}
+
+// add queues a sample for the disk, and has the receipt of its write wait for it.
+func (l *sampleLog) add(s loggedSample, receipt *feed.Receipt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if receipt.Synced == nil {
+		receipt.Synced = l.awaiterLocked()
+	}
+	if len(l.unwritten) == mostUnwritten {
+		l.losses, l.failure = l.losses+1, errBacklog
 		return
 	}
-	select {
-	case <-done:
-	case <-time.After(syncPatience):
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.slow = true
+	s.window = max(s.window, l.reported+1)
+	l.unwritten = append(l.unwritten, s)
+	if len(l.unwritten) == mostReused { // One write may have more than mostUnwritten.
+		l.wake()
 	}
+}
+
+var errBacklog = errors.New("too many samples are waiting for the disk")
+
+// awaiterLocked returns a function that waits for the samples which are added from now until its first call.
+func (l *sampleLog) awaiterLocked() func() error {
+	losses := l.losses
+	last := sync.OnceValue(l.lastRound)
+	return func() error {
+		r := last()
+		select {
+		case <-r.done:
+		case <-time.After(l.patience()):
+		}
+		select {
+		case <-r.done:
+		default:
+			return feed.ErrSlowDisk
+		}
+		if r.losses > losses {
+			return r.failure
+		}
+		return nil
+	}
+}
+
+// lastRound returns the round after which all the samples so far have been written.
+func (l *sampleLog) lastRound() *round {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unwritten) == 0 && l.current != nil {
+		return l.current
+	}
+	if l.next == nil {
+		l.next = &round{done: make(chan struct{})}
+	}
+	l.wake()
+	return l.next
+}
+
+// patience is how long a write waits for the disk. One that hangs would hold up each write in turn, so they are then refused at once.
+func (l *sampleLog) patience() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current != nil && !l.current.began.IsZero() && time.Since(l.current.began) >= diskPatience {
+		return 0
+	}
+	return diskPatience
 }
 
 func newSampleLog(d disk) *sampleLog {
@@ -173,13 +225,17 @@ func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) er
 // keep writes the samples until ctx ends. The last run's files go once the samples that were taken from them are written again.
 func (l *sampleLog) keep(ctx context.Context, retaken []string, logger *slog.Logger) {
 	files, warning := map[int64]*sampleFile{}, rate.Sometimes{Interval: time.Minute}
-	err := errors.Join(os.MkdirAll(l.dir, 0o777), durable.SyncDir(filepath.Dir(l.dir)), l.write(files))
+	err := errors.Join(l.makeFolder(), l.write(files))
 	for _, path := range retaken {
-		err = errors.Join(err, os.RemoveAll(path))
+		if err == nil {
+			err = os.RemoveAll(path)
+		}
 	}
 	for err = errors.Join(err, durable.SyncDir(l.dir)); ctx.Err() == nil; err = l.write(files) {
 		if err != nil {
-			warning.Do(func() { logger.Error("cannot save the samples of open windows", "error", err) })
+			warning.Do(func() {
+				logger.Error("cannot save the samples of open windows, so pollers are told to retry", "error", err)
+			})
 		}
 		select {
 		case <-ctx.Done():
@@ -191,14 +247,19 @@ func (l *sampleLog) keep(ctx context.Context, retaken []string, logger *slog.Log
 	}
 }
 
+func (l *sampleLog) makeFolder() error {
+	return errors.Join(os.MkdirAll(l.dir, 0o777), durable.SyncDir(filepath.Dir(l.dir)))
+}
+
 func (l *sampleLog) clear() error { return os.RemoveAll(l.dir) }
 
 func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 	l.mu.Lock()
 	samples, reported := l.unwritten, l.reported
 	l.unwritten, l.spareSamples = l.spareSamples, nil
-	l.current, l.next = cmp.Or(l.next, make(chan struct{})), nil
-	syncFile, began, relisted := l.sync, time.Now(), false
+	l.current, l.next = cmp.Or(l.next, &round{done: make(chan struct{})}), nil
+	l.current.began = time.Now()
+	syncFile, relisted := l.sync, false
 	l.mu.Unlock()
 	for _, s := range samples {
 		if files[s.window] == nil {
@@ -210,19 +271,20 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 			files[s.window], relisted = file, true
 		}
 		if files[s.window].add(s); len(files[s.window].page.Series) == pageSamples {
-			err = cmp.Or(err, files[s.window].flush())
+			files[s.window].flush()
 		}
 	}
 	for window, f := range files {
-		if window <= reported {
-			err = errors.Join(err, f.Close(), os.Remove(f.Name()))
+		if f.dirty {
+			err = errors.Join(err, f.sync(syncFile))
+		}
+		if window <= reported || f.failure != nil {
+			l.end(window, f)
 			delete(files, window)
-			l.spareFile, relisted = f, true
-		} else if f.dirty {
-			err, f.dirty = errors.Join(err, f.flush(), syncFile(f.File)), false
 		}
 	}
-	if relisted { // A file that came back would have its faults reported twice.
+	removed, untidy := l.removeEnded(reported)
+	if relisted || removed { // A file that came back would have its faults reported twice.
 		err = errors.Join(err, durable.SyncDir(l.dir))
 	}
 	if clear(samples); cap(samples) <= mostReused {
@@ -230,16 +292,46 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	close(l.current)
-	l.busy, l.idleSince = min(max(0, l.busy-began.Sub(l.idleSince))+time.Since(began), 2*syncPatience), time.Now()
-	if l.slow = l.busy >= syncPatience; l.slow {
-		return errors.Join(err, errSlowDisk)
+	if err != nil {
+		l.losses, l.failure = l.losses+1, err
 	}
-	return err
+	l.current.began, l.current.losses, l.current.failure = time.Time{}, l.losses, l.failure
+	close(l.current.done)
+	return errors.Join(err, untidy)
+}
+
+// end closes a window's file. Any further samples go to another.
+func (l *sampleLog) end(window int64, f *sampleFile) {
+	f.Close() // What matters of it has been synced.
+	l.spareFile = f
+	if !f.synced && os.Remove(f.Name()) == nil { // A disk that keeps failing would get a file for each write.
+		return
+	}
+	if l.ended == nil {
+		l.ended = map[int64][]string{}
+	}
+	l.ended[window] = append(l.ended[window], f.Name())
+}
+
+func (l *sampleLog) removeEnded(reported int64) (removed bool, err error) {
+	for window, paths := range l.ended {
+		if window > reported {
+			continue
+		}
+		for _, path := range paths {
+			err = errors.Join(err, os.Remove(path))
+		}
+		delete(l.ended, window)
+		removed = true
+	}
+	return removed, err
 }
 
 func (l *sampleLog) create(window int64) (*sampleFile, error) {
 	file, err := os.CreateTemp(l.dir, strconv.FormatInt(window, 10)+"-") // The last run may have one for this window.
+	if errors.Is(err, fs.ErrNotExist) {                                  // The disk may have been full at the start.
+		err = errors.Join(err, l.makeFolder())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -253,11 +345,19 @@ func (p *samplePage) emptied() samplePage {
 	return samplePage{p.Subjects[:0], p.Names[:0], p.Series[:0], p.Times[:0], p.Values[:0], p.Words[:0]}
 }
 
-func (f *sampleFile) flush() error {
+func (f *sampleFile) flush() {
 	if f.failure == nil && len(f.page.Series) > 0 {
 		f.failure = f.encoder.Encode(&f.page)
 	}
 	f.page = f.page.emptied()
+}
+
+func (f *sampleFile) sync(syncFile func(*os.File) error) error {
+	f.flush()
+	if f.failure == nil {
+		f.failure = syncFile(f.File)
+	}
+	f.dirty, f.synced = false, f.synced || f.failure == nil
 	return f.failure
 }
 

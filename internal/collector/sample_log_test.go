@@ -7,13 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -99,52 +97,18 @@ func TestAWriteIsConfirmedOnlyOnceItIsSynced(t *testing.T) {
 	})
 }
 
-func TestADiskThatHangsHoldsUpOneWriteOnly(t *testing.T) {
-	data := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		b, freed := newBench(t, data, assignment(0, names(0, 1))), make(chan error)
-		defer close(freed)
-		b.onSync(func(*os.File) error { return <-freed })
-		began := time.Now()
-		for value := range 10 {
-			if code := b.write("noise,line=L0 db=%d", value); code != http.StatusNoContent || time.Since(began) != syncPatience {
-				t.Errorf("write %d got %d after %v", value, code, time.Since(began))
-			}
-		}
-	})
-}
-
-// Each sync is quick, but a poller that waited for them all would fall further behind in every window.
-func TestAPollerThatWritesOneSampleAtATimeKeepsUp(t *testing.T) {
-	data := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, data, assignment(0, names(0, 1)))
-		b.onSync(func(*os.File) error { time.Sleep(20 * time.Millisecond); return nil })
-		for range 3 {
-			began := time.Now()
-			for value := range 200 {
-				b.write("noise,line=L0 db=%d", value)
-			}
-			if took := time.Since(began); took > syncPatience {
-				t.Errorf("the writes took %v", took)
-			}
-			time.Sleep(window)
-		}
-	})
-}
-
 func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
 		synctest.Wait()
 		part := slices.Repeat([]feed.Sample{{Series: &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: &feed.Name{Metric: "noise_db"}}}}, pageSamples)
-		missing := 0
+		missing, receipt := 0, new(feed.Receipt)
 		for ; missing <= mostUnwritten; missing += len(part) {
-			loggingSink{b.Collector}.Take(part, false, new(feed.Receipt))
+			loggingSink{b.Collector}.Take(part, false, receipt)
 			synctest.Wait()
 		}
-		b.sampleLog.await()
+		must.Do(receipt.Synced())
 		for _, path := range must.Get(filepath.Glob(filepath.Join(data, samplesFolder, "*"))) {
 			readSamples(path, func(samples []feed.Sample) { missing -= len(samples) })
 		}
@@ -152,15 +116,4 @@ func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
 			t.Errorf("%d samples are missing", missing)
 		}
 	})
-}
-
-func TestKnownIssueASlowDiskLeavesConfirmedSamplesUnsynced(t *testing.T) {
-	data, unsynced := t.TempDir(), false
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, data, assignment(0, names(0, 1)))
-		var synced atomic.Bool
-		b.onSync(func(*os.File) error { time.Sleep(time.Second); synced.Store(true); return nil })
-		unsynced = b.write("link,line=L0 up=0") == http.StatusNoContent && !synced.Load()
-	})
-	knownbug.Shows(t, unsynced, "a write was confirmed before its sync")
 }

@@ -29,6 +29,11 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	for i := range samples {
 		s := &samples[i]
 		at := clusterTime(s.Time, now, skew, local)
+		if s.Time.IsZero() && !receipt.Dated.IsZero() {
+			at = receipt.Dated
+		} else if s.Time.IsZero() {
+			receipt.Dated = at
+		}
 		result := c.observe(s, at, uptime)
 		if c.tookState {
 			receipt.Keep, c.tookState = c.stateLog.keep, false

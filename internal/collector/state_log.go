@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 // A stateLog keeps the changes of state that the saved baselines lack. A sender never repeats a change that has been confirmed,
@@ -36,8 +37,6 @@ const (
 	// diskPatience is how long a write waits for the disk before it is told to retry.
 	diskPatience = 2 * time.Second
 )
-
-var errSlowDisk = errors.New("the disk is too slow")
 
 func withChecksum(row []byte) []byte {
 	return fmt.Appendf(nil, "%08x %s", crc32.Checksum(row, castagnoli), row)
@@ -106,13 +105,13 @@ func (l *stateLog) keep() error {
 	case l.turn <- struct{}{}:
 		go func() { result <- l.flush(); <-l.turn }()
 	case <-giveUp:
-		return errSlowDisk
+		return feed.ErrSlowDisk
 	}
 	select {
 	case err := <-result:
 		return err
 	case <-giveUp:
-		return errSlowDisk
+		return feed.ErrSlowDisk
 	}
 }
 

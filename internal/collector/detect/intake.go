@@ -64,6 +64,14 @@ func (st *Stream) Renewed() Stream {
 	return fresh
 }
 
+// Base returns what is added to the stream's values, if they are a total that the feed has summed.
+func (st *Stream) Base() float64 {
+	if st.odd == nil {
+		return 0
+	}
+	return st.odd.base
+}
+
 func (st *Stream) oddities() *oddities {
 	if st.odd == nil {
 		st.odd = new(oddities)

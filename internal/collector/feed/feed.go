@@ -10,6 +10,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -47,11 +48,16 @@ type Receipt struct {
 	Why  string
 	// Keep, if set, saves what the sender will not send again. The write is confirmed only if it succeeds.
 	Keep func() error
-	// Synced, if set, waits until the other samples are on the disk.
-	Synced func()
+	// Synced, if set, waits until the other samples are on the disk. After ErrSlowDisk they may yet get there, and it can be called again.
+	Synced func() error
+	// Dated is the time that the sink gave to samples with none. A write that is sent again begins with it, so they count once.
+	Dated time.Time
 	// Again says that a change of state was refused only for a time that may yet prove right, and found no room to wait.
 	Again bool
 }
+
+// ErrSlowDisk says that a write was not saved in the time for which its sender can be kept waiting.
+var ErrSlowDisk = errors.New("the disk is too slow")
 
 // A Problem is why part of a write yielded no sample.
 type Problem int

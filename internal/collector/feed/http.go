@@ -31,9 +31,10 @@ var errorCodes = map[int]string{
 var errNotReady = &refusal{http.StatusServiceUnavailable, "the collector has no assignment yet, or is stopping: retry"}
 
 type receiver struct {
-	sink       Sink
-	turns      turns
-	workspaces workspaces
+	sink        Sink
+	turns       turns
+	workspaces  workspaces
+	unconfirmed unconfirmed
 
 	parsing sync.Mutex // Bodies are read side by side, and parsed in turn.
 	batch   batch
@@ -60,7 +61,10 @@ func (rc *receiver) influx(_ http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return rc.refuseWhole(fmt.Errorf("precision %.20q: use ns, us, ms, s, m or h", precision))
 	}
-	_, err := rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) { parseInflux(body, unit, b) })
+	_, err := rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) parsed {
+		parseInflux(body, unit, b)
+		return parsed{}
+	})
 	return err
 }
 
@@ -76,8 +80,8 @@ func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
 		return rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType, fmt.Sprintf("content encoding %.40q: use snappy", encoding)})
 	}
-	var count written
-	receipt, err := rc.write(r, "snappy", func(body []byte, b *batch) { count = parse(body, b) })
+	receipt, err := rc.write(r, "snappy", func(body []byte, b *batch) parsed { return parsed{count: parse(body, b)} })
+	count := receipt.count
 	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(count.samples-receipt.Unwanted-receipt.Lost))
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
 	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
@@ -88,14 +92,14 @@ func (rc *receiver) remoteWrite(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch)) (Receipt, error) {
+func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *batch) parsed) (attempt, error) {
 	if !rc.sink.Ready() {
-		return Receipt{}, errNotReady
+		return attempt{}, errNotReady
 	}
 	from := SenderOf(r.RemoteAddr)
 	sender := rc.turns.take(from)
 	if sender == nil {
-		return Receipt{}, &refusal{http.StatusServiceUnavailable, "too many writes at once: retry"}
+		return attempt{}, &refusal{http.StatusServiceUnavailable, "too many writes at once: retry"}
 	}
 	defer rc.turns.end(from)
 	w := rc.workspaces.get()
@@ -103,27 +107,27 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 
 	body, err := w.body(r, encoding)
 	if err != nil {
-		return Receipt{}, rc.refuseWhole(err)
+		return attempt{}, rc.refuseWhole(err)
 	}
-	receipt, err := rc.parseInTurn(sender, func(b *batch) {
-		b.local = from.IsLoopback()
-		parse(body, b)
-	})
-	if receipt.Keep != nil {
-		if failure := receipt.Keep(); failure != nil {
-			return receipt, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("cannot save a change of state (%v): retry", failure)}
-		}
+	key := lazyKey(from, r.URL.RequestURI(), body)
+	this, taken := rc.unconfirmed.take(key)
+	if !taken {
+		this.Receipt, this.err = rc.parseInTurn(sender, func(b *batch) {
+			b.local, b.receipt.Dated = from.IsLoopback(), this.Dated
+			this.parsed = parse(body, b)
+		})
 	}
-	if receipt.Synced != nil {
-		receipt.Synced()
+	if failure := this.save(); failure != nil {
+		rc.unconfirmed.put(key(), this, errors.Is(failure, ErrSlowDisk))
+		return this, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("the samples are tested, but not saved (%v): retry", failure)}
 	}
-	if receipt.Again {
-		return receipt, &refusal{http.StatusServiceUnavailable, "a change of state is dated after the collector's clock, which no aggregator has confirmed yet: retry"}
+	if this.Again {
+		return this, &refusal{http.StatusServiceUnavailable, "a change of state is dated after the collector's clock, which no aggregator has confirmed yet: retry"}
 	}
 	if !rc.sink.Ready() {
-		return receipt, errNotReady
+		return this, errNotReady
 	}
-	return receipt, err
+	return this, this.err
 }
 
 func (rc *receiver) parseInTurn(sender *sender, parse func(*batch)) (Receipt, error) {

@@ -80,9 +80,11 @@ func (rc *receiver) export(r *http.Request) ([]byte, error) {
 		return nil, rc.refuseWhole(&refusal{http.StatusUnsupportedMediaType,
 			fmt.Sprintf("content type %.100q: send %s or %s", r.Header.Get("Content-Type"), protobuf, jsonType)})
 	}
-	var rejected tally
-	var unreadable error
-	receipt, err := rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) { rejected, unreadable = encoding.parse(body, b) })
+	receipt, err := rc.write(r, r.Header.Get("Content-Encoding"), func(body []byte, b *batch) (p parsed) {
+		p.rejected, p.unreadable = encoding.parse(body, b)
+		return p
+	})
+	rejected, unreadable := receipt.rejected, receipt.unreadable
 	if err != nil && !errors.Is(err, errPartial) {
 		return nil, err
 	}

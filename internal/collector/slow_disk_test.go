@@ -1,0 +1,93 @@
+package collector
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestASlowDiskConfirmsAWriteOnlyOnceItIsSyncedAndTestsItOnce(t *testing.T) {
+	for _, takes := range []time.Duration{time.Second, 5 * time.Second, 40 * time.Second} {
+		for _, stamped := range []bool{true, false} {
+			if !stamped && takes > 5*time.Second { // So late a repeat may be the next poll.
+				continue
+			}
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, data, assignment(0, names(0, 1)))
+				var synced atomic.Bool
+				b.onSync(func(*os.File) error { time.Sleep(takes); synced.Store(true); return nil })
+				point, began := "link,line=L0 up=0"+pick(stamped, fmt.Sprint(" ", time.Now().UnixMilli()), ""), time.Now()
+				status := b.write("%s", point)
+				for ; status == http.StatusServiceUnavailable && time.Since(began) < time.Minute; status = b.write("%s", point) {
+					time.Sleep(time.Second)
+				}
+				if status != http.StatusNoContent || !synced.Load() || time.Since(began) > takes+time.Second {
+					t.Errorf("a sync of %v: the write got %d after %v, and is synced: %v", takes, status, time.Since(began), synced.Load())
+				}
+				if tested := b.tally.of(taken) + b.tally.of(delayed); tested != 1 {
+					t.Errorf("a sync of %v: the sample was taken %d times", takes, tested)
+				}
+			})
+		}
+	}
+}
+
+func TestADiskThatHangsHoldsUpOneWriteOnlyAndHidesNoFault(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, freed := newBench(t, data, assignment(0, names(0, 1))), make(chan error)
+		defer close(freed)
+		b.onSync(func(*os.File) error { return <-freed })
+		for poll := range 10 {
+			began := time.Now()
+			status := b.write("port,line=L0 link_up=%d", pick(poll < 5, 1, 0))
+			if status != http.StatusServiceUnavailable || time.Since(began) != pick(poll == 0, diskPatience, 0) {
+				t.Errorf("write %d got %d after %v", poll, status, time.Since(began))
+			}
+			time.Sleep(window - time.Since(began))
+		}
+		wantStory(t, b.sent(), 0, `\.{5}A{5}`)
+	})
+}
+
+// After a failed sync, Linux drops the pages that it could not write, and the next sync succeeds.
+func TestAFailedSyncLosesNoSampleThatIsConfirmedBeforeOrAfterIt(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		syncs, sizes := 0, map[string]int64{}
+		b.onSync(func(f *os.File) error {
+			size := must.Get(f.Stat()).Size()
+			if syncs++; syncs != 2 {
+				sizes[f.Name()] = size
+				return nil
+			}
+			must.Get(f.WriteAt(make([]byte, size-sizes[f.Name()]), sizes[f.Name()]))
+			return syscall.EIO
+		})
+		var statuses []int
+		for _, value := range []int{1, 2, 2, 3} {
+			statuses = append(statuses, b.write("noise,line=L0 db=%d", value))
+			time.Sleep(time.Second)
+		}
+		var seconds []int
+		for _, path := range must.Get(filepath.Glob(filepath.Join(data, samplesFolder, "*"))) {
+			readSamples(path, func(samples []feed.Sample) { seconds = append(seconds, samples[0].Time.Second()) })
+		}
+		slices.Sort(seconds)
+		if !slices.Equal(statuses, []int{204, 503, 204, 204}) || !slices.Equal(seconds, []int{0, 1, 3}) {
+			t.Errorf("the writes got %v, and the disk has samples of the seconds %v", statuses, seconds)
+		}
+	})
+}
