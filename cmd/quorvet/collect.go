@@ -24,6 +24,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/join"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 type collectorCommand struct {
@@ -83,7 +84,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too, and delays no report.
 	seldom := rate.Sometimes{Interval: 100 * time.Second}
 	running, err := collector.New(collector.Config{
-		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), First: self.First, Logger: logger.With("collector", self.Name)},
+		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), First: self.First, Boot: clock.Boot, Logger: logger.With("collector", self.Name)},
 		Window: self.Schedule.Window, Test: test, LocalTest: c.Config != "", Version: version(), Data: data,
 		OnIdle: func() { seldom.Do(debug.FreeOSMemory) },
 	})

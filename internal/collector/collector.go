@@ -83,6 +83,7 @@ type Collector struct {
 	running      time.Time // since when, by the cluster's time
 	readings     []reading
 	skew         skew
+	stamps       stamps
 	generation   int32 // grows whenever the lines or the metric config change
 	configured   int32 // the generation that began with this metric config
 	tookState    bool  // the samples in hand include a state that is sent on change
@@ -142,7 +143,7 @@ func New(config Config) (*Collector, error) {
 	config.Uplink.OnAnchors, config.Uplink.Window = c.onAnchors, config.Window
 	config.Uplink.Why, config.Uplink.WarmsUp = c.reasons.find, true
 	if c.disk != "" {
-		config.Uplink.Graph = c.disk.graphs().Read
+		config.Uplink.Graph, config.Uplink.Owes = c.disk.graphs().Read, true
 	}
 	c.uplink = uplink.New(config.Uplink)
 	c.probing.Store(new(detect.ProbingOf(config.Test)))

@@ -106,16 +106,19 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	c.voidOldAddresses(r)
 	c.lineTable = r
+	var owed []wire.Report
 	if starting {
 		c.running = c.now()
-		c.detector.Open(a.Schedule().LastClosed(c.running)+1, a.Schedule().Lag)
-		c.restoreStates()
+		owed = c.openFirstLocked(a.Schedule().LastClosed(c.running) + 1)
 	}
 	last := a.Schedule().LastClosed(c.now())
 	c.memory.Accept(a, r.index, kept, slices.MaxFunc([]time.Time{a.Schedule().Start(last), c.running}, time.Time.Compare))
 	c.askForAnchors(last+1, c.news())
 	revised := c.revise()
 	c.mu.Unlock()
+	if starting {
+		c.sendOwed(owed)
+	}
 	for _, report := range revised {
 		c.send(report)
 	}

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -33,25 +32,32 @@ func TestACollectorThatIsBehindReportsUnderTheDutyOfTheWindow(t *testing.T) {
 	})
 }
 
-// outliersAfterRestart has a link down for part of one window, in which the collector restarts. A power cut leaves only the samples that were synced.
+const polledLink = `port,line=L0 ifOperStatus="%s"`
+
 func outliersAfterRestart(t *testing.T, crashes, powerCut bool, down time.Duration) (reported int) {
+	reported, _ = outliersAfterStop(t, polledLink, crashes, powerCut, down)
+	return reported
+}
+
+// outliersAfterStop has a link down for part of one window, in which the collector restarts. A power cut leaves only the samples that were synced.
+func outliersAfterStop(t *testing.T, point string, crashes, powerCut bool, down time.Duration) (reported int, late int64) {
 	folders := map[bool]string{false: t.TempDir(), true: t.TempDir()}
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 1))
 		b := newBench(t, folders[false], a)
 		for range 2 * warmUp / time.Second {
-			b.write("link,line=L0 up=1")
+			b.write(point, "UP")
 			time.Sleep(time.Second)
 		}
 		time.Sleep(time.Until(a.Schedule().End(a.Schedule().At(time.Now()))))
-		synced := fstest.MapFS{}
+		synced, open := fstest.MapFS{}, a.Schedule().At(time.Now())
 		b.onSync(func(f *os.File) error {
 			synced[filepath.Base(f.Name())] = &fstest.MapFile{Data: must.Get(os.ReadFile(f.Name()))}
 			return nil
 		})
 		for range 60 {
 			time.Sleep(window / 100)
-			b.write("link,line=L0 up=0")
+			b.write(point, "DOWN")
 		}
 		must.Do(os.CopyFS(folders[true], os.DirFS(folders[false])))
 		b.stop()
@@ -62,9 +68,9 @@ func outliersAfterRestart(t *testing.T, crashes, powerCut bool, down time.Durati
 		time.Sleep(down)
 		b = newBench(t, folders[crashes], a)
 		time.Sleep(window)
-		reported = len(b.sent()[0].Lines)
+		reported, late = len(b.sent()[0].Lines), b.sent()[0].Window-open
 	})
-	return reported
+	return reported, late
 }
 
 func TestACrashLosesNoSamplesOfTheOpenWindow(t *testing.T) {
@@ -83,8 +89,15 @@ func TestAPowerCutLosesNoSamplesOfTheOpenWindow(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACollectorThatIsDownForMinutesNeverReportsItsOpenWindow(t *testing.T) {
+func TestACollectorThatIsDownForMinutesReportsItsOpenWindow(t *testing.T) {
 	lengthy.Test(t)
-	reported := outliersAfterRestart(t, true, true, 2*time.Minute)
-	knownbug.Shows(t, reported == 0, "%d outliers are reported", reported)
+	for _, point := range []string{polledLink, `interface,line=L0 oper_status="%s"`} {
+		for _, crashes := range []bool{false, true} {
+			for _, down := range []time.Duration{75 * time.Second, 2 * time.Minute, 3 * time.Hour} {
+				if reported, late := outliersAfterStop(t, point, crashes, crashes, down); reported != 1 || late != 0 {
+					t.Errorf("%s, with a crash %v, down for %v: %d outliers are reported, %d windows late", point, crashes, down, reported, late)
+				}
+			}
+		}
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -64,7 +66,7 @@ type round struct {
 }
 
 type loggedSample struct {
-	series     *feed.Series
+	series     *feed.Series // nil for a change of state, which only gives its window a file
 	window, at int64
 	value      float64
 	word       string
@@ -104,6 +106,10 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 	}
 	l, schedule := c.sampleLog, c.schedule()
 	c.take(samples, local, receipt, func(s *feed.Sample, at time.Time) {
+		if s == nil {
+			l.add(loggedSample{window: schedule.At(at)}, receipt)
+			return
+		}
 		l.add(loggedSample{s.Series, schedule.At(at), at.UnixNano(), testedValue(s), s.Word}, receipt)
 	})
 }
@@ -304,7 +310,7 @@ func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
 func (l *sampleLog) end(window int64, f *sampleFile) {
 	f.Close() // What matters of it has been synced.
 	l.spareFile = f
-	if !f.synced && os.Remove(f.Name()) == nil { // A disk that keeps failing would get a file for each write.
+	if f.failure != nil && !f.synced && os.Remove(f.Name()) == nil { // A disk that keeps failing would get a file for each write.
 		return
 	}
 	if l.ended == nil {
@@ -363,6 +369,10 @@ func (f *sampleFile) sync(syncFile func(*os.File) error) error {
 
 func (f *sampleFile) add(s loggedSample) {
 	p := &f.page
+	if s.series == nil {
+		f.dirty = f.dirty || !f.synced
+		return
+	}
 	f.dirty = true
 	number, named := f.numbers[s.series]
 	if !named {
@@ -374,13 +384,22 @@ func (f *sampleFile) add(s loggedSample) {
 
 // retakeSamples passes to the test what the last run had taken when it crashed, and returns its files.
 func (c *Collector) retakeSamples() (paths []string) {
-	entries, _ := os.ReadDir(c.sampleLog.dir) // A clean stop leaves no folder.
-	for _, entry := range entries {
-		path := filepath.Join(c.sampleLog.dir, entry.Name())
-		readSamples(path, func(samples []feed.Sample) { loggingSink{c}.Take(samples, false, new(feed.Receipt)) })
-		paths = append(paths, path)
+	logged := c.sampleLog.loggedWindows()
+	for _, window := range slices.Sorted(maps.Keys(logged)) {
+		for _, path := range logged[window] {
+			paths = append(paths, path)
+			if !c.sampleLog.hasReported(window) {
+				readSamples(path, func(samples []feed.Sample) { loggingSink{c}.Take(samples, false, new(feed.Receipt)) })
+			}
+		}
 	}
 	return paths
+}
+
+func (l *sampleLog) hasReported(window int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return window <= l.reported
 }
 
 // readSamples reads a file's pages up to the first that a crash has cut short.

@@ -17,7 +17,7 @@ func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receip
 	c.take(samples, local, receipt, nil)
 }
 
-// take gives log, if that is set, each sample that waits for its window's close. States that are sent on change have a log of their own.
+// take gives log, if that is set, each sample that waits for its window's close. States that are sent on change have a log of their own, so it gets nil for those.
 func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receipt, log func(*feed.Sample, time.Time)) {
 	var counts [outcomeCount]int
 	var first [outcomeCount]*feed.Sample
@@ -25,6 +25,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
 	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
+	lag := c.lagLocked()
 	c.route(samples)
 	for i := range samples {
 		s := &samples[i]
@@ -33,13 +34,22 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 			at = receipt.Dated
 		} else if s.Time.IsZero() {
 			receipt.Dated = at
+		} else if lag > 0 && !local && now.Sub(at) > lag/2 {
+			at = at.Add(lag)
 		}
 		result := c.observe(s, at, uptime)
-		if c.tookState {
+		onChange := c.tookState
+		if onChange {
 			receipt.Keep, c.tookState = c.stateLog.keep, false
 			receipt.Again = !c.holdIfEarly(s, at, local, result) || receipt.Again
+			if log != nil && (result == taken || result == delayed) {
+				log(nil, at)
+			}
 		} else if log != nil && (result == taken || result == delayed) {
 			log(s, at)
+		}
+		if log != nil && !local && !onChange && !s.Time.IsZero() && i == len(samples)/2 {
+			c.stamps.note(at.Sub(now), result)
 		}
 		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
 			continue

@@ -117,6 +117,7 @@ func (c *Collector) adoptNext(ctx context.Context, giveUp <-chan time.Time) erro
 
 // learn does what the window before left for later.
 func (c *Collector) learn(window int64) {
+	c.followStamps()
 	c.mu.Lock()
 	c.detector.Learn()
 	c.takeEarlyStates()

@@ -23,6 +23,9 @@ type savedSamples struct {
 // samplesPerValue bounds what gob buffers at a time.
 const samplesPerValue = 4096
 
+// Waiting returns the open windows that have samples.
+func (d *Detector) Waiting() []int64 { return slices.Sorted(maps.Keys(d.buffer.open)) }
+
 func (d *Detector) encodeWaiting(encoder *gob.Encoder) error {
 	var saved savedSamples
 	for _, window := range slices.Sorted(maps.Keys(d.buffer.open)) {

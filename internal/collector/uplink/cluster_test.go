@@ -22,6 +22,8 @@ import (
 // A cluster is five scripted aggregators, a to e in order of preference, on in-memory connections.
 type cluster struct {
 	assignmentFile string
+	boot           func() (string, time.Duration)
+	owes           bool
 
 	spool  string
 	t      *testing.T
@@ -55,6 +57,8 @@ type node struct {
 	queue        time.Duration // for which every hello waits
 	ahead        time.Duration
 	transit      time.Duration // of a Status
+	approach     time.Duration // of what a Status answers
+	said         []int64       // the time in each Status, less the collector's own as it arrived
 	refuse       int           // the code for the next report
 	dials        int
 	hinted       []bool // whether each handshake was for a spare link
@@ -83,7 +87,7 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	if prepare != nil {
 		prepare(c)
 	}
-	c.uplink = New(Config{Credentials: c, Window: 10 * time.Second, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, OnAssignment: func(a *wire.Assignment) {
+	c.uplink = New(Config{Credentials: c, Window: 10 * time.Second, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, Boot: c.boot, Owes: c.owes, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	c.uplink.clock.slept = func() time.Duration { return time.Duration(c.slept.Load()) }
@@ -177,7 +181,9 @@ func (c *cluster) serve(n *node, config *tls.Config, raw net.Conn) {
 	status := func() {
 		c.waitWhileFrozen(n)
 		var s wire.Status
-		var transit time.Duration
+		var approach, transit time.Duration
+		c.locked(func() { approach = n.approach })
+		time.Sleep(approach)
 		var resumed []byte
 		c.locked(func() {
 			s = wire.Status{NowMS: time.Now().Add(n.ahead).UnixMilli(), Decided: c.decided, Revision: c.revision}
@@ -187,6 +193,7 @@ func (c *cluster) serve(n *node, config *tls.Config, raw net.Conn) {
 			n.statuses, transit, resumed = n.statuses+1, n.transit, c.resumed
 		})
 		time.Sleep(transit)
+		c.locked(func() { n.said = append(n.said, s.NowMS-time.Now().UnixMilli()) })
 		_, _ = conn.Write(slices.Concat(resumed, wire.Frame(wire.KindStatus, s.Encode())))
 	}
 	for status(); ; {

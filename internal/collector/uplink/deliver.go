@@ -128,7 +128,7 @@ func (u *Uplink) onRequest(l *link, window int64) {
 func (u *Uplink) onPull(l *link, window int64) {
 	var body []byte
 	l.pulled = 0
-	if p := u.find(window); p != nil && p.held {
+	if p := u.find(window); p != nil && p.held || p == nil && u.lastRun.owing {
 		l.pulled = window
 		return
 	} else if p != nil {

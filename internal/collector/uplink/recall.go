@@ -20,7 +20,7 @@ import (
 )
 
 // A collector that starts, and reaches no aggregator, recalls its last assignment. From then on it is like one that was cut off.
-// It has to guess the cluster's time from its machine's. The first prompt Status shows how wrong that was, and its reports are moved to their true windows.
+// It has to guess the cluster's time from its machine's, or from its pollers' stamps. The first prompt Status shows how wrong that was, and its reports are moved to their true windows.
 //
 // The file shows nothing that the key beside it could not fetch. It is deleted once the cluster refuses that key.
 
@@ -50,7 +50,8 @@ type savedAssignment struct {
 	Encoded []byte
 
 	assignment    *wire.Assignment
-	clockWentBack bool // since the last run
+	clockWentBack bool          // since the last run
+	leastOffset   time.Duration // of any guess, since the last run's times have passed
 	doubts        int
 	doubtedAt     time.Time
 }
@@ -78,11 +79,17 @@ func (u *Uplink) loadAssignment() {
 	}
 	// A power cut can reset the machine's clock, and no window may be reported twice.
 	times := []time.Time{u.clock.local().Add(saved.Skew), saved.At}
+	continued, clock, sameBoot := u.loadClock()
+	if sameBoot {
+		times[0] = continued
+	}
+	u.lastRun.guessed = clock.Guessed
 	if len(u.pending) > 0 {
 		times = append(times, saved.assignment.Schedule().Close(u.pending[len(u.pending)-1].window))
 	}
 	guess := slices.MaxFunc(times, time.Time.Compare)
-	saved.clockWentBack = guess.After(times[0])
+	saved.clockWentBack = guess.After(times[0]) || sameBoot && clock.WentBack
+	saved.leastOffset = slices.MaxFunc(times[1:], time.Time.Compare).Sub(u.clock.local())
 	u.clock.offset.Store(int64(guess.Sub(u.clock.local())))
 	u.saved, u.heard = &saved, saved.At
 	for _, p := range u.pending {
@@ -138,24 +145,70 @@ func (u *Uplink) guessedWrongBy(l *link, offset time.Duration) (int64, error) {
 	return least, nil
 }
 
+// Reguess moves a time that is still guessed, but not back into the last run, and reports whether it did. The reports of this run move with it.
+// Those of earlier runs stay, since they have followed the same pollers.
+func (u *Uplink) Reguess(by time.Duration) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	offset := time.Duration(u.clock.offset.Load()) + by
+	if u.saved == nil || u.clock.set || offset < u.saved.leastOffset {
+		return false
+	}
+	u.clock.offset.Store(int64(offset))
+	window := u.saved.assignment.Schedule().Window
+	shift := int64(by.Round(window) / window)
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
+		if !p.guessed || p.window <= u.lastRun.newest {
+			return false
+		}
+		p.move(shift)
+		return p.window <= u.lastRun.newest
+	})
+	u.misdated.Store(true)
+	u.spool.wake()
+	return true
+}
+
+// move dates a report so many windows later. A poller with a true clock has had its samples wait for the guessed windows,
+// so they may be older than they now seem, and the report passes no line.
+func (p *pending) move(shift int64) {
+	p.rewrite(func(report *wire.Report) { report.Window += shift })
+	p.retractPasses(func(string) bool { return true })
+	p.inherited = true // The collector knows it by its old window.
+}
+
 // redate moves the reports that were dated by the guess. It needs u.mu.
 func (u *Uplink) redate(shift int64) {
 	var last int64
+	u.lastRun.shift = shift
+	u.dropOutrun(shift)
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
-		if p.guessed && shift != 0 {
-			if lostSince := shift > 0 && u.saved.clockWentBack && !p.afterReset; !lostSince { // A reset does not reach back to earlier runs.
-				p.rewrite(func(report *wire.Report) { report.Window += shift })
-			}
-			// A poller with a true clock has had its samples wait for the guessed windows, so they may be older than they now seem.
-			p.retractPasses(func(string) bool { return true })
-			p.inherited = true // The collector knows it by its old window.
+		switch {
+		case !p.guessed || shift == 0:
+		case shift > 0 && u.saved.clockWentBack && !p.afterReset: // A reset does not reach back to earlier runs.
+			p.move(0)
+		default:
+			p.move(shift)
 		}
 		repeated := p.guessed && p.window <= last
 		p.guessed, last = false, max(last, p.window)
 		return repeated
 	})
-	u.misdated.Store(shift != 0 && u.Assignment() != nil)
+	if shift != 0 && u.Assignment() != nil {
+		u.misdated.Store(true)
+	}
 	u.spool.wake()
+}
+
+// dropOutrun drops the last run's reports on the windows that this run's are about to be moved into, since the cluster's time has been
+// set back. To overlap by one window takes only an error in rounding. It needs u.mu.
+func (u *Uplink) dropOutrun(shift int64) {
+	first := slices.IndexFunc(u.pending, func(p *pending) bool { return p.guessed && p.window > u.lastRun.newest })
+	if first < 0 {
+		return
+	}
+	from := u.pending[first].window + shift
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return !p.guessed && p.window > from })
 }
 
 // Guessing reports whether the caller's windows go by a time that no aggregator has confirmed.
@@ -173,13 +226,14 @@ func (u *Uplink) keepAssignment(ctx context.Context) {
 	warning, ticker := rate.Sometimes{Interval: time.Minute}, time.NewTicker(saveEvery)
 	defer ticker.Stop()
 	var written savedAssignment
+	var clock savedClock
 	for stopping := false; !stopping; {
 		select {
 		case <-ctx.Done():
 			stopping = true
 		case <-ticker.C:
 		}
-		if err := u.saveAssignment(&written); err != nil {
+		if err := errors.Join(u.saveAssignment(&written), u.saveClock(&clock)); err != nil {
 			warning.Do(func() { u.config.Logger.Error("cannot save the assignment for a restart in an outage", "error", err) })
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -81,11 +80,6 @@ func TestALateStatusConfirmsNoSlowClock(t *testing.T) {
 			t.Errorf("a Status of %v ago moved a report by %d windows, want %d", transit, moved, wrongBy)
 		}
 	}
-}
-
-func TestKnownIssueAWrongClockAndAPathThatStaysSlowMisdateReports(t *testing.T) {
-	moved := movedByALateStatus(t, 3, 10*time.Second, true)
-	knownbug.Shows(t, moved != 3, "the report is moved by %d windows, of 3", moved)
 }
 
 // movedByALateStatus returns by how many windows a report of an outage is moved, if the clock was wrongBy windows behind.
@@ -172,15 +166,36 @@ func TestADamagedAssignmentIsNotRecalled(t *testing.T) {
 // restartedTwice plays an outage with a restart at 100 s, at which a window is reported, and another at 1,000 s.
 // The machine's clock shows some times then. It returns by how many windows the report is misdated.
 func restartedTwice(t *testing.T, first, second time.Duration) (misdated int64) {
+	return restartedTwiceIn(t, [2]run{{"one", 100 * time.Second, first}, {"two", 1000 * time.Second, second}})
+}
+
+// A run starts in some boot of its machine, at a true time, with a clock that shows another.
+type run struct {
+	boot      string
+	at, shows time.Duration
+}
+
+// begin starts a run. Each boot's uptime counts from the start of the first run in it.
+func (r run) begin(c *cluster, first run) {
+	time.Sleep(r.shows)
+	booted := time.Now()
+	if r.boot == first.boot {
+		booted = booted.Add(first.at - r.at)
+	}
+	c.boot = func() (string, time.Duration) { return r.boot, time.Since(booted) }
+}
+
+func restartedTwiceIn(t *testing.T, runs [2]run) (misdated int64) {
+	first, second := runs[0], runs[1]
 	scene, window := afterARun(t, func(*testing.T, *cluster) {}), int64(0)
-	scenario(t, func(c *cluster) { scene(c); time.Sleep(first) }, func(_ *testing.T, c *cluster) {
+	scenario(t, func(c *cluster) { scene(c); first.begin(c, first) }, func(_ *testing.T, c *cluster) {
 		time.Sleep(time.Minute + 5*time.Second)
 		schedule := c.uplink.Assignment().Schedule()
-		window = schedule.LastClosed(time.Now().Add(100*time.Second - first))
+		window = schedule.LastClosed(time.Now().Add(first.at - first.shows))
 		c.send(schedule.LastClosed(c.uplink.Now()))
 	})
-	scenario(t, func(c *cluster) { scene(c); time.Sleep(second) }, func(_ *testing.T, c *cluster) {
-		c.locked(func() { c.nodes["a"].down, c.nodes["a"].ahead = false, 1000*time.Second-second })
+	scenario(t, func(c *cluster) { scene(c); second.begin(c, first) }, func(_ *testing.T, c *cluster) {
+		c.locked(func() { c.nodes["a"].down, c.nodes["a"].ahead = false, second.at-second.shows })
 		time.Sleep(10 * time.Second)
 		c.uplink.mu.Lock()
 		defer c.uplink.mu.Unlock()
@@ -197,7 +212,77 @@ func TestAClockThatIsResetMovesNoReportOfAnEarlierRun(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAClockThatJumpsBetweenTwoRestartsInAnOutageMisdatesReports(t *testing.T) {
-	by := restartedTwice(t, 100*time.Second, 1060*time.Second)
-	knownbug.Shows(t, by != 0, "the report is misdated by %d windows", by)
+func TestAClockThatJumpsBetweenTwoRestartsInOneBootMisdatesNoReport(t *testing.T) {
+	const s = time.Second
+	for _, shows := range [][2]time.Duration{{100, 1060}, {100, 940}, {100, 0}, {400, 1000}, {0, 1000}, {0, 5000}} {
+		if by := restartedTwiceIn(t, [2]run{{"one", 100 * s, shows[0] * s}, {"one", 1000 * s, shows[1] * s}}); by != 0 {
+			t.Errorf("with clocks at %d, the report is misdated by %d windows", shows, by)
+		}
+	}
+}
+
+// The machine boots twice in an outage, and no poller on another machine gives the time. Its clock shows 100 s and then 1,060 s, and the
+// second run hears that it is 60 s ahead. In one world it was as far ahead in the first run, and in the other it was right then.
+// The disk, the clock and the cluster's answers are the same, so the report gets the same window. Its true ones differ by six.
+func TestLimitAClockThatJumpsBetweenTwoBootsInAnOutageMisdatesReports(t *testing.T) {
+	const s = time.Second
+	second := run{"two", 1000 * s, 1060 * s}
+	alwaysAhead := restartedTwiceIn(t, [2]run{{"one", 40 * s, 100 * s}, second})
+	jumped := restartedTwiceIn(t, [2]run{{"one", 100 * s, 100 * s}, second})
+	if alwaysAhead != 0 || jumped != -6 {
+		t.Errorf("the report is misdated by %d windows in one world, and by %d in the other", alwaysAhead, jumped)
+	}
+}
+
+// Every exchange takes 10 s. In one world that is all on the way there, and the clock is two windows behind. In the other it is
+// all on the way back, and the clock is three behind. The same answers come at the same moments, and the report's true windows differ.
+func TestLimitAWrongClockAndAPathThatStaysSlowMisdateReports(t *testing.T) {
+	var moved []int64
+	var heard [][]int64
+	for _, world := range []struct{ there, back, behind time.Duration }{{10, 0, 20}, {0, 10, 30}} {
+		scenario(t, afterARun(t, func(*testing.T, *cluster) {}), func(_ *testing.T, c *cluster) {
+			window := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now())
+			c.send(window)
+			ahead, n := time.Until(c.uplink.Now())+world.behind*time.Second, c.nodes["a"]
+			c.locked(func() {
+				n.down, n.ahead, n.approach, n.transit = false, ahead, world.there*time.Second, world.back*time.Second
+			})
+			time.Sleep(3 * time.Minute)
+			c.uplink.mu.Lock()
+			moved = append(moved, c.uplink.pending[0].window-window)
+			c.uplink.mu.Unlock()
+			c.locked(func() { heard = append(heard, slices.Compact(slices.Clone(n.said))) })
+		})
+	}
+	if len(heard[0]) == 0 || !slices.Equal(heard[0], heard[1]) || !slices.Equal(moved, []int64{2, 2}) {
+		t.Errorf("it heard %v, and moved the report by %v windows", heard, moved)
+	}
+}
+
+// A cluster that hears that there is no such report stops waiting for it.
+func TestAPullWaitsForTheReportsThatTheLastRunOwes(t *testing.T) {
+	scenario(t, func(c *cluster) { c.owes = true }, func(_ *testing.T, c *cluster) {
+		window := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now())
+		c.tell("c", wire.WindowFrame(wire.KindPull, window-20))
+		c.uplink.SendOwed(wire.Report{Epoch: 1, Window: window - 20}, Silences{})
+		c.uplink.OwesNothing()
+		time.Sleep(time.Second)
+		c.wantWindows("c", window-20)
+	})
+}
+
+func TestAGuessFollowsPollersButNotIntoTheLastRunsTime(t *testing.T) {
+	scene := afterARun(t, func(*testing.T, *cluster) {})
+	scenario(t, func(c *cluster) { scene(c); time.Sleep(10 * time.Minute) }, func(t *testing.T, c *cluster) {
+		window := c.uplink.Assignment().Schedule().LastClosed(c.uplink.Now())
+		c.send(window)
+		if c.uplink.Reguess(-time.Hour) || !c.uplink.Reguess(-5*time.Minute) || !c.uplink.Misdated() || !c.uplink.Guessing() {
+			t.Error("it went back too far, or not at all")
+		}
+		c.locked(func() { c.nodes["a"].down = false }) // The pollers were wrong.
+		time.Sleep(10 * time.Second)
+		c.locked(func() { c.nodes["a"].windows = nil })
+		c.tell("a", wire.WindowFrame(wire.KindPull, window))
+		c.wantWindows("a", window)
+	})
 }

@@ -60,6 +60,10 @@ type Config struct {
 	Spool string
 	// AssignmentFile, if set, keeps the assignment for a start at which no aggregator answers.
 	AssignmentFile string
+	// Boot, if set, names this boot of the machine and says how long ago it was. A restart within one boot then needs no wall clock.
+	Boot func() (id string, uptime time.Duration)
+	// Owes says that the caller may have reports on its last run's windows. Until OwesNothing, no aggregator is told that a report is lacking.
+	Owes bool
 	// Dial opens TCP connections. Pass a [net.Dialer]'s DialContext to bind a source address.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -98,7 +102,8 @@ type Uplink struct {
 	behind       time.Time        // since when every Status has named an older revision than ours
 
 	saved    *savedAssignment // by the last run, until one is fetched
-	disowned bool             // the cluster has refused this collector since the last Status
+	lastRun  lastRun
+	disowned bool // the cluster has refused this collector since the last Status
 
 	search search
 
@@ -169,6 +174,10 @@ func New(config Config) *Uplink {
 	}
 	if config.Spool != "" {
 		u.loadSpool()
+	}
+	u.lastRun.owing = config.Owes
+	if len(u.pending) > 0 {
+		u.lastRun.newest = u.pending[len(u.pending)-1].window
 	}
 	if config.AssignmentFile != "" {
 		u.loadAssignment()
@@ -297,7 +306,7 @@ func (u *Uplink) submit(report *pending) {
 	if report.window <= u.decided || u.misdated.Load() {
 		return
 	}
-	report.guessed = u.saved != nil && !u.clock.set
+	report.guessed = u.saved != nil && !u.clock.set && (report.window > u.lastRun.newest || u.lastRun.guessed)
 	report.afterReset = report.guessed && u.saved.clockWentBack
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool {
 		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.

@@ -1,0 +1,100 @@
+package collector
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/memory"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// A run that stops has confirmed samples of windows that it never reports. After a short stop they count in the next run's first window.
+// After a long one they are too old for that, so the next run owes those windows their reports.
+
+// loggedWindows returns the paths of the last run's files of samples, by window.
+func (l *sampleLog) loggedWindows() map[int64][]string {
+	paths := map[int64][]string{}
+	if l == nil {
+		return paths
+	}
+	entries, _ := os.ReadDir(l.dir) // A clean stop leaves no folder.
+	for _, entry := range entries {
+		number, _, _ := strings.Cut(entry.Name(), "-")
+		window, _ := strconv.ParseInt(number, 10, 64) // A stray file has no samples.
+		paths[window] = append(paths[window], filepath.Join(l.dir, entry.Name()))
+	}
+	return paths
+}
+
+// openFirstLocked begins the run at a window, and returns the reports that it owes on earlier ones.
+func (c *Collector) openFirstLocked(first int64) (owed []wire.Report) {
+	schedule := c.lineTable.assignment.Schedule()
+	logged := c.sampleLog.loggedWindows()
+	windows := c.detector.Waiting()
+	for window := range logged {
+		windows = append(windows, window)
+	}
+	slices.Sort(windows)
+	windows = slices.DeleteFunc(slices.Compact(windows), func(window int64) bool {
+		return window <= 0 || schedule.Start(first).Sub(schedule.Start(window)) <= detect.MaxDelay
+	})
+	for i, window := range append(windows, first) {
+		c.detector.Open(window, schedule.Lag)
+		if i == 0 {
+			c.restoreStates()
+		}
+		if window == first {
+			break
+		}
+		c.sampleLog.drop(window)
+		for _, path := range logged[window] {
+			readSamples(path, c.observeLoggedLocked)
+		}
+		if report, found := c.clearFaultsLocked(window); found {
+			owed = append(owed, report)
+		}
+	}
+	return owed
+}
+
+func (c *Collector) observeLoggedLocked(samples []feed.Sample) {
+	c.route(samples)
+	for i := range samples {
+		c.observe(&samples[i], samples[i].Time, c.uptime())
+	}
+}
+
+// clearFaultsLocked closes a window of which the collector saw only a part. So it passes no line.
+func (c *Collector) clearFaultsLocked(window int64) (_ wire.Report, found bool) {
+	news := c.newsFor(window)
+	values := slices.Clone(c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), news))
+	for line, p := range values {
+		if !memory.ClearFault(p) {
+			values[line] = math.NaN()
+		}
+	}
+	duty := c.dutyFor(window)
+	findings := c.lineTable.findings(duty, values)
+	if len(findings.Lines) == 0 {
+		return wire.Report{}, false
+	}
+	c.keep(window, duty, values)
+	return wire.Report{Epoch: duty.Epoch, Window: window, Report: findings}, true
+}
+
+// sendOwed lets the uplink answer questions about past windows again.
+func (c *Collector) sendOwed(reports []wire.Report) {
+	for _, report := range reports {
+		if c.config.OnReport != nil {
+			c.config.OnReport(report)
+		}
+		c.uplink.SendOwed(report, c.probed(report.Window))
+	}
+	c.uplink.OwesNothing()
+}
