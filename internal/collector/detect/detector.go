@@ -9,7 +9,7 @@
 //   - intake.go finds its series, in the index that index.go keeps. state.go reads a state from a word or a label.
 //   - on_change.go holds a state that is sent only when it changes. dropped.go marks the line of a sample that cannot be tested.
 //   - sentinel.go knows the values that are no readings, and totals.go works out a prober's loss and delay from its totals.
-//   - buffer.go holds it until its window closes, then sorts it. doubled.go takes two values for one time.
+//   - buffer.go holds it until its window closes, then sorts it. slow_polls.go says how old it may be, and doubled.go takes two values for one time.
 //   - stragglers.go sets aside what is older than the last sample tested.
 //   - dead.go keeps a dead line's zeros from being learnt.
 //   - counter.go turns a counter's totals into rates, over the spans of span.go, which allow for stale polls.

@@ -24,10 +24,10 @@ import (
 // followed by those and their bindings in batches, and last any waiting samples. gob buffers a
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 // From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see reconfigure.go.
-// Version 9 only adds fields, which start from zero.
+// Versions 9 and 10 only add fields, which start from zero. Version 10 may have waiting samples that are over MaxDelay old.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 9
+	saveVersion = 10
 	saveBatch   = 128
 )
 

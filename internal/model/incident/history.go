@@ -62,14 +62,17 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	h.never = h.blind.always(h.never)
 }
 
-// measure notes the lines that have a verdict in a new window, and had one in the last. A single one shows no service:
-// a slow poller's first poll gives it, and the line is then blind until the second shows how long a poll stands.
+// measure notes the lines that have a verdict in a new window, and had one in the last. measureLone has the rest.
 func (h *history) measure(dark lineset.Bitmap) {
 	ids := h.issued[0]
 	lines := lineset.Select(ids, func(at int) uint64 {
 		return ^uint64(0) >> max(0, 64*at+64-ids) &^ (dark.Word(at) | h.dark(at) | h.measured.Word(at))
 	})
 	h.measured = append(h.measured, make(lineset.Bitmap, max(0, len(dark)-len(h.measured)))...)
+	h.addMeasured(lines)
+}
+
+func (h *history) addMeasured(lines lineset.Set) {
 	h.measured.Include(lines)
 	h.newlyMeasured = h.newlyMeasured.Union(lines)
 }

@@ -102,6 +102,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.separateSilenced()
 	t.place(Fault)
 	if w.Status == wire.Published {
+		t.measureLone(w.Warming)
 		t.resumePaused()
 		t.notePauses(w.Paused)
 		t.handOverRemnants()

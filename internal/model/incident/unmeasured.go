@@ -47,6 +47,24 @@ func (t *Tracker) placeUnmeasured(warming func(lineset.Set) lineset.Set) {
 	})
 }
 
+// measureLone takes the lines that have just lost their first verdict, after one window. A slow poller's first poll gives such a verdict,
+// since only its second shows how long a poll stands. So they count as having been measured unless their collectors are warming up on them.
+func (t *Tracker) measureLone(warming func(lineset.Set) lineset.Set) {
+	const asked = 8
+	h := &t.history
+	ids := h.issued[1]
+	lone := lineset.Select(ids, func(at int) uint64 {
+		existed := ^uint64(0) >> max(0, 64*at+64-ids)
+		return existed & h.dark(at) &^ (h.blind.word(at, 1) | h.undecided[1].Word(at) | h.measured.Word(at))
+	})
+	if len(lone) == 0 {
+		return
+	}
+	if sample := sampleOf(lone, asked); warming == nil || 2*warming(sample).Len() < sample.Len() {
+		h.addMeasured(lone)
+	}
+}
+
 // warmingUp returns the regions that are dark only because new lines are being learnt. It asks about a sample of each.
 // That can err, so the lines that are left unexplained must be well under half of the region.
 func (t *Tracker) warmingUp(regions map[site]*lineset.Set, warming func(lineset.Set) lineset.Set) map[site]bool {
