@@ -21,7 +21,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/folder"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -289,8 +288,8 @@ func TestNoStrategyOfLiarsBlindsANewCluster(t *testing.T) {
 	}
 }
 
-// Both honest members measure the same healthy levels, but one of them has lost its disk.
-func TestKnownIssueOneLiarKeepsLinesWithNoAnchorsBlind(t *testing.T) {
+// One of the two honest members has lost its disk. Until the quarantine the lines may be blind: see TestLimitOneLiarKeepsLinesWithNoAnchorsBlind.
+func TestLinesWithNoAnchorsAlertBesideALiarAndAreHealthyOnceItIsQuarantined(t *testing.T) {
 	lengthy.Test(t)
 	onPlot(t, 3, 1, true, always(floods), func(p *plot) {
 		all := lineNames(0, plotLines)
@@ -300,9 +299,7 @@ func TestKnownIssueOneLiarKeepsLinesWithNoAnchorsBlind(t *testing.T) {
 		p.start(p.honest[0])
 		p.skip(3)
 		p.outagesAlert(all[:3]...)
-		p.skip(29)
-		_, blind := p.next()
-		knownbug.Shows(p.t, len(blind) > 0, "%d healthy lines are blind after the warm-up", len(blind))
+		p.skip(30)
 		p.outagesAlert(all[3:6]...)
 		p.quarantine()
 		p.skip(renewal)
