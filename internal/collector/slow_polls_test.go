@@ -150,3 +150,16 @@ func TestLimitASteadyWalkThatIsStampedAtItsEndHidesACutUntilTheNext(t *testing.T
 		t.Errorf("the worlds read\n%s\n%s\nand are dead before the last walk: %v", stories[0], stories[1], dead)
 	}
 }
+
+func TestTwoAgedValuesForOneTimeAreBothJudged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for poll := range 6 {
+			stamp := time.Now().UnixMilli()
+			time.Sleep(90 * time.Second)
+			b.write("port,line=L0 link_up=1 %d\nport,line=L0 link_up=%d %[1]d", stamp, pick(poll < 5, 1, 0))
+			time.Sleep(window)
+		}
+		b.wantLast([]uint32{0}, nil)
+	})
+}

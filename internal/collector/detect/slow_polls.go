@@ -26,10 +26,10 @@ func (d *Detector) pastMaxAge(m *metric, at int64) bool {
 	return m.config.MaxAge > 0 && d.present()-at > int64(m.config.MaxAge)
 }
 
-// feedAged takes a sample that is over MaxDelay old. It counts only as its series' newest, and only once.
+// feedAged takes a sample that is over MaxDelay old. It counts only if its series has no newer one.
 func (d *Detector) feedAged(r ref, s stream.Sample) Outcome {
 	m, o := d.bound(r)
-	if s.Time <= o.Source.Newest.Time {
+	if s.Time < o.Source.Newest.Time {
 		return Late
 	}
 	pace, allowed := d.paceOfAged(r, s.Time), int64(m.config.MaxAge)
@@ -48,6 +48,9 @@ func (d *Detector) paceOfAged(r ref, at int64) int64 {
 	m, o := d.bound(r)
 	own, known := o.editRare(), d.knownPace(r)
 	previous := max(own.agedAt, o.Source.Newest.Time)
+	if at == own.agedAt && at == o.Source.Newest.Time { // Another of this poll has counted.
+		return max(known, own.agedGap)
+	}
 	if previous == 0 || at <= previous {
 		own.agedAt = max(own.agedAt, at)
 		return known
