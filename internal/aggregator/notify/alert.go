@@ -57,6 +57,12 @@ type labels struct {
 	Page     string            `json:"page,omitempty"`
 }
 
+func (l labels) byName() map[string]string {
+	return map[string]string{
+		"alertname": l.Name, "cluster": l.Cluster, "severity": string(l.Severity), "incident": l.Incident, "region": l.Region, "node": l.Node, "page": l.Page,
+	}
+}
+
 // noticeLabels name no incident for an outage. So the aggregators that raise one
 // without a leader, and the leader that later records it, raise one alert.
 func noticeLabels(cluster string, id incident.ID, n state.Notice) labels {

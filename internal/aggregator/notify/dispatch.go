@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"maps"
 	"net"
@@ -100,11 +101,19 @@ func (d *dispatch) contact() contact {
 	return contact{reports, awaited && time.Since(d.began) < resend, maps.Clone(d.turnedAway)}
 }
 
-// noteAttempt records how a post went. It cannot have arrived if it found no connection, or a proxy found no Alertmanager.
-func (d *dispatch) noteAttempt(alerts []alert, err error) {
+// cannotHaveArrived reports whether a post found no connection, or was refused whole. A 502 or 503 proves nothing:
+// a proxy gives those if Alertmanager dies before it answers, and Alertmanager itself when a post that goes on has taken too long.
+func cannotHaveArrived(err error) bool {
 	refused, _ := errors.AsType[refusal](err)
 	failed, _ := errors.AsType[*net.OpError](err)
-	away := failed != nil && failed.Op == "dial" || refused.status == http.StatusBadGateway || refused.status == http.StatusServiceUnavailable
+	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	unconnected := distrusted || failed != nil && (failed.Op == "dial" || failed.Op == "proxyconnect")
+	return unconnected || refused.status != 0 && refused.status < http.StatusInternalServerError && !invalid(err)
+}
+
+// noteAttempt records how a post went.
+func (d *dispatch) noteAttempt(alerts []alert, err error) {
+	away := cannotHaveArrived(err)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, a := range alerts {

@@ -1,7 +1,6 @@
 package notify_test
 
 import (
-	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -298,37 +296,6 @@ func TestAWitnessThatHasEndedAPageCannotEndItsRepeat(t *testing.T) {
 		c.Play(12, port...)
 		a.expectOpen(t, warning)
 	})
-}
-
-// Alertmanager lists the same alerts in both. After the crash, only firing again can end the page. After the restart, that is needless.
-func TestKnownIssueARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
-	t.Parallel()
-	for name, crashes := range map[string]bool{"a clean restart": false, "a crash before a slow pager has the end": true} {
-		t.Run(name, func(t *testing.T) {
-			delivering(t, func(t *testing.T, c *site, m *manager) {
-				c.Play(1, port...)
-				var open map[string]string
-				m.with(func() { open = maps.Clone(m.open) })
-				c.Must(t, acknowledgement(1))
-				if c.Play(3, port...); crashes {
-					m.with(func() { m.open = open })
-					m.crash()
-				} else {
-					m.restart()
-				}
-				c.Play(6, port...)
-				pages := 2
-				if !crashes {
-					m.with(func() {
-						pages = len(slices.DeleteFunc(slices.Clone(m.pages), func(name string) bool { return name != critical }))
-					})
-					knownbug.Shows(t, pages > 1, "an acknowledged fault has paged %d times", pages)
-				}
-				m.expect(t, nil, slices.Repeat([]string{critical}, min(pages, 2))...)
-				m.expectOpen(t, warning)
-			})
-		})
-	}
 }
 
 func TestANewLeaderHearsFromEveryAlertmanagerBeforeItFiresAnEndedPageAgain(t *testing.T) {

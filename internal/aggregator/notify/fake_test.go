@@ -4,14 +4,17 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,16 +50,20 @@ type managerSilence struct {
 	Matchers      []matcher
 }
 
+const stopped = -2
+
 // flush is the manual's group_interval.
 const flush = 10 * time.Second
 
 // manager stands in for one Alertmanager and its receivers. Like a real one, it tells
 // them of an alert unless it remembers having done so, and of an end only if it does.
 type manager struct {
-	mu       *sync.Mutex // shared by those of one network, which may share receivers
-	status   int         // 0 takes alerts, and -1 never answers
-	postOnly bool        // as behind a proxy that allows nothing else
-	limit    int         // on the alerts of one name, or 0
+	mu       *sync.Mutex  // shared by those of one network, which may share receivers
+	status   int          // 0 takes alerts, -1 never answers, and stopped takes no connection
+	anyway   bool         // it takes alerts though it answers with that status
+	quiet    [2]time.Time // its pager's muted hours
+	postOnly bool         // as behind a proxy that allows nothing else
+	limit    int          // on the alerts of one name, or 0
 	delay    time.Duration
 	behind   time.Duration // its clock's error; the times that it holds are by its own
 
@@ -90,6 +97,8 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var status int
 	switch m.with(func() { status = m.serve(answer, r) }); {
+	case status == stopped:
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	case status < 0:
 		<-r.Context().Done()
 		return nil, r.Context().Err()
@@ -102,6 +111,8 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	var answer any
 	switch call := r.Method + " " + strings.TrimPrefix(r.URL.Path, "/api/v2/"); {
+	case m.anyway && call == "POST alerts":
+		return max(m.take(r.Body), m.status)
 	case m.status != 0:
 		return m.status
 	case call == "POST alerts":
@@ -119,7 +130,7 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 	case call == "GET status" && m.run == "":
 		answer = map[string]string{"uptime": rand.Text()}
 	case call == "GET status":
-		answer = map[string]string{"uptime": m.run}
+		answer = map[string]any{"uptime": m.run, "config": map[string]string{"original": m.config()}}
 	case strings.HasPrefix(call, "DELETE silence/"):
 		m.silences = slices.DeleteFunc(m.silences, func(s managerSilence) bool { return call == "DELETE silence/"+s.ID })
 	default:
@@ -159,7 +170,7 @@ func (m *manager) take(body io.Reader) int {
 func (m *manager) notify() {
 	for _, key := range slices.Sorted(maps.Keys(m.alerts)) {
 		a := m.alerts[key]
-		switch muted, past := m.mutes(a), m.now().Add(-flush); {
+		switch muted, past := m.mutes(a) || m.inMutedHours(a), m.now().Add(-flush); {
 		case a.firing(m.now()) && !muted && !m.told[key]:
 			m.told[key], m.open[key], m.pages = true, a.name(), append(m.pages, a.name())
 		case !a.firing(past) && !a.UpdatedAt.After(past):
@@ -171,6 +182,18 @@ func (m *manager) notify() {
 	}
 }
 
+func (m *manager) config() string {
+	if m.quiet[0].IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(`{route: {group_interval: 10s, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet]}]},
+  time_intervals: [{name: quiet, time_intervals: [{times: [{start_time: %q, end_time: %q}]}]}]}`, m.quiet[0].UTC().Format("15:04"), m.quiet[1].UTC().Format("15:04"))
+}
+
+func (m *manager) inMutedHours(a alert) bool {
+	return a.Labels["severity"] == "critical" && !m.now().Before(m.quiet[0]) && m.now().Before(m.quiet[1])
+}
+
 func (m *manager) mutes(a alert) bool {
 	return slices.ContainsFunc(m.silences, func(s managerSilence) bool {
 		return !slices.ContainsFunc(s.Matchers, func(want matcher) bool { return a.Labels[want.Name] != want.Value })
@@ -178,7 +201,8 @@ func (m *manager) mutes(a alert) bool {
 }
 
 func (m *manager) firing() []alert {
-	return slices.DeleteFunc(slices.Collect(maps.Values(m.alerts)), func(a alert) bool { return !a.firing(m.now()) })
+	byKey := slices.SortedFunc(maps.Values(m.alerts), func(a, b alert) int { return strings.Compare(a.key(), b.key()) })
+	return slices.DeleteFunc(byKey, func(a alert) bool { return !a.firing(m.now()) })
 }
 
 // with runs f while no request is being served.

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -270,7 +269,7 @@ func TestAStrayLineKeepsNoPageFiringOnceTheOutageIsSilenced(t *testing.T) {
 func TestAPageThatCouldNotBeDeliveredIsSentLateUnlessSomeoneKnows(t *testing.T) {
 	for acknowledged, want := range map[bool][]string{false: {critical}, true: nil} {
 		delivering(t, func(t *testing.T, c *site, m *manager) {
-			m.answer(http.StatusBadGateway)
+			m.answer(stopped)
 			c.Play(8)
 			if c.Play(3, port...); acknowledged {
 				c.Must(t, acknowledgement(1))

@@ -67,7 +67,12 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	l := noticeLabels(p.cluster, s.ID, n)
 	n = p.witness(l, n)
-	if n.State == state.NoticeFiring && n.Severity == incident.Critical && len(n.Witnesses) == 0 && len(p.reports) == 0 && p.turnedAway[l] {
+	away, tried := p.turnedAway[l]
+	unwitnessed := len(n.Witnesses) == 0 && len(p.reports) == 0
+	switch {
+	case tried && !away:
+		n.Unsent = false
+	case away && unwitnessed && n.State == state.NoticeFiring && n.Severity == incident.Critical:
 		n.Unsent = true // It began before Alertmanager was known to be away.
 	}
 	// An acknowledgement that came and went between two looks calls for a new page too.
@@ -96,10 +101,10 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 func (p *planner) witness(l labels, n state.Notice) state.Notice {
 	first := len(n.Witnesses) == 0 && !n.Orphaned // No other run has paged, so these have nothing to make up for.
 	for _, r := range p.reports {
-		suppressed, listed := r.suppressed[l]
-		n.Heard = n.Heard || listed && !suppressed
+		reach, listed := r.reach[l]
+		n.Heard = n.Heard || reach.rings
 		switch witness := slices.Contains(n.Witnesses, r.run); {
-		case n.State == state.NoticeEnding && suppressed && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
+		case n.State == state.NoticeEnding && listed && !reach.ends && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
 			n.Orphaned = true
 		case n.State == state.NoticeEnding && witness && r.outlived[l]:

@@ -27,7 +27,7 @@ func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
 			s.taken, p.contact = maybe(), contact{connecting: maybe(), turnedAway: some()}
 			for _, run := range []string{"a", "b", "c"} {
 				if maybe() {
-					p.reports = append(p.reports, report{run: run, taken: some(), notified: some(), outlived: some(), dropped: some(), suppressed: some()})
+					p.reports = append(p.reports, report{run: run, taken: some(), notified: some(), outlived: some(), dropped: some(), reach: map[labels]reach{page: {maybe(), maybe()}}})
 				}
 			}
 			notices = planToRest(t, &p, s, notices)

@@ -16,35 +16,56 @@ import (
 
 // Other aggregators may be raising the same alert as a watchdog, so it never ends one, but leaves it to run out.
 // If Alertmanager restarts meanwhile, the alert is sent once more, or nothing would end its page.
+// The same goes while Alertmanager would pass on no end, as under one of its silences.
+
+// listAgain is how often a watchdog looks whether an alert that is yet to run out has been silenced.
+const listAgain = 5 * time.Second
 
 // raised is an alert that a run of Alertmanager has taken from the watchdog.
 type raised struct {
 	Alert alert  `json:"alert"`
 	Run   string `json:"run"`
+	// Heard is as in a state.Notice. Stuck says that it was heard, and that its end would have been lost when it was last listed.
+	Heard bool `json:"heard,omitempty"`
+	Stuck bool `json:"stuck,omitempty"`
 	at    time.Time
 }
 
 // raise delivers a watchdog's bulletin, and returns how soon to do so again.
 func (r *receiver) raise(ctx context.Context, b *bulletin) (next time.Duration, err error) {
-	if b.raised != nil {
-		if err := r.raiseOne(ctx, *b.raised); err != nil {
-			return 0, err
-		}
-	} else if len(r.raised.of(r.url)) == 0 {
+	switch {
+	case b.raised != nil:
+		err = r.raiseOne(ctx, *b.raised)
+	case len(r.raised.of(r.url)) == 0:
 		return lifetime, nil
-	} else if err := r.probe(ctx); err != nil {
-		return 0, err
-	} else {
-		r.run = r.identify(ctx)
+	default:
+		if err = r.probe(ctx); err == nil {
+			r.run = r.identify(ctx)
+		}
 	}
+	if err != nil {
+		return 0, err
+	}
+	shown, listErr := r.shown(ctx)
+	r.note(ctx, "listing alerts", listErr)
 	for _, earlier := range r.raised.of(r.url) {
-		if earlier.Run != r.run {
+		was := earlier
+		if at := slices.IndexFunc(shown, func(a shownAlert) bool { return a.Labels == earlier.Alert.Labels }); at >= 0 {
+			reach := r.reachOf(shown[at])
+			earlier.Heard = earlier.Heard || reach.rings
+			earlier.Stuck = earlier.Heard && !reach.ends
+		}
+		if earlier.Heard != was.Heard || earlier.Stuck != was.Stuck {
+			r.raised.replace(r.url, earlier.Alert.Labels, earlier)
+		}
+		switch {
+		case earlier.Run != r.run, earlier.Stuck && listErr == nil && time.Since(earlier.at) >= resend:
 			err = errors.Join(err, r.raiseOne(ctx, earlier.Alert))
-		} else if time.Since(earlier.at) > outageLifetime+settleTime {
+		case time.Since(earlier.at) > outageLifetime+settleTime:
 			r.raised.replace(r.url, earlier.Alert.Labels)
 		}
 	}
-	return resend + look, err
+	return listAgain, err
 }
 
 func (r *receiver) raiseOne(ctx context.Context, a alert) error {
@@ -54,7 +75,15 @@ func (r *receiver) raiseOne(ctx context.Context, a alert) error {
 	}
 	before := r.run
 	r.run = r.identify(ctx)
-	if r.raised.replace(r.url, a.Labels, raised{a, r.run, time.Now()}); r.run != before {
+	var now raised
+	for _, earlier := range r.raised.of(r.url) {
+		if earlier.Alert.Labels == a.Labels {
+			now = earlier
+		}
+	}
+	now.Alert, now.Run, now.at = a, r.run, time.Now()
+	r.raised.replace(r.url, a.Labels, now)
+	if r.run != before {
 		return r.send(ctx, []alert{a}) // It may have gone to the run before.
 	}
 	return nil
@@ -83,7 +112,8 @@ func (n *Notifier) loadRaised() *raisedAlerts {
 	}
 	for _, target := range n.Targets {
 		for _, earlier := range saved[target.String()] {
-			r.byURL[target.String()] = append(r.byURL[target.String()], raised{earlier.Alert, earlier.Run, time.Now()})
+			earlier.at = time.Now()
+			r.byURL[target.String()] = append(r.byURL[target.String()], earlier)
 		}
 	}
 	return r

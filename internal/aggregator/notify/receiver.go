@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/notify/routes"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -48,8 +49,8 @@ type report struct {
 	notified map[labels]bool // fired for notifyTime
 	outlived map[labels]bool // ended for settleTime
 	dropped  map[labels]bool // taken, and then not listed
-	// suppressed has each alert that it has listed, and whether that was then silenced or inhibited.
-	suppressed map[labels]bool
+	// reach has each alert that it has listed, as it last did.
+	reach map[labels]reach
 }
 
 func (r *report) equal(other *report) bool {
@@ -57,7 +58,7 @@ func (r *report) equal(other *report) bool {
 		return r == other
 	}
 	return r.run == other.run && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) &&
-		maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.suppressed, other.suppressed)
+		maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.reach, other.reach)
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
@@ -80,7 +81,9 @@ type receiver struct {
 	repeats int
 	// fired and ended have when this run was first told so of each alert. No alert is in both.
 	fired, ended map[labels]time.Time
-	suppressed   map[labels]bool
+	reach        map[labels]reach
+	config       string // as it last stated it
+	routes       *routes.Tree
 	migrated     bool
 }
 
@@ -144,7 +147,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	run := r.identify(ctx)
 	if run != r.run {
 		r.run, r.fired, r.ended, r.migrated = run, map[labels]time.Time{}, map[labels]time.Time{}, false
-		r.suppressed = map[labels]bool{}
+		r.reach = map[labels]reach{}
 		r.publish(&report{run: run})
 		return retry / 10, err // The alerts may have gone to the run before.
 	}
@@ -173,9 +176,9 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 		err = failure
 	}
 	r.remember(b, slices.Concat(live, again), ends)
-	r.noteSuppressed(b, shown)
+	r.noteReach(b, shown)
 
-	now := &report{run: run, taken: early.taken, suppressed: maps.Clone(r.suppressed)}
+	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach)}
 	var toNotify, toSettle time.Duration
 	now.notified, toNotify = older(r.fired, notifyTime)
 	now.outlived, toSettle = older(r.ended, settleTime)
@@ -189,10 +192,18 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 
 // identify names the present run of Alertmanager. Its start is only compared with itself, so its clock may be wrong.
 func (r *receiver) identify(ctx context.Context) string {
-	var status struct{ Uptime string }
+	var status struct {
+		Uptime string
+		Config struct{ Original string }
+	}
 	err := r.call(ctx, Request{Method: http.MethodGet, Path: "status"}, &status)
 	if r.note(ctx, "reading its start", err); status.Uptime == "" {
 		return r.unnamed
+	}
+	if config := status.Config.Original; config != r.config {
+		r.config = config
+		r.routes, err = routes.Parse(config)
+		r.note(ctx, "reading its muted hours", err)
 	}
 	if status.Uptime == r.started {
 		r.repeats++

@@ -37,7 +37,7 @@ func (m *manager) shown(ctx context.Context) (alerts []shownAlert, err error) {
 	return slices.DeleteFunc(alerts, func(a shownAlert) bool { return a.Labels.Cluster != m.cluster }), err
 }
 
-// strays returns an end for each alert that should not be firing, such as one that a restore has lost.
+// strays returns an end for each alert that should not be firing, such as one that a restore has lost, once that end would be passed on.
 // One that has arrived after its end is marked to have that sent again.
 func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 	states := r.latest.Load().states() // Another path may have delivered a newer bulletin than this one has.
@@ -49,7 +49,8 @@ func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 		if !a.fromLeader() {
 			continue
 		}
-		if delete(r.ended, a.Labels); states[a.Labels] == "" && !unconfirmed[a.Labels.Incident] {
+		delete(r.ended, a.Labels)
+		if states[a.Labels] == "" && !unconfirmed[a.Labels.Incident] && r.reachOf(a).ends {
 			a.EndsAt = slices.MaxFunc([]time.Time{a.StartsAt, a.UpdatedAt}, time.Time.Compare)
 			ends = append(ends, a.alert)
 		}
@@ -57,15 +58,29 @@ func (r *receiver) strays(shown []shownAlert) (ends []alert) {
 	return ends
 }
 
-// noteSuppressed remembers whether each alert was silenced or inhibited in Alertmanager, when that last listed it.
-// Such an alert reaches no receiver, so its time there starts afresh.
-func (r *receiver) noteSuppressed(b *bulletin, shown []shownAlert) {
+// reach is what Alertmanager passes on of an alert that it lists.
+type reach struct {
+	rings bool // it is neither silenced, inhibited nor in muted hours
+	ends  bool // that will still be so when its end would be passed on
+}
+
+func (r *receiver) reachOf(a shownAlert) reach {
+	suppressed := a.Status.State == "suppressed"
+	muted, mutedSoon := r.routes.Muted(a.Labels.byName(), r.Now())
+	return reach{rings: !suppressed && !muted, ends: !suppressed && !muted && !mutedSoon}
+}
+
+// noteReach remembers that of each alert. The time for which one has fired starts afresh while its end would be lost.
+func (r *receiver) noteReach(b *bulletin, shown []shownAlert) {
 	for _, a := range shown {
-		r.suppressed[a.Labels] = a.Status.State == "suppressed"
+		r.reach[a.Labels] = r.reachOf(a)
 	}
 	known := b.states()
-	maps.DeleteFunc(r.suppressed, func(l labels, _ bool) bool { return known[l] == "" })
-	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool { return r.suppressed[l] && b.heard[l] })
+	maps.DeleteFunc(r.reach, func(l labels, _ reach) bool { return known[l] == "" })
+	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool {
+		reach, listed := r.reach[l]
+		return listed && !reach.ends && b.heard[l]
+	})
 }
 
 // dropped returns the alerts that Alertmanager has just taken, and does not list. It does that at its limit for their name.

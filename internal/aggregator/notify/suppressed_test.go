@@ -1,11 +1,15 @@
 package notify_test
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func (m *manager) silenceIncident(number string) {
@@ -78,4 +82,95 @@ func (s *site) limitCommits(t *testing.T, left int) {
 		return s.Runner.Commit(ctx, command)
 	}
 	s.stop = s.Go(s.notifier.Lead)
+}
+
+// The muted hours last from the fifth minute to the fifteenth.
+func TestAPageThatEndsInMutedHoursEndsAtThePagerAfterThem(t *testing.T) {
+	lengthy.Test(t)
+	for _, story := range []struct {
+		fails, taken int
+		pages        []string
+	}{{3, 28, []string{critical}}, {3, 29, []string{critical}}, {3, 30, []string{critical}}, {29, 40, []string{critical}}, {3, 89, []string{critical}}, {40, 50, nil}} {
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			m.with(func() { m.quiet = [2]time.Time{time.Now().Add(5 * time.Minute), time.Now().Add(15 * time.Minute)} })
+			c.Play(story.fails - 1)
+			c.Play(story.taken-story.fails+1, port...)
+			c.Must(t, acknowledgement(1))
+			c.Play(10, port...)
+			c.failOver()
+			c.Play(90-story.taken, port...)
+			m.expect(t, nil, story.pages...)
+			m.expectOpen(t, warning)
+		})
+	}
+}
+
+func (m *manager) silencePages() {
+	m.with(func() { m.silences = []managerSilence{{Matchers: []matcher{{Name: "severity", Value: "critical"}}}} })
+}
+
+// The silence begins in the outage, or just after it. A leader that returns takes the page over, unless the watchdog was only cut off.
+func TestAWatchdogsPageThatIsSilencedInAlertmanagerEndsAfterThatSilence(t *testing.T) {
+	lengthy.Test(t)
+	for _, cutOff := range []bool{false, true} {
+		for _, silencedAfter := range []int{0, 2} {
+			delivering(t, func(t *testing.T, c *site, m *manager) {
+				var frozen atomic.Int64
+				c.Go(func(ctx context.Context) {
+					c.notifier.Watch(ctx, func(context.Context) int64 { return cmp.Or(frozen.Load(), c.Head().Latest) })
+				})
+				c.Play(3)
+				frozen.Store(c.Head().Latest)
+				if cutOff {
+					c.Play(12)
+				} else {
+					miss(t, c, 12)
+				}
+				frozen.Store(0)
+				c.Play(silencedAfter)
+				m.silencePages()
+				c.Play(60)
+				m.with(func() { m.silences = nil })
+				c.Play(20)
+				m.expect(t, nil, outage)
+				m.expectOpen(t)
+			})
+		}
+	}
+}
+
+func TestAWatchdogsPageThatAlertmanagerSilencedFromItsStartNeverRings(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.watch()
+		m.silencePages()
+		c.Play(3)
+		miss(t, c, 12)
+		c.Play(30)
+		m.with(func() { m.silences = nil })
+		c.Play(20)
+		m.expect(t, nil)
+	})
+}
+
+// rewriteNotices changes those of the first incident while no leader sends, as a restore or an upgrade does.
+func (s *site) rewriteNotices(t *testing.T, change func([]state.Notice) []state.Notice) {
+	s.stop()
+	outbox := must.Get(s.Outbox())
+	outbox.Notices[1] = change(outbox.Notices[1])
+	s.Must(t, (*state.SetNotices)(&outbox))
+	s.Play(20)
+	s.failOver()
+}
+
+func TestASilencedPageThatARestoreHasLostEndsAfterThatSilence(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		m.silencePages()
+		c.rewriteNotices(t, func([]state.Notice) []state.Notice { return nil })
+		c.Play(60)
+		m.with(func() { m.silences = nil })
+		c.Play(20)
+		m.expect(t, nil, critical)
+		m.expectOpen(t)
+	})
 }

@@ -27,7 +27,7 @@ func TestAClustersFirstAlertmanagerIsPagedOnlyForLiveIncidents(t *testing.T) {
 func TestAnIncidentThatKeptReturningHasOneLatePageUnlessSomeoneKnows(t *testing.T) {
 	for acknowledged, want := range map[bool][]string{false: {secondPage}, true: nil} {
 		delivering(t, func(t *testing.T, c *site, m *manager) {
-			m.answer(http.StatusBadGateway)
+			m.answer(stopped)
 			c.Play(8)
 			c.Play(3, port...)
 			c.Play(20)
@@ -48,7 +48,7 @@ func TestTheFirstPageThatFindsAlertmanagerAwayIsDroppedOnceAcknowledged(t *testi
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		c.Play(2)
 		time.Sleep(9 * time.Second)
-		m.answer(http.StatusBadGateway)
+		m.answer(stopped)
 		c.Play(3, port...)
 		c.Must(t, acknowledgement(1))
 		c.Play(3, port...)
@@ -70,4 +70,26 @@ func TestAPageOutlastsAMonthWithoutContact(t *testing.T) {
 		time.Sleep(time.Minute)
 		m.expectOpen(t, warning)
 	})
+}
+
+func TestAPageThatRangThoughItsPostFailedEndsAfterACrash(t *testing.T) {
+	for _, status := range []int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+		for _, failingSince := range []int{0, 4} {
+			delivering(t, func(t *testing.T, c *site, m *manager) {
+				c.Play(2)
+				time.Sleep(9 * time.Second)
+				m.with(func() { m.status, m.anyway = status, true })
+				c.Play(failingSince)
+				c.Play(3, port...)
+				m.expect(t, []string{critical}, critical)
+				m.with(func() { m.status, m.anyway = stopped, false })
+				m.crash()
+				c.Must(t, acknowledgement(1))
+				c.Play(3, port...)
+				m.answer(0)
+				c.Play(12, port...)
+				m.expectOpen(t, warning)
+			})
+		}
+	}
 }

@@ -45,9 +45,9 @@ type Notice struct {
 	Repages int `json:"repages,omitempty"`
 	// Witnesses name the runs of Alertmanager that have had it firing. A run lasts from one start to the next.
 	Witnesses []string `json:"witnesses,omitempty"`
-	// Unsent says that no Alertmanager has been within reach since it began.
+	// Unsent says that no Alertmanager can have had it.
 	Unsent bool `json:"unsent,omitempty"`
-	// Heard says that an Alertmanager has had it firing with no silence or inhibition, so a receiver may have it open.
+	// Heard says that an Alertmanager has had it firing with no silence, inhibition or muted hours, so a receiver may have it open.
 	Heard bool `json:"heard,omitempty"`
 	// Orphaned says that it has lost all its witnesses while it was ending.
 	Orphaned bool `json:"orphaned,omitempty"`

@@ -1,0 +1,152 @@
+// Package routes reads from an Alertmanager's config when it passes an alert on to nobody.
+//
+// A route can be muted at certain hours. Alertmanager then drops the ends of its alerts, and yet lists those as active.
+// Only its newer versions say that they are muted, but all show their config.
+package routes
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// defaultInterval is Alertmanager's group_interval.
+const defaultInterval = 5 * time.Minute
+
+// Tree is the routes of one config. A nil Tree mutes nothing.
+type Tree struct {
+	root  *route
+	hours map[string][]interval // by name
+}
+
+type route struct {
+	Matchers []matcher
+	Match    map[string]string
+	MatchRE  map[string]pattern `yaml:"match_re"`
+	Continue bool
+	Mute     []string `yaml:"mute_time_intervals"`
+	Active   []string `yaml:"active_time_intervals"`
+	Interval string   `yaml:"group_interval"`
+	Routes   []*route
+}
+
+// Parse takes a config as Alertmanager's status gives it, in which every value has one spelling.
+func Parse(config string) (*Tree, error) {
+	type named struct {
+		Name      string
+		Intervals []interval `yaml:"time_intervals"`
+	}
+	var hours struct {
+		Current []named `yaml:"time_intervals"`
+		Former  []named `yaml:"mute_time_intervals"`
+	}
+	if err := yaml.Unmarshal([]byte(config), &hours); err != nil || len(hours.Current)+len(hours.Former) == 0 {
+		return nil, err
+	}
+	var top struct{ Route *route }
+	if err := yaml.Unmarshal([]byte(config), &top); err != nil || top.Route == nil {
+		return nil, err
+	}
+	t := &Tree{root: top.Route, hours: map[string][]interval{}}
+	for _, n := range slices.Concat(hours.Current, hours.Former) {
+		t.hours[n.Name] = n.Intervals
+	}
+	return t, nil
+}
+
+// Muted reports whether all the routes of an alert are muted at a time, and whether they are by their next notifications.
+func (t *Tree) Muted(labels map[string]string, at time.Time) (now, soon bool) {
+	if t == nil {
+		return false, false
+	}
+	now, soon = true, true
+	t.root.visit(labels, defaultInterval, func(r *route, interval time.Duration) {
+		now, soon = now && t.mutes(r, at), soon && t.mutes(r, at.Add(interval))
+	})
+	return now, soon
+}
+
+func (t *Tree) mutes(r *route, at time.Time) bool {
+	within := func(name string) bool {
+		return slices.ContainsFunc(t.hours[name], func(i interval) bool { return i.has(at) })
+	}
+	return slices.ContainsFunc(r.Mute, within) || len(r.Active) > 0 && !slices.ContainsFunc(r.Active, within)
+}
+
+// visit calls take for the deepest routes that match an alert, from one that does.
+func (r *route) visit(labels map[string]string, interval time.Duration, take func(*route, time.Duration)) {
+	if own, err := time.ParseDuration(r.Interval); err == nil {
+		interval = own
+	}
+	taken := false
+	for _, child := range r.Routes {
+		if child == nil || !child.matches(labels) {
+			continue
+		}
+		child.visit(labels, interval, take)
+		taken = true
+		if !child.Continue {
+			break
+		}
+	}
+	if !taken {
+		take(r, interval)
+	}
+}
+
+func (r *route) matches(labels map[string]string) bool {
+	for name, value := range r.Match {
+		if labels[name] != value {
+			return false
+		}
+	}
+	for name, p := range r.MatchRE {
+		if !p.matches(labels[name]) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.Matchers, func(m matcher) bool { return m.value.matches(labels[m.name]) == m.negated })
+}
+
+// pattern must match the whole of a value.
+type pattern struct{ whole *regexp.Regexp }
+
+func (p *pattern) UnmarshalText(text []byte) (err error) {
+	p.whole, err = regexp.Compile("^(?:" + string(text) + ")$")
+	return err
+}
+
+func (p pattern) matches(value string) bool {
+	return p.whole == nil && value == "" || p.whole != nil && p.whole.MatchString(value)
+}
+
+type matcher struct {
+	name    string
+	value   pattern
+	negated bool
+}
+
+var matcherParts = regexp.MustCompile(`(?s)^(".*?"|[^=!]+)(=~|!~|!=|=)(".*")$`)
+
+func (m *matcher) UnmarshalText(text []byte) error {
+	parts := matcherParts.FindStringSubmatch(string(text))
+	if parts == nil {
+		return fmt.Errorf("%q is no matcher", text)
+	}
+	name, operator := parts[1], parts[2]
+	quotedName, _ := strconv.Unquote(name) // Most names have no quotes.
+	value, err := strconv.Unquote(parts[3])
+	if err != nil {
+		return fmt.Errorf("the matcher %q: %w", text, err)
+	}
+	if operator == "=" || operator == "!=" {
+		value = regexp.QuoteMeta(value)
+	}
+	m.name, m.negated = cmp.Or(quotedName, name), operator[0] == '!'
+	return m.value.UnmarshalText([]byte(value))
+}

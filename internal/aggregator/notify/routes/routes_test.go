@@ -1,0 +1,87 @@
+package routes_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/notify/routes"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// The spelling is that of Alertmanager 0.25's status.
+const config = `
+route:
+  receiver: tickets
+  group_interval: 1m30s
+  routes:
+  - matchers: ['region="both"']
+    continue: true
+  - matchers:
+    - incident!~"1|2"
+    - node!="a b"
+    - page=""
+    - region=~"no.*\\d|both"
+    - severity="critical"
+    mute_time_intervals: [nights]
+    routes:
+    - match: {node: x}
+      match_re: {region: north1|south}
+      active_time_intervals: [month-end]
+      group_interval: 10s
+mute_time_intervals:
+- name: month-end
+  time_intervals:
+  - {days_of_month: ['-3:-1'], months: ["1:3", "12"], years: ['2000:2200']}
+time_intervals:
+- name: nights
+  time_intervals:
+  - times: [{start_time: "22:00", end_time: "24:00"}]
+    weekdays: ['monday:friday', sunday]
+    location: Europe/Berlin
+`
+
+func TestAnAlertIsMutedWhileAllItsRoutesAre(t *testing.T) {
+	tree := must.Get(routes.Parse(config))
+	const night = "2027-01-11 21:00:00" // on a Monday, and 22:00 in Berlin
+	for _, test := range []struct {
+		label, value, at string
+		now, soon        bool
+	}{
+		{"", "", night, true, true},
+		{"", "", "2027-01-11 20:58:29", false, false},
+		{"", "", "2027-01-11 20:58:30", false, true},
+		{"", "", "2027-01-11 22:59:59", true, false},
+		{"", "", "2027-01-09 21:00:00", false, false},
+		{"", "", "2027-07-12 20:00:00", true, true},
+		{"incident", "2", night, false, false},
+		{"incident", "12", night, true, true},
+		{"node", "a b", night, false, false},
+		{"page", "2", night, false, false},
+		{"region", "north", night, false, false},
+		{"region", "both", night, false, false},
+		{"severity", "warning", night, false, false},
+		{"node", "x", "2027-02-25 23:59:49", true, true},
+		{"node", "x", "2027-02-26 21:00:00", false, false},
+		{"node", "x", "2027-04-30 12:00:00", true, true},
+	} {
+		labels := map[string]string{"severity": "critical", "region": "north1", "incident": "3"}
+		labels[test.label] = test.value
+		if now, soon := tree.Muted(labels, must.Get(time.Parse(time.DateTime, test.at))); now != test.now || soon != test.soon {
+			t.Errorf("%+v: muted now %t, and soon %t", test, now, soon)
+		}
+	}
+}
+
+func TestAConfigThatCannotBeReadMutesNothing(t *testing.T) {
+	const hours = "time_intervals: [{name: a, time_intervals: [{}]}]\n"
+	for text, fails := range map[string]bool{
+		"": false, "route: {mute_time_intervals: [a]}": false, hours: false, hours + "route: {routes: [null]}": false, "\t[": true,
+		hours + `route: {routes: [{matchers: ['a=~"("']}]}`: true, hours + "route: {routes: [{matchers: [a]}]}": true,
+		"time_intervals: [{time_intervals: [{location: Nowhere}]}]": true, "time_intervals: [{time_intervals: [{years: [soon]}]}]": true,
+	} {
+		tree, err := routes.Parse(text)
+		if muted, _ := tree.Muted(nil, time.Now()); muted || (err != nil) != fails {
+			t.Errorf("%q: muted %t, %v", text, muted, err)
+		}
+	}
+}
