@@ -28,10 +28,11 @@ type row struct {
 	order             int
 }
 
-const heading = "kind\tpoll\tfalse incidents\t(seen)\tfalse lines\tblind lines\tmissed\t(seen)\tmedian delay\tfault healthy\tfault blind\tFDP"
+const heading = "kind\tpoll\tfalse incidents\t(seen)\tfalse lines\tblind lines\tmissed\t(seen)\tmedian delay\tfault healthy\tfault blind\tFDP\tsmall p"
 
 const legend = `For each million lines of the whole network: false incidents and missed faults a day, and the healthy lines that alert or are blind at any moment.
-"fault healthy" and "fault blind" are shares of the faults' time. A row's FDP is of its committee alone, and the total's is of the whole network.`
+"fault healthy" and "fault blind" are shares of the faults' time. A row's FDP is of its committee alone, and the total's is of the whole network.
+"small p" is how often a polled member's healthy p-values are at most t, over t, at the worst t from 1e-3 to 1e-6. It should be under 1.`
 
 // figures are what one or more rows mean for a million lines.
 type figures struct {
@@ -41,6 +42,8 @@ type figures struct {
 	faults, delay, hidden, unsure, found float64
 	// alerting is how many faulty lines alert at any moment.
 	alerting, fdp float64
+	// small is the most times that a level of p was passed more often than its size. Over 1 is invalid.
+	small float64
 }
 
 func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }
@@ -61,13 +64,16 @@ func (f *figures) add(r row) {
 	}
 	f.alerting += r.FaultsADay * share(t.Ill-t.Hidden-t.Unsure, t.Faults) / float64(day/window)
 	f.fdp = t.FDP
+	for i, count := range t.Small {
+		f.small = max(f.small, share(count, t.Well)/levels[i])
+	}
 }
 
 func (f figures) cells() []string {
 	return []string{
 		rounded(f.incidents), strconv.Itoa(f.seenIncidents), rounded(f.falseLines), rounded(f.blindLines),
 		rounded(f.missed), fmt.Sprintf("%d/%d", f.seenMissed, f.seenFaults), inUnit(f.delay/f.found, "s"),
-		inUnit(100*f.hidden/f.faults, "%"), inUnit(100*f.unsure/f.faults, "%"), inUnit(100*f.fdp, "%"),
+		inUnit(100*f.hidden/f.faults, "%"), inUnit(100*f.unsure/f.faults, "%"), inUnit(100*f.fdp, "%"), rounded(f.small),
 	}
 }
 

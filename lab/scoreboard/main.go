@@ -67,7 +67,7 @@ type options struct {
 	Liars   []liars         `enum:"none,hide,frame" help:"What 10 of the 21 members do: none lie, they hide faults, or they frame every line."`
 	Save    string          `placeholder:"FILE" help:"Keep the results, for --against."`
 	Against string          `type:"existingfile" placeholder:"FILE" help:"Print what differs from the results that another build saved, with the same options."`
-	Events  bool            `help:"List each false incident and missed fault."`
+	Events  bool            `help:"List each false incident, missed fault and small healthy p-value."`
 	Trace   *int            `placeholder:"LINE" help:"Print one polled line's samples and p-values. Choose one kind and one poll."`
 }
 

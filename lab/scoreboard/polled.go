@@ -46,8 +46,9 @@ func (r run) runPolled(sorts []liars) []*tally {
 	for now := window; now <= end; now += window {
 		c.send(now)
 		honest, before = nil, honest
+		var values []float64
 		for _, d := range c.detectors {
-			values := d.Close(start.Add(now).UnixNano()/int64(window) - 1)
+			values = d.Close(start.Add(now).UnixNano()/int64(window) - 1)
 			r.trace.verdict(now, d, values)
 			honest = append(honest, benches[0].amid.Report(values))
 		}
@@ -55,6 +56,7 @@ func (r run) runPolled(sorts []liars) []*tally {
 		for _, b := range benches {
 			if now > from {
 				b.judge(now, honest, changed)
+				b.score.addValues(now, values)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,7 +38,12 @@ type tally struct {
 	Delays []float64
 	// FDP is the mean share of a window's alerts that were false, where the committee is the whole network.
 	FDP float64
+	// Small counts the Well windows in which one member's p-value was at most each of the levels.
+	Small [len(levels)]int
 }
+
+// levels are those at which healthy p-values are checked. A valid test passes each in at most that share of its windows.
+var levels = [...]float64{1e-3, 1e-4, 1e-5, 1e-6}
 
 // A score follows the verdicts of a run.
 type score struct {
@@ -52,6 +58,10 @@ type scoredLine struct {
 	truth     // without the faults that are over
 	found     bool
 	alertedAt time.Duration
+}
+
+func (l *scoredLine) wellAt(closed time.Duration) bool {
+	return len(l.faults) == 0 || closed <= l.faults[0].from
 }
 
 func newScore(truths []truth, from time.Duration, log func(line int, at time.Duration, what string)) *score {
@@ -73,7 +83,7 @@ func (s *score) add(closed time.Duration, verdicts, alone []jury.Verdict) {
 		if len(l.faults) > 0 && closed-window > l.faults[0].excusedUntil {
 			s.endFault(i)
 		}
-		well := len(l.faults) == 0 || closed <= l.faults[0].from
+		well := l.wellAt(closed)
 		if alone[i] == jury.Alert {
 			alerts++
 			if well {
@@ -93,6 +103,21 @@ func (s *score) add(closed time.Duration, verdicts, alone []jury.Verdict) {
 	}
 	s.windows++
 	s.FDP += float64(wrong) / float64(max(alerts, 1))
+}
+
+// addValues takes one member's p-values for the window that was added last.
+func (s *score) addValues(closed time.Duration, values []float64) {
+	for line, p := range values {
+		if l := &s.lines[line]; !(p <= levels[0]) || l.neighbour || !l.wellAt(closed) {
+			continue
+		}
+		for i, level := range levels {
+			if p <= level {
+				s.Small[i]++
+			}
+		}
+		s.log(line, closed, fmt.Sprintf("healthy p of %.0e", p))
+	}
 }
 
 func (s *score) addWell(line int, closed time.Duration, verdict jury.Verdict) {
