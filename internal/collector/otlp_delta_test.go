@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -394,19 +393,48 @@ func TestDeltasThatStartAMomentLateAreCounted(t *testing.T) {
 	}
 }
 
+// One sender restarts at each poll, and takes just one poll to do so. Its first delta has the device's whole total.
+// The other is of a line with a flood of errors, which must alert, and loses every second write.
+func TestLimitASenderOfDeltasWhoseRestartsKeepItsBeatLooksLikeAFloodOfErrors(t *testing.T) {
+	t.Parallel()
+	var writes [2][]string
+	for world, restarts := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSumSender(t, "", "crc.errors")
+			s.run(60)
+			totals := s.totals
+			s.count = func(line int) int { return totals[line] }
+			for range 8 {
+				if restarts {
+					time.Sleep(window)
+				} else {
+					s.next()
+				}
+				writes[world] = append(writes[world], s.next())
+				s.deliver(writes[world][len(writes[world])-1])
+			}
+			wantStory(t, s.sent()[60:], 1, `.*A.*`)
+		})
+	}
+	if !slices.Equal(writes[0], writes[1]) {
+		t.Error("the two senders wrote different points")
+	}
+}
+
 // Each restart takes just one poll, and its first delta has the device's whole total.
-func TestKnownIssueASenderOfDeltasWhoseRestartsKeepItsBeatAlerts(t *testing.T) {
+func TestASenderOfDeltasWhoseRestartsKeepItsBeatRaisesNoAlertOnTraffic(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := newSumSender(t, "", "in.octets")
 		s.run(60)
-		totals := s.totals
+		totals, steady := s.totals, s.count
 		s.count = func(line int) int { return totals[line] }
 		for range 8 {
 			time.Sleep(window)
 			s.run(1)
 		}
-		got := story(s.sent()[60:], 1)
-		knownbug.Shows(t, strings.Contains(got, "A"), "a healthy line reads %s", got)
+		s.count = steady
+		s.run(30)
+		wantStory(t, s.sent()[60:], 1, `[.?]+\.{20}`)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -545,7 +544,7 @@ func TestACounterThatSwapsItsNumberWithAnIdleOneIsKnownByItsTotal(t *testing.T) 
 }
 
 // A device that restarts on its backup link gives the same samples, so the line should be blind.
-func TestKnownIssueACounterThatRestartsWithAnIdleOnesNumberAlerts(t *testing.T) {
+func TestACounterThatRestartsWithAnIdleOnesNumberLeavesItsLineBlind(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
@@ -554,7 +553,6 @@ func TestKnownIssueACounterThatRestartsWithAnIdleOnesNumberAlerts(t *testing.T) 
 			return []string{fmt.Sprintf("if,ifIndex=%d ifHCInOctets=%d", busy, 1e6*(second%400)+b.random.IntN(1e4)), fmt.Sprintf("if,ifIndex=%d ifHCInOctets=0", 3-busy)}
 		})
 		got := story(b.sent()[40:], 0)
-		wantLetters(t, got, `.{0,4}[^.]+`)
-		knownbug.Shows(t, strings.Contains(got, "A"), "the healthy line reads %s", got)
+		wantLetters(t, got, `[.?]{0,4}\?+`)
 	})
 }

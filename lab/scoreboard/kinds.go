@@ -55,7 +55,8 @@ var kinds = []kind{
 	{name: "errors-cable", lines: 300_000, faults: 150, lasts: hour},
 	{name: "corrections", lines: 300_000, faults: 50, lasts: hour},
 	{name: "errored-seconds", lines: 300_000, faults: 100, lasts: 2 * hour},
-	{name: "slow-total", lines: 10_000},
+	{name: "slow-total", lines: 100, young: true},
+	{name: "slow-total-unnamed", lines: 1, young: true},
 
 	{name: "household", lines: 190_000},
 	{name: "household-camera", lines: 5000, odd: true},

@@ -64,7 +64,7 @@ func TestAcceptAfterCountsFromTheEndOfTheWait(t *testing.T) {
 
 func TestAPartialRepairOfAShortFallGoesOnAlerting(t *testing.T) {
 	t.Parallel()
-	b, s := afterAFall(t, 60, 0.6)
+	b, s := afterAFall(t, Config{}, 60, 0.6)
 	b.alerting(720, s)
 }
 

@@ -160,6 +160,32 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 	return r.Counter || r.climbs()
 }
 
+// tookFirstStep reports whether a series that alerted as it went from 0 to 1 has turned out to be a slow total, and no flag.
+// Other lines show that by counting past 1.
+func (s *series) tookFirstStep(m *metric) bool {
+	b := &s.Baseline
+	onlyRose := s.Reader.Rises == 1 && s.Reader.Falls == 0
+	return s.Departed && onlyRose && b.Level == 0 && b.Last == 1 && !m.stated() && m.mayCountUse(b)
+}
+
+// accumulates reports whether a gauge has begun to add up what it gave for each poll. It may be a counter that had restarted at
+// every poll, and has ceased to. A real rise of that slope looks the same, so it has no verdict until it has kept on for settledRises.
+func (s *series) accumulates(m *metric, before float64, values []float64) bool {
+	r, usual := &s.Reader, s.Baseline.Level
+	mayBeCounter := !r.Counter && m.config.Kind != Gauge && !m.physical && (m.quantity == unknown || m.errors())
+	steady := s.Baseline.Age >= WarmUp && !s.Departed && usual > max(fewEvents, 2*clip*s.Baseline.Noise)
+	if !mayBeCounter || !steady {
+		return false
+	}
+	for _, v := range values {
+		if math.Abs(v-before-usual) > usual/2 {
+			return false
+		}
+		before = v
+	}
+	return true
+}
+
 // noteWraps goes by the size of the steps. However fast a counter of 32 bits runs, either its rises or its falls cross half of them.
 func (r *reader) noteWraps(samples []sample) {
 	last := r.LastValue

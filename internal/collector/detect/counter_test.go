@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 func TestACounterThatRestartsEveryFewPollsIsNoGauge(t *testing.T) {
@@ -103,7 +105,7 @@ func TestARestartLoopMakesNoGauge(t *testing.T) {
 		name        string
 		lines, each int
 	}{{"ifInOctets", 20, 3}, {"ifInOctets", 20, 1}, {"ifInOctets", 1, 1}, {"crc_errors_total", 20, 2}, {"value", 1, 3}} {
-		b, totals := newBench(t, c.lines, Config{}), make([]float64, c.lines)
+		b, totals := newBench(t, c.lines, Config{Metrics: map[string]MetricConfig{"ifInOctets": {Bad: Both}}}), make([]float64, c.lines)
 		b.metric = c.name
 		looping, rate := false, 1000.0
 		s := polled(func(line, second int) float64 {
@@ -185,4 +187,69 @@ func TestALineIsNotHealthyWhileItsCounterRestartsTooOftenForARate(t *testing.T) 
 	looping = false
 	b.alertsOf(5, s)
 	b.sighted(100, s)
+}
+
+func TestACounterThatStopsRestartingAtEveryPollIsBlindUntilItIsKnown(t *testing.T) {
+	t.Parallel()
+	for _, poll := range []int{1, 10, 60} {
+		b, total, rate := newBench(t, 1, Config{}), 0.0, 1000.0
+		b.metric, b.alert = "frames", alertAt
+		s := every(poll, func(_, second int) float64 {
+			total = total*oneIf(second >= 6000) + math.Round(rate+30*b.random.NormFloat64()*oneIf(rate > 0))
+			return total
+		})
+		b.quiet(1200, s)
+		b.sighted(100, s)
+		rate = 0
+		b.within(60, s)
+	}
+}
+
+func TestAGaugeThatDoublesAndStaysAlerts(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 20, Config{})
+	b.metric = "frames"
+	s := polled(func(int, int) float64 { return math.Round(1000 + 30*b.random.NormFloat64()) })
+	b.quiet(400, s)
+	b.within(5, with(plus(s, 1000), s))
+	b.alerting(50, with(plus(s, 1000), s))
+}
+
+// slowTotals have each of 40 lines step once in a day or so, from 0.
+func slowTotals(line, second int) float64 { return float64(second / (60_000 + 1000*line)) }
+
+func TestTheHighWordOfATotalIsACounter(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, name := range []string{"output_gigawords", "rxCounterWraps", "rollovers"} {
+		b := newBench(t, 40, Config{})
+		b.metric = name
+		b.quiet(2*windowsADay, every(300, slowTotals))
+	}
+}
+
+// Until some line counts past 1, the same samples are those of an alarm's flag.
+func TestASlowTotalOfAnyNameStopsAlertingOnceALineHasCountedPastOne(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	b, s := newBench(t, 40, Config{}), every(300, slowTotals)
+	b.alertsOf(12_200, s)
+	b.quiet(2*windowsADay, s)
+}
+
+func TestLimitTheFirstStepOfATotalWithNoTellingNameAlerts(t *testing.T) {
+	t.Parallel()
+	var samples [2][]float64
+	for world, value := range []func(second int) float64{
+		func(second int) float64 { return float64(second / 3000) }, // a healthy total
+		func(second int) float64 { return oneIf(second >= 3000) },  // the flag of an alarm, which must alert
+	} {
+		b := newBench(t, 40, Config{})
+		s := recorded(polled(with(func(_, second int) float64 { return value(second) }, constant(0))), &samples[world])
+		b.quiet(300, s)
+		b.within(10, s)
+	}
+	if !slices.Equal(samples[0], samples[1]) {
+		t.Error("the total and the flag gave different samples")
+	}
 }

@@ -133,7 +133,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 			p, told, s.Value, s.Expected = min(p, stepped), stepped, b.Last, b.Slight.From
 		}
 	}
-	paused := told <= suspectAt && s.mayHavePaused(m, !s.Departed)
+	paused := told <= suspectAt && s.mayHavePaused(m, told)
 	s.Inherited = s.Inherited && p <= suspectAt
 	s.Alerts *= 1 - 1.0/restlessMemory
 	if told, doubtful = t.follow(p, told, elapsed); read && (told < p || b.Last == 0 && t.level > 0 && told <= alertAt && s.Reader.Counter && !m.errors()) {

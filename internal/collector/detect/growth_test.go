@@ -8,8 +8,8 @@ import (
 )
 
 // afterAFall has line 0's traffic fall to a tenth for so many windows, and come back at some times its old rate.
-func afterAFall(t *testing.T, windows int, back float64) (*bench, signal) {
-	b, times := newBench(t, 20, Config{}), 1.0
+func afterAFall(t *testing.T, config Config, windows int, back float64) (*bench, signal) {
+	b, times := newBench(t, 20, config), 1.0
 	b.metric = "ifHCInOctets"
 	s := polled(running(func(line, _ int) float64 { return math.Round(1e4 * b.noisy(0, 0) * (1 + (times-1)*oneIf(line == 0))) }))
 	b.quiet(500, s)
@@ -24,15 +24,17 @@ func afterAFall(t *testing.T, windows int, back float64) (*bench, signal) {
 func TestTrafficThatHasGrownDuringAFallIsRepaired(t *testing.T) {
 	t.Parallel()
 	for _, back := range []float64{1.13, 1.5} {
-		b, s := afterAFall(t, 400, back)
+		b, s := afterAFall(t, Config{}, 400, back)
 		b.sighted(200, s)
 	}
 }
 
-func TestTrafficThatComesBackHigherThanItCanHaveGrownAlerts(t *testing.T) {
+func TestTrafficThatComesBackHigherThanItCanHaveGrownAlertsOnlyIfARiseIsBad(t *testing.T) {
 	t.Parallel()
 	for windows, back := range map[int]float64{20: 1.5, 2000: 3} {
-		b, s := afterAFall(t, windows, back)
+		b, s := afterAFall(t, Config{}, windows, back)
+		b.sighted(200, s)
+		b, s = afterAFall(t, Config{Metrics: map[string]MetricConfig{"ifHCInOctets": {Bad: Both}}}, windows, back)
 		b.alerting(200, s)
 	}
 }
@@ -41,7 +43,7 @@ func TestTrafficThatComesBackHigherThanItCanHaveGrownAlerts(t *testing.T) {
 func TestTrafficThatComesBackLowerAlertsOnlyAfterADay(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	b, s := afterAFall(t, 400, 0.8)
+	b, s := afterAFall(t, Config{}, 400, 0.8)
 	alerts := b.alertsOf(200, s)
 	if healthy := b.healthyOf(20, s); healthy > 0 {
 		t.Errorf("what may be a partial repair reads healthy in %d windows", healthy)

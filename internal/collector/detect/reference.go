@@ -138,6 +138,9 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 	use := s.use(m)
 	y.mostlyZero, y.neverZero = y.mostlyZero || use == oftenIdle, b.keptAlive()
+	if m.mayHaveSessions() {
+		y.harm[high] = math.Inf(1)
+	}
 	if m.erratic && !b.Home.Cycle.Trip.Strayed || use > steadyUse {
 		y.harm = [2]float64{high: math.Inf(1), low: size}
 	}

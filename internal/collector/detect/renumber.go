@@ -26,7 +26,7 @@ func (d *Detector) followNumbers(end int64) {
 			if m.at(slot).displaced(m, o, end) && m.renumber(slot, siblings, end) {
 				d.forecast.void(int(o.Line))
 			}
-			if swapped := m.swapped(slot, siblings, end); swapped != o.rare().swapped {
+			if swapped := m.swapped(slot, siblings, end) || m.restartedElsewhere(slot, siblings, end); swapped != o.rare().swapped {
 				o.editRare().swapped = swapped
 				d.forecast.void(int(o.Line))
 			}
@@ -46,6 +46,22 @@ func (m *metric) swapped(slot int32, siblings []ref, end int64) bool {
 		return s.Reader.Counter && now > 0 && s.works(m) && s.sent(o, end) && s.apart(m, now, s.Baseline.Level) && !its.apart(m, now, its.Baseline.Level)
 	}
 	return slices.ContainsFunc(siblings, func(r ref) bool { return r.slot != slot && hasRateOf(slot, r.slot) && hasRateOf(r.slot, slot) })
+}
+
+// restartedElsewhere reports whether a counter has stood still since it restarted, while a sibling has counted from nothing at its
+// rate. A restart may have swapped their numbers, or the link may have failed over as its card was reset. That doubt lasts until it rises.
+func (m *metric) restartedElsewhere(slot int32, siblings []ref, end int64) bool {
+	s, o := m.at(slot), &m.bindings[slot]
+	restarted := s.Reader.Fell || o.Source.Newest.Value < s.Reader.LastValue
+	if !s.Reader.Counter || !restarted || s.newest(o, true) > 0 {
+		return false
+	}
+	usual, seconds := s.Baseline.Level, max(renumberedPolls*float64(s.Reader.Interval)/1e9, renumberedWithin.Seconds())
+	return o.rare().swapped || slices.ContainsFunc(siblings, func(r ref) bool {
+		its := &m.bindings[r.slot]
+		now := m.at(r.slot).newest(its, true)
+		return now > 0 && m.at(r.slot).sent(its, end) && its.Source.Newest.Value < usual*seconds && within(2, now, usual)
+	})
 }
 
 // lately returns where a series has been of late. Lasting says that it is a fault's level.

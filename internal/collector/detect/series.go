@@ -122,6 +122,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	lapsed := r.LastTime != 0 && s.Until < at.start
 	unwatched := s.unwatched || lapsed
 	s.acceptOverdue(m, at)
+	if s.tookFirstStep(m) {
+		s.dropFault()
+	}
 	blurred := r.Blurred
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
@@ -172,6 +175,14 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		s.blankZeros(m, values)
 	}
 	s.trace.add(values, r.Counter)
+	if s.accumulates(m, before, values) {
+		s.Withheld = true
+		if r.Streak >= settledRises { // The next window reads it as a counter.
+			r.Rises, r.Falls = r.Streak, 0
+			s.forgetBaseline()
+		}
+		return
+	}
 
 	if !m.limited() && s.dark(m, values) {
 		return

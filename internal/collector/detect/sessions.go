@@ -18,8 +18,8 @@ const (
 	rareZeros = 0.02
 	// It has stopped once it has been silent for silenceTimes as long as it has lately been.
 	silenceTimes = 4
-	// A line's first session may last for longestSession. Its keepalives are under keepaliveShare of that traffic.
-	longestSession, keepaliveShare = 4 * time.Hour, 0.002
+	// Among households, a line is taken for one of them until it has been steady for trunkAfter, or for patience windows.
+	trunkAfter = 4 * time.Hour
 )
 
 // A use is what a series of traffic has shown of its line's users. Each excuses more than the one before.
@@ -31,20 +31,11 @@ const (
 	oftenIdle             // and it is zero between them, so no fall is
 )
 
-// sessions is what a baseline remembers of them. A first surge may be a flood, so it is only Begun until it ends, or sessions are usual.
+// sessions is what a baseline remembers of them.
 type sessions struct {
-	Use, Begun use
-	Steady     float32 // seconds since one began or ended
-	Watched    float32 // seconds in all, up to longestSession
-	Paused     bool    // it fell to keepalives within that time, and has yet to come back
-}
-
-// resumes reports whether traffic is back at its level, after what may have been the end of a long first session.
-func (own *sessions) resumes(level, least, most float64, elapsed time.Duration) bool {
-	longest, back := float32(longestSession.Seconds()), own.Paused && least > level/sessionTimes
-	own.Watched = min(own.Watched+float32(elapsed.Seconds()), longest)
-	own.Paused = own.Use == steadyUse && !back && (own.Paused || own.Watched < longest && least > 0 && most < keepaliveShare*level)
-	return back
+	Use     use
+	Steady  float32 // seconds since one began or ended
+	Watched float32 // seconds in all, up to trunkAfter
 }
 
 // keptAlive reports whether traffic comes in sessions, and is hardly ever zero between them.
@@ -57,7 +48,7 @@ type uses struct {
 }
 
 func (u *uses) add(s *series) {
-	shown := min(max(s.Baseline.Sessions.Use, s.Baseline.Sessions.Begun), oftenIdle)
+	shown := min(s.Baseline.Sessions.Use, oftenIdle)
 	u.lines[shown]++
 	u.silences += s.Reader.Span.Silence * float32(oneIf(shown == inSessions))
 }
@@ -76,13 +67,18 @@ func (s *series) silentFor(m *metric) float32 {
 
 // use returns what a series is taken for. A young one may have begun in a session, so it goes by the other lines. They end no fault.
 func (s *series) use(m *metric) use {
-	if s.Baseline.Age < patience && !s.faulty() {
+	if s.Baseline.young() && !s.faulty() {
 		return max(s.Baseline.Sessions.Use, m.use)
 	}
 	return s.Baseline.Sessions.Use
 }
 
-// mayHaveSessions reports whether a metric is traffic of which nothing more is stated.
+// young reports whether traffic has been watched so briefly that all of it may have been one session.
+func (b *baseline) young() bool {
+	return b.Age < patience && b.Sessions.Watched < float32(trunkAfter.Seconds())
+}
+
+// mayHaveSessions reports whether a metric is traffic of which nothing more is stated. No rise of it is a fault.
 func (m *metric) mayHaveSessions() bool {
 	return m.config.Measures == profile.Traffic && m.config.Bad == "" && !m.stated()
 }
@@ -95,41 +91,41 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions
 	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
-	if b.Floor.follow(m, least, most); b.Floor.Sunk {
+	own.Watched = min(own.Watched+float32(elapsed.Seconds()), float32(trunkAfter.Seconds()))
+	own.Steady += float32(elapsed.Seconds())
+	if m.use > steadyUse && b.young() {
+		b.Floor = floor{}
+	} else if own.Use == steadyUse {
+		b.settleFloor()
+	}
+	cameBack := b.Floor.follow(least, most)
+	switch {
+	case cameBack && m.use > steadyUse: // A household's traffic comes back by itself, at its next session.
+		own.Use, own.Steady, b.Floor = max(own.Use, inSessions), 0, floor{}
+		s.dropFault()
+	case b.Floor.Sunk:
 		own.Steady = 0
-	}
-	if own.resumes(b.Level, least, most, elapsed) && m.use > steadyUse {
-		own.Use, own.Steady = max(own.Use, inSessions), 0
-	} else if s.Departed && s.Fault.Under {
-		return
-	}
-	surging := least > sessionTimes*b.Level
-	switch own.Steady += float32(elapsed.Seconds()); {
-	case surging:
-		if max(own.Use, own.Begun) == steadyUse && b.Age >= WarmUp && clip*b.Noise < mostFall*b.Level {
-			b.Floor.Level = finite(b.Level)
-		}
-		own.Begun, own.Steady = inSessions+use(oneIf(b.Zeros > 0.5 || b.Level == 0)), 0
+	case s.Departed && s.Fault.Under: // Its repair must not pass for a session.
+	case least > sessionTimes*b.Level:
+		own.Use, own.Steady = max(own.Use, inSessions+use(oneIf(b.Zeros > 0.5 || b.Level == 0))), 0
+		b.Former = former{}
+	case own.Use == steadyUse && least > b.Level+max(m.tolerance(b.Level), clip*b.Noise) && s.Fault.Probation == 0 && !s.unplaced:
+		b.leave() // The baseline will follow this smaller surge, and its end must be no fall.
 	case most < b.Level/sessionTimes && (most > 0 || s.use(m) == oftenIdle):
 		own.Use, own.Steady = s.use(m), 0
 	case own.Steady > float32(sessionMemory.Seconds()):
 		*own, b.Floor = sessions{Watched: own.Watched}, floor{}
-	}
-	if !surging || m.use > steadyUse {
-		own.Use = max(own.Use, own.Begun)
 	}
 	if own.Use > was {
 		s.dropFault()
 	}
 }
 
-// mayHavePaused reports whether a fall of traffic may be the end of a household's first session. A trunk may collapse in the same way,
-// so it gets no verdict. A session ends between two polls, so the first rate of that fall may be of any size.
-func (s *series) mayHavePaused(m *metric, first bool) bool {
-	b, own := &s.Baseline, &s.Baseline.Sessions
-	young := own.Watched > 0 && own.Watched < float32(longestSession.Seconds())
-	return m.use > steadyUse && own.Use == steadyUse && b.Last > 0 &&
-		(own.Paused || young && (b.Last < keepaliveShare*b.Level || first && b.Last < b.Level))
+// mayHavePaused reports whether a fall of traffic, with some p-value, may be only less use. It then gets no verdict, since a trunk may collapse in the same way.
+// Among households, that is any fall short of a stop. Elsewhere it is one too slight for a clear fault, such as the end of an evening.
+func (s *series) mayHavePaused(m *metric, p float64) bool {
+	slight := p > certain && !s.Baseline.Floor.Sunk
+	return m.mayHaveSessions() && s.Baseline.Last > 0 && (m.use > steadyUse || slight)
 }
 
 func (s *series) dropFault() {

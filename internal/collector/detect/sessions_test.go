@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -59,7 +58,7 @@ func TestAHouseholdsSessionsAreNoFault(t *testing.T) {
 	}
 }
 
-func TestAHouseholdsStopAlertsAndSoDoesASteadyNeighboursFall(t *testing.T) {
+func TestAHouseholdsStopAlertsAndASteadyNeighboursFallIsBlind(t *testing.T) {
 	t.Parallel()
 	h, b := households{idle: 150, steady: 12}, newBench(t, 30, Config{})
 	s := h.polled(b, 10)
@@ -71,7 +70,7 @@ func TestAHouseholdsStopAlertsAndSoDoesASteadyNeighboursFall(t *testing.T) {
 	b.alertsOf(10, s)
 	for range 500 {
 		for line, p := range b.next(s) {
-			if (p <= alertAt) != (h.share[line] > 0) {
+			if (p <= alertAt) != (h.share[line] == 1) || line == 29 && !math.IsNaN(p) {
 				t.Fatalf("line %d has lost %v of its traffic, and p = %v", line, h.share[line], p)
 			}
 		}
@@ -139,21 +138,21 @@ func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
 	b.sighted(200, s)
 }
 
-// A trunk goes on alerting if it falls less far, or later, or has no households beside it.
+// A trunk goes on alerting if it has no households beside it.
 func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		households, first int
 		lost              float64
-		alerts            int
+		alerts, healthy   int
 	}{
-		"a household":    {29, 700, 0.9997, 0},
-		"a smaller fall": {29, 700, 0.99, 50},
-		"a later fall":   {29, 1500, 0.9997, 50},
-		"only trunks":    {0, 700, 0.9997, 50},
+		"a household":    {29, 700, 0.9997, 0, 50},
+		"a smaller fall": {29, 700, 0.99, 0, 50},
+		"a later fall":   {29, 1500, 0.9997, 0, 50},
+		"only trunks":    {0, 700, 0.9997, 50, 0},
 	} {
-		h, b, alerts := households{idle: 150, steady: c.households}, newBench(t, 30, Config{}), 0
+		h, b, alerts, healthy := households{idle: 150, steady: c.households}, newBench(t, 30, Config{}), 0, 0
 		s := h.polled(b, 10)
 		for _, session := range []int{c.first, 200, 200} {
 			h.share[29] = 0
@@ -162,10 +161,11 @@ func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
 			b.alertsOf(50, s)
 		}
 		for range 50 {
-			alerts += int(oneIf(b.next(s)[29] <= alertAt))
+			p := b.next(s)[29]
+			alerts, healthy = alerts+int(oneIf(p <= alertAt)), healthy+int(oneIf(p > alertAt))
 		}
-		if alerts != c.alerts {
-			t.Errorf("%s: %d of 50 windows alert, want %d", name, alerts, c.alerts)
+		if alerts != c.alerts || healthy != c.healthy {
+			t.Errorf("%s: of 50 windows, %d alert and %d are healthy, want %d and %d", name, alerts, healthy, c.alerts, c.healthy)
 		}
 	}
 }
@@ -188,19 +188,73 @@ func TestAHouseholdThatStreamsThroughItsFirstHoursIsBlindUntilItsNextSession(t *
 	}
 }
 
-// A trunk that collapses gives the same samples, so among households the line should be blind.
-func TestKnownIssueTheEndOfAHouseholdsFirstLongDownloadAlerts(t *testing.T) {
+// A trunk that collapses gives the same samples, so among households the line is blind.
+func TestTheEndOfAHouseholdsFirstLongDownloadIsBlind(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
-	for first, lost := range map[int]float64{1500: 0.9997, 400: 1} {
-		h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
-		s := h.polled(b, 10)
-		b.alertsOf(first, s)
-		h.share[29] = lost
-		b.alertsOf(10, s)
-		p := b.next(s)[29]
-		if p > alertAt {
-			t.Errorf("a fall by %v after %d windows reads healthy", lost, first)
+	for _, first := range []int{1500, 9000} {
+		for _, lost := range []float64{0.5, 0.9, 0.9997} {
+			h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
+			s := h.polled(b, 10)
+			b.alertsOf(first, s)
+			h.share[29] = lost
+			for window := range 200 {
+				if p := b.next(s)[29]; p <= alertAt || window >= 10 && !math.IsNaN(p) {
+					t.Fatalf("%d windows after a fall by %v that followed %d, p = %g", window, lost, first, p)
+				}
+			}
 		}
-		knownbug.Shows(t, p <= alertAt, "a fall by %v after %d windows has p = %g", lost, first, p)
+	}
+}
+
+func TestATrunkThatSurgedAmongHouseholdsIsBlindAfterAFall(t *testing.T) {
+	t.Parallel()
+	h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
+	s := h.polled(b, 10)
+	for _, lost := range []float64{0, -999, 0, 0.9} {
+		h.share[29] = lost
+		b.alertsOf(399, s)
+		if p := b.next(s)[29]; math.IsNaN(p) != (lost > 0) || p <= alertAt {
+			t.Errorf("p = %g at %v times the traffic", p, 1-lost)
+		}
+	}
+}
+
+func TestASurgeOfTrafficIsNoFaultAndNorIsItsEnd(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, surge := range []float64{1.5, 3, 8, 1000} {
+		for _, windows := range []int{3, 100, 1000} {
+			b, times := surging(t)
+			b.sighted(windows, times(surge))
+			b.sighted(100, times(1))
+			b.alertsOf(10, times(0.1))
+			if healthy := b.healthyOf(50, times(0.1)); healthy > 0 {
+				t.Errorf("after a surge to %v times for %d windows, a tenth of the traffic is healthy in %d", surge, windows, healthy)
+			}
+			b.within(20, times(0))
+		}
+	}
+}
+
+// Between slow polls a day's cycle is noise as large as the level, which hid any fall but a stop.
+func TestADeepFallOfATrunkIsNotHealthyAtSlowPolls(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, poll := range []int{300, 900} {
+		b, share := newBench(t, 4, Config{}), 1.0
+		b.metric = "ifHCInOctets"
+		s := every(poll, running(func(_, second int) float64 {
+			return math.Round(1e7 * share * b.noisy(0, 0) * (1 + 0.4*math.Sin(2*math.Pi*float64(second)/86400)))
+		}))
+		b.quiet(2*windowsADay, s)
+		share = 0.1
+		b.alertsOf(3*poll/10, s)
+		if healthy := b.healthyOf(2000, s); healthy > 0 {
+			t.Errorf("at a poll every %d s, a tenth of the traffic is healthy in %d windows", poll, healthy)
+		}
+		share = 1
+		b.alertsOf(3*poll/10, s)
+		b.sighted(2000, s)
 	}
 }

@@ -2,29 +2,36 @@ package detect
 
 import "math"
 
-// Two kinds of traffic are tested only for a stop, since a healthy line gives the samples of any smaller fall too.
-// So after a sudden and deep one they get no verdict, until they are back or the line is accepted.
+// Traffic may be tested only for a stop: if it has surged, if it moves far between slow polls, or if its counter is blurred.
+// A sudden and deep fall then gets no verdict, until the traffic is back or the line is accepted.
 
 // sunk reports whether a series has had such a fall.
 func (s *series) sunk() bool {
 	return s.Baseline.Floor.Sunk || s.Baseline.Laps.Short == shortSteps
 }
 
-// A floor is the steady level that traffic had before it first surged. A household may go far under that, and so does a trunk that fails.
+// A floor is the least level that steady traffic has come to by degrees. A household may go far under that, and so does a trunk that fails.
 type floor struct {
-	Level float32 // 0 if it had none
+	Level float32 // 0 if it has none
 	Sunk  bool
 }
 
-// follow takes the levels of the last two windows. Where sessions are usual, the line is taken for a household.
-func (f *floor) follow(m *metric, least, most float64) {
-	if m.use > steadyUse {
-		*f = floor{}
+// settleFloor gives a floor to traffic that is warm, and steady enough to have one.
+func (b *baseline) settleFloor() {
+	if b.Floor.Level == 0 && b.Age >= WarmUp && b.Noise < erraticAt*b.Level {
+		b.Floor.Level = finite(b.Level)
 	}
-	under := farUnder(most, float64(f.Level))
-	if f.Sunk = under && (f.Sunk || least > 0); !under {
-		f.Level += min(finite(most)-f.Level, 0) / smoothing
+}
+
+// follow takes the levels of the last two windows. It reports whether traffic that had sunk has come back.
+func (f *floor) follow(least, most float64) (cameBack bool) {
+	if farUnder(most, float64(f.Level)) {
+		f.Sunk = f.Sunk || least > 0
+		return false
 	}
+	cameBack, f.Sunk = f.Sunk, false
+	f.Level += min(finite(most)-f.Level, 0) / smoothing
+	return cameBack
 }
 
 const (

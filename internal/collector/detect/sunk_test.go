@@ -19,6 +19,15 @@ func lapping(t *testing.T, seed uint64) (b *bench, laps func(float64) signal) {
 	return b, func(r float64) signal { rate = r; return s }
 }
 
+// surging gives line 0 so many times the steady traffic of 99 others.
+func surging(t *testing.T) (b *bench, times func(float64) signal) {
+	b, factor := newBench(t, 100, Config{}), 1.0
+	b.metric, b.alert = "ifHCInOctets", alertAt
+	s := polled(running(func(line, _ int) float64 { return math.Round(1e4 * b.noisy(0, 0) * (1 + (factor-1)*oneIf(line == 0))) }))
+	b.quiet(200, s)
+	return b, func(f float64) signal { factor = f; return s }
+}
+
 func TestAFallOfACounterThatWrapsQuicklyIsNotHealthy(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()

@@ -15,7 +15,7 @@ const lossEndings = `(?:_?(?:percent(?:age)?|pct|ratio|rate|fraction|avg|average
 
 var (
 	// counterName and rateName decide the kind only of a series that has hardly moved.
-	counterName = regexp.MustCompile(`(?i)total|count|err|crc|fec|drop|discard|octets|bytes|packets|retr|correct|violations`)
+	counterName = regexp.MustCompile(`(?i)total|count|err|crc|fec|drop|discard|octets|bytes|packets|retr|correct|violations|gigaword|wraps|rollover`)
 	rateName    = regexp.MustCompile(`(?i)(^|[^a-z])(rate|ratio|pct|percent|per)([^a-z]|$)`)
 	// gaugeName is of quantities that are never added up, however steadily they rise.
 	gaugeName = regexp.MustCompile(`(?i)(^|[^a-z])(dbm?|dbmv|celsius|volts|amperes|ber|[kmg]?bps|ms)$|snr|attenuation|temperature`)

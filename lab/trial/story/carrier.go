@@ -47,11 +47,12 @@ func Carrier() []Story {
 		failing("errors-cable", "docsIfSigQUncorrectables", uncorrectableTotal),
 		failing("corrections", "adslAturChanCorrectedBlks", rebooting32.of(corrections)),
 		failing("errored-seconds", "adslAturPerfESs", errors.of(erroredSeconds)),
-		healthy("slow-total", "sessions_started", counter{start: 1000}.of(rareEvents)),
+		healthy("slow-total", "output_gigawords", gigawords),
+		healthy("slow-total-unnamed", "high_word", gigawords),
 
 		healthy("household", octets, counter64.of(home)),
 		healthy("household-camera", octets, counter64.of(odd(withCamera, home))),
-		healthy("household-among-trunks", octets, counter64.of(oneIn(5*OddEvery, until(1.3*day, trunk, downloads(trunk)), trunk))),
+		healthy("household-among-trunks", octets, counter64.of(oneIn(5*OddEvery, downloads(trunk), trunk))),
 		failing("camera-stops", octets, counter64.of(odd(thinned(0, withCamera), home))),
 		failing("trunk-stops", octets, counter64.of(trunk)),
 		failing("trunk-falls", octets, counter64.of(thinned(.1, trunk))),
@@ -123,10 +124,10 @@ func tenfoldBursts(l Line) Sensor {
 	}
 }
 
-// rareEvents come a few times a day.
-func rareEvents(l Line) Sensor {
-	gap := l.logUniform(2*hour, 2*day)
-	return func(float64, bool) float64 { return l.poisson(l.Poll / gap) }
+// gigawords counts each 4 GiB of a household's traffic, of which it has a few a day.
+func gigawords(l Line) Sensor {
+	gap := l.logUniform(8*hour, 2*day)
+	return func(t float64, _ bool) float64 { return math.Floor(t / gap) }
 }
 
 // home streams in the evening, idles otherwise, and downloads now and then.
