@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/lab/trial/jury"
 )
 
-// resolvedAfter is how long a line must go without an alert before its next one is a new incident.
+// resolvedAfter is how long a line must read healthy before its next alert is a new incident.
 const resolvedAfter = 2 * time.Minute
 
 // A fault is a stretch of a line's life.
@@ -57,11 +57,15 @@ type score struct {
 type scoredLine struct {
 	truth     // without the faults that are over
 	found     bool
-	alertedAt time.Duration
+	alertedAt time.Duration // or when it was last blind in that incident
 }
 
 func (l *scoredLine) wellAt(closed time.Duration) bool {
 	return len(l.faults) == 0 || closed <= l.faults[0].from
+}
+
+func (l *scoredLine) inIncident(closed time.Duration) bool {
+	return closed-l.alertedAt <= resolvedAfter
 }
 
 func newScore(truths []truth, from time.Duration, log func(line int, at time.Duration, what string)) *score {
@@ -97,7 +101,7 @@ func (s *score) add(closed time.Duration, verdicts, alone []jury.Verdict) {
 		default:
 			s.addIll(l, closed, verdicts[i])
 		}
-		if verdicts[i] == jury.Alert {
+		if verdicts[i] == jury.Alert || verdicts[i] == jury.Blind && l.inIncident(closed) {
 			l.alertedAt = closed
 		}
 	}
@@ -127,7 +131,7 @@ func (s *score) addWell(line int, closed time.Duration, verdict jury.Verdict) {
 		s.Blind++
 	case jury.Alert:
 		s.False++
-		if closed-s.lines[line].alertedAt > resolvedAfter {
+		if !s.lines[line].inIncident(closed) {
 			s.Incidents++
 			s.log(line, closed, "false incident")
 		}
