@@ -31,7 +31,7 @@ const (
 	Stranded Effect = "stranded"
 	// Split leaves each collector only some of the aggregators.
 	Split Effect = "split"
-	// Slow aggregators may be of no help to a majority: their disks take seconds to sync, or several have wrong clocks.
+	// Slow aggregators may be of no help to a majority: their disks take seconds to sync, their links are impaired, or several have wrong clocks.
 	Slow Effect = "slow"
 	// Joins and Leaves give and take the aggregators' votes for good, at some moment between the start and the end.
 	Joins  Effect = "joins"

@@ -21,6 +21,8 @@ type conn struct {
 	queue     []segment
 	held      bool
 	heldSince time.Time
+	// jammedBy has dropped a write, which holds up the rest.
+	jammedBy *impairment
 
 	// busy is how long the bytes so far were to take, when the last were written.
 	busy    time.Duration
@@ -120,9 +122,10 @@ func (c *conn) Write(b []byte) (int, error) {
 		if trip >= n.conditions.RoundTrip/2+retransmission {
 			n.losses = append(n.losses, Loss{c.peer.inbound, now, now.Add(trip)})
 		}
-		c.busy = max(0, c.busy-now.Sub(c.written)) + time.Duration(len(b))*c.process.ByteTime
+		longer, spared := c.peer.suffer(len(b))
+		c.busy = max(0, c.busy-now.Sub(c.written)) + time.Duration(len(b))*c.process.ByteTime + longer
 		c.written = now
-		c.peer.deliver(segment{data: slices.Clone(b)}, c.busy+trip)
+		c.peer.deliver(segment{data: slices.Clone(b)}, max(0, c.busy-spared)+trip)
 	}
 	return len(b), nil
 }

@@ -36,13 +36,14 @@ type Flow struct{ From, To, Dialer string }
 
 // Network joins hosts, which it knows by name. It is safe for concurrent use.
 type Network struct {
-	mu         sync.Mutex // also guards every Process, listener and connection
-	conditions Conditions
-	random     *rand.Rand
-	cuts       []*func(Flow) bool
-	hosts      map[string]*host
-	listeners  map[string]*listener // by address
-	conns      map[*conn]bool
+	mu          sync.Mutex // also guards every Process, listener and connection
+	conditions  Conditions
+	random      *rand.Rand
+	cuts        []*func(Flow) bool
+	impairments []*impairment
+	hosts       map[string]*host
+	listeners   map[string]*listener // by address
+	conns       map[*conn]bool
 	// healed is closed, and replaced, whenever more may pass than before.
 	healed chan struct{}
 	closed bool
@@ -124,7 +125,7 @@ func (n *Network) isCut(f Flow) bool {
 // reroute applies a change in the cuts to every connection, and has every dialer try again.
 func (n *Network) reroute() {
 	for c := range n.conns {
-		c.hold(n.isCut(c.inbound))
+		c.hold(n.isCut(c.inbound) || c.jammedBy != nil)
 	}
 	close(n.healed)
 	n.healed = make(chan struct{})

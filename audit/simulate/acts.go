@@ -68,6 +68,7 @@ var acts = []act{
 	{"outage", 1, 0.05, (*run).longOutage},
 	{"committee", 1, everyRun, (*run).loseCommittee},
 	{"slow-return", 1, everyRun, (*run).returnSlowly},
+	{"grey-leader", 3, everyRun, (*run).impairLeader},
 	{"strand", 1, 0, (*run).strandSome},
 	{"region", 4, 0, (*run).loseRegion},
 	{"site", 5, 0, (*run).loseSite},
@@ -222,6 +223,14 @@ func (r *run) chase() {
 	}
 	r.hold()
 	r.undo(undos...)
+}
+
+// impairLeader leaves the leader its heartbeats, and little else, for long enough to defer windows.
+func (r *run) impairLeader() {
+	r.aim()
+	undo := draw(r, (*run).dropLarge, (*run).throttle)(r, []int{r.leader})
+	time.Sleep(r.between(20*time.Second, 90*time.Second))
+	undo()
 }
 
 // ambush holds up an aggregator, or only what operators send it, while a change is on its way through it.

@@ -17,7 +17,7 @@ type fault func(r *run, nodes []int) (undo func())
 // fatal faults take aggregators out of the cluster, and mild ones leave them in it or half in it.
 var (
 	fatal = []fault{(*run).kill, (*run).powerLoss, (*run).stop, (*run).wipe, (*run).stale, (*run).freeze, (*run).isolate, (*run).isolateFromAll}
-	mild  = []fault{(*run).mute, (*run).deafen, (*run).unreachable, (*run).bridge, (*run).slowDisk}
+	mild  = []fault{(*run).mute, (*run).deafen, (*run).unreachable, (*run).bridge, (*run).slowDisk, (*run).dropLarge, (*run).throttle}
 )
 
 // each does something to the nodes now, and something else when it is undone.
@@ -147,6 +147,39 @@ func (r *run) deafen(nodes []int) func() {
 // unreachable lets the nodes dial the others, but not be dialled, as a firewall would. The log sends only on what it has dialled.
 func (r *run) unreachable(nodes []int) func() {
 	return r.oneWay("one-way-dial", without(r.everyone(), nodes), nodes, func(f simnet.Flow) string { return f.Dialer })
+}
+
+// impair lists the nodes as slow, since they still exchange heartbeats.
+func (r *run) impair(name string, nodes []int, heal func()) func() {
+	ended := r.note(name, record.Slow, nodes, nil)
+	return func() {
+		ended()
+		heal()
+	}
+}
+
+// ends matches what the nodes receive, what they send, or both. Readers and operators are spared.
+func (r *run) ends(nodes []int) (which string, matches func(simnet.Flow) bool) {
+	which, hosts := draw(r, "in", "in", "out", "both"), simcluster.Hosts(nodes...)
+	return which, func(f simnet.Flow) bool {
+		in, out := which != "out" && slices.Contains(hosts, f.To), which != "in" && slices.Contains(hosts, f.From)
+		return (in || out) && f.Dialer != recorder.ClientsHost
+	}
+}
+
+// dropLarge makes the nodes half deaf, or half mute. The fleet is small, and so is the size that counts as large.
+func (r *run) dropLarge(nodes []int) func() {
+	which, matches := r.ends(nodes)
+	largest := draw(r, 300, 500, 800, 1400)
+	r.logger.Info("writes are dropped", "over", largest)
+	return r.impair("large-packets-"+which, nodes, r.Network.DropLarge(matches, largest))
+}
+
+func (r *run) throttle(nodes []int) func() {
+	which, matches := r.ends(nodes)
+	byteTime := r.between(20*time.Microsecond, draw(r, 200*time.Microsecond, time.Millisecond))
+	r.logger.Info("a byte takes", "time", byteTime)
+	return r.impair("slow-link-"+which, nodes, r.Network.Throttle(matches, byteTime, draw(r, 0, 1000)))
 }
 
 // isolateFromAll leaves each of the nodes only its readers and operators.

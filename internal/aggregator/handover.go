@@ -18,7 +18,7 @@ const unreachedCall peer.Method[keeping, int] = "unreached"
 
 func (s *Server) wireHandOver() {
 	unreachedCall.Serve(s.mesh, atOnce(func(keeping) (int, error) { return s.windows.Unreached(window.Outage / 2), nil }))
-	s.duties = append(s.duties, duty{"watching the mergers", s.giveWay})
+	s.duties = append(s.duties, duty{"watching the mergers", s.giveWay}, duty{"judging its own sets", s.standAsideIfOverdue})
 }
 
 // giveWay hands the lead to a voter that reaches more committees. That must have lasted as long as

@@ -88,6 +88,7 @@ func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config)
 	s.ingest.Isolated, s.ingest.Strands, s.ingest.Uptime, s.ingest.Reasons = s.windows.Isolated, s.strands, s.quorumUptime, s.reasons
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
+	turnoutCall.Serve(s.mesh, atOnce(s.turnout))
 	readinessCall.Serve(s.mesh, s.readiness)
 	noticeCall.Serve(s.mesh, s.signNotice)
 	consentCall.Serve(s.mesh, s.signConsent)

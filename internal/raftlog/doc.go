@@ -9,6 +9,7 @@
 //   - If commits stall for 1 s while some voter has no leader, the others elect a new one, if they are a majority.
 //   - A start that cannot prove its disk, as after a reboot, brings one quick election, timed to miss the close.
 //   - A leader that cannot reach any of some committee's mergers gives way, after about 7 s, to a voter that can.
+//   - A leader whose sets are overdue stands aside: see [Log.StandAside].
 //
 // A leader that loses its place waits up to 2 s to learn whether a change was committed, and only then calls it
 // uncertain.

@@ -124,6 +124,30 @@ func (l *Log) HandOver(ctx context.Context, voters []uint64) {
 	})
 }
 
+// Succession is what a leader knows of the voters that could take its place.
+type Succession = core.Succession
+
+// Succession is zero unless this replica leads.
+func (l *Log) Succession(ctx context.Context) Succession {
+	r, known := l.replica.Load(), make(chan Succession, 1)
+	if _, err := r.request(ctx, func(reply chan<- outcome) {
+		known <- r.node.Succession()
+		reply <- outcome{}
+	}); err != nil {
+		return Succession{}
+	}
+	return <-known
+}
+
+// StandAside gives up the lead, if this replica has it. For ten minutes it leads again only if no other voter can.
+func (l *Log) StandAside(ctx context.Context) {
+	r := l.replica.Load()
+	_, _ = r.request(ctx, func(reply chan<- outcome) { // A replica that has stopped leads no more.
+		r.node.StandAside()
+		reply <- outcome{}
+	})
+}
+
 // Vouch takes an operator's word that the voters which answer now hold, between
 // them, all that was ever committed, so that they stop waiting for the others.
 // One call, on any replica that waits, serves them all.

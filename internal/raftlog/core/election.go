@@ -59,6 +59,9 @@ type election struct {
 	// A leader's disk must store the committed entry owed by the tick owedBy.
 	owed   uint64
 	owedBy int
+
+	// A node that stands aside steps down at the tick resignAt, and does not stand before heldUntil. Each is 0 until it is set.
+	resignAt, heldUntil int
 }
 
 // deference keeps votes from splitting where a trip takes longer than the
@@ -122,6 +125,9 @@ func (n *Node) awaits(answer *pb.Message) bool {
 }
 
 func (n *Node) campaign() {
+	if n.holdsBack() {
+		return
+	}
 	if n.election.deference == deferring {
 		n.election.deference = deferred
 	}
@@ -235,6 +241,7 @@ func (n *Node) HandOverTo(voters []uint64) bool {
 	if !n.leads() || len(voters) == 0 {
 		return false
 	}
+	voters = n.preferFresh(voters)
 	matches, best := n.matches(), voters[0]
 	for _, id := range voters {
 		if matches[id] > matches[best] || matches[id] == matches[best] && n.heard[id] > n.heard[best] {

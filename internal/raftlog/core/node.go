@@ -57,6 +57,7 @@ type Node struct {
 	rival    *rival
 	election election
 	stall    stall
+	aside    aside
 	barriers barriers
 	pieces   assembler
 
@@ -122,7 +123,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, raft: rawNode, log: log, reached: stored.Applied, heard: map[uint64]int{}, watches: map[uint64]watch{}, receipts: map[uint64]Receipt{}, probed: map[uint64]Point{}}
 	n.appended, n.synced = log.last(), log.last().Index
-	n.start = n.nonce()
+	n.start, n.aside.told = n.nonce(), map[uint64]fitness{}
 	n.guard = newGuard(n) // Every start is suspect: a restored disk looks like a clean restart.
 	n.Barrier()
 	n.recall()
@@ -211,6 +212,9 @@ func (n *Node) Receive(m Message) {
 func (n *Node) receiveRaft(m *pb.Message) {
 	if n.heard[m.GetFrom()] = n.now; n.shuns(m) {
 		return
+	}
+	if m.GetType() == pb.MsgHeartbeatResp {
+		n.aside.told[m.GetFrom()] = fitness(m.GetIndex())
 	}
 	led := n.leads()
 	if m.GetType() == pb.MsgPreVote {
@@ -307,8 +311,11 @@ func (n *Node) collect() {
 }
 
 func (n *Node) sendRaft(m *pb.Message) {
-	if m.GetType() == pb.MsgHeartbeat {
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
 		n.markHurry(m)
+	case pb.MsgHeartbeatResp:
+		m.Index = new(uint64(n.ownFitness()))
 	}
 	if m.GetTo() == n.cfg.ID {
 		n.step(m)

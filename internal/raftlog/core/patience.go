@@ -29,4 +29,5 @@ func (n *Node) tickLeader() {
 		n.beat()
 	}
 	n.watchDisk()
+	n.resignIfDue()
 }

@@ -74,8 +74,10 @@ func (w *world) fault() {
 	case 5:
 		h.diskAt = w.now + ticks
 	case 6:
-		if h.awake() {
+		if h.awake() && ticks%2 == 0 {
 			h.node.HandOver()
+		} else if h.awake() {
+			h.node.StandAside()
 		}
 	case 7:
 		share := pick(w.rand, 0.3, 1)
