@@ -35,6 +35,8 @@ type Aggregator struct {
 	memory  *volatile.Simulated
 	// offset and syncTime are durations.
 	offset, syncTime atomic.Int64
+	// taken is the part of DiskBytes that counts as used.
+	taken atomic.Int64
 	// process is nil while it does not run.
 	process *process
 	asker   *client.Client
@@ -77,7 +79,7 @@ func (a *Aggregator) Start() {
 		Logger: slog.New(muted{c.logger.Handler(), &p.killed}).With("aggregator", a.Index),
 		Host: aggregator.Host{
 			Dial:   p.sockets.Dial,
-			FS:     a.Disk.mount(func() { a.awaitSync(p) }),
+			FS:     measured{a.Disk.mount(func() { a.awaitSync(p) }), &a.taken},
 			Memory: a.memory,
 			Wall:   func() time.Time { return clock.Wall().Add(time.Duration(a.offset.Load())) },
 			Pipe: func() (io.ReadCloser, io.WriteCloser, error) {
@@ -162,6 +164,9 @@ func (a *Aggregator) SetClock(offset time.Duration) { a.offset.Store(int64(offse
 
 // SetSyncTime makes each sync of the write-ahead log take so long, those under way included.
 func (a *Aggregator) SetSyncTime(d time.Duration) { a.syncTime.Store(int64(d)) }
+
+// SetFree has its disk say that so many bytes are free, whatever it holds.
+func (a *Aggregator) SetFree(bytes int64) { a.taken.Store(DiskBytes - bytes) }
 
 func (a *Aggregator) awaitSync(p *process) {
 	for began := time.Now(); !p.killed.Load(); {

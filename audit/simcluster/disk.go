@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,20 @@ func (d *Disk) mount(wait func()) vfs.FS {
 		}
 		return nil
 	}))
+}
+
+// DiskBytes is the size that each disk claims.
+const DiskBytes = 100 << 30
+
+// measured is a file system that says how full it is.
+type measured struct {
+	vfs.FS
+	taken *atomic.Int64
+}
+
+func (m measured) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	taken := uint64(m.taken.Load())
+	return vfs.DiskUsage{AvailBytes: DiskBytes - taken, TotalBytes: DiskBytes, UsedBytes: taken}, nil
 }
 
 // fill copies a data folder to the disk, and syncs it.

@@ -102,6 +102,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} found a corrupt block. Check its disk.'
+      - alert: QuorvetDiskLow
+        expr: quorvet_disk_filling > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} is running out of disk space.'
+          description: quorvet status says how soon.
+      - alert: QuorvetDiskNearlyFull
+        expr: quorvet_disk_filling > 1
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.instance }} will be full within days.
+          description: Enlarge it, or shorten the retention.
       - alert: QuorvetClockWrong
         expr: abs(quorvet_clock_offset_seconds) > 1
         for: 10m

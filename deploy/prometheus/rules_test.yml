@@ -21,6 +21,7 @@ tests:
       - {series: 'quorvet_alertmanagers_unreachable{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.001x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x40'}
+      - {series: 'quorvet_disk_filling{instance="a",job="quorvet-aggregator"}', values: '0x40'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '0.01x40'}
       - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '7e5x40'}
       - {series: 'quorvet_collector_aggregator_links{instance="c",job="quorvet-collector"}', values: '3x40'}
@@ -54,6 +55,7 @@ tests:
       - {series: 'quorvet_alertmanagers_unreachable{instance="a",job="quorvet-aggregator"}', values: '1x40'}
       - {series: 'quorvet_capture_probability{instance="a",job="quorvet-aggregator"}', values: '0.03x40'}
       - {series: 'quorvet_disk_damaged{instance="a",job="quorvet-aggregator"}', values: '0x5 1 0x34'}
+      - {series: 'quorvet_disk_filling{instance="a",job="quorvet-aggregator"}', values: '2x40'}
       - {series: 'quorvet_clock_offset_seconds{instance="a",job="quorvet-aggregator"}', values: '-5x40'}
       - {series: 'quorvet_certificate_expiry_timestamp_seconds{instance="a",job="quorvet-aggregator"}', values: '6e5x40'}
       - {series: 'quorvet_collector_aggregator_links{instance="c",job="quorvet-collector"}', values: '0x40'}
@@ -80,6 +82,8 @@ tests:
           - {labels: '{alertname="QuorvetChangeStuck"}', value: 1}
           - {labels: '{alertname="QuorvetCaptureLikely"}', value: 1}
           - {labels: '{alertname="QuorvetDiskDamaged"}', value: 1}
+          - {labels: '{alertname="QuorvetDiskLow"}', value: 1}
+          - {labels: '{alertname="QuorvetDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="QuorvetClockWrong"}', value: 1}
           - {labels: '{alertname="QuorvetCertificateExpiring"}', value: 1}
           - {labels: '{alertname="QuorvetCollectorCutOff"}', value: 1}

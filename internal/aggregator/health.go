@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
+	"github.com/quorvet/quorvet/internal/aggregator/room"
 	"github.com/quorvet/quorvet/internal/raftlog"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -47,13 +48,14 @@ type health struct {
 	Uptime time.Duration
 	// Unheard are the other voters whose heartbeats do not reach it.
 	Unheard []uint64
+	Disk    room.Outlook
 }
 
 func (s *node) health(_ context.Context, ask checkup) (health, error) {
 	head := s.store.Head()
 	h := health{
 		Version: s.Version, Log: s.source.Status(),
-		LastWindow: head.Latest, Links: s.ingest.Links(), Expires: s.Folder.Credentials.Expires(),
+		LastWindow: head.Latest, Links: s.ingest.Links(), Expires: s.Folder.Credentials.Expires(), Disk: s.disk.outlook(),
 	}
 	var err error
 	if h.Rekeying, err = s.Folder.Tokens.Check(); err != nil {
@@ -232,6 +234,12 @@ func (h health) describe(row *client.AggregatorStatus) (warnings []string) {
 	}
 	if h.Stalled {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d is not keeping up with the log: check its disk.", row.Index))
+	}
+	if h.Disk.Level != room.Ample {
+		warnings = append(warnings, diskWarning(row.Index, h.Disk))
+	}
+	if h.Log.Full {
+		warnings = append(warnings, "No window is decided, since the voters' disks are full. Collectors keep their reports.")
 	}
 	if h.Log.Damaged {
 		warnings = append(warnings, fmt.Sprintf("Aggregator %d has found a corrupt block, and is repairing it.", row.Index))

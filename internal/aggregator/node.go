@@ -41,6 +41,8 @@ type node struct {
 	uptime        window.QuorumUptime
 	metrics       *metrics
 	contact       contact
+	// disk stays Ample on a merger.
+	disk diskWatch
 	// revoked and renewed may have more than the state, until this aggregator serves.
 	revoked *revocationFile
 	renewed *renewalFile

@@ -58,6 +58,7 @@ func (s *Server) wireAlertmanagers(holds *incidents.Holds) {
 	}})
 	if len(s.Alertmanagers) > 0 {
 		s.chores = append(s.chores, notifier.Probe, func(ctx context.Context) { notifier.Watch(ctx, s.latestAnywhere) })
+		s.chores = append(s.chores, func(ctx context.Context) { notifier.WatchDisk(ctx, s.diskTrouble) })
 	}
 
 	gauge := func(name, help string, value func() float64) {

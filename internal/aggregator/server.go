@@ -105,10 +105,7 @@ func open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", s.Data, err)
 	}
-	s.wireOwner(s.raftLog, nil, window.Config{Commit: func(ctx context.Context, commands []state.Command) error {
-		_, err := s.commitAll(ctx, commands)
-		return err
-	}})
+	s.wireOwner(s.raftLog, nil, window.Config{Commit: s.commitWindows})
 	s.wireMetrics()
 	submitCall.Serve(s.mesh, s.submitted)
 	s.tokens.server = s
@@ -118,6 +115,7 @@ func open(config Config) (*Server, error) {
 	}
 	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
 	s.wirePauses()
+	s.wireRoom()
 	s.wireKeeping()
 	s.wireRevocations()
 	s.wireReasons()

@@ -15,6 +15,8 @@ const submitCall peer.Method[submission, receipt] = "submit"
 
 type submission struct {
 	Command []byte
+	// NeedsRoom has it refused while the disks are full.
+	NeedsRoom bool
 }
 
 type receipt struct {
@@ -38,7 +40,7 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 	}
 	for began := time.Now(); time.Since(began) < leaderWait; {
 		if leader := s.raftLog.Status().Leader; leader != 0 {
-			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Command: encoded})
+			got, err := submitCall.Call(ctx, s.mesh, leader, submission{Command: encoded, NeedsRoom: needsRoom(command)})
 			if err != nil {
 				return nil, err
 			}
@@ -62,6 +64,9 @@ func (s *Server) catchUp(ctx context.Context) {
 }
 
 func (s *Server) submitted(ctx context.Context, sub submission) (receipt, error) {
+	if sub.NeedsRoom && s.raftLog.Status().Full {
+		return receipt{}, errNoRoom
+	}
 	outcome, err := s.propose(ctx, sub.Command)
 	if errors.Is(err, raftlog.ErrNotLeader) {
 		return receipt{NotLeader: true}, nil

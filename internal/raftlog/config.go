@@ -82,6 +82,8 @@ type Status struct {
 	Apart bool
 	// Damaged says that a corrupt block was found and is not yet repaired.
 	Damaged bool
+	// Full says, on a leader, that every majority needs a voter which has only its reserve left. The caller must then propose little.
+	Full bool
 }
 
 var (

@@ -67,6 +67,7 @@ func (r *replica) tick(last time.Time, limit int) time.Time {
 	if patience := r.raftLog.cfg.Patience; patience != nil {
 		r.node.SetPatience(patience())
 	}
+	r.node.SetFull(r.raftLog.Room().Full())
 	now := time.Now()
 	due, tick := now.Sub(last)/core.TickInterval, r.node.Tick
 	if r.echo.overdue(now, time.Duration(r.node.WakeTicks())*core.TickInterval) {
@@ -148,7 +149,7 @@ func (r *replica) report(node core.Status) {
 	_, member := membership.Member(r.raftLog.cfg.ID)
 	status := Status{
 		Leader: node.Leader, Term: node.Term, Vote: node.Vote, Applied: node.Applied,
-		WaitingFor: node.WaitingFor, Members: membership.Members, Damaged: r.store.damaged.Load(),
+		WaitingFor: node.WaitingFor, Members: membership.Members, Damaged: r.store.damaged.Load(), Full: node.Full,
 	}
 	switch {
 	case node.Superseded:

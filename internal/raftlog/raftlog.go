@@ -20,6 +20,7 @@ type Log struct {
 	replica   atomic.Pointer[replica]
 	published atomic.Pointer[publishedStatus]
 	rebuilds  atomic.Int64
+	room      atomic.Pointer[Room]
 }
 
 // Rebuilds counts the stores that have been set aside as damaged, since Open was called.

@@ -113,6 +113,7 @@ func (r *replica) run(ctx context.Context) error {
 	r.work(func() error { return r.syncs.consume(r.life, r.sync) })
 	r.work(func() error { return r.steps.consume(r.life, r.apply) })
 	r.work(r.scrub)
+	r.work(r.watchRoom)
 	r.workers.Go(r.echo.listen)
 	r.loop(ctx)
 	r.echo.close()

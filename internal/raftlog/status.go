@@ -77,5 +77,5 @@ func (l *Log) publish(status Status, established bool) {
 
 func (s Status) equal(t Status) bool {
 	return s.Phase == t.Phase && s.Leader == t.Leader && s.Term == t.Term && s.Vote == t.Vote && s.Applied == t.Applied &&
-		s.Apart == t.Apart && s.Damaged == t.Damaged && slices.Equal(s.WaitingFor, t.WaitingFor) && slices.Equal(s.Members, t.Members)
+		s.Apart == t.Apart && s.Damaged == t.Damaged && s.Full == t.Full && slices.Equal(s.WaitingFor, t.WaitingFor) && slices.Equal(s.Members, t.Members)
 }

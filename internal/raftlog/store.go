@@ -63,7 +63,9 @@ type store struct {
 	damaged atomic.Bool
 	// oldest has the first item of each stream that has not expired.
 	oldest [256]atomic.Uint64
-	large  largeKeys
+	// expired is set when one of those moves, until dropExpired has seen to it.
+	expired atomic.Bool
+	large   largeKeys
 	// order is held from numbering a batch until its place is fixed, and guards end.
 	// It may be held across a sync, and waiting for a sync.Mutex would stop simulated time.
 	order chan struct{}

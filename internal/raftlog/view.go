@@ -114,6 +114,8 @@ func (v *view) Scan(from, to []byte, reverse bool, visit func(key, value []byte)
 type tx struct {
 	view
 	batch *pebble.Batch
+	// trimmed says that it deletes items.
+	trimmed bool
 }
 
 func (s *store) begin() *tx {
@@ -145,13 +147,16 @@ func (t *tx) Trim(s Stream, seq uint64) {
 	b, _ := t.bounds(s)
 	if seq = min(seq, b.next); seq > b.first {
 		t.store.expire(t.batch, s, b.first, seq)
+		t.trimmed = true
 		_ = t.batch.Set(boundsKey(s), bounds{seq, b.next, b.gaps}.encode(), nil)
 	}
 }
 
 func (t *tx) Tidy(work func(Tx) error) error {
 	apart := &tx{view: view{store: t.store, source: t.batch, ofMachine: true}, batch: t.batch}
-	if err := apart.outcome(work(apart)); !errors.Is(err, ErrDamaged) {
+	err := apart.outcome(work(apart))
+	t.trimmed = t.trimmed || apart.trimmed
+	if !errors.Is(err, ErrDamaged) {
 		return t.fail(err)
 	}
 	return nil

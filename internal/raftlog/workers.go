@@ -112,6 +112,9 @@ func (r *replica) applyStep(step core.Step) (o outcome, err error) {
 	if err := r.store.commit(t.batch, false); err != nil {
 		return o, err
 	}
+	if t.trimmed {
+		r.store.expired.Store(true)
+	}
 	if step.Command != nil {
 		machine.Publish()
 	}

@@ -207,12 +207,17 @@ func (c *change) extend(record *wire.Record, expire func(window int64) error) er
 		}
 	}
 	if h.Oldest-h.Trimmed >= trimStep {
-		h.Trimmed = h.Oldest
-		if err := errors.Join(c.trimMissedLinks(), c.tx.Tidy(func(tx raftlog.Tx) error { return trimRecords(tx, h.Oldest) })); err != nil {
+		if err := c.trimExpired(); err != nil {
 			return err
 		}
 	}
 	return c.advance(record.Window)
+}
+
+func (c *change) trimExpired() error {
+	h := c.head
+	h.Trimmed = h.Oldest
+	return errors.Join(c.trimMissedLinks(), c.tx.Tidy(func(tx raftlog.Tx) error { return trimRecords(tx, h.Oldest) }))
 }
 
 // expireFinal expires the windows up to one, as far as their late lists are final.

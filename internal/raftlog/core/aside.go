@@ -27,6 +27,7 @@ type fitness uint64
 const (
 	standsAside fitness = 1 << iota
 	diskStalls
+	diskFull
 )
 
 // aside is a node's own fitness to lead, and on a leader the others'.
@@ -36,6 +37,7 @@ type aside struct {
 	// awaited is an entry that has been waiting for the disk since the tick awaitedAt.
 	awaited   uint64
 	awaitedAt int
+	full      bool
 	told      map[uint64]fitness
 }
 
@@ -43,7 +45,7 @@ type aside struct {
 type Succession struct {
 	// Fresh and Aside count the other voters that answer and have working disks. The second have given up the lead lately.
 	Fresh, Aside int
-	// Workable says that most voters answer and have working disks. Otherwise no leader would do better.
+	// Workable says that most voters answer and have working disks with room. Otherwise no leader would do better.
 	Workable bool
 }
 
@@ -58,7 +60,28 @@ func (n *Node) ownFitness() (f fitness) {
 	if n.now < a.until {
 		f |= standsAside
 	}
+	if a.full {
+		f |= diskFull
+	}
 	return f
+}
+
+// SetFull says whether the disk has only its reserve left.
+func (n *Node) SetFull(full bool) { n.aside.full = full }
+
+// needsFullDisk reports whether the node leads, and has a majority only with voters whose disks are full.
+func (n *Node) needsFullDisk() bool {
+	full, roomy := 0, 0
+	for _, m := range n.log.head.Membership.Members {
+		switch {
+		case !m.Voter:
+		case m.ID == n.cfg.ID && n.aside.full, m.ID != n.cfg.ID && n.aside.told[m.ID]&diskFull != 0:
+			full++
+		case n.alive(m.ID):
+			roomy++
+		}
+	}
+	return full > 0 && roomy < n.log.head.Membership.majority() && n.leads()
 }
 
 // working lists the voters that answer, and whose disks do not stall.
@@ -82,7 +105,7 @@ func (n *Node) Succession() (s Succession) {
 			s.Fresh++
 		}
 	}
-	s.Workable = len(working) >= n.log.head.Membership.majority()
+	s.Workable = len(working) >= n.log.head.Membership.majority() && !n.needsFullDisk()
 	return s
 }
 

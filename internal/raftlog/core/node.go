@@ -346,6 +346,7 @@ func (n *Node) Status() Status {
 		Leading:    n.established(),
 		Applied:    n.log.head.Applied.Index,
 		Membership: n.log.head.Membership,
+		Full:       n.needsFullDisk(),
 	}
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()

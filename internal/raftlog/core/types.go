@@ -138,6 +138,8 @@ type Output struct {
 
 // Status is a summary of a Node.
 type Status struct {
+	// Full says that the node leads, and has no majority without a voter whose disk is full.
+	Full         bool
 	Lineage      uint64
 	Leader, Term uint64
 	// Vote is the candidate that the node supports in Term, or 0.
