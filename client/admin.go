@@ -100,6 +100,8 @@ type ChangePlan struct {
 	Committees int `json:"committees"`
 	PerLine    int `json:"per_line"`
 	Spares     int `json:"spares"`
+	// Spreads has, by region, the most seats that one region's collectors will hold in one of its committees.
+	Spreads map[string]int `json:"most_seats_from_one_region,omitempty"`
 	// Doubtful counts the spares that get no seat only because they are not trusted.
 	Doubtful           int      `json:"doubtful_spares"`
 	CaptureProbability float64  `json:"capture_probability"`

@@ -3,6 +3,8 @@ package display
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +47,13 @@ func ChangePlan(w io.Writer, p client.ChangePlan) {
 		committees += " of " + number(p.PerLine)
 	}
 	fmt.Fprintf(w, "%-20s %s, %s, %s chance of capture\n", "result", committees, Count(p.Spares, "spare"), chance(p.CaptureProbability))
+	if p.Seats > 0 && len(p.Spreads) > 0 {
+		var spreads []string
+		for _, region := range slices.Sorted(maps.Keys(p.Spreads)) {
+			spreads = append(spreads, fmt.Sprint(Plain(region), ": ", p.Spreads[region]))
+		}
+		fmt.Fprintf(w, "%-20s %s (the most seats of a committee that one region holds)\n", "spread", strings.Join(spreads, ", "))
+	}
 	if p.Doubtful > 0 {
 		fmt.Fprintf(w, "%-20s %d, who may be liars that left and came back (apply --trust says that they are not)\n", "untrusted spares", p.Doubtful)
 	}

@@ -63,7 +63,7 @@ func (e lineEdit) plan(head *state.Head) (plan state.Plan, err error) {
 	if head.StagesLines() {
 		return plan, errStagesLines
 	}
-	plan.Edited, err = head.Newest().Edited(e.after, head.NextNumber(), head.FirstEditable(), e.why)
+	plan.Edited, err = head.Newest().EditedWithPast(head.EpochBefore, e.after, head.NextNumber(), head.FirstEditable(), e.why)
 	if staged := head.Staged(); staged != nil && err == nil {
 		plan.Staged, err = staged.Following(plan.Edited)
 	}

@@ -24,7 +24,7 @@ func preview(head *state.Head, next *placement.Epoch, constraints placement.Cons
 		LinesAdded: names(d.LinesAdded, line), LinesRetired: names(d.LinesRetired, line),
 		LinesMoved: names(slices.Concat(d.LinesMoved, d.LinesEvacuated), line), LinesRewired: names(d.LinesRewired, line),
 		Retired: collectorNames(end, d.Retired), Seats: d.Seats, PerLine: end.Rule.PerLine,
-		Spares: end.Fleet().Collectors(), CaptureProbability: end.Capture(),
+		Spares: end.Fleet().Collectors(), CaptureProbability: end.Capture(), Spreads: end.Spreads(),
 	}
 	plan.AlertsAtRisk = names(alertsAtRisk(d, next.Change.Forced, head.Faults, constraints), line)
 	plan.UnknownRegions = placement.UnknownRegions(end.Collectors, end.Inventory)

@@ -1771,6 +1771,7 @@ components:
         per_line: {type: integer, format: int64}
         spares: {type: integer, format: int64}
         unknown_regions: {type: array, items: {type: string}, description: "Regions that some collector stands in or reaches, but that have no lines."}
+        most_seats_from_one_region: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the region served: the most seats that one region's collectors will hold in one of its committees."}
         doubtful_spares: {type: integer, format: int64}
         capture_probability: {type: number}
         risks: {type: array, items: {type: string}}

@@ -14,19 +14,24 @@ import (
 // No line and no seat moves. If some should, as when a line is rewired to another port, the result is
 // [Change.Unfinished], and a move follows. why is its reason, unless e has unfinished work of its own.
 func (e *Epoch) Edited(inventory *Inventory, number uint64, first int64, why Change) (*Epoch, error) {
+	return e.EditedWithPast(func(uint64) *Epoch { return nil }, inventory, number, first, why)
+}
+
+// EditedWithPast is Edited, and gives a line that returns its last committee even long after its retirement.
+func (e *Epoch) EditedWithPast(past Past, inventory *Inventory, number uint64, first int64, why Change) (*Epoch, error) {
 	next := e.derive()
 	next.Number, next.Edit = number, Edit{Move: e.Move(), Epoch: number, First: first}
 	if !e.Change.Unfinished {
 		next.Change, next.Change.Learnt = why, e.Change.Learnt
 	}
-	return next, next.takeLines(e, inventory, nil)
+	return next, next.takeLines(e, inventory, e.lastHomes(inventory, past))
 }
 
 // Following returns a staged move, edited as the epoch before it has just been.
 func (e *Epoch) Following(edited *Epoch) (*Epoch, error) {
 	next := e.derive()
 	next.Number, next.Edit = edited.Number+1, Edit{Move: e.Move(), Epoch: edited.Number, First: edited.Edit.First}
-	return next, next.takeLines(e, edited.Inventory, edited)
+	return next, next.takeLines(e, edited.Inventory, edited.home)
 }
 
 // Rebased returns a move that is yet to be staged, with the lines of the epoch that it now follows.
@@ -45,8 +50,11 @@ func (e *Epoch) Rebased(base *Epoch, withdrawn []uint32, number uint64) (*Epoch,
 		without.retireLines(e, fewer.done(), withdrawn)
 		e = without
 	}
-	return next, next.takeLines(e, base.Inventory, base)
+	return next, next.takeLines(e, base.Inventory, base.home)
 }
+
+// home returns a line's committee, or nowhere.
+func (e *Epoch) home(line uint32) uint32 { return e.homeIndex().At(line) - 1 }
 
 // retireLines gives e, which was derived from base, an inventory in which some of its lines are retired.
 func (e *Epoch) retireLines(base *Epoch, inventory *Inventory, lines []uint32) {
@@ -56,8 +64,8 @@ func (e *Epoch) retireLines(base *Epoch, inventory *Inventory, lines []uint32) {
 	e.rehouse(lines, slices.Repeat([]uint32{nowhere}, len(lines)))
 }
 
-// takeLines gives e, which was derived from base, another inventory. New lines go where like has them, if they can.
-func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, like *Epoch) (err error) {
+// takeLines gives e, which was derived from base, another inventory. New lines go to their preferred committees, if they can.
+func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, preferred func(line uint32) uint32) (err error) {
 	if inventory.Count() == 0 {
 		return errors.New("no line would be left")
 	}
@@ -70,7 +78,7 @@ func (e *Epoch) takeLines(base *Epoch, inventory *Inventory, like *Epoch) (err e
 	d := CompareLines(base.Inventory, inventory)
 	e.retireLines(base, inventory, d.LinesRetired)
 	arrivals := e.newArrivals(slices.Concat(d.LinesAdded, d.LinesRewired))
-	e.rehouse(d.LinesAdded, arrivals.house(len(d.LinesAdded), like))
+	e.rehouse(d.LinesAdded, arrivals.house(len(d.LinesAdded), preferred))
 
 	e.Change.ForceEnds = e.Change.ForceEnds || e.Change.Forced && !e.Change.Unfinished
 	if e.Regional() && !maps.EqualFunc(base.Inventory.ByRegion(), inventory.ByRegion(), alikeInSize) {
@@ -192,15 +200,16 @@ func (a *arrivals) takes(committee uint32, region string) bool {
 }
 
 // house returns the committees of the first so many lines.
-func (a *arrivals) house(count int, like *Epoch) []uint32 {
+func (a *arrivals) house(count int, preferred func(line uint32) uint32) []uint32 {
 	h, homeless := a.model, map[string][]uint32{}
 	for line := range uint32(count) {
-		if like != nil {
-			if home := like.homeIndex().At(a.lines[line]) - 1; a.suits(line, home) {
-				h.homes[line] = home
-				h.loads[home]++
-				continue
+		if home := preferred(a.lines[line]); home != nowhere && a.suits(line, home) {
+			h.homes[line] = home
+			h.loads[home]++
+			if place := h.placeOf(line); h.whole[place] { // The rest of its port follows it.
+				h.home[place] = home
 			}
+			continue
 		}
 		homeless[h.regionOf(line)] = append(homeless[h.regionOf(line)], line)
 	}

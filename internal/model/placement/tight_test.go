@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -161,10 +160,10 @@ func TestATightFleetTakesANewRegionWheneverAFirstDealFindsRoom(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAChangeCanEndLessEvenlySpreadThanItsPlan(t *testing.T) {
+func TestAChangeEndsAsEvenlySpreadAsItsRehearsal(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	var uneven []uint64
+	uneven := 0
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		regions, k := 2+random.IntN(4), 3+2*random.IntN(6)
@@ -174,11 +173,23 @@ func TestKnownIssueAChangeCanEndLessEvenlySpreadThanItsPlan(t *testing.T) {
 			continue
 		}
 		history, err := carryOut(first, func(d *Draft) error { return d.Widen(k + 2) })
-		if err == nil && slices.ContainsFunc(history[1].Quotas, func(q Quota) bool { return mostFromOneRegion(last(history), q.Region) > q.Spread }) {
-			uneven = append(uneven, seed)
+		if err != nil {
+			continue
+		}
+		rehearsed, _, _ := history[1].Finish(nil)
+		for _, q := range history[1].Quotas {
+			most := mostFromOneRegion(last(history), q.Region)
+			if told := rehearsed.Spreads()[q.Region]; most != told {
+				t.Errorf("seed %d: one region has %d seats of a committee of %s, and the plan said %d", seed, most, q.Region, told)
+			}
+			if most > q.Spread {
+				uneven++
+			}
 		}
 	}
-	knownbug.Shows(t, len(uneven) > 0, "with the seeds %v, one region has more of a committee's seats than was planned", uneven)
+	if uneven == 0 {
+		t.Error("no change ended less evenly than a first deal, so none needed its rehearsal")
+	}
 }
 
 func mostFromOneRegion(e *Epoch, served string) (most int) {
