@@ -28,8 +28,8 @@ func lockDataWith(ctx context.Context, data string, flock func(fd, how int) erro
 	if err != nil {
 		lock, err = os.Open(path)
 	}
-	if err != nil { // No collector holds a file that cannot be made, and one goes on reporting without its disk.
-		return func() {}, nil
+	if err != nil {
+		return func() {}, nil //nolint:nilerr // No collector holds a file that cannot be made, and one goes on reporting without its disk.
 	}
 	for began := time.Now(); ; {
 		switch err := flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {

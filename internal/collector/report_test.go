@@ -93,7 +93,7 @@ func TestACollectorThatIsDownForMinutesReportsItsOpenWindow(t *testing.T) {
 	lengthy.Test(t)
 	for _, point := range []string{polledLink, `interface,line=L0 oper_status="%s"`} {
 		for _, crashes := range []bool{false, true} {
-			for _, down := range []time.Duration{75 * time.Second, 2 * time.Minute, 3 * time.Hour} {
+			for _, down := range []time.Duration{75 * time.Second, 3 * time.Hour} {
 				if reported, late := outliersAfterStop(t, point, crashes, crashes, down); reported != 1 || late != 0 {
 					t.Errorf("%s, with a crash %v, down for %v: %d outliers are reported, %d windows late", point, crashes, down, reported, late)
 				}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -89,5 +90,23 @@ func TestAFailedSyncLosesNoSampleThatIsConfirmedBeforeOrAfterIt(t *testing.T) {
 		if !slices.Equal(statuses, []int{204, 503, 204, 204}) || !slices.Equal(seconds, []int{0, 1, 3}) {
 			t.Errorf("the writes got %v, and the disk has samples of the seconds %v", statuses, seconds)
 		}
+	})
+}
+
+// After a clean restart the feed's sums begin again from zero, and are moved to go on from their series.
+func TestACrashLosesNoConfirmedDeltaAndMakesNoJumpOfIt(t *testing.T) {
+	lengthy.Test(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newSumSender(t, t.TempDir(), "rx.bytes")
+		s.run(70)
+		s.restartCollector()
+		s.run(10)
+		s.data = copyOf(t, s.data)
+		s.restartCollector()
+		if retaken := s.tally.of(taken); retaken != uint64(len(s.polled)) {
+			t.Errorf("%d deltas of the open window outlast the crash", retaken)
+		}
+		s.run(8)
+		wantStory(t, s.sent(), 2, `\??\.+`)
 	})
 }
