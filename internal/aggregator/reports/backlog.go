@@ -2,6 +2,7 @@ package reports
 
 import (
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -22,6 +23,22 @@ func quota(head *state.Head, active *state.ActiveEpoch, committee int) int {
 }
 
 func size(findings wire.Findings) int { return len(findings) + wire.ReportOverhead }
+
+func noRoom(window int64) *wire.Refusal {
+	return wire.Refuse(window, http.StatusTooManyRequests, "no room for more reports on missed windows: send it again later")
+}
+
+// unfoldsPerSecond keeps liars from taking the processor with reports on old windows or lists. It is more than an honest
+// committee needs, whose members send the same windows, and under seven a second.
+const unfoldsPerSecond = 10
+
+// awaited reports whether a window is the oldest, or is being pulled. Its reports are taken whatever the budget.
+func (s *Store) awaited(head *state.Head, window int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := s.windows[Key{window, head.EpochNumberFor(window)}]
+	return window == head.Final+1 || w != nil && w.pulled
+}
 
 // Pull has a window's reports taken whatever the budget, until Rest.
 func (s *Store) Pull(key Key, active *state.ActiveEpoch) {

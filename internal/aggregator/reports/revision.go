@@ -26,7 +26,7 @@ func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, repor
 	if committee, known = knows(active); known {
 		return active, committee, true
 	}
-	if reported.Window <= head.Decided() { // Before that, it can still fetch its list and report again.
+	if _, _, seated := active.Seat(collector); seated && reported.Window <= head.Decided() { // Before that, it can still fetch its list and report again.
 		if then := head.EarlierFrom(reported.Epoch); then != nil && (then.Number > active.Number || then.Move() == active.Move()) {
 			if theirs, known := knows(then); known {
 				return then, theirs, true

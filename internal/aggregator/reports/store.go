@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -32,6 +34,8 @@ type Store struct {
 	head  func() *state.Head
 	now   func() time.Time
 	grown chan struct{}
+	// unfolds paces the old epochs that reports have unfolded.
+	unfolds *rate.Limiter
 
 	mu      sync.Mutex
 	windows map[Key]*window
@@ -94,7 +98,7 @@ type slot struct {
 
 // New returns an empty report store that follows a state and the cluster's time.
 func New(head func() *state.Head, now func() time.Time) *Store {
-	return &Store{head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{}}
+	return &Store{head: head, now: now, grown: make(chan struct{}, 1), unfolds: rate.NewLimiter(unfoldsPerSecond, unfoldsPerSecond), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{}}
 }
 
 // lastOver returns the last window up to which only missed ones take reports. One that is final takes them
@@ -158,6 +162,9 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
 	if !over(head, now, key.Window) {
+		if epoch := head.EpochNumberFor(key.Window); head.WouldUnfold(epoch) && !s.awaited(head, key.Window) && !s.unfolds.Allow() {
+			return nil, 0, 0, noRoom(key.Window)
+		}
 		active = s.epochFor(head, key.Window)
 	}
 	switch current := head.Schedule.At(now.Add(lead)); {
@@ -171,6 +178,10 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	committee, seat, seated := active.Seat(collector)
 	if !seated {
 		committee = -1
+	} else if key.Window <= head.Decided() {
+		if _, known := active.EditsSince(committee, key.Epoch); !known && head.WouldUnfold(key.Epoch) && !s.unfolds.Allow() {
+			return nil, 0, 0, noRoom(key.Window)
+		}
 	}
 	if refusal := checkRevision(head, active, collector, committee, key); refusal != nil {
 		return nil, 0, 0, refusal
@@ -258,7 +269,7 @@ func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, comm
 	case inBacklog && slot.spent, len(head.Missed) > 0 && head.LateFinal(key.Window) && w.bytes > evidenceRoom(head):
 		return true, nil
 	case inBacklog && !s.hasRoom(head, key, w, committee, collector, size(findings)):
-		return true, wire.Refuse(key.Window, http.StatusTooManyRequests, "no room for more reports on missed windows: send it again later")
+		return true, noRoom(key.Window)
 	case !checked:
 		return false, nil
 	case inBacklog:

@@ -86,7 +86,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
-			if all.unasked[missed.Window].useful || all.parkedIsDue(head, missed.Window, m.now) {
+			if all.unasked[missed.Window].ripe(m.now) || all.parkedIsDue(head, missed.Window, m.now) {
 				due = append(due, missed.Window)
 			}
 			continue
@@ -109,7 +109,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		t.overstayed = t.thorough && !missed.Addendum && !all.backlog.listWaits(t, m.now)
 		weak, uncommitted = weak+t.weakLines(), uncommitted+t.found()
 		switch {
-		case t.phase == resting && !t.over && (!t.dueAt.After(m.now) || all.unasked[missed.Window].useful):
+		case t.phase == resting && !t.over && (!t.dueAt.After(m.now) || all.unasked[missed.Window].ripe(m.now)):
 			due = append(due, missed.Window)
 		case t.phase == pulling:
 			underWay.add(t)
@@ -121,7 +121,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	}
 	all.proposeMissedLists(head)
 	if underWay.windows > 0 { // Its turns may wait seconds for collectors, and reports that are at hand must not.
-		due = slices.DeleteFunc(due, func(window int64) bool { return !all.hasReportsAtHand(head, window) })
+		due = slices.DeleteFunc(due, func(window int64) bool { return !all.hasReportsAtHand(head, window, m.now) })
 	}
 	if uncommitted <= linesPerBatch {
 		all.beginTurns(head, due, underWay, at)
@@ -134,9 +134,9 @@ type batch struct{ windows, lines int }
 func (b *batch) add(t *tally) { b.windows, b.lines = b.windows+1, b.lines+t.neededLines() }
 
 // hasReportsAtHand reports whether holders are known to have what makes a new view of a missed window.
-func (all *tallies) hasReportsAtHand(head *state.Head, window int64) bool {
+func (all *tallies) hasReportsAtHand(head *state.Head, window int64, now time.Time) bool {
 	t := all.windows[keyOf(head, window)]
-	return all.unasked[window].useful || t != nil && t.scattered
+	return all.unasked[window].ripe(now) || t != nil && t.scattered
 }
 
 // park frees the tally of a window that is older than the horizon, once the log has all that it found.
@@ -183,6 +183,7 @@ func (all *tallies) liveNeedsRoom(head *state.Head, next moment) bool {
 // beginTurns takes first the windows that are ending, then those with reports at hand, then those that have waited longest.
 // Among equals it takes the oldest.
 func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, at func(window int64) moment) {
+	now := all.Clock.Now()
 	place := func(window int64) int64 {
 		last, t := all.parked[window], all.windows[keyOf(head, window)]
 		if t != nil && t.ending {
@@ -190,7 +191,7 @@ func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, at fu
 		} else if t != nil && t.phase >= resting {
 			last = t.turns
 		}
-		if all.hasReportsAtHand(head, window) {
+		if all.hasReportsAtHand(head, window, now) {
 			return math.MinInt64 + 1
 		}
 		return last.turnAt.UnixMilli()

@@ -35,8 +35,15 @@ func (all *holders) tellUnasked(head *state.Head) time.Duration {
 type unasked struct {
 	// seats is by committee.
 	seats map[int]uint64
-	// useful says that some committee's seats are enough for a new view. Liars alone cannot make that so.
-	useful bool
+	// usefulAt is when some committee's seats were first enough for a new view, which liars alone cannot bring about.
+	// grewAt is when the last came.
+	usefulAt, grewAt time.Time
+}
+
+// ripe reports whether the window should have its turn. The rest of a committee is mostly just behind its majority, and
+// a turn for each report would cost as many merges. So it waits for a pause, and for a second at most.
+func (u unasked) ripe(now time.Time) bool {
+	return !u.usefulAt.IsZero() && (now.Sub(u.grewAt) >= patience || now.Sub(u.usefulAt) >= repeat)
 }
 
 func (all *tallies) takeUnasked(head *state.Head, held reports.Holding) {
@@ -54,6 +61,9 @@ func (all *tallies) takeUnasked(head *state.Head, held reports.Holding) {
 		seen = t.committees[held.Committee].known | t.committees[held.Committee].merged
 	}
 	enough := count(seats|seen) >= head.SeatsFor(held.Window).Merger.Need()
-	told.useful = told.useful || enough && seats&^seen != 0
+	told.grewAt = all.Clock.Now()
+	if told.usefulAt.IsZero() && enough && seats&^seen != 0 {
+		told.usefulAt = told.grewAt
+	}
 	all.unasked[held.Window] = told
 }

@@ -164,6 +164,18 @@ func (h *Head) EarlierFrom(epoch uint64) *ActiveEpoch {
 	return h.earlierEpoch(h.Earlier[at])
 }
 
+// WouldUnfold reports whether EarlierFrom has to unfold an epoch for some number. That can take milliseconds.
+func (h *Head) WouldUnfold(epoch uint64) bool {
+	at, _ := h.folded.find(epoch)
+	if at == len(h.folded.list) || h.wholeFrom(epoch).Number < h.folded.list[at].Number {
+		return false
+	}
+	u := h.folded.unfolded
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.epochs[h.folded.list[at].Number].Value() == nil
+}
+
 // earlierEpoch returns an epoch before Current, and unfolds it if it must.
 func (h *Head) earlierEpoch(tenure Tenure) *ActiveEpoch {
 	whole := h.wholeFrom(tenure.Epoch)

@@ -140,7 +140,7 @@ func TestOpenWindowsKeepTheirListsOfLinesWithFewWholeEpochs(t *testing.T) {
 }
 
 // BenchmarkOpenEpochs gives the memory that each edit takes at full size while its window stays open, once that is older than
-// the horizon. It times the unfolding of a window's epoch, in order and at random.
+// the horizon. It times a restart, and the unfolding of a window's epoch, in order and at random.
 func BenchmarkOpenEpochs(b *testing.B) {
 	const edits = 1000
 	for _, lines := range []int{1, 20} {
@@ -159,6 +159,11 @@ func BenchmarkOpenEpochs(b *testing.B) {
 		}
 		before := heapAfter(3 * int(r.Head().Schedule.Horizon()))
 		each := float64(heapAfter(edits)-before) / edits
+		b.Run(fmt.Sprint(lines, " lines restart"), func(b *testing.B) {
+			for b.Loop() {
+				r.Restarted(b)
+			}
+		})
 		for order, next := range map[string]func(i int) int{"in order": func(i int) int { return i % edits }, "at random": func(int) int { return random.IntN(edits) }} {
 			b.Run(fmt.Sprint(lines, " lines ", order), func(b *testing.B) {
 				for i := 0; b.Loop(); i++ {
