@@ -28,20 +28,18 @@ func (t *sideTest) awaitsADay() bool {
 func (s *series) maySwing(m *metric) bool {
 	b, c := &s.Baseline, &s.Baseline.Home.Cycle
 	t, side := &c.Trip, high
-	if t.Peak == 0 || m.stated() {
+	if t.Peak == 0 || m.strict() {
 		return false
 	} else if t.Peak < 0 {
 		side = low
 	}
-	away, peak, noise := signs[side]*float64(c.Away), signs[side]*float64(t.Peak), max(b.Noise, b.Step/3)/m.settling(b.Home.Level)
-	age, turned := time.Duration(s.Reader.LastTime-t.From), peak-away > max(tripBegins/2, noise)
+	peak, noise := signs[side]*float64(t.Peak), b.tripNoise(m)
 	grown := max(m.settling(b.Home.Level+float64(t.Peak)*m.settling(b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
 	slow := math.Abs(float64(c.Away-c.Slow)) <= swingSpeed*grown+noise
-	inTime := age < turnsWithin || turned && age < oneDay
-	first := slow && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
+	first := slow && t.Out >= float32(slowLeg.Seconds()) && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
 	due := c.due(side, s.Reader.LastTime)
-	again := due > 0 && m.quantity != decibels && peak <= due+max(1, due/10) // A signal's baseline follows its swing.
-	if !first && !again || !inTime || t.Out < float32(slowLeg.Seconds()) || t.Jumps == jumpWindows || noReading(s.Reader.LastValue) {
+	again := due > 0 && peak <= due+max(1, due/10)
+	if !first && !again || !s.inTime(m) || t.Jumps == jumpWindows || noReading(s.Reader.LastValue) {
 		t.Told = t.Told || s.Departed || !slow && !again
 		return false
 	}

@@ -105,15 +105,14 @@ func TestKnownIssueASlightStepAtSlowPollsIsOnlyBlindForADay(t *testing.T) {
 	knownbug.Shows(t, alerts == 0, "after two days with no cycle, a step alerts in %d windows of its first day", alerts)
 }
 
-func TestKnownIssueADelayThatTreblesEveryDayIsBlindAtItsHeight(t *testing.T) {
+func TestADelayThatTreblesEveryDayIsHealthyOnceItsCycleIsKnown(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	b := newBench(t, 12, Config{})
 	b.metric = "rtt_ms"
 	s := b.swinging(20, 40, 0.2)
 	b.quiet(2*windowsADay, s)
-	healthy := b.healthyOf(windowsADay, s)
-	knownbug.Shows(t, healthy < windowsADay, "%d windows of its third day are blind", windowsADay-healthy)
+	b.sighted(windowsADay, s)
 }
 
 func TestKnownIssueACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
@@ -125,7 +124,7 @@ func TestKnownIssueACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
 	knownbug.Shows(t, alerts > 0, "%d windows alert", alerts)
 }
 
-func TestKnownIssueTheAlertForASlowDecayComesAndGoes(t *testing.T) {
+func TestTheAlertForASlowDecayHoldsUntilItsRepair(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, 10, Config{})
 	b.metric, b.alert = "rx_power_dbm", alertAt
@@ -135,5 +134,9 @@ func TestKnownIssueTheAlertForASlowDecayComesAndGoes(t *testing.T) {
 			changes, last = changes+1, alerts
 		}
 	}
-	knownbug.Shows(t, changes != 1, "its alert begins or ends %d times", changes)
+	if changes != 1 {
+		t.Errorf("its alert begins or ends %d times", changes)
+	}
+	b.alertsOf(12, b.fading(-18, 0, 0.1, 0, 1))
+	b.sighted(360, b.fading(-18, 0, 0.1, 0, 1))
 }

@@ -14,6 +14,8 @@ const (
 	// A count of which nothing is known may treble in an hour, so its level is at most countMemory old.
 	levelMemory = 24
 	countMemory = 20 * time.Minute
+	// Between slow polls so many windows are hours, and a swing would look like a step. So a level that glides is at most glideMemory old.
+	glideMemory = 10 * time.Minute
 	// noiseMemory is how many windows the noise is averaged over.
 	noiseMemory = 256
 	// anchorMemory is how long a stated tolerance remembers a level, so that a slow decay uses it up.
@@ -102,8 +104,8 @@ func (b *baseline) move(to float64) {
 	b.Level, b.Anchor, b.Lead, b.Away = to, to, 0, 0
 }
 
-// learn takes a healthy window, which came so long after the one before. It reports whether the level jumped.
-func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time.Duration) (jumped bool) {
+// learn takes a healthy window, which came so long after one at the previous level. It reports whether the level jumped.
+func (b *baseline) learn(m *metric, y *reference, values []float64, previous float64, elapsed time.Duration) (jumped bool) {
 	move := b.Last - b.Level
 	tolerated := -y.tolerance[low] <= move && move <= y.tolerance[high] && math.Abs(b.Last-b.Anchor) <= 2*y.tolerance[high]
 	if y.returns && math.Abs(b.Last-b.Former.Level) < math.Abs(move) {
@@ -113,11 +115,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	b.Idle = m.config.Bad != High && (b.Last == 0 || b.Idle && far)
 	b.Between = b.Idle && (b.Between || far && b.Last > betweenTimes*b.Level)
 	tolerated = tolerated && !(improved && math.Abs(move) > max(m.tolerance(b.Last), y.far)) // Its end would not be.
-	if lead := b.Level - b.Anchor; y.leash > 0 && math.Abs(lead) > y.leash && lead*move > 0 && !improved {
-		b.pullAnchor(elapsed)
-		return false // It is running away, which the other lines do not.
-	}
-	if b.strays(m, y, move) {
+	if b.heldBack(m, y, move) {
 		b.pullAnchor(elapsed)
 		return false
 	}
@@ -153,6 +151,8 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, elapsed time
 	reach, memory := limit, min(age, levelMemory)
 	if y.count {
 		reach, memory = max(limit, y.tolerance[high]), min(memory, max(float64(countMemory)/float64(elapsed), 4))
+	} else if glided := y.glided(previous-b.Level, move); glided > 0 && elapsed > glideMemory/levelMemory {
+		reach, memory = glided, max(float64(glideMemory)/float64(elapsed), 1)
 	}
 	b.Level += min(max(move, -reach), reach) / memory
 	b.pullAnchor(elapsed)

@@ -14,6 +14,11 @@ const (
 	commonWithin = 2000
 	commonFor    = 12 * time.Hour
 
+	// About a third of the lines on random walks are near their homes by chance, and never boundedShare of them.
+	boundedShare = 0.7
+	// A finding that ties lines to their homes stands while it holds for keptShare of them.
+	keptShare = 0.45
+
 	// It takes outageLines for bursts that end together to be one outage.
 	outageLines = 3
 
@@ -30,12 +35,6 @@ const (
 
 	// erraticAt is the noise, as a share of the level, from which a line's moves say nothing. It must then fall to a quarter of that.
 	erraticAt = 0.4
-
-	// A whole number whose noise is under stillNoise hardly ever moves.
-	stillNoise = 0.2
-
-	// No level of a line is as far from 0 as mostDecibels, and no signal or margin as mostSignal.
-	mostDecibels, mostSignal = 100, 50
 
 	// slowAt is the chance of a burst going on from which a fault needs over 30 samples to be clear.
 	slowAt = 0.5
@@ -60,15 +59,14 @@ type common struct {
 	slow      float64 // the mean share of their noise that is slow
 	signed    bool    // some run below zero, so zero is a value like any other
 	live      bool    // most of them run well above zero
-	still     bool    // most of them are well above zero, and far steadier than a count of use
 	resting   bool    // most of them stay near their anchors
 	homebound bool    // most of them, and enough, have stayed at their homes
+	bounded   bool    // nearly all of them, and enough, are on no random walk
 	// belowZero says that most are signals which run well below zero, so one that has only been 0 is dark.
 	belowZero bool
-	// converted says that levels which are declared in parts of a decibel look like whole decibels, as if the poller had divided them.
-	converted bool
-	varied    bool // some have been neither 0 nor 1
-	even      bool // most of those with many errors have them one by one
+	units
+	varied bool // some have been neither 0 nor 1
+	even   bool // most of those with many errors have them one by one
 	// restless says that alerts are the metric's normal life, so the lines that keep alerting get no verdicts from it.
 	restless bool
 	// erratic says that nothing is known of the metric but that its noise is of the size of its level, so only a reading of zero is surprising.
@@ -80,10 +78,10 @@ type common struct {
 // advance ends a window.
 func (m *metric) advance() {
 	var all [checks]survey
-	var lines, restless, shifting, live, still, moving, erratic, uneven, even, below, nonzero, atHome int
+	var lines, restless, shifting, live, moving, erratic, uneven, even, below, nonzero, atHome, bounded int
 	mostBursts := float32(2 * m.allowed()) // A line that passes its limit more often is not healthy, even before it alerts.
 	grown := 0.0                           // lines, of which a young one counts in part
-	peak, fractional := 0.0, false
+	var readings readings
 	c := common{signed: m.config.Signed}
 	var uses uses
 	c.good, c.poor = m.usualLevels()
@@ -113,13 +111,13 @@ func (m *metric) advance() {
 		if b.Steps == trustedSteps {
 			c.step, c.coarse = min(cmp.Or(c.step, b.Step), b.Step), max(c.coarse, b.Step)
 		}
-		peak, fractional = max(peak, math.Abs(b.Level)), fractional || b.Fractional
+		readings.add(b)
 		c.signed, c.varied = c.signed || b.Level < -b.Step, c.varied || b.Varied
 		c.shifts, shifting = c.shifts+float64(s.Shifts), shifting+int(oneIf(s.Shifts > 1.0/restlessMemory/4))
 		live += int(oneIf(b.Level > 20*b.Step && b.Level > b.Noise))
 		below, nonzero = below+int(oneIf(b.Level < 0 && m.zeroIsBlank(b.Level))), nonzero+int(oneIf(b.Level != 0))
+		bounded += int(oneIf(b.onNoWalk()))
 		atHome += int(oneIf(b.atHome(m)))
-		still += int(oneIf(b.Level >= fewCounts && b.Noise < stillNoise))
 		moving += int(oneIf(math.Abs(b.Level-b.Anchor) > m.tolerance(b.Anchor)/4))
 		erratic += int(oneIf(s.erratic(erraticAt / (1 + 3*oneIf(m.erratic)))))
 		if b.Rate.known() {
@@ -133,11 +131,11 @@ func (m *metric) advance() {
 	}
 	c.shifts *= oneIf(!m.stated() && float64(shifting) > shiftShare*grown) / float64(max(lines, 1))
 	c.slow /= float64(max(lines, 1))
-	c.live, c.still, c.even = 2*live > lines, 2*still > lines, even > uneven
-	c.converted = m.quantity == decibels && m.config.Scale < 1 && m.config.Stated.Scale == 0 && peak < mostDecibels &&
-		(fractional || !m.config.Signed && (peak < mostSignal || m.config.Bad == High))
+	c.live, c.even = 2*live > lines, even > uneven
+	c.units = readings.units(m)
 	c.belowZero = 2*below > nonzero
-	c.homebound = atHome >= restlessLines && float64(atHome) > (1-commonShare)*float64(lines)
+	c.homebound = holdsFor(atHome, lines, 1-commonShare, m.homebound)
+	c.bounded = holdsFor(bounded, lines, boundedShare, m.bounded)
 	c.resting = float64(moving) <= commonShare*float64(lines)
 	c.restless = !m.stated() && restless >= restlessLines && float64(restless) > commonShare*float64(lines)
 	c.erratic = !m.stated() && m.config.Bad == "" && !c.signed && 2*erratic > lines
@@ -155,6 +153,15 @@ func (m *metric) advance() {
 	}
 	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
+}
+
+// holdsFor reports whether so many of the lines are over a share of them, and enough.
+// A finding that stood needs fewer, since a tether that is loosened for a moment stays stretched.
+func holdsFor(some, lines int, share float64, stood bool) bool {
+	if stood {
+		return lines >= restlessLines && float64(some) > keptShare*float64(lines)
+	}
+	return some >= restlessLines && float64(some) > share*float64(lines)
 }
 
 // sharedOutage returns a test of whether a series' last burst ended with many of the others'. That was one outage, and no habit of the lines.

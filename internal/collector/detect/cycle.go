@@ -12,8 +12,9 @@ import (
 
 const (
 	oneDay = 24 * time.Hour
-	// A trip follows the mean level of about tripSmoothing. The middle of its way out, and of its way back, must each take slowLeg.
-	tripSmoothing, slowLeg = 8 * time.Minute, 30 * time.Minute
+	// A trip follows the mean level of about tripSmoothing. The middle of a step's way takes about as long, and of a swing's at least smoothLeg.
+	// A first swing waits for its way back only if that of its way out took slowLeg.
+	tripSmoothing, smoothLeg, slowLeg = 8 * time.Minute, 20 * time.Minute, 30 * time.Minute
 	// It begins tripBegins tolerances from home, and is a swing from tripCounts.
 	tripBegins, tripCounts = 0.5, 0.9 * driftTolerances
 	// A swing may come swingSlack earlier in the day than the last one, and end as much later.
@@ -50,6 +51,11 @@ type trip struct {
 	Strayed   bool  // it has outlasted any cycle
 }
 
+// leftSmoothly reports whether a trip began without a step. A deep one passes its first tolerances quickly all the same.
+func (t *trip) leftSmoothly() bool {
+	return t.Out >= float32(smoothLeg.Seconds()) || t.Out > 0 && t.Jumps < jumpWindows
+}
+
 // A swing went Peak tolerances from home between two times.
 type swing struct {
 	From, Until int64
@@ -60,7 +66,7 @@ type swing struct {
 func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	b := &s.Baseline
 	c, now := &b.Home.Cycle, s.Reader.LastTime
-	if !b.Home.Known || m.stated() {
+	if !b.Home.Known || m.strict() {
 		return
 	}
 	elapsed = min(elapsed, slowLeg/4) // A gap shows no slowness.
@@ -76,9 +82,9 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 		side = low
 	}
 	t, sign := &c.Trip, float32(signs[side])
-	away, peak, slow := sign*c.Away, sign*t.Peak, float32(slowLeg.Seconds())
+	away, peak := sign*c.Away, sign*t.Peak
 	if withheld := s.Fault.Probation > 0 && t.Alerted && !t.Told; away < max(tripBegins, peak/4) && !withheld {
-		if peak >= tripCounts && t.Out >= slow && t.Back >= slow && !t.Strayed {
+		if peak >= tripCounts && t.leftSmoothly() && t.Back >= float32(smoothLeg.Seconds()) && !t.Strayed {
 			if last := c.Swings[side].Peak; last > 0 && !t.Alerted { // Or a fault that deepens day by day would never alert.
 				peak = last
 			}
@@ -92,7 +98,9 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 		t.From, t.Late = now, c.Record.Watched == float32(oneDay.Seconds())
 	}
 	t.Peak, t.Alerted = sign*max(peak, away), t.Alerted || s.faulty()
-	t.Out += float32(elapsed.Seconds() * oneIf(peak < tripCounts))
+	if max(peak, away) < tripCounts { // So the last quarter of a deep swing's way back is no swing of its own.
+		t.Out += float32(elapsed.Seconds())
+	}
 	t.Back = (t.Back + float32(elapsed.Seconds())) * float32(oneIf(away < 0.75*peak))
 	s.recallStray(m)
 }
@@ -105,15 +113,29 @@ func (b *baseline) fromHome(m *metric) float64 {
 // swingTo returns how many tolerances from its home a gauge's cycle may have taken it by now, on one side.
 // A cycle might hide a fault that comes with every rain. So it holds only as far, at the same hours, and for a few days.
 func (s *series) swingTo(m *metric, side int) float64 {
-	all := &s.Baseline.Home.Cycle.Swings
-	// A delay may double as it is. More would hide its decay for days.
-	if m.stated() || all[high].Peak+all[low].Peak == 0 || m.quantity == delay && !m.twoSided() {
+	c := &s.Baseline.Home.Cycle
+	switch {
+	case m.strict() || c.Swings[high].Peak+c.Swings[low].Peak == 0:
+		return 0
+	case c.frees(m):
+		return math.Inf(1)
+	case m.quantity == delay && c.Trip.Peak > 0 && !s.inTime(m):
 		return 0
 	}
-	if s.Baseline.Home.Cycle.frees(m) {
-		return math.Inf(1)
-	}
-	return s.Baseline.Home.Cycle.due(side, s.Reader.LastTime)
+	return c.due(side, s.Reader.LastTime)
+}
+
+// tripNoise returns a gauge's noise in tolerances.
+func (b *baseline) tripNoise(m *metric) float64 {
+	return max(b.Noise, b.Step/3) / m.settling(b.Home.Level)
+}
+
+// inTime reports whether a trip has not yet outlasted a daily cycle.
+func (s *series) inTime(m *metric) bool {
+	c := &s.Baseline.Home.Cycle
+	back := math.Abs(float64(c.Trip.Peak)) - math.Abs(float64(c.Away))
+	age, turned := time.Duration(s.Reader.LastTime-c.Trip.From), back > max(tripBegins/2, s.Baseline.tripNoise(m))
+	return age < turnsWithin || turned && age < oneDay
 }
 
 // due returns the depth of the last swing to one side if it is the time for another, or else 0.

@@ -84,7 +84,12 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	t.teaches = at.teaches && !b.keptAlive() && (s.Departed || s.Fault.Probation == 0)
 	t.outage = s.followOutage(m, at)
 	t.measure(m, s, values)
-	t.teaches = t.teaches && !t.atFormer      // A return to a former level is no noise, and no shift.
+	t.decayed = b.heldBack(m, &t.reference, b.Last-b.Level)
+	// A return to a former level is no noise, and no shift. Nor is the part of a decay that the baseline does not follow.
+	t.teaches = t.teaches && !t.atFormer && !t.decayed
+	if t.decayed { // The jumps by which its baseline kept up were no shifts either.
+		s.Shifts = 0
+	}
 	if s.Departed && s.Fault.Probation == 0 { // Its fault was seen by another collector, or an earlier release.
 		t.beginFault(previous - t.anchor)
 		s.Fault.Probation = probation
@@ -141,7 +146,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	doubtful = doubtful || t.afresh && told > alertAt || warm && told > alertAt && p <= alertAt && s.Sides[high].Lasted > spell
 	if roams := math.Abs(b.Last-b.Level) < t.roam; (p > suspectAt || roams) && s.Fault.Probation == 0 && read && !t.misleads() && !t.outage && !at.trial {
-		jumped := b.learn(m, &t.reference, sorted, elapsed)
+		jumped := b.learn(m, &t.reference, sorted, previous, elapsed)
 		if b.reelIn(m, &t.reference); jumped {
 			s.endExcursions()
 		}
@@ -163,6 +168,9 @@ func (t *sideTest) misleads() bool {
 	s := t.series
 	if b := &s.Baseline; t.m.status { // A code is a name, so another one is no noise.
 		return b.Age >= WarmUp && b.Noise == 0 && (t.buffers.sorted[0] != b.Level || t.buffers.sorted[len(t.buffers.sorted)-1] != b.Level)
+	}
+	if t.tether > 0 && t.outsideNow() { // It may be a step's first window, which would widen the bound as fast as the rest could pass it.
+		return true
 	}
 	return s.shaken == probation || t.m.errors() && !t.m.config.Tolerance.Stated && !t.events && len(t.values) == 1 && s.Baseline.Age >= WarmUp && s.Counts[high].state() != calm
 }
@@ -194,6 +202,7 @@ type sideTest struct {
 	window   time.Duration
 	teaches  bool
 	outage   bool // its zeros may be a dead line's, so its baseline learns nothing
+	decayed  bool // its level is beyond the furthest that its baseline may follow a decay
 	buffers  *scratch
 	afresh   bool // evidence that would alert has been dropped, since the level is back
 

@@ -36,28 +36,32 @@ func (b *baseline) followHome(m *metric, elapsed time.Duration) {
 	}
 }
 
-// atHome reports whether a baseline has hardly moved since it was warm.
+// atHome reports whether a baseline has hardly moved since it was warm. Rounding alone may move it by most of a step.
 func (b *baseline) atHome(m *metric) bool {
-	return b.Home.Known && math.Abs(b.Level-b.Home.Level) <= m.settling(b.Home.Level)/4
+	return b.Home.Known && math.Abs(b.Level-b.Home.Level) <= max(m.settling(b.Home.Level)/4, min(b.Step, m.step)*2/3)
 }
 
 // measurement reports whether a series is a level of its line, and not of how much that is used.
 func (y *reference) measurement(m *metric, s *series) bool {
-	return !s.Reader.Counter && m.role == noRole && !m.errors() && !m.volume && !y.count && !y.events && y.roam == 0
+	return !s.Reader.Counter && m.role == noRole && !m.errors() && !m.volume && !y.count && !y.events
 }
 
 // tetherOf returns how far a baseline may drift from its home, beyond its cycle, or 0 if it need not stay there.
 // A signal has a fixed level by design. Any other gauge has one if most lines keep theirs.
 func (y *reference) tetherOf(m *metric, s *series) float64 {
-	if h := &s.Baseline.Home; h.Known && (m.quantity == decibels || m.homebound) && y.measurement(m, s) && !math.IsInf(s.swingTo(m, high), 1) {
-		return max(driftTolerances*max(m.settling(h.Level), y.noise), h.Level*oneIf(m.quantity == delay)) // A busy evening may double a delay.
+	if h := &s.Baseline.Home; h.Known && (m.inDecibels() || m.homebound) && y.measurement(m, s) && !math.IsInf(s.swingTo(m, high), 1) {
+		return max(driftTolerances*max(m.settling(h.Level), y.noise, y.roam)-m.stepMargin(h.Level), h.Level*oneIf(m.quantity == delay)) // A busy evening may double a delay.
 	}
 	return 0
 }
 
 // tetherTo returns the tether on one side, lengthened by a swing that is due.
 func (y *reference) tetherTo(m *metric, h *home, side int) float64 {
-	return max(y.tether, y.swing[side]*m.settling(h.Level)+y.tether/driftTolerances)
+	slack := y.tether / driftTolerances
+	if m.quantity == delay { // Its tether is many tolerances long.
+		slack = m.settling(h.Level)
+	}
+	return max(y.tether, y.swing[side]*m.settling(h.Level)+slack)
 }
 
 // reelIn draws a baseline back to its tether if it has followed a swing that did not end in time.
@@ -70,14 +74,33 @@ func (b *baseline) reelIn(m *metric, y *reference) {
 	}
 }
 
-// strays reports whether a move would take a baseline further from its home than its tether allows.
-func (b *baseline) strays(m *metric, y *reference, move float64) bool {
+// heldBack reports whether a baseline has followed a decay as far as it may, and a move goes further still.
+// It is running away from its anchor, which the other lines do not, or it is at the end of its tether.
+func (b *baseline) heldBack(m *metric, y *reference, move float64) bool {
 	side := high
 	if move < 0 {
 		side = low
 	}
-	away := b.Level - b.Home.Level
-	return y.tether > 0 && away*move > 0 && !m.improves(move) && math.Abs(away) > y.tetherTo(m, &b.Home, side)
+	lead, away := b.Level-b.Anchor, b.Level-b.Home.Level
+	swinging := signs[side]*b.fromHome(m) < y.swing[side]+1 && y.swing[side] > 0
+	leashed := y.leash > 0 && lead*move > 0 && math.Abs(lead) > y.leash && !swinging
+	tethered := y.tether > 0 && away*move > 0 && math.Abs(away) > y.tetherTo(m, &b.Home, side)
+	return (leashed || tethered) && !m.improves(move)
+}
+
+// glided takes the distances of two windows in a row from a leashed baseline. It returns how far both are,
+// if that is more than noise and neither is a step past the tolerance. Otherwise it returns 0.
+func (y *reference) glided(before, now float64) float64 {
+	nearer, further := min(math.Abs(before), math.Abs(now)), max(math.Abs(before), math.Abs(now))
+	if y.leash == 0 || before*now < 0 || nearer <= 2*y.usual || further > min(y.tolerance[low], y.tolerance[high])+y.step {
+		return 0
+	}
+	return nearer
+}
+
+// onNoWalk reports whether a gauge is still near its home, after long enough for a random walk to have left it.
+func (b *baseline) onNoWalk() bool {
+	return b.Home.Known && b.Age == patience && math.Abs(b.Level-b.Home.Level) <= noiseMargin*max(b.Wander, b.Step/3)
 }
 
 // cameHome reports whether a gauge whose baseline has drifted is back where it began. Either direction could be its bad one, but that is no fault.

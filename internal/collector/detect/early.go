@@ -40,12 +40,16 @@ func (m *metric) usualLevels() (good, poor float64) {
 	return sign * levels[few], sign * levels[len(levels)-1-few]
 }
 
-// settling is the tolerance of a series whose noise is not known yet. A stated one may be within that noise, so it is at least the guessed one.
+// settling is the tolerance for a slow move, and for a series whose noise is not known yet.
+// A stated one may be within that noise, so it is at least the guessed one.
 func (m *metric) settling(level float64) float64 {
-	if m.quantity == decibels {
+	switch {
+	case !m.inDecibels():
+		return max(m.tolerance(level), defaultTolerance*math.Abs(level))
+	case m.strict():
 		return max(m.tolerance(level), m.decibels(level))
 	}
-	return max(m.tolerance(level), defaultTolerance*math.Abs(level))
+	return m.decibels(level)
 }
 
 // fellEarly reports whether a window of the warm-up, whose values are sorted, is a fault's. If so, the baseline ages without it.
@@ -88,10 +92,22 @@ func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
 // as noise by every line. So its series teaches nothing until it has stayed within its reach for as long as a probation lasts.
 func (t *sideTest) followEarlyFault() {
 	switch s := t.series; {
+	case t.fellYoung():
+		s.shaken, t.teaches = probation, false
 	case s.shaken == 0:
 	case t.outsideNow():
 		s.shaken, t.teaches = probation, false
 	default:
 		s.shaken, t.teaches = s.shaken-1, false
 	}
+}
+
+// fellYoung reports whether a young signal is far worse than its baseline. The test may still be too young to find so short a fault.
+func (t *sideTest) fellYoung() bool {
+	b, m := &t.series.Baseline, t.m
+	young, signal := b.Age >= WarmUp && b.Age < patience, t.homed && !m.twoSided() && m.quantity != delay
+	if !young || !signal || m.improves(b.Last-b.Level) {
+		return false
+	}
+	return math.Abs(b.Last-b.Level) > max(earlyTolerances*m.settling(b.Level), 2*t.bound)
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -91,7 +90,7 @@ func missedAfterFalls(t *testing.T, seed uint64, fall float64, lasts, from int) 
 	b := newBench(t, 200, Config{})
 	b.metric, b.random = "dsl_snr_margin_db", rand.New(rand.NewPCG(1+seed, 2))
 	healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
-	b.alertsOf(30, polled(func(line, second int) float64 {
+	b.alertsOf(max(30, from+8), polled(func(line, second int) float64 {
 		return healthy(line, second) - fall*oneIf(second/10 >= from && line%10 == 1 && (second/10+line/10)/lasts%2 == 0)
 	}))
 	return b.healthyOf(30, polled(with(plus(healthy, -8), healthy)))
@@ -111,9 +110,17 @@ func TestFaultsThatComeAndGoInTheWarmUpDeafenNoOtherLine(t *testing.T) {
 	}
 }
 
-// The test is still too young to find a fall of two polls, so it learns those as noise.
-func TestKnownIssueShortFaultsJustAfterTheWarmUpDeafenOtherLines(t *testing.T) {
+// The test is still too young to find a fall of two polls.
+func TestShortFaultsJustAfterTheWarmUpDeafenNoOtherLine(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
-	missed := missedAfterFalls(t, 0, 8, 2, WarmUp+2)
-	knownbug.Shows(t, missed > 1, "the fault reads healthy in %d windows", missed)
+	for seed, fall := range []float64{8, 5} {
+		for _, lasts := range []int{1, 2, 3} {
+			for _, from := range []int{WarmUp + 2, 2 * WarmUp, 5 * WarmUp} {
+				if missed := missedAfterFalls(t, uint64(seed), fall, lasts, from); missed > 1 {
+					t.Errorf("after falls of %g dB for %d polls from window %d, the fault reads healthy in %d windows", fall, lasts, from, missed)
+				}
+			}
+		}
+	}
 }

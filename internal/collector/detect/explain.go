@@ -67,6 +67,9 @@ func (m *metric) describe() string {
 	if m.converted {
 		text += " (read as whole decibels: unless the config has one, the tolerance is 2, or a tenth if that is more)"
 	}
+	if m.parts > 0 {
+		text += fmt.Sprintf(" (read as decibels, with a scale of %g)", 1/m.parts)
+	}
 	return text
 }
 

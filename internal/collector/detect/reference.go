@@ -99,7 +99,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 			y.tolerance[low] = y.tolerance[high]
 		}
 	}
-	if m.config.Tolerance.Stated && y.stated > clip*b.Wander { // A tolerance within the noise says nothing about slow changes.
+	if m.config.Tolerance.Stated && m.strict() && y.stated > clip*b.Wander { // A tolerance within the noise says nothing about slow changes.
 		y.anchor = b.Anchor
 	}
 
@@ -120,21 +120,22 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 	y.allowFormer(m, b, values[len(values)-1])
 	y.harm = y.tolerance
-	if !m.stated() && m.quantity <= usage && !y.events { // It may be a random walk, whose past understates how far it goes.
-		if white := !timed && b.Age == patience && m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise; !white {
+	if !m.stated() && m.quantity <= usage && !m.inDecibels() && !y.events { // It may be a random walk, whose past understates how far it goes.
+		white := m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise
+		if shownNone := !timed && b.Age == patience && (white || m.bounded); !shownNone {
 			walk := 2 * wanderMargin * y.wander
 			if timed && walk > cachedFall*size {
 				y.harm[high], walk = max(y.harm[high], walk), cachedFall*size
 			}
 			noisy = max(noisy, walk)
 		}
-		y.roam = noisy * oneIf(m.slow > walkingAt)
+		y.roam = noisy * oneIf(m.slow > walkingAt && !m.bounded)
 		if b.Age < patience { // It has not seen much of a day yet.
 			y.harm = [2]float64{max(y.harm[high], noisy), max(y.harm[low], noisy)}
 		}
 	}
-	if !m.stated() && m.resting && !y.count && !y.events && y.roam == 0 && b.Age > 2*WarmUp {
-		y.leash = max(m.tolerance(b.Anchor), noisy)
+	if !m.strict() && m.resting && !y.count && !y.events && b.Age > 2*WarmUp {
+		y.leash = max(m.tolerance(b.Anchor)-2*m.stepMargin(b.Anchor), noisy)
 	}
 	use := s.use(m)
 	y.mostlyZero, y.neverZero = y.mostlyZero || use == oftenIdle, b.keptAlive()
@@ -147,14 +148,6 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
 	y.homed, y.tether = y.measurement(m, s), y.tetherOf(m, s)
 	y.swing = [2]float64{s.swingTo(m, high), s.swingTo(m, low)}
-}
-
-// mayCountUse reports whether a series may be a count of calls. A whole number is none if its name gives it a unit, or if it stands still on most lines.
-func (m *metric) mayCountUse(b *baseline) bool {
-	if m.config.Bad != "" || m.status || b.Fractional {
-		return false
-	}
-	return m.quantity == usage || (b.Varied || m.varied) && !m.physical && !m.still
 }
 
 // past returns how much a move counts as past a bound. That is a ramp one

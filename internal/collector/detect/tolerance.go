@@ -45,10 +45,17 @@ func (m *metric) errors() bool { return m.quantity >= failures }
 // stated reports whether the config or the name says how far a healthy line may move.
 func (m *metric) stated() bool { return m.config.Tolerance.Stated || m.errors() || m.role != noRole }
 
+// strict reports whether that binds slow moves too. A profile's tolerance for a gauge only judges steps:
+// its author has not seen this network's daily cycles, so those are learnt as they are under any other name.
+func (m *metric) strict() bool {
+	ofProfile := m.config.Tolerance.Stated && !m.config.Stated.Tolerance.Stated
+	return m.stated() && !(ofProfile && m.config.Kind == Gauge)
+}
+
 // tolerance returns the largest move from a level that is never a fault.
 func (m *metric) tolerance(level float64) float64 {
 	switch t := m.config.Tolerance; {
-	case m.converted && !m.config.Stated.Tolerance.Stated:
+	case (m.converted || m.parts > 0) && !m.config.Stated.Tolerance.Stated:
 		return m.decibels(level)
 	case t.Stated:
 		return t.At(level)
@@ -72,10 +79,19 @@ func (m *metric) tolerance(level float64) float64 {
 	return defaultTolerance * math.Abs(level)
 }
 
+// stepMargin returns how much more a profile tolerates in a step than in a slow move.
+// A baseline follows a decay so much less far, so that the decay alerts at the same depth under any name.
+func (m *metric) stepMargin(level float64) float64 {
+	return max(m.tolerance(level)-m.settling(level), 0)
+}
+
 // decibels returns defaultDecibels in the metric's units.
 func (m *metric) decibels(level float64) float64 {
-	if m.converted {
+	switch {
+	case m.converted:
 		return max(defaultDecibels, defaultTolerance*math.Abs(level))
+	case m.parts > 0:
+		return defaultDecibels * m.parts
 	}
 	return defaultDecibels / m.config.Scale
 }

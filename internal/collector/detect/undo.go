@@ -126,13 +126,11 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel, tighten
 	}
 	s := m.at(siblings[at].slot)
 	l = noted.levelFor(m, s)
-	if f, home := s.Baseline.Former, s.Baseline.Home; f.Accepted && f.Level != noted.Former {
+	if f := s.Baseline.Former; f.Accepted && f.Level != noted.Former {
 		if !tightened || s.Baseline.Age < WarmUp {
 			return false
 		}
-		if home.Known { // That is the accepted level, and a fall from it may have been hidden too.
-			l.Usual, l.Now = home.Level, home.Level
-		}
+		l = s.acceptedLevel(m, l) // A further fault may have been hidden too.
 	}
 	b, healthy := &s.Baseline, series{Reader: s.Reader, Baseline: baselineFrom(l)} // A fault may have widened its own tolerance and noise.
 	healthy.Baseline.Fractional, healthy.Baseline.Varied = b.Fractional, b.Varied
@@ -141,6 +139,23 @@ func (d *Detector) restoreLevel(line int, id MetricID, noted notedLevel, tighten
 		s.Own = noted.Own
 	}
 	return true
+}
+
+// acceptedLevel returns the level that accept_after took in place of a noted one.
+// That is a gauge's home. Errors and traffic have none, so it is the best level that they have had since.
+func (s *series) acceptedLevel(m *metric, noted Baseline) Baseline {
+	b, l := &s.Baseline, s.baseline(m)
+	switch {
+	case b.Home.Known:
+		noted.Usual, noted.Now = b.Home.Level, b.Home.Level
+		return noted
+	case m.config.Bad == High:
+		l.Usual = b.Least
+	default:
+		l.Usual = b.Most
+	}
+	l.Now, l.Below, l.Above, l.Alerting = l.Usual, 0, 0, false
+	return l
 }
 
 // settleRecalled takes the first level of traffic that has been ignored. Unless that is a deep fall, the series learns afresh.

@@ -3,7 +3,6 @@ package detect
 import (
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -53,21 +52,27 @@ func TestAnUndoneToleranceFindsAFallFromTheLevelThatAcceptAfterTook(t *testing.T
 	}
 }
 
-// Errors have no home, so nothing says whether they have risen again since they were accepted.
-func TestKnownIssueATighterToleranceTakesBackErrorsThatAcceptAfterTook(t *testing.T) {
+func TestATighterToleranceHoldsErrorsToTheLevelThatAcceptAfterTook(t *testing.T) {
 	config := func(tolerance string) Config {
 		return must.Get(ParseConfig([]byte("accept_after: 5m\nmetrics: {crc_errors: {kind: gauge, tolerance: " + tolerance + "}}")))
 	}
-	b := newBench(t, 10, config("20"))
-	b.metric = "crc_errors"
-	b.quiet(60, b.around(30))
-	b.Reconfigure(config("100"))
-	higher := with(b.around(1000), b.around(30))
-	b.within(20, higher)
-	b.alertsOf(80, higher)
-	b.quiet(10, higher)
-	b.Reconfigure(config("20"))
-	b.alertsOf(20, higher)
-	p := b.next(higher)[0]
-	knownbug.Shows(t, p <= b.alert, "the accepted line has p = %g", p)
+	for _, risesAgain := range []bool{false, true} {
+		b := newBench(t, 10, config("20"))
+		b.metric = "crc_errors"
+		b.quiet(60, b.around(30))
+		b.Reconfigure(config("100"))
+		higher := with(b.around(1000), b.around(30))
+		highest := with(plus(higher, 80), higher)
+		b.within(20, higher)
+		b.alertsOf(80, higher)
+		b.quiet(10, higher)
+		if risesAgain {
+			b.quiet(600, highest)
+		}
+		if b.Reconfigure(config("20")); risesAgain {
+			b.within(20, highest)
+			b.alertsOf(10, higher)
+		}
+		b.sighted(100, higher)
+	}
 }
