@@ -2,12 +2,10 @@ package collector
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The new collector is further from every line. L3's delay has more than doubled besides.
@@ -18,11 +16,16 @@ func TestADelayThatDoublesJustBeforeAMoveIsNotLearnt(t *testing.T) {
 	}
 }
 
-// The new collector is 10 ms further from every line. L3's delay has risen by another 20 ms.
-func TestKnownIssueASmallRiseInDelayJustBeforeAMoveIsLearnt(t *testing.T) {
-	t.Parallel()
-	got := storyOfAnUnseenRise(t, "rtt_ms", 30.5, 50.5)
-	knownbug.Shows(t, strings.Contains(got, "."), "the slow line reads %s", got)
+// The old collectors are dead, and the new one is 10 ms further from the other lines. Either it is 30 ms further from L3,
+// which `distance` allows, or 10 ms and L3 has a fault of 20 that nobody measured. Anchors, news and samples are the same for ever.
+// Lines at such distances are usual after every move, and must be healthy. So the faulty one is too, until `distance` says less.
+func TestLimitASmallRiseInDelayJustBeforeAMoveIsLearnt(t *testing.T) {
+	type world struct{ further, fault float64 }
+	eachCase(t, map[string]world{"healthy": {further: 30}, "faulty": {further: 10, fault: 20}}, func(t *testing.T, _ string, w world) {
+		b := newBenchKeeping(t, "", gauge("rtt_ms", 20.5, 0.1))
+		b.tell(troubleOf(nil, l3))
+		wantStory(t, b.feedLevels(80, rtt(30), rtt(20+w.further+w.fault)), 3, `\?{0,40}\.+`)
+	})
 }
 
 // The old collectors are dead. Either L3 has died with them, or it works and a filter keeps its new collectors' probes from it alone.

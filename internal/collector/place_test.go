@@ -9,7 +9,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -41,7 +40,7 @@ func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
 		"nearer":                   {85, 5, 5, []float64{50, 5}, []string{alerts, recovers}},
 		"hidden by the nearness":   {70, 5, 5, []float64{35, 5}, []string{alerts, recovers}},
 		"at mixed distances":       {85, 20, 190, []float64{145, 100}, []string{alerts, recovers}},
-		"on every line":            {85, 85, 85, []float64{85, 40}, []string{alerts, recovers}},
+		"on every line":            {85, 85, 85, []float64{85, 130, 40}, []string{`\?+`, alerts, recovers}},
 		"milder than it was":       {440, 50, 100, []float64{400, 100}, []string{alerts, recovers}},
 		"worse, and half repaired": {230, 90, 90, []float64{900, 280, 90}, []string{alerts, `\??A+`, recovers}},
 		"repaired unseen":          {230, 90, 90, []float64{90}, []string{`.{10}\?*\.+`}},
@@ -175,16 +174,14 @@ func TestAnUndeclaredMetricThatChangesUnseenAlertsForThoseWhoMeasuredIt(t *testi
 }
 
 // The fault was 45 ms, and was repaired as the line moved to a collector that is 45 ms further from all.
-// A fault on every line gives the same samples, so the line should be blind.
-func TestKnownIssueADelayThatIsRepairedInAMoveOfItsSizeAlerts(t *testing.T) {
+// A fault on every line gives the same samples, so the line is blind.
+func TestADelayThatIsRepairedInAMoveOfItsSizeIsBlind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stored := gauge("rtt_ms", 40.5, 0.02)
 		b := newBenchKeeping(t, "", stored)
 		b.tell(troubleOf(l3, l3))
 		b.answering(blamed(stored, 45))
-		got := story(b.feedLevels(60, rtt(85), rtt(85)), 3)
-		wantLetters(t, got, `[?A]+`)
-		knownbug.Shows(t, strings.Contains(got, "A"), "the repaired line reads %s", got)
+		wantStory(t, b.feedLevels(60, rtt(85), rtt(85)), 3, `\?+`)
 		b.assign(acceptingL3())
 		wantStory(t, b.feedLevels(40, rtt(85), rtt(85)), 3, `A?\?{0,25}\.+`)
 	})

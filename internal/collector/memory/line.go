@@ -192,7 +192,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 		if c != nil && !c.done {
 			c.series, l.restarted = s.Name, l.restarted && s.Own()
 			m.places.note(m.detector.Lines()[position], s, &c.told, vouched)
-			c.locate(l, s, m.placeFor(l, s, &c.told))
+			c.locate(l, s, m.placeFor(l, s, &c.told), faulty && !blind)
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
 	}
