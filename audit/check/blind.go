@@ -62,11 +62,11 @@ func (c *checker) justResumed(w *window) bool {
 	return c.timeline.ever(from, w.committed, func(at record.Time) bool { return !c.timeline.possible(at.Add(-outage-c.slack), at) })
 }
 
-// ownerChanged reports whether an outage, or a fault of one of the present committee's owners, began or ended just before its set.
+// ownerChanged reports whether a fault of one of the present committee's owners began or ended just before its set.
 func (h *hearing) ownerChanged() bool {
 	closed, fixed := h.Close(h.window.Number), h.window.committed
-	return !h.timeline.working(closed.Add(-deadline), fixed) || slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
-		return changes(f, closed.Add(-relinking), fixed) && (maskOf(f.Nodes)|maskOf(f.Others))&maskOf(h.owners) != 0
+	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		return changes(f, closed.Add(-noticing), fixed) && (maskOf(f.Nodes)|maskOf(f.Others))&maskOf(h.owners) != 0
 	})
 }
 

@@ -24,6 +24,13 @@ const (
 // relinking is how long collectors may take to agree on an owner, after one has failed or come back.
 const relinking = cutoff
 
+const (
+	// noticing is how long a failure that closes no connection may go unnoticed. A later window does not meet it.
+	noticing = 3 * time.Second
+	// detour is how long a set waits for the collectors whose owners have all failed.
+	detour = 2750 * time.Millisecond
+)
+
 // longestBacklog is for how long of an outage reports are kept.
 func (c *checker) longestBacklog() time.Duration {
 	return max(c.Horizon(), 8640*time.Duration(c.WindowMS)*time.Millisecond)
@@ -48,15 +55,25 @@ func (c *checker) astray(w *window, owners []int, fixed record.Time) Excuse {
 
 // failing is astray, for the causes that lie with the aggregators.
 func (c *checker) failing(w *window, owners []int, fixed record.Time) Excuse {
-	switch from := c.Close(w.Number).Add(-relinking); {
-	case len(owners) > 0 && !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.failed(owner, from, fixed) }):
+	switch closed := c.Close(w.Number); {
+	case c.ownersFailed(w, owners, fixed):
 		return FailedOwners
-	case !c.timeline.healthy(from, fixed):
+	case !c.timeline.healthy(closed.Add(-relinking), fixed):
 		return NoMajority
-	case !c.Simulated && !c.undisturbed(w, fixed): // The record does not show whose reports a busy machine held up meanwhile.
+	case !c.Simulated && !c.timeline.steady(closed.Add(-noticing), fixed): // The record does not show whose reports a busy machine held up meanwhile.
 		return Failover
 	}
 	return ""
+}
+
+// ownersFailed reports whether a committee's owners were all gone at once, and the window waited for its collectors to
+// find another. It need not wait for reports in JSON, which the owners may have taken just before.
+func (c *checker) ownersFailed(w *window, owners []int, fixed record.Time) bool {
+	closed := c.Close(w.Number)
+	waited := fixed.Sub(closed) >= detour-c.slack || slices.ContainsFunc(c.Duties, func(d record.Duty) bool { return d.JSON })
+	return len(owners) > 0 && waited && c.timeline.ever(closed, fixed+1, func(at record.Time) bool {
+		return !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.failed(owner, at, at) })
+	})
 }
 
 // undisturbed reports whether collectors had a working cluster, in which nothing changed, from well before a window's close until a time.

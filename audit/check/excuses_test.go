@@ -85,8 +85,10 @@ func TestWhatExcusesABlindLine(t *testing.T) {
 		"an aggregator that fails":        {faults: []string{"1101 1130 kill down 0"}, holds: true},
 		"one that failed a cutoff before": {faults: []string{"1090 1130 kill down 0"}},
 		"one wrong clock":                 {faults: []string{"1101 1130 wrong-clock none"}},
-		"an outage just before":           {faults: []string{"1085 1090 kill down 0,1"}, holds: true},
-		"an outage 20 s before":           {faults: []string{"1075 1081 kill down 0,1"}},
+		"one that failed 5 s before":      {faults: []string{"1096 1130 kill down 0"}},
+		"one that came back 5 s before":   {faults: []string{"1080 1096 kill down 0"}},
+		"an outage just before":           {faults: []string{"1091 1094 kill down 0,1"}, holds: true},
+		"an outage 11 s before":           {faults: []string{"1085 1090 kill down 0,1"}},
 		"collectors kept away":            {faults: []string{"1100 1102 split split"}, holds: true},
 		"the start of an epoch": {after: func(r *record.Record) {
 			sum := fmt.Sprint(record.AskWindow, victim-1)
@@ -159,15 +161,34 @@ func TestOnlyANamedReportExcusesABlindLineInASimulation(t *testing.T) {
 		"a weak fault":                     {after: both(calm, reportsOf(func(r *record.Report) { r.Lines, r.P = []uint32{0, 2}, []float64{1e-12, 1e-9} }, "a"))},
 		"the failure of no owner":          {faults: []string{"1101 1130 kill down 0"}, after: calm},
 		"of one owner":                     {faults: []string{"1101 1130 kill down 1"}, after: calm},
-		"of each owner":                    {faults: []string{"1101 1130 kill down 1", "1090 1099 kill down 2"}, after: calm, holds: true},
+		"of each owner in turn":            {faults: []string{"1101 1130 kill down 1", "1090 1099 kill down 2"}, after: calm},
 		"an owner that is only slow":       {faults: []string{"1090 1130 disk slow 1"}, after: simulated(true, 1)},
-		"owners that the leader has lost":  {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: simulated(true, 1), holds: true},
+		"owners that the leader has lost":  {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: simulated(true, 1)},
 		"an owner that had no majority":    {faults: []string{"1090 1100 kill down 0,1"}, after: calm},
 		"an outage that is over":           {faults: []string{"1085 1090 kill down 1,2"}, after: calm},
 		"collectors kept away":             {faults: []string{"1100 1102 split split"}, after: calm, holds: true},
 		"but not for a cutoff":             {faults: []string{"1080 1090 split split"}, after: calm},
 		"a majority with no collector":     {faults: []string{"1090 1130 site stranded 0,1/2"}, after: calm, holds: true},
 		"a minority that has no collector": {faults: []string{"1090 1130 site stranded 0/1,2"}, after: calm},
+	})
+}
+
+func TestFailedOwnersExcuseABlindLineOnlyIfTheSetWaitedForItsCollectors(t *testing.T) {
+	owner := simulated(true, 1)
+	blindAfter := func(ms int64) func(*told) {
+		return func(t *told) {
+			t.blind, t.undecided, t.degraded = []string{"off", "ok"}, []string{"ok"}, 2
+			t.latency, t.seenAfter = ms, time.Duration(ms)*time.Millisecond
+		}
+	}
+	tryExcuses(t, NotBlinded, blindAfter(2800), map[string]excuse{
+		"they are down":            {faults: []string{"1101 1130 kill down 1"}, after: owner, holds: true},
+		"the leader has lost them": {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: owner, holds: true},
+		"they are back":            {faults: []string{"1090 1100 kill down 1"}, after: owner},
+	})
+	tryExcuses(t, NotBlinded, blindAfter(500), map[string]excuse{
+		"it did not wait":     {faults: []string{"1101 1130 kill down 1"}, after: owner},
+		"they had taken JSON": {faults: []string{"1101 1130 kill down 1"}, after: both(owner, func(r *record.Record) { r.Duties[0].JSON = true }), holds: true},
 	})
 }
 

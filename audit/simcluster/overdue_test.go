@@ -127,11 +127,12 @@ func TestAStormThatIsSlowForEveryLeaderCostsOneElection(t *testing.T) {
 func TestNoLeaderIsBlamedForTheFleetOrForMostDisks(t *testing.T) {
 	lengthy.Test(t)
 	const never = time.Hour
-	for name, scene := range map[string]struct{ window, delay, spread, sync time.Duration }{
+	for name, scene := range map[string]struct{ window, delay, spread, sync, jump time.Duration }{
 		"silent":                 {window: 10 * time.Second, delay: never},
 		"silent, short windows":  {window: 2 * time.Second, delay: never},
 		"reports are 8 s late":   {window: 10 * time.Second, delay: 8 * time.Second},
 		"reports trickle in":     {window: 10 * time.Second, spread: 9 * time.Second},
+		"the time jumps":         {window: 10 * time.Second, jump: 32 * time.Second},
 		"disks take 2 s to sync": {window: 10 * time.Second, sync: 2 * time.Second},
 		"disks take 9 s to sync": {window: 10 * time.Second, sync: 9 * time.Second},
 	} {
@@ -148,6 +149,7 @@ func TestNoLeaderIsBlamedForTheFleetOrForMostDisks(t *testing.T) {
 				delay.Store(int64(scene.delay))
 				for _, a := range c.Aggregators {
 					a.SetSyncTime(scene.sync)
+					a.SetClock(scene.jump)
 				}
 				time.Sleep(80 * time.Second)
 			})

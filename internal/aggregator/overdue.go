@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/aggregator/window"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
@@ -58,8 +59,13 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 	// Only the time since excused counts against this leader. heard is when it last had most voters' notes.
 	excused, heard, decided := s.Now(), time.Now(), s.store.Head().Decided()
 	var count reportCount
-	for overdue := false; clock.Tick(leading, judgeEvery) == nil; {
+	for overdue, looked := false, excused; clock.Tick(leading, judgeEvery) == nil; {
 		head, now := s.store.Head(), s.Now()
+		// The others would have replaced this leader if it had been paused alone. So the whole cluster was, or its time has jumped.
+		if now.Sub(looked) > window.Outage {
+			excused, heard, overdue = now, time.Now(), false
+		}
+		looked = now
 		if s.hearsMostVoters() {
 			heard = time.Now()
 		}
@@ -70,7 +76,7 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 		// To defer a window is no progress, so its wait goes on into the next.
 		deferred := head.Schedule.Overdue(head.Decided(), now)
 		if now.Before(closed) || head.Decided() > decided && !deferred {
-			excused = closed
+			excused = slices.MaxFunc([]time.Time{excused, closed}, time.Time.Compare)
 		}
 		decided, overdue = head.Decided(), false
 		waited, deaf := now.Sub(excused), time.Since(heard)
@@ -143,10 +149,10 @@ type reportCount struct {
 // answers has no excuse. It updates last.
 func (s *Server) awaitsReports(ctx context.Context, head *state.Head, last *reportCount) bool {
 	next, uptime := head.Decided()+1, s.uptime.Extend(0)
-	active := head.EpochFor(next)
 	if min(s.Now().Sub(head.Schedule.Close(next)), uptime) > wire.Cutoff { // No set waits for reports beyond that.
 		return false
 	}
+	active := head.EpochFor(next)
 	ctx, cancel := context.WithTimeout(ctx, answersWithin)
 	defer cancel()
 	voters, witnesses, held := s.windows.Voters(), 0, make([]uint64, len(active.Committees))
