@@ -32,8 +32,10 @@ type Answer struct {
 	Undecided int
 	// LateIncomplete says that the list of late alerts was deferred, missing or incomplete.
 	LateIncomplete bool
-	// LateOpen says that the readers did not see that list end, so more may have come.
+	// LateOpen says that the readers did not see that list or its addendum end, so more may have come.
 	LateOpen bool
+	// Unread says that its set or its blind lines could never be read. Nothing is then known to be lost or hidden.
+	Unread bool
 	// Latencies holds each reader's time from the close to holding the set,
 	// RecordLatencies that to the labelled record, and LateLatencies that to each of Late.
 	Latencies, RecordLatencies, LateLatencies []time.Duration
@@ -174,7 +176,7 @@ func (c *Card) row(answer Answer, truth Truth) Row {
 		inSet := found && set.Has(fault.Line)
 		row.True += count(alerted)
 		row.Found += count(found)
-		if grade != Weak && !alerted && !blind.Has(fault.Line) {
+		if grade != Weak && !alerted && !blind.Has(fault.Line) && !answer.Unread {
 			row.Unnamed++
 			row.Hidden += count(truth.Sure)
 			grade = max(grade, Clear) // Only a blind line is excused as unheard.
@@ -189,7 +191,7 @@ func (c *Card) row(answer Answer, truth Truth) Row {
 		case Clear, Prompt:
 			row.Clear++
 			row.ClearFound += count(found)
-			row.ClearOverdue += count(!found && (alerted || answer.LateOpen && blind.Has(fault.Line)))
+			row.ClearOverdue += count(!found && (alerted || answer.Unread || answer.LateOpen && blind.Has(fault.Line)))
 			row.ClearInSet += count(inSet)
 			row.Prompt += count(grade == Prompt)
 			row.PromptInSet += count(grade == Prompt && inSet)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/score"
 )
 
@@ -18,17 +20,24 @@ func lacksLists(answer *score.Answer) bool {
 // rescore adds the addenda, and whatever the readers gave up on, so that no fault that is merely overdue counts as lost.
 // It waits for no list that is still open, since that can take until the horizon.
 func (w *Watcher) rescore(ctx context.Context) {
+	reachable := true
 	for _, answer := range w.incomplete {
-		gaveUp := answer.LateOpen || lacksLists(answer)
 		for _, read := range []func(context.Context, *score.Answer) error{w.rereadLists, w.rereadLate, w.readAddendum} {
-			if errors.Is(read(ctx, answer), client.ErrUnavailable) { // The copies that are not compared show that.
-				return
-			}
+			reachable = reachable && w.insist(ctx, func() error { return read(ctx, answer) })
 		}
-		if gaveUp && ctx.Err() == nil || len(answer.Addendum) > 0 {
-			w.card.Amend(*answer, w.config.Stage.Truth(answer.Window))
+		answer.LateOpen, answer.Unread = answer.LateOpen || !reachable, !reachable && lacksLists(answer)
+		w.card.Amend(*answer, w.config.Stage.Truth(answer.Window))
+	}
+}
+
+// insist repeats a read while the cluster cannot answer, up to the patience. It reports whether it got any answer.
+func (w *Watcher) insist(ctx context.Context, read func() error) bool {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < w.config.Patience; pace.Sleep(ctx, retry) {
+		if err := read(); !errors.Is(err, client.ErrUnavailable) && (err == nil || ctx.Err() == nil) {
+			return true
 		}
 	}
+	return false
 }
 
 // rereadLists leaves a missing window's status as it is.
@@ -61,6 +70,8 @@ func (w *Watcher) rereadLate(ctx context.Context, answer *score.Answer) error {
 
 func (w *Watcher) readAddendum(ctx context.Context, answer *score.Answer) error {
 	alerts, final, err := w.clerk.Addendum(ctx, answer.Window, 0, 0)
-	answer.Addendum, answer.LateOpen = append(answer.Addendum, w.ids(listed(alerts))...), answer.LateOpen && !final
+	if err == nil {
+		answer.Addendum, answer.LateOpen = append(answer.Addendum, w.ids(listed(alerts))...), !final
+	}
 	return err
 }

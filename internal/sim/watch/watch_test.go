@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
@@ -41,6 +43,19 @@ func scoreReplicas(t *testing.T, form Form, flawed flaw) Result {
 // scoreAmended is scoreReplicas, and can have the late alerts come in addenda.
 func scoreAmended(t *testing.T, form Form, flawed flaw, inAddenda bool) Result {
 	t.Helper()
+	return scoreEnding(t, form, flawed, inAddenda, ending{})
+}
+
+// An ending is how the replicas are once the readers are done.
+type ending struct {
+	// down is for how long they cannot answer, and within how long the score may take.
+	down, within time.Duration
+	// open says that the addenda are still empty, and not final.
+	open bool
+}
+
+func scoreEnding(t *testing.T, form Form, flawed flaw, inAddenda bool, end ending) Result {
+	t.Helper()
 	dir := t.TempDir()
 	err := folder.Init(dir, folder.Options{
 		Inventory: placement.SyntheticInventory(5000), Collectors: placement.SyntheticCollectors(30),
@@ -54,10 +69,15 @@ func scoreAmended(t *testing.T, form Form, flawed flaw, inAddenda bool) Result {
 		t.Fatal(err)
 	}
 	var access client.Config
+	var downUntil atomic.Int64
 	for replica := range 2 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !strings.HasPrefix(r.URL.Path, "/v1/windows/") {
 				_ = json.NewEncoder(w).Encode(client.Status{Time: time.Now().Add(ahead)})
+				return
+			}
+			if time.Now().UnixNano() < downUntil.Load() {
+				http.Error(w, `{"error": "no majority"}`, http.StatusServiceUnavailable)
 				return
 			}
 			name, route, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/windows/"), "/")
@@ -69,11 +89,21 @@ func scoreAmended(t *testing.T, form Form, flawed flaw, inAddenda bool) Result {
 			}
 			window.AlertCount = len(window.Alerts)
 			addendum := map[string]any{"final": true}
+			var blind client.BlindLines
+			if end != (ending{}) {
+				for _, alert := range late.Alerts {
+					blind.Lines = append(blind.Lines, alert.Line)
+				}
+				window.BlindLines = len(blind.Lines)
+			}
 			if inAddenda {
 				addendum["alerts"], late.Alerts, late.Complete = late.Alerts, nil, false
 			}
+			if end.open {
+				addendum = map[string]any{"final": false}
+			}
 			soFar := map[string]any{"final": true, "alerts": late.Alerts}
-			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late, "late/so-far": soFar, "late/addendum": addendum}[route])
+			_ = json.NewEncoder(w).Encode(map[string]any{"": window, "set": window, "late": late, "late/so-far": soFar, "late/addendum": addendum, "blind": blind}[route])
 		}))
 		t.Cleanup(server.Close)
 		access.Addresses = append(access.Addresses, server.Listener.Addr().String())
@@ -85,7 +115,10 @@ func scoreAmended(t *testing.T, form Form, flawed flaw, inAddenda bool) Result {
 	}))
 	defer watcher.Close()
 	must.Do(watcher.Follow(t.Context()))
-	watcher.Compare(t.Context())
+	downUntil.Store(time.Now().Add(end.down).UnixNano())
+	ctx, cancel := context.WithTimeout(t.Context(), cmp.Or(end.within, time.Hour))
+	defer cancel()
+	watcher.Compare(ctx)
 	return watcher.Result()
 }
 
@@ -132,6 +165,26 @@ func TestTheScoreCountsAddendaButNotAsOnTime(t *testing.T) {
 	}, true)
 	if got.Windows != windows || got.LateAlerts != got.Faults+windows || got.False != windows || got.ClearOverdue != got.ClearFaults || got.Passed {
 		t.Errorf("%+v", got.Summary)
+	}
+}
+
+func TestAFaultThatTheScoreHasNotLookedForToTheEndIsNotCalledLost(t *testing.T) {
+	lengthy.Test(t)
+	for name, end := range map[string]ending{
+		"the cluster is down for a moment": {down: 3 * time.Second},
+		"it stays down":                    {down: time.Hour, within: time.Second},
+		"the addenda are open":             {open: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := scoreEnding(t, JSON, func(_ int, window *client.Window, late *[]client.Alert) bool {
+				*late, window.Alerts = window.Alerts, nil
+				return true
+			}, true, end)
+			if got.Passed || got.ClearOverdue == 0 || got.ClearLost+got.UnnamedFaults > 0 || end.down == 3*time.Second && got.LateAlerts != got.Faults {
+				t.Errorf("%+v", got.Summary)
+			}
+		})
 	}
 }
 
