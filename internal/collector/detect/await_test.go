@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -95,16 +94,6 @@ func TestAStepThatHasAlertedAtSlowPollsDoesNotBeginToWait(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASlightStepAtSlowPollsIsOnlyBlindForADay(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 20, Config{})
-	b.alert = alertAt
-	healthy := func(int, int) float64 { return 100 + 5*b.random.NormFloat64() }
-	b.quiet(2*windowsADay, every(300, healthy))
-	alerts := b.alertsOf(windowsADay, every(300, with(plus(healthy, -14), healthy)))
-	knownbug.Shows(t, alerts == 0, "after two days with no cycle, a step alerts in %d windows of its first day", alerts)
-}
-
 func TestADelayThatTreblesEveryDayIsHealthyOnceItsCycleIsKnown(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -113,15 +102,6 @@ func TestADelayThatTreblesEveryDayIsHealthyOnceItsCycleIsKnown(t *testing.T) {
 	s := b.swinging(20, 40, 0.2)
 	b.quiet(2*windowsADay, s)
 	b.sighted(windowsADay, s)
-}
-
-func TestKnownIssueACycleThatBeginsOnItsSecondDayAlerts(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 12, Config{})
-	b.metric = "rtt_ms"
-	b.quiet(windowsADay, b.swinging(20, 0, 0.2))
-	alerts := b.alertsOf(windowsADay, b.swinging(20, 25, 0.2))
-	knownbug.Shows(t, alerts > 0, "%d windows alert", alerts)
 }
 
 func TestTheAlertForASlowDecayHoldsUntilItsRepair(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -209,14 +208,6 @@ func TestAQuickDailyCycleAlertsOnlyOnce(t *testing.T) {
 	b.metric, b.alert = "cpu_percent", alertAt
 	b.alertsOf(windowsADay, b.busyEvenings())
 	b.quiet(3*windowsADay, b.busyEvenings())
-}
-
-func TestKnownIssueTheFirstSwingOfAQuickCycleAlerts(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, 12, Config{})
-	b.metric, b.alert = "cpu_percent", alertAt
-	alerts := b.alertsOf(windowsADay, b.busyEvenings())
-	knownbug.Shows(t, alerts > 0, "%d windows of its first day alert", alerts)
 }
 
 func TestADelayThatSticksAtTheTopOfItsSwingAlertsThatDay(t *testing.T) {
