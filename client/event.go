@@ -14,7 +14,7 @@ type Event struct {
 	// Seq counts from 1. It skips numbers only at a restore.
 	Seq uint64 `json:"seq"`
 	// Type is "opened", "grew", "escalated", "recovering", "relapsed", "flapping",
-	// "shifted", "resolved", "merged", "absorbed", "acknowledged", "unacknowledged", "noted", "silenced", "prolonged" or "unsilenced".
+	// "shifted", "retired", "resolved", "merged", "absorbed", "acknowledged", "unacknowledged", "noted", "silenced", "prolonged" or "unsilenced".
 	// An operator's act is "changed", or "downloaded" for a backup.
 	Type string    `json:"type"`
 	At   time.Time `json:"at"`

@@ -40,7 +40,9 @@ type Incident struct {
 	Flapping   bool      `json:"flapping"`
 	Flaps      int       `json:"flaps"`
 	MergedInto uint64    `json:"merged_into,omitempty"`
-	// Reason is that of its strongest line, as it opened or last relapsed.
+	// RetiredLines have left it because they left the inventory.
+	RetiredLines int `json:"retired_lines,omitempty"`
+	// Reason is that of its strongest line, as it opened or last relapsed, or the one to which its lines have shifted.
 	Reason
 
 	Acknowledged *Stamp `json:"acknowledged,omitempty"`
@@ -92,9 +94,11 @@ type Note struct {
 // IncidentLine is a line that an incident has affected.
 type IncidentLine struct {
 	Line string `json:"line"`
-	// Affected is false once the line has recovered.
-	Affected bool  `json:"affected"`
-	Place    Place `json:"place"`
+	// Affected is false once the line has recovered, or is Retired.
+	Affected bool `json:"affected"`
+	Retired  bool `json:"retired,omitempty"`
+	// Place is where it was while the incident held it.
+	Place Place `json:"place"`
 }
 
 // IncidentPlace is the part of an incident that lies in one region, node or port.

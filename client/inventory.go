@@ -178,6 +178,10 @@ type Line struct {
 	AddressTakenBy string `json:"address_taken_by,omitempty"`
 	// AddressShared says that other lines were given its address with it, so probes cannot show that it is well.
 	AddressShared bool `json:"address_shared,omitempty"`
+	// Exact says that a search was for the whole of its name, its address or one of its labels. Those lines come first.
+	Exact bool `json:"exact,omitempty"`
+	// Retired lines have the facts that they last had.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // LineQuery selects the lines that match all of its fields that are set.
@@ -188,6 +192,8 @@ type LineQuery struct {
 	Search string
 	// Faulty keeps the lines that have alerted, and have not been well for 32 windows since.
 	Faulty bool
+	// Retired adds the lines that are.
+	Retired bool
 }
 
 func (q LineQuery) query() url.Values {
@@ -196,6 +202,9 @@ func (q LineQuery) query() url.Values {
 		if value != "" {
 			query.Set(name, value)
 		}
+	}
+	if q.Retired {
+		query.Set("retired", "true")
 	}
 	if q.Faulty {
 		query.Set("faulty", "true")

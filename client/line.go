@@ -41,6 +41,20 @@ type History struct {
 	Page[Spell]
 }
 
+// Move says that a line was at another place from a window on.
+type Move struct {
+	Window int64 `json:"window"`
+	// At is that window's start.
+	At   time.Time `json:"at"`
+	From Place     `json:"from"`
+	To   Place     `json:"to"`
+}
+
+// Moves yields those of a line, newest first. They are kept for 90 days at least.
+func (c *Client) Moves(ctx context.Context, line string) iter.Seq2[Move, error] {
+	return list[Move](ctx, c, "/v1/history/moves", url.Values{"line": {line}})
+}
+
 // Spells yields the spells of a line in a period, newest first.
 func (c *Client) Spells(ctx context.Context, line string, period Period) iter.Seq2[Spell, error] {
 	query := period.query()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -74,7 +75,7 @@ func publicIncident(i incident.Incident) client.Incident {
 		Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
 		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak, TotalLines: i.Size, Where: i.Where(), Shared: client.Shared(i.Shared),
 		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,
-		Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),
+		RetiredLines: i.Retired, Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),
 		Acknowledged: (*client.Stamp)(i.Acknowledged), SilencedBy: i.SilencedBy,
 		Notes: convert(i.Notes, func(n incident.Note) client.Note { return client.Note{Stamp: client.Stamp(n.Stamp), Text: n.Text} }),
 	}
@@ -122,8 +123,13 @@ func (s *server) incidentLines(c *call, i *incident.Incident) (any, error) {
 		}
 	}
 	ids := page(next, limit, func(last uint32) int64 { return int64(last) })
+	where, err := s.Store.IncidentWhereabouts(i, lineset.SetOf(ids.Items...))
+	if err != nil {
+		return nil, err
+	}
 	return client.Page[client.IncidentLine]{Next: ids.Next, Items: convert(ids.Items, func(id uint32) client.IncidentLine {
-		return client.IncidentLine{Line: lines.Name(id), Affected: now.Has(id), Place: placeOf(lines, id)}
+		newest, _ := lines.Lookup(lines.Name(id))
+		return client.IncidentLine{Line: lines.Name(id), Affected: now.Has(id), Retired: !lines.Active(newest), Place: publicPlace(where.Place(id), lines.Name(id))}
 	})}, c.invalid
 }
 

@@ -1,15 +1,12 @@
 package api
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -30,8 +27,23 @@ func (s *server) inventory(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
+	if asCSV && c.flag("retired") { // Whoever applied the file would bring them back.
+		return nil, refuse(http.StatusBadRequest, "retired lines are not given as CSV")
+	}
 	if asCSV {
-		return found, nil
+		found.from = max(found.from, uint32(min(c.number("cursor", 0), int64(found.to))))
+		return found, c.invalid
+	}
+	if found.search != nil {
+		found.pass = exactMatches
+	}
+	cursor := c.number("cursor", 0)
+	if cursor >= secondPass && found.search != nil {
+		found.pass, cursor = partialMatches, cursor-secondPass
+	}
+	found.next = max(found.from, uint32(min(cursor, int64(found.to))))
+	if c.invalid != nil {
+		return nil, c.invalid
 	}
 	if found.to-found.from <= maxPage {
 		return found.page(limit), nil
@@ -45,17 +57,35 @@ type selection struct {
 	facts    *facts.Table
 	from, to uint32
 	tests    []func(line uint32) bool
+	search   *lineSearch // nil without one
+	// A page begins with the line next, in a pass.
+	next uint32
+	pass pass
 }
+
+// A search goes through the lines twice, so that those which match exactly come first.
+type pass int
+
+const (
+	onlyPass pass = iota
+	exactMatches
+	partialMatches
+)
+
+// secondPass is added to the line's id in a cursor of partialMatches.
+const secondPass = 1 << 32
 
 func selectLines(c *call, lines *placement.Inventory, known *facts.Table) selection {
 	s := selection{lines: lines, facts: known, to: uint32(lines.Len()), tests: []func(uint32) bool{lines.Active}}
+	if c.flag("retired") {
+		s.tests[0] = func(line uint32) bool { return lines.Active(line) || isNewest(lines, line) }
+	}
 	if name := c.query.Get("line"); name != "" {
 		s.to = 0
 		if id, ok := findLine(lines, name); ok {
 			s.from, s.to = id, id+1
 		}
 	}
-	s.from = max(s.from, uint32(min(c.number("cursor", 0), int64(s.to))))
 	if wanted := (incident.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")}); wanted != (incident.Place{}) {
 		s.tests = append(s.tests, func(line uint32) bool {
 			p := lines.Place(line)
@@ -77,64 +107,65 @@ func selectLines(c *call, lines *placement.Inventory, known *facts.Table) select
 		}
 		s.tests = append(s.tests, func(line uint32) bool { return strings.EqualFold(known.Label(line, name), value) })
 	}
-	if text := strings.ToLower(strings.TrimSpace(c.query.Get("search"))); text != "" {
-		s.tests = append(s.tests, lineSearch(lines, known, text))
+	if text := strings.TrimSpace(c.query.Get("search")); text != "" {
+		s.search = newLineSearch(lines, known, text)
 	}
 	return s
 }
 
-// lineSearch returns a test for whether a line's name, place, address or labels have some text, which is in lower case.
-func lineSearch(lines *placement.Inventory, known *facts.Table, text string) func(line uint32) bool {
-	has, mayBeAddress, mayBePath := containsLowered([]byte(text)), strings.ContainsAny(text, ".:"), strings.Contains(text, "/")
-	var place placement.Place
-	var inPlace bool
-	return func(line uint32) bool {
-		if next := lines.Place(line); next != place { // Neighbours mostly share one.
-			place, inPlace = next, has(next.Region) || has(next.Node) || has(next.Port) ||
-				mayBePath && incident.Place{Region: next.Region, Node: next.Node, Port: next.Port}.PathHas(text)
-		}
-		return inPlace || has(lines.Name(line)) || known.AnyLabel(line, has) || mayBeAddress && has(known.Address(line).String())
-	}
-}
-
-// containsLowered returns a test for whether a value has some text once it is in lower case. It makes no garbage.
-func containsLowered(text []byte) func(string) bool {
-	var lower []byte
-	return func(value string) bool {
-		lower = lower[:0]
-		for _, r := range value {
-			lower = utf8.AppendRune(lower, unicode.ToLower(r))
-		}
-		return bytes.Contains(lower, text)
-	}
+// isNewest reports whether no later id has a line's name.
+func isNewest(lines *placement.Inventory, line uint32) bool {
+	newest, _ := lines.Lookup(lines.Name(line))
+	return newest == line
 }
 
 func (s selection) has(line uint32) bool {
-	return !slices.ContainsFunc(s.tests, func(passes func(uint32) bool) bool { return !passes(line) })
+	switch {
+	case slices.ContainsFunc(s.tests, func(passes func(uint32) bool) bool { return !passes(line) }):
+		return false
+	case s.pass == exactMatches:
+		return s.search.exact(line)
+	case s.pass == partialMatches:
+		return s.search.matches(line) && !s.search.exact(line)
+	}
+	return s.search == nil || s.search.matches(line)
 }
 
 // page may be short, or even empty, before the last: it searches only for so long.
 func (s selection) page(limit int) client.Page[client.Line] {
 	page, deadline := client.Page[client.Line]{Items: []client.Line{}}, time.Now().Add(historyBudget)
-	for line := s.from; line < s.to; line++ {
-		has := s.has(line)
-		if has && len(page.Items) == limit || (line-s.from+1)%(2*maxPage) == 0 && time.Now().After(deadline) {
-			page.Next = fmt.Sprint(line)
-			break
+	for {
+		for line := s.next; line < s.to; line++ {
+			has := s.has(line)
+			if has && len(page.Items) == limit || (line-s.next+1)%(2*maxPage) == 0 && time.Now().After(deadline) {
+				page.Next = s.cursor(line)
+				return page
+			}
+			if has {
+				page.Items = append(page.Items, s.public(line))
+			}
 		}
-		if has {
-			page.Items = append(page.Items, s.public(line))
+		if s.pass != exactMatches {
+			return page
 		}
+		s.pass, s.next = partialMatches, s.from
 	}
-	return page
+}
+
+func (s selection) cursor(line uint32) string {
+	if s.pass == partialMatches {
+		return fmt.Sprint(secondPass + int64(line))
+	}
+	return fmt.Sprint(line)
 }
 
 func (s selection) public(line uint32) client.Line {
 	place, known := s.lines.Place(line), s.facts.Of(line)
+	known.Labels = append(known.Labels, s.facts.Shelved(line)...)
 	public := client.Line{
 		Line: s.lines.Name(line), Region: place.Region, Node: place.Node, Port: place.Port,
 		Address: known.Address.String(), PingLimit: known.PingLimit.PerSecond(), Labels: publicLabels(known),
-		AddressShared: s.facts.Target(line).Shared,
+		AddressShared: s.facts.Target(line).Shared, Retired: !s.lines.Active(line), Exact: s.pass == exactMatches,
 	}
 	if owner, displaced := s.facts.TakenBy(line); displaced {
 		public.AddressTakenBy = s.lines.Name(owner)

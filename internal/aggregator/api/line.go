@@ -54,8 +54,27 @@ func findLine(lines *placement.Inventory, typed string) (uint32, bool) {
 }
 
 func placeOf(lines *placement.Inventory, id uint32) client.Place {
-	p := lines.Place(id)
-	return client.Place{Region: p.Region, Node: p.Node, Port: p.Port, Line: lines.Name(id)}
+	return publicPlace(lines.Place(id), lines.Name(id))
+}
+
+func publicPlace(p placement.Place, line string) client.Place {
+	return client.Place{Region: p.Region, Node: p.Node, Port: p.Port, Line: line}
+}
+
+// lineMoves has a move's window as its cursor.
+func (s *server) lineMoves(c *call) (any, error) {
+	line, err := s.line(c)
+	if err != nil {
+		return nil, err
+	}
+	head := s.Store.Head()
+	moves, err := s.Store.LineMoves(head.Current.Inventory.Namesakes(line))
+	if err != nil {
+		return nil, err
+	}
+	return pageDown(c, moves, func(m state.LineMove) int64 { return m.Window }, func(m state.LineMove) client.Move {
+		return client.Move{Window: m.Window, At: head.Schedule.Start(m.Window).UTC(), From: publicPlace(m.From, ""), To: publicPlace(m.To, "")}
+	})
 }
 
 func (s *server) lineHistory(c *call) (any, error) {

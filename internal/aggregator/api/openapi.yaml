@@ -488,7 +488,8 @@ paths:
         - {name: port, in: query, schema: {type: string}}
         - {name: address, in: query, schema: {type: string}, description: "IP:PORT, or an IP with any port."}
         - {name: label, in: query, schema: {type: array, items: {type: string}}, description: "NAME=VALUE, in any case."}
-        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, or of its present place, address or labels, in any case."}
+        - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, or of its present place, address or labels, in any case, or a label as NAME=VALUE. In JSON, exact matches come first."}
+        - {name: retired, in: query, schema: {type: boolean}, description: "Retired lines too. Not with CSV."}
         - {name: faulty, in: query, schema: {type: boolean}, description: "Only lines that have alerted, and have not been well for 32 windows since."}
         - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
         - {$ref: '#/components/parameters/cursor'}
@@ -512,6 +513,21 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/InventoryResult'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /v1/history/moves:
+    get:
+      operationId: moves
+      tags: [reader]
+      summary: When a line was moved, or its place renamed, newest first.
+      parameters:
+        - {name: line, in: query, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/cursor'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/MovePage'}}}
         default: {$ref: '#/components/responses/Refusal'}
   /v1/history:
     get:
@@ -1132,6 +1148,7 @@ components:
         lines: {type: integer, format: int64, description: "Affected now."}
         blind_lines: {type: integer, format: int64, description: "Those of lines that have no verdict."}
         peak_lines: {type: integer, format: int64}
+        retired_lines: {type: integer, format: int64, description: "Those that have left it because they left the inventory."}
         total_lines: {type: integer, format: int64, description: "All the lines of its place."}
         shared: {$ref: '#/components/schemas/Shared'}
         where: {type: string, description: "The nodes or ports within its place that have most of its lines, for people."}
@@ -1161,6 +1178,7 @@ components:
       properties:
         line: {type: string}
         affected: {type: boolean}
+        retired: {type: boolean}
         place: {$ref: '#/components/schemas/Place'}
     Shared:
       type: object
@@ -1237,7 +1255,7 @@ components:
       required: [seq, type, at, text]
       properties:
         seq: {type: integer, format: int64, description: "From 1, the same on every replica. Only a restore skips numbers."}
-        type: {type: string, enum: [opened, grew, escalated, spread, shifted, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
+        type: {type: string, enum: [opened, grew, escalated, spread, shifted, retired, recovering, relapsed, flapping, resolved, merged, absorbed, acknowledged, unacknowledged, noted, silenced, prolonged, unsilenced, changed, downloaded]}
         at: {type: string, format: date-time}
         window: {type: integer, format: int64}
         incident: {type: integer, format: int64}
@@ -1327,6 +1345,20 @@ components:
         from_window: {type: integer, format: int64}
         through_window: {type: integer, format: int64}
         items: {type: array, items: {$ref: '#/components/schemas/Spell'}}
+        next: {type: string}
+    Move:
+      type: object
+      required: [window, at, from, to]
+      properties:
+        window: {type: integer, format: int64, description: "The first at its new place."}
+        at: {type: string, format: date-time}
+        from: {$ref: '#/components/schemas/Place'}
+        to: {$ref: '#/components/schemas/Place'}
+    MovePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Move'}}
         next: {type: string}
     Graph:
       type: object
@@ -1668,6 +1700,8 @@ components:
         labels: {$ref: '#/components/schemas/Labels'}
         address_taken_by: {type: string, description: "The line that was given this one's address later, which leaves this one blind."}
         address_shared: {type: boolean, description: "Other lines were given its address with it, so probes cannot show that it is well."}
+        exact: {type: boolean, description: "The search was for the whole of its name, its address or one of its labels."}
+        retired: {type: boolean}
     InventoryPage:
       type: object
       additionalProperties: false

@@ -27,7 +27,7 @@ var doors = map[string][]string{
 		"GET /v1/windows/{number}/undecided", "GET /v1/windows/{number}/late", "GET /v1/windows/{number}/late/so-far", "GET /v1/windows/{number}/late/addendum", "GET /v1/windows/{number}/blind",
 		"GET /v1/windows/{number}/alerts", "GET /v1/windows/{number}/lines", "GET /v1/names/{page}", "GET /v1/chain",
 		"GET /v1/network", "GET /v1/report", "GET /v1/incidents", "GET /v1/incidents/{id}", "GET /v1/incidents/{id}/lines", "GET /v1/incidents/{id}/places", "GET /v1/incidents/{id}/events", "GET /v1/incidents/{id}/evidence",
-		"GET /v1/events", "GET /v1/activity", "GET /v1/silences", "GET /v1/inventory", "GET /v1/history", "GET /v1/graph", "GET /v1/evidence", "GET /v1/status", "GET /v1/me",
+		"GET /v1/events", "GET /v1/activity", "GET /v1/silences", "GET /v1/inventory", "GET /v1/history", "GET /v1/history/moves", "GET /v1/graph", "GET /v1/evidence", "GET /v1/status", "GET /v1/me",
 		"POST /v1/sign-out",
 	},
 	"responder editor operator": {

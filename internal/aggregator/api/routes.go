@@ -86,6 +86,7 @@ func (s *server) routes() []route {
 		{get, inventoryPath, readers, fresh, s.inventory},
 		{http.MethodPatch, inventoryPath, editors, fresh, s.editInventory},
 		{get, "/v1/history", readers, fresh, s.lineHistory},
+		{get, "/v1/history/moves", readers, fresh, s.lineMoves},
 		{get, "/v1/graph", readers, fresh, s.graph},
 		{get, "/v1/evidence", readers, fresh, s.evidence},
 		{get, "/v1/collectors", operators, fresh, s.collectors},

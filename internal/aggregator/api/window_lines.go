@@ -52,7 +52,7 @@ func (s *server) windowLines(c *call) (any, error) {
 		found, groups, err := s.lineGroups(number, cursor.LateSeq, list != "late" && list != "undecided")
 		head := s.Store.Head()
 		inventory := head.Current.Inventory
-		matches := lineSearch(inventory, head.Facts.Scanning(), search)
+		matches := newLineSearch(inventory, head.Facts.Scanning(), search).matches
 		for i, group := range groups {
 			for _, alert := range group.alerts {
 				at, name := int64(i)<<32|int64(alert.Line), inventory.Name(alert.Line)

@@ -217,7 +217,9 @@ func TestTheSilenceOfferedForAPortWithNoNodeIsForNoOtherPort(t *testing.T) {
 		list += fmt.Sprintf("line-%d,region-0,%s,port-%d\n", line, []string{"", "harbour"}[min(1, line/48)], max(0, line/48-1))
 	}
 	c.Commit(statetest.ChangeLines(c.Head(), list)...)
-	c.Decide(apitest.Lines(0, 48), nil)
+	for range 3 { // The last has the new lines.
+		c.Decide(apitest.Lines(0, 48), nil)
+	}
 	c.Track()
 	b.visit("incident?id=1")
 	b.sees("region-0/port-0")

@@ -96,5 +96,7 @@ func TestALaterPageOfTheNetworkFollowsTheWindows(t *testing.T) {
 	b.activate("Previous")
 	b.row(0, "olt-100", "1 0 0")
 	b.visit("line?search=north")
-	b.sees("line-19", "only the first")
+	b.sees("line-19")
+	b.activate("Next")
+	b.sees("line-39")
 }

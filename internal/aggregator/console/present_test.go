@@ -38,7 +38,7 @@ func TestARelapseShowsItsOwnStartAndEvidence(t *testing.T) {
 	b := showing(t, c, "1")
 	b.sees("relapsed")
 	b.linksTo("window?number=%d", relapse)
-	b.linksTo("line?search=line-25&window=%d", relapse)
+	b.linksTo("line?search=line-25&window=%d&by=name", relapse)
 }
 
 func TestFaultyAndBlindLinesAreShownApart(t *testing.T) {

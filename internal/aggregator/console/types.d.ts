@@ -21,10 +21,10 @@ interface Incident extends Reason {
   shared?: { label: string; value: string; lines_percent: number; neighbours_percent: number };
   where?: string; total_lines?: number; level: string;
   lines: number; blind_lines: number; peak_lines: number; window: number; opened: string; ended?: string;
-  flapping: boolean; flaps: number; merged_into?: number; acknowledged?: Stamp; silenced_by?: number;
+  retired_lines?: number; flapping: boolean; flaps: number; merged_into?: number; acknowledged?: Stamp; silenced_by?: number;
 }
 
-interface IncidentLine { line: string; affected: boolean; place: Place }
+interface IncidentLine { line: string; affected: boolean; retired?: boolean; place: Place }
 interface IncidentPlace { place: Place; lines: number; ever_lines: number; total_lines: number; window?: number; onset?: string }
 interface Area { place: Place; total_lines: number; faulty_lines: number; blind_lines: number; silenced_lines: number }
 interface Glance extends Page<Area> { whole: Area; window: number; end: string }
@@ -34,6 +34,8 @@ interface IncidentEvent { seq: number; type: string; at: string; incident?: numb
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
 interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
+interface InventoryLine extends Place { line: string; address?: string; address_taken_by?: string; labels?: Record<string, string>; exact?: boolean; retired?: boolean }
+interface Move { window: number; at: string; from: Place; to: Place }
 interface Between { min: number; max: number }
 interface GraphPoint { start: string; seconds: number; collectors: number; value: Between; healthy_from?: Between; healthy_to?: Between }
 interface GraphSeries { metric: string; points: GraphPoint[] }
@@ -90,4 +92,3 @@ interface View {
   element: HTMLElement;
   refresh(status: Status): Promise<unknown>;
 }
-interface InventoryLine extends Place { line: string; address?: string; labels?: Record<string, string> }

@@ -269,7 +269,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	tracked := time.Since(began)
 	p.work += tracked
 	p.count(w)
-	unchanged := len(changes) == 0 && !p.tracker.HasNewMutes()
+	unchanged := len(changes) == 0 && !p.tracker.HasNews()
 	if err = cmp.Or(err, ctx.Err()); err != nil || unchanged && !p.checkpointDue(window) {
 		return err
 	}
@@ -326,6 +326,7 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	}
 	command.AddSightings(p.tracker.NewSightings())
 	command.AddMeasured(p.tracker.NewlyMeasured())
+	command.AddMoves(p.tracker.NewMoves())
 	if window/incident.Reopen != p.committed/incident.Reopen {
 		command.Expire = p.schedule.End(window).Add(-max(Retention, incident.Reopen*p.schedule.Window))
 	}
@@ -337,11 +338,23 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 			p.hold(ctx, change.Incident, committed)
 		}
 	}
-	if _, err := p.Commit(ctx, command); err != nil {
+	if err := p.commitTrack(ctx, command); err != nil {
 		return err
 	}
 	close(committed)
 	p.committed, p.lateSeq, p.work = window, lateSeq, 0
 	p.fetches.Go(func() { p.keepEvidence(ctx, opened) })
 	return nil
+}
+
+// commitTrack sends the moves of a large edit in pieces, as the edit itself was. The windows would wait for them otherwise.
+func (p *pass) commitTrack(ctx context.Context, track *state.Track) (err error) {
+	commands := []state.Command{track}
+	if len(track.Moves) > 0 {
+		commands, err = state.InPieces(ctx, track)
+	}
+	for ; len(commands) > 0 && err == nil; commands = commands[1:] {
+		_, err = p.Commit(ctx, commands[0])
+	}
+	return err
 }

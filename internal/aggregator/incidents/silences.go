@@ -9,7 +9,7 @@ import (
 // The channel yields when the next begins, and is nil if none is to.
 func (p *pass) followSilences(ctx context.Context) (<-chan time.Time, error) {
 	next, err := p.heed()
-	if err == nil && p.tracker.HasNewMutes() {
+	if err == nil && p.tracker.HasNews() {
 		err = p.commit(ctx, p.lateSeq, nil)
 	}
 	if err != nil || next.IsZero() {

@@ -46,8 +46,8 @@ func (t *Table) Returning(line, former uint32, patch Patch) Edit {
 	}
 	named := patch.Labels
 	patch.Labels = slices.Clip(named)
-	for in := (cursor{text: was.shelf}); in.text != ""; {
-		if old := (Label{in.counted(), in.counted()}); old.Name != SourceLabel && !slices.ContainsFunc(named, func(l Label) bool { return l.Name == old.Name }) {
+	for _, old := range was.shelved() {
+		if old.Name != SourceLabel && !slices.ContainsFunc(named, func(l Label) bool { return l.Name == old.Name }) {
 			patch.Labels = append(patch.Labels, old)
 		}
 	}

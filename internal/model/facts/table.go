@@ -129,14 +129,15 @@ func (t *Table) Of(line uint32) Line {
 // Address returns the address that is listed for a line, even if another has taken it.
 func (t *Table) Address(line uint32) Address { return t.row(line).address }
 
-// AnyLabel reports whether the value of one of a line's labels passes a test.
+// AnyLabel reports whether the value of one of a line's labels passes a test. Those of a retired line count.
 func (t *Table) AnyLabel(line uint32, passes func(value string) bool) bool {
-	for _, value := range t.row(line).labels.all {
+	r := t.row(line)
+	for _, value := range r.labels.all {
 		if passes(value) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(r.shelved(), func(l Label) bool { return passes(l.Value) })
 }
 
 // Label returns the value of one of a line's labels, or "".

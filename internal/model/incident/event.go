@@ -15,6 +15,7 @@ const (
 	EventEscalated      EventType = "escalated"
 	EventSpread         EventType = "spread"  // so many lines have joined or returned since its page that it pages again
 	EventShifted        EventType = "shifted" // the lines that are still down give another reason
+	EventRetired        EventType = "retired" // lines have left it because they left the inventory
 	EventRecovering     EventType = "recovering"
 	EventRelapsed       EventType = "relapsed"
 	EventFlapping       EventType = "flapping"

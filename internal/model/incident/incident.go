@@ -67,6 +67,9 @@ type Incident struct {
 	// Past says that its faults were over when they were found. Opened and Ended are theirs, even while it is recovering.
 	Past bool `json:"past,omitempty"`
 
+	// Retired counts the lines that left the inventory while it held them.
+	Retired int `json:"retired_lines,omitempty"`
+
 	// Height is its peak since it opened, or last came back from being resolved.
 	Height int `json:"height_lines,omitempty"`
 

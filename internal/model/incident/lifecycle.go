@@ -17,10 +17,20 @@ func (t *Tracker) releaseWell() {
 			t.move(nil, p.with(p.Lines.In(t.history.steady)))
 		}
 		if t.rewired {
-			t.move(nil, c.parts(math.MinInt64, func(at int) uint64 { return ^t.active.Word(at) })...)
+			t.releaseRetired(c)
 		}
 	}
 	t.releaseSeen()
+}
+
+// releaseRetired counts those lines, since their leaving is no repair.
+func (t *Tracker) releaseRetired(c *tracked) {
+	before := c.Lines
+	t.move(nil, c.parts(math.MinInt64, func(at int) uint64 { return ^t.active.Word(at) })...)
+	if c.Lines < before {
+		c.Retired += before - c.Lines
+		c.note(EventRetired)
+	}
 }
 
 // releaseSeen lets go of the blind lines that have alerted. One that has been blind since stays, unless it is surely a fault.
@@ -46,7 +56,7 @@ func (t *Tracker) reopen(c *tracked) {
 	}
 	if c.pages = c.State == Resolved; c.pages {
 		c.First, c.Window, c.Opened = cmp.Or(c.First, c.Opened), t.source, t.schedule.End(t.source).UTC()
-		c.Height = 0
+		c.Height, c.Retired = 0, 0
 	}
 	if c.site.tier == tierLine { // It may have been moved since.
 		c.Scope = t.topology.scope(c.site, c.site.id)
@@ -112,7 +122,11 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 	if !regrouped && !recounted && !retimed && len(c.events) == 0 {
 		return Change{}, false
 	}
-	if c.Updated, c.Size = t.now, max(c.Lines, t.topology.size(c.site)); c.Lines > 0 && (regrouped || c.Worst == nil) {
+	c.Updated = t.now
+	if c.Lines > 0 || c.Size == 0 || c.Kind == Outage { // What becomes of its place afterwards is no part of its past.
+		c.Size = max(c.Lines, t.topology.size(c.site))
+	}
+	if c.Lines > 0 && (regrouped || c.Worst == nil) {
 		lines := LinesOf(c.cohorts)
 		if c.Worst = t.topology.worst(c.site, lines); c.Lines == c.Height && !c.gathers() {
 			c.Shared = t.shared(c, lines)
@@ -245,6 +259,7 @@ func (t *Tracker) advanceRecovery(c *tracked) {
 			c.Ended = t.now
 		}
 		c.note(EventResolved)
+		t.followRepaired(c)
 	}
 }
 

@@ -90,6 +90,9 @@ func (t *Tracker) move(to *tracked, parts ...part) {
 			t.held.Exclude(p.Lines)
 			continue
 		}
+		if to.site != to.Scope.site() { // Its lines were moved while it was recovering.
+			t.relocate(to, to.site, p.Lines.First())
+		}
 		t.reopen(to)
 		t.held.Include(p.Lines)
 		to.silenced = t.silenced.Has(p.Lines.First())

@@ -60,9 +60,6 @@ func (t *Tracker) NewMutes() (marks []MuteMark) {
 	return marks
 }
 
-// HasNewMutes reports whether NewMutes would return any.
-func (t *Tracker) HasNewMutes() bool { return len(t.muting.marks) > 0 }
-
 func (t *Tracker) mark(c *tracked, muted Mute) {
 	if (muted.By == 0) != (c.muted.By == 0) {
 		c.muted, t.muting.marks = muted, append(t.muting.marks, MuteMark{c.ID, muted})

@@ -104,7 +104,7 @@ func TestAnIncidentNamesItsWorstPlacesAndTheirOnsets(t *testing.T) {
 		t.Errorf("%q is in %q, of %d lines", i.Title(), i.Where(), i.Size)
 	}
 	var got []string
-	for _, row := range incident.Breakdown(s.epoch.Inventory, incident.LevelNode, i.cohorts, nil) {
+	for _, row := range incident.Breakdown(incident.Whereabouts{Inventory: s.epoch.Inventory}, incident.LevelNode, i.cohorts, nil) {
 		got = append(got, fmt.Sprint(row.Node, " ", row.Now, "/", row.Size, " +", row.Onset-first))
 	}
 	if want := []string{"olt-0 128/128 +2", "olt-1 48/128 +0", "olt-2 32/64 +2"}; !slices.Equal(got, want) {

@@ -51,16 +51,19 @@ func (t *Tracker) follow(c *tracked) {
 	t.sides(c.Kind, func(s side) { s.expel(c, c.parts(math.MinInt64, away.In(s.covers).Word)) })
 }
 
-// followRepaired moves an incident that has no lines left, if all that it had have gone to one place of its tier.
+// followRepaired files an incident that has no lines left under the place of its tier to which all that it had have gone.
+// It takes that place's name only if its trouble returns there.
 func (t *Tracker) followRepaired(c *tracked) {
-	lines := c.ever.In(t.active.Word)
-	if len(lines) == 0 {
-		return
+	to := c.Scope.site()
+	if lines := c.ever.In(t.active.Word); len(lines) > 0 && c.State.Live() {
+		now := t.topology.from(to.tier, lines.First())
+		if t.topology.widen(now, lines.First(), lines).tier == to.tier {
+			to = now
+		}
 	}
-	first := lines.First()
-	to := t.topology.from(c.site.tier, first)
-	if t.topology.scope(to, first) != c.Scope && t.topology.widen(to, first, lines).tier == c.site.tier {
-		t.relocate(c, to, first)
+	if to != c.site {
+		t.unfile(c)
+		c.site, t.at[to] = to, append(t.at[to], c)
 	}
 }
 
@@ -90,6 +93,7 @@ func (s side) takeHeirs(faulty lineset.Set) {
 		if slices.Sort(ids); len(ids) > 0 {
 			heirs := lineset.SetOf(slices.Compact(ids)...)
 			c.heirs, faulty = c.heirs.Union(heirs), faulty.Without(heirs)
+			c.Retired = max(0, c.Retired-heirs.Len())
 			s.move(c, part{nil, Cohort{c.Window, heirs}})
 			s.follow(c)
 		}

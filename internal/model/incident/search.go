@@ -15,16 +15,18 @@ import (
 type Search struct {
 	topology
 	facts  *facts.Table
+	term   facts.Term
 	text   string // in lower case
 	named  []uint32
 	number bool
-	places map[site]bool  // whether each that was tried has the text
-	tried  lineset.Bitmap // the lines that lack it, since storms share millions
+	places map[uint32]bool // by position, whether each that was tried has the text
+	tried  lineset.Bitmap  // the lines that lack it where they are now, since storms share millions
 }
 
 // NewSearch prepares to look for a text that is not empty.
 func NewSearch(inventory *placement.Inventory, known *facts.Table, text string) *Search {
-	s := &Search{topology: topology{inventory}, facts: known, text: strings.ToLower(text), places: map[site]bool{}, tried: lineset.NewBitmap(inventory.Len())}
+	s := &Search{topology: topology{inventory}, facts: known, term: known.Term(text), text: strings.ToLower(text)}
+	s.places, s.tried = map[uint32]bool{}, lineset.NewBitmap(inventory.Len())
 	_, err := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64)
 	s.number = err == nil
 	if line, ok := inventory.Lookup(text); ok {
@@ -68,8 +70,8 @@ func (s *Search) hasNumber(text string) bool {
 	return slices.Contains(strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" ,;+()", r) }), s.text)
 }
 
-// Finds reports whether any of some lines matches.
-func (s *Search) Finds(lines lineset.Set) bool {
+// Finds reports whether any of an incident's lines matches.
+func (s *Search) Finds(lines lineset.Set, where Whereabouts) bool {
 	if found := slices.ContainsFunc(s.named, lines.Has); found || s.named != nil && !s.number {
 		return found
 	}
@@ -78,20 +80,29 @@ func (s *Search) Finds(lines lineset.Set) bool {
 		in, inPlace = s.hasNumber, func(p Place) bool { return s.hasNumber(p.Region) || s.hasNumber(p.Node) || s.hasNumber(p.Port) }
 	}
 	address := strings.ContainsAny(s.text, ".:")
+	placed := func(place uint32) bool {
+		found, known := s.places[place]
+		if !known {
+			at := where.PlaceAt(place)
+			found = inPlace(Place{Region: at.Region, Node: at.Node, Port: at.Port})
+			s.places[place] = found
+		}
+		return found
+	}
+	if slices.ContainsFunc(where.From, placed) {
+		return true
+	}
 	for line := range lines.In(func(at int) uint64 { return ^s.tried.Word(at) }).All() {
 		if int(line) >= s.Len() { // It was added since the search began.
 			break
 		}
-		holder := s.holding(line)
-		found, known := s.places[holder]
-		if !known {
-			found = inPlace(s.scope(holder, line).Place)
-			s.places[holder] = found
-		}
-		if found || in(s.Name(line)) || address && in(s.facts.Address(line).String()) || s.facts.AnyLabel(line, in) {
+		addressed := s.term.Names(line) || address && in(s.facts.Address(line).String())
+		if placed(where.PlaceIndex(line)) || in(s.Name(line)) || addressed || s.facts.AnyLabel(line, in) {
 			return true
 		}
-		s.tried.Add(line)
+		if !placed(where.Inventory.PlaceIndex(line)) { // Otherwise it was elsewhere for this incident, and may match for the next.
+			s.tried.Add(line)
+		}
 	}
 	return false
 }

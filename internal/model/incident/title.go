@@ -45,6 +45,12 @@ func (i *Incident) describe(lines, blind int) (title string) {
 	default:
 		title = fmt.Sprintf("%d %s %s in %s", lines, noun, what, i.Scope)
 	}
+	switch {
+	case i.Retired > 0 && i.Scope.Level == LevelLine && i.Lines == 0:
+		title += ", since retired"
+	case i.Retired > 0 && i.Scope.Level != LevelLine && !i.Scattered:
+		title += fmt.Sprintf(", %d retired", i.Retired)
+	}
 	if i.Nightly {
 		title += ", as on earlier days"
 	}

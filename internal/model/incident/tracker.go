@@ -58,6 +58,7 @@ type Tracker struct {
 	usual   Usual
 	diary   diary
 	backlog backlog
+	moves   []Move // yet to be saved
 	muting  muting
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
@@ -90,6 +91,7 @@ func (t *Tracker) Last() int64 { return t.window }
 // Step takes the next window, and returns its changes in order of id. Most
 // windows have none.
 func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
+	before := t.topology.Inventory
 	if err := t.enter(w, epoch); err != nil {
 		return nil, err
 	}
@@ -118,7 +120,9 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.strikeAfterGap(max(w.Lost, w.Outage))
 	}
 	t.confirmRestored()
-	return t.changes(), nil
+	changes := t.changes()
+	t.noteMoves(before)
+	return changes, nil
 }
 
 // enter makes a window the newest.

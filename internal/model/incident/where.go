@@ -105,15 +105,20 @@ func Distinct(inventory *placement.Inventory, lines lineset.Set) lineset.Set {
 	return lines.Without(retired.Where(func(line uint32) bool { return last[inventory.Name(line)] != line }))
 }
 
-// Breakdown counts an incident's lines by the places of one level, in a given inventory, with the most affected first.
+// Breakdown counts an incident's lines by the places of one level, with the most affected first.
 // A line that lacks the level counts toward the narrowest wider place that it has. No line may be in two cohorts.
-func Breakdown(inventory *placement.Inventory, level Level, now, earlier []Cohort) []Row {
-	t, least := topology{inventory}, Scope{Level: level}.site().tier
+func Breakdown(where Whereabouts, level Level, now, earlier []Cohort) []Row {
+	least := Scope{Level: level}.site().tier
 	var counts tally
+	byPlace := make([]*counted, where.PlaceCount())
 	add := func(cohorts []Cohort, affected int) {
 		for _, cohort := range cohorts {
 			for line := range cohort.Lines.All() {
-				c := counts.of(t.from(least, line), line)
+				place := where.PlaceIndex(line)
+				if byPlace[place] == nil {
+					byPlace[place] = counts.of(where.scope(least, line).site(), line)
+				}
+				c := byPlace[place]
 				if c.ever == 0 || cohort.Onset < c.onset && (affected > 0 || c.now == 0) {
 					c.onset = cohort.Onset
 				}
@@ -128,7 +133,8 @@ func Breakdown(inventory *placement.Inventory, level Level, now, earlier []Cohor
 	})
 	rows := make([]Row, len(counts.all))
 	for n, c := range counts.all {
-		rows[n] = Row{t.scope(c.site, c.line), c.now, c.ever, t.size(c.site), c.onset}
+		size := max(c.ever, topology{where.Inventory}.size(c.site)) // Its lines may have left it since.
+		rows[n] = Row{where.scope(least, c.line), c.now, c.ever, size, c.onset}
 	}
 	return rows
 }

@@ -77,17 +77,17 @@ func (s *Store) IncidentLines(id incident.ID) (now, ever lineset.Set, err error)
 	return now, ever, err
 }
 
-// IncidentPlaces counts an incident's lines by the places of one level, as the inventory has them now.
+// IncidentPlaces counts an incident's lines by the places of one level, as they were while it held them.
 // An onset that is no longer known is 0.
 func (s *Store) IncidentPlaces(i *incident.Incident, level incident.Level) ([]incident.Row, error) {
 	return view(s, func(r raftlog.Reader) ([]incident.Row, error) {
 		saved, err := readSaved(r, i)
-		inventory := s.Head().Current.Inventory
-		earlier, unknown := incident.Distinct(inventory, saved.Ever).Without(incident.LinesOf(saved.Members)), i.Window
+		where, whereErr := s.atlas(r).whereabouts(i, saved.Ever)
+		earlier, unknown := incident.Distinct(where.Inventory, saved.Ever).Without(incident.LinesOf(saved.Members)), i.Window
 		if i.Scattered && i.Severity == incident.Warning {
 			unknown = 0
 		}
 		cohorts, earlierErr := readCohorts(r, i.ID, earlier, false, unknown)
-		return incident.Breakdown(inventory, level, saved.Members, cohorts), errors.Join(err, earlierErr)
+		return incident.Breakdown(where, level, saved.Members, cohorts), errors.Join(err, whereErr, earlierErr)
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -37,9 +36,7 @@ type IncidentQuery struct {
 func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool, err error) {
 	var chosen []uint32
 	var search *incident.Search
-	var lines *placement.Inventory
 	if active := s.Head().Current; active != nil {
-		lines = active.Inventory
 		if q.Line != nil {
 			chosen = active.Inventory.Namesakes(*q.Line)
 		}
@@ -59,12 +56,13 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 		if err != nil {
 			return err
 		}
+		places := s.atlas(r)
 		return index.scan(r, 0, before, true, func(id uint64, _ []byte) (bool, error) {
 			i, err := readIncident(r, incident.ID(id))
 			if err != nil {
 				return false, err
 			}
-			if ok, err := q.selects(r, i, lines, chosen, search); !ok {
+			if ok, err := q.selects(places, i, chosen, search); !ok {
 				return true, err
 			}
 			if more = q.Limit > 0 && len(page) == q.Limit; !more {
@@ -78,7 +76,7 @@ func (s *Store) Incidents(q IncidentQuery) (page []incident.Incident, more bool,
 }
 
 // selects applies the query. chosen has the ids of the line that Line names.
-func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, lines *placement.Inventory, chosen []uint32, search *incident.Search) (bool, error) {
+func (q *IncidentQuery) selects(a *atlas, i *incident.Incident, chosen []uint32, search *incident.Search) (bool, error) {
 	switch {
 	case len(q.States) > 0 && !slices.Contains(q.States, i.State),
 		q.Kind != "" && q.Kind != i.Kind,
@@ -93,16 +91,20 @@ func (q *IncidentQuery) selects(r raftlog.Reader, i *incident.Incident, lines *p
 	if q.Line == nil && mentioned && within {
 		return true, nil
 	}
-	ever, err := readLines(r, tableEver, i.ID)
-	return (q.Line == nil || slices.ContainsFunc(chosen, ever.Has)) && (mentioned || search.Finds(ever)) && (within || q.touched(lines, ever)), err
+	ever, err := readLines(a, tableEver, i.ID)
+	if err != nil || q.Line != nil && !slices.ContainsFunc(chosen, ever.Has) {
+		return false, err
+	}
+	if mentioned && within {
+		return true, nil
+	}
+	where, err := a.whereabouts(i, ever)
+	return err == nil && (mentioned || search.Finds(ever, where)) && (within || q.touched(where, ever)), err
 }
 
-func (q *IncidentQuery) touched(lines *placement.Inventory, affected lineset.Set) bool {
+func (q *IncidentQuery) touched(where incident.Whereabouts, affected lineset.Set) bool {
 	for line := range affected.All() {
-		if int(line) >= lines.Len() { // It was added since the query began.
-			break
-		}
-		if p := lines.Place(line); q.Touches.Holds(incident.Place{Region: p.Region, Node: p.Node, Port: p.Port}) {
+		if p := where.Place(line); q.Touches.Holds(incident.Place{Region: p.Region, Node: p.Node, Port: p.Port}) {
 			return true
 		}
 	}

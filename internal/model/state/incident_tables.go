@@ -39,6 +39,7 @@ const (
 	tableEnded     table = "incident/e/" // by the millisecond of its ClosedAt and id; an index
 	tableSilences  table = "incident/s/" // by id
 	tableMeasured  table = "incident/j/" // by the first of measuredRow line ids: those that have ever had a verdict
+	tableMoves     table = "incident/p/" // by line id over movesRow, and window: the lines that were moved
 	tableSightings table = "incident/y/" // by topic and slot
 )
 

@@ -30,7 +30,8 @@ type Track struct {
 	// The lines of Sightings follow those of the changes.
 	Sightings []incident.Sighting `json:"sightings,omitempty"`
 	// Measured says that lines ends with those that have had their first verdict.
-	Measured bool `json:"measured,omitempty"`
+	Measured bool       `json:"measured,omitempty"`
+	Moves    []movedRow `json:"moves,omitempty"`
 	// Expire drops the incidents, events and silences that ended before it.
 	Expire time.Time `json:"expire,omitzero"`
 	lines  []byte    // of each change: the lines that joined, as one set for each onset, and then those that left
@@ -86,7 +87,8 @@ func (t *Track) apply(c *change) ([]byte, error) {
 		return refuse("incidents are tracked through window %d, so %d cannot follow %d", tracked, t.Window, t.After)
 	}
 	changes, sightings, measured, err := t.decode(c.head.Current.Inventory.Len())
-	if err != nil {
+	moves, movesErr := t.movedRows()
+	if err = errors.Join(err, movesErr); err != nil {
 		return refuse("the incidents of window %d: %v", t.Window, err)
 	}
 	for i, change := range changes {
@@ -101,6 +103,7 @@ func (t *Track) apply(c *change) ([]byte, error) {
 			}
 		}
 	}
+	t.saveMoves(c, moves)
 	if t.Mute != nil {
 		_, err := t.Mute.apply(c)
 		if err = errors.Join(err, c.save(keyTrackedMutes, progress.Mutes+1)); err != nil {
@@ -114,7 +117,7 @@ func (t *Track) apply(c *change) ([]byte, error) {
 	}
 	if !t.Expire.IsZero() {
 		trimEvents := func(tx raftlog.Tx) error { return expireEvents(tx, t.Expire) }
-		if err := errors.Join(c.expireIncidents(t.Expire), c.tx.Tidy(trimEvents), c.expireSilences(t.Expire)); err != nil {
+		if err := errors.Join(c.expireIncidents(t.Expire), c.tx.Tidy(trimEvents), c.expireSilences(t.Expire), c.expireMoves(t.Expire)); err != nil {
 			return nil, err
 		}
 	}

@@ -177,8 +177,11 @@ func (c *Cluster) Track() {
 	c.t.Helper()
 	head := c.Head()
 	for window := max(c.tracked+1, head.Oldest); window <= head.Last; window++ {
-		changes := must.Get(c.tracker.Step(incident.Window{Record: must.Get(c.primary.store.Record(window)), Labels: head.Facts}, head.Current.Epoch))
-		c.Commit(state.NewTrack(c.tracked, window, changes))
+		record := must.Get(c.primary.store.Record(window))
+		changes := must.Get(c.tracker.Step(incident.Window{Record: record, Labels: head.Facts}, must.Get(c.primary.store.Epoch(record.Epoch))))
+		track := state.NewTrack(c.tracked, window, changes)
+		track.AddMoves(c.tracker.NewMoves())
+		c.Commit(track)
 		c.tracked = window
 		for _, change := range changes {
 			keep := &state.KeepEvidence{Incident: change.Incident.ID}

@@ -6,14 +6,15 @@ import { draw, h } from "./dom.js";
 import { between, count, moment, path } from "./format.js";
 import { evidenceStrip } from "./line.js";
 import { overview } from "./timeline.js";
-import { address, ask, button, card, figure, filters, form, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
+import { address, ask, button, card, figure, filters, form, lineLink, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
 
 /** @param {Incident} i */
 const severityTag = (i) => tag(i.severity, i.ended ? "plain" : i.severity === "critical" ? "bad" : "warn");
 
 /** @param {Incident} i */
 const marks = (i) => [
-  i.state !== "open" && tag(i.state, i.state === "merged" ? "plain" : "good"),
+  i.state !== "open" && tag(i.state, i.state === "merged" || i.retired_lines ? "plain" : "good"),
+  i.retired_lines !== undefined && tag(i.level === "line" ? "retired" : `${count(i.retired_lines)} retired`, "warn"),
   i.blind_lines > 0 && tag("no data", "blind"),
   i.flapping && tag("flapping", "warn"),
   Boolean(i.silenced_by) && tag("silenced"),
@@ -183,8 +184,8 @@ export function incidentView(context) {
   const head = h("div", { class: "stack" });
   const events = pagedList(context, `${base}/events`, 15, eventTable);
   const lines = pagedList(context, `${base}/lines`, 15, (/** @type {IncidentLine[]} */ items) => table(items, {
-    "Line:main": (l) => [link("line", { search: l.line }, l.line), h("div", {}, quiet(above(l.place)))],
-    "Now": (l) => (l.affected ? tag("affected", "bad") : tag("no longer")),
+    "Line:main": (l) => [lineLink(l.line), h("div", {}, quiet(above(l.place)))],
+    "Now": (l) => (l.affected ? tag("affected", "bad") : tag(l.retired ? "retired" : "no longer")),
   }, "There are none."));
   const places = pagedList(context, `${base}/places`, 10, (/** @type {IncidentPlace[]} */ items) => table(items, {
     "Place:main": (p) => path(p.place) || quiet("no place"),
@@ -196,7 +197,7 @@ export function incidentView(context) {
   const by = filters(context, select("by", { "": "By node, or by port within a node", region: "By region", node: "By node", port: "By port" }));
   const which = filters(context, select("affected", { "": "All that it has affected", true: "Affected now" }));
   const evidence = pagedList(context, `${base}/evidence`, 15, (/** @type {Evidence[]} */ items) => table(items, {
-    "Line": (e) => link("line", { search: e.line, window: e.window }, e.line),
+    "Line": (e) => lineLink(e.line, { window: e.window }),
     "What its collectors said:main": evidenceStrip,
   }, "No evidence is kept."));
   return {

@@ -1,11 +1,13 @@
 // @ts-check
 // One line's graph, history and evidence.
-import { get, refused } from "./api.js";
+import { encode, get, getLarge, refused, replica } from "./api.js";
 import { draw, h, svg } from "./dom.js";
 import { between, magnitude, moment, path, sentence } from "./format.js";
 import { graphCard } from "./graph.js";
 import { incidentTable } from "./incidents.js";
-import { card, filters, link, quiet, searchBox, select, table, tag } from "./widgets.js";
+import { totals } from "./report.js";
+import { lineSearch } from "./search.js";
+import { card, filters, lineLink, paced, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
 
 /** @type {Record<string, string>} */
 const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", missing: "no report", quarantined: "quarantined" };
@@ -89,30 +91,49 @@ function historyCard(past, status, period) {
       h("div", { class: "axis quiet" }, h("span", {}, start), h("span", {}, moment((past.through_window + 1) * status.window_ms)))),
     table(past.items, {
       "Was": (s) => stateTag(s.late ? "late" : s.undecided ? "undecided" : s.state),
-      "From:main": (s) => link("line", { search: past.place.line, window: s.from_window, span: period }, moment(s.start)),
+      "From:main": (s) => lineLink(past.place.line, { window: s.from_window, span: period }, moment(s.start)),
       "For:number": (s) => between(s.start, s.end),
       "Peak e-value:number:wide": (s) => s.peak_e !== undefined && magnitude(s.peak_e),
     }, `Neither alerting nor blind since ${start}.`),
-    past.next && h("div", { class: "pager" }, link("line", { search: past.place.line, cursor: past.next, span: period }, "Earlier")));
+    past.next && h("div", { class: "pager" }, lineLink(past.place.line, { cursor: past.next, span: period }, "Earlier")));
 }
 
 /**
- * The first few lines whose facts have some text. A page may be empty before the last.
- * @param {string} search
- * @param {string} [cursor]
- * @returns {Promise<Page<InventoryLine>>}
+ * A line's address and labels.
+ * @param {InventoryLine} line
  */
-async function matching(search, cursor) {
-  const { items, next } = await get("inventory", { search, cursor, limit: 20 });
-  return items.length || !next ? { items, next } : matching(search, next);
-}
+const facts = ({ address, address_taken_by: owner, labels }) => h("dl", { class: "facts" },
+  h("div", {}, h("dt", {}, "Address"), h("dd", {}, address ?? quiet("none"), owner && [quiet(", since given to "), lineLink(owner)])),
+  Object.entries(labels ?? {}).map(([name, value]) => h("div", {}, h("dt", {}, name), h("dd", {}, value))));
 
-/** @param {Page<InventoryLine>} page */
-const matchesCard = ({ items, next }) => card("These lines match", table(items, {
-  "Line:main": (l) => [link("line", { search: l.line }, l.line), h("div", {}, quiet(Object.values(l.labels ?? {}).join(", ")))],
-  "Place:wide": (l) => path({ region: l.region, node: l.node, port: l.port }),
-  "Address": (l) => l.address,
-}, ""), next && h("p", { class: "empty" }, "These are only the first. quorvet inventory list --search gives all."));
+/** @param {Move[]} moves */
+const moveTable = (moves) => table(moves, {
+  "When": (m) => when(m.at),
+  "From:name": (m) => path(m.from) || quiet("no place"),
+  "To:name": (m) => path(m.to) || quiet("no place"),
+}, "No move is on record.");
+
+/** How a line has spent its last hours. Counting that may wait its turn, so the rest of the page does not wait for it. */
+function totalsRow() {
+  const element = h("div");
+  let shown = "", from = "";
+  const read = paced(({ line }) => getLarge("report" + encode({ line, by: "line", from, stale: replica.behind || undefined })), 30000);
+  /**
+   * @param {string} line
+   * @param {number} hours
+   * @param {number} now
+   */
+  function show(line, hours, now) {
+    const asked = `${hours} ${line}`;
+    if (asked !== shown) draw(element);
+    [shown, from] = [asked, new Date(now - hours * 3600000).toISOString()];
+    if (!line) return;
+    read({ line, hours }).then(
+      (/** @type {ReportTop} */ report) => asked === shown && draw(element, totals(report.whole)),
+      () => asked === shown && draw(element, card("", h("p", { class: "empty" }, "Its totals cannot be counted just now."))));
+  }
+  return { element, show };
+}
 
 /**
  * @param {Context} context
@@ -120,20 +141,25 @@ const matchesCard = ({ items, next }) => card("These lines match", table(items, 
  */
 export function lineView(context) {
   const narrow = filters(context, searchBox("A line's name, address or label"), select("span", { "1h": "One hour", "24h": "One day", "168h": "One week", "840h": "35 days" }));
-  const heading = h("div", { class: "stack" }), graph = graphCard(), body = h("div", { class: "stack" });
-  /** @type {{text: string, lines: Page<InventoryLine>}} A search may read every line, so it is not repeated at each refresh. */
-  let searched = { text: "", lines: { items: [] } };
-  /** @param {string} text */
-  const notice = (text) => {
+  const heading = h("div", { class: "stack" }), times = totalsRow(), graph = graphCard(), body = h("div", { class: "stack" });
+  const search = lineSearch(context), moves = pagedList(context, "history/moves", 10, moveTable);
+  const movesCard = card("Its moves", moves.element);
+  /** @param {Child} what stands in place of a line */
+  const instead = (what) => {
     draw(heading);
+    times.show("", 0, 0);
     graph.show("", 0);
-    draw(body, card("", h("p", { class: "empty" }, text)));
+    movesCard.hidden = true;
+    draw(body, what);
   };
 
   /** @param {Status} status */
   async function refresh(status) {
     const { search: line, span } = narrow.values();
-    if (!line) return notice("Type a line's name to see when it alerted, and what its collectors said.");
+    const notice = (/** @type {string} */ text) => card("", h("p", { class: "empty" }, text));
+    const listed = Boolean(line) && context.params.get("by") !== "name" && (await search.lists(line));
+    search.element.hidden = !listed;
+    if (listed || !line) return instead(!line && notice("Type a line's name, address or label to see when it alerted, and what its collectors said."));
     const cursor = context.params.get("cursor") ?? undefined;
     const end = cursor ? Number(cursor) * status.window_ms : Date.parse(status.time);
     /** @type {LineHistory} */
@@ -142,18 +168,20 @@ export function lineView(context) {
       past = await get("history", { line, cursor, from: new Date(end - parseInt(span) * 3600000).toISOString(), limit: 30 });
     } catch (error) {
       if (!refused(error, 404)) throw error;
-      if (searched.text !== line) searched = { text: line, lines: await matching(line) };
-      notice(sentence(error));
-      return searched.lines.items.length > 0 && draw(body, matchesCard(searched.lines));
+      return instead(notice(sentence(error)));
     }
-    const [why, evidence, incidents] = await Promise.all([
-      !context.params.has("window") && lastAlertCard(past),
-      evidenceCard(line, context.params.get("window") ?? undefined), get("incidents", { line, limit: 10 })]);
-    draw(heading, h("div", {}, h("h1", {}, past.place.line), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" })))));
-    graph.show(past.place.line ?? line, parseInt(span));
+    const name = past.place.line ?? line;
+    times.show(name, parseInt(span), Date.parse(status.time));
+    const [why, evidence, incidents, { items: [own] }] = await Promise.all([
+      !context.params.has("window") && lastAlertCard(past), evidenceCard(line, context.params.get("window") ?? undefined),
+      get("incidents", { line, limit: 10 }), get("inventory", { line: name, retired: true }), moves.refresh({ line: name })]);
+    draw(heading, h("div", {}, h("h1", {}, name), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" }))), own && facts(own)));
+    graph.show(name, parseInt(span));
     draw(body,
       h("div", { class: "columns" }, historyCard(past, status, span), h("div", { class: "stack" }, why, evidence)),
       card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));
+    movesCard.hidden = false;
   }
-  return { title: "Lines", element: h("div", {}, card("", narrow.element), heading, graph.element, body), refresh };
+  movesCard.hidden = true;
+  return { title: "Lines", element: h("div", {}, card("", narrow.element), search.element, heading, times.element, graph.element, body, movesCard), refresh };
 }

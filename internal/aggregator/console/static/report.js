@@ -4,7 +4,7 @@ import { encode, getBytes, getLarge, refused, replica } from "./api.js";
 import { saveParts } from "./csv.js";
 import { draw, h } from "./dom.js";
 import { count, duration, moment, sentence } from "./format.js";
-import { button, card, figure, filters, labelled, link, quiet, select, table, timeBox } from "./widgets.js";
+import { button, card, figure, filters, labelled, lineLink, link, quiet, select, table, timeBox } from "./widgets.js";
 
 const levels = /** @type {const} */ (["region", "node", "port", "line"]);
 const kinds = /** @type {const} */ ({ Healthy: "healthy_seconds", Faulty: "faulty_seconds", Unmeasured: "unmeasured_seconds", Silenced: "silenced_seconds" });
@@ -21,6 +21,10 @@ function share(row, seconds) {
   return percent < 0.001 ? "<0.001%" : percent > 99.999 ? ">99.999%" : `${percent.toFixed(3)}%`;
 }
 
+/** @param {ReportRow} row */
+export const totals = (row) => h("div", { class: "figures" }, Object.entries(kinds).map(([name, kind]) =>
+  figure(name, share(row, row[kind]), duration(1000 * row[kind]), row[kind] > 0 && { Faulty: "bad", Unmeasured: "blind" }[name])));
+
 /**
  * @param {Place} place
  * @param {keyof Place} level
@@ -28,7 +32,7 @@ function share(row, seconds) {
  */
 function placeLink(place, level, period) {
   const down = levels.slice(0, levels.indexOf(level) + 1).map((wider) => [wider, place[wider] ?? "-"]);
-  if (level === "line") return link("line", { search: place.line }, place.line);
+  if (level === "line") return lineLink(place.line);
   return link("report", { ...Object.fromEntries(down), ...period }, (place[level] ?? "-") === "-" ? `(no ${level})` : place[level]);
 }
 
@@ -42,8 +46,7 @@ function results({ from, to, by, items, rows, whole }, period) {
   const between = levels.filter((level) => level !== by && !whole.place[level]);
   return [
     h("p", {}, quiet(`From ${moment(from)} to ${moment(to)}. Times are summed over a place's lines.`)),
-    h("div", { class: "figures" }, Object.entries(kinds).map(([name, kind]) =>
-      figure(name, share(whole, whole[kind]), duration(1000 * whole[kind]), whole[kind] > 0 && { Faulty: "bad", Unmeasured: "blind" }[name]))),
+    totals(whole),
     card("", table(items, {
       [`${by[0].toUpperCase()}${by.slice(1)}:main`]: (/** @type {ReportRow} */ { place }) => [placeLink(place, by, period), h("div", {}, quiet(between.map((level) => place[level]).filter(Boolean).join(" / ")))],
       "Healthy:number:wide": cell(kinds.Healthy),

@@ -19,6 +19,34 @@ export const address = (view, query = {}) => `#/${view}${encode(query)}`;
 export const link = (view, query, text) => h("a", { href: address(view, query) }, text);
 
 /**
+ * A link to one line. A search for its name could find others, of which that is the customer number, say.
+ * @param {string | undefined} name
+ * @param {Query} query
+ * @param {Child} text
+ */
+export const lineLink = (name, query = {}, text = name) => link("line", { search: name, ...query, by: "name" }, text);
+
+/**
+ * Paces a read that goes through every line. It is repeated once its query changes, or after ten times as long as it took.
+ * @template T
+ * @param {(query: Query) => Promise<T>} read
+ * @param {number} leastMS the shortest time between two
+ * @returns {(query: Query) => Promise<T>}
+ */
+export function paced(read, leastMS = 0) {
+  /** @type {{asked: string, answer: Promise<T>, until: number} | undefined} */
+  let last;
+  return (query) => {
+    const began = performance.now();
+    if (last?.asked === encode(query) && began < last.until) return last.answer;
+    const now = (last = { asked: encode(query), answer: read(query), until: Infinity });
+    const ended = () => (now.until = began + Math.max(leastMS, 11 * (performance.now() - began)));
+    now.answer.then(ended, ended);
+    return now.answer;
+  };
+}
+
+/**
  * @param {string} text
  * @param {"bad" | "warn" | "good" | "blind" | "plain"} tone
  */
@@ -68,9 +96,9 @@ export function table(items, columns, empty) {
  * @param {string} path
  * @param {number} limit
  * @param {(items: T[], page: Page<T>) => Child} render
- * @param {{frozen?: boolean}} options frozen says that a cursor keeps to the moment of its first page, so each refresh needs new ones
+ * @param {{frozen?: boolean, read?: (query: Query) => Promise<Page<T>>}} options frozen says that a cursor keeps to the moment of its first page, so each refresh needs new ones
  */
-export function pagedList(context, path, limit, render, { frozen } = {}) {
+export function pagedList(context, path, limit, render, { frozen, read = (query) => get(path, query) } = {}) {
   const element = h("div");
   /** @type {{asked: string, trail: string[]}} the query, and the cursors that led to this page. Back and a reload return to it. */
   let { asked, trail } = history.state?.[path] ?? { asked: "", trail: [] };
@@ -91,8 +119,8 @@ export function pagedList(context, path, limit, render, { frozen } = {}) {
     if (encode(query) !== asked) [asked, trail] = [encode(query), []];
     const cursor = trail.at(-1);
     /** @type {Page<T>} */
-    let page = await get(path, { ...query, limit, cursor: frozen ? undefined : cursor });
-    for (let turns = frozen ? trail.length : 0; turns > 0 && page.next; turns--) page = await get(path, { ...query, limit, cursor: page.next });
+    let page = await read({ ...query, limit, cursor: frozen ? undefined : cursor });
+    for (let turns = frozen ? trail.length : 0; turns > 0 && page.next; turns--) page = await read({ ...query, limit, cursor: page.next });
     if (encode(query) !== asked || cursor !== trail.at(-1)) return; // The reader has moved on.
     [next, drawn] = [page.next ?? "", encode({ ...query, cursor })];
     draw(element, render(page.items, page), Boolean(next || cursor) && h("div", { class: "pager" },
@@ -125,6 +153,7 @@ export function filters(context, ...controls) {
     // A place in one line's past means nothing for another.
     context.params.delete("cursor");
     if (target instanceof HTMLInputElement) context.params.delete("window");
+    if (target instanceof HTMLInputElement && context.params.get("by") === "name") context.params.delete("by");
     history.replaceState(null, "", location.hash.split("?")[0] + encode({ ...Object.fromEntries(context.params), ...values(element) }));
     clearTimeout(pause);
     pause = setTimeout(context.refresh, 150);

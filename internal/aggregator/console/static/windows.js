@@ -7,7 +7,7 @@ import { count, latency, magnitude, moment } from "./format.js";
 import { stateTag } from "./line.js";
 import { readSet } from "./sets.js";
 import { lateCounts, overview, windowFigures } from "./timeline.js";
-import { button, card, figure, filters, link, pagedList, quiet, searchBox, select, table, tag, timeBox } from "./widgets.js";
+import { button, card, figure, filters, lineLink, link, pagedList, quiet, searchBox, select, table, tag, timeBox } from "./widgets.js";
 
 /**
  * @param {Context} context
@@ -44,7 +44,7 @@ export function windowView(context) {
   const number = Number(context.params.get("number")), base = `windows/${number}`;
   const head = h("div", { class: "stack" });
   const list = pagedList(context, `${base}/lines`, 50, (/** @type {WindowLine[]} */ items) => table(items, {
-    "Line:main": (l) => link("line", { search: l.line, window: number }, l.line),
+    "Line:main": (l) => lineLink(l.line, { window: number }),
     "Was": (l) => stateTag(l.state),
     "e-value:number": (l) => l.e !== undefined && magnitude(l.e),
   }, "No such line was alerting or blind in this window."));
