@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // storyOf sends L0 some rows each second, and returns its story meanwhile.
@@ -70,5 +71,33 @@ func TestTwoPollersWithTheSameTagsAndNearlyTheSameValuesBlindNoLine(t *testing.T
 	}, func(t *testing.T, _ string, rows func(int) []string) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		wantLetters(t, b.storyOf(60, rows), `\?+\.{30,}`)
+	})
+}
+
+// Some pollers stamp each row as they read it.
+func TestAFaultInOneOfSomeRowsThatAreStampedMomentsApartIsNeverHealthy(t *testing.T) {
+	type table struct {
+		metric       string
+		well, faulty []float64
+	}
+	eachCase(t, map[string]table{
+		"a link":        {"ifOperStatus", []float64{1, 1, 1}, []float64{1, 2, 1}},
+		"a signal":      {"snr_db", []float64{38, 38, 38, 38, 38}, []float64{38, 20, 38, 38, 38}},
+		"unlike levels": {"snr_db", []float64{45, 38, 30, 25, 20}, []float64{32, 38, 30, 25, 20}},
+		"a rate":        {"ifHighSpeed", []float64{1000, 1000, 1000}, []float64{1000, 1000, 10}},
+	}, func(t *testing.T, _ string, c table) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		poll := func(windows int, values []float64) string {
+			before := len(b.sent())
+			for range windows {
+				for i, v := range values {
+					b.write("snmp,line=L0 %s=%v %d", c.metric, v, time.Now().UnixMilli()+int64(2*i))
+				}
+				time.Sleep(window)
+			}
+			return story(b.sent()[before:], 0)
+		}
+		poll(40, c.well)
+		wantLetters(t, poll(30, c.faulty), `.?[A?]+`)
 	})
 }

@@ -55,3 +55,33 @@ func TestChannelsKeepTheirBaselinesWhenTheirRowsAreReordered(t *testing.T) {
 		wantLetters(t, b.storyOf(20, always(listed(1, 2, 3, 1)...)), `.{0,5}A+`)
 	})
 }
+
+// Such a modem goes on listing the row, with zeros for all that it knew of the channel.
+func TestAChannelThatLosesItsLockIsNotReplacedByItsEmptyRow(t *testing.T) {
+	eachCase(t, map[string]string{"a signal": "snr_db", "a power": "power_dbmv"}, func(t *testing.T, _ string, metric string) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		row := func(row, id int, level float64) string {
+			return fmt.Sprintf("modem,channel=%d,channel_id=%d %s=%v", row, id, metric, level)
+		}
+		well := always(row(1, 11, -4.5), row(2, 12, 8.5))
+		b.send(30, well)
+		wantLetters(t, b.storyOf(60, always(row(1, 11, -4.5), row(2, 0, 0))), `.?[A?]+`)
+		wantLetters(t, b.storyOf(10, well), `.{0,3}\.+`)
+	})
+}
+
+// Every metric of the modem has the label.
+func TestALevelAndACounterStayOneSeriesUnderALabelThatTakesTurns(t *testing.T) {
+	steps := []string{"Silent", "Handshake", "Training"}
+	eachCase(t, map[string]int{"each poll": 1, "every other poll": 2}, func(t *testing.T, _ string, dwell int) {
+		b, total := newBench(t, "", assignment(0, names(0, 1))), 0
+		poll := func(step string, snr, errors int) []string {
+			total += errors
+			return []string{fmt.Sprintf("modem,detail=%s snr_db=%d,crc_errors_total=%d", step, snr, total)}
+		}
+		up := func(int) []string { return poll("Showtime", 20, 1) }
+		b.send(40, up)
+		wantLetters(t, b.storyOf(20, func(second int) []string { return poll(steps[second/dwell%3], 3, 500) }), `.{0,3}A+`)
+		wantLetters(t, b.storyOf(60, up), `.{0,30}\.+`)
+	})
+}

@@ -16,10 +16,16 @@ const doubledMark stream.Labels = "doubled"
 
 const whyDoubled = "it has two values at one time: give each row a label of its own, or send finer times"
 
-// noteDoubled takes a sample that has the time of its series' newest, and another value.
+// Samples are rows of one poll only if they are rowsApart times nearer than the series' samples are on average.
+const rowsApart = 8
+
+// noteDoubled takes a sample that has about the time of its series' newest, and another value. Some pollers stamp each row as they read it,
+// and the test takes the median of such a train. Pings come in trains too, so that shows rows only where the metric is declared.
 func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 	m, s, o := d.view(r)
-	if s.agrees(m, o, second.Value) {
+	gap := math.Abs(float64(second.Time - o.Source.Newest.Time))
+	stampedRows := (m.due || m.config.Kind == Counter) && rowsApart*gap < float64(s.Reader.Interval)
+	if gap > 0 && !stampedRows || s.agrees(m, o, second.Value) {
 		return
 	}
 	poll := max(int64(min(s.Reader.Interval, float32(longestPeriod))), d.buffer.length)
@@ -31,8 +37,6 @@ func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 func (s *series) agrees(m *metric, o *binding, value float64) bool {
 	newest := o.Source.Newest.Value
 	switch {
-	case value == newest:
-		return true
 	case m.role != noRole: // The worse is tested, which judges both, unless it is of an unused port.
 		return s.Reach != unreached || m.failure(value) == m.failure(newest)
 	case s.Reader.Counter:

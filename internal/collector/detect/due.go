@@ -12,8 +12,7 @@ import (
 func (s *series) lapsed(m *metric, end int64) bool {
 	poll := cmp.Or(s.Reader.Interval, m.slowest)
 	late := poll > 0 && float32(end-s.Reader.LastTime) > stoppedPolls*poll
-	neverRead := s.Baseline.Last == 0 && s.neverLive(m)
-	return m.due && late && !neverRead
+	return m.due && late && !s.onlyZero(m)
 }
 
 // Expects reports whether a metric is due, or else optional. The test need not have met it.

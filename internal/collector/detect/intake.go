@@ -230,10 +230,11 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 	if result == Late {
 		result = d.feedAged(r, s)
 	}
-	if o := &m.bindings[r.slot]; (result == Taken || result == Delayed) && s.Time >= o.Source.Newest.Time {
-		if s.Time == o.Source.Newest.Time && s.Value != o.Source.Newest.Value {
-			d.noteDoubled(r, s)
-		}
+	o, taken := &m.bindings[r.slot], result == Taken || result == Delayed
+	if taken && s.Value != o.Source.Newest.Value && o.Source.OfOnePoll(s) {
+		d.noteDoubled(r, s)
+	}
+	if taken && s.Time >= o.Source.Newest.Time {
 		if o.note(s, s.Time); m.total >= 0 {
 			d.noteTotal(r, s)
 		}
@@ -364,7 +365,7 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
-	if !replica && o.Source.TakesTurns(&odd.rival, one) && s.mayTakeTurn(m, o, one.Value) {
+	if !replica && o.Source.TakesTurns(&odd.rival, one) && s.mayTakeTurn(m, o, odd.rival.Held, one.Value) {
 		odd.rival.Hold(one, arrived)
 		return d.feedHeld(st)
 	}

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A series is known by its labels, but those can change under it. Values say which series goes on from one that has stopped
@@ -68,13 +70,13 @@ func (s *series) passTo(heir *series) {
 
 // mayTakeTurn reports whether a stream that comes only in the polls that a series' source leaves out may feed it too.
 // A link or a probe has no baseline to spoil. Anything else must go on from the source's value, or it may measure another thing.
-func (s *series) mayTakeTurn(m *metric, o *binding, value float64) bool {
+func (s *series) mayTakeTurn(m *metric, o *binding, held []stream.Sample, value float64) bool {
 	newest := o.Source.Newest.Value
 	switch {
 	case m.role != noRole:
 		return true
 	case s.Reader.Counter:
-		return value >= newest && value-newest <= longestStep*max(s.Baseline.Level, s.Baseline.Last)*float64(s.Reader.Interval)/1e9
+		return value >= newest && (len(held) == 0 || held[0].Value <= newest)
 	}
 	return !s.unlike(m, value, newest)
 }

@@ -61,7 +61,7 @@ func (s *series) works(m *metric) bool {
 	if m.role != noRole {
 		return s.Reach >= justReached
 	}
-	return s.Baseline.Age >= WarmUp
+	return s.Baseline.Age >= WarmUp && !s.onlyZero(m)
 }
 
 // missed reports whether a line cannot be called healthy without a series that has stopped.

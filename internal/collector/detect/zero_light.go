@@ -19,6 +19,12 @@ func (m *metric) mayWorkAtZero() bool {
 	return m.quantity == decibels && m.config.Bad == Low && m.config.Profile != onuProfile
 }
 
+// onlyZero reports whether a level in decibels has given no reading yet, as the empty row of a channel that has lost its lock does not.
+func (s *series) onlyZero(m *metric) bool {
+	b := &s.Baseline
+	return m.quantity == decibels && !m.aimsAtZero && b.Level == 0 && b.Last == 0 && b.Noise == 0
+}
+
 // leftZero reports whether a series is such a light, and its new level is yet to be explained.
 func (o *binding) leftZero() bool {
 	return o.Rare != nil && o.Rare.UpAtZero && o.Source.Newest.Value != 0
