@@ -7,6 +7,7 @@ import (
 
 func TestALineWhoseLightHasStoppedIsBlindAfterAMove(t *testing.T) {
 	t.Parallel()
+	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		stopped := false
 		model := func(line string, _ int64) levels {
@@ -17,8 +18,16 @@ func TestALineWhoseLightHasStoppedIsBlindAfterAMove(t *testing.T) {
 		stopped = true
 		wantStory(t, old.feedModel(20, model), 3, `\.*\?+`)
 		old.stop()
-		b := newBenchKeeping(t, "", old.offered(0)...)
+		start := func() *bench {
+			b := newBenchKeeping(t, data, old.offered(0)...)
+			b.answering(old.offered(3)...)
+			return b
+		}
+		b := start()
 		wantStory(t, b.feedModel(100, model), 3, `\?+`)
+		b.stop()
+		b = start()
+		wantStory(t, b.feedModel(30, model), 3, `\?+`)
 		stopped = false
 		wantStory(t, b.feedModel(40, model), 3, `\?*\.+`)
 	})
