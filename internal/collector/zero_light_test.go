@@ -70,6 +70,24 @@ func TestAModuleThatBeginsToMeasureItsLightIsHealthy(t *testing.T) {
 	})
 }
 
+// Both worlds send the same samples: exactly 0 dBm with the link up, and then a level that another line is healthy at.
+// In one the module has begun to measure, and the line is healthy. In the other a receiver with no noise at all has lost 8 dB.
+// No test of the samples can answer both, and the first is by far the commoner. Only signed in the config says that 0 was a reading.
+func TestLimitAFallFromExactlyZeroToAnotherLinesLevelIsLearnt(t *testing.T) {
+	type world struct {
+		declared rules
+		want     string
+	}
+	eachCase(t, map[string]world{
+		"it has begun to measure": {nil, `[.?]{0,2}\.+`},
+		"it has fallen":           {rules{"port_rx_power_dbm": {Signed: true}}, `.{0,12}A+`},
+	}, func(t *testing.T, _ string, w world) {
+		b := newBenchWith(t, "", assignment(0, names(0, 2)), w.declared)
+		b.pollLight(70, window, "rx_power_dbm", 1, 0)
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -8), w.want)
+	})
+}
+
 func TestModulesThatAllBeginToMeasureTheirLightAreHealthy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
