@@ -37,5 +37,5 @@ So an edit in every window of a day takes under 160 MiB, where it would have tak
 ## What is left
 
 - The last epoch before each move stays whole. Moves are a warm-up apart, which is 40 windows unless an operator says otherwise.
-- A restart forgets the folds of windows that have ended. One that comes while a backlog is being fetched can still cost it the faults of lines that were retired during the cut.
+- A move during a cut, or a restart while its backlog is being fetched, still makes the cluster forget the list from before the cut. Lines that were retired meanwhile then lose faults, as a known issue shows. Reading that list from the disk would cure it, but a liar could then make each report cost a checkpoint's decoding.
 - The list of open epochs is stored with each command, at about 35 bytes for each.

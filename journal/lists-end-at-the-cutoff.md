@@ -32,4 +32,9 @@ So does an outside script, in which one committee is back 36 s after an outage: 
 
 ## An addendum that stayed open for 400 s
 
-STORM
+`audit/outside/storm.py --seed 4106` had once timed out on a starved machine, and its folder was not kept. With all its processes on one busy core, it did so again.
+
+The open window was the outage's first, and awaited only the committee that the script itself plays in JSON. That script sends a repeat only once it has sent every other window, and was too starved to get there. No aggregator had turned a report away for want of room.
+The horizon did not end the wait, since it starts again whenever half of a committee is silent, and that kept happening. The cluster was started again on its folders, and the three reports were posted. The addendum then had all 17,500 faults, and was final, within 0.5 s.
+
+So the cluster waited as it promises to, and nothing was changed.

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -41,6 +42,20 @@ func TestAReportOnAnOldWindowMayNameTheListFromBeforeACut(t *testing.T) {
 	if fmt.Sprint(got.Lines, got.NoData) != "[1] [2]" {
 		t.Errorf("it is held as %+v", got)
 	}
+}
+
+// The backlog's first 150 windows have ended. A refused report is put on the present list, which lacks the lines retired since.
+func TestKnownIssueARestartAmidACutsBacklogLosesTheFaultsOfLinesRetiredInIt(t *testing.T) {
+	r, store := longBacklog(t)
+	const window = firstFolded + 150
+	for ended := int64(firstFolded); ended < window; ended++ {
+		r.Must(t, state.NewConclude(&state.Extend{Late: *state.NewLate(ended, nil, true, true)}, nil))
+	}
+	if _, _, _, refusal := store.Admit(0, Key{window, 1}); refusal != nil {
+		t.Fatal("with no restart:", refusal)
+	}
+	_, _, _, refusal := New(r.Restarted(t).Head, store.now).Admit(0, Key{window, 1})
+	knownbug.Shows(t, refusal != nil, "%v", refusal)
 }
 
 func TestReportsOnOldWindowsOrListsUnfoldFewEpochs(t *testing.T) {
