@@ -173,12 +173,12 @@ func (s *series) tookFirstStep(m *metric) bool {
 func (s *series) accumulates(m *metric, before float64, values []float64) bool {
 	r, usual := &s.Reader, s.Baseline.Level
 	mayBeCounter := !r.Counter && m.config.Kind != Gauge && !m.physical && (m.quantity == unknown || m.errors())
-	steady := s.Baseline.Age >= WarmUp && !s.Departed && usual > max(fewEvents, 2*clip*s.Baseline.Noise)
+	steady := s.Baseline.Age >= WarmUp && !s.Departed && usual > max(fewEvents, 2*clip*s.Baseline.Noise) && 2*s.Baseline.Least > usual
 	if !mayBeCounter || !steady {
 		return false
 	}
 	for _, v := range values {
-		if math.Abs(v-before-usual) > usual/2 {
+		if added := math.Abs(v-before-usual) <= usual/2; !added {
 			return false
 		}
 		before = v
