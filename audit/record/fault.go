@@ -110,6 +110,9 @@ const CutOff = "cut-off/"
 // Scattered leaves each collector some aggregators, and not the same ones.
 const CommitteeCutOff, Scattered = "committee-cut-off", "split-collectors"
 
+// Impaired begins the name of a Slow fault that leaves aggregators their heartbeats, on links that are slow or drop large packets.
+const Impaired = "impaired/"
+
 // SafeStop names the stop of an aggregator that the status had just called safe to stop.
 const SafeStop = "safe-stop"
 

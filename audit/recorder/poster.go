@@ -157,7 +157,8 @@ func (p *poster) post(ctx context.Context, address string, r *posting) bool {
 		return false
 	case http.StatusTooEarly:
 		delete(r.sent, address)
-	case http.StatusConflict: // It is final.
+	// It is final, or must be made again. Each repeat of a wrong report would cost a connection, and soon leave none for the live ones.
+	case http.StatusConflict, http.StatusUnprocessableEntity:
 		r.sent[address] = time.Now().Add(24 * time.Hour)
 	default:
 		r.sent[address] = time.Now()

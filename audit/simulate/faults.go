@@ -151,7 +151,7 @@ func (r *run) unreachable(nodes []int) func() {
 
 // impair lists the nodes as slow, since they still exchange heartbeats.
 func (r *run) impair(name string, nodes []int, heal func()) func() {
-	ended := r.note(name, record.Slow, nodes, nil)
+	ended := r.note(record.Impaired+name, record.Slow, nodes, nil)
 	return func() {
 		ended()
 		heal()

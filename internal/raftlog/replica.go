@@ -114,6 +114,7 @@ func (r *replica) run(ctx context.Context) error {
 	r.work(func() error { return r.steps.consume(r.life, r.apply) })
 	r.work(r.scrub)
 	r.work(r.watchRoom)
+	r.work(r.reclaim)
 	r.workers.Go(r.echo.listen)
 	r.loop(ctx)
 	r.echo.close()

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/support/clock"
@@ -31,29 +33,57 @@ func (l *Log) Room() Room {
 	return Room{}
 }
 
-// watchRoom measures the disk until the replica stops.
-func (r *replica) watchRoom() error {
-	for {
-		if usage, err := r.store.fs.GetDiskUsage(r.store.dir); err == nil && usage.TotalBytes > 0 {
-			room := Room{Free: int64(usage.AvailBytes), Reserve: min(largestReserve, int64(usage.TotalBytes/4))}
-			r.raftLog.room.Store(&room)
-			if room.Full() {
-				r.store.dropExpired()
-			}
-		}
-		if clock.Tick(r.life, measureEvery) != nil {
-			return nil
-		}
+// memTableSize is smaller on a small disk, since the store keeps up to five write-ahead logs of that size.
+func memTableSize(f *folder) uint64 {
+	const usual, least = 8 << 20, 1 << 20
+	usage, err := f.fs.GetDiskUsage(f.dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return usual
 	}
+	return min(usual, max(least, usage.TotalBytes/64))
 }
 
-// dropExpired has Pebble give back the space of expired items. It does so only once their deletion is
-// in a table, and no more writes may come to push it there.
-func (s *store) dropExpired() {
-	if !s.expired.Swap(false) {
-		return
+// watchRoom measures the disk until the replica stops.
+func (r *replica) watchRoom() error {
+	for running := true; running; running = clock.Tick(r.life, measureEvery) == nil {
+		if usage, err := r.store.fs.GetDiskUsage(r.store.dir); err == nil && usage.TotalBytes > 0 {
+			r.raftLog.room.Store(&Room{Free: int64(usage.AvailBytes), Reserve: min(largestReserve, int64(usage.TotalBytes/4))})
+		}
 	}
-	s.order <- struct{}{}    // It starts a new write-ahead log.
-	_, _ = s.db.AsyncFlush() // A write that fails stops the replica.
+	return nil
+}
+
+// reclaim has a full disk give back the space of expired items. Pebble would wait for more writes, and none may come.
+func (r *replica) reclaim() error {
+	for clock.Tick(r.life, measureEvery) == nil {
+		if !r.raftLog.Room().Full() || !r.store.expired.Swap(false) {
+			continue
+		}
+		if err := r.store.compactDeleted(r.life); err != nil && r.life.Err() == nil {
+			r.log.Warn("cannot free the space of expired windows", "error", r.store.classify(err))
+		}
+	}
+	return nil
+}
+
+// compactDeleted rewrites the tables that hold expired items or old entries. Little of those is left, so that needs little room.
+func (s *store) compactDeleted(ctx context.Context) error {
+	s.order <- struct{}{} // It starts a new write-ahead log.
+	flushed, err := s.db.AsyncFlush()
 	<-s.order
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for stream := range s.oldest {
+		if s.oldest[stream].Load() > 0 {
+			err = errors.Join(err, s.db.Compact(ctx, itemKey(Stream(stream), 0), s.oldestKey(Stream(stream)), false))
+		}
+	}
+	from, to := span(spaceLog)
+	return errors.Join(err, s.db.Compact(ctx, from, to, false))
 }

@@ -63,7 +63,7 @@ type store struct {
 	damaged atomic.Bool
 	// oldest has the first item of each stream that has not expired.
 	oldest [256]atomic.Uint64
-	// expired is set when one of those moves, until dropExpired has seen to it.
+	// expired is set when one of those moves, until reclaim has seen to it.
 	expired atomic.Bool
 	large   largeKeys
 	// order is held from numbering a batch until its place is fixed, and guards end.
@@ -88,7 +88,7 @@ func openStore(f *folder, name string, log *slog.Logger) (*store, error) {
 		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          24 << 20, // The memtables come out of this too.
-		MemTableSize:       8 << 20,
+		MemTableSize:       memTableSize(f),
 		// By default one large command can stop all writes until it is flushed.
 		MemTableStopWritesThreshold: 4,
 		// A corrupt block can stop compactions until its repair, and by default writes would soon wait for them.
