@@ -199,7 +199,9 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w, e)
-	straggled := slices.ContainsFunc(reports, func(r record.Report) bool { return r.Sent > c.Close(w.Number).Add(prompt) && r.Sent <= w.decided() })
+	straggled := slices.ContainsFunc(reports, func(r record.Report) bool {
+		return r.HeldUp || r.Sent > c.Close(w.Number).Add(prompt) && r.Sent <= w.decided() // The second owner may have the copy of one that was held up.
+	})
 	h.thin = c.comingBack[w.Number] || w.lacksCommittee(e) || straggled
 	h.judgeLists()
 	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
