@@ -26,9 +26,10 @@ Holders now tell the leader which seats have come between turns. The test sends 
 | --- | --- |
 | Make the window due | Two of five alerts were still late. They waited behind a batch of turns that was waiting 2 s for collectors. |
 | Let it join that batch | All were in time, and 0.1 s at most on real processes. But the window then ended at the committee's bare majority, and the last member's report was refused. |
-| First wait for a pause of 0.35 s, or a second in all | Chosen. |
+| First wait for a pause of 0.35 s, or a second in all | That cured it. But a committee that posted a window a second kept the batch from ever ending, and other windows had no turn. |
+| And run such turns beside the batch, in the room that it leaves | Chosen. |
 
-A window is woken only by enough seats for a view, so liars alone cannot crowd out the others' turns.
+A window is woken only by enough seats for a view, which liars alone do not have. While each batch is one window of over 500,000 lines, there is no room, and it waits for its usual turn.
 
 ## A window that a later one has overtaken
 

@@ -20,7 +20,7 @@ const (
 	// It grows further if there are so many that a turn would come more often than this.
 	idleTurn = 100 * time.Millisecond
 	// A batch of turns has one window, or more while they add up to no more than these. That bounds every holder's memory.
-	// As many windows again may join it if their reports are at hand.
+	// As many windows again may have extra turns beside it, if their reports are at hand.
 	linesPerBatch, windowsPerBatch = 500_000, 16
 	// weakBudget is the most weak candidates that the leader keeps for lists that are resting.
 	weakBudget = 4_000_000
@@ -78,7 +78,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 	m := at(head.Decided() + 1)
 	yielding := all.liveNeedsRoom(head, m)
 	var due []int64
-	var underWay batch
+	var ordinary, extra batch
 	var weak, uncommitted int
 	for _, missed := range head.Missed {
 		t := all.windows[keyOf(head, missed.Window)]
@@ -111,8 +111,10 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		switch {
 		case t.phase == resting && !t.over && (!t.dueAt.After(m.now) || all.unasked[missed.Window].ripe(m.now)):
 			due = append(due, missed.Window)
+		case t.phase == pulling && t.extra:
+			extra.add(t)
 		case t.phase == pulling:
-			underWay.add(t)
+			ordinary.add(t)
 		}
 		all.park(head, t, missed)
 	}
@@ -120,12 +122,16 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 		return
 	}
 	all.proposeMissedLists(head)
-	if underWay.windows > 0 { // Its turns may wait seconds for collectors, and reports that are at hand must not.
-		due = slices.DeleteFunc(due, func(window int64) bool { return !all.hasReportsAtHand(head, window, m.now) })
+	if uncommitted > linesPerBatch {
+		return
 	}
-	if uncommitted <= linesPerBatch {
-		all.beginTurns(head, due, underWay, at)
+	if ordinary.windows == 0 {
+		all.sortByWait(head, due)
+		ordinary = all.beginTurns(head, due, batch{}, false, at)
 	}
+	// A batch may wait seconds for collectors, and reports that are at hand must not. Their turns take the room that it leaves.
+	due = slices.DeleteFunc(due, func(window int64) bool { return !all.hasReportsAtHand(head, window, m.now) })
+	all.beginTurns(head, due, batch{extra.windows, ordinary.lines + extra.lines}, true, at)
 }
 
 // batch is the size of some turns.
@@ -136,7 +142,7 @@ func (b *batch) add(t *tally) { b.windows, b.lines = b.windows+1, b.lines+t.need
 // hasReportsAtHand reports whether holders are known to have what makes a new view of a missed window.
 func (all *tallies) hasReportsAtHand(head *state.Head, window int64, now time.Time) bool {
 	t := all.windows[keyOf(head, window)]
-	return all.unasked[window].ripe(now) || t != nil && t.scattered
+	return all.unasked[window].ripe(now) || t != nil && t.phase == resting && t.scattered
 }
 
 // park frees the tally of a window that is older than the horizon, once the log has all that it found.
@@ -180,34 +186,36 @@ func (all *tallies) liveNeedsRoom(head *state.Head, next moment) bool {
 	return linking || next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
 }
 
-// beginTurns takes first the windows that are ending, then those with reports at hand, then those that have waited longest.
-// Among equals it takes the oldest.
-func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, at func(window int64) moment) {
-	now := all.Clock.Now()
+// sortByWait puts first the windows that are ending, then those that have waited longest, and of those the oldest.
+func (all *tallies) sortByWait(head *state.Head, due []int64) {
 	place := func(window int64) int64 {
-		last, t := all.parked[window], all.windows[keyOf(head, window)]
-		if t != nil && t.ending {
+		turns := all.parked[window]
+		if t := all.windows[keyOf(head, window)]; t != nil && t.ending {
 			return math.MinInt64
 		} else if t != nil && t.phase >= resting {
-			last = t.turns
+			turns = t.turns
 		}
-		if all.hasReportsAtHand(head, window, now) {
-			return math.MinInt64 + 1
-		}
-		return last.turnAt.UnixMilli()
+		return turns.turnAt.UnixMilli()
 	}
 	slices.SortStableFunc(due, func(a, b int64) int { return cmp.Compare(place(a), place(b)) })
-	for _, window := range due[:max(0, min(len(due), windowsPerBatch, 2*windowsPerBatch-turns.windows))] {
+}
+
+// beginTurns adds to a batch the first windows that fit, and returns it. An empty one takes a window of any size.
+func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, extra bool, at func(window int64) moment) batch {
+	for _, window := range due[:min(len(due), windowsPerBatch-turns.windows)] {
 		t := all.tally(head, keyOf(head, window))
 		if !all.inherit(head, t) {
 			continue
 		}
-		if turns.add(t); turns.lines > linesPerBatch && turns.windows > 1 {
-			return
+		if turns.lines > 0 && turns.lines+t.neededLines() > linesPerBatch {
+			break
 		}
+		turns.add(t)
+		t.extra = extra
 		delete(all.unasked, window)
-		all.broadcast(head, note{Request: t.beginTurn(at(t.key.Window), &all.backlog)})
+		all.broadcast(head, note{Request: t.beginTurn(at(window), &all.backlog)})
 	}
+	return turns
 }
 
 // proposeMissedLists commits what the turns have found, and ends the lists that are done.

@@ -95,7 +95,7 @@
 //  4. The leader commits the alerts that those prove, and then which committees it still waits for. The others'
 //     collectors drop their reports.
 //
-// A window gets the next turn if reports that make a new view have come unasked.
+// A window has an extra turn at once if reports that make a new view have come unasked, and there is room.
 // Later turns ask only for the seats that were missing, and for the rest if one of those has come. The leader itself
 // merges reports that are split between owners. A window ends when no report that it needs may still come: see
 // [backlog.mayGrow]. A tally holds nothing that the log and the reports cannot give again, so it starts afresh under a

@@ -21,6 +21,8 @@ type turns struct {
 	missedAt, turnAt, dueAt time.Time
 	// thorough says that its last turn got all that could be got, and overstayed that its list has also waited long enough.
 	thorough, overstayed bool
+	// extra says that its turn is beside a batch, and does not hold up the next.
+	extra bool
 	// scattered says that its last turn found some committee split, whose reports the next must fetch.
 	scattered bool
 	// expectant says that its last turn lacked reports of a committee that is still coming back.

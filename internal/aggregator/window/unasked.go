@@ -8,7 +8,7 @@ import (
 )
 
 // A report on a missed window can come between its turns, as those in JSON do. Its holder tells the leader, which gives that
-// window the next turn if the reports at hand make a new view. If the note is lost, the window's usual turn finds them.
+// window an extra turn if the reports at hand make a new view. If the note is lost, the window's usual turn finds them.
 
 // unaskedEvery is the least time between a holder's notes of that kind, since a backlog brings thousands of reports.
 const unaskedEvery = 100 * time.Millisecond

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -32,5 +33,38 @@ func TestAnAddendumTakesAnAlertAsSoonAsTheReportsAtHandProveIt(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// After an outage, one committee posts its backlog slowly, newest first. Each of those turns waits for another committee, which is
+// alive and has no reports. The rest of the fleet has been slow to link, and waits to be asked.
+func TestReportsThatKeepComingUnaskedHoldUpNoOtherWindowsTurn(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const windows = 60
+	scenarioOn(t, tenSeconds, (windows+2)*tenSeconds.Window, func(t *testing.T, r *rig) {
+		first, resumed := r.window, time.Now()
+		for ; r.window < first+windows; r.window++ {
+			sent := resumed.Add(15*time.Second + time.Duration(first+windows-r.window)*time.Second)
+			for seat := range seats {
+				r.post(0, seat, sent.Sub(r.closed()), normal, r.owners(0)...)
+			}
+		}
+		for ; r.window < first+windows+12; r.window++ {
+			r.prompt(0, normal)
+		}
+		time.Sleep(25 * time.Second)
+		r.locked(func() {
+			for _, collector := range r.activeEpoch.Committees[2].Members {
+				r.reports[sent{first, collector}] = wire.AppendFindings(nil, new(strong(3)))
+				delete(r.asked, sent{first, collector})
+			}
+		})
+		time.Sleep(2 * wire.Cutoff)
+		r.locked(func() {
+			if r.alerted[r.line(2, 3)].IsZero() {
+				t.Error("the oldest window has had no turn")
+			}
+		})
 	})
 }
