@@ -51,8 +51,10 @@ func share(part, whole int) float64 { return float64(part) / float64(max(whole, 
 func (f *figures) add(r row) {
 	t := r.Tally
 	f.incidents += r.Lines * share(t.Incidents, t.Well) * float64(day/window)
-	f.falseLines += r.Lines * share(t.False, t.Well)
-	f.blindLines += r.Lines * share(t.Blind, t.Well)
+	// atOnce turns windows in all the run's faults into lines at any moment.
+	atOnce := func(windows int) float64 { return r.FaultsADay * share(windows, t.Faults) / float64(day/window) }
+	f.falseLines += r.Lines*share(t.False, t.Well) + atOnce(t.Lingering)
+	f.blindLines += r.Lines*share(t.Blind, t.Well) + atOnce(t.Waiting)
 	f.missed += r.FaultsADay * share(t.Missed, t.Faults)
 	f.seenIncidents, f.seenMissed, f.seenFaults = f.seenIncidents+t.Incidents, f.seenMissed+t.Missed, f.seenFaults+t.Faults
 	f.faults += r.FaultsADay
@@ -62,7 +64,7 @@ func (f *figures) add(r row) {
 		found := r.FaultsADay * share(len(t.Delays), t.Faults)
 		f.found, f.delay = f.found+found, f.delay+found*t.Delays[len(t.Delays)/2]
 	}
-	f.alerting += r.FaultsADay * share(t.Ill-t.Hidden-t.Unsure, t.Faults) / float64(day/window)
+	f.alerting += atOnce(t.Ill - t.Hidden - t.Unsure)
 	f.fdp = t.FDP
 	for i, count := range t.Small {
 		f.small = max(f.small, share(count, t.Well)/levels[i])

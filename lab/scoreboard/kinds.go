@@ -14,6 +14,8 @@ type kind struct {
 	lasts         time.Duration // a fault
 	// odd says that only the story's odd lines are of this kind. The rest are their neighbours, and are not scored.
 	odd bool
+	// once says that a line has one fault at most, and not one a day.
+	once bool
 	// young lines are scored on their first day. Others are scored from their second.
 	young bool
 	// pinged says that each member has a poller of its own. Otherwise one poller feeds them all.
@@ -52,6 +54,7 @@ var kinds = []kind{
 	{name: "errors-tenfold-rare", lines: 40_000, faults: 20, lasts: 8 * hour},
 	{name: "errors-tenfold-common", lines: 20_000, faults: 20, lasts: 8 * hour},
 	{name: "errors-tenfold-bursts", lines: 60_000, faults: 20, lasts: 8 * hour},
+	{name: "errors-evening", lines: 50_000},
 	{name: "errors-cable", lines: 300_000, faults: 150, lasts: hour},
 	{name: "corrections", lines: 300_000, faults: 50, lasts: hour},
 	{name: "errored-seconds", lines: 300_000, faults: 100, lasts: 2 * hour},
@@ -67,6 +70,14 @@ var kinds = []kind{
 	{name: "trunk-falls-among-households", lines: 1000, faults: 0.5, lasts: 2 * hour, odd: true},
 	{name: "trunk-falls-32-bits", lines: 100, faults: 0.05, lasts: 2 * hour},
 
+	{name: "link-repaired-under-new-labels", lines: 100, faults: 0.1, lasts: hour, odd: true, once: true},
+	{name: "link-dead-beside-new-labels", lines: 100, faults: 0.02, lasts: 12 * hour, odd: true, once: true},
+	{name: "counter-swaps-with-idle-one", lines: 0.1, odd: true},
+	{name: "link-fails-over-with-reset", lines: 100, faults: 0.005, lasts: 6 * hour, odd: true, once: true},
+	{name: "counter-stops-restarting", lines: 0.02, odd: true},
+	{name: "gauge-climbs-by-its-level", lines: 1000, faults: 0.001, lasts: 6 * hour, once: true},
+	{name: "errors-sender-restarts", lines: 0.01, odd: true},
+
 	{name: "ping-dead", lines: 25_000, faults: 300, lasts: hour, pinged: true},
 	{name: "ping-loss-30", lines: 25_000, faults: 30, lasts: 2 * hour, pinged: true},
 	{name: "ping-loss-60", lines: 25_000, faults: 30, lasts: 2 * hour, pinged: true},
@@ -78,6 +89,7 @@ var kinds = []kind{
 	{name: "probe-flaps", lines: 100_000, faults: 200, lasts: 5 * minute, probed: &flappingLines},
 	{name: "probe-limited-dead", lines: 50_000, faults: 300, lasts: 5 * minute, probed: &deadLimited},
 	{name: "probe-limited-loss", lines: 45_000, faults: 60, lasts: 5 * minute, probed: &lossyLimited},
+	{name: "probe-turns-strict", lines: 0.1, probed: &turningStrict},
 	{name: "probe-long-period", lines: 2000, faults: 6, lasts: 5 * minute, probed: &longPeriods},
 }
 

@@ -5,9 +5,11 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/lab/trial/jury"
 	"github.com/quorvet/quorvet/lab/trial/story"
@@ -19,7 +21,8 @@ var start = time.Unix(1798761600, 0)
 // A polledLine is a line whose pollers take turns, at even steps.
 type polledLine struct {
 	sensors []story.Sensor
-	faults  []fault // those that are not over
+	streams [][]detect.Stream // by poller, and then by sensor
+	faults  []fault           // those that are not over
 	next    time.Duration
 	turn    int
 }
@@ -31,7 +34,6 @@ type polledCommittee struct {
 	truths    []truth
 	step      time.Duration
 	detectors []*detect.Detector
-	metrics   []detect.MetricID // the same in each detector
 }
 
 // runPolled returns a tally for each sort of liars. They cannot change what honest members find, so one run serves all.
@@ -95,7 +97,10 @@ func (r run) newPolled(from, end time.Duration) *polledCommittee {
 		l, isOdd := &c.lines[i], i%story.OddEvery == story.OddAt
 		names[i], l.next = fmt.Sprint("l", i), time.Duration(r.dice("phase", i).Int64N(int64(c.step))).Truncate(time.Millisecond)
 		for _, metric := range told.Metrics {
-			l.sensors = append(l.sensors, metric.Model(story.Line{Dice: r.dice(metric.Name, i), Index: i, Poll: c.step.Seconds()}))
+			l.sensors = append(l.sensors, metric.Model(story.Line{Dice: r.dice(strings.Fields(metric.Name)[0], i), Index: i, Poll: c.step.Seconds()}))
+		}
+		for range pollers {
+			l.streams = append(l.streams, streamsOf(told))
 		}
 		if isOdd && r.lasts > 0 {
 			l.faults = c.layFaults(r.dice("faults", i), l.next, from, end)
@@ -105,13 +110,18 @@ func (r run) newPolled(from, end time.Duration) *polledCommittee {
 	for range pollers {
 		d := detect.New(detect.Config{}, window)
 		d.SetLines(names)
-		c.detectors, c.metrics = append(c.detectors, d), nil
-		for _, metric := range told.Metrics {
-			id, _ := d.Metric(metric.Name)
-			c.metrics = append(c.metrics, id)
-		}
+		c.detectors = append(c.detectors, d)
 	}
 	return c
+}
+
+// streamsOf reads a story's metrics, whose names may end in labels, as in "ifHCInOctets ifIndex=1".
+func streamsOf(told story.Story) (streams []detect.Stream) {
+	for _, metric := range told.Metrics {
+		words := strings.Fields(metric.Name)
+		streams = append(streams, detect.Stream{Metric: words[0], Labels: stream.Join(words[1:])})
+	}
+	return streams
 }
 
 // layFaults gives a line one fault in each day that is scored, or fewer if they are long. It is polled from some phase on.
@@ -120,6 +130,9 @@ func (c *polledCommittee) layFaults(dice story.Dice, phase, from, end time.Durat
 		return phase + c.step*time.Duration(math.Ceil(float64(t-phase)/float64(c.step)))
 	}
 	count := max(1, (end-from)/max(day, c.lasts*3/2))
+	if c.once {
+		count = 1
+	}
 	room := (end - from) / count
 	for i := range count {
 		f := fault{from: from + i*room + time.Duration(dice.Uniform(0, 0.8)*float64(max(0, room-c.lasts)))}
@@ -141,8 +154,11 @@ func (c *polledCommittee) send(end time.Duration) {
 			faulty := len(l.faults) > 0 && l.next >= l.faults[0].from
 			for m, sense := range l.sensors {
 				value := sense(l.next.Seconds(), faulty)
+				if math.IsNaN(value) {
+					continue
+				}
 				c.trace.sample(i, value, faulty)
-				c.detectors[l.turn].Observe(i, c.metrics[m], start.Add(l.next), value)
+				c.detectors[l.turn].Take(i, &l.streams[l.turn][m], detect.Sample{Time: start.Add(l.next), Value: value, Arrived: l.next})
 			}
 		}
 	}

@@ -29,7 +29,9 @@ type truth struct {
 type tally struct {
 	// Well is the time in which lines were healthy. They alerted for False of it, and were blind for Blind.
 	Well, False, Blind int
-	// Incidents counts the false ones. An alert that outlasts a repair is False, and no new incident.
+	// Lingering and Waiting are False and Blind for the time from a repair until its incident is resolved. They grow with faults, and not with lines.
+	Lingering, Waiting int
+	// Incidents counts the false ones. An alert that outlasts a repair is none.
 	Incidents      int
 	Faults, Missed int
 	// Ill is the time in faults, from their first poll. They read healthy for Hidden of it, and blind for Unsure.
@@ -57,6 +59,7 @@ type score struct {
 type scoredLine struct {
 	truth     // without the faults that are over
 	found     bool
+	repaired  bool          // and its incident is still open
 	alertedAt time.Duration // or when it was last blind in that incident
 }
 
@@ -101,7 +104,7 @@ func (s *score) add(closed time.Duration, verdicts, alone []jury.Verdict) {
 		default:
 			s.addIll(l, closed, verdicts[i])
 		}
-		if verdicts[i] == jury.Alert || verdicts[i] == jury.Blind && l.inIncident(closed) {
+		if verdicts[i] == jury.Alert || verdicts[i] == jury.Blind && (!well || l.inIncident(closed)) {
 			l.alertedAt = closed
 		}
 	}
@@ -125,13 +128,19 @@ func (s *score) addValues(closed time.Duration, values []float64) {
 }
 
 func (s *score) addWell(line int, closed time.Duration, verdict jury.Verdict) {
+	l := &s.lines[line]
+	l.repaired = l.repaired && l.inIncident(closed)
 	s.Well++
-	switch verdict {
-	case jury.Blind:
+	switch {
+	case verdict == jury.Blind && l.repaired:
+		s.Waiting++
+	case verdict == jury.Blind:
 		s.Blind++
-	case jury.Alert:
+	case verdict == jury.Alert && l.repaired:
+		s.Lingering++
+	case verdict == jury.Alert:
 		s.False++
-		if !s.lines[line].inIncident(closed) {
+		if !l.inIncident(closed) {
 			s.Incidents++
 			s.log(line, closed, "false incident")
 		}
@@ -140,6 +149,9 @@ func (s *score) addWell(line int, closed time.Duration, verdict jury.Verdict) {
 
 func (s *score) addIll(l *scoredLine, closed time.Duration, verdict jury.Verdict) {
 	f := l.faults[0]
+	if closed-window >= f.until {
+		return
+	}
 	if verdict == jury.Alert && !l.found {
 		l.found, s.Delays = true, append(s.Delays, (closed-f.from).Seconds())
 	}
@@ -162,7 +174,7 @@ func (s *score) endFault(line int) {
 		s.Missed++
 		s.log(line, l.faults[0].from, "missed fault")
 	}
-	l.faults, l.found = l.faults[1:], false
+	l.faults, l.found, l.repaired = l.faults[1:], false, true
 }
 
 func (s *score) finish() *tally {

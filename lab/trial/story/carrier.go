@@ -14,7 +14,7 @@ func Carrier() []Story {
 	mer := func(l Line) Sensor { return margin{step: .1, swing: .15, memory: 300, hiss: .1}.model(l) }
 	plant := swell{median: -1, spread: .6, hours: 5}.on(raised(20, mer))
 	errors := counter{start: 5e4, wrap: 1 << 32}
-	return []Story{
+	return append(mirrors(), []Story{
 		failing("link", "ifOperStatus", failsTo(2, constant(1, 1))),
 		failing("link-flaps", "ifOperStatus", flaps(2, constant(1, 1))),
 
@@ -44,6 +44,7 @@ func Carrier() []Story {
 		failing("errors-tenfold-rare", blocks, errors.of(tenfold(.005, .05, 0))),
 		failing("errors-tenfold-common", blocks, errors.of(tenfold(.2, 20, .3))),
 		failing("errors-tenfold-bursts", blocks, errors.of(tenfoldBursts)),
+		healthy("errors-evening", blocks, errors.of(eveningBursts)),
 		failing("errors-cable", "docsIfSigQUncorrectables", uncorrectableTotal),
 		failing("corrections", "adslAturChanCorrectedBlks", rebooting32.of(corrections)),
 		failing("errored-seconds", "adslAturPerfESs", errors.of(erroredSeconds)),
@@ -63,7 +64,7 @@ func Carrier() []Story {
 		failing("ping-loss-30", "probe_success", answers(.7)),
 		failing("ping-loss-60", "probe_success", answers(.4)),
 		failing("ping-flaps", "probe_success", flaps(0, answers(1))),
-	}
+	}...)
 }
 
 func odd(few, usual Model) Model { return oneIn(OddEvery, few, usual) }
@@ -119,6 +120,18 @@ func tenfoldBursts(l Line) Sensor {
 		}
 		for range int(l.poisson(bursts)) {
 			errors += math.Ceil(3 * l.logNormal(1))
+		}
+		return errors
+	}
+}
+
+// eveningBursts come four times as often while a household's appliances are on.
+func eveningBursts(l Line) Sensor {
+	sense := tenfoldBursts(l)
+	return func(t float64, _ bool) float64 {
+		errors := sense(t, false)
+		for range int(l.binomial(3, peak(t, 21, 6))) {
+			errors += sense(t, false)
 		}
 		return errors
 	}
