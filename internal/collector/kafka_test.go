@@ -309,7 +309,7 @@ func TestErrorsThatWereCountedWhileTheStreamWasBehindDoNotPage(t *testing.T) {
 				count(30*time.Second, 0)
 				p.stall("none")
 				wantStory(p.t, count(8*every, 0), 0, `\?*\.+`)
-				wantStory(p.t, count(10*every, 5000), 0, `\.*A+`)
+				wantStory(p.t, count(10*every, 5000), 0, `\.{0,6}\?+\.*A+`)
 			})
 		})
 	}

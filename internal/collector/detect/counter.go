@@ -169,7 +169,7 @@ func (s *series) tookFirstStep(m *metric) bool {
 }
 
 // accumulates reports whether a gauge has begun to add up what it gave for each poll. It may be a counter that had restarted at
-// every poll, and has ceased to. A real rise of that slope looks the same, so it has no verdict until it has kept on for settledRises.
+// every poll, and has ceased to. A real rise of that slope looks the same, so it has no verdict.
 func (s *series) accumulates(m *metric, before float64, values []float64) bool {
 	r, usual := &s.Reader, s.Baseline.Level
 	mayBeCounter := !r.Counter && m.config.Kind != Gauge && !m.physical && (m.quantity == unknown || m.errors())
@@ -184,6 +184,11 @@ func (s *series) accumulates(m *metric, before float64, values []float64) bool {
 		before = v
 	}
 	return true
+}
+
+// addsUp reports whether it has kept on for so long that only an operator can say which it is.
+func (s *series) addsUp() bool {
+	return s.Withheld && s.P == 0 && !s.Reader.Counter && s.Reader.Streak >= settledRises
 }
 
 // noteWraps goes by the size of the steps. However fast a counter of 32 bits runs, either its rises or its falls cross half of them.

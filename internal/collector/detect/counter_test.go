@@ -189,7 +189,7 @@ func TestALineIsNotHealthyWhileItsCounterRestartsTooOftenForARate(t *testing.T) 
 	b.sighted(100, s)
 }
 
-func TestACounterThatStopsRestartingAtEveryPollIsBlindUntilItIsKnown(t *testing.T) {
+func TestACounterThatStopsRestartingAtEveryPollIsBlindUntilItIsAccepted(t *testing.T) {
 	t.Parallel()
 	for _, poll := range []int{1, 10, 60} {
 		b, total, rate := newBench(t, 1, Config{}), 0.0, 1000.0
@@ -198,7 +198,12 @@ func TestACounterThatStopsRestartingAtEveryPollIsBlindUntilItIsKnown(t *testing.
 			total = total*oneIf(second >= 6000) + math.Round(rate+30*b.random.NormFloat64()*oneIf(rate > 0))
 			return total
 		})
-		b.quiet(1200, s)
+		b.quiet(600, s)
+		b.blind(600, s)
+		if why := b.WhyBlind(0); !strings.Contains(why, "like a counter") || !b.Accept(0) {
+			t.Errorf("it is blind because %s, or cannot be accepted", why)
+		}
+		b.quiet(200, s)
 		b.sighted(100, s)
 		rate = 0
 		b.within(60, s)

@@ -130,7 +130,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		b.Lasting.take(m, sorted, elapsed, s.Reader.Counter, at.dead)
 		if lasts := b.Lasting.chance(); warm && lasts < told {
 			if p = min(p, lasts); !b.Lasting.paused() {
-				told, s.Value, s.Expected = lasts, float64(b.Lasting.Last), b.Lasting.usual()
+				told, s.Value, s.Expected, t.stale = lasts, float64(b.Lasting.Last), b.Lasting.usual(), false
 			}
 		}
 	} else if read {
@@ -153,7 +153,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		shifted := jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
-	if told <= suspectAt && t.awaitsADay() {
+	if told <= suspectAt && (t.awaitsADay() || t.stale && !t.outsideNow()) {
 		return 0, true
 	}
 	if s.habitual(m) || paused {
@@ -204,6 +204,7 @@ type sideTest struct {
 	outage   bool // its zeros may be a dead line's, so its baseline learns nothing
 	decayed  bool // its level is beyond the furthest that its baseline may follow a decay
 	buffers  *scratch
+	stale    bool // its evidence is only of errors that have paused: see ebb.go
 	afresh   bool // evidence that would alert has been dropped, since the level is back
 
 	// These are of the side in hand.
@@ -229,7 +230,7 @@ func (t *sideTest) test(side int) float64 {
 		return 1
 	}
 	back, returned := t.back()
-	if back && s.Departed || returned { // The level shows a repair. A spike at the window's start must not continue the fault.
+	if back && s.Departed || returned || t.ebbed() { // The level shows a repair. A spike at the window's start must not continue the fault.
 		s.Sides[side].Recent, c.Outage = recent{}, 0
 	}
 	if returned && !s.Fault.Unsteady { // Its bad samples were the level's, and are no evidence of spikes.
@@ -256,6 +257,7 @@ func (t *sideTest) test(side int) float64 {
 	if back && 5*t.outside < len(t.values) {
 		counted = 1
 	}
+	t.stale = sized > suspectAt && t.lulled(counted, rated)
 	if s.Baseline.Rate.steady(t.m) {
 		counted = min(counted, rated)
 	}

@@ -129,6 +129,10 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 		return "it has never worked", 6 - 4*int(oneIf(o.sibling))
 	case current && s.sunk():
 		return "its traffic may have collapsed: if it is well, accept the line", 6
+	case current && s.addsUp():
+		return "it has begun to add up like a counter: if it is one, state its kind, or accept the line", 6
+	case current && s.errorsStayRisen():
+		return "its errors come more often than they did: if it is well, accept the line", 6
 	case current && s.unreadable():
 		return "it restarts too often to give a rate", 6
 	case current && s.unheard(m, end):

@@ -18,6 +18,8 @@ const (
 	spellBegins, spellGoesOn, faultySpans = 0.12, 0.25, 0.85
 	// After cleanSpans in a row a fault no longer alerts, and one that had no gaps has ended. Only then is any span learnt.
 	cleanSpans = 3
+	// A line is taken to have no errors in at most mostSpotless of its spans. Under leastSpotless, a fault would hardly change that.
+	leastSpotless, mostSpotless = 0.4, 0.98
 	// The p-value is multiplied by lastingCost, so that it takes little of the risk.
 	lastingCost = 10
 	// Errors are unbroken once unbrokenPolls in a row have each had over a part in breakBy of their mean.
@@ -45,10 +47,13 @@ type lasting struct {
 	Polls uint8
 	// Broken is for how many more spans a bad one may be a harmless burst after a repair, so that the evidence is in doubt.
 	Broken uint8
+	// Often is the evidence that more spans have errors than a healthy line's may, and Errored says that the last one had any.
+	Often   float32
+	Errored bool
 }
 
-// A spanTally adds up spans, their means, and how many were past the tolerance.
-type spanTally struct{ Spans, Means, Bad float32 }
+// A spanTally adds up spans, their means, and how many were past the tolerance or had no errors.
+type spanTally struct{ Spans, Means, Bad, Spotless float32 }
 
 func (l *lasting) usual() float64 { return float64(l.Healthy.Means / max(l.Healthy.Spans, 1)) }
 
@@ -126,6 +131,7 @@ func (l *lasting) paused() bool {
 func (l *lasting) weigh(m *metric, bad bool) {
 	h, w := &l.Healthy, &l.Waiting
 	w.Spans, w.Means, w.Bad = w.Spans+1, w.Means+l.Last, w.Bad+float32(oneIf(bad))
+	l.countErrored(m)
 	young := h.Spans < 2*firstSpans // Its usual rate may be far too low by chance.
 	l.Gaps = l.Gaps || bad && l.Clean > 0 && l.Clean < cleanSpans && l.Evidence > 0
 	if h.Spans >= firstSpans && !m.config.Tolerance.Stated {
@@ -139,7 +145,7 @@ func (l *lasting) weigh(m *metric, bad bool) {
 	if l.Clean = min(l.Clean+1, cleanSpans) * uint8(oneIf(!bad)); l.Clean == cleanSpans {
 		l.Evidence, l.Found = min(l.Evidence, keptEvidence), l.Found && l.Gaps
 	}
-	if l.Found = l.Found && l.Evidence > 0 || l.chance() <= alertAt; l.Found || l.Evidence >= keptEvidence {
+	if l.Found = l.Found && l.Evidence > 0 || l.chance() <= alertAt; l.Found || l.Evidence >= keptEvidence || l.Often >= risingEvidence {
 		*w = spanTally{}
 	} else if l.Evidence >= signEvidence && !young { // They may be a fault's, so they never raise the usual rate.
 		w.Means = w.Spans * float32(l.usual())
@@ -147,16 +153,37 @@ func (l *lasting) weigh(m *metric, bad bool) {
 	if l.Evidence > 0 {
 		return
 	}
-	if l.Gaps, l.Quiet, l.Pause = false, 0, 0; l.Clean == cleanSpans || young {
+	l.Gaps, l.Quiet, l.Pause = false, 0, 0
+	if l.Clean == cleanSpans && l.Often == 0 || young {
 		kept := max(1-w.Spans/spanMemory, 0.5)
-		*h, *w = spanTally{h.Spans*kept + w.Spans, h.Means*kept + w.Means, h.Bad*kept + w.Bad}, spanTally{}
+		*h, *w = spanTally{h.Spans*kept + w.Spans, h.Means*kept + w.Means, h.Bad*kept + w.Bad, h.Spotless*kept + w.Spotless}, spanTally{}
 	}
+}
+
+// countErrored takes a span into the search for bursts that come too often. Their sizes vary too much to show that soon.
+// How bursts cluster is only a guess, so this evidence can make a line blind, but raises no alert.
+func (l *lasting) countErrored(m *metric) {
+	h, errored, followsErrors := &l.Healthy, l.Last > 0, l.Errored
+	l.Errored = errored
+	if !errored {
+		l.Waiting.Spotless++
+	}
+	spotless := min(float64((h.Spotless-2)/max(h.Spans, 1)), mostSpotless)
+	if h.Spans < loneSpans || spotless < leastSpotless || m.config.Tolerance.Stated {
+		l.Often = 0
+		return
+	}
+	healthy, faulty := 1-math.Pow(spotless, healthyTimes), 1-math.Pow(spotless, faultTimes)
+	if followsErrors { // The same burst may be going on.
+		healthy = max(healthy, 2*spellGoesOn)
+	}
+	l.Often = min(betOn(faulty, healthy).add(l.Often, oneIf(errored)), keptEvidence)
 }
 
 // yield is for a window in which single polls alert. The fault is theirs to end, which is quicker, unless spans had found it first.
 func (l *lasting) yield() {
 	if l.Sum, l.Values, l.Seconds, l.Waiting, l.Gaps = 0, 0, 0, (spanTally{}), false; !l.Found {
-		l.Clean = cleanSpans
+		l.Clean, l.Evidence = cleanSpans, min(l.Evidence, signEvidence)
 	}
 }
 

@@ -268,6 +268,9 @@ func (s *series) accept(m *metric) {
 	if m.role != noRole && m.failure(s.Reader.LastValue) == 1 && s.Counts[limit].Outage >= faultEvidence {
 		s.Counts[limit], s.Reach = count{}, untried
 	}
+	if s.addsUp() { // Its past as a gauge no longer counts, so it is read as a counter.
+		s.Reader.Rises, s.Reader.Falls = settledRises, 0
+	}
 	s.forgetBaseline()
 }
 

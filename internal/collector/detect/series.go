@@ -164,7 +164,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	}
 	elapsed = max(elapsed, read.covered)
 	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. Its verdict stands, unless that had lapsed.
-		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped || lapsed {
+		if s.Skipped = min(s.Skipped+1, mostSkipped+1); s.Skipped > mostSkipped || lapsed || s.restartedClean(m) {
 			s.P = 0
 		}
 		return
@@ -177,10 +177,6 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	s.trace.add(values, r.Counter)
 	if s.accumulates(m, before, values) {
 		s.Withheld = true
-		if r.Streak >= settledRises { // The next window reads it as a counter.
-			r.Rises, r.Falls = r.Streak, 0
-			s.forgetBaseline()
-		}
 		return
 	}
 
@@ -200,7 +196,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.Baseline.learnStep(before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.Baseline.Rate.Rise.unhealthy()
+	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m)
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {
