@@ -34,7 +34,7 @@ func (s *series) maySwing(m *metric) bool {
 		side = low
 	}
 	peak, noise := signs[side]*float64(t.Peak), b.tripNoise(m)
-	grown := max(m.settling(b.Home.Level+float64(t.Peak)*m.settling(b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
+	grown := max(m.settling(b.Home.Level+m.moveOf(float64(t.Peak), b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
 	slow := math.Abs(float64(c.Away-c.Slow)) <= swingSpeed*grown+noise
 	first := slow && t.Out >= float32(slowLeg.Seconds()) && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
 	due := c.due(side, s.Reader.LastTime)

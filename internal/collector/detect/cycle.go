@@ -71,7 +71,7 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	}
 	elapsed = min(elapsed, slowLeg/4) // A gap shows no slowness.
 	if c.Trip.Jumps < jumpWindows {
-		jump := math.Abs(b.fromHome(m)-float64(c.Away)) * m.settling(b.Home.Level)
+		jump := math.Abs(b.Last - b.Home.Level - m.moveOf(float64(c.Away), b.Home.Level))
 		c.Trip.Jumps = (c.Trip.Jumps + 1) * uint8(oneIf(jump > jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step)))
 	}
 	c.Away += finite((b.fromHome(m) - float64(c.Away)) * min(float64(elapsed)/float64(tripSmoothing), 0.5))
@@ -107,7 +107,7 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 
 // fromHome returns by how many tolerances the last level is over its home.
 func (b *baseline) fromHome(m *metric) float64 {
-	return (b.Last - b.Home.Level) / m.settling(b.Home.Level)
+	return m.tolerancesTo(b.Last, b.Home.Level)
 }
 
 // swingTo returns how many tolerances from its home a gauge's cycle may have taken it by now, on one side.

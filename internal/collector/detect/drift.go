@@ -49,19 +49,25 @@ func (y *reference) measurement(m *metric, s *series) bool {
 // tetherOf returns how far a baseline may drift from its home, beyond its cycle, or 0 if it need not stay there.
 // A signal has a fixed level by design. Any other gauge has one if most lines keep theirs.
 func (y *reference) tetherOf(m *metric, s *series) float64 {
-	if h := &s.Baseline.Home; h.Known && (m.inDecibels() || m.homebound) && y.measurement(m, s) && !math.IsInf(s.swingTo(m, high), 1) {
-		return max(driftTolerances*max(m.settling(h.Level), y.noise, y.roam)-m.stepMargin(h.Level), h.Level*oneIf(m.quantity == delay)) // A busy evening may double a delay.
+	h := &s.Baseline.Home
+	fixed := h.Known && (m.isSignal() || m.homebound) && y.measurement(m, s)
+	if !fixed || math.IsInf(s.swingTo(m, high), 1) {
+		return 0
 	}
-	return 0
+	tether := max(-m.moveOf(-driftTolerances, h.Level)-m.stepMargin(h.Level), driftTolerances*max(y.noise, y.roam))
+	if m.quantity == delay { // A busy evening may double it.
+		return max(tether, h.Level)
+	}
+	return tether
 }
 
 // tetherTo returns the tether on one side, lengthened by a swing that is due.
 func (y *reference) tetherTo(m *metric, h *home, side int) float64 {
-	slack := y.tether / driftTolerances
-	if m.quantity == delay { // Its tether is many tolerances long.
-		slack = m.settling(h.Level)
+	if y.swing[side] == 0 {
+		return y.tether
 	}
-	return max(y.tether, y.swing[side]*m.settling(h.Level)+slack)
+	slack := max(y.noise/m.settling(h.Level), 1)
+	return max(y.tether, math.Abs(m.moveOf(signs[side]*(y.swing[side]+slack), h.Level)))
 }
 
 // reelIn draws a baseline back to its tether if it has followed a swing that did not end in time.

@@ -105,9 +105,9 @@ func (t *sideTest) followEarlyFault() {
 // fellYoung reports whether a young signal is far worse than its baseline. The test may still be too young to find so short a fault.
 func (t *sideTest) fellYoung() bool {
 	b, m := &t.series.Baseline, t.m
-	young, signal := b.Age >= WarmUp && b.Age < patience, t.homed && !m.twoSided() && m.quantity != delay
+	young, signal := b.Age >= WarmUp && b.Age < patience, t.homed && (m.isSignal() || !m.twoSided() && m.quantity != delay)
 	if !young || !signal || m.improves(b.Last-b.Level) {
 		return false
 	}
-	return math.Abs(b.Last-b.Level) > max(earlyTolerances*m.settling(b.Level), 2*t.bound)
+	return math.Abs(b.Last-b.Level) > max(-m.moveOf(-earlyTolerances, b.Level), 2*t.bound)
 }

@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -33,6 +34,14 @@ type wording struct {
 	worse  float64 // the sign of a move for the worse
 	times  float64 // what a move of 1 is sent as
 	step   float64 // to which a reading is rounded, before that
+}
+
+// sent returns a reading as the poller gives it. Light whose name ends in "watts" is given as a power.
+func (w wording) sent(v float64) float64 {
+	if strings.HasSuffix(w.metric, "watts") {
+		v = math.Pow(10, v/10)
+	}
+	return math.Round(math.Round(v/w.step)*w.step*w.times*1e6) / 1e6
 }
 
 func ramp(hour, from, until float64) float64 { return min(max((hour-from)/(until-from), 0), 1) }
@@ -69,7 +78,7 @@ func (tl tale) tell(t *testing.T, w wording, poll int, seed uint64) (got outcome
 		if line < toldLines {
 			v += w.worse * tl.move(float64(second)/3600)
 		}
-		return math.Round(math.Round(v/w.step)*w.step*w.times*1e6) / 1e6
+		return w.sent(v)
 	})
 	var found [toldLines]bool
 	for hour := 0.0; hour < tl.hours; hour = float64(b.window) / 360 {
@@ -105,6 +114,8 @@ var signalWordings = []wording{
 	{"adslAturCurrSnrMgn", 20, -1, 10, 1},
 	{"adslAturCurrSnrMgn", 20, -1, 10, 0.1},
 	{"docsIf3CmtsCmUsStatusRxPower", 0, -1, 10, 0.1},
+	{"rx_power_milliwatts", -8, -1, 1, 0.0001},
+	{"rx_power_microwatts", -18, -1, 1000, 0.0001},
 	{"hwGponOntOpticalDdmRxPower", -20, -1, 100, 0.01},
 }
 

@@ -120,7 +120,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 	y.allowFormer(m, b, values[len(values)-1])
 	y.harm = y.tolerance
-	if !m.stated() && m.quantity <= usage && !m.inDecibels() && !y.events { // It may be a random walk, whose past understates how far it goes.
+	if !m.stated() && m.quantity <= usage && !m.isSignal() && !y.events { // It may be a random walk, whose past understates how far it goes.
 		white := m.slow < whiteUnder && b.Wander < whiteUnder*b.Noise
 		if shownNone := !timed && b.Age == patience && (white || m.bounded); !shownNone {
 			walk := 2 * wanderMargin * y.wander

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"strings"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 // A reading may come in whole numbers, in tenths, or under a name with no unit. None of that may change what counts as a fault.
@@ -34,6 +36,30 @@ type units struct {
 
 // inDecibels reports whether a metric's name or its levels say that it is.
 func (m *metric) inDecibels() bool { return m.quantity == decibels || m.parts > 0 }
+
+// isSignal reports whether a metric is a level in decibels, or a power, which is the same in other units.
+func (m *metric) isSignal() bool { return m.inDecibels() || m.config.Measures == profile.Power }
+
+// tolerancesTo returns by how many tolerances a level is over a home. Each tolerance of a power is a share of what the last one left.
+func (m *metric) tolerancesTo(level, home float64) float64 {
+	if m.multiplies(home) {
+		const darkest = 1e-6
+		return -math.Log(max(level/home, darkest)) / math.Log1p(-defaultPowerFall)
+	}
+	return (level - home) / m.settling(home)
+}
+
+// moveOf is the inverse of tolerancesTo. It returns how far over its home a level is, at so many tolerances.
+func (m *metric) moveOf(tolerances, home float64) float64 {
+	if m.multiplies(home) {
+		return home * (math.Pow(1-defaultPowerFall, -tolerances) - 1)
+	}
+	return tolerances * m.settling(home)
+}
+
+func (m *metric) multiplies(home float64) bool {
+	return m.config.Measures == profile.Power && !m.strict() && home > 0
+}
 
 // readings adds up the levels of a metric's lines.
 type readings struct {
