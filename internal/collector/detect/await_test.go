@@ -120,3 +120,17 @@ func TestTheAlertForASlowDecayHoldsUntilItsRepair(t *testing.T) {
 	b.alertsOf(12, b.fading(-18, 0, 0.1, 0, 1))
 	b.sighted(360, b.fading(-18, 0, 0.1, 0, 1))
 }
+
+func TestALineThatHadDriftedFarIsHealthyOnceAStepIsRepaired(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	b := newBench(t, 10, Config{})
+	b.metric, b.alert = "rx_power_dbm", alertAt
+	drifted := b.fading(-18, -5.4, 0.1, 1, 6)
+	b.quiet(8*360, drifted)
+	fallen := with(b.fading(-33, 0, 0.1, 0, 1), drifted)
+	b.alertsOf(30, fallen)
+	b.alerting(360, fallen)
+	b.alertsOf(12, drifted)
+	b.quiet(360, drifted)
+}

@@ -94,6 +94,14 @@ func (b *baseline) heldBack(m *metric, y *reference, move float64) bool {
 	return (leashed || tethered) && !m.improves(move)
 }
 
+// decayLasts reports whether a decay that has alerted is still beyond its baseline, which is itself past the tolerance from where it began.
+// A line that had drifted so far before a step is repaired with that step.
+func (t *sideTest) decayLasts() bool {
+	s := t.series
+	stepped := s.Baseline.Home.Cycle.Trip.Jumps == jumpWindows || math.Abs(t.distance()) < math.Abs(s.Fault.Stands)/4
+	return t.decayed && s.Departed && !stepped
+}
+
 // glided takes the distances of two windows in a row from a leashed baseline. It returns how far both are,
 // if that is more than noise and neither is a step past the tolerance. Otherwise it returns 0.
 func (y *reference) glided(before, now float64) float64 {

@@ -162,7 +162,7 @@ func (t *sideTest) outsideNow() bool {
 	if t.m.role != noRole { // Its limit tells how many probes are lost.
 		return false
 	}
-	if t.decayed && t.series.Departed { // Its baseline is itself past the tolerance from where the decay began.
+	if t.decayLasts() {
 		return true
 	}
 	distance, last := t.distance(), t.series.Baseline.Last
