@@ -31,7 +31,7 @@ const (
 var outcomes = [outcomeCount]struct{ name, why string }{
 	taken:      {"taken", ""},
 	delayed:    {"delayed", "their window had closed, so they counted in the next: a lag that covers the feed's batching would put them in their own"},
-	late:       {"late", "their window had closed over a minute before: check the feed's clock, precision and backlog"},
+	late:       {"late", "they are older than a minute and their polling interval, or than their max_age: check the feed's clock, precision and backlog"},
 	stale:      {"stale", "they came from Kafka too old to speak of the present: check the producer's backlog, its clock, and that Influx times are in nanoseconds"},
 	early:      {"early", "they are stamped minutes into the future: check the feed's clock and precision"},
 	unassigned: {"unassigned", "their line is not one of this collector's: poll those that /lines or /targets lists"},

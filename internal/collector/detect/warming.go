@@ -51,3 +51,8 @@ func (d *Detector) awaitsPace(last int64, interval float32) time.Duration {
 	}
 	return wait
 }
+
+// fellInWarmUp reports whether a series has had a fault that it cannot test until its warm-up ends. Its line's other metrics must not pass it meanwhile.
+func (s *series) fellInWarmUp(tests int) bool {
+	return tests == 0 && s.shaken > 0 && s.Baseline.Age <= WarmUp
+}
