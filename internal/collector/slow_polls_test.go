@@ -163,3 +163,27 @@ func TestTwoAgedValuesForOneTimeAreBothJudged(t *testing.T) {
 		b.wantLast([]uint32{0}, nil)
 	})
 }
+
+// Levels and counters are learnt and tested by their own stamps, however old those are.
+func TestAgedLevelsAndCountersAreTested(t *testing.T) {
+	lengthy.Test(t)
+	for _, c := range []struct{ every, age, maxAge time.Duration }{{100 * time.Second, 95 * time.Second, 0}, {window, 9 * time.Minute, 10 * time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			b, errors := newBenchWith(t, "", assignment(0, names(0, 3)), rules{"*": {MaxAge: c.maxAge}}), 0
+			poll := func(polls int, faulty bool) {
+				for range polls {
+					errors += pick(faulty, 500_000, 0)
+					for line := range 3 {
+						light := -20 + 0.1*b.random.NormFloat64() - pick(faulty && line == 1, 12.0, 0)
+						b.write("ont,line=L%d link_up=1,rx_power_dbm=%.2f,crc_errors_total=%d %d", line, light, pick(line == 2, errors, 0), time.Now().Add(-c.age).UnixMilli())
+					}
+					time.Sleep(c.every)
+				}
+			}
+			poll(80, false)
+			wantStory(t, b.sent()[len(b.sent())/10:], 1, `\.+`)
+			poll(20, true)
+			b.wantLast([]uint32{1, 2}, nil)
+		})
+	}
+}
