@@ -3,6 +3,7 @@ package collector
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -182,8 +183,10 @@ func TestAgedLevelsAndCountersAreTested(t *testing.T) {
 			}
 			poll(80, false)
 			wantStory(t, b.sent()[len(b.sent())/10:], 1, `\.+`)
-			poll(20, true)
-			b.wantLast([]uint32{1, 2}, nil)
+			poll(10, true)
+			if last := b.sent()[len(b.sent())-1]; !slices.Equal(last.Lines, []uint32{1, 2}) || len(last.NoData) > 0 {
+				t.Errorf("at an age of %v, the last report is %+v", c.age, last)
+			}
 		})
 	}
 }
