@@ -81,7 +81,7 @@ func newMeter(b *testing.B, lines int) *meter {
 
 func (m *meter) takeOver() {
 	m.pass = &pass{fetches: new(sync.WaitGroup), Runner: &Runner{
-		Store: m.Store, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler), Holds: NewHolds(),
+		Store: m.Store, Now: time.Now, Policy: incident.DefaultPolicy(), Logger: slog.New(slog.DiscardHandler), Holds: NewHolds(),
 		Evidence: func(context.Context, int64, uint32) ([]wire.Testimony, error) { return nil, errNoTestimony },
 		Why:      func(context.Context, int64, uint32, []wire.Testimony) wire.Reason { return wire.Reason{} },
 		Commit: func(_ context.Context, command state.Command) ([]byte, error) {

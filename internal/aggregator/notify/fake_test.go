@@ -62,6 +62,7 @@ type manager struct {
 	status   int          // 0 takes alerts, -1 never answers, and stopped takes no connection
 	anyway   bool         // it takes alerts though it answers with that status
 	quiet    [2]time.Time // its pager's muted hours
+	copies   bool         // pages also take a route that is never muted
 	postOnly bool         // as behind a proxy that allows nothing else
 	limit    int          // on the alerts of one name, or 0
 	delay    time.Duration
@@ -186,8 +187,9 @@ func (m *manager) config() string {
 	if m.quiet[0].IsZero() {
 		return ""
 	}
-	return fmt.Sprintf(`{route: {group_interval: 10s, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet]}]},
-  time_intervals: [{name: quiet, time_intervals: [{times: [{start_time: %q, end_time: %q}]}]}]}`, m.quiet[0].UTC().Format("15:04"), m.quiet[1].UTC().Format("15:04"))
+	return fmt.Sprintf(`{route: {group_interval: 10s, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet], continue: %t}, {}]},
+  time_intervals: [{name: quiet, time_intervals: [{times: [{start_time: %q, end_time: %q}]}]}]}`,
+		m.copies, m.quiet[0].UTC().Format("15:04"), m.quiet[1].UTC().Format("15:04"))
 }
 
 func (m *manager) inMutedHours(a alert) bool {

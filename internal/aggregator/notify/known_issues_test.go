@@ -3,6 +3,7 @@ package notify_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
@@ -35,5 +36,32 @@ func TestKnownIssueAPageThatWasSilencedInAlertmanagerBeforeAnUpgradeFrom050Never
 		m.with(func() { m.silences = nil })
 		c.Play(20)
 		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
+	})
+}
+
+// To hold the end back would keep an acknowledged page ringing on the other route.
+func TestKnownIssueAPagerThatIsMutedBesideAnotherRouteMissesAnEnd(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		m.with(func() {
+			m.copies, m.quiet = true, [2]time.Time{time.Now().Add(time.Minute), time.Now().Add(5 * time.Minute)}
+		})
+		c.Play(3, port...)
+		c.Play(40)
+		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
+	})
+}
+
+// The tracker hears of the faults in missed windows, but not that lines were well in them.
+func TestKnownIssueASecondFailureInAShortOutageOfTheClusterStaysAcknowledged(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(3, port...)
+		c.Must(t, acknowledgement(1))
+		missed := miss(t, c, 15)
+		c.Play(1, port...)
+		for _, window := range missed[10:] {
+			c.Late(window, port...)
+		}
+		c.Play(10, port...)
+		m.with(func() { knownbug.Shows(t, len(of(critical, m.pages)) < 2, "the pages are %q", m.pages) })
 	})
 }

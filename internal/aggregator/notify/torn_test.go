@@ -7,9 +7,22 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
+	"github.com/quorvet/quorvet/internal/aggregator/notify"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
+
+// holdAtReading makes a notifier wait for a channel, once it has read the clock as often as is left.
+func holdAtReading(n *notify.Notifier) (left *atomic.Int64, committed chan struct{}) {
+	left, committed = new(atomic.Int64), make(chan struct{})
+	n.Now = func() time.Time {
+		if left.Add(-1) == 0 {
+			<-committed
+		}
+		return time.Now()
+	}
+	return left, committed
+}
 
 // The notifier is held at each of its readings of the clock in turn, while the news is committed.
 func TestNewsThatComesWhileTheNotifierReadsPagesOnce(t *testing.T) {
@@ -17,14 +30,7 @@ func TestNewsThatComesWhileTheNotifierReadsPagesOnce(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, node := incidentstest.New(t), incidentstest.Lines(0, 960, 1)
 			n, managers := newNotifier(t, c, "a")
-			var left atomic.Int64
-			committed := make(chan struct{})
-			n.Now = func() time.Time {
-				if left.Add(-1) == 0 {
-					<-committed
-				}
-				return time.Now()
-			}
+			left, committed := holdAtReading(n)
 			c.Lead()
 			c.Go(n.Lead)
 			c.Play(3, port...)
@@ -44,14 +50,7 @@ func TestATicketThatFollowedASilenceLastsWhileItsIncidentRecovers(t *testing.T) 
 		synctest.Test(t, func(t *testing.T) {
 			c := incidentstest.New(t)
 			n, managers := newNotifier(t, c, "a")
-			var left atomic.Int64
-			committed := make(chan struct{})
-			n.Now = func() time.Time {
-				if left.Add(-1) == 0 {
-					<-committed
-				}
-				return time.Now()
-			}
+			left, committed := holdAtReading(n)
 			c.Lead()
 			c.Go(n.Lead)
 			c.Must(t, silence(25*time.Second, incident.Place{}))

@@ -72,14 +72,17 @@ func (c *change) expireMoves(before time.Time) error {
 		return false, err
 	})
 	var expired [][]byte
-	for row := range uint64(c.head.Current.Inventory.Len()/movesRow + 1) {
-		err = errors.Join(err, tableMoves.scan(c.tx, row, row+1, false, func(window uint64, _ []byte) (bool, error) {
-			old := c.head.Schedule.End(int64(window)).Before(before)
-			if old {
-				expired = append(expired, tableMoves.key(row, window))
+	for row, more := uint64(0), true; more && err == nil; { // Each scan ends at a move that is kept, and the next skips the rest of its row.
+		more = false
+		err = c.tx.Scan(tableMoves.key(row), tableMoves.key(math.MaxUint64), false, func(key, _ []byte) bool {
+			numbers := key[len(tableMoves):]
+			if window := int64(binary.BigEndian.Uint64(numbers[8:])); c.head.Schedule.End(window).Before(before) {
+				expired = append(expired, slices.Clone(key))
+				return true
 			}
-			return old, nil
-		}))
+			row, more = binary.BigEndian.Uint64(numbers)+1, true
+			return false
+		})
 	}
 	for _, key := range expired {
 		c.tx.Delete(key)
