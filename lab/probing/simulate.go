@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"time"
@@ -15,7 +16,8 @@ type story struct {
 	Seats  int           `default:"21" help:"The size of the committee."`
 	Seed   uint64        `default:"1"`
 	Warm   time.Duration `default:"25m" help:"How long all lines are well, and nothing is counted."`
-	Length time.Duration `default:"30m" help:"How long it is counted for. Faults begin in its first third."`
+	Length time.Duration `default:"30m" help:"How long it is counted for."`
+	Within time.Duration `help:"For how long faults begin. By default, the first third of the length."`
 	Faults float64       `default:"0.04" help:"The share of lines that get each kind of fault."`
 	Lasts  time.Duration `default:"10m" help:"How long a fault lasts."`
 	Loss   float64       `default:"0.3" help:"What a lossy line loses."`
@@ -26,7 +28,7 @@ type story struct {
 func (s story) network(mix access.Mix) []access.Line {
 	lines := access.New(s.Lines, mix, s.Seed)
 	if s.Faults > 0 {
-		committee.Plant(lines, s.Seed, s.Faults, s.Warm, s.Length/3, s.Lasts, committee.Dead, committee.Lossy, committee.Slow, committee.Flapping)
+		committee.Plant(lines, s.Seed, s.Faults, s.Warm, cmp.Or(s.Within, s.Length/3), s.Lasts, committee.Dead, committee.Lossy, committee.Slow, committee.Flapping)
 	}
 	for i := range lines {
 		if f := &lines[i].Fault; f.Until > 0 && committee.KindOf(*f) == committee.Lossy {

@@ -71,6 +71,11 @@ type wager struct {
 	null           law
 	steady, bursty [states]bet
 	slight         [states]bet // see onProbes
+	// single says that each sample is one probe, so an alert ends at a hint of a repair. Fewer than brief answers in a row are no hint.
+	single bool
+	brief  uint16
+	// excused says that the sample's loss would prove no fault. Its answer then proves no repair, or answers alone would add up.
+	excused bool
 }
 
 // Slight loss is slightLoss times what the law allows. It is weighed against harmlessLoss times as much, since a long count would find any error in the law.
@@ -124,6 +129,9 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 			fresh.Near, fresh.Again = fresh.Near+1, fresh.Again+float32(bad)
 		}
 		silence, partial := c.weigh(bad, w, w.null[after])
+		if w.single && c.Clean >= w.brief && c.Lull.hintsAtRepair() {
+			partial = 0
+		}
 		outage, loss = max(outage, silence), max(loss, partial)
 	}
 	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
@@ -133,8 +141,11 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 
 // weigh takes one sample, of which silence is the chance in a healthy burst. It returns the evidence that then stands.
 func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss float32) {
-	after := c.state()
+	after, doubted := c.state(), c.Lull.Doubt
 	c.Lull.follow(c, bad, w)
+	if repaired := doubted && c.Lull.Owed == 0; repaired && w.single {
+		c.fade()
+	}
 	c.follow(bad)
 	if c.Run > 0 {
 		c.Outage = min(c.Outage+float32(math.Log(bad/silence)), mostEvidence)
@@ -144,9 +155,14 @@ func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss floa
 	if clean := float32(c.Clean); clean <= heldGaps*c.Gap {
 		return c.Outage, c.partial()
 	} else if clean > 2*heldGaps*c.Gap+2 {
-		c.Steady, c.Bursty, c.Slight = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence), min(c.Slight, keptEvidence)
+		c.fade()
 	}
 	return 0, 0
+}
+
+// fade leaves the evidence that survives a repair.
+func (c *count) fade() {
+	c.Steady, c.Bursty, c.Slight = min(c.Steady, keptEvidence), min(c.Bursty, keptEvidence), min(c.Slight, keptEvidence)
 }
 
 // partial returns the evidence of any loss but an outage.

@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -105,19 +104,6 @@ func TestShortOutagesOfOtherLinesAreNotLearntAsNoise(t *testing.T) {
 		b.within(4, dead)
 		b.alerting(50, dead)
 	}
-}
-
-// A pause in the loss gives the same samples as a repair, so the line should be blind until the pause is too long for chance.
-func TestKnownIssueAnAlertForPartialLossOutlastsItsRepair(t *testing.T) {
-	b := newProbes(t, 20)
-	b.quiet(20, polled(constant(1)))
-	b.alertsOf(600, polled(with(b.losing(0.2), constant(1))))
-	alerts := b.alertsOf(100, polled(constant(1)))
-	b.sighted(20, polled(constant(1)))
-	if alerts > 50 {
-		t.Errorf("%d windows alert after the repair", alerts)
-	}
-	knownbug.Shows(t, alerts > 2, "%d windows alert after the repair", alerts)
 }
 
 // Errors may healthily come three times as often as usual, and the usual rate is itself an estimate.

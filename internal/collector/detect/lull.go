@@ -16,6 +16,10 @@ const (
 	partialAfter = 3
 	// Two outages that are further apart than flapWithin are taken for separate faults.
 	flapWithin = 5 * time.Minute
+	// An alert for lost probes ends at hintEvidence of a repair, which takes less than a usual pause. The line is then blind.
+	hintEvidence = 0.75
+	// A whole committee may see one poller's pauses, and go blind together. So its probes hint at nothing within briefPause of a loss.
+	briefPause = 10 * time.Second
 	// The usual pause follows about pauseMemory of them.
 	pauseMemory = 16
 )
@@ -55,6 +59,10 @@ func (l *lull) follow(c *count, bad float64, w *wager) {
 	}
 }
 
+// hintsAtRepair reports whether the latest samples fit a repaired line better than its fault.
+// One chance loss after many answers does not undo that, though the fault's own evidence may still be strong.
+func (l *lull) hintsAtRepair() bool { return l.Doubt && l.needed()-l.Owed > hintEvidence }
+
 // needed returns the evidence that shows a repair.
 func (l *lull) needed() float32 {
 	if l.Sparse {
@@ -65,6 +73,9 @@ func (l *lull) needed() float32 {
 
 // weigh returns a sample's evidence that the fault goes on.
 func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
+	if w.excused {
+		return 0
+	}
 	if inBurst {
 		return bad * w.bursty[bursting].bad
 	}

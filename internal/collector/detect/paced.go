@@ -162,6 +162,9 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 			outage, loss = 0, 0
 		}
 		silence, partial := c.weighProbe(badness[i], pace, m.allowed(), m.burst())
+		if !pace.Limited && c.Lull.hintsAtRepair() {
+			partial = 0
+		}
 		if outage, loss = max(outage, silence), max(loss, partial); badness[i] == 0 {
 			s.Answered = at.timeOf(one)
 		}
@@ -204,9 +207,10 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 	}
 	silence, partial := chanceOfLoss(p.Since, allowed, burst), Probing{Allowed: allowed, Burst: burst}.Chance(p)
 	w := wagerOn(law{partial, partial, partial}).onProbes()
-	if p.Since == 0 { // Its loss would have said nothing, so neither does its answer.
-		w = wager{null: w.null}
+	if p.Since == 0 {
+		w = wager{null: w.null, excused: !p.Limited}
 	}
+	w.single = !p.Limited
 	if p.Limited {
 		silence = max(silence, p.Lately)
 	}

@@ -167,6 +167,7 @@ func (p *Prober) give(group []flight) {
 	r.Slowed = l.slowed && p.known(l) > 0
 	var tell bool
 	if r.Pace, tell = l.judge(group, p.Probing); f.answered && f.took > 0 {
+		tell = tell || l.faulty && l.floor.fallsTo(f.took) // The others would alert until their turns.
 		r.Delay, r.Pace.Young = l.floor.add(f.sent, f.took, p.Probing.Swell)
 		if r.Pace.Raised = l.floor.doubtful(p.Probing.Swell); l.floor.swollen() { // One more probe for each result is one in about 3 s, which misses no rest of the queue.
 			l.left = max(l.left, 1)

@@ -76,6 +76,11 @@ func (f *floor) outlasted(l low, swell time.Duration) bool {
 	return f.probes-l.probe >= floorProbes && (f.latest-max(l.next, f.watched) >= swell || f.latest-l.next >= unseenSwells*swell)
 }
 
+// fallsTo reports whether a delay is well under the floor, which therefore had risen.
+func (f *floor) fallsTo(delay time.Duration) bool {
+	return len(f.lows) > 0 && wellAbove(f.lows[0].delay, delay)
+}
+
 // swollen reports whether the latest delay was well above the floor.
 func (f *floor) swollen() bool { return f.above > 0 }
 

@@ -27,6 +27,7 @@ const (
 //   - during the trial of a stated limit;
 //   - while it is silent, until the fault is found;
 //   - after each answer, while a fault is found or its repair is unsettled;
+//   - after a short run of losses too, if that fault is partial loss, since the verdict stands until the next probe;
 //   - while it seems to have slight loss, which takes hundreds of probes to show;
 //   - once its delay has seemed raised for longer than one swell;
 //   - on credit, after a loss or a tip, while partial loss or a longer delay is suspected, or if only the others see a fault.
@@ -110,6 +111,8 @@ func (l *line) urgency() (urgent, costs bool) {
 	case l.resting() && !silent:
 		return false, false
 	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
+		return true, false
+	case l.troubled && !l.limited && l.losses.Silent() <= afterLoss:
 		return true, false
 	case l.losses.Found():
 		return l.left > 0 && (l.answering() || l.tips.moved != longAgo), false

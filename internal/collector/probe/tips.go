@@ -2,7 +2,7 @@ package probe
 
 import "time"
 
-// A member that sees a line fall silent tips the others, so that they need not wait for their turns. A tip is no evidence.
+// A member that sees a line fall silent, or sees its repair, tips the others, so that they need not wait for their turns. A tip is no evidence.
 // Each member may tip a line only so often. Every receiver keeps that count for itself, so liars gain nothing by ignoring it.
 const (
 	// tipAfter is how many probes in a row must be overdue.

@@ -44,7 +44,7 @@ func TestPartialLossOnALimitedModemAlertsUntilItsRepair(t *testing.T) {
 			config := Config{Seats: c.seats, Seed: 130 + uint64(i), StateLimits: c.stated}
 			run := lossyRun(config, access.Modem{Rate: c.rate, Burst: c.saved}, access.Fault{Loss: c.loss, Back: c.back}, (c.minutes+5)*time.Minute)
 			tally(run, c.minutes*time.Minute)
-			found, _, repaired := tally(run, 5*time.Minute), tally(run, Grace), tally(run, 5*time.Minute)
+			found, _, repaired := tally(run, 5*time.Minute), tally(run, settling), tally(run, 5*time.Minute)
 			if found[Healthy] > 0 || 10*found[Blind] > found[Alert] || repaired[Alert] > 0 {
 				t.Errorf("%+v: the verdicts that are healthy, blind and alerting are %v, and %v after the repair", c, found, repaired)
 			}
@@ -102,7 +102,7 @@ func TestAChanceLossDoesNotReviveTheAlertOfARepairedLine(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(170); seed < 176; seed++ {
 		run := lossyRun(Config{Seats: 3, Seed: seed, StateLimits: true}, access.Modem{Rate: 1, Burst: 5}, access.Fault{Loss: 0.3}, 75*time.Minute)
-		found, _, repaired := tally(run, 75*time.Minute), tally(run, Grace), tally(run, 15*time.Minute)
+		found, _, repaired := tally(run, 75*time.Minute), tally(run, settling), tally(run, 15*time.Minute)
 		if found[Alert] == 0 || repaired[Alert] > 0 {
 			t.Errorf("seed %d: %d alerts during the loss, and %d after its repair", seed, found[Alert], repaired[Alert])
 		}

@@ -69,7 +69,7 @@ func TestTheAlertsOfAModemThatIsSwappedForAStricterOneEnd(t *testing.T) {
 			lines[i].Modem = access.Modems[i%len(access.Modems)]
 		}
 		for _, verdict := range run.Next() {
-			if verdict == Alert && run.Now > trained+Grace {
+			if verdict == Alert && run.Now > trained+settling {
 				alerts[(run.Now-trained)/time.Hour]++
 			}
 		}

@@ -55,10 +55,11 @@ func Plant(lines []access.Line, seed uint64, share float64, from, within, lasts 
 	}
 }
 
-// Grace is for how long after a repair an alert is not counted as false. Lingers has those times.
-const Grace = 2 * time.Minute
+// settling is how long a committee takes to find a dead line, and slow down on it.
+const settling = 2 * time.Minute
 
 // A Score judges the windows of a run, simulated or real, against what its lines did.
+// An alert is false unless its window overlaps the line's fault.
 type Score struct {
 	Lines []access.Line
 	// From is when counting begins.
@@ -95,7 +96,7 @@ func (s *Score) Add(closed, later time.Duration, verdicts []Verdict) {
 	for i, verdict := range verdicts {
 		l := &s.Lines[i]
 		f := l.Fault
-		faulty := closed > f.From && closed < f.Until+Grace && f.Until > 0
+		faulty := closed > f.From && closed-Window < f.Until && f.Until > 0
 		if !faulty && !l.Mute {
 			if s.Healthy++; verdict == Blind {
 				s.Blind++
@@ -173,7 +174,7 @@ func Well(l *access.Line) bool { return !l.Mute && l.Fault.Until == 0 }
 
 // LongDead chooses the lines that have not answered since well before counting began.
 func (s *Score) LongDead(l *access.Line) bool {
-	return l.Mute || l.Fault.Until > s.now && l.Fault.From+Grace < s.From && KindOf(l.Fault) == Dead
+	return l.Mute || l.Fault.Until > s.now && l.Fault.From+settling < s.From && KindOf(l.Fault) == Dead
 }
 
 func (s *Score) counts(l *access.Line, kind Kind, limit float64) bool {
