@@ -77,7 +77,7 @@ func TestOnlyAPingIsBlindToPorts(t *testing.T) {
 		a.Addresses, a.SharedIP = []string{"192.0.2.1:80", "192.0.2.1:81", "192.0.2.2:80", "192.0.2.3:80"}, []string{"L0", "L1"}
 		b := newBench(t, t.TempDir(), a)
 		for range 330 {
-			b.write("ping,line=L0 percent_packet_loss=0\nprobe,line=L1 success=1\nping,line=L2 percent_packet_loss=0\nprobe,line=L3 success=1")
+			b.write("ping,line=L0 percent_packet_loss=0\nprobe,line=L1 success=1,failed_due_to_regex=0\nping,line=L2 percent_packet_loss=0\nprobe,line=L3 success=1")
 			time.Sleep(time.Second)
 		}
 		b.stop()
@@ -87,19 +87,29 @@ func TestOnlyAPingIsBlindToPorts(t *testing.T) {
 	})
 }
 
-// The blackbox exporter's pings look like this if all its other metrics are dropped.
-func TestKnownIssueAPingThatIsOnlyCalledAProbeVouchesForASharedIP(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := assignment(0, names(0, 2))
-		a.Addresses, a.SharedIP = []string{"192.0.2.1:80", "192.0.2.1:81"}, []string{"L0"}
-		b := newBench(t, t.TempDir(), a)
-		for range 330 {
-			b.write("probe,line=L0,module=icmp success=1")
-			time.Sleep(time.Second)
-		}
-		b.stop()
-		knownbug.Shows(t, !slices.Contains(b.reports[len(b.reports)-1].NoData, 0), "L0 reads healthy by what may be L1's answers")
-	})
+// The blackbox exporter's pings look like any other probe if all its other metrics are dropped.
+func TestOnlyAProbeThatIsKnownToConnectVouchesForASharedIP(t *testing.T) {
+	t.Parallel()
+	for row, blind := range map[string]bool{
+		"probe,line=L0 success=1":                      true,
+		"probe,line=L0,module=icmp success=1":          true,
+		"probe,line=L0 success=1,http_status_code=200": false,
+		"tcp_probe,line=L0 success=1":                  false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a := assignment(0, names(0, 2))
+			a.Addresses, a.SharedIP = []string{"192.0.2.1:80", "192.0.2.1:81"}, []string{"L0"}
+			b := newBench(t, t.TempDir(), a)
+			for range 330 {
+				b.write("%s", row)
+				time.Sleep(time.Second)
+			}
+			b.stop()
+			if last := b.reports[len(b.reports)-1]; slices.Contains(last.NoData, 0) != blind {
+				t.Errorf("%s gives %+v", row, last)
+			}
+		})
+	}
 }
 
 // probeAll feeds probes of ten lines, of which the first few are silent.

@@ -89,6 +89,7 @@ type Detector struct {
 	scratch  scratch
 
 	index         []lineIndex      // by line
+	connected     map[string]bool  // the lines that a poller is known to probe at a port
 	total         int              // series
 	generation    int32            // grows whenever a stream's series may have changed; never 0
 	identity      *stream.Identity // the last that share made

@@ -258,6 +258,7 @@ func (d *Detector) locate(line int, st *Stream) Outcome {
 	id, tested := d.Metric(st.Metric)
 	if !tested {
 		if d.Ignores(st.Metric) {
+			d.noteIgnored(line, st.Metric)
 			return Ignored
 		}
 		return Crowded

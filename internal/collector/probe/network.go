@@ -17,8 +17,8 @@ const checkAfter, checkPatience = time.Second, 900 * time.Millisecond
 // watchEvery spaces out the looks at its link while nothing answers.
 const watchEvery = 100 * time.Millisecond
 
-// sourceEvery is how often it notes which of its own addresses the answers come to.
-const sourceEvery = 5 * time.Second
+// linkEvery is how often it notes which interface leads to the lines that answer.
+const linkEvery = 5 * time.Second
 
 // A collector that hears no line has lost its path once others have seen nine tenths of them well for outvotedFor, and for
 // outvotedProbes of its probes at a fixed rate. Most of a committee holds an honest member, which would have found a real outage by then.
@@ -29,9 +29,8 @@ type network struct {
 	worked         time.Duration // when it was last seen to
 	since          time.Duration // Probes that were sent before this say nothing about their lines.
 	down           bool
-	source         netip.Addr    // this machine's address on the way to a line that answered
-	sourceAt       time.Duration // when that was looked up
 	link           string        // the interface on which answers last came, perhaps in an earlier run
+	linkAt         time.Duration // when that was looked up
 	heard, watched time.Duration // when an answer last came, and the link was last looked at
 	outvoted       time.Duration // since when no line has answered while the cluster saw them well, or never
 	pathLost       bool          // that has lasted, so its losses say nothing until a line answers
@@ -42,19 +41,20 @@ type network struct {
 func (p *Prober) networkAnswered(from netip.AddrPort) {
 	p.networkWorked()
 	n := &p.network
-	if n.outvoted, n.pathLost, n.heard = never, false, p.now; p.now-n.sourceAt >= sourceEvery {
-		n.sourceAt = p.now
-		p.noteSource(p.Transport.Source(from))
+	n.outvoted, n.pathLost, n.heard = never, false, p.now
+	if p.now-n.linkAt >= linkEvery {
+		n.linkAt = p.now
+		p.noteLink(p.Transport.Interface(from.Addr()))
 	}
 }
 
-func (p *Prober) noteSource(source netip.Addr) {
-	n := &p.network
-	if !source.IsValid() || source == n.source {
+func (p *Prober) noteLink(link string) {
+	if link == "" || link == p.network.link {
 		return
 	}
-	if n.source, n.link = source, p.Transport.Interface(source); p.KeepLink != nil {
-		p.KeepLink(n.link)
+	p.network.link = link
+	if p.KeepLink != nil {
+		p.KeepLink(link)
 	}
 }
 
@@ -79,11 +79,10 @@ func (p *Prober) linked(to netip.AddrPort, answeredOn string) bool {
 	if answeredOn != "" && !p.Transport.Linked(answeredOn) {
 		return false
 	}
-	source := p.Transport.Source(to)
-	if !source.IsValid() {
+	if !p.Transport.Source(to).IsValid() {
 		return answeredOn != ""
 	}
-	link := p.Transport.Interface(source)
+	link := p.Transport.Interface(to.Addr())
 	return link == "" || link == answeredOn || p.Transport.Linked(link) // With none to look at, the other check decides.
 }
 
@@ -149,7 +148,7 @@ func (p *Prober) lostItsPath() bool {
 	return n.pathLost
 }
 
-// interfaces gives a transport its Source, Interface and Linked methods.
+// interfaces gives a transport its Source and Linked methods, and on Linux its Interface.
 type interfaces struct{}
 
 func (interfaces) Source(to netip.AddrPort) netip.Addr {
@@ -160,19 +159,6 @@ func (interfaces) Source(to netip.AddrPort) netip.Addr {
 	}
 	defer route.Close()
 	return route.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
-}
-
-func (interfaces) Interface(source netip.Addr) string {
-	all, _ := net.Interfaces()
-	for _, link := range all {
-		addresses, _ := link.Addrs()
-		for _, address := range addresses {
-			if own, ok := address.(*net.IPNet); ok && own.IP.Equal(source.AsSlice()) {
-				return link.Name
-			}
-		}
-	}
-	return ""
 }
 
 func (interfaces) Linked(name string) bool {

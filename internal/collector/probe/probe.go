@@ -156,8 +156,8 @@ type Transport interface {
 	Forget(number uint64)
 	// Source returns this machine's address on the route to another, or the zero address if there is no route.
 	Source(to netip.AddrPort) netip.Addr
-	// Interface names the interface that has one of those, or returns "".
-	Interface(source netip.Addr) string
+	// Interface names the interface by which that route leaves, or returns "". The source address may be another's, such as the loopback's.
+	Interface(to netip.Addr) string
 	// Linked reports whether an interface exists, and has a link.
 	Linked(name string) bool
 	Close()
@@ -214,7 +214,7 @@ func New(config Config) (p *Prober, err error) {
 	}
 	return &Prober{
 		Config: config, fast: rate.NewLimiter(mostFast, 2*roundProbes), warning: rate.Sometimes{Interval: time.Minute},
-		network: network{link: config.Link, worked: longAgo, heard: longAgo, watched: longAgo, sourceAt: longAgo, outvoted: never},
+		network: network{link: config.Link, worked: longAgo, heard: longAgo, watched: longAgo, linkAt: longAgo, outvoted: never},
 	}, nil
 }
 
