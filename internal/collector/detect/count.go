@@ -74,7 +74,7 @@ type wager struct {
 	// single says that each sample is one probe, so an alert ends at a hint of a repair. Fewer than brief answers in a row are no hint.
 	single bool
 	brief  uint16
-	// excused says that the sample's loss would prove no fault. Its answer then proves no repair, or answers alone would add up.
+	// excused says that the sample's loss proves no fault. It still counts against a repair, or answers alone would add up to one.
 	excused bool
 }
 
@@ -143,7 +143,7 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss float32) {
 	after, doubted := c.state(), c.Lull.Doubt
 	c.Lull.follow(c, bad, w)
-	if repaired := doubted && c.Lull.Owed == 0; repaired && w.single {
+	if settled := doubted && !c.Lull.Doubt; settled && w.single {
 		c.fade()
 	}
 	c.follow(bad)

@@ -73,14 +73,14 @@ func (l *lull) needed() float32 {
 
 // weigh returns a sample's evidence that the fault goes on.
 func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
-	if w.excused {
-		return 0
-	}
 	if inBurst {
 		return bad * w.bursty[bursting].bad
 	}
-	onset := 1 / max(float64(l.Pause), 2)
-	return bad*betOn(onset, w.null[calm]).bad + (1-bad)*math.Log1p(-onset)
+	onset, healthy := 1/max(float64(l.Pause), 2), w.null[calm]
+	if w.excused {
+		healthy = defaultAllowed
+	}
+	return bad*betOn(onset, healthy).bad + (1-bad)*math.Log1p(-onset)
 }
 
 // endBurst takes a run of bad samples. A link that was down for many polls hides no such outage between two of them, so it is believed until its third.
