@@ -88,6 +88,7 @@ func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config)
 	})
 	s.windows, s.reasons = s.newWindows(windows), reason.New(s.mesh, s.ingest.AskWhy)
 	s.ingest.Isolated, s.ingest.Strands, s.ingest.Uptime, s.ingest.Reasons = s.windows.Isolated, s.strands, s.quorumUptime, s.reasons
+	s.ingest.Complete = s.windows.Complete
 	reports.VerdictsCall.Serve(s.mesh, s.reports.Verdicts)
 	healthCall.Serve(s.mesh, s.health)
 	turnoutCall.Serve(s.mesh, atOnce(s.turnout))
@@ -98,7 +99,7 @@ func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config)
 	s.wireCensus()
 	s.chores = append(s.chores, s.windows.Run, s.sweep, s.askIfRemoved, s.watchCredentials, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushFacts(ctx, s.store) })
-	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushStalls(ctx, s.windows.Stalled) })
+	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushStalls(ctx, s.windows.Stalled) }, s.ingest.PushComplete)
 }
 
 // newWindows completes a config that has only what a leader needs.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/memory"
-	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -76,10 +75,7 @@ func (c *Collector) voidOldAddresses(next lineTable) {
 		return
 	}
 	before, leases, now, void := c.lineTable.addresses(), next.leases(), c.now(), map[string]retraction{}
-	unheardSince := now
-	if outage := c.uplink.Outage(); now.Sub(outage.To) < uplink.LongestFetch && outage.From.Before(now) {
-		unheardSince = outage.From
-	}
+	unheardSince := c.uplink.UnheardSince(now)
 	for line, address := range next.addresses() {
 		if was, kept := c.lineTable.index[next.lines[line]]; !kept || address == "" || address == before[was] {
 			continue

@@ -65,16 +65,17 @@ func TestALineThatMovesInAShortOrBrokenStallDoesNotAlert(t *testing.T) {
 				}
 				c.put(edit)
 				time.Sleep(2 * time.Minute)
-				if alerts := c.alertsIn(8, "late/addendum"); alerts["line-3"] > 0 || alerts["line-4"] < 8 {
+				if alerts := c.alertsIn(8, "late/addendum"); alerts["line-3"] > 0 || alerts["line-4"] < 6 {
 					c.t.Errorf("the alerts are %v", alerts)
 				}
+				c.wantStories(8, map[string]string{"line-3": `\?+\.+`, "line-4": `[?A]+A`})
 			})
 		})
 	}
 }
 
-// No break has the 5 s that an operator is allowed for the address. Yet each commit frees the older silences.
-func TestKnownIssueAMoveAlertsInASeriesOfShortStalls(t *testing.T) {
+// No break has the 5 s that an operator is allowed for the address.
+func TestALineThatMovesInASeriesOfShortStallsDoesNotAlert(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		edit := network.lease(2, "line-3")
 		for range 4 {
@@ -83,25 +84,36 @@ func TestKnownIssueAMoveAlertsInASeriesOfShortStalls(t *testing.T) {
 		}
 		c.put(edit)
 		time.Sleep(2 * time.Minute)
-		alerts := c.alertsIn(10, "late/addendum")["line-3"]
-		knownbug.Shows(c.t, alerts > 0, "a healthy line alerts in %d windows", alerts)
-	})
-}
-
-func TestKnownIssueAShortStallOfDisksDelaysANewSilencesAlert(t *testing.T) {
-	onLeases(t, 0, func(c *carrier, network *leasing) {
-		network.addresses.Delete("line-4")
-		c.slowDisks(time.Hour, 9*time.Second)
-		time.Sleep(time.Minute)
-		if alerts := c.alertsIn(4); alerts["line-4"] != 4 {
+		if alerts := c.alertsIn(10, "late/addendum"); len(alerts) > 0 {
 			c.t.Errorf("the alerts are %v", alerts)
 		}
-		got := c.summary(c.window + 1)
-		knownbug.Shows(c.t, got.LatencyMS > 3000, "the stall ends before the close, and the set takes %d ms", got.LatencyMS)
 	})
 }
 
-// The empty commit that watches for a stall is still being synced at the close.
+func TestANewSilenceInAShortStallBlindsOnlyItsLineAndHoldsUpNoSet(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		network.addresses.Delete("line-4")
+		network.weak.Store("line-5", true)
+		c.slowDisks(time.Hour, 9*time.Second)
+		time.Sleep(time.Minute)
+		if got := c.summary(c.window + 1); got.LatencyMS > 1000 || got.BlindLines != 1 {
+			c.t.Errorf("the stall ends before the close, and the window is %+v", got)
+		}
+		c.wantStories(4, map[string]string{"line-4": `\?AAA`, "line-5": `AAAA`, "line-6": `\.+`})
+	})
+}
+
+func TestSlowDisksHideADeadLineForAMinuteAtMost(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		network.addresses.Delete("line-4")
+		c.slowDisks(3500*time.Millisecond, 100*time.Second)
+		time.Sleep(time.Minute)
+		c.wantStories(10, map[string]string{"line-4": `\?{0,6}A+`})
+	})
+}
+
+// A window takes two commits and a sync of what was applied, for which syncs of 4.5 s are too slow already, with or without probes.
+// At exactly 5 s the last falls into the next window's first, unless the commit that proves the addresses complete comes between.
 func TestKnownIssueSyncsOfFiveSecondsDeferProbedWindows(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		network.addresses.Delete("line-4")
@@ -118,7 +130,7 @@ func TestKnownIssueSyncsOfFiveSecondsDeferProbedWindows(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAMoveAlertsOnceIfDisksThatWereSlowStall(t *testing.T) {
+func TestALineThatMovesAsSlowDisksStallDoesNotAlert(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		c.slowDisks(1200*time.Millisecond, 20*time.Second)
 		edit := network.lease(2, "line-3")
@@ -126,11 +138,9 @@ func TestKnownIssueAMoveAlertsOnceIfDisksThatWereSlowStall(t *testing.T) {
 		c.slowDisks(time.Hour, 40*time.Second)
 		c.put(edit)
 		time.Sleep(2 * time.Minute)
-		alerts := c.alertsIn(10, "late/addendum")["line-3"]
-		if alerts > 1 {
-			c.t.Errorf("it alerts in %d windows", alerts)
+		if alerts := c.alertsIn(10, "late/addendum"); len(alerts) > 0 {
+			c.t.Errorf("the alerts are %v", alerts)
 		}
-		knownbug.Shows(c.t, alerts > 0, "it alerts in the stall's first window")
 	})
 }
 

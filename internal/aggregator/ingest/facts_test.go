@@ -21,7 +21,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -229,21 +228,4 @@ func readdress(t *testing.T, ping wire.Kind) (sent, allocated int64) {
 		sent, allocated = sent/members, int64(after.TotalAlloc-before.TotalAlloc)/members
 	})
 	return sent, allocated
-}
-
-// If its other two links have just gone silent, the collector reports the old address as dead on this one.
-func TestKnownIssueASpareLinkIsLateWithANewAddress(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		replica := statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(30, 3, 3, placement.Key{})), window)
-		in := New(Config{Reports: reports.New(replica.Head, time.Now), Head: replica.Head, Now: time.Now, Ready: func() bool { return true }})
-		go in.PushFacts(t.Context(), replica.Store)
-		spare, start := newHearer(t, in, 0), replica.Head().Revision
-		must.Get(spare.conn.Write(wire.Frame(wire.KindSparePing, nil)))
-		time.Sleep(2 * wire.StatusDelay)
-		spare.expect(t, start, start)
-		replica.Must(t, statetest.Readdress(5, "192.0.2.7"))
-		time.Sleep(2 * time.Second)
-		knownbug.Shows(t, len(spare.heard) == 0, "the link has carried nothing in 2 s")
-	})
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Isolated func() bool
 	// Uptime, if set, returns for how long the cluster has had a majority, or 0 while it has no leader.
 	Uptime func() time.Duration
+	// Complete, if set, returns what wire.KindComplete should say of a head, if anything.
+	Complete func(*state.Head) (time.Time, bool)
 	// Lead, if set, returns what wire.KindLead should say, or 0.
 	Lead func() time.Duration
 	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.

@@ -21,13 +21,19 @@ func (in *Server) PushStalls(ctx context.Context, stalled func() time.Time) {
 	}
 }
 
-// pushToAll leaves out the spare links. It never blocks.
+// pushToAll never blocks.
 func (in *Server) pushToAll(frame []byte) {
+	go sendEach(in.busyLinks(), func(l *link) { l.send(frame) })
+}
+
+// busyLinks returns all but the spare ones.
+func (in *Server) busyLinks() (links []*link) {
 	in.directory.mu.Lock()
 	defer in.directory.mu.Unlock()
 	for _, l := range in.directory.links {
 		if !l.spare.Load() {
-			go l.send(frame)
+			links = append(links, l)
 		}
 	}
+	return links
 }

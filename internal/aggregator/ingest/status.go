@@ -105,6 +105,9 @@ func (l *link) writeStatus(prefaced bool) {
 	var resumed []byte
 	if prefaced {
 		resumed = append(l.resumed(), l.lead()...)
+		if until, known := l.complete(head); known {
+			resumed = append(resumed, l.completeFrame(head, until)...)
+		}
 	}
 	before, after := slices.Concat(l.welcome(head), resumed), slices.Concat(frames, l.question(head, l.facts.revision))
 	const worthItsOwnWrite = 4 << 10 // Thousands of links would otherwise hold a copy each.

@@ -145,7 +145,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 		}
 	}
 	all.proposeLateLists(head)
-	all.tryLog(head, now)
+	pause = min(pause, all.tryLog(head, now))
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
 		pause = min(pause, 10*tallyTick)
 	}

@@ -228,7 +228,7 @@ func offer[T any](queue chan<- T, item T) {
 func (n *Node) send(head *state.Head, to uint64, note note) {
 	leader, term := n.Leader()
 	if leader == n.self {
-		note.Leads, note.Stalled = term, n.progress.stall()
+		note.Leads, note.Stalled, note.Complete = term, n.progress.stall(), n.progress.complete()
 	}
 	n.mu.Lock()
 	note.Decided, note.Epoch, note.Started = head.Decided(), head.EpochFor(math.MaxInt64).Number, n.started

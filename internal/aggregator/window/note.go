@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // note is all that aggregators tell each other about windows. Any note may be lost.
@@ -33,6 +34,8 @@ type note struct {
 	Stalled time.Time
 	// Silences goes with the heartbeats between replicas.
 	Silences *silences
+	// Complete is a leader's word on the addresses. Its revision is that of the whole state.
+	Complete wire.Complete
 	Delivery *delivery
 	Request  *request
 }

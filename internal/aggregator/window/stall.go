@@ -4,28 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // While most voters' disks stall, the leader stays and so do the collectors' links. Yet no edit can be made, just as in
 // an outage. So the leader times its proposals, and its notes say when they have made no progress for an Outage.
-
-// stallNotice is how long collectors may take to hear that a proposal is stuck: an Outage, and a second each for a step, a heartbeat and a push.
-const stallNotice = Outage + 3*time.Second
-
-// tryLog makes an empty commit ahead of a close, so that collectors hear of a stall before they report. Shorter windows' own commits do that.
-// Long windows get one every wire.Cutoff, since collectors tell a stall from a slow commit by the age of the last.
-func (all *tallies) tryLog(head *state.Head, now time.Time) {
-	next := head.Schedule.Close(head.Schedule.LastClosed(now) + 1)
-	next = next.Add(-(next.Sub(now) - 1).Truncate(wire.Cutoff))
-	if head.Facts.Empty() || head.Schedule.Window <= stallNotice || all.trials.busy || all.tried.Equal(next) || next.Sub(now) > stallNotice {
-		return
-	}
-	if all.tried = next; all.progress.spare() {
-		all.commit(&all.trials, []state.Command{new(state.Noop)}, func(bool) {})
-	}
-}
 
 // progress is safe for concurrent use.
 type progress struct {
@@ -41,11 +24,15 @@ type progress struct {
 	committed time.Time
 	// told is the leader's word on a stall, which came at toldAt.
 	told, toldAt time.Time
+	// stalledUntil is when the last commit ended that took an Outage or more.
+	stalledUntil time.Time
+	// proved is the leader's word on the addresses, and applied an earlier one whose revision this node has had.
+	proved, applied wire.Complete
 }
 
 // Proposing must be told of each proposal to the log, and of its outcome.
 func (n *Node) Proposing() (ended func(error)) {
-	p, began := &n.progress, time.Now()
+	p, began, proposed := &n.progress, time.Now(), n.Clock.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.waiting++; p.waiting == 1 {
@@ -59,6 +46,7 @@ func (n *Node) Proposing() (ended func(error)) {
 		defer p.mu.Unlock()
 		if p.waiting--; err == nil {
 			p.took = time.Since(began)
+			n.proveLocked(proposed, max(p.took, time.Since(p.stuckAt)))
 			p.stuckAt, p.waited, p.committed = time.Now(), 0, n.Clock.Now()
 		}
 	}
@@ -68,7 +56,7 @@ func (n *Node) Proposing() (ended func(error)) {
 func (p *progress) spare() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.waiting == 0 && p.took < time.Second
+	return p.waiting == 0 && p.took < trialLead
 }
 
 // wait takes the length of a sleep that has just ended.
@@ -93,8 +81,16 @@ func (n *Node) hearStall(from uint64, note note) {
 	p := &n.progress
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.told, p.toldAt = note.Stalled, time.Now(); from != n.self && note.Stalled.IsZero() {
+	p.told, p.toldAt = note.Stalled, time.Now()
+	if from == n.self {
+		return
+	}
+	if note.Stalled.IsZero() {
 		p.committed = n.Clock.Now().Add(-Outage)
+	}
+	if !note.Complete.Until.IsZero() {
+		head, _ := n.Store.Watch()
+		p.hearLocked(head, note.Complete)
 	}
 }
 

@@ -57,33 +57,41 @@ func (p *pending) silences() []silence {
 func (p *pending) mayBlameOldAddress() bool { return (p.inherited || p.aged) && !p.silenced.IsZero() }
 
 // retractReaddressed leaves no verdict to the lines whose silences a new address explains.
-// It does not explain one that began well before the line can have moved, until the new lease.
 func (p *pending) retractReaddressed(a *wire.Assignment) {
 	silences := p.silences()
 	if p.blamed = nil; len(silences) == 0 {
 		return
 	}
-	duty, start := a.For(p.window), a.Schedule().Start(p.window).UnixMilli()
+	moved := readdressed(a, p.window)
+	p.rewrite(func(report *wire.Report) {
+		for _, s := range slices.Backward(silences) {
+			if moved(s) {
+				retract(report, s.Position)
+			}
+		}
+	})
+}
+
+// readdressed returns a test of whether a new address explains a silence in some window.
+// It does not explain one that began well before the line can have moved, until the new lease.
+func readdressed(a *wire.Assignment, window int64) func(silence) bool {
+	duty, start := a.For(window), a.Schedule().Start(window).UnixMilli()
 	positions := map[uint32][]int{} // Two names can have one checksum.
 	for i := range duty.Addresses {
 		name := checksum(duty.Lines[i])
 		positions[name] = append(positions[name], i)
 	}
-	p.rewrite(func(report *wire.Report) {
-		for _, s := range slices.Backward(silences) {
-			now := positions[s.Name]
-			if now == nil || slices.ContainsFunc(now, func(i int) bool { return checksum(duty.Addresses[i]) == s.Address }) {
-				continue
-			}
-			var leased int64
-			if now[0] < len(duty.AddressesSinceMS) {
-				leased = duty.AddressesSinceMS[now[0]]
-			}
-			if s.BeganMS >= max(s.HeardMS, leased)-(addressDelay+lingering).Milliseconds() || leased != 0 && start >= leased {
-				retract(report, s.Position)
-			}
+	return func(s silence) bool {
+		now := positions[s.Name]
+		if now == nil || slices.ContainsFunc(now, func(i int) bool { return checksum(duty.Addresses[i]) == s.Address }) {
+			return false
 		}
-	})
+		var leased int64
+		if now[0] < len(duty.AddressesSinceMS) {
+			leased = duty.AddressesSinceMS[now[0]]
+		}
+		return s.BeganMS >= max(s.HeardMS, leased)-(addressDelay+lingering).Milliseconds() || leased != 0 && start >= leased
+	}
 }
 
 // lostAddresses returns the lines whose old addresses may have gone to strangers, and from when on. If that is not known, it is long ago.

@@ -52,10 +52,10 @@ func (u *Uplink) deliver(p *pending) {
 	}
 	for l := range u.links {
 		if l == first || p.window <= l.requested {
-			p.sendOn(l)
+			u.sendOn(l, p)
 		}
 	}
-	p.copyOn(u.second())
+	u.copyOn(u.second(), p)
 	answers, received := first.answers, u.received.Load()
 	time.AfterFunc(overdue+u.slack(), func() {
 		u.mu.Lock()
@@ -65,7 +65,7 @@ func (u *Uplink) deliver(p *pending) {
 		}
 		u.lookFurther(received)
 		for l := range u.links {
-			if awaiting := l.awaiting; p.sendOn(l) && !awaiting {
+			if awaiting := l.awaiting; u.sendOn(l, p) && !awaiting {
 				_ = l.conn.SetReadDeadline(time.Now().Add(l.patience - u.slack())) // It fails only if the next read will.
 			}
 		}
@@ -73,24 +73,24 @@ func (u *Uplink) deliver(p *pending) {
 }
 
 // sendOn reports whether it sent the report, which it does once on each link.
-func (p *pending) sendOn(l *link) bool {
+func (u *Uplink) sendOn(l *link, p *pending) bool {
 	if p.held || slices.Contains(p.sent, l) {
 		return false
 	}
 	p.sent = append(slices.DeleteFunc(p.sent, func(old *link) bool { return old.route.link != old }), l)
-	l.send(p.frame)
+	l.send(u.outgoingLocked(p))
 	return true
 }
 
 // copyOn sends a copy on a link, if there is one and it has not carried the report. A copy
 // gets no answer, so it is the pings that show whether the link works. One that is due goes
 // in the same packet: waking both ends for it would cost more than the copy does.
-func (p *pending) copyOn(l *link) {
+func (u *Uplink) copyOn(l *link, p *pending) {
 	if l == nil || p.held || l == p.copied || slices.Contains(p.sent, l) {
 		return
 	}
 	p.copied, l.copied = l, time.Now()
-	if frame := wire.Frame(wire.KindCopy, p.frame[wire.HeaderSize:]); time.Since(l.written) < wire.PingInterval {
+	if frame := wire.Frame(wire.KindCopy, u.outgoingLocked(p)[wire.HeaderSize:]); time.Since(l.written) < wire.PingInterval {
 		l.enqueue(frame)
 	} else {
 		l.send(append(frame, sparePingFrame...))
@@ -120,7 +120,7 @@ func (u *Uplink) live(yield func(*pending) bool) {
 func (u *Uplink) onRequest(l *link, window int64) {
 	l.requested = max(l.requested, window)
 	if p := u.find(window); p != nil {
-		p.sendOn(l)
+		u.sendOn(l, p)
 	}
 }
 
@@ -132,7 +132,7 @@ func (u *Uplink) onPull(l *link, window int64) {
 		l.pulled = window
 		return
 	} else if p != nil {
-		body = p.frame[wire.HeaderSize:]
+		body = u.outgoingLocked(p)[wire.HeaderSize:]
 	}
 	l.enqueue(wire.Frame(wire.KindPulled, body))
 }
@@ -142,7 +142,7 @@ func (u *Uplink) resend(l *link) {
 	for _, window := range l.refused {
 		if p := u.find(window); p != nil {
 			p.sent = slices.DeleteFunc(p.sent, func(sent *link) bool { return sent == l })
-			p.sendOn(l)
+			u.sendOn(l, p)
 		}
 	}
 	l.refused = nil
@@ -152,8 +152,8 @@ func (u *Uplink) resend(l *link) {
 func (u *Uplink) promote() {
 	if first := u.preferred(); first != nil {
 		for p := range u.live {
-			p.sendOn(first)
-			p.copyOn(u.second())
+			u.sendOn(first, p)
+			u.copyOn(u.second(), p)
 		}
 	}
 }

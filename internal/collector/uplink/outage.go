@@ -12,15 +12,16 @@ import (
 // No address can be put while most voters are down, so a line that gets a new one then looks dead, and one whose address a stranger
 // gets looks well. A report cannot be taken back. So one that rests on probes is held for a moment after the outage, in which the collector can correct it.
 // A collector that has had no link has missed new addresses too, and holds such a report until it has fetched them.
+// Anything shorter than an outage holds no report: see complete.go.
 
 const (
 	// addressDelay is the 5 s that an operator has to put an address, and the 2 s in which collectors hear of it.
 	// It is under wire.Cutoff, so a report that is held on a window after the outage still counts.
-	addressDelay = 7 * time.Second
+	addressDelay = wire.AddressLag + 2*time.Second
 	// lingering is for how long an aggregator may go on answering after an outage has begun.
 	lingering = 3 * time.Second
-	// LongestFetch is for how long reports wait for the assignment, which a large fleet fetches all at once.
-	LongestFetch = 20 * time.Second
+	// longestFetch is for how long reports wait for the assignment, which a large fleet fetches all at once.
+	longestFetch = 20 * time.Second
 	// quickFetch is for how long even a report that is about to be too late waits for it, as if the link had come that much later.
 	quickFetch = time.Second
 	// longStall is how old the last commit must be for a stall to count as an outage. A stranger's answers then pass no line that has been dead for 30 s.
@@ -42,8 +43,6 @@ type hold struct {
 	before   *wire.Assignment // the last from before the Outage, or nil
 	// ended is resumed, but for the short stalls that have prolonged the hold.
 	ended time.Time
-	// slow says that it follows only a short stall. Slow disks make one after another, so it holds few reports, and does not go on from the last.
-	slow bool
 }
 
 // Outage returns the last one, or the zero Outage.
@@ -118,9 +117,8 @@ func (u *Uplink) onStalled(body []byte) {
 	switch {
 	case h.resumed.Sub(committed) >= longStall:
 		h.ended = h.resumed
-	case u.hold == nil || u.hold.slow:
-		h.slow, u.hold = true, nil
-	case committed.Sub(h.ended) >= addressDelay: // The outage's addresses have had their time.
+	case u.hold == nil, committed.Sub(h.ended) >= addressDelay: // A short stall only prolongs an outage whose addresses have not had their time.
+		u.noteLagLocked()
 		return
 	}
 	u.beginHold(h, committed, h.resumed)
@@ -143,9 +141,6 @@ func (u *Uplink) beginHold(h *hold, from, now time.Time) {
 // holds needs u.mu.
 func (u *Uplink) holds(p *pending) bool {
 	h, recent := u.hold, u.outage.From.Add(-addressDelay-lingering)
-	if h != nil && h.slow {
-		return time.Since(h.relinked) < addressDelay && slices.ContainsFunc(p.silences(), func(s silence) bool { return s.BeganMS > recent.UnixMilli() })
-	}
 	if h == nil || !p.mayBlameOldAddress() && !p.silenced.After(recent) {
 		return false
 	}
@@ -182,6 +177,9 @@ func (u *Uplink) release(h *hold) {
 			p.retractAnswers(u.Assignment().Schedule(), lost())
 			u.spool.wake()
 		}
+		if !p.doubtFrom.IsZero() && p.doubtFrom.Before(h.resumed) { // The collector has corrected it for the outage's addresses.
+			p.doubtFrom = h.resumed
+		}
 		if p.held = false; slices.Contains(live, p) {
 			u.deliver(p)
 		}
@@ -196,7 +194,7 @@ func (u *Uplink) release(h *hold) {
 		return
 	}
 	if a := u.fetched(); a != nil {
-		h.fetched = h.fetched || a.Revision >= h.revision || time.Since(h.relinked) > LongestFetch
+		h.fetched = h.fetched || a.Revision >= h.revision || time.Since(h.relinked) > longestFetch
 	}
 	time.AfterFunc(holdStep, func() { u.release(h) })
 }

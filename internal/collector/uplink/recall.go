@@ -241,7 +241,7 @@ func (u *Uplink) keepAssignment(ctx context.Context) {
 
 func (u *Uplink) saveAssignment(written *savedAssignment) (err error) {
 	u.mu.Lock()
-	a, disowned, holding := u.fetched(), u.disowned, u.hold != nil && !u.hold.slow
+	a, disowned, holding := u.fetched(), u.disowned, u.hold != nil
 	u.mu.Unlock()
 	next := savedAssignment{Version: savedVersion, At: u.Now(), assignment: a}
 	next.Skew = next.At.Sub(time.Now().Round(0))

@@ -68,6 +68,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	case wire.KindLead:
 		ms, _ := binary.Varint(body)
 		u.clock.lead.Store(ms * int64(time.Millisecond))
+	case wire.KindComplete:
+		return u.onComplete(body)
 	case wire.KindStalled:
 		u.onStalled(body)
 	case wire.KindPull:
@@ -131,7 +133,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) (boo
 	u.forget(u.decided)
 	if u.resend(l); opened {
 		for p := range u.live {
-			p.sendOn(l)
+			u.sendOn(l, p)
 		}
 	}
 	if l == u.preferred() {

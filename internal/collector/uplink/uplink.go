@@ -111,6 +111,8 @@ type Uplink struct {
 	outage Outage
 	hold   *hold // or nil
 
+	addresses completeness
+
 	about         *wire.About // or nil; it is replaced when it changes
 	configID      string      // of the last metric config that came
 	metricConfigs chan string
@@ -129,6 +131,8 @@ type pending struct {
 	// silenced is when the newest silence or answers that it rests on began, and held says that no link may carry it yet: see outage.go.
 	silenced time.Time
 	held     bool
+	// doubtFrom, if set, is from when on the addresses were not known to be complete as it was made: see complete.go.
+	doubtFrom time.Time
 	// spoolAt is when it should be on the disk, and inherited says that it is from there.
 	spoolAt   time.Time
 	inherited bool
@@ -312,7 +316,7 @@ func (u *Uplink) submit(report *pending) {
 		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.
 		return outrun || p.window == report.window && p.epoch != report.epoch
 	})
-	report.held = u.holds(report)
+	report.held, report.doubtFrom = u.holds(report), u.doubtLocked(report.window)
 	at := len(u.pending)
 	for at > 0 && u.pending[at-1].window > report.window {
 		at--

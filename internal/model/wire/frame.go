@@ -32,6 +32,8 @@ import (
 //     KindPulled, which has the report's body, or none if there is no such report. One is asked at a time.
 //   - KindWhy, from the aggregator, is answered at once with a KindWhy or a KindGraph, or ignored.
 //
+// A collector that probes addresses gives no verdict on a silence that is newer than they are known to be: see [Complete].
+//
 // A collector keeps links to its first Owners aggregators. It sends each report on the
 // first, on any that requests it, and on all if the first does not acknowledge it.
 // It sends a KindCopy on the second, so that the report outlives it and the first together.

@@ -1,0 +1,66 @@
+package uplink
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+func TestASilenceThatIsNewerThanTheAddressesHasNoVerdict(t *testing.T) {
+	const window, second = 1000, time.Second
+	// The lines fell silent so long before the close.
+	lines, silent := []string{"new", "older", "old"}, []time.Duration{4 * second, 30 * second, 90 * second}
+	for name, c := range map[string]struct {
+		// These are how far behind the close the cluster's word is as the report is made, and as it is sent.
+		made, sent time.Duration
+		revision   uint64 // of the second word
+		moved      bool
+		blind      []uint32
+	}{
+		"a working cluster":                {made: 7 * second, sent: 7 * second},
+		"a short lag":                      {made: 15 * second, sent: 15 * second, blind: []uint32{0}},
+		"a long lag":                       {made: 50 * second, sent: 50 * second, blind: []uint32{0, 1}},
+		"a lag without end":                {made: time.Hour, sent: time.Hour, blind: []uint32{0, 1}},
+		"the word has caught up":           {made: 50 * second, sent: second},
+		"the collector lacks its revision": {made: 15 * second, sent: second, revision: 9, blind: []uint32{0}},
+		"and the lines had moved":          {made: 15 * second, sent: second, moved: true, blind: []uint32{0}},
+	} {
+		u, a := New(Config{}), &wire.Assignment{Revision: 5, WindowMS: 10_000}
+		a.Duty = wire.Duty{Epoch: 1, Lines: lines, Addresses: []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"}}
+		u.assignment.Store(a)
+		closed, began := a.Schedule().Close(window), map[string]time.Time{}
+		for i, line := range lines {
+			began[line] = closed.Add(-silent[i])
+		}
+		tell := func(lag time.Duration, revision uint64) {
+			must.Do(u.onComplete(wire.Complete{Until: closed.Add(-lag), Revision: revision}.Frame()[wire.HeaderSize:]))
+		}
+		tell(c.made, 5)
+		report := fdr.Report{Lines: []uint32{0, 1, 2}, P: []fdr.P{fdr.Strong, fdr.Strong, fdr.Strong}}
+		u.SendSilences(wire.Report{Epoch: 1, Window: window, Report: report}, Silences{Newest: began["new"], Began: began})
+		tell(c.sent, c.revision)
+		if c.moved {
+			a.Addresses = []string{"192.0.2.11", "192.0.2.12", "192.0.2.13"}
+		}
+		var sent fdr.Report
+		_, _, findings, err := wire.SplitReport(u.outgoingLocked(u.find(window))[wire.HeaderSize:])
+		must.Do(err)
+		must.Do(findings.Decode(&sent, math.MaxInt32))
+		if !slices.Equal(sent.NoData, c.blind) || len(sent.Lines)+len(sent.NoData) != len(lines) {
+			t.Errorf("%s: sent %+v", name, sent)
+		}
+	}
+}
+
+func TestAMalformedWordOnAddressesEndsTheLink(t *testing.T) {
+	for _, body := range [][]byte{nil, {2}, {0x80}, {2, 0x80}, slices.Repeat([]byte{0xff}, 20)} {
+		if New(Config{}).onComplete(body) == nil {
+			t.Errorf("%x is taken", body)
+		}
+	}
+}
