@@ -200,7 +200,7 @@ func leaseInAnOutage(t *testing.T, mergers int, begin func(*carrier) func(), len
 		time.Sleep(2 * time.Minute) // The backlog is in by then.
 
 		windows := int64(length/c.Schedule.Window) + 6
-		alerts := c.alertsIn(windows)
+		alerts := c.alertsIn(windows, "late/addendum")
 		if alerts[moved] > 0 || alerts[wasDead] < windows || min(alerts[dies], alerts[weak]) < windows-1 {
 			c.t.Errorf("in %d windows, the alerts are %v", windows, alerts)
 		}

@@ -62,8 +62,8 @@ func (a Address) String() string {
 // Since is when a line got its address, in Unix milliseconds. Zero is unknown.
 type Since int64
 
-// earliestSince is when Unix seconds got their tenth digit. A smaller number is more likely an age, or a date with no marks.
-const earliestSince = 1e9
+// earliestSince is in 1998. A smaller number of Unix seconds is more likely an age, or a date with no marks.
+const earliestSince = 9e8
 
 // ParseSince reads a time with its zone, or Unix time. Empty text is unknown.
 func ParseSince(text string, now time.Time) (Since, error) {
