@@ -21,6 +21,8 @@ const (
 	// Congestion may lose lightLoss of the probes for some seconds, but seldom from one poll to another that is slowPoll later.
 	lightLoss = 0.1
 	slowPoll  = 30 * time.Second
+	// recurringEvidence is more than two lost polls give, and as much as three within about fifteen.
+	recurringEvidence = 6.2
 	// A poll that lost heavyLoss of its probes is as bad as one that lost them all.
 	heavyLoss = 0.3
 	// Past grossLoss, its size counts too. That is the default tolerance of a loss ratio.
@@ -110,6 +112,15 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 		s.BurstEnd = s.Reader.LastTime - int64(c.Clean)*int64(s.Reader.Interval)
 	}
 	return p
+}
+
+// lossRecurs reports whether slow polls have lost probes too often of late to call their line healthy. An alert may be an hour off.
+// A plain outage keeps its own p-value, and leaves no doubt.
+func (s *series) lossRecurs(m *metric) bool {
+	c := &s.Counts[limit]
+	slowProbes := m.liveness == proves && s.Reader.Interval >= float32(slowPoll)
+	plainOutage := c.Run >= partialAfter || c.Lull.Alerted && c.Lull.Pauses == 0
+	return slowProbes && c.Steady >= recurringEvidence && !plainOutage
 }
 
 // An episode is the mean of the values that have counted against a limit, over about the last episodeMemory. For a probe, all count.

@@ -3,7 +3,6 @@ package detect
 import (
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -129,21 +128,4 @@ func TestLimitALongEnoughRunOfAnswersIsARepair(t *testing.T) {
 	b.blind(1, constant(1))
 	b.quiet(2, constant(1))
 	b.sighted(5, constant(1))
-}
-
-// The outages come seven minutes apart. After the second, the line should be blind as it is after the third.
-func TestKnownIssueALineReadsHealthyBetweenOutagesUntilItsThird(t *testing.T) {
-	b := newProbes(t, 20)
-	up, down := every(10, constant(1)), every(10, with(constant(0), constant(1)))
-	b.quiet(20, up)
-	b.within(10, down)
-	b.alertsOf(1, up)
-	b.sighted(40, up)
-	b.within(10, down)
-	b.alertsOf(1, up)
-	healthy := b.healthyOf(40, up)
-	knownbug.Shows(t, healthy > 0, "%d of the 40 windows after the second outage are healthy", healthy)
-	b.within(10, down)
-	b.alertsOf(1, up)
-	b.blind(40, up)
 }

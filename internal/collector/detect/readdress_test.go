@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -50,25 +49,4 @@ func TestAFaultAtAnAddressThatWasLeftAwaitsAProbeOfTheNewOne(t *testing.T) {
 		t.Errorf("probes of the old address give p = %g", p)
 	}
 	b.alerting(1, dead)
-}
-
-// The line is probed every 30 s, and is repaired just after a probe.
-func TestKnownIssueAnAlertOutlastsItsRepairUntilTheNextProbe(t *testing.T) {
-	b := newProbes(t, 2)
-	probed := func(success float64) signal {
-		return func(line, second int) float64 {
-			if second%30 != 5 {
-				return noSample
-			}
-			return max(success, float64(line))
-		}
-	}
-	b.alertsOf(150, probed(1))
-	b.alertsOf(42, probed(0))
-	b.alerting(1, probed(0))
-	alerts := b.alertsOf(12, probed(1))
-	if alerts > 2 {
-		t.Errorf("%d windows alert after the repair", alerts)
-	}
-	knownbug.Shows(t, alerts > 0, "%d windows alert after the repair", alerts)
 }

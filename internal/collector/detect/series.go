@@ -201,7 +201,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {
 				p = s.countPolls(m, badness, total, trains)
-				unsure = unsure || s.excusedUnsurely(m)
+				unsure = unsure || s.excusedUnsurely(m) || s.lossRecurs(m)
 			} else {
 				p, unsure = s.testProbes(m, badness, samples, at)
 			}
