@@ -143,7 +143,7 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 func (c *count) weigh(bad float64, w *wager, silence float64) (outage, loss float32) {
 	after, doubted := c.state(), c.Lull.Doubt
 	c.Lull.follow(c, bad, w)
-	if settled := doubted && !c.Lull.Doubt; settled && w.single {
+	if doubted && w.single && c.Lull.endedInRepair() {
 		c.fade()
 	}
 	c.follow(bad)

@@ -63,6 +63,9 @@ func (l *lull) follow(c *count, bad float64, w *wager) {
 // One chance loss after many answers does not undo that, though the fault's own evidence may still be strong.
 func (l *lull) hintsAtRepair() bool { return l.Doubt && l.needed()-l.Owed > hintEvidence }
 
+// endedInRepair reports whether a doubt is over with most of its evidence given. That of a young fault may just run out.
+func (l *lull) endedInRepair() bool { return !l.Doubt && 2*l.Owed < l.needed() }
+
 // needed returns the evidence that shows a repair.
 func (l *lull) needed() float32 {
 	if l.Sparse {
