@@ -11,7 +11,9 @@ type kind struct {
 	name string
 	// lines of every million are of this kind, and they have so many faults a day between them.
 	lines, faults float64
-	lasts         time.Duration // a fault
+	// events takes the place of lines where each line has one harmless event. It is how many there are a day.
+	events float64
+	lasts  time.Duration // a fault
 	// odd says that only the story's odd lines are of this kind. The rest are their neighbours, and are not scored.
 	odd bool
 	// once says that a line has one fault at most, and not one a day.
@@ -39,9 +41,9 @@ var kinds = []kind{
 	{name: "light-decay", lines: 130_000, faults: 20, lasts: 30 * hour},
 	{name: "light-cut", lines: 130_000, faults: 200, lasts: 2 * hour},
 
-	{name: "light-first-measured", lines: 20, odd: true},
+	{name: "light-first-measured", events: 7, odd: true},
 	{name: "light-falls-from-zero", lines: 1, faults: 0.0002, lasts: 6 * hour, odd: true},
-	{name: "delay-cycle-begins", lines: 40, odd: true},
+	{name: "delay-cycle-begins", events: 15, odd: true},
 	{name: "delay-trebles-daily", lines: 1000, odd: true},
 	{name: "delay-decay", lines: 50_000, faults: 10, lasts: 30 * hour},
 	{name: "delay-step", lines: 50_000, faults: 50, lasts: 2 * hour},
@@ -72,11 +74,11 @@ var kinds = []kind{
 
 	{name: "link-repaired-under-new-labels", lines: 100, faults: 0.1, lasts: hour, odd: true, once: true},
 	{name: "link-dead-beside-new-labels", lines: 100, faults: 0.02, lasts: 12 * hour, odd: true, once: true},
-	{name: "counter-swaps-with-idle-one", lines: 0.1, odd: true},
+	{name: "counter-swaps-with-idle-one", events: 0.03, odd: true},
 	{name: "link-fails-over-with-reset", lines: 100, faults: 0.005, lasts: 6 * hour, odd: true, once: true},
-	{name: "counter-stops-restarting", lines: 0.02, odd: true},
+	{name: "counter-stops-restarting", events: 0.007, odd: true},
 	{name: "gauge-climbs-by-its-level", lines: 1000, faults: 0.001, lasts: 6 * hour, once: true},
-	{name: "errors-sender-restarts", lines: 0.01, odd: true},
+	{name: "errors-sender-restarts", events: 0.003, odd: true},
 
 	{name: "ping-dead", lines: 25_000, faults: 300, lasts: hour, pinged: true},
 	{name: "ping-loss-30", lines: 25_000, faults: 30, lasts: 2 * hour, pinged: true},
@@ -89,7 +91,7 @@ var kinds = []kind{
 	{name: "probe-flaps", lines: 100_000, faults: 200, lasts: 5 * minute, probed: &flappingLines},
 	{name: "probe-limited-dead", lines: 50_000, faults: 300, lasts: 5 * minute, probed: &deadLimited},
 	{name: "probe-limited-loss", lines: 45_000, faults: 60, lasts: 5 * minute, probed: &lossyLimited},
-	{name: "probe-turns-strict", lines: 0.1, probed: &turningStrict},
+	{name: "probe-turns-strict", events: 1.4, probed: &turningStrict},
 	{name: "probe-long-period", lines: 2000, faults: 6, lasts: 5 * minute, probed: &longPeriods},
 }
 

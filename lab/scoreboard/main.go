@@ -140,14 +140,14 @@ type run struct {
 	share  float64       // of the kind's lines
 	size   size
 	seed   uint64
-	events io.Writer
+	listed io.Writer // takes the events
 	trace  *trace
 }
 
 func (o options) runs(out io.Writer) (runs []run) {
-	template := run{size: o.size(), seed: o.Seed, share: 1, events: io.Discard}
+	template := run{size: o.size(), seed: o.Seed, share: 1, listed: io.Discard}
 	if o.Events {
-		template.events = out
+		template.listed = out
 	}
 	if o.Trace != nil {
 		template.trace = &trace{out: out, line: *o.Trace}
@@ -173,6 +173,16 @@ func (o options) runs(out io.Writer) (runs []run) {
 	return runs
 }
 
+// standsFor returns how many of a million lines are like those of the run.
+func (r run) standsFor() float64 {
+	scored := r.size.probedFor
+	if r.probed == nil {
+		from, end := r.span()
+		scored = end - from
+	}
+	return r.share * (r.lines + r.events*scored.Hours()/24)
+}
+
 // dice depend on the run's name, so that its samples do not depend on what else is run.
 func (r run) dice(purpose string, line int) story.Dice {
 	stream := fnv.New64a()
@@ -182,7 +192,7 @@ func (r run) dice(purpose string, line int) story.Dice {
 
 func (r run) log(lie liars) func(int, time.Duration, string) {
 	return func(line int, at time.Duration, what string) {
-		fmt.Fprintf(r.events, "%s, poll %v, liars %s: %s on line %d at %v\n", r.name, r.poll, lie, what, line, at.Truncate(time.Second))
+		fmt.Fprintf(r.listed, "%s, poll %v, liars %s: %s on line %d at %v\n", r.name, r.poll, lie, what, line, at.Truncate(time.Second))
 	}
 }
 
@@ -194,7 +204,7 @@ func play(runs []run) (rows []row) {
 	add := func(order int, r run, lie liars, t *tally) {
 		adding.Lock()
 		defer adding.Unlock()
-		rows = append(rows, row{r.name, r.poll, lie, r.lines * r.share, r.faults * r.share, *t, order})
+		rows = append(rows, row{r.name, r.poll, lie, r.standsFor(), r.faults * r.share, *t, order})
 	}
 	for order, r := range slices.Backward(runs) { // The longest are last in the list.
 		if r.probed == nil {

@@ -58,7 +58,7 @@ func (r run) runProbed(lie liars) *tally {
 			r.fitModems(lines, truths, access.Fault{From: c.Now, Until: c.Now + 4*time.Second, Loss: 1})
 		}
 		for line, verdict := range c.Next() {
-			verdicts[line] = jury.Verdict(verdict)
+			verdicts[line] = jury.Verdict(verdict) //nolint:unconvert // An older commit, under compare, has a type of its own.
 		}
 		score.add(c.Now, verdicts, verdicts)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/must"
 	"github.com/quorvet/quorvet/lab/probing/access"
+	"github.com/quorvet/quorvet/lab/trial/jury"
 )
 
 // Window is the time between closes.
@@ -72,14 +73,10 @@ type Config struct {
 }
 
 // A Verdict is what a window says of a line.
-type Verdict uint8
+type Verdict = jury.Verdict
 
 // The verdicts.
-const (
-	Healthy Verdict = iota
-	Blind
-	Alert
-)
+const Healthy, Blind, Alert = jury.Healthy, jury.Blind, jury.Alert
 
 // A Committee is a run in progress.
 type Committee struct {
@@ -92,7 +89,7 @@ type Committee struct {
 	names    []string
 	index    map[string]int
 	members  []*member
-	rule     *fdr.Rule
+	jury     *jury.Jury
 	faulty   []string
 	unsent   []sentTip     // at the owner
 	passAt   time.Duration // when it may next pass them on
@@ -115,7 +112,7 @@ func New(config Config) *Committee {
 		c.index[c.names[line]] = line
 		c.liedAt = append(c.liedAt, make([]time.Duration, c.Seats))
 	}
-	c.rule = must.Get(fdr.NewRule(must.Get(fdr.DefaultParams(cmp.Or(c.Inventory, len(c.Lines)), c.Seats, 0.05))))
+	c.jury = jury.New(len(c.Lines), c.Seats, cmp.Or(c.Inventory, len(c.Lines)), 0)
 	c.random = rand.New(rand.NewPCG(c.Seed, math.MaxUint64))
 	for i, seat := range c.random.Perm(c.Seats) {
 		m := &member{c: c, seat: seat, skew: time.Duration((2*c.random.Float64() - 1) * float64(skew)), detector: detect.New(c.Test, Window)}
@@ -154,13 +151,12 @@ func (c *Committee) Next() []Verdict {
 	for _, m := range c.members {
 		c.Busiest, m.sent, reports[m.seat] = max(c.Busiest, m.sent), 0, m.report()
 	}
-	view, verdicts := c.rule.Merge(len(c.Lines), reports), make([]Verdict, len(c.Lines))
-	for _, line := range append(view.Blind, view.Contested...) {
-		verdicts[line] = Blind
-	}
+	verdicts := c.jury.Decide(reports)
 	c.faulty = nil
-	for _, alert := range c.rule.Rank(view.Candidates) {
-		verdicts[alert.Line], c.faulty = Alert, append(c.faulty, c.names[alert.Line])
+	for line, verdict := range verdicts {
+		if verdict == Alert {
+			c.faulty = append(c.faulty, c.names[line])
+		}
 	}
 	return verdicts
 }

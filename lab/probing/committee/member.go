@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -41,23 +40,15 @@ type comingAnswer struct {
 }
 
 func (m *member) report() *fdr.Report {
-	c, report := m.c, new(fdr.Report)
+	c := m.c
 	if m.lies && c.Liars.Hide {
-		return report
+		return new(fdr.Report)
 	}
 	values := m.detector.Close(epoch.Add(c.Now).UnixNano()/int64(Window) - 1)
-	for line, value := range values {
-		if m.lies && c.Liars.Frame {
-			value = 0
-		}
-		if math.IsNaN(value) {
-			report.NoData = append(report.NoData, uint32(line))
-		} else if value < 1 {
-			p, _ := fdr.ParseP(value)
-			report.Lines, report.P = append(report.Lines, uint32(line)), append(report.P, p)
-		}
+	if m.lies && c.Liars.Frame {
+		values = make([]float64, len(values))
 	}
-	return report
+	return c.jury.Report(values)
 }
 
 func (m *member) Targets() (targets []probe.Target, changed bool) {
