@@ -47,7 +47,7 @@ func TestASecondFaultOutlivesTheLossOfEveryBaseline(t *testing.T) {
 		c.faulty = append(c.faulty, "line-1")
 		c.skip(3)
 		c.wipe()
-		c.expect(10, c.faulty, nil, nil)
+		c.expect(10, c.faulty, c.off, nil) // The line that is off answers its probe, but its declared signal is due.
 	})
 }
 
