@@ -33,7 +33,7 @@ func (l *Log) Room() Room {
 	return Room{}
 }
 
-// memTableSize is smaller on a small disk, since the store keeps up to five write-ahead logs of that size.
+// memTableSize is smaller on a small disk, since the store keeps up to five write-ahead logs of that size, and old entries for four more.
 func memTableSize(f *folder) uint64 {
 	const usual, least = 8 << 20, 1 << 20
 	usage, err := f.fs.GetDiskUsage(f.dir)

@@ -19,13 +19,13 @@ type storedLog struct {
 	hard *pb.HardState
 	head Head
 
-	keep                     int
+	keep, keepBytes          int
 	mark                     Point
 	entriesSince, bytesSince int
 }
 
-func newStoredLog(stored Stored, keep int) (*storedLog, error) {
-	l := &storedLog{MemoryStorage: raft.NewMemoryStorage(), head: stored.Head, keep: keep, mark: stored.Applied}
+func newStoredLog(stored Stored, keep, keepBytes int) (*storedLog, error) {
+	l := &storedLog{MemoryStorage: raft.NewMemoryStorage(), head: stored.Head, keep: keep, keepBytes: keepBytes, mark: stored.Applied}
 	l.hard = &pb.HardState{
 		Term:   new(stored.Hard.GetTerm()),
 		Vote:   new(stored.Hard.GetVote()),
@@ -135,7 +135,7 @@ func (l *storedLog) applied(s Step) (compact Point) {
 	if s.Membership != nil {
 		l.head.Membership = *s.Membership
 	}
-	if l.entriesSince >= l.keep || l.bytesSince >= keepBytes {
+	if l.entriesSince >= l.keep || l.bytesSince >= l.keepBytes {
 		compact, l.mark = l.mark, s.Point
 		l.entriesSince, l.bytesSince = 0, 0
 	}

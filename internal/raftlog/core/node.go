@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -26,14 +27,14 @@ type Config struct {
 	Logger *slog.Logger
 	// PieceBytes is the size at which a command is split.
 	PieceBytes int
-	// KeepEntries is about how many applied entries stay in the log.
-	KeepEntries int
+	// KeepEntries and KeepBytes are about how much of the applied entries stays in the log.
+	KeepEntries, KeepBytes int
 }
 
 const (
 	defaultPieceBytes  = 1 << 20
 	defaultKeepEntries = 1024
-	keepBytes          = 16 << 20
+	defaultKeepBytes   = 16 << 20
 )
 
 // Node is one replica, from one start to the next. It is not safe for concurrent use.
@@ -97,7 +98,7 @@ func New(cfg Config, stored Stored) (*Node, error) {
 	if cfg.Removed == nil {
 		cfg.Removed = func(uint64) bool { return false }
 	}
-	log, err := newStoredLog(stored, cfg.KeepEntries)
+	log, err := newStoredLog(stored, cfg.KeepEntries, cmp.Or(cfg.KeepBytes, defaultKeepBytes))
 	if err != nil {
 		return nil, err
 	}
