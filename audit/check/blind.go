@@ -32,10 +32,18 @@ func (h *hearing) blindExcuse(line string, needless func(missing int) bool) Excu
 		for needless(h.returning[h.panel]) {
 			h.returning[h.panel]++
 		}
+	case excuse == FailedOwners && h.cutDetourShort() && needless(h.perLine/5):
+		return ""
 	case excuse == Failover && took < ownersWait && h.owners != nil && !h.ownerChanged():
 		return ""
 	}
 	return excuse
+}
+
+// cutDetourShort reports whether a set went on while it could still have waited for collectors whose owners had failed.
+func (h *hearing) cutDetourShort() bool {
+	closed, fixed := h.Close(h.window.Number), h.window.committed
+	return fixed.Sub(closed) < detour-h.slack && !h.anyPosts() && h.timeline.healthy(closed.Add(-relinking), fixed)
 }
 
 // splitBlinds reports whether the splits around a window can have made a line blind. One that names its collectors

@@ -27,8 +27,8 @@ const relinking = cutoff
 const (
 	// noticing is how long a failure that closes no connection may go unnoticed. A later window does not meet it.
 	noticing = 3 * time.Second
-	// detour is how long a set waits for the collectors whose owners have all failed.
-	detour = 2750 * time.Millisecond
+	// Collectors whose owners are all silent turn to others after turning. A set waits for four fifths of them, until detour at most.
+	turning, detour = 1500 * time.Millisecond, 2750 * time.Millisecond
 )
 
 // longestBacklog is for how long of an outage reports are kept.
@@ -70,10 +70,14 @@ func (c *checker) failing(w *window, owners []int, fixed record.Time) Excuse {
 // find another. It need not wait for reports in JSON, which the owners may have taken just before.
 func (c *checker) ownersFailed(w *window, owners []int, fixed record.Time) bool {
 	closed := c.Close(w.Number)
-	waited := fixed.Sub(closed) >= detour-c.slack || slices.ContainsFunc(c.Duties, func(d record.Duty) bool { return d.JSON })
+	waited := fixed.Sub(closed) >= turning-c.slack || c.anyPosts()
 	return len(owners) > 0 && waited && c.timeline.ever(closed, fixed+1, func(at record.Time) bool {
 		return !slices.ContainsFunc(owners, func(owner int) bool { return !c.timeline.failed(owner, at, at) })
 	})
+}
+
+func (c *checker) anyPosts() bool {
+	return slices.ContainsFunc(c.Duties, func(d record.Duty) bool { return d.JSON })
 }
 
 // undisturbed reports whether collectors had a working cluster, in which nothing changed, from well before a window's close until a time.

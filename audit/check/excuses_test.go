@@ -186,6 +186,9 @@ func TestFailedOwnersExcuseABlindLineOnlyIfTheSetWaitedForItsCollectors(t *testi
 		"the leader has lost them": {faults: []string{"1101 1130 bridge cut 0/1 leader"}, after: owner, holds: true},
 		"they are back":            {faults: []string{"1090 1100 kill down 1"}, after: owner},
 	})
+	tryExcuses(t, NotBlinded, blindAfter(1600), map[string]excuse{
+		"it went on without a third of them": {faults: []string{"1101 1130 kill down 1"}, after: owner},
+	})
 	tryExcuses(t, NotBlinded, blindAfter(500), map[string]excuse{
 		"it did not wait":     {faults: []string{"1101 1130 kill down 1"}, after: owner},
 		"they had taken JSON": {faults: []string{"1101 1130 kill down 1"}, after: both(owner, func(r *record.Record) { r.Duties[0].JSON = true }), holds: true},
