@@ -61,12 +61,17 @@ func (c *checker) anyCutOff(w *window) bool {
 // fetching is how long a working cluster may take to get the reports of collectors that were kept away.
 const fetching = time.Minute + 2*cutoff
 
-// addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away.
+// addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away or dark.
 // It cannot if the cluster had worked for long enough before the backup to fetch their reports.
 func (c *checker) addendumCut(w *window) bool {
 	closed := c.Close(w.Number)
 	return w.late != nil && !w.lateAlerts().Complete && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		return f.Effect == record.Undone && closed <= f.End && f.Start <= w.committed.Add(c.Horizon()) &&
-			c.keptAway(closed, w.final) && (f.Start < closed || !c.timeline.working(f.Start.Add(-fetching), f.Start))
+		if f.Effect != record.Undone || closed > f.End || f.Start > w.committed.Add(c.Horizon()) {
+			return false
+		}
+		lately := f.Start.Add(-fetching)
+		keptAway := c.keptAway(closed, w.final) && (f.Start < closed || !c.timeline.working(lately, f.Start))
+		dark := c.timeline.stood(record.Dark, closed.Add(-relinking), closed.Add(cutoff)) && (f.Start < closed || c.timeline.stood(record.Dark, lately, f.Start))
+		return keptAway || dark
 	})
 }
