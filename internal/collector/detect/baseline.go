@@ -127,7 +127,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 		b.Away = 0
 	} else if b.Away++; tolerated && b.Away >= settleAfter {
 		b.leave()
-		b.Level, b.Away = b.Level+b.Kept, 0
+		b.Level, b.Away = b.Level+b.tethered(m, y, b.Kept), 0
 		return true
 	} else if b.Away >= max(b.Age, settleAfter) && improved {
 		b.leave()
@@ -154,7 +154,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 	} else if glided := y.glided(previous-b.Level, move); glided > 0 && elapsed > glideMemory/levelMemory {
 		reach, memory = glided, max(float64(glideMemory)/float64(elapsed), 1)
 	}
-	b.Level += min(max(move, -reach), reach) / memory
+	b.Level += b.tethered(m, y, min(max(move, -reach), reach)/memory)
 	b.pullAnchor(elapsed)
 	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level || y.leash > 0 && math.Abs(b.Level-b.Anchor) > y.leash/4 && !m.improves(b.Level-b.Anchor) {
 		return false // A decay is under way, and is not noise.

@@ -67,7 +67,7 @@ func (y *reference) tetherTo(m *metric, h *home, side int) float64 {
 		return y.tether
 	}
 	slack := max(y.noise/m.settling(h.Level), 1)
-	return max(y.tether, math.Abs(m.moveOf(signs[side]*(y.swing[side]+slack), h.Level)))
+	return max(y.tether, math.Abs(m.moveOf(signs[side]*(y.swing[side]+slack), h.Level))-m.stepMargin(h.Level))
 }
 
 // reelIn draws a baseline back to its tether if it has followed a swing that did not end in time.
@@ -78,6 +78,20 @@ func (b *baseline) reelIn(m *metric, y *reference) {
 			b.Least, b.Most = min(h.Level, b.Level), max(h.Level, b.Level)
 		}
 	}
+}
+
+// tethered shortens a move of the baseline, so that it ends just past its tether at the most.
+func (b *baseline) tethered(m *metric, y *reference, move float64) float64 {
+	if y.tether == 0 || m.improves(move) {
+		return move
+	}
+	side := high
+	if move < 0 {
+		side = low
+	}
+	const justPast = 1.01
+	room := justPast*y.tetherTo(m, &b.Home, side) - signs[side]*(b.Level-b.Home.Level)
+	return signs[side] * min(math.Abs(move), max(room, 0))
 }
 
 // heldBack reports whether a baseline has followed a decay as far as it may, and a move goes further still.

@@ -45,7 +45,7 @@ func (m *metric) usualLevels() (good, poor float64) {
 func (m *metric) settling(level float64) float64 {
 	switch {
 	case !m.inDecibels():
-		return max(m.tolerance(level), defaultTolerance*math.Abs(level))
+		return max(m.tolerance(level), tenthOf(level))
 	case m.strict():
 		return max(m.tolerance(level), m.decibels(level))
 	}

@@ -13,6 +13,8 @@ const (
 	errorsTolerance  = 3 // times the level
 	// defaultPowerFall is defaultDecibels as a share of a level in watts.
 	defaultPowerFall = 0.369
+	// mostNegativeTolerance leaves room for a radio's fading, and for a supply of -48 V.
+	mostNegativeTolerance = 5
 	// probeSlack is for the delays of a probe's own host, in seconds.
 	probeSlack = 0.01
 	// leastDelay is for probers that give whole milliseconds.
@@ -75,6 +77,14 @@ func (m *metric) tolerance(level float64) float64 {
 		return 9 * math.Abs(level)
 	case m.errors():
 		return errorsTolerance * math.Abs(level)
+	}
+	return tenthOf(level)
+}
+
+// tenthOf returns the tolerance of a level of which nothing is known. One that is where weak signals are may be in dBm, whose tenth means nothing.
+func tenthOf(level float64) float64 {
+	if -weakestSignal < level && level < 0 {
+		return min(-defaultTolerance*level, mostNegativeTolerance)
 	}
 	return defaultTolerance * math.Abs(level)
 }

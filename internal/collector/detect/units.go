@@ -99,7 +99,10 @@ func (r *readings) units(m *metric) units {
 func (r *readings) parts(m *metric) float64 {
 	named := m.quantity == decibels && m.config.Scale == 1
 	unitless := m.config.Measures == "" && r.most(r.negative) // Only its logarithm can make a signal negative.
+	name := strings.ToLower(m.name)
 	switch {
+	case m.config.Measures == "" && strings.Contains(name, "snr") && r.lines > 0:
+		return oneIf(r.peak < mostSignal || r.fractional && r.peak < mostDecibels)
 	case !named && !unitless, r.fractional && r.most(r.tenths):
 		return 0
 	case r.most(r.hundredths):
@@ -107,7 +110,7 @@ func (r *readings) parts(m *metric) float64 {
 	case r.most(r.tenths):
 		return 10
 	}
-	mayBeStrongLight := !r.fractional && strings.Contains(strings.ToLower(m.name), "power") // In tenths, it has the levels of a radio.
+	mayBeStrongLight := !r.fractional && strings.Contains(name, "power") // In tenths, it has the levels of a radio.
 	return oneIf(unitless && !mayBeStrongLight)
 }
 
