@@ -134,3 +134,26 @@ func TestALineThatHadDriftedFarIsHealthyOnceAStepIsRepaired(t *testing.T) {
 	b.alertsOf(12, drifted)
 	b.quiet(360, drifted)
 }
+
+func TestTheRepairOfADecayHidesNoLaterFault(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for name, again := range map[string]func(float64) float64{"a step": stepAt(36, 4), "another decay": decay(36, 37, 8)} {
+		fall := func(hour float64) float64 { return decay(26, 30, 8)(hour)*oneIf(hour < 31) + again(hour) }
+		for _, poll := range []int{10, 60} {
+			story := tale{hours: 40, move: fall, noise: 0.15, faultyFrom: 37.5}
+			if got := story.tell(t, wording{"adslAturCurrSnrMgn", 20, -1, 10, 0.1}, poll, 1); got != (outcome{}) {
+				t.Errorf("%s, polled every %d s: %+v", name, poll, got)
+			}
+		}
+	}
+}
+
+func TestADayOfSlowPollsShowsThatThereIsNoCycle(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	story := tale{hours: 42, move: decay(32, 38, 10), noise: 0.1, faultyFrom: 39}
+	if got := story.tell(t, wording{"docsIfSigQSignalNoise", 38, -1, 10, 0.1}, 900, 1); got != (outcome{}) {
+		t.Errorf("%+v", got)
+	}
+}

@@ -69,14 +69,14 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	if !b.Home.Known || m.strict() {
 		return
 	}
-	elapsed = min(elapsed, slowLeg/4) // A gap shows no slowness.
+	watched, elapsed := elapsed, min(elapsed, slowLeg/4) // A gap shows no slowness.
 	if c.Trip.Jumps < jumpWindows {
 		jump := math.Abs(b.Last - b.Home.Level - m.moveOf(float64(c.Away), b.Home.Level))
 		c.Trip.Jumps = (c.Trip.Jumps + 1) * uint8(oneIf(jump > jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step)))
 	}
 	c.Away += finite((b.fromHome(m) - float64(c.Away)) * min(float64(elapsed)/float64(tripSmoothing), 0.5))
 	c.Slow += finite((float64(c.Away) - float64(c.Slow)) * float64(elapsed) / float64(anchorMemory))
-	c.Record.follow(max(c.Away, -c.Away), elapsed)
+	c.Record.follow(max(c.Away, -c.Away), watched)
 	side := high
 	if c.Trip.Peak < 0 || c.Trip.Peak == 0 && c.Away < 0 {
 		side = low

@@ -132,10 +132,12 @@ func (b *baseline) onNoWalk() bool {
 }
 
 // cameHome reports whether a gauge whose baseline has drifted is back where it began. Either direction could be its bad one, but that is no fault.
+// Nor is the repair of a decay an improvement, from which the line might harmlessly fall back.
 func (t *sideTest) cameHome() bool {
 	b := &t.series.Baseline
 	near := t.tether / driftTolerances / 2
-	return t.tether > 0 && t.m.twoSided() && math.Abs(b.Last-b.Home.Level) <= near && math.Abs(b.Level-b.Home.Level) > near && math.Abs(b.Last-b.Level) > max(near, t.far)
+	back := math.Abs(b.Last-b.Home.Level) <= near && math.Abs(b.Level-b.Home.Level) > near && math.Abs(b.Last-b.Level) > max(near, t.far)
+	return t.tether > 0 && back && (t.m.twoSided() || t.series.Fault.Probation > 0)
 }
 
 // A slightStep runs Page's CUSUM on whether a window's level is past the tolerance, from where the baseline stood before.

@@ -106,8 +106,8 @@ var signalWordings = []wording{
 	{"reading", 20, -1, 10, 0.1},
 	{"reading", -18, -1, 1, 1},
 	{"dsl_snr", 20, -1, 1, 1},
-	{"wifi_rssi", -80, -1, 1, 1},
-	{"wifi_rssi", -80, -1, 10, 0.1},
+	{"rssi_wlan", -80, -1, 1, 1},
+	{"rssi_wlan", -80, -1, 10, 0.1},
 	{"snr_margin_db", 20, -1, 1, 1},
 	{"snr_margin_db", 20, -1, 1, 0.1},
 	{"rx_power_dbm", -20, -1, 10, 0.1},
@@ -179,3 +179,24 @@ func wantTold(t *testing.T, tales []tale, wordings []wording) {
 func TestASignalsStoryHasOneAnswerInEveryForm(t *testing.T) { wantTold(t, signalTales, signalWordings) }
 
 func TestADelaysStoryHasOneAnswerInEveryForm(t *testing.T) { wantTold(t, delayTales, delayWordings) }
+
+func TestAWholeNumberOrANameWithNoUnitHidesNoCollapse(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, c := range []struct {
+		wording
+		fall, noise float64
+	}{
+		{wording{"quality", 12, -1, 1, 1}, 11, 0.7},
+		{wording{"quality", -9, -1, 1, 1}, 11, 0.7},
+		{wording{"signal", -100, -1, 1, 1}, 9, 0.7},
+		{wording{"rssi_value", -80, -1, 10, 0.1}, 5, 0.3},
+		{wording{"rx_power", -45, -1, 1, 0.1}, 3.5, 0.1},
+		{wording{"snr", 38, -1, 1, 0.1}, 3, 0.1},
+	} {
+		story := tale{hours: 5, move: stepAt(2, c.fall), noise: c.noise, faultyFrom: 2.5}
+		if got := story.tell(t, c.wording, 60, 1); got != (outcome{}) {
+			t.Errorf("%+v: %+v", c, got)
+		}
+	}
+}
