@@ -137,7 +137,15 @@ func (t *sideTest) cameHome() bool {
 	b := &t.series.Baseline
 	near := t.tether / driftTolerances / 2
 	back := math.Abs(b.Last-b.Home.Level) <= near && math.Abs(b.Level-b.Home.Level) > near && math.Abs(b.Last-b.Level) > max(near, t.far)
-	return t.tether > 0 && back && (t.m.twoSided() || t.series.Fault.Probation > 0)
+	repaired := t.series.Fault.Probation > 0 && t.m.improves(b.Last-b.Level)
+	return t.tether > 0 && back && (t.m.twoSided() || repaired)
+}
+
+// forgetDecay is for a baseline that has rejoined its gauge. If that is at home, a worse level that it once left was only a stage of a decay.
+func (b *baseline) forgetDecay(m *metric) {
+	if b.atHome(m) && m.improves(b.Level-b.Former.Level) && !b.Former.Accepted {
+		b.Former = former{}
+	}
 }
 
 // A slightStep runs Page's CUSUM on whether a window's level is past the tolerance, from where the baseline stood before.

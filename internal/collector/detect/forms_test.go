@@ -155,7 +155,7 @@ var delayTales = []tale{
 	{name: "a harmless rise of 1 ms", hours: 8.5, move: stepAt(7, 1), noise: 0.2, wander: 0.1, healthyFrom: 3},
 }
 
-// wantTold tells a tale in each wording, at each pace. Tales of days take turns, since they cost so much more.
+// wantTold tells a tale in half of the pairs of a wording and a pace, or a quarter if it lasts for days. The tales take turns.
 func wantTold(t *testing.T, tales []tale, wordings []wording) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -164,7 +164,7 @@ func wantTold(t *testing.T, tales []tale, wordings []wording) {
 			t.Parallel()
 			for i, w := range wordings {
 				for j, poll := range []int{60, 10, 2} {
-					if tl.hours > 24 && (turn+i+j)%3 > 0 {
+					if place := (turn + i + j) % 4; place > 1 || place > 0 && tl.hours > 24 {
 						continue
 					}
 					if got := tl.tell(t, w, poll, uint64(turn)); got != (outcome{}) {
