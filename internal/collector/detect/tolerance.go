@@ -50,8 +50,8 @@ func (m *metric) stated() bool { return m.config.Tolerance.Stated || m.errors() 
 // strict reports whether that binds slow moves too. A profile's tolerance for a gauge only judges steps:
 // its author has not seen this network's daily cycles, so those are learnt as they are under any other name.
 func (m *metric) strict() bool {
-	ofProfile := m.config.Tolerance.Stated && !m.config.Stated.Tolerance.Stated
-	return m.stated() && !(ofProfile && m.config.Kind == Gauge)
+	onlySteps := m.config.Tolerance.Stated && !m.config.Stated.Tolerance.Stated && m.config.Kind == Gauge
+	return m.stated() && !onlySteps
 }
 
 // tolerance returns the largest move from a level that is never a fault.
