@@ -58,12 +58,13 @@ type reader struct {
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
-type kinds struct{ all, gauges, counters, sureCounters, readAsCounters, restarting int }
+type kinds struct{ all, gauges, counters, sureCounters, readAsCounters, restarting, risers int }
 
 func (k *kinds) add(r *reader) {
 	k.all++
 	k.restarting += int(oneIf(r.Counter && r.Resets >= 2*resetCost))
 	k.readAsCounters += int(oneIf(r.Counter))
+	k.risers += int(oneIf(r.onlyRose()))
 	k.gauges += int(oneIf(r.wanders()))
 	k.counters += int(oneIf(r.climbs()))
 	k.sureCounters += int(oneIf(r.climbs() && r.Rises >= sureRises))
@@ -79,6 +80,15 @@ func (k kinds) mixed() bool { return k.sureCounters >= 2 && 10*k.sureCounters > 
 func (m *metric) amongCounters() bool {
 	k := m.kinds
 	return k.counters >= 2 && k.counters > 3*k.gauges && (m.counterName || k.sureCounters >= 2 && 50*k.counters > k.all || 10*k.counters > k.all)
+}
+
+// mayBeSlowTotal reports whether a series that has left its level may only be a counter's first steps. Too few lines have climbed
+// to settle the metric's kind, but a fair share have risen, and hardly any has fallen.
+func (s *series) mayBeSlowTotal(m *metric) bool {
+	k := m.kinds
+	unsettled := !m.config.Settled() && !m.physical && !m.likelyGauge && !s.Reader.Counter
+	manyRose := k.counters > 3*k.gauges && k.risers >= 3 && 20*k.risers > k.all
+	return unsettled && manyRose && s.Reader.onlyRose()
 }
 
 // gaugesByName reports whether the metric's name suggests a gauge, and no more than a third of its lines have overruled that.
@@ -164,8 +174,7 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 // Other lines show that by counting past 1.
 func (s *series) tookFirstStep(m *metric) bool {
 	b := &s.Baseline
-	onlyRose := s.Reader.Rises == 1 && s.Reader.Falls == 0
-	return s.Departed && onlyRose && b.Level == 0 && b.Last == 1 && !m.stated() && m.mayCountUse(b)
+	return s.Departed && s.Reader.onlyRose() && b.Level == 0 && b.Last == 1 && !m.stated() && m.mayCountUse(b)
 }
 
 // accumulates reports whether a gauge has begun to add up what it gave for each poll. It may be a counter that had restarted at
@@ -209,6 +218,8 @@ func (r *reader) noteWraps(samples []sample) {
 		last = one.value
 	}
 }
+
+func (r *reader) onlyRose() bool { return r.Rises > 0 && r.Falls == 0 }
 
 // wanders reports whether the series has fallen too often for a counter.
 func (r *reader) wanders() bool { return r.Falls >= 2 && int(r.Rises) < 4*int(r.Falls) }

@@ -258,3 +258,16 @@ func TestLimitTheFirstStepOfATotalWithNoTellingNameAlerts(t *testing.T) {
 		t.Error("the total and the flag gave different samples")
 	}
 }
+
+// Each line takes a step about every 1,000 s.
+func TestRareStepsOfATotalWithNoTellingNameDoNotAlertWhileItsKindIsOpen(t *testing.T) {
+	t.Parallel()
+	b, totals := newBench(t, 300, Config{Others: MetricConfig{Bad: High}}), make([]float64, 300)
+	s := polled(func(line, _ int) float64 {
+		totals[line] += math.Ceil(20*b.random.ExpFloat64()) * oneIf(b.random.Float64() < 0.01)
+		return totals[line]
+	})
+	b.alertsOf(30, s)
+	b.quiet(300, s)
+	b.sighted(20, s)
+}

@@ -211,7 +211,9 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			p, tests = min(cmp.Or(p, 1), limited), tests+1
 		}
 	}
-	if s.Withheld = p <= suspectAt && (!s.Paced && s.tooEarly(m, p) || pace.Young && m.role == noRole && tests > 0); s.Withheld {
+	early := !s.Paced && p <= suspectAt && (s.tooEarly(m, p) || s.mayBeSlowTotal(m))
+	s.Withheld = early || p <= suspectAt && pace.Young && m.role == noRole && tests > 0
+	if s.Withheld {
 		tests = 0
 	}
 	doubtful = doubtful || s.Counts[limit].Lull.Doubt
@@ -278,6 +280,7 @@ func (s *series) become(counter bool) {
 	}
 	*b = baseline{Level: level, Anchor: level, Least: level, Most: level, Age: b.Age, Zeros: float32(oneIf(level == 0))}
 	s.Fault = fault{}
+	s.endExcursions() // They were measured in the other kind's values.
 	b.Last = r.LastValue * oneIf(!counter)
 }
 
