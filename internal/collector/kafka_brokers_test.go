@@ -9,6 +9,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // answerEmpty has the brokers answer some fetches with no records and no error. They say that the partition ends at an offset.
@@ -141,4 +145,64 @@ func TestTheLogNamesTheFlagsThatFitTheRecords(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A subscription to states may be silent for days, and the advice must not leave out its key.
+func TestTheAdviceNamesAKeyThatOnlyThePastHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		choice kafka.Choice
+		level  string
+	}{
+		"nothing is stated": {kafka.Choice{}, "INFO"},
+		"it is left out":    {kafka.Choice{Hash: "murmur2"}, "WARN"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, func(p *plant) { p.partitions, p.choice = 4, c.choice }, func(p *plant) {
+				p.stop()
+				for line := range 8 {
+					p.setState(line, ":states", "UP")
+				}
+				time.Sleep(time.Hour)
+				p.data = p.t.TempDir()
+				p.restartAfter(0)
+				p.stream(5 * window)
+				p.wantLogged(c.level, "--kafka-hash murmur2 --kafka-keys {node},{node}:states")
+			})
+		})
+	}
+}
+
+func TestTheLogSaysWhyStatedFlagsFindNoRecords(t *testing.T) {
+	for want, setUp := range map[string]func(*plant){
+		"the topic has no such partition": func(p *plant) { p.choice.Partitions = []string{"32-63"} },
+		"names one of this collector's nodes": func(p *plant) {
+			p.partitions, p.choice.Hash = 4, "murmur2"
+			p.keyOf = func(node int) []byte { return []byte(nodeName(node) + "_lines") }
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			inPlant(t, setUp, func(p *plant) {
+				wantStory(p.t, p.stream(5*window), 0, `\?+`)
+				p.wantLogged("WARN", want)
+			})
+		})
+	}
+}
+
+func (p *plant) wantLogged(level, text string) {
+	p.t.Helper()
+	for line := range strings.Lines(p.log.String()) {
+		if strings.Contains(line, "level="+level) && strings.Contains(line, text) {
+			return
+		}
+	}
+	p.t.Errorf("the log has no %s with %q:\n%s", level, text, p.log.String())
+}
+
+func TestKnownIssueAStateDeepInAPartitionIsReadLate(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, fewNodes, func(p *plant) {
+		got := p.buried("", 80)
+		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
+	})
 }

@@ -18,14 +18,13 @@ func (s keySample) add(key []byte, partition int32) {
 	}
 }
 
-// fittingHash returns the name of the hash that puts every key where it was, or "".
+// fittingHash returns the name of the only hash that puts every key where it was, or "". Several may, by chance, if the keys are few.
 func (s keySample) fittingHash(partitions int) string {
-	for _, name := range slices.Sorted(maps.Keys(hashes)) {
-		if s.fits(hashes[name], partitions) {
-			return name
-		}
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(hashes)), func(name string) bool { return !s.fits(hashes[name], partitions) })
+	if len(names) != 1 {
+		return ""
 	}
-	return ""
+	return names[0]
 }
 
 func (s keySample) fits(hash func([]byte, int) int, partitions int) bool {
@@ -56,29 +55,77 @@ func (s keySample) namesANode(duty *Duty) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(s)), func(key string) bool { return duty.nodeOf([]byte(key)) != nil })
 }
 
-// advise logs the flags that fit the keys read since the last call, if those contradict the stated ones, or none are stated.
-func (c *Consumer) advise(duty *Duty, partitions int) {
+// noteKey takes a record's key. The past may have had fewer partitions, so it tells nothing of the hash.
+// But it may have the only records of a subscription to states, which is silent until one changes.
+func (c *Consumer) noteKey(key []byte, number int32, in part, duty *Duty) {
 	c.mu.Lock()
-	keys := c.keys
-	c.keys = keySample{}
-	c.mu.Unlock()
-	if len(keys) == 0 || len(duty.Nodes) == 0 || partitions == 1 {
+	defer c.mu.Unlock()
+	if in == thePresent {
+		c.keys.add(key, number)
+	}
+	if node := duty.nodeOf(key); node != nil && len(key) <= longestName {
+		c.noteSuffixLocked(string(key[len(node):]))
+	}
+}
+
+func (c *Consumer) noteSuffixLocked(suffix string) {
+	if len(c.suffixes) < mostKeys {
+		c.suffixes[suffix] = true
+	}
+}
+
+// takeKeys returns the keys that were read since the last call, and what has followed a node's name in those or any before.
+func (c *Consumer) takeKeys(duty *Duty) (recent keySample, suffixes []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recent, c.keys = c.keys, keySample{}
+	if len(duty.Nodes) > 0 {
+		for _, suffix := range recent.suffixes(duty) {
+			c.noteSuffixLocked(suffix)
+		}
+	}
+	return recent, slices.Sorted(maps.Keys(c.suffixes))
+}
+
+// advise logs the flags that fit the keys, if those contradict the stated ones, or none are stated.
+func (c *Consumer) advise(duty *Duty, partitions int) {
+	if last := c.chooser.lastListed(); last >= partitions {
+		c.keyLog.Do(func() {
+			c.logger.Warn("the topic has no such partition as --kafka-partitions names", "named", last, "last", partitions-1)
+		})
+	}
+	recent, suffixes := c.takeKeys(duty)
+	if len(recent) == 0 || len(duty.Nodes) == 0 {
 		return
 	}
-	suffixes, hash := keys.suffixes(duty), keys.fittingHash(partitions)
-	flags := "neither --kafka-hash nor --kafka-keys"
+	stated, hash := c.chooser.hash != nil, recent.fittingHash(partitions)
+	rightHash := stated && recent.fits(c.chooser.hash, partitions)
+	if rightHash {
+		hash = strings.ToLower(c.config.Choice.Hash)
+	}
+	flags := "no one --kafka-hash"
 	if hash != "" {
 		flags = "--kafka-hash " + hash + " --kafka-keys " + nodeMark + strings.Join(suffixes, ","+nodeMark)
 	}
-	unstated := func(suffix string) bool { return !slices.Contains(c.chooser.suffixes, suffix) }
-	switch stated := c.chooser.hash; {
-	case stated != nil && (!keys.fits(stated, partitions) || slices.ContainsFunc(suffixes, unstated)):
-		c.keyLog.Do(func() {
-			c.logger.Warn("Kafka records are not where the flags say, so some of this collector's may go unread", "recent_records_fit", flags)
-		})
-	case stated == nil && hash != "" && keys.namesANode(duty):
-		c.adviceLog.Do(func() {
-			c.logger.Info("this collector reads other collectors' partitions too, since no hash is stated", "recent_records_fit", flags)
-		})
+	unstated := func(suffix string) bool { return partitions > 1 && !slices.Contains(c.chooser.suffixes, suffix) }
+	warn := func() {
+		c.logger.Warn("Kafka records are not where the flags say, so some of this collector's may go unread", "recent_records_fit", flags)
 	}
+	switch isNews := hash != "" && flags != c.advised; {
+	case stated && (!rightHash || slices.ContainsFunc(recent.suffixes(duty), unstated)):
+		c.keyLog.Do(warn)
+	case stated && isNews && slices.ContainsFunc(suffixes, unstated): // That key may be out of use, so once is enough.
+		warn()
+	case stated && len(recent) < mostKeys && !recent.namesANode(duty):
+		c.keyLog.Do(func() {
+			c.logger.Warn("no recent Kafka key names one of this collector's nodes: if they are sending, leave out --kafka-hash",
+				"example", slices.Min(slices.Collect(maps.Keys(recent))))
+		})
+		return
+	case !stated && isNews && recent.namesANode(duty):
+		c.logger.Info("this collector reads other collectors' partitions too, since no hash is stated", "recent_records_fit", flags)
+	default:
+		return
+	}
+	c.advised = flags
 }

@@ -110,6 +110,15 @@ func (c *chooser) choose(duty *Duty, partitions int) map[int32]bool {
 	return chosen
 }
 
+// lastListed returns the highest partition that is stated by its number, or -1.
+func (c *chooser) lastListed() int {
+	last := -1
+	for _, r := range c.ranges {
+		last = max(last, int(r[1]))
+	}
+	return last
+}
+
 func (c *chooser) lists(number int32) bool {
 	for _, r := range c.ranges {
 		if r[0] <= number && number <= r[1] {

@@ -100,7 +100,7 @@ type Consumer struct {
 	failed                              atomic.Bool // since the layout was last asked for
 	ownBytes, badRecords                atomic.Int64
 	failureLog, badLog, keyLog, lossLog rate.Sometimes
-	adviceLog                           rate.Sometimes
+	advised                             string // the flags that were last logged; only Run uses it
 	pastPace                            *rate.Limiter
 
 	parsing sync.Mutex // guards the next four, and is taken before mu
@@ -118,6 +118,7 @@ type Consumer struct {
 	chosen      map[int32]bool // the partitions to follow. Others are left once the lines have gone from them.
 	prunedFor   int32          // the generation of the duty whose lines are kept
 	keys        keySample
+	suffixes    map[string]bool // of all the keys that have been read: see noteKey
 }
 
 // New returns a consumer that goes on from what an earlier one saved, which may be nothing.
@@ -133,7 +134,7 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 	c := &Consumer{
 		config: config, host: host, logger: logger.With("topic", config.Topic), partitions: map[int32]*partition{}, lines: map[string]*hearing{},
 		chooser: chooser, brokers: &brokers{options: options, topic: config.Topic, host: host}, keys: keySample{},
-		pastPace: rate.NewLimiter(pastRate, fetchBytes), adviceLog: rate.Sometimes{Interval: 24 * time.Hour},
+		pastPace: rate.NewLimiter(pastRate, fetchBytes), suffixes: map[string]bool{},
 	}
 	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog} {
 		log.Interval = time.Minute

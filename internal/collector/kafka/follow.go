@@ -295,7 +295,7 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		}
 		if !begun || string(one.key) != string(key) {
 			key, begun, wanted = append(key[:0], one.key...), true, !byKey || r.duty.nodeOf(one.key) != nil
-			r.sampleKey(key, number, within.part)
+			r.noteKey(key, number, within.part, &r.duty)
 		}
 		if !wanted || one.offset >= within.to {
 			return
@@ -320,14 +320,6 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		r.ownBytes.Add(bytes)
 	}
 	return min(next, within.to)
-}
-
-func (c *Consumer) sampleKey(key []byte, number int32, in part) {
-	if in == thePresent {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.keys.add(key, number)
-	}
 }
 
 func (c *Consumer) countBad(number int32, offset int64, err error) {
