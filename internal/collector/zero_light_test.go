@@ -17,7 +17,7 @@ func (b *bench) pollLight(polls int, every time.Duration, metric string, up, dbm
 var lightPolls = map[string]time.Duration{"fast": window / 2, "slow": time.Minute}
 
 // Its module may have begun to measure, or it may have lost 12 dB.
-func TestALightThatLeavesZeroForALevelThatNoOtherLineHasIsBlind(t *testing.T) {
+func TestALightThatLeavesZeroIsBlindAcrossARestart(t *testing.T) {
 	lengthy.Test(t)
 	eachCase(t, lightPolls, func(t *testing.T, _ string, every time.Duration) {
 		for _, metric := range []string{"input_power_instant", "rx_power_dbm"} {
@@ -28,7 +28,7 @@ func TestALightThatLeavesZeroForALevelThatNoOtherLineHasIsBlind(t *testing.T) {
 			b = newBench(t, data, assignment(0, names(0, 2)))
 			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `.?\?+`)
 			b.wantExplained("L0", "it had only been 0")
-			wantLetters(t, b.pollLight(60, every, metric, 1, 0), `.{0,12}\.+`)
+			wantLetters(t, b.pollLight(60, every, metric, 1, 0), `\?{0,12}\.+`)
 			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `.?\?+`)
 			b.acceptNow(0)
 			wantLetters(t, b.pollLight(60, every, metric, 1, -12), `\?*\.+`)
@@ -59,41 +59,53 @@ func TestAFallOfALightThatWasAlwaysExactlyZeroIsNotLearnt(t *testing.T) {
 	})
 }
 
-// It had read 0 because it measured nothing.
-func TestAModuleThatBeginsToMeasureItsLightIsHealthy(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, "", assignment(0, names(0, 2)))
-		b.pollLight(70, window, "rx_power_dbm", 1, 0)
-		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -8), `[.?]{0,2}\.+`)
-		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -16), `.{0,12}A+`)
-	})
-}
-
-// Both worlds send the same samples: exactly 0 dBm with the link up, and then a level that another line is healthy at.
-// In one the module has begun to measure, and the line is healthy. In the other a receiver with no noise at all has lost 8 dB.
-// No test of the samples can answer both, and the first is by far the commoner. Only signed in the config says that 0 was a reading.
-func TestLimitAFallFromExactlyZeroToAnotherLinesLevelIsLearnt(t *testing.T) {
-	type world struct {
-		declared rules
+// Another line's level shows only that a receiver can work there, and not that this one has lost nothing.
+func TestALightThatLeavesZeroForAnotherLinesLevelIsBlind(t *testing.T) {
+	type sequel struct {
+		accepted bool
+		dbm      int
 		want     string
 	}
-	eachCase(t, map[string]world{
-		"it has begun to measure": {nil, `[.?]{0,2}\.+`},
-		"it has fallen":           {rules{"port_rx_power_dbm": {Signed: true}}, `.{0,12}A+`},
-	}, func(t *testing.T, _ string, w world) {
-		b := newBenchWith(t, "", assignment(0, names(0, 2)), w.declared)
+	eachCase(t, map[string]sequel{
+		"until it is repaired":   {false, 0, `\?{0,2}\.+`},
+		"until it is accepted":   {true, -8, `\?*\.+`},
+		"until it falls further": {false, -16, `.{0,12}A+`},
+	}, func(t *testing.T, _ string, c sequel) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
 		b.pollLight(70, window, "rx_power_dbm", 1, 0)
-		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -8), w.want)
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -8), `.?\?+`)
+		if c.accepted {
+			b.acceptNow(0)
+		}
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, c.dbm), c.want)
 	})
 }
 
-func TestModulesThatAllBeginToMeasureTheirLightAreHealthy(t *testing.T) {
+func TestAFallFromExactlyZeroAlertsIfTheLightIsSigned(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBenchWith(t, "", assignment(0, names(0, 2)), rules{"port_rx_power_dbm": {Signed: true}})
+		b.pollLight(70, window, "rx_power_dbm", 1, 0)
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -8), `.{0,12}A+`)
+	})
+}
+
+// A shared amplifier may have failed, or new firmware may have begun to measure.
+func TestLightsThatAllLeaveZeroAreBlind(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 2)))
 		b.pollTwo(70, window, "link_up=1,rx_power_dbm=0", "link_up=1,rx_power_dbm=0")
-		wantLetters(t, b.pollTwo(60, window, "link_up=1,rx_power_dbm=-19.5", "link_up=1,rx_power_dbm=-18.5"), `[.?]{0,3}\.+`)
+		wantLetters(t, b.pollTwo(60, window, "link_up=1,rx_power_dbm=-19.5", "link_up=1,rx_power_dbm=-18.5"), `.?\?+`)
+	})
+}
+
+func TestALightThatMovesOnlyALittleFromZeroIsHealthy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 2)))
+		b.pollLight(70, window, "rx_power_dbm", 1, 0)
+		wantLetters(t, b.pollLight(60, window, "rx_power_dbm", 1, -1), `.{0,2}\.+`)
 	})
 }
 

@@ -110,7 +110,7 @@ func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weig
 	case o.unsure() && !s.Retired:
 		return "a change of it may have been lost: have its device send it again, or accept the line", 9
 	case o.leftZero() && !s.Retired:
-		return "it had only been 0, and is now dimmer than any other line's: if it has only begun to measure, accept the line", 9
+		return "it had only been 0, and is now dimmer: if it has only begun to measure, accept the line", 9
 	case o.rare().swapped:
 		return "it has changed rates with another ifIndex: if they were only numbered anew, accept the line, and send ifName", 9
 	case !current && s.HeldSince != 0:

@@ -99,10 +99,11 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 		to.unused = to.unused || current
 		return
 	}
-	if o.unsure() || o.leftZero() || o.Rare != nil && o.Rare.swapped {
+	if o.unsure() || s.backAtZero(o) || o.Rare != nil && o.Rare.swapped {
 		to.unknown = to.unknown || !s.Retired
 		return
 	}
+	to.unknown = to.unknown || o.leftZero() && !s.Retired
 	if to.noteLiveness(m, s, current, end); !current && s.vanished(m, o, end) {
 		to.awaited = max(to.awaited, implies)
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 // A real reading has noise, so a light that has only been exactly 0 dBm is no reading: see neverLive. Its first other level is learnt afresh.
-// But if its line was working meanwhile, 0 may have been true, and that level a fall. Only the other lines can tell:
-// the line is blind until one of them is as dim and healthy, the light is back at 0, or the line is accepted.
+// But if its line was working meanwhile, 0 may have been true, and that level a fall. No sample can tell,
+// so the line is blind until the light is back near 0, or the line is accepted. A further fall alerts.
 
 // lightStep is the least change of light that devices report, in decibels.
 const lightStep = 0.01
@@ -25,9 +25,14 @@ func (s *series) onlyZero(m *metric) bool {
 	return m.quantity == decibels && !m.aimsAtZero && b.Level == 0 && b.Last == 0 && b.Noise == 0
 }
 
-// leftZero reports whether a series is such a light, and its new level is yet to be explained.
+// leftZero reports whether a series is such a light, and its new level is yet to be accepted.
 func (o *binding) leftZero() bool {
 	return o.Rare != nil && o.Rare.UpAtZero && o.Source.Newest.Value != 0
+}
+
+// backAtZero reports whether such a light is at 0 again. Against the level that it has learnt meanwhile, that would pass for darkness.
+func (s *series) backAtZero(o *binding) bool {
+	return o.Rare != nil && o.Rare.UpAtZero && o.Source.Newest.Value == 0 && s.Baseline.Level != 0
 }
 
 // reviewLights follows each window.
@@ -36,25 +41,27 @@ func (d *Detector) reviewLights() {
 		if !m.mayWorkAtZero() {
 			continue
 		}
-		var left []int32
 		for slot := range m.bindings {
-			if o := &m.bindings[slot]; o.leftZero() {
-				left = append(left, int32(slot))
-			} else if o.Source.Newest.Value == 0 {
+			switch o := &m.bindings[slot]; {
+			case o.Source.Newest.Value == 0:
 				d.reviewZero(ref{int32(id), int32(slot)})
+			case o.leftZero() && m.nearZero(o.Source.Newest.Value):
+				o.Rare.UpAtZero = false
 			}
 		}
-		if left != nil {
-			m.explainLevels(left)
-		}
 	}
+}
+
+// nearZero reports whether a light has lost too little to alert, even if its 0 was true.
+func (m *metric) nearZero(level float64) bool {
+	return !noReading(level) && level >= -math.Abs(m.tolerance(0))
 }
 
 // reviewZero takes a light whose newest sample is 0. Its link may be read more often than it is, so that must be up for a whole warm-up.
 func (d *Detector) reviewZero(r ref) {
 	m, s, o := d.view(r)
 	switch isZero := s.Baseline.Age >= seeds && s.Baseline.Level == 0; {
-	case o.rare().UpAtZero && s.Baseline.Level != 0:
+	case s.backAtZero(o):
 		m.at(r.slot).forgetBaseline()
 	case !isZero || !s.neverLive(m):
 	case !d.linksUp(int(o.Line)):
@@ -66,36 +73,6 @@ func (d *Detector) reviewZero(r ref) {
 			own.upSince = s.Reader.LastTime
 		}
 		own.UpAtZero = own.UpAtZero || time.Duration(s.Reader.LastTime-own.upSince) > WarmUp*time.Duration(s.Reader.Interval)
-	}
-}
-
-// explainLevels clears those of some lights that are near 0, or no dimmer than a healthy one on another line.
-func (m *metric) explainLevels(slots []int32) {
-	type light struct {
-		level float64
-		line  int32
-	}
-	var dimmest, next light // of two lines
-	for slot, s := range m.series.all {
-		one := light{s.Baseline.Last, m.bindings[slot].Line}
-		switch {
-		case s.Baseline.Age == 0 || s.troubled() || m.unlit(one.level):
-		case one.level < dimmest.level && one.line != dimmest.line:
-			dimmest, next = one, dimmest
-		case one.level < dimmest.level:
-			dimmest = one
-		case one.level < next.level && one.line != dimmest.line:
-			next = one
-		}
-	}
-	for _, slot := range slots {
-		o, other := &m.bindings[slot], dimmest
-		if other.line == o.Line {
-			other = next
-		}
-		if level := o.Source.Newest.Value; !noReading(level) && level >= other.level-math.Abs(m.tolerance(other.level)) {
-			o.Rare.UpAtZero = false
-		}
 	}
 }
 

@@ -79,3 +79,13 @@ func TestOtherProgramsSpellingsOfAValueAreRead(t *testing.T) {
 		t.Errorf("a signal that is false gives %v", err)
 	}
 }
+
+func TestALightThatLeavesZeroIsBlindWithLabelsOrWithout(t *testing.T) {
+	value := func(poll, metric int) any { return []int{1, -8 * (poll / 50)}[metric] }
+	for _, light := range []string{"rx_power_dbm", `rx_power_dbm{job="a"}`} {
+		rows := strings.Fields(must.Get(run(t, polls(value, "link_up", light))))
+		if last := rows[len(rows)-1]; strings.Split(last, ",")[2] != "" {
+			t.Errorf("with %s the last verdict is %s", light, last)
+		}
+	}
+}
