@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // storyOf sends L0 some rows each second, and returns its story meanwhile.
@@ -74,6 +78,69 @@ func TestTwoPollersWithTheSameTagsAndNearlyTheSameValuesBlindNoLine(t *testing.T
 	})
 }
 
+func TestTwoPollersWithTheSameTagsAndNoiseOfTheirOwnBlindNoLine(t *testing.T) {
+	lengthy.Test(t)
+	type reading struct {
+		metric       string
+		level, noise float64
+	}
+	eachCase(t, map[string]reading{
+		"a delay":  {"rtt_ms", 20, 2},
+		"a margin": {"snr_db", 30, 0.5},
+		"a radio":  {"rsrp", -90, 1.5},
+		"a load":   {"cpu_percent", 30, 8},
+	}, func(t *testing.T, _ string, c reading) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		both := func(shift float64) func(int) []string {
+			return func(int) []string {
+				return untagged(c.metric, c.level+c.noise*b.random.NormFloat64(), c.level+shift+c.noise*b.random.NormFloat64())
+			}
+		}
+		b.send(30, both(0))
+		if got := b.storyOf(100, both(0)); strings.Count(got, ".") < 95 {
+			t.Errorf("a healthy line reads %s", got)
+		}
+		wantLetters(t, b.storyOf(20, both(10*c.noise)), `.?[A?]+`)
+	})
+}
+
+// Its times are in whole seconds.
+func TestATotalThatIsPolledTwiceInItsUnitOfTimeBlindsNoLine(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		rows := func(second int) []string {
+			return untagged("ifHCInOctets", float64(9000*second), float64(9000*second+4500))
+		}
+		wantLetters(t, b.storyOf(60, rows), `\?+\.{30,}`)
+	})
+}
+
+// pollRows sends L0 a table in each window, whose rows are stamped some time apart.
+func (b *bench) pollRows(windows int, metric string, apart time.Duration, values ...float64) string {
+	before := len(b.sent())
+	for range windows {
+		for i, v := range values {
+			b.write("snmp,line=L0 %s=%v %d", metric, v, time.Now().Add(time.Duration(i)*apart).UnixMilli())
+		}
+		time.Sleep(window)
+	}
+	return story(b.sent()[before:], 0)
+}
+
+func TestKnownIssueAFaultInOneOfSomeUntaggedRowsWithTimesOfTheirOwnIsMissed(t *testing.T) {
+	type table struct {
+		metric string
+		apart  time.Duration
+	}
+	eachCase(t, map[string]table{"undeclared": {"level", 2 * time.Millisecond}, "a slow walk": {"snr_db", window / 20}}, func(t *testing.T, _ string, c table) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pollRows(40, c.metric, c.apart, 38, 38, 38, 38, 38)
+		got := b.pollRows(30, c.metric, c.apart, 38, 20, 38, 38, 38)
+		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line with a faulty row reads %s", got)
+	})
+}
+
 // Some pollers stamp each row as they read it.
 func TestAFaultInOneOfSomeRowsThatAreStampedMomentsApartIsNeverHealthy(t *testing.T) {
 	type table struct {
@@ -86,18 +153,10 @@ func TestAFaultInOneOfSomeRowsThatAreStampedMomentsApartIsNeverHealthy(t *testin
 		"unlike levels": {"snr_db", []float64{45, 38, 30, 25, 20}, []float64{32, 38, 30, 25, 20}},
 		"a rate":        {"ifHighSpeed", []float64{1000, 1000, 1000}, []float64{1000, 1000, 10}},
 	}, func(t *testing.T, _ string, c table) {
-		b := newBench(t, "", assignment(0, names(0, 1)))
-		poll := func(windows int, values []float64) string {
-			before := len(b.sent())
-			for range windows {
-				for i, v := range values {
-					b.write("snmp,line=L0 %s=%v %d", c.metric, v, time.Now().UnixMilli()+int64(2*i))
-				}
-				time.Sleep(window)
-			}
-			return story(b.sent()[before:], 0)
+		for _, apart := range []time.Duration{2 * time.Millisecond, 100 * time.Millisecond} {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			b.pollRows(40, c.metric, apart, c.well...)
+			wantLetters(t, b.pollRows(30, c.metric, apart, c.faulty...), `.?[A?]+`)
 		}
-		poll(40, c.well)
-		wantLetters(t, poll(30, c.faulty), `.?[A?]+`)
 	})
 }

@@ -83,6 +83,7 @@ type Detector struct {
 	metrics  []*metric
 	ids      map[string]MetricID
 	ofLabels map[string]int // see NoteLabels
+	meanings map[spelling]*profile.Meaning
 	untested map[string]bool
 	places   places
 	buffer   buffer
@@ -207,6 +208,9 @@ func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Ou
 		return refusal
 	}
 	result := d.buffer.add(slot, metric, at, v)
+	if m := d.metrics[metric]; result <= Delayed && m.mayWorkAtZero() && at >= m.bindings[slot].Source.Newest.Time { // See zero_light.go.
+		m.bindings[slot].Source.Newest = stream.Sample{Time: at, Value: v}
+	}
 	if d.metrics[metric].total >= 0 && result <= Delayed {
 		d.noteTotal(ref{int32(metric), int32(slot)}, stream.Sample{Time: at, Value: v})
 	}

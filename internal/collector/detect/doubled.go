@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
@@ -16,35 +17,117 @@ const doubledMark stream.Labels = "doubled"
 
 const whyDoubled = "it has two values at one time: give each row a label of its own, or send finer times"
 
-// Samples are rows of one poll only if they are rowsApart times nearer than the series' samples are on average.
-const rowsApart = 8
+const (
+	// Samples are rows of one poll only if they are rowsApart times nearer than the series' samples are on average.
+	rowsApart = 8
+	// Two noisy readings of one level differ by over wobbles times its wobble in about one poll of 100.
+	wobbles = 7
+	// wobbleMemory is how many polls a wobble is the mean of.
+	wobbleMemory = 32
+)
 
-// noteDoubled takes a sample that has about the time of its series' newest, and another value. Some pollers stamp each row as they read it,
-// and the test takes the median of such a train. Pings come in trains too, so that shows rows only where the metric is declared.
-func (d *Detector) noteDoubled(r ref, second stream.Sample) {
-	m, s, o := d.view(r)
-	gap := math.Abs(float64(second.Time - o.Source.Newest.Time))
-	stampedRows := (m.due || m.config.Kind == Counter) && rowsApart*gap < float64(s.Reader.Interval)
-	if gap > 0 && !stampedRows || s.agrees(m, o, second.Value) {
-		return
-	}
-	poll := max(int64(min(s.Reader.Interval, float32(longestPeriod))), d.buffer.length)
-	d.mark(int(o.Line), &Stream{Metric: m.name, Labels: doubledMark}, Doubled, max(second.Time, d.present())+2*poll)
-	m.doubled = true
+// An extent is the least and the greatest value of one poll.
+type extent struct{ least, most float64 }
+
+// doubling is what is known of a series' polls that had several values. Noisy readings of one thing differ too, but only
+// by as much as they move from poll to poll. The baseline cannot tell that: it has learnt from one row, or from a mix of them.
+type doubling struct {
+	at          int64 // the time of the newest value
+	stamps      int   // how many times its poll has had
+	now, before extent
+	polls       int
+	// wobble is the mean move from poll to poll of whichever end of the extent moves less. A fault in one row moves only one.
+	wobble float64
+	// discord grows by the length of each poll whose values disagree, and shrinks by that of any other.
+	discord   time.Duration
+	disagreed bool // in this poll
 }
 
-// agrees reports whether one verdict serves for both a value and a series' newest sample.
-func (s *series) agrees(m *metric, o *binding, value float64) bool {
-	newest := o.Source.Newest.Value
+// ofOnePoll reports whether two samples so far apart are rows of one poll, in a series with some mean interval. Some pollers stamp each
+// row as they read it, and the test takes the median of such a train. Pings come in trains too, so that shows rows only where the metric is declared.
+func (m *metric) ofOnePoll(gap int64, interval float32) bool {
+	mayBeStamped := m.due || m.config.Kind == Counter
+	return gap == 0 || mayBeStamped && rowsApart*math.Abs(float64(gap)) < float64(interval)
+}
+
+// mayBeDoubled is a quick test of a sample, which spares nearly all of them a look at their series. A mere repeat matters only once others have differed.
+func (o *binding) mayBeDoubled(m *metric, s stream.Sample) bool {
+	differs := s.Value != o.Source.Newest.Value
+	return m.ofOnePoll(s.Time-o.Source.Newest.Time, m.slowest) && (differs || o.Rare != nil && o.Rare.doubling != nil)
+}
+
+// noteDoubled takes a sample that may be of the same poll as its series' newest.
+func (d *Detector) noteDoubled(r ref, second stream.Sample) {
+	m, s, o := d.view(r)
+	first := o.Source.Newest
+	if !m.ofOnePoll(second.Time-first.Time, s.Reader.Interval) {
+		return
+	}
+	poll, window := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), time.Duration(d.buffer.length)
+	var blind bool
+	if m.role != noRole { // The worse is tested, which judges both, unless it is of an unused port.
+		blind = s.Reach == unreached && m.failure(second.Value) != m.failure(first.Value)
+	} else {
+		own := o.editRare()
+		own.doubling = cmp.Or(own.doubling, new(doubling))
+		rows := own.doubling
+		rows.note(first, second, poll)
+		poll *= time.Duration(rows.stamps)
+		if !s.agrees(m, rows) {
+			rows.disagree(poll, window)
+			blind = rows.discord >= window/2 || s.Baseline.Age < seeds
+		}
+	}
+	if blind {
+		d.mark(int(o.Line), &Stream{Metric: m.name, Labels: doubledMark}, Doubled, max(second.Time, d.present())+2*int64(max(poll, window)))
+		m.doubled = true
+	}
+}
+
+// note takes two samples of one poll, in a series with some mean interval.
+func (g *doubling) note(first, second stream.Sample, interval time.Duration) {
+	if isNewPoll := first.Time != g.at; isNewPoll {
+		g.endPoll(interval * time.Duration(g.stamps))
+		g.now, g.stamps = extent{first.Value, first.Value}, 1
+	}
+	if second.Time != first.Time {
+		g.stamps++
+	}
+	g.at, g.now = max(first.Time, second.Time), extent{min(g.now.least, second.Value), max(g.now.most, second.Value)}
+}
+
+func (g *doubling) endPoll(length time.Duration) {
+	move := min(math.Abs(g.now.least-g.before.least), math.Abs(g.now.most-g.before.most))
+	if g.polls > 1 && move < math.Inf(1) {
+		g.wobble += (move - g.wobble) / float64(min(g.polls-1, wobbleMemory))
+	}
+	if !g.disagreed {
+		g.discord = max(0, g.discord-length)
+	}
+	g.before, g.disagreed = g.now, false
+	g.polls++
+}
+
+// disagree counts a poll of some length once.
+func (g *doubling) disagree(poll, window time.Duration) {
+	if !g.disagreed {
+		g.discord, g.disagreed = min(g.discord+poll, window), true
+	}
+}
+
+// agrees reports whether one verdict serves for all the values of a series' newest poll.
+func (s *series) agrees(m *metric, rows *doubling) bool {
+	least, most := rows.now.least, rows.now.most
 	switch {
-	case m.role != noRole: // The worse is tested, which judges both, unless it is of an unused port.
-		return s.Reach != unreached || m.failure(value) == m.failure(newest)
-	case s.Reader.Counter:
-		onePoll := o.Source.Slope() * float64(s.Reader.Interval) / 1e9
-		return math.Abs(value-newest) <= onePoll/2
+	case least == most:
+		return true
+	case s.Reader.Counter: // Readings of one total never go back.
+		return least >= rows.before.most
+	case s.Baseline.Age < seeds:
+		return false
 	}
 	// Each of two rows may move, so they may differ by only half of what one could.
-	return s.Baseline.Age >= seeds && !s.apart(m, 2*value-newest, newest)
+	return most-least <= wobbles*rows.wobble || !s.apart(m, 2*most-least, least)
 }
 
 // inTimeOrder sorts a series' samples, and keeps one for each time. The order of arrival changes nothing.

@@ -66,10 +66,14 @@ type rarities struct {
 	// UpAtZero says that it is a light that has only been 0 while its links were up, as they have been since upSince: see zero_light.go.
 	UpAtZero bool
 	upSince  int64
+	// doubling is nil until it has had two values in one poll: see doubled.go.
+	doubling *doubling
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.
 	Heir string
+	// Yielded says that it has stopped, and a new sibling has taken its place.
+	Yielded bool
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
 	// These are the time of its last sample that was over MaxDelay old, and the gap before that: see slow_polls.go.

@@ -231,7 +231,7 @@ func (d *Detector) feed(r ref, s stream.Sample) Outcome {
 		result = d.feedAged(r, s)
 	}
 	o, taken := &m.bindings[r.slot], result == Taken || result == Delayed
-	if taken && s.Value != o.Source.Newest.Value && o.Source.OfOnePoll(s) {
+	if taken && o.mayBeDoubled(m, s) {
 		d.noteDoubled(r, s)
 	}
 	if taken && s.Time >= o.Source.Newest.Time {

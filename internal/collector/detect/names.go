@@ -1,9 +1,37 @@
 package detect
 
-import "github.com/quorvet/quorvet/internal/collector/profile"
+import (
+	"strings"
 
-// meaning returns what the config, the profiles and the guesses say of a metric.
-func (d *Detector) meaning(name string) profile.Meaning { return d.config.Of(name, d.ofLabels[name]) }
+	"github.com/quorvet/quorvet/internal/collector/profile"
+)
+
+// A spelling is a metric's name, and how many bytes at its end come from labels.
+type spelling struct {
+	name     string
+	ofLabels int
+}
+
+// These bound the meanings that are remembered, and their names.
+const mostMeanings, longestRemembered = 1024, 256
+
+// meaning returns what the config, the profiles and the guesses say of a metric. To work that out takes dozens of regular expressions,
+// and it is asked for each anchor of each line, so it is remembered.
+func (d *Detector) meaning(name string) profile.Meaning {
+	key := spelling{name, d.ofLabels[name]}
+	if m := d.meanings[key]; m != nil {
+		return *m
+	}
+	if d.meanings == nil || len(d.meanings) == mostMeanings {
+		d.meanings = map[spelling]*profile.Meaning{}
+	}
+	key.name = strings.Clone(name) // It may be part of a large request.
+	m := d.config.Of(key.name, key.ofLabels)
+	if len(name) <= longestRemembered {
+		d.meanings[key] = &m
+	}
+	return m
+}
 
 // NoteLabels says that so many bytes at the end of a metric's name come from labels.
 func (d *Detector) NoteLabels(name string, bytes int) {

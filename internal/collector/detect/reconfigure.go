@@ -20,6 +20,7 @@ func (d *Detector) Reconfigure(config Config) {
 		d.settle(r)
 	}
 	d.config = config
+	clear(d.meanings)
 	clear(d.labelMeanings)
 	clear(d.untested)
 	for id, m := range d.metrics {

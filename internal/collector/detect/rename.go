@@ -8,7 +8,7 @@ import (
 )
 
 // A series is known by its labels, but those can change under it. Values say which series goes on from one that has stopped
-// only where the labels cannot: during a fault, and for an interface that has only a number.
+// only where the labels cannot: during a fault, for an interface that has only a number, and for a channel.
 
 // continues reports whether a series that has stopped goes on as a sibling that is current. It gives that one what it needs.
 func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
@@ -36,6 +36,8 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
 		backWell := sole && follows && !s.unlike(m, now, was.Level) && !o.rare().Rivalled
 		goesOn = same && its.Began > s.HeldSince || backWell
+	case its.Source.Retunes(*o.Source.Identity) && m.due && s.works(m): // A modem that loses a channel may list noise in its place, under another id.
+		goesOn = !heir.works(m) && m.worseThanAll(now, slot, siblings)
 	case follows && its.Source.Renumbers(*o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
 		// The heir must be well within its tolerance, or the two be all that is left once the others have paired off.
 		left := heir.Baseline.Age > 1 && heir.Baseline.Age < WarmUp &&
@@ -47,6 +49,21 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 		o.editRare().Heir, heir.OnLoan = heir.Selector, true
 	}
 	return goesOn
+}
+
+// worseThanAll reports whether a level is worse, by more than its tolerance, than that of a channel which has stopped, and of all that were beside it.
+func (m *metric) worseThanAll(level float64, slot int32, siblings []ref) bool {
+	s, id := m.at(slot), m.bindings[slot].Source.Identity
+	least, most := s.Baseline.Level, s.Baseline.Level
+	for _, r := range siblings {
+		other, its := m.at(r.slot), &m.bindings[r.slot]
+		wasBeside := its.Began <= s.Reader.LastTime && other.works(m)
+		if wasBeside && its.Source.Retunes(*id) {
+			least, most = min(least, other.Baseline.Level), max(most, other.Baseline.Level)
+		}
+	}
+	nearest := min(max(level, least), most)
+	return !m.improves(level-nearest) && s.unlike(m, level, nearest)
 }
 
 // takeBack is for a series that is sent again, and so had not been renamed. An heir that has not been well since gives all back.

@@ -133,6 +133,9 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 	if current && o.rare().Heir != "" {
 		m.takeBack(slot, siblings)
 	}
+	if current && o.rare().Yielded { // It is back, as a radio's earlier channel may be. So it counts as new, and may replace another in turn.
+		o.Rare.Yielded, o.Began = false, o.Source.Newest.Time
+	}
 	if o.rare().LostFault != 0 && s.Retired { // It has been accepted. A series that began since may be the same one, and have learnt its fault.
 		for _, r := range siblings {
 			if m.bindings[r.slot].Began > o.rare().LostFault {
@@ -162,7 +165,7 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 		twin = twin || o.Claimed && its.Source.Part == o.Source.Part
 		isNew := its.Began > max(o.Began+2*max(int64(s.Reader.Interval), int64(time.Second)), s.Reader.LastTime-int64(longestOverlap))
 		if !current && !s.Retired && s.HeldSince == 0 && s.works(m) && isNew {
-			s.Retired, its.Began = true, o.Began // It replaces only one.
+			s.Retired, o.editRare().Yielded, its.Began = true, true, o.Began // It replaces only one.
 		}
 	}
 	o.excused = twin || !sent && !current && !o.hidesZero(m) && !m.due

@@ -28,7 +28,7 @@ func TestRealExportersNamesAreDeclared(t *testing.T) {
 		"measures: state, healthy: [0]":      "mktxp_interface_sfp_rx_loss mtxrOpticalTxFault",
 		"measures: code":                     "link_state_id",
 		"ignore: true": `lte_phy_cellid lte_cell_id mtxrLTEModemCellId physCellID modem_pci_value lte_earfcn lte_band starlink_dish_pop_rack_id wan_vlan
-			firmware_version Acct-Session-Id Acct-Input-Gigawords dsl_latency_seconds Device.DSL.Line.1.DownstreamPower
+			modem_status_serial latency_probe_id firmware_version Acct-Session-Id Acct-Input-Gigawords dsl_latency_seconds Device.DSL.Line.1.DownstreamPower
 			transceiver_exporter_laser_rx_power_low_alarm_threshold_milliwatts`,
 	} {
 		for name := range strings.FieldsSeq(names) {
@@ -42,7 +42,7 @@ func TestRealExportersNamesAreDeclared(t *testing.T) {
 func TestNamesThatOnlyResembleThoseAreStillGuessed(t *testing.T) {
 	t.Parallel()
 	for name := range strings.FieldsSeq(`config_valid power_grid errors_by_vlan rx_errors_vlan_100 dropped_wrong_version snr_channel_id_3 id_errors
-		modem_downstream_power psu_input_power_watts rsrp_changes number`) {
+		modem_downstream_power psu_input_power_watts rsrp_changes number link_up_vlan loss_ratio_vlan oper_status_serial rtt_ms_vlan signal_dbm_ssid`) {
 		if m := (Config{}).Of(name, 0); m.Declared() || m.Ignore {
 			t.Errorf("%s is %s: %s", name, m.Origin(), m)
 		}

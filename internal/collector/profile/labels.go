@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Identifying returns the labels that identify a metric's series. Of the names in one entry, only the first that a series has counts.
@@ -22,6 +23,21 @@ func (c Config) NamesPoller(label string) bool {
 	}
 	return slices.ContainsFunc(c.Replicas, matches) || slices.ContainsFunc(shipped().replicas, matches)
 }
+
+// channelLabels is the shipped entry that has the label "channel", folded.
+var channelLabels = sync.OnceValue(func() (folded []string) {
+	for _, entry := range shipped().labels {
+		if names := strings.Split(entry, "|"); slices.Contains(names, "channel") {
+			for _, name := range names {
+				folded = append(folded, Fold(name))
+			}
+		}
+	}
+	return folded
+})
+
+// NamesChannel reports whether a label says which channel a modem or a radio is tuned to.
+func NamesChannel(label string) bool { return slices.Contains(channelLabels(), Fold(label)) }
 
 // targetLabels say what a poller measures.
 var targetLabels = []string{"server", "url", "target", "agent_host", "source", "hostname"}

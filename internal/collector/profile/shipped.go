@@ -150,10 +150,15 @@ func (all *index) findEnding(name string) (declaration, bool) {
 	}
 	for from := range words {
 		if d, declared := all.endings[strings.Join(words[from:], "")]; declared {
-			return d, true
+			return d, !d.Ignore || !endsAsAReading(strings.Join(words[:from], "_"))
 		}
 	}
 	return declaration{}, false
+}
+
+// endsAsAReading reports whether a name ends in an outcome or a unit. A word after that says where it was measured, as in link_up_vlan.
+func endsAsAReading(name string) bool {
+	return outcomeOf(name, Metric{}) != "" || decibelName.MatchString(name) || timeName.MatchString(name)
 }
 
 // fieldWords are what pollers call a metric's only field.

@@ -144,6 +144,16 @@ func (id Identity) Renumbers(other Identity) bool {
 	return id.Part != other.Part && id.Part.Without("ifIndex") == other.Part.Without("ifIndex") && id.Rest == other.Rest
 }
 
+// Retunes reports whether two streams' declared labels differ only in the channel that they name.
+func (id Identity) Retunes(other Identity) bool {
+	for name := range (id.Part + "," + other.Part).All() {
+		if id.Part.Get(name) != other.Part.Get(name) && !profile.NamesChannel(name) {
+			return false
+		}
+	}
+	return id.Part != other.Part
+}
+
 // Row returns the number of an interface that has a name, or nothing.
 func (id Identity) Row() string { return id.Rest.Get("ifIndex") }
 

@@ -30,11 +30,6 @@ type Source struct {
 // Slope returns by how much a second the newest sample rose from the one before.
 func (src *Source) Slope() float64 { return src.slope }
 
-// OfOnePoll reports whether a sample has about the time of the source's newest.
-func (src *Source) OfOnePoll(s Sample) bool {
-	return time.Duration(s.Time-src.Newest.Time).Abs() < oneWrite
-}
-
 // Note takes the source's newest sample.
 func (src *Source) Note(s Sample) {
 	last := src.Newest

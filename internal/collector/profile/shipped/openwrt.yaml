@@ -13,6 +13,7 @@ metrics:
 
   # A radio that is a line's own link. It has no reading while nothing is associated.
   wifi_network_signal_dbm: {measures: decibels, bad: low, optional: true, no_reading: [-255]}
+  wifi_station_signal_dbm: {measures: decibels, bad: low, optional: true}
   wifi_network_noise_dbm: {measures: decibels, bad: high, optional: true}
   "wifi_network_{quality,bitrate}": {kind: gauge, bad: low, optional: true}
 
