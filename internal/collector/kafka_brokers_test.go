@@ -175,6 +175,7 @@ func TestTheAdviceNamesAKeyThatOnlyThePastHas(t *testing.T) {
 func TestTheLogSaysWhyStatedFlagsFindNoRecords(t *testing.T) {
 	for want, setUp := range map[string]func(*plant){
 		"the topic has no such partition": func(p *plant) { p.choice.Partitions = []string{"32-63"} },
+		"check --kafka-hash":              func(p *plant) { p.nodes, p.partitions, p.choice.Hash = 4, 256, "crc32" },
 		"names one of this collector's nodes": func(p *plant) {
 			p.partitions, p.choice.Hash = 4, "murmur2"
 			p.keyOf = func(node int) []byte { return []byte(nodeName(node) + "_lines") }

@@ -65,6 +65,7 @@ func (c *Consumer) noteKey(key []byte, number int32, in part, duty *Duty) {
 	}
 	if node := duty.nodeOf(key); node != nil && len(key) <= longestName {
 		c.noteSuffixLocked(string(key[len(node):]))
+		c.foundOwnKey = true
 	}
 }
 
@@ -87,13 +88,28 @@ func (c *Consumer) takeKeys(duty *Duty) (recent keySample, suffixes []string) {
 	return recent, slices.Sorted(maps.Keys(c.suffixes))
 }
 
-// advise logs the flags that fit the keys, if those contradict the stated ones, or none are stated.
-func (c *Consumer) advise(duty *Duty, partitions int) {
-	if last := c.chooser.lastListed(); last >= partitions {
-		c.keyLog.Do(func() {
+// warnOfSilence says why the stated flags may have the collector read nothing.
+func (c *Consumer) warnOfSilence(duty *Duty, partitions int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hasLooked := false
+	for _, p := range c.partitions {
+		hasLooked = hasLooked || p.at.ReadAt.Sub(p.foundAt) > layoutEvery/2
+	}
+	switch last := c.chooser.lastListed(); {
+	case last >= partitions:
+		c.silenceLog.Do(func() {
 			c.logger.Warn("the topic has no such partition as --kafka-partitions names", "named", last, "last", partitions-1)
 		})
+	case c.chooser.byKey(duty) && hasLooked && !c.foundOwnKey:
+		c.silenceLog.Do(func() {
+			c.logger.Warn("no Kafka key so far names one of this collector's nodes: if they are sending, check --kafka-hash and --kafka-keys, or leave them out")
+		})
 	}
+}
+
+// advise logs the flags that fit the keys, if those contradict the stated ones, or none are stated.
+func (c *Consumer) advise(duty *Duty, partitions int) {
 	recent, suffixes := c.takeKeys(duty)
 	if len(recent) == 0 || len(duty.Nodes) == 0 {
 		return
@@ -116,12 +132,6 @@ func (c *Consumer) advise(duty *Duty, partitions int) {
 		c.keyLog.Do(warn)
 	case stated && isNews && slices.ContainsFunc(suffixes, unstated): // That key may be out of use, so once is enough.
 		warn()
-	case stated && len(recent) < mostKeys && !recent.namesANode(duty):
-		c.keyLog.Do(func() {
-			c.logger.Warn("no recent Kafka key names one of this collector's nodes: if they are sending, leave out --kafka-hash",
-				"example", slices.Min(slices.Collect(maps.Keys(recent))))
-		})
-		return
 	case !stated && isNews && recent.namesANode(duty):
 		c.logger.Info("this collector reads other collectors' partitions too, since no hash is stated", "recent_records_fit", flags)
 	default:

@@ -100,6 +100,7 @@ type Consumer struct {
 	failed                              atomic.Bool // since the layout was last asked for
 	ownBytes, badRecords                atomic.Int64
 	failureLog, badLog, keyLog, lossLog rate.Sometimes
+	silenceLog                          rate.Sometimes
 	advised                             string // the flags that were last logged; only Run uses it
 	pastPace                            *rate.Limiter
 
@@ -119,6 +120,7 @@ type Consumer struct {
 	prunedFor   int32          // the generation of the duty whose lines are kept
 	keys        keySample
 	suffixes    map[string]bool // of all the keys that have been read: see noteKey
+	foundOwnKey bool
 }
 
 // New returns a consumer that goes on from what an earlier one saved, which may be nothing.
@@ -136,7 +138,7 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 		chooser: chooser, brokers: &brokers{options: options, topic: config.Topic, host: host}, keys: keySample{},
 		pastPace: rate.NewLimiter(pastRate, fetchBytes), suffixes: map[string]bool{},
 	}
-	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog} {
+	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog, &c.silenceLog} {
 		log.Interval = time.Minute
 	}
 	c.reader = feed.NewRecordReader(config.Format, config.Naming, &c.filter)
@@ -187,6 +189,7 @@ func (c *Consumer) askForLayout(ctx context.Context) {
 	}
 	duty := c.host.Duty()
 	c.advise(&duty, len(l.leaders))
+	c.warnOfSilence(&duty, len(l.leaders))
 }
 
 // adopt forgets the partitions of a topic that has been deleted and made again.
