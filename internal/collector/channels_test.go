@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 )
@@ -59,5 +60,20 @@ func TestARadioThatHopsBackToAnEarlierChannelIsHealthy(t *testing.T) {
 			wantLetters(t, b.storyOf(10, low), `[.?]{0,3}\.+`)
 			wantLetters(t, b.storyOf(10, high), `[.?]{0,3}\.+`)
 		}
+	})
+}
+
+func TestAFaultyChannelsAlertFollowsItUntilAGoodOneTakesItsPlace(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		second := func(id int, snr float64) func(int) []string {
+			return always("modem,channel=1,channel_id=11 snr_db=32", fmt.Sprintf("modem,channel=2,channel_id=%d snr_db=%v", id, snr))
+		}
+		b.send(30, second(12, 38))
+		wantLetters(t, b.storyOf(10, second(12, 20)), `.?A+`)
+		wantLetters(t, b.storyOf(30, second(0, 3.5)), `[A?]{0,3}A+`)
+		wantLetters(t, b.storyOf(30, second(13, 33)), `[A?]{0,22}\.+`)
+		wantLetters(t, b.storyOf(10, second(13, 20)), `.?A+`)
 	})
 }

@@ -26,8 +26,13 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 		})
 	}
 	was, now, follows := &s.Baseline, heir.Baseline.Last, its.Began > s.Reader.LastTime
+	retuned := m.due && its.Source.Retunes(*o.Source.Identity) && s.works(m) && !heir.works(m)
 	var goesOn bool
 	switch {
+	case retuned && m.worseThanAll(now, slot, siblings): // A modem that loses a channel may list noise in its place, under another id.
+		goesOn = true
+	case retuned && s.HeldSince != 0 && follows && !heir.onlyZero(m): // A good channel has taken a faulty one's place, and needs nothing of it.
+		return true
 	case s.HeldSince != 0: // The heir must show the same fault. A line's only series may also come back well.
 		same := math.Abs(now-was.Last) < math.Abs(now-was.Level) && !s.unlike(m, now, was.Last)
 		if m.role != noRole {
@@ -36,8 +41,6 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 		sole := !another(func(other *series, current bool) bool { return current || !other.Retired })
 		backWell := sole && follows && !s.unlike(m, now, was.Level) && !o.rare().Rivalled
 		goesOn = same && its.Began > s.HeldSince || backWell
-	case its.Source.Retunes(*o.Source.Identity) && m.due && s.works(m): // A modem that loses a channel may list noise in its place, under another id.
-		goesOn = !heir.works(m) && m.worseThanAll(now, slot, siblings)
 	case follows && its.Source.Renumbers(*o.Source.Identity) && m.role == noRole && !m.errors() && !s.Reader.Counter && s.works(m):
 		// The heir must be well within its tolerance, or the two be all that is left once the others have paired off.
 		left := heir.Baseline.Age > 1 && heir.Baseline.Age < WarmUp &&
