@@ -1,6 +1,6 @@
 # An alert for lost probes ends at a hint of its repair
 
-**Problem.** `lab/probing` excused any alert for two minutes after a repair. Without that, up to 11% of a window's alerts were false, nearly all on lines whose partial loss had just ended.
+**Problem.** `lab/probing` excused any alert for two minutes after a repair. Without that, up to 11% of a window's alerts were false, mostly on lines whose partial loss had just ended.
 An alert stood through four usual pauses. And a member that had just lost a probe waited 26 s for its turn, while its verdict stood.
 
 All figures are from this command, in which only a window that overlaps a fault is excused. About 15 faults stand at a time.
@@ -52,7 +52,7 @@ It is highest at slow polls beside ten hiders, where all eleven honest members m
 ## Slow polls
 
 One lost poll in five needs about ten losses for an alert, whatever the test, since a healthy line may lose one in a hundred. But the line read healthy until its fifth. It is now blind from its third.
-On that seed, with a poll a minute and no liars, the share of a fault that read healthy fell from 19% to 9% at 30% loss, from 9% to 5% at 60%, and from 20% to 11% for a minute's outage in every five.
+On that seed, with a poll a minute and no liars, the share of a fault that read healthy fell from 18.6% to 8.5% at 30% loss, from 9.1% to 5.1% at 60%, and from 19.5% to 10.5% for a minute's outage in every five.
 The first try took in plain outages too. That delayed a dead line's incident by a poll, and left it blind for 27 polls after its repair.
 
 ## Left as it was

@@ -15,7 +15,7 @@ If the time is over 8 s behind a close, a silence that began later has no verdic
 | Withhold every silence that is under 5 s old | The same, for quick probes and for a poller's 100% loss. |
 | Make no empty commit, and take an idle log for a working one | It is right only if the operator keeps trying during a stall. |
 | Try the disks with a file of their own | It would miss a stall of the log alone. |
-| A second, earlier empty commit that looks out for slow disks | Tried. It deferred as many windows. |
+| A second, earlier empty commit that looks out for slow disks | Syncs of 5 s still deferred three windows of six. |
 
 Only the last was run. The others were ruled out by reading.
 
@@ -46,6 +46,7 @@ At exactly 5 s the third sync happens to fall into the next window's first. So t
 | A line dies in a stall of 9 s | The set takes over 3 s | The set takes 7 ms, and that line is blind in it |
 
 A line that really dies as a stall begins is blind for its first one or two windows, which used to be held. While every commit takes over 3 s, that lasts a minute.
+In a working cluster, a dead line paged after a median of 14.6 s, and 14.4 s before (`lab/probing onset prometheus dead --healthy 4m --faulty 1m`, side by side). The plain rules in those runs differed by 0.1 s.
 If any line has an address, each link in use carries one more small frame in each window.
 
 ## Shared addresses
