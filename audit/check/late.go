@@ -47,11 +47,11 @@ func (c *checker) checkLateLabel(w *window) {
 	}
 }
 
-// leaderImpaired reports whether the leader's link went bad while a window's late list was open. Only the next set shows that, which can be too late for the list.
+// leaderImpaired reports whether the leader's link went bad in a window, or while its late list was open. It may take the next set to show that, which can be too late for the list.
 func (c *checker) leaderImpaired(w *window) bool {
 	closed := c.Close(w.Number)
 	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		return f.Leader && strings.HasPrefix(f.Name, record.Impaired) && f.Start >= closed && f.Start <= closed.Add(deadline)
+		return f.Leader && strings.HasPrefix(f.Name, record.Impaired) && f.Start >= c.Close(w.Number-1) && f.Start <= closed.Add(deadline)
 	})
 }
 
