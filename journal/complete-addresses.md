@@ -49,6 +49,9 @@ A line that really dies as a stall begins is blind for its first one or two wind
 In a working cluster, a dead line paged after a median of 14.6 s, and 14.4 s before (`lab/probing onset prometheus dead --healthy 4m --faulty 1m`, side by side). The plain rules in those runs differed by 0.1 s.
 If any line has an address, each link in use carries one more small frame in each window.
 
+A sweep moved a line 3 s before stalls of 4 to 23 s, at seven points of a window. If the address was sent within its 5 s and waited, no line alerted in 21 runs.
+If it was first sent 4 s after the stall, one of 28 runs alerted for that reason, and two did before. Such a stall falls between the leader's own commits, so nothing notices it. That is a known issue.
+
 ## Shared addresses
 
 After a shared address's outage, its lines read healthy for 32 windows, though one of their modems may have died. Calling them blind was tried on real processes, with two outages of twelve lines.

@@ -5,10 +5,12 @@ package anchors_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simnet"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 // The cluster has the address at once, but the links that would bring it are silent. A spare link is told only when it is used.
@@ -48,4 +50,33 @@ func TestADeadLineAlertsInItsFirstWindowWhileTheClusterWorks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// movesInAnIdleStall returns the story of a line that moves just before a stall, which begins and ends between two of the leader's own commits.
+// Its address is first sent so long into the stall.
+func (c *carrier) movesInAnIdleStall(network *leasing, sent time.Duration) string {
+	time.Sleep(9 * time.Second)
+	edit := network.lease(2, "line-3")
+	time.Sleep(3 * time.Second)
+	go c.slowDisks(time.Hour, 6*time.Second)
+	time.Sleep(sent)
+	c.put(edit)
+	time.Sleep(time.Minute)
+	return c.stories(5, "line-3")["line-3"]
+}
+
+func TestAnEditThatIsStuckShowsAStall(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		if story := c.movesInAnIdleStall(network, 1500*time.Millisecond); strings.Contains(story, "A") {
+			c.t.Errorf("the line reads %s", story)
+		}
+	})
+}
+
+// The operator does not try during the stall, so nothing does, and the cluster never knows of it.
+func TestKnownIssueAnAddressThatWaitsOutAnUnnoticedStallComesTooLate(t *testing.T) {
+	onLeases(t, 0, func(c *carrier, network *leasing) {
+		story := c.movesInAnIdleStall(network, 10*time.Second)
+		knownbug.Shows(c.t, strings.Contains(story, "A"), "the line reads %s", story)
+	})
 }
