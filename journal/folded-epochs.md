@@ -25,7 +25,9 @@ A committee that is cut off keeps up to 8,730 windows open, and each window need
 | Unfolding one at random | 4 ms | 13 ms |
 | A restart that loads 1,270 open epochs | 2 s | 5 s |
 
-So an edit in every window of a day takes under 160 MiB, where it would have taken 14 GiB.
+By those figures an edit in every window of a day takes under 160 MiB, where it would have taken up to 14 GiB.
+
+On real processes, with three voters, three mergers and windows of 1 s, a committee was cut off for 640 windows that each had an edit. Before, 500 of the 638 that were judged lost faults. Now none did, and the addenda were final about 10 s after its return.
 
 ## What went wrong on the way
 

@@ -29,6 +29,8 @@ Holders now tell the leader which seats have come between turns. The test sends 
 | First wait for a pause of 0.35 s, or a second in all | That cured it. But a committee that posted a window a second kept the batch from ever ending, and other windows had no turn. |
 | And run such turns beside the batch, in the room that it leaves | Chosen. |
 
+On real processes an alert now comes within 0.6 s of the last report, where it took up to 5.6 s. A turn that is already open can still end at the bare majority, which had a report refused in two runs of eight. So for 5 s, a report that is no longer needed is answered as taken.
+
 A window is woken only by enough seats for a view, which liars alone do not have. While each batch is one window of over 500,000 lines, there is no room, and it waits for its usual turn.
 
 ## A window that a later one has overtaken

@@ -40,6 +40,16 @@ func (s *Store) awaited(head *state.Head, window int64) bool {
 	return window == head.Final+1 || w != nil && w.pulled
 }
 
+// justSpent reports whether a turn has just settled all the lines of a collector's committee, perhaps with a bare majority.
+// The rest of its reports are then right behind. They change nothing, and their senders have done nothing wrong.
+func (s *Store) justSpent(head *state.Head, now time.Time, collector uint32, window int64) bool {
+	committee, _, seated := head.SeatsFor(window).Seat(collector)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := s.windows[Key{window, head.EpochNumberFor(window)}]
+	return seated && w != nil && w.slots[committee].spent && now.Sub(w.rested) < keptAtLeast
+}
+
 // Pull has a window's reports taken whatever the budget, until Rest.
 func (s *Store) Pull(key Key, active *state.ActiveEpoch) {
 	s.mu.Lock()
@@ -55,7 +65,7 @@ func (s *Store) Rest(key Key, needed func(committee int) bool) {
 	if w == nil {
 		return
 	}
-	w.pulled = false
+	w.pulled, w.rested = false, s.now()
 	for committee := range w.slots {
 		slot := &w.slots[committee]
 		slot.spent = !needed(committee)

@@ -83,6 +83,8 @@ type window struct {
 	evidence bool
 	// final and ended are when Sweep first saw that the window was final, and past its cutoff.
 	final, ended time.Time
+	// rested is when its last turn ended.
+	rested time.Time
 }
 
 // slot is one committee's reports. A seat's findings never change while they are held.
@@ -161,7 +163,7 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	refuse := func(code int, format string, args ...any) (*state.ActiveEpoch, int, int, *wire.Refusal) {
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
-	if !over(head, now, key.Window) {
+	if !over(head, now, key.Window) || s.justSpent(head, now, collector, key.Window) {
 		if epoch := head.EpochNumberFor(key.Window); head.WouldUnfold(epoch) && !s.awaited(head, key.Window) && !s.unfolds.Allow() {
 			return nil, 0, 0, noRoom(key.Window)
 		}
