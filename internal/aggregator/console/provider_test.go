@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zitadel/oidc/v3/example/server/exampleop"
@@ -52,7 +53,7 @@ func startProviderOf(t *testing.T, people directory, console string, asked func(
 		groupStorage{storage.NewStorageWithClients(people, clients), people}, slog.New(slog.DiscardHandler), false)
 	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if query := r.URL.Query(); query.Has("nonce") { // An aggregator's trial of the scopes has none.
-			asked(query.Get("prompt"))
+			asked(strings.Join(query["prompt"], "&"))
 		}
 		provider.ServeHTTP(w, r)
 	})

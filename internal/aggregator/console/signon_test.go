@@ -104,7 +104,7 @@ func TestSigningOnInTheConsole(t *testing.T) {
 	b.signOn("cy")
 	b.sees("cy@example.com", "operator")
 	// A provider remembers the last person, so it must be told to ask again after a refusal or a sign-out.
-	for i, want := range []string{"", "login", "", "login", "", "login"} {
+	for i, want := range []string{"consent", "consent login", "consent", "consent login", "consent", "consent login"} {
 		if got := <-prompts; got != want {
 			t.Errorf("visit %d to the provider had the prompt %q, want %q", i, got, want)
 		}

@@ -20,8 +20,11 @@ async function begin(here) {
   const verifier = base64(crypto.getRandomValues(new Uint8Array(32)));
   const challenge = base64(new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(verifier))));
   const { url } = await get("sign-on", { console: here, challenge });
-  sessionStorage.setItem(pendingKey, JSON.stringify({ here, verifier, state: new URL(url).searchParams.get("state"), view: location.hash }));
-  location.assign(url + (localStorage.getItem(askAgainKey) ? "&prompt=login" : ""));
+  const link = new URL(url);
+  sessionStorage.setItem(pendingKey, JSON.stringify({ here, verifier, state: link.searchParams.get("state"), view: location.hash }));
+  // The link may have a prompt already. A provider refuses a second one, or heeds only the first.
+  if (localStorage.getItem(askAgainKey)) link.searchParams.set("prompt", `${link.searchParams.get("prompt") ?? ""} login`.trim());
+  location.assign(link);
 }
 
 /** Returns the way to sign on, or "" if that is not set up. */
