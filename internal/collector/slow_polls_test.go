@@ -18,6 +18,7 @@ type walker struct {
 	every, takes time.Duration
 	stampsEnd    bool
 	cutAt        time.Time
+	writes       []string // each with the time at which it was sent
 }
 
 // walk plays some polls, and returns the status of the last write.
@@ -28,7 +29,9 @@ func (w *walker) walk(polls int) (status int) {
 		if time.Sleep(w.takes); w.stampsEnd {
 			stamp = time.Now()
 		}
-		status = w.write("port,line=L0 link_up=%d %d", pick(up, 1, 0), stamp.UnixMilli())
+		point := fmt.Sprintf("port,line=L0 link_up=%d %d", pick(up, 1, 0), stamp.UnixMilli())
+		w.writes = append(w.writes, fmt.Sprint(time.Now().UnixMilli(), ": ", point))
+		status = w.write("%s", point)
 		time.Sleep(w.every - w.takes)
 	}
 	return status
@@ -130,25 +133,70 @@ func TestAnOverloadedPollerDoesNotPassALinkThatWasCutDuringItsWalk(t *testing.T)
 	}
 }
 
+// The line has a level every window, and another metric that comes seldom, or in fits.
+func TestASeldomMetricDoesNotBlindALineThatOthersPass(t *testing.T) {
+	lengthy.Test(t)
+	for _, metric := range []string{"temperature", "crc_errors_total"} {
+		for _, sentIn := range [][]int{{30, 90, 150}, {30, 31, 32, 33, 34, 90, 150}} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, "", assignment(0, names(0, 1)))
+				for poll := range 180 {
+					b.write("dsl,line=L0 snr_margin_db=%.1f", 20+0.2*b.random.NormFloat64())
+					if slices.Contains(sentIn, poll) {
+						b.write("modem,line=L0 %s=1", metric)
+					}
+					time.Sleep(window)
+				}
+				wantStory(t, b.sent()[30:], 0, `\.+`)
+			})
+		}
+	}
+}
+
+// A temperature keeps its pace, but cannot speak for the line.
+func TestAnOverloadedWalkPassesNoLineThatNeedsIt(t *testing.T) {
+	lengthy.Test(t)
+	for _, field := range []string{"link_up=1", "rx_power_dbm=-19.4"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			for poll := range 130 {
+				b.write("modem,line=L0 temperature=40")
+				if poll <= 50 || poll == 90 {
+					b.write("ont,line=L0 %s", field)
+				}
+				time.Sleep(window)
+			}
+			wantStory(t, b.sent()[30:], 0, `\.+\?{70,}`)
+		})
+	}
+}
+
 // In one world each poll takes a second, and the link is cut just before one. In the other it takes seven minutes, is stamped
 // as it ends, and the link was cut as the one before began. The collector gets the same writes at the same times.
-// In between, the link is up in the first world and dead in the second.
+// To be blind in the second world, it would have to be so between the polls of every slow poller.
 func TestLimitASteadyWalkThatIsStampedAtItsEndHidesACutUntilTheNext(t *testing.T) {
 	const every, slow = 8 * time.Minute, 7 * time.Minute
-	var stories []string
-	var dead []bool
-	for _, world := range []struct{ takes, cut time.Duration }{{time.Second, 5*every + slow - 2*time.Second}, {slow, 4*every + time.Second}} {
+	const asked = 5*every + slow - 2*window
+	var writes [2][]string
+	var deadFor [2]time.Duration
+	for i, world := range []struct{ takes, cut time.Duration }{{time.Second, 5*every + slow - 2*time.Second}, {slow, 4*every + time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
 			w := walker{bench: newBench(t, "", assignment(0, names(0, 1))), every: every, takes: world.takes, stampsEnd: true}
 			began := time.Now()
 			w.cutAt = began.Add(world.cut)
 			time.Sleep(slow - world.takes)
 			w.walk(6)
-			stories, dead = append(stories, w.since(began)[:6*every/window-1]), append(dead, w.cutAt.Before(began.Add(5*every)))
+			writes[i], deadFor[i] = w.writes, began.Add(asked).Sub(w.cutAt)
+			if story := w.since(began); story[asked/window] != '.' {
+				t.Errorf("with walks of %v, the link reads %s", world.takes, story)
+			}
 		})
 	}
-	if stories[0] != stories[1] || dead[0] == dead[1] || stories[0][5*every/window] != '.' {
-		t.Errorf("the worlds read\n%s\n%s\nand are dead before the last walk: %v", stories[0], stories[1], dead)
+	if !slices.Equal(writes[0], writes[1]) {
+		t.Errorf("the worlds differ:\n%q\n%q", writes[0], writes[1])
+	}
+	if up, longDead := deadFor[0] < 0, deadFor[1] > every+every/2; !up || !longDead {
+		t.Errorf("the link has been dead for %v", deadFor)
 	}
 }
 

@@ -97,9 +97,18 @@ func (d *Detector) mayBeOld(line int, st *Stream, at, gap int64) bool {
 	if stampedAtStart || pausesByDesign || ordinary {
 		return false
 	}
-	// Where a state or a probe speaks for the line, a level may pause just because the line was off.
-	showsLife := func(other ref) bool { return d.metrics[other.metric].role != noRole }
-	return showsLife(st.ref) || !slices.ContainsFunc(d.index[line].refs, showsLife)
+	return m.role != noRole || !d.othersSpeakFor(line, m, at-gap/2)
+}
+
+// othersSpeakFor reports whether a line does not hang on a metric that has been silent until after some time.
+// Beside a state or a probe, it may have paused just because the line was off. Beside another that went on, it is only sent seldom, unless the line needs it.
+func (d *Detector) othersSpeakFor(line int, m *metric, since int64) bool {
+	needed := m.due || m.liveness != showsNothing
+	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool {
+		other := d.metrics[r.metric]
+		wentOn := peek(other.series.packed(int(r.slot)), &layout.Reader.LastTime) > since
+		return other.role != noRole || wentOn && !needed
+	})
 }
 
 func (d *Detector) hasMark(line int, st *Stream, why Outcome) bool {
