@@ -91,8 +91,14 @@ func (s *series) fellEarly(m *metric, previous float64, sorted []float64) bool {
 // followEarlyFault takes a window that was tested. A fault of the warm-up may come back before a young test can find it, and would be learnt
 // as noise by every line. So its series teaches nothing until it has stayed within its reach for as long as a probation lasts.
 func (t *sideTest) followEarlyFault() {
-	switch s := t.series; {
-	case t.fellYoung():
+	s, fell := t.series, t.fellYoung()
+	if fell { // In the warm-up it may be settling, or so many lines have fallen that none stands out. Even so, this is no healthy line's burst.
+		for _, side := range t.m.sides {
+			s.Counts[side].History.Spoilt = true
+		}
+	}
+	switch {
+	case fell && s.Baseline.Age >= WarmUp:
 		s.shaken, t.teaches = probation, false
 	case s.shaken == 0:
 	case t.outsideNow():
@@ -105,7 +111,7 @@ func (t *sideTest) followEarlyFault() {
 // fellYoung reports whether a young signal is far worse than its baseline. The test may still be too young to find so short a fault.
 func (t *sideTest) fellYoung() bool {
 	b, m := &t.series.Baseline, t.m
-	young, signal := b.Age >= WarmUp && b.Age < patience, t.homed && (m.isSignal() || !m.twoSided() && m.quantity != delay)
+	young, signal := b.Age < patience, t.homed && (m.isSignal() || !m.twoSided() && m.quantity != delay)
 	if !young || !signal || m.improves(b.Last-b.Level) {
 		return false
 	}

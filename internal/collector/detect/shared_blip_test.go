@@ -1,0 +1,54 @@
+package detect
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
+
+// A collapsingGauge is a metric with its lowest healthy level and noise, and how far a collapse moves it.
+type collapsingGauge struct {
+	name               string
+	level, noise, move float64
+}
+
+// missedAfterABlip has a third of the lines collapse for some windows of their warm-up, beginning within eight of each other.
+// It returns for how many windows a later collapse of another line reads healthy.
+func (g collapsingGauge) missedAfterABlip(t *testing.T, from, lasts int) int {
+	b := newBench(t, 120, Config{})
+	b.metric, b.random = g.name, rand.New(rand.NewPCG(1, 2))
+	healthy := func(line, _ int) float64 { return g.level + float64(line%13) + g.noise*b.random.NormFloat64() }
+	b.alertsOf(50, func(line, second int) float64 {
+		since := second/10 - from - line%8
+		return healthy(line, second) + g.move*oneIf(line%3 == 1 && since >= 0 && since < lasts)
+	})
+	return b.healthyOf(30, with(plus(healthy, g.move), healthy))
+}
+
+func TestABlipOfManySignalsInTheWarmUpHidesNoLaterCollapse(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, g := range []collapsingGauge{{"rx_power_dbm", -24, 0.05, -11}, {"snr_margin_db", 16, 0.2, -14}} {
+		for _, lasts := range []int{1, 2, 6} {
+			for from := 0; from < WarmUp; from += 4 {
+				if missed := g.missedAfterABlip(t, from, lasts); missed > 0 {
+					t.Errorf("after a blip of %d windows from window %d, a collapse of %s reads healthy in %d", lasts, from, g.name, missed)
+				}
+			}
+		}
+	}
+}
+
+// The rises are learnt as the spells of full queues.
+func TestKnownIssueRisesOfManyDelaysInTheWarmUpHideALaterOneForMinutes(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	delay := collapsingGauge{"rtt_ms", 20, 0.5, 480}
+	if missed := delay.missedAfterABlip(t, 8, 0); missed > 0 {
+		t.Fatalf("with no blip, the rise reads healthy in %d windows", missed)
+	}
+	missed := delay.missedAfterABlip(t, 8, 6)
+	knownbug.Shows(t, missed > 6, "a delay of 25 times its level reads healthy in %d of 30 windows", missed)
+}
