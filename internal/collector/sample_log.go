@@ -127,13 +127,14 @@ func (l *sampleLog) add(s loggedSample, receipt *feed.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if receipt.Synced == nil {
-		receipt.Synced = l.awaiterLocked()
+		receipt.Synced, receipt.Reported = l.awaiterLocked(), l.hasReported
 	}
+	s.window = max(s.window, l.reported+1)
+	receipt.LastWindow = max(receipt.LastWindow, s.window)
 	if len(l.unwritten) == mostUnwritten {
 		l.losses, l.failure = l.losses+1, errBacklog
 		return
 	}
-	s.window = max(s.window, l.reported+1)
 	l.unwritten = append(l.unwritten, s)
 	if len(l.unwritten) == mostReused { // One write may have more than mostUnwritten.
 		l.wake()

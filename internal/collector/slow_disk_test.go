@@ -110,3 +110,51 @@ func TestACrashLosesNoConfirmedDeltaAndMakesNoJumpOfIt(t *testing.T) {
 		wantStory(t, s.sent(), 2, `\??\.+`)
 	})
 }
+
+// The poller keeps its writes in order, as Prometheus does: it repeats one until it is answered, and then sends all that has waited.
+func TestAFullDiskConfirmsNothingAndBlindsNoLine(t *testing.T) {
+	lengthy.Test(t)
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 1)))
+		const fullFrom, cutFrom, polls = 20, 50, 80
+		var refused, waiting string
+		for poll := range polls {
+			if poll == fullFrom {
+				b.onSync(func(*os.File) error { return syscall.ENOSPC })
+			}
+			waiting += fmt.Sprintf("port,line=L0 link_up=%d %d\n", pick(poll < cutFrom, 1, 0), time.Now().UnixMilli())
+			for range 5 {
+				if refused == "" {
+					refused, waiting = waiting, ""
+				}
+				if refused != "" {
+					status := b.write("%s", refused)
+					if status == http.StatusNoContent && poll >= fullFrom {
+						t.Fatalf("poll %d was confirmed", poll)
+					}
+					refused = pick(status == http.StatusServiceUnavailable, refused, "")
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		wantStory(t, b.sent(), 0, `\.{25,27}A+`)
+	})
+}
+
+func TestAFailingDiskAsksForAWriteAgainUntilItsLastWindowIsReported(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, data, assignment(0, names(0, 2)))
+		b.onSync(func(*os.File) error { return syscall.EIO })
+		now := time.Now()
+		var statuses []int
+		for range 4 {
+			statuses = append(statuses, b.write("port,line=L0 link_up=0 %d\nport,line=L1 link_up=1 %d", now.Add(2*window).UnixMilli(), now.UnixMilli()))
+			time.Sleep(window)
+		}
+		if !slices.Equal(statuses, []int{503, 503, 503, 400}) {
+			t.Errorf("the write got %v", statuses)
+		}
+	})
+}

@@ -50,6 +50,9 @@ type Receipt struct {
 	Keep func() error
 	// Synced, if set, waits until the other samples are on the disk. After ErrSlowDisk they may yet get there, and it can be called again.
 	Synced func() error
+	// LastWindow is the last in which any of them counts. Reported is set with Synced, and says whether a window's report has been sent.
+	LastWindow int64
+	Reported   func(window int64) bool
 	// Dated is the time that the sink gave to samples with none. A write that is sent again begins with it, so they count once.
 	Dated time.Time
 	// Again says that a change of state was refused only for a time that may yet prove right, and found no room to wait.

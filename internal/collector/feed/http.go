@@ -118,7 +118,11 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 		})
 	}
 	if failure := this.save(); failure != nil {
-		rc.unconfirmed.put(key(), this, errors.Is(failure, ErrSlowDisk))
+		underWay := errors.Is(failure, ErrSlowDisk)
+		if !underWay && this.spent() {
+			return this, &refusal{http.StatusBadRequest, fmt.Sprintf("the samples are tested and reported, but were never saved (%v): do not retry", failure)}
+		}
+		rc.unconfirmed.put(key(), this, underWay)
 		return this, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("the samples are tested, but not saved (%v): retry", failure)}
 	}
 	if this.Again {

@@ -11,6 +11,9 @@ import (
 
 // A write whose samples are tested but not saved gets 503, and its sender repeats it. If the repeat were taken as a new write,
 // it would wait for a sync of its own, and on a slow disk be refused for ever. So it waits for the first one's.
+//
+// A disk that fails confirms nothing, and a sender that keeps its writes in order would send nothing new meanwhile.
+// So once the first attempt's samples have been reported on, and a repeat can add nothing, the write is refused for good.
 
 const (
 	// retriedWithin is for how long a refused write is remembered.
@@ -28,6 +31,14 @@ type attempt struct {
 	err error // from the samples that were refused
 	// expires is when the same bytes are no longer taken for a retry. It is set at the first refusal.
 	expires time.Time
+	// first is the receipt of the first refusal.
+	first Receipt
+}
+
+// spent reports whether an earlier attempt's samples have all had their effect. A change of state never has, since the next run needs it too.
+func (a *attempt) spent() bool {
+	holdsState := a.first.Keep != nil || a.Keep != nil
+	return !holdsState && a.first.Reported != nil && a.first.Reported(a.first.LastWindow)
 }
 
 // parsed is what a protocol's answer needs from its parser.
@@ -91,10 +102,12 @@ func (u *unconfirmed) put(key writeKey, a attempt, underWay bool) {
 	if u.writes == nil {
 		u.writes = map[writeKey]refusedWrite{}
 	}
-	if a.expires.IsZero() && a.Dated.IsZero() {
-		a.expires = time.Now().Add(retriedWithin)
-	} else if a.expires.IsZero() {
-		a.expires = time.Now().Add(undatedWithin)
+	if a.expires.IsZero() {
+		within := retriedWithin
+		if !a.Dated.IsZero() {
+			within = undatedWithin
+		}
+		a.first, a.expires = a.Receipt, time.Now().Add(within)
 	}
 	if len(u.writes) < mostUnconfirmed {
 		u.writes[key] = refusedWrite{a, underWay}
