@@ -56,6 +56,34 @@ func TestANewClusterWithSlowPollsOpensNoIncident(t *testing.T) {
 	}
 }
 
+// One poller sends every 15 minutes, and the other once. Until the second poll their collectors have had the same writes.
+// So any sooner page for the one that has stopped would be a false page for the one that is slow.
+func TestLimitANewRegionWhosePollerSendsOnceIsPagedOnlyAfterTheSlowestPoll(t *testing.T) {
+	const slowest = 15 * time.Minute
+	for _, every := range []time.Duration{slowest, 24 * time.Hour} {
+		t.Run(every.String(), func(t *testing.T) {
+			var points atomic.Int64
+			onPolls(t, every, func(int) string { points.Add(1); return "ifOperStatus=1" }, func(c *carrier) {
+				paged := func() (found bool) {
+					for incident, err := range c.operator.Incidents(c.t.Context(), client.IncidentQuery{Severity: "critical"}) {
+						must.Get(incident, err)
+						found = true
+					}
+					return found
+				}
+				time.Sleep(slowest - time.Minute)
+				if onePoll := int64(polledLines * len(c.CollectorNames())); points.Load() != onePoll || paged() {
+					c.t.Errorf("before the second poll is due, %d points have come, and it has paged: %v", points.Load(), paged())
+				}
+				time.Sleep(10 * time.Minute)
+				if stopped := every > slowest; paged() != stopped {
+					c.t.Errorf("after 24 minutes, it has paged: %v", paged())
+				}
+			})
+		})
+	}
+}
+
 // The link is down for two seconds, just before its whole committee stops.
 func TestABriefFaultBeforeALongStopOfItsCommitteeIsRecordedInItsWindow(t *testing.T) {
 	for _, stop := range []time.Duration{2 * time.Minute, 17 * time.Minute} {
