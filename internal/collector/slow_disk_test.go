@@ -158,3 +158,27 @@ func TestAFailingDiskAsksForAWriteAgainUntilItsLastWindowIsReported(t *testing.T
 		}
 	})
 }
+
+// The poller gives no timestamps, and polls again only once its write is answered.
+func TestARepeatedWriteWithNoTimestampsPassesNoDeadLineForLong(t *testing.T) {
+	lengthy.Test(t)
+	for _, hangs := range []bool{false, true} {
+		data := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			b, freed := newBench(t, data, assignment(0, names(0, 1))), make(chan error)
+			defer close(freed)
+			b.onSync(func(*os.File) error {
+				if hangs {
+					return <-freed
+				}
+				return syscall.EIO
+			})
+			for up, began := 1, time.Now(); time.Since(began) < 20*window; time.Sleep(2 * time.Second) {
+				if b.write("port,line=L0 link_up=%d", up) != http.StatusServiceUnavailable {
+					up = 0
+				}
+			}
+			wantStory(t, b.sent(), 0, `\.{1,7}A+`)
+		})
+	}
+}

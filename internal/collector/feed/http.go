@@ -119,8 +119,8 @@ func (rc *receiver) write(r *http.Request, encoding string, parse func([]byte, *
 	}
 	if failure := this.save(); failure != nil {
 		underWay := errors.Is(failure, ErrSlowDisk)
-		if !underWay && this.spent() {
-			return this, &refusal{http.StatusBadRequest, fmt.Sprintf("the samples are tested and reported, but were never saved (%v): do not retry", failure)}
+		if this.futile(underWay) {
+			return this, &refusal{http.StatusBadRequest, fmt.Sprintf("the samples are tested, but cannot be saved (%v): do not retry", failure)}
 		}
 		rc.unconfirmed.put(key(), this, underWay)
 		return this, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("the samples are tested, but not saved (%v): retry", failure)}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	retriedWithin = 2 * time.Minute
 	// With no timestamps, the next poll may have the same bytes. Only a repeat within undatedWithin is then taken for a retry.
 	undatedWithin = 5 * time.Second
+	// A later one may be a retry too, which passes old readings off as new. So such bytes are asked for again only for undatedFor.
+	undatedFor = time.Minute
 	// mostUnconfirmed bounds the writes that are remembered. The samples of any other are told from their repeats by their times.
 	mostUnconfirmed = 1024
 )
@@ -29,16 +32,25 @@ type attempt struct {
 	Receipt
 	parsed
 	err error // from the samples that were refused
-	// expires is when the same bytes are no longer taken for a retry. It is set at the first refusal.
-	expires time.Time
-	// first is the receipt of the first refusal.
-	first Receipt
+	// first is the receipt of the attempt that this one repeats, and firstAt when that was refused. Both are set at a refusal.
+	first   Receipt
+	firstAt time.Time
+	// refusedSince is when these bytes were first refused, even if they have been taken for a new poll since.
+	refusedSince time.Time
 }
 
-// spent reports whether an earlier attempt's samples have all had their effect. A change of state never has, since the next run needs it too.
-func (a *attempt) spent() bool {
-	holdsState := a.first.Keep != nil || a.Keep != nil
-	return !holdsState && a.first.Reported != nil && a.first.Reported(a.first.LastWindow)
+// outlived reports whether a write with no timestamps has been asked for again for too long.
+func (a *attempt) outlived() bool {
+	return !a.Dated.IsZero() && !a.refusedSince.IsZero() && time.Since(a.refusedSince) > undatedFor
+}
+
+// futile reports whether to ask for a write again can do no good. underWay says that its samples may yet reach the disk.
+func (a *attempt) futile(underWay bool) bool {
+	if a.first.Keep != nil || a.Keep != nil { // The next run needs a change of state too.
+		return false
+	}
+	reported := a.first.Reported != nil && a.first.Reported(a.first.LastWindow)
+	return reported && !underWay || a.outlived()
 }
 
 // parsed is what a protocol's answer needs from its parser.
@@ -86,13 +98,16 @@ type refusedWrite struct {
 func (u *unconfirmed) take(key func() writeKey) (earlier attempt, underWay bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	maps.DeleteFunc(u.writes, func(_ writeKey, w refusedWrite) bool { return time.Now().After(w.expires) })
+	maps.DeleteFunc(u.writes, func(_ writeKey, w refusedWrite) bool { return time.Since(w.refusedSince) > retriedWithin })
 	if len(u.writes) == 0 {
 		return attempt{}, false
 	}
 	k := key()
 	w := u.writes[k]
 	delete(u.writes, k)
+	if !w.Dated.IsZero() && time.Since(w.firstAt) > undatedWithin {
+		return attempt{refusedSince: w.refusedSince}, false
+	}
 	return w.attempt, w.underWay
 }
 
@@ -102,13 +117,10 @@ func (u *unconfirmed) put(key writeKey, a attempt, underWay bool) {
 	if u.writes == nil {
 		u.writes = map[writeKey]refusedWrite{}
 	}
-	if a.expires.IsZero() {
-		within := retriedWithin
-		if !a.Dated.IsZero() {
-			within = undatedWithin
-		}
-		a.first, a.expires = a.Receipt, time.Now().Add(within)
+	if a.firstAt.IsZero() {
+		a.first, a.firstAt = a.Receipt, time.Now()
 	}
+	a.refusedSince = cmp.Or(a.refusedSince, a.firstAt)
 	if len(u.writes) < mostUnconfirmed {
 		u.writes[key] = refusedWrite{a, underWay}
 	}
