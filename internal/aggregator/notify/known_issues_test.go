@@ -50,18 +50,3 @@ func TestKnownIssueAPagerThatIsMutedBesideAnotherRouteMissesAnEnd(t *testing.T) 
 		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
 	})
 }
-
-// The tracker hears of the faults in missed windows, but not that lines were well in them.
-func TestKnownIssueASecondFailureInAShortOutageOfTheClusterStaysAcknowledged(t *testing.T) {
-	delivering(t, func(t *testing.T, c *site, m *manager) {
-		c.Play(3, port...)
-		c.Must(t, acknowledgement(1))
-		missed := miss(t, c, 15)
-		c.Play(1, port...)
-		for _, window := range missed[10:] {
-			c.Late(window, port...)
-		}
-		c.Play(10, port...)
-		m.with(func() { knownbug.Shows(t, len(of(critical, m.pages)) < 2, "the pages are %q", m.pages) })
-	})
-}

@@ -30,6 +30,8 @@ type Window struct {
 	Warming func(lineset.Set) lineset.Set
 	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
 	Paused func(lineset.Set) lineset.Set
+	// AroundOutage, if set, visits the windows of a short outage that ended with one, and HindsightMargin on each side.
+	AroundOutage func(last int64, visit func(Hindsight))
 }
 
 // Missed reports whether a window says only that the cluster was out. Its faults come later, as late alerts.
@@ -103,6 +105,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	}
 	t.separateSilenced()
 	t.place(Fault)
+	t.resumeRested(w.AroundOutage)
 	if w.Status == wire.Published {
 		t.measureLone(w.Warming)
 		t.resumePaused()
