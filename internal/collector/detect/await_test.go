@@ -157,3 +157,18 @@ func TestADayOfSlowPollsShowsThatThereIsNoCycle(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestTheWayBackFromADipHidesNoLaterStep(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, depth := range []float64{3, 4.5} {
+		hump := func(hour, from, until float64) float64 { return math.Pow(math.Sin(math.Pi*ramp(hour, from, until)), 2) }
+		dip := func(hour float64) float64 { return depth*hump(hour, 19, 22) + 2*hump(hour, 15, 27) }
+		for _, poll := range []int{10, 60} {
+			story := tale{hours: 35, move: func(hour float64) float64 { return dip(hour) + stepAt(32, 5)(hour) }, noise: 0.05, wander: 0.3, faultyFrom: 32.5}
+			if got := story.tell(t, wording{"adslAturCurrSnrMgn", 20, -1, 10, 0.1}, poll, 1); got != (outcome{}) {
+				t.Errorf("after a dip of %g dB, polled every %d s: %+v", depth, poll, got)
+			}
+		}
+	}
+}

@@ -126,11 +126,11 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 	if !far || !tolerated && !improved && b.Age >= WarmUp {
 		b.Away = 0
 	} else if b.Away++; tolerated && b.Away >= settleAfter {
-		b.leave()
+		b.leaveUnlessAstray(m, y)
 		b.Level, b.Away = b.Level+b.tethered(m, y, b.Kept), 0
 		return true
 	} else if b.Away >= max(b.Age, settleAfter) && improved {
-		b.leave()
+		b.leaveUnlessAstray(m, y)
 		b.move(b.Last)
 		b.Least, b.Most = b.Last, b.Last
 		return true

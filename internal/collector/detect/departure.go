@@ -106,7 +106,6 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		}
 		s.endExcursions()
 		if b.rejoin() {
-			b.forgetDecay(m)
 			s.Fault, s.Inherited, s.unplaced = fault{}, false, false
 		}
 		return oneIf(warm && !s.habitual(m)), doubtful

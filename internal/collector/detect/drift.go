@@ -132,20 +132,19 @@ func (b *baseline) onNoWalk() bool {
 }
 
 // cameHome reports whether a gauge whose baseline has drifted is back where it began. Either direction could be its bad one, but that is no fault.
-// Nor is the repair of a decay an improvement, from which the line might harmlessly fall back.
+// Nor is the end of a dip or a decay an improvement, from which the line might harmlessly fall back.
 func (t *sideTest) cameHome() bool {
 	b := &t.series.Baseline
 	near := t.tether / driftTolerances / 2
 	back := math.Abs(b.Last-b.Home.Level) <= near && math.Abs(b.Level-b.Home.Level) > near && math.Abs(b.Last-b.Level) > max(near, t.far)
-	repaired := t.series.Fault.Probation > 0 && t.m.improves(b.Last-b.Level)
-	return t.tether > 0 && back && (t.m.twoSided() || repaired)
+	return t.tether > 0 && back && (t.m.twoSided() || t.m.improves(b.Last-b.Level))
 }
 
-// forgetDecay is for a baseline that has rejoined its gauge. If that is at home, a worse level that it once left was only a stage of a decay.
-func (b *baseline) forgetDecay(m *metric) {
-	if b.atHome(m) && m.improves(b.Level-b.Former.Level) && !b.Former.Accepted {
-		b.Former = former{}
-	}
+// astray reports whether a tethered baseline has followed a dip or a decay away from its home.
+func (b *baseline) astray(m *metric, y *reference) bool {
+	away := b.Level - b.Home.Level
+	worse := !m.improves(away) && (m.isSignal() || !m.twoSided())
+	return y.tether > 0 && worse && math.Abs(away) > m.settling(b.Home.Level)/2
 }
 
 // A slightStep runs Page's CUSUM on whether a window's level is past the tolerance, from where the baseline stood before.

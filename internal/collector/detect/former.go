@@ -29,6 +29,15 @@ func (b *baseline) leave() {
 	b.Stood = 0
 }
 
+// leaveUnlessAstray is leave for a level that may be a stage of a dip or a decay. That is no good level, so a later step to it is a fault.
+func (b *baseline) leaveUnlessAstray(m *metric, y *reference) {
+	if b.astray(m, y) {
+		b.Stood = 0
+		return
+	}
+	b.leave()
+}
+
 // allowFormer widens the tolerance, so that it reaches as far from the former level as it did then. Latest is the window's last value.
 func (y *reference) allowFormer(m *metric, b *baseline, latest float64) {
 	f := &b.Former
