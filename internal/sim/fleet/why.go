@@ -19,7 +19,7 @@ func (f *fleet) window(number int64) *world.Window {
 // A liar gives the right metric with wild numbers, and a made-up one before it.
 func (f *fleet) why(collector uint32, number int64, name string) []wire.Reason {
 	line, err := scenario.LineID(name)
-	if err != nil {
+	if err != nil || number == wire.Now { // It has no warm-up or pause by which to explain a blind line.
 		return nil
 	}
 	window := f.window(number)
