@@ -6,7 +6,7 @@
 
 | case | now |
 | --- | --- |
-| The high word of a total | Its name shows a counter. Under another name, the alert for a step from 0 to 1 ends once some line counts to 2. Until then it is an alarm's flag. |
+| The high word of a total | Its name shows a counter. Under another name, a step from 0 to 1 is an alarm's flag until some line counts to 2, as before. |
 | Steps on a twentieth of the lines, which have only ever risen | Blind until the kind is settled |
 | A counter that had restarted at every poll, and stops doing so | Blind until it is accepted |
 | A counter that restarts under an idle one's number | Blind until it rises, or is accepted |
@@ -17,5 +17,6 @@ In `lab/detectors calibrate --lines 1000 --seed 5151 --noise error-counter`, hea
 
 **What failed.** A gauge that had added up for 24 polls was at first read as a counter by itself. The scoreboard's mirror, a real climb, then read healthy for up to 88% of its time, and alerted after its repair.
 That rule also took a missing reading, and a count that grows from nothing each morning, for such a counter.
+A rule to end the alerts for first steps, once a line had counted to 2, changed no figure. They ended already, so it was deleted.
 
 **Left.** With 20 lines, that calibration is still far from valid in a collector's first minutes: too few lines show what the metric is.

@@ -170,13 +170,6 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 	return r.Counter || r.climbs()
 }
 
-// tookFirstStep reports whether a series that alerted as it went from 0 to 1 has turned out to be a slow total, and no flag.
-// Other lines show that by counting past 1.
-func (s *series) tookFirstStep(m *metric) bool {
-	b := &s.Baseline
-	return s.Departed && s.Reader.onlyRose() && b.Level == 0 && b.Last == 1 && !m.stated() && m.mayCountUse(b)
-}
-
 // accumulates reports whether a gauge has begun to add up what it gave for each poll. It may be a counter that had restarted at
 // every poll, and has ceased to. A real rise of that slope looks the same, so it has no verdict.
 func (s *series) accumulates(m *metric, before float64, values []float64) bool {

@@ -122,9 +122,6 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	lapsed := r.LastTime != 0 && s.Until < at.start
 	unwatched := s.unwatched || lapsed
 	s.acceptOverdue(m, at)
-	if s.tookFirstStep(m) {
-		s.dropFault()
-	}
 	blurred := r.Blurred
 	if counter := r.classify(m, samples, s.Baseline.Age < WarmUp); counter != r.Counter {
 		s.become(counter)
