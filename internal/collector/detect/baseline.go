@@ -16,6 +16,8 @@ const (
 	countMemory = 20 * time.Minute
 	// Between slow polls so many windows are hours, and a swing would look like a step. So a level that glides is at most glideMemory old.
 	glideMemory = 10 * time.Minute
+	// A signal's level is at most signalMemory old, or its daily cycle would pass for noise.
+	signalMemory = 2 * time.Hour
 	// noiseMemory is how many windows the noise is averaged over.
 	noiseMemory = 256
 	// anchorMemory is how long a stated tolerance remembers a level, so that a slow decay uses it up.
@@ -153,6 +155,8 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 		reach, memory = max(limit, y.tolerance[high]), min(memory, max(float64(countMemory)/float64(elapsed), 4))
 	} else if glided := y.glided(previous-b.Level, move); glided > 0 && elapsed > glideMemory/levelMemory {
 		reach, memory = glided, max(float64(glideMemory)/float64(elapsed), 1)
+	} else if m.isSignal() {
+		memory = min(memory, max(float64(signalMemory)/float64(elapsed), 4))
 	}
 	b.Level += b.tethered(m, y, min(max(move, -reach), reach)/memory)
 	b.pullAnchor(elapsed)
