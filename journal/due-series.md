@@ -16,7 +16,7 @@ The price is that a renamed gauge, or a sender that leaves out unchanged values,
 | --- | --- | --- |
 | 0 is a level if the link is up, as before | Alerts for good | Alerts |
 | 0 is no reading | Healthy | Healthy, and alerts for good once it is repaired |
-| No reading, but blind unless another line is as dim. Chosen. | Healthy | Blind if no line is as dim, and otherwise healthy |
+| No reading, but blind unless another line is as dim. Chosen at first, and [then dropped](meanings-tested.md). | Healthy | Blind if no line is as dim, and otherwise healthy |
 
     lab/scoreboard/compare ec2c9e8d --quick --seed 41
 

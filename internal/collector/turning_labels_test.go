@@ -3,7 +3,13 @@ package collector
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // A modem that has lost its signal keeps trying, and a label names the step that it is at.
@@ -83,5 +89,55 @@ func TestALevelAndACounterStayOneSeriesUnderALabelThatTakesTurns(t *testing.T) {
 		b.send(40, up)
 		wantLetters(t, b.storyOf(20, func(second int) []string { return poll(steps[second/dwell%3], 3, 500) }), `.{0,3}A+`)
 		wantLetters(t, b.storyOf(60, up), `.{0,30}\.+`)
+	})
+}
+
+// The label is on a level that the outage does not move, too.
+func TestASteadyLevelStaysOneSeriesWhileItsLinkKeepsTrying(t *testing.T) {
+	steps := []string{"Silent", "Handshake", "Training"}
+	eachCase(t, map[string]int{"each poll": 1, "every other poll": 2}, func(t *testing.T, _ string, dwell int) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		up := always("modem,detail=Showtime tx_power_dbm=12,link_up=1")
+		b.send(40, up)
+		down := func(second int) []string {
+			return []string{"modem,detail=" + steps[second/dwell%3] + " tx_power_dbm=12,link_up=0"}
+		}
+		wantLetters(t, b.storyOf(30, down), `.{0,3}A+`)
+		wantLetters(t, b.storyOf(30, up), `.{0,10}\.+`)
+	})
+}
+
+// Each run ends before the other target can be seen beside it, so one series follows both.
+func TestKnownIssueAFaultInOneOfTwoTargetsThatArePolledInRunsIsMissed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(1, 4))
+		for poll := range 300 {
+			target := poll / 2 % 2
+			b.write("port,line=L0,via=%d link_up=1,snr_db=%.1f", target, pick(poll >= 240 && target == 1, 26.0, 30)+0.2*random.NormFloat64())
+			time.Sleep(window)
+		}
+		got := story(b.sent(), 0)
+		knownbug.Shows(t, strings.HasSuffix(got, "........"), "a line with a faulty target reads %s", got)
+	})
+}
+
+// Their poller picks one at random each time, and they agree until one fails.
+func TestAFaultInOneOfTwoTargetsThatTakeTurnsIsNotLearnt(t *testing.T) {
+	lengthy.Test(t)
+	seeds := map[string]uint64{}
+	for seed := range uint64(12) {
+		seeds[fmt.Sprint(seed)] = seed
+	}
+	eachCase(t, seeds, func(t *testing.T, _ string, seed uint64) {
+		b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(seed, 4))
+		for poll := range 300 {
+			target := random.IntN(2) * pick(poll < 60*int(seed%2), 0, 1) // The second may be added later.
+			b.write("ping,line=L0,via=%d rtt_ms=%.1f", target, pick(poll >= 240 && target == 1, 60.0, 20)+0.5*random.NormFloat64())
+			time.Sleep(window)
+		}
+		if got := story(b.sent(), 0); strings.Contains(got[:238], "A") || strings.Count(got[len(got)-20:], ".") > 10 {
+			t.Errorf("the line reads %s", got)
+		}
 	})
 }

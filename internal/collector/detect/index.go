@@ -72,7 +72,7 @@ type rarities struct {
 	LostFault int64
 	// Heir is the selector of the series that was taken to go on from it: see rename.go.
 	Heir string
-	// Yielded says that it has stopped, and a new sibling has taken its place.
+	// Yielded says that it has stopped, and another channel has taken its place.
 	Yielded bool
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64

@@ -366,7 +366,7 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 	}
 	m, s, o := d.view(st.ref)
 	interval, replica := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), st.id.Rest == o.Source.Rest
-	if !replica && o.Source.TakesTurns(&odd.rival, one) && s.mayTakeTurn(m, o, odd.rival.Held, one.Value) {
+	if !replica && o.Source.TakesTurns(&odd.rival, one) && d.mayTakeTurn(st.ref, odd.rival.Held, one.Value) {
 		odd.rival.Hold(one, arrived)
 		return d.feedHeld(st)
 	}

@@ -90,7 +90,9 @@ func (s *series) passTo(heir *series) {
 
 // mayTakeTurn reports whether a stream that comes only in the polls that a series' source leaves out may feed it too.
 // A link or a probe has no baseline to spoil. Anything else must go on from the source's value, or it may measure another thing.
-func (s *series) mayTakeTurn(m *metric, o *binding, held []stream.Sample, value float64) bool {
+// So may one that agrees with it while all is well, as two targets that are polled in turn do.
+func (d *Detector) mayTakeTurn(r ref, held []stream.Sample, value float64) bool {
+	m, s, o := d.view(r)
 	newest := o.Source.Newest.Value
 	switch {
 	case m.role != noRole:
@@ -98,5 +100,17 @@ func (s *series) mayTakeTurn(m *metric, o *binding, held []stream.Sample, value 
 	case s.Reader.Counter:
 		return value >= newest && (len(held) == 0 || held[0].Value <= newest)
 	}
-	return !s.unlike(m, value, newest)
+	return !s.unlike(m, value, newest) && d.showsTrouble(int(o.Line))
+}
+
+// showsTrouble reports whether any of a line's series is faulty, or its newest sample looks so.
+func (d *Detector) showsTrouble(line int) bool {
+	var own series // The caller may be holding a view.
+	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool {
+		m, o := d.bound(r)
+		s, newest := m.series.read(int(r.slot), &own), o.Source.Newest.Value
+		isDown := m.role != noRole && s.works(m) && m.failure(newest) > 0
+		flagFell := m.role == noRole && s.Baseline.Level == 1 && newest == 0
+		return isDown || flagFell || s.troubled() || s.unlike(m, newest, s.Baseline.Level)
+	})
 }

@@ -165,7 +165,8 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 		twin = twin || o.Claimed && its.Source.Part == o.Source.Part
 		isNew := its.Began > max(o.Began+2*max(int64(s.Reader.Interval), int64(time.Second)), s.Reader.LastTime-int64(longestOverlap))
 		if !current && !s.Retired && s.HeldSince == 0 && s.works(m) && isNew {
-			s.Retired, o.editRare().Yielded, its.Began = true, true, o.Began // It replaces only one.
+			s.Retired, its.Began = true, o.Began // It replaces only one.
+			o.editRare().Yielded = its.Source.Retunes(*o.Source.Identity)
 		}
 	}
 	o.excused = twin || !sent && !current && !o.hidesZero(m) && !m.due
