@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func TestTheReadmeListsExactlyTheKnownIssues(t *testing.T) {
+func TestTheManualListsExactlyTheKnownIssues(t *testing.T) {
 	root, declared := os.DirFS("../../.."), regexp.MustCompile(`(?m)^func (TestKnownIssue\w+)`)
 	var tested []string
 	must.Do(fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -22,12 +22,10 @@ func TestTheReadmeListsExactlyTheKnownIssues(t *testing.T) {
 		}
 		return err
 	}))
-	_, section, _ := strings.Cut(string(must.Get(fs.ReadFile(root, "README.md"))), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := regexp.MustCompile(`TestKnownIssue\w+`).FindAllString(section, -1)
+	listed := regexp.MustCompile(`TestKnownIssue\w+`).FindAllString(string(must.Get(fs.ReadFile(root, "docs/known-issues.md"))), -1)
 	for _, name := range slices.Concat(tested, listed) {
 		if !slices.Contains(tested, name) || !slices.Contains(listed, name) {
-			t.Errorf("%s must be both a test and under the README's known issues", name)
+			t.Errorf("%s must be both a test and in docs/known-issues.md", name)
 		}
 	}
 }
