@@ -101,20 +101,68 @@ func TestFrequentEditsDoNotShortenTheWaitForACommitteeThatIsCutOff(t *testing.T)
 		last := c.Schedule.LastClosed(time.Now())
 		heal()
 		time.Sleep(time.Minute)
-		for window := first + 1; window <= last; window++ {
-			// Its collectors never heard of the new lines.
-			undecided := must.Get(c.Operator().Undecided(t.Context(), window)).Lines
-			known := slices.DeleteFunc(undecided, func(line string) bool { return !slices.Contains(blind.Lines, line) })
-			added, final, err := c.Operator().Addendum(t.Context(), window, 0, 0)
-			added = append(added, must.Get(c.Operator().Late(t.Context(), window, 0)).Alerts...)
-			lost := slices.DeleteFunc(slices.Clone(known), func(line string) bool {
-				return slices.ContainsFunc(added, func(a client.Alert) bool { return a.Line == line })
-			})
-			if len(lost) > 0 || len(known) < len(blind.Lines)-4 || !final {
-				t.Fatalf("window %d, final %v, lacks the faults of %v, of %d: %v", window-first, final, lost, len(known), err)
-			}
-		}
+		expectFaultsOf(t, c, blind.Lines, first+1, last)
 	})
+}
+
+// The first windows after the cut have edits, so that its committee forgets the list from before. Its lines are retired much later.
+func TestNothingDuringACutLosesTheFaultsOfLinesRetiredInIt(t *testing.T) {
+	for name, scene := range map[string]struct {
+		mergers                  int
+		move, restore, restarted bool
+	}{
+		"a move": {move: true}, "a restart amid the backlog": {restarted: true},
+		"both, through mergers, after a restore": {mergers: 3, move: true, restore: true, restarted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := simcluster.Config{Aggregators: 1, Mergers: scene.mergers, Lines: mergedLines, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
+			simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
+				first, heal := cutOffACommittee(t, c)
+				blind := must.Get(c.Operator().Blind(t.Context(), first+1)).Lines
+				if scene.move {
+					must.Get(c.Operator().Change(t.Context(), client.ChangeRequest{Rotate: true, WarmUpMS: 20_000, AcceptRisks: true}))
+				}
+				for _, line := range blind[:4] {
+					time.Sleep(50 * c.Schedule.Window)
+					must.Get(c.Operator().EditInventory(t.Context(), client.InventoryEdit{Retire: []string{line}}))
+				}
+				if scene.restore {
+					backUp(t, c)()
+				}
+				time.Sleep(time.Minute)
+				last := c.Schedule.LastClosed(time.Now())
+				heal()
+				if scene.restarted {
+					for final := false; !final; time.Sleep(10 * time.Millisecond) {
+						_, final, _ = c.Operator().Addendum(t.Context(), first+70, 0, 0)
+					}
+					for _, a := range c.Aggregators {
+						a.Kill()
+						a.Start()
+					}
+				}
+				time.Sleep(2 * time.Minute)
+				expectFaultsOf(t, c, blind, first+1, last-10)
+			})
+		})
+	}
+}
+
+// expectFaultsOf wants each window to end with the faults of those of some lines that it left undecided.
+func expectFaultsOf(t *testing.T, c *simcluster.Cluster, lines []string, first, last int64) {
+	t.Helper()
+	for window := first; window <= last; window++ {
+		undecided := must.Get(c.Operator().Undecided(t.Context(), window)).Lines
+		known := slices.DeleteFunc(undecided, func(line string) bool { return !slices.Contains(lines, line) })
+		added, final, err := c.Operator().Addendum(t.Context(), window, 0, 0)
+		added = append(added, must.Get(c.Operator().Late(t.Context(), window, 0)).Alerts...)
+		lost := slices.DeleteFunc(slices.Clone(known), func(line string) bool {
+			return slices.ContainsFunc(added, func(a client.Alert) bool { return a.Line == line })
+		})
+		if len(lost) > 0 || len(known) < len(lines)-4 || !final {
+			t.Fatalf("window %d, final %v, lacks the faults of %v, of %d: %v", window-first, final, lost, len(known), err)
+		}
+	}
 }
 
 func TestARestoreLosesNoFaultThatAnAddendumAwaits(t *testing.T) {

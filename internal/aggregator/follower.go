@@ -158,7 +158,7 @@ func (f *follower) follow(ctx context.Context, voter uint64) error {
 	}
 	defer session.Close(nil)
 	first, this := word{Lineage: s.lineage(), Wanted: f.wanted()}, &following{voter, session}
-	for active := range s.store.Head().Epochs {
+	for active := range s.store.Head().Listers {
 		first.Epochs = append(first.Epochs, active.Number)
 	}
 	session.Send(first)

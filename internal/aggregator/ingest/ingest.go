@@ -139,7 +139,7 @@ func (in *Server) LargestReport() int {
 		return known.size
 	}
 	lines := 0
-	for active := range head.Epochs {
+	for active := range head.Listers {
 		for i, committee := range active.Committees {
 			lines = max(lines, len(committee.Lines), head.LongestFolded(i))
 		}
@@ -195,9 +195,9 @@ func (c caller) committee(active *state.ActiveEpoch) int {
 	return -1
 }
 
-// mostLines returns the longest of the caller's lists of lines, in the epochs that take reports.
+// mostLines returns the longest of the caller's lists of lines, among those that a report may name.
 func (c caller) mostLines() (lines int) {
-	for active := range c.head.Epochs {
+	for active := range c.head.Listers {
 		if committee := c.committee(active); committee >= 0 {
 			lines = max(lines, len(active.Committees[committee].Lines), c.head.LongestFolded(committee))
 		}

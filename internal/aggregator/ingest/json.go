@@ -38,7 +38,7 @@ const (
 // jsonLimit is the largest JSON report of the caller: the overhead, room for reasons, and for each
 // line its share and its name. A byte that encoders may escape counts as six.
 func (in *Server) jsonLimit(c caller) (limit int, _ *wire.Refusal) {
-	for active := range c.head.Epochs {
+	for active := range c.head.Listers {
 		committee, size := c.committee(active), 0
 		if committee < 0 {
 			continue

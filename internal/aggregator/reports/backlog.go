@@ -28,9 +28,18 @@ func noRoom(window int64) *wire.Refusal {
 	return wire.Refuse(window, http.StatusTooManyRequests, "no room for more reports on missed windows: send it again later")
 }
 
-// unfoldsPerSecond keeps liars from taking the processor with reports on old windows or lists. It is more than an honest
-// committee needs, whose members send the same windows, and under seven a second.
-const unfoldsPerSecond = 10
+// These keep liars from taking the processor with reports on old windows or lists. At the second, the longest
+// backlog is read within the shortest horizon, even if each of its windows has an epoch of its own.
+const unfoldsPerSecond, neededUnfoldsPerSecond = 10, 40
+
+// mayUnfold spends from the allowance for unfolding. Liars cannot use up that of a committee which they are not in, unless a window waits for theirs too.
+func (s *Store) mayUnfold(head *state.Head, collector uint32, window int64) bool {
+	committee, _, seated := head.SeatsFor(window).Seat(collector)
+	if entry, missed := head.FindMissed(window); seated && missed && entry.Awaits(committee) {
+		return s.neededUnfolds.Allow()
+	}
+	return s.unfolds.Allow()
+}
 
 // awaited reports whether a window is the oldest, or is being pulled. Its reports are taken whatever the budget.
 func (s *Store) awaited(head *state.Head, window int64) bool {

@@ -12,21 +12,43 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 const firstFolded = 1000
 
-// longBacklog has 300 open windows, each of which swaps one of three lines for a new one.
-func longBacklog(t *testing.T) (*statetest.Replica, *Store) {
+func longBacklog(t *testing.T) (*statetest.Replica, *Store) { return backlogOf(t, 300, 3) }
+
+func backlogOf(t *testing.T, windows, collectors int) (*statetest.Replica, *Store) {
 	schedule := wire.Schedule{Window: 10 * time.Second}
-	r := statetest.New(t, schedule, must.Get(placement.Synthetic(3, 3, 3, placement.Key{})), firstFolded)
-	for i := range 300 {
-		r.Must(t, statetest.ChangeLines(r.Head(), fmt.Sprint("line\nline-0\nline-1\nnew-", i))...)
-		r.Must(t, &state.Defer{Through: r.Head().Last + 1, NowMS: schedule.Close(r.Head().Last + 1).UnixMilli()})
-	}
+	r := statetest.New(t, schedule, must.Get(placement.Synthetic(3, collectors, 3, placement.Key{})), firstFolded)
+	deferEdits(t, r, windows)
 	return r, New(r.Head, func() time.Time { return schedule.Close(r.Head().Last + 1) })
+}
+
+// deferEdits adds open windows, each of which swaps one of three lines for a new one.
+func deferEdits(t *testing.T, r *statetest.Replica, windows int) {
+	for range windows {
+		r.Must(t, statetest.ChangeLines(r.Head(), fmt.Sprint("line\nline-0\nline-1\nnew-", r.Head().Last))...)
+		deferThrough(t, r, r.Head().Last+1)
+	}
+}
+
+func deferThrough(t *testing.T, r *statetest.Replica, window int64) {
+	r.Must(t, &state.Defer{Through: window, NowMS: r.Head().Schedule.Close(window).UnixMilli()})
+}
+
+// endUpTo ends the open windows before one.
+func endUpTo(t *testing.T, r *statetest.Replica, window int64) {
+	for ended := r.Head().Final + 1; ended < window; ended++ {
+		r.Must(t, state.NewConclude(&state.Extend{Late: *state.NewLate(ended, nil, true, true)}, nil))
+	}
+}
+
+func stageMove(t *testing.T, r *statetest.Replica) {
+	draft := placement.NewDraft(r.Head().Newest().Epoch, nil)
+	must.Do(draft.Rotate(placement.Key{1}, 0))
+	r.Must(t, must.Get(state.NewChangeEpoch(r.Head(), state.Plan{Staged: must.Get(draft.Step(placement.Constraints{}))})))
 }
 
 // The committee has long forgotten the list that the collector had when it was cut off.
@@ -44,18 +66,61 @@ func TestAReportOnAnOldWindowMayNameTheListFromBeforeACut(t *testing.T) {
 	}
 }
 
-// The backlog's first 150 windows have ended. A refused report is put on the present list, which lacks the lines retired since.
-func TestKnownIssueARestartAmidACutsBacklogLosesTheFaultsOfLinesRetiredInIt(t *testing.T) {
+// The backlog's first 150 windows have ended. A refused report would be put on the present list, which lacks the lines retired since.
+func TestARestartAmidACutsBacklogKeepsTheListFromBeforeIt(t *testing.T) {
 	r, store := longBacklog(t)
 	const window = firstFolded + 150
-	for ended := int64(firstFolded); ended < window; ended++ {
-		r.Must(t, state.NewConclude(&state.Extend{Late: *state.NewLate(ended, nil, true, true)}, nil))
+	endUpTo(t, r, window)
+	for _, head := range []func() *state.Head{r.Head, r.Restarted(t).Head} {
+		if _, _, _, refusal := New(head, store.now).Admit(0, Key{window, 1}); refusal != nil {
+			t.Error(refusal)
+		}
 	}
-	if _, _, _, refusal := store.Admit(0, Key{window, 1}); refusal != nil {
-		t.Fatal("with no restart:", refusal)
+}
+
+// The collector last heard of the first list, or else of the move while that was staged. It cannot fetch the list of the open window.
+func TestAMoveInACutKeepsTheListFromBeforeIt(t *testing.T) {
+	r, store := backlogOf(t, 20, 6)
+	stageMove(t, r)
+	deferEdits(t, r, 5)
+	next := r.Head().Next
+	edited, _, _ := next.Position(uint32(next.Inventory.Len() - 1))
+	collector, staged := next.Committees[edited].Members[0], next.Revision(edited)
+	r.Must(t, &state.Activate{Epoch: r.Head().Next.Move(), First: r.Head().Last + 5})
+	deferEdits(t, r, 300)
+	const window = firstFolded + 200
+	endUpTo(t, r, window)
+	for _, head := range []func() *state.Head{r.Head, r.Restarted(t).Head} {
+		for _, revision := range []uint64{1, staged} {
+			if _, _, _, refusal := New(head, store.now).Admit(collector, Key{window, revision}); refusal != nil {
+				t.Errorf("revision %d: %v", revision, refusal)
+			}
+		}
 	}
-	_, _, _, refusal := New(r.Restarted(t).Head, store.now).Admit(0, Key{window, 1})
-	knownbug.Shows(t, refusal != nil, "%v", refusal)
+}
+
+// Such a collector may have tested the move's lines too, and can report on them.
+func TestAReportFromBeforeAMoveIsOutdatedWhileItsWindowsListIsServed(t *testing.T) {
+	r, store := backlogOf(t, 2, 6)
+	stageMove(t, r)
+	r.Must(t, &state.Activate{Epoch: r.Head().Next.Move(), First: r.Head().Last + 3})
+	deferThrough(t, r, r.Head().Last+5)
+	if _, _, _, refusal := store.Admit(0, Key{r.Head().Last, 1}); refusal == nil || refusal.Code != http.StatusUnprocessableEntity {
+		t.Errorf("got %v", refusal)
+	}
+}
+
+// Collector 3 has no seat. It names old lists and windows as fast as it can.
+func TestALiarCannotUseUpTheUnfoldingThatACommitteeNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, store := longBacklog(t)
+		for i := range int64(100) {
+			store.Admit(3, Key{firstFolded + i + 1, 1})
+		}
+		if _, _, _, refusal := store.Admit(0, Key{firstFolded + 150, 1}); refusal != nil {
+			t.Error(refusal)
+		}
+	})
 }
 
 func TestReportsOnOldWindowsOrListsUnfoldFewEpochs(t *testing.T) {
@@ -73,7 +138,7 @@ func TestReportsOnOldWindowsOrListsUnfoldFewEpochs(t *testing.T) {
 					t.Fatal(refusal)
 				}
 			}
-			if admitted != unfoldsPerSecond {
+			if admitted != neededUnfoldsPerSecond {
 				t.Errorf("%d old %s were admitted at once", admitted, name)
 			}
 			oldest, pulled := Key{firstFolded, 1}, Key{firstFolded + 150, head.EpochNumberFor(firstFolded + 150)}

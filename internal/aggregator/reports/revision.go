@@ -17,6 +17,11 @@ import (
 // a later epoch for a collector that has heard of a change before it reported: its assignment no longer has the window's own list.
 // For one that was cut off it can be an earlier epoch, since a committee forgets its old lists. If none knows the list, it returns the active one.
 func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, reported Key) (_ *state.ActiveEpoch, committee int, known bool) {
+	return findLister(head, active, collector, reported, func() bool { return true })
+}
+
+// findLister is Lister, but passes over an epoch that it would have to unfold and may not.
+func findLister(head *state.Head, active *state.ActiveEpoch, collector uint32, reported Key, mayUnfold func() bool) (_ *state.ActiveEpoch, committee int, known bool) {
 	knows := func(e *state.ActiveEpoch) (committee int, known bool) {
 		if committee, _, known = e.Seat(collector); known {
 			_, known = e.EditsSince(committee, reported.Epoch)
@@ -27,9 +32,17 @@ func Lister(head *state.Head, active *state.ActiveEpoch, collector uint32, repor
 		return active, committee, true
 	}
 	if _, _, seated := active.Seat(collector); seated && reported.Window <= head.Decided() { // Before that, it can still fetch its list and report again.
-		if then := head.EarlierFrom(reported.Epoch); then != nil && (then.Number > active.Number || then.Move() == active.Move()) {
-			if theirs, known := knows(then); known {
-				return then, theirs, true
+		// It may have been warming up on the lines of a move. While it can fetch the window's own list, it must report on that.
+		served := active.Move() == head.Current.Move() && active.Revision(committee) == head.Current.Revision(committee)
+		for _, number := range head.MayList(reported.Epoch) {
+			outdated := served && head.MoveFrom(number) != active.Move()
+			if outdated || head.WouldUnfold(number) && !mayUnfold() {
+				continue
+			}
+			if then := head.EarlierFrom(number); then != nil {
+				if theirs, known := knows(then); known {
+					return then, theirs, true
+				}
 			}
 		}
 	}
@@ -70,9 +83,17 @@ func (s *Store) asListed(lines, listed []uint32) ([]uint32, error) {
 	return renamed, nil
 }
 
-// checkRevision refuses a report whose positions this replica cannot interpret.
-func checkRevision(head *state.Head, active *state.ActiveEpoch, collector uint32, committee int, reported Key) *wire.Refusal {
-	if _, _, known := Lister(head, active, collector, reported); committee >= 0 && known {
+// checkRevision refuses a report whose positions this replica cannot interpret, or not yet.
+func (s *Store) checkRevision(head *state.Head, active *state.ActiveEpoch, collector uint32, committee int, reported Key) *wire.Refusal {
+	paced := false
+	_, _, known := findLister(head, active, collector, reported, func() bool {
+		paced = paced || !s.mayUnfold(head, collector, reported.Window)
+		return !paced
+	})
+	if paced {
+		return noRoom(reported.Window)
+	}
+	if committee >= 0 && known {
 		return nil
 	}
 	switch own := active.Revision(committee); {

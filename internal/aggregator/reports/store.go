@@ -34,8 +34,8 @@ type Store struct {
 	head  func() *state.Head
 	now   func() time.Time
 	grown chan struct{}
-	// unfolds paces the old epochs that reports have unfolded.
-	unfolds *rate.Limiter
+	// These pace the old epochs that reports have unfolded. The second is kept for the committees that their windows wait for.
+	unfolds, neededUnfolds *rate.Limiter
 
 	mu      sync.Mutex
 	windows map[Key]*window
@@ -100,7 +100,10 @@ type slot struct {
 
 // New returns an empty report store that follows a state and the cluster's time.
 func New(head func() *state.Head, now func() time.Time) *Store {
-	return &Store{head: head, now: now, grown: make(chan struct{}, 1), unfolds: rate.NewLimiter(unfoldsPerSecond, unfoldsPerSecond), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{}}
+	return &Store{
+		head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{},
+		unfolds: rate.NewLimiter(unfoldsPerSecond, unfoldsPerSecond), neededUnfolds: rate.NewLimiter(neededUnfoldsPerSecond, neededUnfoldsPerSecond),
+	}
 }
 
 // lastOver returns the last window up to which only missed ones take reports. One that is final takes them
@@ -164,7 +167,7 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
 	if !over(head, now, key.Window) || s.justSpent(head, now, collector, key.Window) {
-		if epoch := head.EpochNumberFor(key.Window); head.WouldUnfold(epoch) && !s.awaited(head, key.Window) && !s.unfolds.Allow() {
+		if epoch := head.EpochNumberFor(key.Window); head.WouldUnfold(epoch) && !s.awaited(head, key.Window) && !s.mayUnfold(head, collector, key.Window) {
 			return nil, 0, 0, noRoom(key.Window)
 		}
 		active = s.epochFor(head, key.Window)
@@ -180,12 +183,8 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	committee, seat, seated := active.Seat(collector)
 	if !seated {
 		committee = -1
-	} else if key.Window <= head.Decided() {
-		if _, known := active.EditsSince(committee, key.Epoch); !known && head.WouldUnfold(key.Epoch) && !s.unfolds.Allow() {
-			return nil, 0, 0, noRoom(key.Window)
-		}
 	}
-	if refusal := checkRevision(head, active, collector, committee, key); refusal != nil {
+	if refusal := s.checkRevision(head, active, collector, committee, key); refusal != nil {
 		return nil, 0, 0, refusal
 	}
 	return active, committee, seat, nil

@@ -65,15 +65,24 @@ const keptWhileLoading = 128
 
 // loadEpochs reads those that the setup and the chain locate. It folds as it goes, since they may not all fit in memory.
 func (h *Head) loadEpochs(r raftlog.Reader) error {
-	tenures := slices.Concat(h.Earlier, h.Tenures[:], h.Coming)
+	tenures := slices.Concat(h.formerTenures(), h.Earlier, h.Tenures[:], h.Coming)
 	slices.SortFunc(tenures, func(a, b Tenure) int { return cmp.Compare(a.Epoch, b.Epoch) }) // Each is then the base of the next.
 	reader, loaded := epochReader{r, map[uint64]*placement.Epoch{}}, map[Tenure]*ActiveEpoch{}
 	var previous *ActiveEpoch
+	var lastFormer uint64
+	if len(h.Former) > 0 {
+		lastFormer = h.Former[len(h.Former)-1].Epoch
+	}
 	for i, tenure := range tenures {
 		if tenure.Epoch == 0 {
 			continue
 		}
 		epoch, err := reader.read(tenure.Epoch)
+		if gone := errors.Is(err, ErrNoEpoch) || errors.Is(err, ErrLost); gone && tenure.Epoch <= lastFormer {
+			h.folded, previous = folds{}, nil // Those before it go too, since each fold rests on the next.
+			clear(loaded)
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -83,7 +92,7 @@ func (h *Head) loadEpochs(r raftlog.Reader) error {
 		if loaded[tenure], err = activeEpoch(epoch, tenure.First); err != nil {
 			return err
 		}
-		if previous != nil && h.folds(previous, loaded[tenure]) {
+		if previous != nil && (h.folds(previous, loaded[tenure]) || previous.Number <= lastFormer && previous.FoldsInto(epoch)) {
 			h.folded.add(new(previous.Fold(epoch)))
 			delete(loaded, previous.tenure())
 			if i%keptWhileLoading != 0 {
@@ -102,7 +111,12 @@ func (h *Head) loadEpochs(r raftlog.Reader) error {
 
 // place puts epochs where the setup and the chain say.
 func (h *Head) place(loaded map[Tenure]*ActiveEpoch) {
-	h.Current, h.Next, h.earlier, h.coming = loaded[h.Tenures[0]], loaded[h.Tenures[1]], nil, nil
+	h.Current, h.Next, h.former, h.earlier, h.coming = loaded[h.Tenures[0]], loaded[h.Tenures[1]], nil, nil, nil
+	for _, former := range h.Former {
+		if _, folded := h.folded.find(former.Epoch); !folded && loaded[former.Tenure] != nil {
+			h.former = append(h.former, loaded[former.Tenure])
+		}
+	}
 	for _, tenure := range h.Earlier {
 		if _, folded := h.folded.find(tenure.Epoch); !folded {
 			h.earlier = append(h.earlier, loaded[tenure])

@@ -109,7 +109,7 @@ func (h *Head) takeFolds(news *News) {
 // takeOutlines gives h the epochs that its setup and its chain now locate.
 func (h *Head) takeOutlines(outlines []placement.Outline) (err error) {
 	epochs, loaded := map[uint64]*placement.Epoch{}, map[Tenure]*ActiveEpoch{}
-	for active := range h.Epochs {
+	for active := range h.Listers {
 		epochs[0], epochs[active.Number], loaded[active.tenure()] = active.Epoch, active.Epoch, active
 	}
 	for _, outline := range outlines {
@@ -117,7 +117,8 @@ func (h *Head) takeOutlines(outlines []placement.Outline) (err error) {
 			return err
 		}
 	}
-	for _, tenure := range slices.Concat(h.Earlier, h.Tenures[:], h.Coming) {
+	known := slices.DeleteFunc(h.formerTenures(), func(t Tenure) bool { return epochs[t.Epoch] == nil })
+	for _, tenure := range slices.Concat(known, h.Earlier, h.Tenures[:], h.Coming) {
 		switch _, folded := h.folded.find(tenure.Epoch); {
 		case tenure.Epoch == 0 || loaded[tenure] != nil || folded:
 		case epochs[tenure.Epoch] == nil:

@@ -59,7 +59,7 @@ func (f *folds) dropBefore(epoch uint64) {
 	}
 }
 
-// LongestFolded returns the most lines that a committee has had in the epochs that take reports, and that Epochs leaves out.
+// LongestFolded returns the most lines that a committee has had in the epochs that Listers leaves out, since they are folded.
 func (h *Head) LongestFolded(committee int) int {
 	if committee >= len(h.folded.longest) {
 		return 0
@@ -93,31 +93,6 @@ func (h *Head) foldOld() {
 	h.earlier = kept
 }
 
-// dropEarlier lets go of the epochs whose windows are all final. Their folds stay while later ones of their move take reports,
-// since a collector that was cut off names the list that it had when the cut began.
-func (h *Head) dropEarlier() {
-	at, earlier := h.earlierAt(h.Final + 1)
-	if !earlier {
-		h.earlier, h.Earlier, h.folded = nil, nil, folds{}
-	}
-	if at == 0 {
-		return
-	}
-	h.Earlier = h.Earlier[at:]
-	oldest := h.Earlier[0].Epoch
-	for len(h.earlier) > 0 && h.earlier[0].Number < oldest {
-		if over, next := h.earlier[0], h.after(0); over.FoldsInto(next.Epoch) {
-			h.folded.add(new(over.Fold(next.Epoch)))
-		} else {
-			h.folded.dropBefore(over.Number)
-		}
-		h.earlier = slices.Clone(h.earlier[1:])
-	}
-	if surplus := len(h.folded.list) - int(h.Schedule.ReportLife()); surplus > 0 {
-		h.folded.dropBefore(min(oldest, h.folded.list[surplus].Number))
-	}
-}
-
 // earlierAt returns the index in Earlier of a window's epoch, if that is before Current. The oldest stands for all before it.
 func (h *Head) earlierAt(window int64) (at int, earlier bool) {
 	if len(h.Earlier) == 0 || window >= h.Current.First {
@@ -127,13 +102,15 @@ func (h *Head) earlierAt(window int64) (at int, earlier bool) {
 	return max(0, after-1), true
 }
 
-// wholeFrom returns an earlier epoch if it is whole, and otherwise the first after it that is.
+// wholeFrom returns a former or earlier epoch if it is whole, and otherwise the first after it that is.
 func (h *Head) wholeFrom(epoch uint64) *ActiveEpoch {
-	at, _ := slices.BinarySearchFunc(h.earlier, epoch, func(a *ActiveEpoch, epoch uint64) int { return cmp.Compare(a.Number, epoch) })
-	if at == len(h.earlier) {
-		return h.Current
+	for _, wholes := range [...][]*ActiveEpoch{h.former, h.earlier} {
+		at, _ := slices.BinarySearchFunc(wholes, epoch, func(a *ActiveEpoch, epoch uint64) int { return cmp.Compare(a.Number, epoch) })
+		if at < len(wholes) {
+			return wholes[at]
+		}
 	}
-	return h.earlier[at]
+	return h.Current
 }
 
 // EpochNumberFor is EpochFor(window).Number, but unfolds nothing.
@@ -152,28 +129,36 @@ func (h *Head) SeatsFor(window int64) *ActiveEpoch {
 	return h.EpochFor(window)
 }
 
+// foldedFrom returns the oldest known epoch that has at least some number, if that one is folded.
+func (h *Head) foldedFrom(epoch uint64) (number uint64, folded bool) {
+	at, _ := h.folded.find(epoch)
+	if at == len(h.folded.list) || h.wholeFrom(epoch).Number < h.folded.list[at].Number {
+		return 0, false
+	}
+	return h.folded.list[at].Number, true
+}
+
 // EarlierFrom returns the oldest epoch before Current that has at least some number and is still known, or nil.
 func (h *Head) EarlierFrom(epoch uint64) *ActiveEpoch {
-	at, _ := slices.BinarySearchFunc(h.Earlier, epoch, func(t Tenure, epoch uint64) int { return cmp.Compare(t.Epoch, epoch) })
-	if at == len(h.Earlier) {
-		return nil
+	if number, folded := h.foldedFrom(epoch); folded {
+		return h.earlierEpoch(h.foldedTenure(number))
 	}
-	if fold, _ := h.folded.find(epoch); fold < len(h.folded.list) && h.folded.list[fold].Number < h.Earlier[0].Epoch {
-		return h.earlierEpoch(Tenure{Epoch: h.folded.list[fold].Number, First: h.Earlier[0].First}) // It has no window left.
+	if whole := h.wholeFrom(epoch); whole != h.Current {
+		return whole
 	}
-	return h.earlierEpoch(h.Earlier[at])
+	return nil
 }
 
 // WouldUnfold reports whether EarlierFrom has to unfold an epoch for some number. That can take milliseconds.
 func (h *Head) WouldUnfold(epoch uint64) bool {
-	at, _ := h.folded.find(epoch)
-	if at == len(h.folded.list) || h.wholeFrom(epoch).Number < h.folded.list[at].Number {
+	number, folded := h.foldedFrom(epoch)
+	if !folded {
 		return false
 	}
 	u := h.folded.unfolded
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.epochs[h.folded.list[at].Number].Value() == nil
+	return u.epochs[number].Value() == nil
 }
 
 // earlierEpoch returns an epoch before Current, and unfolds it if it must.

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +74,7 @@ func TestOpenWindowsKeepTheirListsOfLinesWithFewWholeEpochs(t *testing.T) {
 	const windows, moves = 400, 4
 	r, random := faultsReplica(t, 300, 15, 3), rand.New(rand.NewPCG(1, 2))
 	first, duties, follower := r.Head().Last+1, map[int64]string{}, merger{state.NewExcerpt(), state.NewTeller(nil)}
-	prints, began := map[int64][32]byte{}, map[uint64]int64{}
+	prints, numbers := map[int64][32]byte{}, map[int64]uint64{}
 	check := func(who string, head *state.Head) {
 		t.Helper()
 		if whole := len(slices.Collect(head.Epochs)); whole > int(head.Schedule.Horizon())+moves+3 {
@@ -111,9 +110,7 @@ func TestOpenWindowsKeepTheirListsOfLinesWithFewWholeEpochs(t *testing.T) {
 			r.Must(t, &state.Activate{Epoch: head.Next.Move(), First: head.Last + 2})
 		}
 		duties[r.Head().Last+1], prints[r.Head().Last+1] = describeDuties(r.Head().Current), fingerprint(r.Head().Current.Epoch)
-		if move := r.Head().Current.Move(); began[move] == 0 {
-			began[move] = r.Head().Last + 1
-		}
+		numbers[r.Head().Last+1] = r.Head().Current.Number
 		r.Must(t, deferThrough(r.Head().Last+1))
 		follower.hear(r.Head())
 	}
@@ -129,13 +126,44 @@ func TestOpenWindowsKeepTheirListsOfLinesWithFewWholeEpochs(t *testing.T) {
 		check("one whose backup lacked an epoch", r.RestoredWithout(t, raftlog.Gap{Stream: 3, From: 2, To: 3}).Head())
 		check("a merger", follower.Head())
 		check("a new merger", fresh.Head())
-		// A collector that was cut off names the first list of the oldest open window's move.
-		move := r.Head().EpochFor(oldest).Move()
-		for _, head := range []*state.Head{r.Head(), follower.Head(), fresh.Head()} {
-			if then := head.EarlierFrom(move); then.Move() != move || !strings.HasPrefix(duties[began[move]], fmt.Sprint(then.Number, " ")) {
-				t.Errorf("from window %d on, the oldest epoch of move %d is %d", oldest-first, move, then.Number)
+		// A collector that was cut off names the list that it had then, which may be that of any window.
+		for _, head := range []*state.Head{r.Head(), r.Restarted(t).Head(), follower.Head(), fresh.Head()} {
+			for window := first; window < oldest; window++ {
+				if got := describeDuties(head.EarlierFrom(numbers[window])); got != duties[window] {
+					t.Fatalf("from window %d on, window %d has\n%s\nand it had\n%s", oldest-first, window-first, got, duties[window])
+				}
 			}
 		}
+	}
+}
+
+func TestFormerEpochsGoWithTheBacklogOrAfterAReportsLife(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	r, random := faultsReplica(t, 30, 15, 3), rand.New(rand.NewPCG(1, 2))
+	endUpTo := func(window int64) {
+		for r.Head().Final+1 < window {
+			r.Must(t, conclude(r.Head().Final+1, 0, true, nil))
+		}
+	}
+	stageRotation(t, r)
+	r.Must(t, &state.Activate{Epoch: r.Head().Next.Move(), First: r.Head().Last + 3}, deferThrough(r.Head().Last+5))
+	moved := r.Head().Current.First
+	for r.Head().Final <= moved+r.Head().Schedule.ReportLife() {
+		if r.Head().EarlierFrom(1) == nil {
+			t.Fatalf("the first epoch went %d windows after the move", r.Head().Final-moved)
+		}
+		r.Must(t, deferThrough(r.Head().Last+50))
+		endUpTo(r.Head().Last)
+	}
+	if r.Head().EarlierFrom(1) != nil {
+		t.Error("it outlasts a report's life")
+	}
+	churn(t, r, random, 1)
+	r.Must(t, deferThrough(r.Head().Last+5))
+	endUpTo(r.Head().Last + 1)
+	if len(r.Head().Former) > 0 || r.Head().EarlierFrom(1) != nil {
+		t.Errorf("with no backlog it has %v", r.Head().Former)
 	}
 }
 

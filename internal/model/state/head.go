@@ -42,6 +42,8 @@ type Head struct {
 	// earlier and folded hold the epochs before Current that have a window after Final, oldest first. See folded.go.
 	earlier []*ActiveEpoch
 	folded  folds
+	// former holds the former epochs that are whole, and folded has the rest too. See former.go.
+	former []*ActiveEpoch
 	// coming holds the edits after Current, and recent some epochs that are over. Both are oldest first. See timeline.go.
 	coming []*ActiveEpoch
 	recent []recentEpoch
@@ -132,6 +134,8 @@ type Chain struct {
 	LateLast   int64       `json:"late_last,omitempty"`
 	// Earlier locates Head.earlier and Head.folded in the stream of epochs.
 	Earlier []Tenure `json:"earlier,omitempty"`
+	// Former locates the epochs before those, whose lists of lines a backlog's reports may name.
+	Former []FormerTenure `json:"former,omitempty"`
 	// Kept lists the lost windows whose sets a restore kept, and LateLost those whose late lists it lost.
 	Kept     []Span `json:"kept,omitempty"`
 	LateLost []Span `json:"late_lost,omitempty"`

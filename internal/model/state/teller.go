@@ -79,7 +79,7 @@ func (t *Teller) tellEpochs(head *Head, news *News) {
 		base = t.told.Current.Epoch
 	}
 	var epochs []uint64
-	for active := range head.Epochs {
+	for active := range head.Listers {
 		if !slices.Contains(t.epochs, active.Number) {
 			news.Outlines = append(news.Outlines, active.Outline(base))
 		}
