@@ -16,8 +16,9 @@ const (
 	lingering = 2 * time.Minute
 	// listPatience is how long after an outage one may wait for a report.
 	listPatience = 5 * time.Minute
-	// longestAway is how long after an outage, or the silence of half of a committee, a set may wait on a collector's weak faults.
-	longestAway = 5*time.Minute + cutoff
+	// returning is how long a set may wait on the weak faults of the rest of a committee, after one of its collectors has come back.
+	// That may take a cutoff to show.
+	returning = time.Minute + 2*cutoff
 )
 
 // unranked reports whether a window was deferred with no set.
@@ -67,16 +68,31 @@ func (c *checker) heldUpInBulk(number int64, epochs map[uint64]*epoch, reports [
 // findMissed notes the windows whose lists may have waited, and those at whose close collectors may have been away.
 func (c *checker) findMissed(epochs map[uint64]*epoch, reports map[int64][]record.Report) {
 	c.missed, c.comingBack = map[int64]bool{}, map[int64]bool{}
-	awayUntil, newest := c.EarlierOpenUntil.Add(longestAway), c.Last
+	var awayUntil, longest record.Time
+	var back map[string]bool
+	newest := c.Last
 	for number := range c.sightings {
 		newest = max(newest, number)
 	}
 	for number := c.First; number <= newest; number++ {
-		if c.heldUpInBulk(number, epochs, reports[number]) {
-			awayUntil = max(awayUntil, c.Close(number).Add(longestAway))
+		w, closed := c.windows[number], c.Close(number)
+		c.missed[number] = c.interrupted(number) && w.listMayBeDeferred()
+		bulk := c.heldUpInBulk(number, epochs, reports[number])
+		if bulk || closed.Add(-c.slack) <= c.EarlierOpenUntil {
+			awayUntil, longest, back = closed.Add(returning), closed.Add(c.Horizon()), map[string]bool{}
 		}
-		c.comingBack[number] = c.Close(number) <= awayUntil
-		c.missed[number] = c.interrupted(number) && c.windows[number].listMayBeDeferred()
+		c.comingBack[number] = closed <= min(awayUntil, longest)
+		if bulk || !c.comingBack[number] {
+			continue
+		}
+		if !c.timeline.steady(closed.Add(-2*cutoff), closed.Add(deadline)) { // A new leader does not know who is back.
+			clear(back)
+		}
+		for _, r := range reports[number] {
+			if !back[r.Collector] {
+				awayUntil, back[r.Collector] = closed.Add(returning), r.Sent <= closed.Add(prompt) && w != nil && !c.mayBeAbsent(r.Collector, w)
+			}
+		}
 	}
 }
 

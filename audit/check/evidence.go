@@ -181,7 +181,7 @@ type hearing struct {
 	returning map[*panel]int
 	// lacking says that some line may be in doubt for good, for want of a report.
 	lacking bool
-	// thin says that the set may have lacked reports that liars alone cannot have kept back, or that an aggregator had just taken.
+	// thin says that the set may have lacked reports that liars alone cannot have kept back.
 	thin bool
 
 	falseAlerts, degraded int
@@ -199,10 +199,7 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 		return
 	}
 	h := c.newHearing(w, e)
-	straggled := slices.ContainsFunc(reports, func(r record.Report) bool {
-		return r.HeldUp || r.Sent > c.Close(w.Number).Add(prompt) && r.Sent <= w.decided() // The second owner may have the copy of one that was held up.
-	})
-	h.thin = c.comingBack[w.Number] || w.lacksCommittee(e) || straggled
+	h.thin = c.comingBack[w.Number] || w.lacksCommittee(e)
 	h.judgeLists()
 	byCollector, untold, excluded := map[string][]record.Report{}, "", c.excluded(w)
 	for _, report := range reports {

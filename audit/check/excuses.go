@@ -103,7 +103,7 @@ func (h *hearing) judgeBlind(line string, t testimony) {
 	}
 	switch {
 	case !needless(0):
-	case h.thin && h.undecided[line] && len(t.p)+h.perLine-t.prompt+t.heldUp >= h.need: // It may yet be a weak alert.
+	case h.thin && h.undecided[line] && len(t.p)+h.perLine-t.prompt >= h.need: // It may yet be a weak alert.
 	case !h.Lossless && !needless(max(1, t.heldUp)): // Owners stop on the arrivals alone.
 		h.excuses(SlowReport)
 	case !h.excuses(h.blindExcuse(line, needless)):

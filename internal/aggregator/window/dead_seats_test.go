@@ -95,23 +95,42 @@ func TestLiarsThatAreLateAfterAnOutageDeferNoLiveList(t *testing.T) {
 	})
 }
 
-// One seat of each committee is back only minutes after an outage. Their weak faults alert only together, and with every report.
+// One seat of each committee is back only 55 s after an outage. Their weak faults alert only together, and with every report.
 func TestAWeakFaultThatNeedsASeatWhichIsStillAwayIsInTheAddendum(t *testing.T) {
 	t.Parallel()
 	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
-		live, back := r.schedule.At(time.Now())+15, time.Now().Add(4*time.Minute)
+		live, back := r.schedule.At(time.Now())+3, time.Now().Add(55*time.Second)
 		for ; r.window <= live+12; r.window++ {
 			for i := range seats * committees {
 				r.send(i/seats, i%seats, map[bool]time.Duration{true: max(0, back.Sub(r.closed()))}[i%seats == 0], reportOf(1e-4))
 			}
 		}
-		defer time.AfterFunc(2*time.Minute, func() { r.elect(2) }).Stop()
+		defer time.AfterFunc(15*time.Second, func() { r.elect(2) }).Stop()
 		r.window = live
 		if got := r.result(); got.late.Status != wire.Published || len(got.found()) > 0 {
 			t.Errorf("the list: %v", got)
 		}
 		if got := r.amended(); len(got.found()) != committees || !got.late.Complete {
 			t.Errorf("with the addendum: %v", got)
+		}
+	})
+}
+
+// One seat of each committee dies in an outage, and each committee has a borderline line.
+func TestADeadSeatKeepsBorderlineLinesUndecidedForOnlyAMinute(t *testing.T) {
+	t.Parallel()
+	scenarioOn(t, tenSeconds, time.Minute, func(t *testing.T, r *rig) {
+		live := r.schedule.At(time.Now()) + 8
+		for ; r.window <= live; r.window++ {
+			for i := range seats * committees {
+				if i%seats > 0 {
+					r.send(i/seats, i%seats, 0, reportOf(1e-4))
+				}
+			}
+		}
+		r.window = live
+		if got := r.result(); len(got.undecided) > 0 {
+			t.Error(got)
 		}
 	})
 }

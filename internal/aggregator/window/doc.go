@@ -32,7 +32,7 @@
 //
 // Before that, an owner tells the leader which seats it has. If another aggregator has named seats that a view lacks, and
 // those could make a line alert or end its blindness, the leader fetches them and merges them itself. The set waits for that
-// once, and for about 100,000 lines at most. It names as undecided the lines that any others at hand could make alerts.
+// twice at most: for those named before the first views, and for the rest. It fetches about 100,000 lines at most.
 // In a storm, the leader fetches the reports of only so many lines at a time.
 //
 // # When an owner fails

@@ -108,10 +108,8 @@ type weakDoubt struct {
 	degraded bool
 }
 
-// heldUp reports whether a committee lacks reports that a holder has, or that liars alone cannot have kept back.
-func (c *committee) heldUp() bool {
-	return c.merged == 0 || (c.atHand()|c.away&c.counted)&^c.merged != 0
-}
+// heldUp reports whether a committee lacks reports that liars alone cannot have kept back.
+func (c *committee) heldUp() bool { return c.merged == 0 || c.away&c.counted&^c.merged != 0 }
 
 // weakDoubts returns the lines that reports which are held up could make weak alerts. They may
 // be of any committee, since each alert that is added lowers the threshold for the rest.

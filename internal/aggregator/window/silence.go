@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Liars can neither cause an outage nor silence half of a committee. After such a silence the horizon starts again, and the
 // seats that it took are away until they report on a live window. A set that lacks one names the weak faults that it could add.
 // No late list waits for them: what they prove after the cutoff goes into the addendum.
 
-// longestAway is for how long after a silence a seat can count as away. Any that is still silent may be dead, or a liar.
-const longestAway = 5 * time.Minute
+// awayPatience is for how long a committee's seats count as away, after the last of them has come back. Any that is still
+// silent may be dead, or a liar, and must not keep borderline lines undecided.
+const awayPatience = time.Minute
 
 // silences is what the next leader must know of them. The leader's heartbeats carry it, and the other replicas pass it on.
 type silences struct {
@@ -22,12 +24,27 @@ type silences struct {
 	Resumed time.Time
 	// Last is the end of the last outage, or the last close at which half of some committee was silent if that is later.
 	Last time.Time
+	// AwayUntil is the last close at which any seat counts as away.
+	AwayUntil time.Time
 }
 
-// absentees are the seats of one committee that have not reported since a silence.
+// absentees are the seats of one committee that have not reported since a silence, in the windows that close until some time.
 type absentees struct {
 	seats uint64
-	since time.Time
+	until time.Time
+	// assumed says that a new leader has only assumed them away. Their reports then prolong assumedUntil, which is not passed on.
+	// Otherwise every election would look like a return, and keep a seat that never reports away for another minute.
+	assumed      bool
+	assumedUntil time.Time
+}
+
+// noteReturn prolongs the wait for the rest, since one of them has come back.
+func (a *absentees) noteReturn(now time.Time) {
+	if a.assumed {
+		a.assumedUntil = later(a.assumedUntil, now.Add(awayPatience))
+	} else {
+		a.until = later(a.until, now.Add(awayPatience))
+	}
 }
 
 // backlog is the leader's knowledge of the fleet, which all windows share.
@@ -45,7 +62,7 @@ type backlog struct {
 }
 
 func (b *backlog) begin(at time.Time, known silences) {
-	*b = backlog{silences: known, beganAt: at, returnedAt: at, unseen: absentees{math.MaxUint64, known.Last}, grewAt: map[int]time.Time{}}
+	*b = backlog{silences: known, beganAt: at, returnedAt: at, unseen: absentees{seats: math.MaxUint64, until: known.AwayUntil, assumed: true}, grewAt: map[int]time.Time{}}
 }
 
 // resume takes the end of the last outage. A cluster's first start is none.
@@ -55,9 +72,10 @@ func (b *backlog) resume(head *state.Head, resumed time.Time) {
 	}
 	known := silences{Term: b.Term, Resumed: resumed}
 	if resumed.After(head.Schedule.Close(head.First)) {
-		known.Last = resumed
+		known.Last, known.AwayUntil = resumed, resumed.Add(awayPatience)
 	}
 	b.begin(later(b.beganAt, resumed), known)
+	b.unseen.assumed = false // An outage really takes every seat away.
 }
 
 // noteAway tells a live window which seats are away, and learns from it which have gone or come back.
@@ -65,22 +83,27 @@ func (b *backlog) noteAway(t *tally, m moment) {
 	for len(b.away) < len(t.committees) {
 		b.away = append(b.away, b.unseen)
 	}
+	b.AwayUntil = time.Time{}
 	for i := range t.committees {
 		c, a := &t.committees[i], &b.away[i]
-		if m.closed.Sub(a.since) > longestAway {
-			a.seats = 0
+		if m.closed.After(later(a.until, a.assumedUntil)) {
+			a.seats, a.assumed = 0, false
 		}
 		absent := c.counted &^ (c.atHand() | c.merged)
 		if silent := t.phase == finished && c.merged == 0 && t.needs(i); silent {
-			*a = absentees{a.seats | absent, later(a.since, m.closed)}
+			a.seats, a.assumed, a.until = a.seats|absent, false, later(a.until, m.closed.Add(wire.Cutoff+awayPatience))
 			b.Last = later(b.Last, m.closed)
 		}
 		c.away |= a.seats
 		if t.phase < open && !m.interrupted() {
 			if a.seats&c.counted&^absent != 0 {
 				b.returnedAt = m.now
+				a.noteReturn(m.now)
 			}
 			a.seats &= absent
+		}
+		if a.seats != 0 {
+			b.AwayUntil = later(b.AwayUntil, a.until)
 		}
 	}
 }

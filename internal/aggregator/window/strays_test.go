@@ -52,28 +52,15 @@ func TestASetFetchesNoStrayReportThatCannotMatter(t *testing.T) {
 }
 
 // Each committee's weak fault alerts only with every report. One of those goes to an aggregator that owns another committee.
-// However long that one takes to tell of it, a set that is ranked afterwards loses no fault.
+// Whether that one tells of it before the committee's view or after, the set has the fault.
 func TestAWeakFaultIsNotLostWhileAnAggregatorHasItsLastReport(t *testing.T) {
 	t.Parallel()
-	for name, scene := range map[string]struct {
-		// sent is when that report is, and others when those of committee 1 are.
-		sent, others time.Duration
-		spoil        func(r *rig, holder uint64)
-		inSet        bool
-	}{
-		"before the first view": {inSet: true},
-		"after it":              {sent: 110 * ms, others: 130 * ms},
-		"and the fetch is lost": {spoil: func(r *rig, holder uint64) {
-			r.lose = func(from, _ uint64, n note) bool {
-				return from == holder && n.Delivery != nil && len(n.Delivery.Reports) > 0 && time.Since(r.closed()) < 4*time.Second
-			}
-		}},
+	// sent is when that report is, and others when those of committee 1 are.
+	for name, scene := range map[string]struct{ sent, others time.Duration }{
+		"before the first view": {}, "after it": {sent: 110 * ms, others: 130 * ms},
 	} {
 		scenario(t, func(t *testing.T, r *rig) {
-			weak, holder := reportOf(1e-4), r.strayHolder()
-			if scene.spoil != nil {
-				r.locked(func() { scene.spoil(r, holder) })
-			}
+			weak := reportOf(1e-4)
 			r.prompt(2, weak)
 			for seat := range seats {
 				r.send(1, seat, scene.others, weak)
@@ -81,9 +68,8 @@ func TestAWeakFaultIsNotLostWhileAnAggregatorHasItsLastReport(t *testing.T) {
 			for seat := range seats - 1 {
 				r.send(0, seat, 0, weak)
 			}
-			r.post(0, seats-1, scene.sent, weak, holder)
-			got := r.result()
-			if len(got.found()) != committees || !got.late.Complete || got.late.Status != wire.Published || scene.inSet && len(got.Alerts) != committees {
+			r.post(0, seats-1, scene.sent, weak, r.strayHolder())
+			if got := r.result(); len(got.Alerts) != committees || len(got.undecided) > 0 || got.late.Status != wire.Published {
 				t.Errorf("%s: %v", name, got)
 			}
 		})

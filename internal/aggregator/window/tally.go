@@ -77,6 +77,8 @@ type tally struct {
 	viewBytes int
 	// thin counts the committees that have been thin, and awaitedLines the lines of those that have awaited seats.
 	thin, awaitedLines int
+	// lookedAgain says that awaitLastStrays has had its turn.
+	lookedAgain bool
 	// mostAt is when most committees were accounted for, halfAt when most seats had reported, and turnedOutAt when views had four fifths.
 	mostAt, halfAt, turnedOutAt time.Time
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
@@ -115,7 +117,7 @@ type committee struct {
 	// doubts are the positions of the undecided lines that may yet alert. weak has what is known of those, and of the weak alerts.
 	doubts []uint32
 	weak   []evidence
-	// awaited are the seats that were known of when its first view came, if that lacked some and was unsettled.
+	// awaited are the seats that were known of when the set began to wait for them, since its view was unsettled.
 	awaited uint64
 	// arrived are the seats that holders have named ahead of their views, and away those that had yet to come back at the close.
 	// In a turn, holders name all that they have lately heard from.
@@ -248,6 +250,9 @@ func (t *tally) step(m moment, members, voters []uint64) *request {
 	heard := t.heardByMost(m, voters) && called
 	live, answered := t.live(m, members, heard && t.phase == open && m.now.Sub(lastCall) >= lastWait)
 	wants, news, lacking, mendable := t.wants(m, live, lastCall)
+	if t.phase == gathering && !lacking && !t.recovering(m) && t.awaitLastStrays() {
+		wants, news, lacking, mendable = t.wants(m, live, lastCall)
+	}
 	if t.phase == open && t.noteAsked(wants) {
 		called, heard, news = false, false, wants // A holder is gone, and the others need their time to get its reports again.
 	}

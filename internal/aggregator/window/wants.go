@@ -12,13 +12,31 @@ import (
 // calm reports whether the window is no storm, as far as the leader can tell yet.
 func (t *tally) calm() bool { return t.viewBytes < calmViewBytes }
 
-// awaitStrays has the set wait for the reports that could change what a first view says of some line, if another holder has them already.
-// Those that come later are left to the late list, so liars can cost a set one fetch at most.
-func (t *tally) awaitStrays(committee int, first *view) {
+// awaitStrays has the set wait for the reports that could change what a view says of some line, if another holder has them already.
+// It reports whether there are new ones.
+func (t *tally) awaitStrays(committee int, v *view) bool {
 	c := &t.committees[committee]
-	if elsewhere := c.atHand() &^ first.seats; elsewhere != 0 && first.unsettled() && t.awaitedLines < linesPerFetch {
-		c.awaited, t.awaitedLines = first.seats|elsewhere, t.awaitedLines+len(t.activeEpoch.Committees[committee].Lines)
+	elsewhere := c.atHand() &^ v.seats
+	if elsewhere&^c.awaited == 0 || !v.unsettled() || t.awaitedLines >= linesPerFetch {
+		return false
 	}
+	c.awaited, t.awaitedLines = v.seats|elsewhere, t.awaitedLines+len(t.activeEpoch.Committees[committee].Lines)
+	return true
+}
+
+// awaitLastStrays does so for those that were named after their committees' first views, once the set lacks nothing else.
+// It works only once, so liars can cost a set two fetches at most.
+func (t *tally) awaitLastStrays() (found bool) {
+	if t.lookedAgain {
+		return false
+	}
+	t.lookedAgain = true
+	for i := range t.committees {
+		if v := t.committees[i].view; v != nil && t.awaitStrays(i, v) {
+			found = true
+		}
+	}
+	return found
 }
 
 // atHand returns the seats whose reports some holder has told of.
