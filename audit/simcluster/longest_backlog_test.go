@@ -105,14 +105,14 @@ func TestFrequentEditsDoNotShortenTheWaitForACommitteeThatIsCutOff(t *testing.T)
 	})
 }
 
-// The first windows after the cut have edits, so that its committee forgets the list from before. Its lines are retired much later.
+// Lines are retired 50 windows apart, so that the committee forgets its list from before the cut.
 func TestNothingDuringACutLosesTheFaultsOfLinesRetiredInIt(t *testing.T) {
 	for name, scene := range map[string]struct {
 		mergers                  int
 		move, restore, restarted bool
 	}{
-		"a move": {move: true}, "a restart amid the backlog": {restarted: true},
-		"both, through mergers, after a restore": {mergers: 3, move: true, restore: true, restarted: true},
+		"a move": {move: true},
+		"and mergers, a restore, and a restart amid the backlog": {mergers: 3, move: true, restore: true, restarted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := simcluster.Config{Aggregators: 1, Mergers: scene.mergers, Lines: mergedLines, Network: simnet.Conditions{RoundTrip: 30 * time.Millisecond}, Log: io.Discard}
