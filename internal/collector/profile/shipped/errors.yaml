@@ -9,6 +9,11 @@ metrics:
     &failures {measures: failures, kind: auto}
   "*{packets,pkts,octets,bytes}_{,in_,rx_,received_}{drop,discard,lost,missed,failed}*": *failures
   "*corrected_{packets,pkts,octets,bytes}*": {measures: corrections, kind: auto}
+  "late_{packets,pkts}*": *failures
+
+  # A loop floods a line with broadcasts, and no download does.
+  "*{broadcast,bcast}_{packets,pkts}*": *failures
+  "*{packets,pkts}_{broadcast,bcast}*": *failures
 
   # A queue drops what it cannot send whenever a subscriber fills the line.
   # So does a policer, and a filter drops what it is told to.
