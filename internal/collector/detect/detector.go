@@ -41,12 +41,11 @@
 //
 //   - An alert for partial loss ends after four of the usual gaps between losses. The line is healthy after about 20.
 //   - After two outages within 5 minutes, or three that are each within about 200 polls, a line is blind for 2 to 10 of the gaps between them.
-//   - Traffic that is back higher after a fall is healthy, by up to a sixth for every 10 minutes of the fall, and at most twice as high.
+//   - Where a rise is bad, traffic that is back higher after a fall is healthy, by up to a sixth for every 10 minutes of the fall, and at most twice as high.
 //   - After an improvement, a return to the old level is healthy until the new one has lasted as long, or a day.
 //   - If many lines keep alerting on a metric with no tolerance, they are blind instead, unless one stays away eight
 //     times as long as ever before. The log says what to configure.
-//   - Where households' sessions are usual, a line's first 360 polls show only a fall to zero. A fall to under 0.2% in
-//     its first four hours is blind, and counts as a session's end once the traffic is back.
+//   - Where households' sessions are usual, a line shows only a fall to zero until it has had 360 polls or four hours.
 //   - A probe, link or delay that no line has had for a day is no longer awaited.
 //   - A sample that comes after newer ones can raise an alert, but not end one. A counter's is passed over.
 package detect

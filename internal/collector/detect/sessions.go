@@ -20,6 +20,8 @@ const (
 	silenceTimes = 4
 	// Among households, a line is taken for one of them until it has been steady for trunkAfter, or for patience windows.
 	trunkAfter = 4 * time.Hour
+	// Keepalives are under keepaliveShare of a session's traffic.
+	keepaliveShare = 0.005
 )
 
 // A use is what a series of traffic has shown of its line's users. Each excuses more than the one before.
@@ -35,7 +37,7 @@ const (
 type sessions struct {
 	Use     use
 	Steady  float32 // seconds since one began or ended
-	Watched float32 // seconds in all, up to trunkAfter
+	Watched float32 // seconds in which it was not under its floor, up to sessionMemory
 }
 
 // keptAlive reports whether traffic comes in sessions, and is hardly ever zero between them.
@@ -91,16 +93,22 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	}
 	b, own := &s.Baseline, &s.Baseline.Sessions
 	was, least, most := own.Use, min(previous, b.Last), max(previous, b.Last)
-	own.Watched = min(own.Watched+float32(elapsed.Seconds()), float32(trunkAfter.Seconds()))
+	if !b.Floor.Sunk {
+		own.Watched = min(own.Watched+float32(elapsed.Seconds()), float32(sessionMemory.Seconds()))
+	}
 	own.Steady += float32(elapsed.Seconds())
 	if m.use > steadyUse && b.young() {
 		b.Floor = floor{}
 	} else if own.Use == steadyUse {
 		b.settleFloor()
 	}
+	risen := least > b.Level+max(m.tolerance(b.Level), clip*b.Noise)
+	if risen && s.Departed && !s.Fault.Under { // That was a fault only under another config or release.
+		s.dropFault()
+	}
 	cameBack := b.Floor.follow(least, most)
 	switch {
-	case cameBack && m.use > steadyUse: // A household's traffic comes back by itself, at its next session.
+	case cameBack && b.beganInSession(m, least):
 		own.Use, own.Steady, b.Floor = max(own.Use, inSessions), 0, floor{}
 		s.dropFault()
 	case b.Floor.Sunk:
@@ -109,7 +117,7 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	case least > sessionTimes*b.Level:
 		own.Use, own.Steady = max(own.Use, inSessions+use(oneIf(b.Zeros > 0.5 || b.Level == 0))), 0
 		b.Former = former{}
-	case own.Use == steadyUse && least > b.Level+max(m.tolerance(b.Level), clip*b.Noise) && s.Fault.Probation == 0 && !s.unplaced:
+	case own.Use == steadyUse && risen && s.Fault.Probation == 0 && !s.unplaced:
 		b.leave() // The baseline will follow this smaller surge, and its end must be no fall.
 	case most < b.Level/sessionTimes && (most > 0 || s.use(m) == oftenIdle):
 		own.Use, own.Steady = s.use(m), 0
@@ -119,6 +127,13 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	if own.Use > was {
 		s.dropFault()
 	}
+}
+
+// beganInSession reports whether traffic that has come back from some level is a household's, whose first hours were one long session.
+// Any other line may be a trunk, which must not read healthy when it falls again.
+func (b *baseline) beganInSession(m *metric, from float64) bool {
+	firstDay := b.Sessions.Watched < float32(sessionMemory.Seconds())
+	return m.use > steadyUse && firstDay && from < keepaliveShare*float64(b.Floor.Level)
 }
 
 // mayHavePaused reports whether a fall of traffic, with some p-value, may be only less use. It then gets no verdict, since a trunk may collapse in the same way.

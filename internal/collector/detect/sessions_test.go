@@ -138,7 +138,7 @@ func TestASumOfDelaysShowsASmallRiseAndLearnsNothingFromAnOutage(t *testing.T) {
 	b.sighted(200, s)
 }
 
-// A trunk goes on alerting if it has no households beside it.
+// A trunk goes on alerting if it has no households beside it, and stays blind if it falls less far than to keepalives.
 func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -148,7 +148,7 @@ func TestASecondSessionShowsAHouseholdWhoseFirstWasLong(t *testing.T) {
 		alerts, healthy   int
 	}{
 		"a household":    {29, 700, 0.9997, 0, 50},
-		"a smaller fall": {29, 700, 0.99, 0, 50},
+		"a smaller fall": {29, 700, 0.99, 0, 0},
 		"a later fall":   {29, 1500, 0.9997, 0, 50},
 		"only trunks":    {0, 700, 0.9997, 50, 0},
 	} {
