@@ -36,27 +36,50 @@ func (f *lateFollower) watchAddendum(list *Late) {
 // addendaPerRound bounds a follower's requests. A committee that is silent for hours keeps thousands of addenda open.
 const addendaPerRound = 20
 
-// offerAddenda offers what the addenda whose round it is have gained.
+// offerAddenda offers what the addenda whose round it is have gained. A committee that is back
+// adds to a whole run of windows, so the neighbours of one that has changed are read at once.
 func (f *lateFollower) offerAddenda(ctx context.Context, round int64) {
 	f.mu.Lock()
 	watched := slices.Clone(f.addenda)
 	f.mu.Unlock()
 	rounds := int64(max(partRounds, len(watched)/addendaPerRound))
-	for _, a := range watched {
-		if (a.list.Number+round)%rounds != 0 {
-			continue
-		}
-		alerts, final, err := f.readGrowing(ctx, a.list.Number, "addendum", 0, 0, true)
-		if err != nil && !errors.Is(err, ErrGone) && !errors.Is(err, ErrNotFound) {
-			return // A later round tries again.
-		}
-		if alerts = notGiven(alerts, a.given); len(alerts) > 0 {
-			f.give(ctx, AddendumOf(a.list, alerts), a.given)
-		}
-		if final || err != nil {
-			f.mu.Lock()
-			f.addenda = slices.DeleteFunc(f.addenda, func(other *watchedAddendum) bool { return other == a })
-			f.mu.Unlock()
+	var due []int
+	for i, a := range watched {
+		if (a.list.Number+round)%rounds == 0 {
+			due = append(due, i)
 		}
 	}
+	for read := make([]bool, len(watched)); len(due) > 0; due = due[1:] {
+		i := due[0]
+		if i < 0 || i == len(watched) || read[i] {
+			continue
+		}
+		read[i] = true
+		changed, err := f.offerAddendum(ctx, watched[i])
+		if err != nil {
+			return // A later round tries again.
+		}
+		if changed {
+			due = append(due, i-1, i+1)
+		}
+	}
+}
+
+// offerAddendum reports whether an addendum has grown or ended.
+func (f *lateFollower) offerAddendum(ctx context.Context, a *watchedAddendum) (changed bool, _ error) {
+	alerts, final, err := f.readGrowing(ctx, a.list.Number, "addendum", 0, 0, true)
+	if errors.Is(err, ErrGone) || errors.Is(err, ErrNotFound) {
+		final = true
+	} else if err != nil {
+		return false, err
+	}
+	if alerts = notGiven(alerts, a.given); len(alerts) > 0 {
+		f.give(ctx, AddendumOf(a.list, alerts), a.given)
+	}
+	if final {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.addenda = slices.DeleteFunc(f.addenda, func(other *watchedAddendum) bool { return other == a })
+	}
+	return final || len(alerts) > 0, nil
 }

@@ -171,3 +171,36 @@ func TestAnOutageBeyondTheHorizonLosesNoFault(t *testing.T) {
 		expectAlerts(t, c, first, first+windows, mergedLines)
 	})
 }
+
+func TestAFollowerHasTheAddendaOfACommitteeSoonAfterItIsBack(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Aggregators: 1, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(storm)
+		time.Sleep(15 * time.Second)
+		const windows = 12
+		first, heal := c.Schedule.At(time.Now())+1, c.Network.Cut(simnet.Touching(committees(t, c)[0]...))
+		recorded := make(chan time.Time, 1)
+		time.AfterFunc(time.Until(c.Schedule.Close(first+windows+1)), func() {
+			heal()
+			for window := first; window < first+windows; window++ {
+				_, _, err := c.Operator().Addendum(t.Context(), window, 0, time.Minute)
+				must.Do(err)
+			}
+			recorded <- time.Now()
+		})
+		lacking := windows
+		for late, err := range c.Operator().FollowLateAlerts(t.Context(), first) {
+			must.Do(err)
+			if late.Addendum && late.Number < first+windows {
+				lacking--
+			}
+			if lacking == 0 {
+				break
+			}
+		}
+		came := time.Now()
+		if took := came.Sub(<-recorded); took > 2*time.Second {
+			t.Errorf("the last came %v after the cluster had it", took)
+		}
+	})
+}
