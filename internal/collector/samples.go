@@ -25,11 +25,11 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
 	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
-	lag := c.lagLocked()
+	lag, byPollers := c.lagLocked(), log != nil && c.stamps.followed && c.guessing()
 	c.route(samples)
 	for i := range samples {
 		s := &samples[i]
-		at := clusterTime(s.Time, now, skew, local)
+		at := clusterTime(s.Time, now, skew, local || byPollers && leftBehind(s.Time, now, skew))
 		if s.Time.IsZero() && !receipt.Dated.IsZero() {
 			at = receipt.Dated
 		} else if s.Time.IsZero() {

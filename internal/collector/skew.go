@@ -41,14 +41,17 @@ func clusterTime(stamp, now time.Time, skew time.Duration, local bool) time.Time
 	if skew == 0 {
 		return stamp
 	}
-	moved := stamp.Add(skew)
 	if skew.Abs() > 5*time.Minute {
-		local = moved.Sub(now).Abs() < stamp.Sub(now).Abs()
+		local = nearerOnceMoved(stamp, now, skew)
 	}
 	if local {
-		return moved
+		return stamp.Add(skew)
 	}
 	return stamp
+}
+
+func nearerOnceMoved(stamp, now time.Time, skew time.Duration) bool {
+	return stamp.Add(skew).Sub(now).Abs() < stamp.Sub(now).Abs()
 }
 
 // clusterLead returns the skew if the voters' clocks are just as far behind the cluster's time, and otherwise 0. This machine's

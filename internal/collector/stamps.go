@@ -3,6 +3,8 @@ package collector
 import (
 	"slices"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
 )
 
 // A collector that starts in an outage guesses the time from its machine's clock, and later moves its reports by the guess's error.
@@ -21,6 +23,8 @@ type stamps struct {
 	before time.Duration
 	// lag is added to the pollers' stamps where the guess cannot go back to them, since the last run has reported those windows.
 	lag time.Duration
+	// followed says that the guess has moved to them.
+	followed bool
 }
 
 func (s *stamps) note(lead time.Duration, result outcome) {
@@ -59,10 +63,16 @@ func (c *Collector) followStamps() {
 	}
 	c.logger.Warn("no aggregator has told the time, so this collector goes by its pollers' stamps", "ahead_by", by.Round(time.Millisecond))
 	if c.uplink.Reguess(by) {
-		c.stamps.lag = 0
+		c.stamps.lag, c.stamps.followed = 0, true
 	} else if by < 0 {
 		c.stamps.lag = -by.Truncate(time.Second)
 	}
+}
+
+// leftBehind reports whether a stamp agrees with this machine's clock, from which the guess has moved too far for it to count.
+// The guess may have followed another poller, whose clock is the wrong one.
+func leftBehind(stamp, now time.Time, skew time.Duration) bool {
+	return skew.Abs() > detect.MaxDelay && nearerOnceMoved(stamp, now, skew)
 }
 
 // lagLocked returns what is added to pollers' stamps.

@@ -18,12 +18,17 @@ import (
 // The collectors' clocks stand still for some of the power cut, or jump ahead. No others do.
 func TestAFaultInAnOutageIsRecordedOnTimeIfOnlyItsCollectorsClocksAreWrong(t *testing.T) {
 	for _, behind := range []time.Duration{50 * time.Second, 8 * time.Minute, -200 * time.Second} {
-		t.Run(behind.String(), func(t *testing.T) { recordAFaultDespiteWrongClocks(t, behind) })
+		t.Run(behind.String(), func(t *testing.T) { recordAFaultDespiteWrongClocks(t, behind, 0) })
 	}
 }
 
-// A line dies a minute before the cluster is back.
-func recordAFaultDespiteWrongClocks(t *testing.T, behind time.Duration) {
+// The second poller writes more often than the first, so the guess follows it.
+func TestASecondPollerWithAWrongClockLosesNoFaultOfTheFirst(t *testing.T) {
+	recordAFaultDespiteWrongClocks(t, 0, 2)
+}
+
+// A line dies a minute before the cluster is back. With each poll come so many stray writes, which are stamped 200 s ahead.
+func recordAFaultDespiteWrongClocks(t *testing.T, behind time.Duration, strays int) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
 		c.giveDisks(c.CollectorNames())
 		restart := c.crashFirst(3)
@@ -35,6 +40,10 @@ func recordAFaultDespiteWrongClocks(t *testing.T, behind time.Duration) {
 			network.poll(ctx, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				rows := strings.ReplaceAll(string(must.Get(io.ReadAll(r.Body))), "\n", fmt.Sprintln("", time.Now().Add(behind).UnixNano()))
 				collector.ServeHTTP(w, httptest.NewRequest(r.Method, r.URL.Path, strings.NewReader(rows)))
+				for line := range strays {
+					stray := fmt.Sprintf("modem,line=line-%d temperature=40 %d", line, time.Now().Add(200*time.Second).UnixNano())
+					collector.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/write", strings.NewReader(stray)))
+				}
 			}))
 		}
 		c.restart(c.CollectorNames()...)
