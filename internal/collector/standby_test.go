@@ -198,7 +198,7 @@ func TestAReplicasAnswerDoesNotReplaceALostProbe(t *testing.T) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
 		b.pingTwice(30, 0, "a", "b")
 		b.pingTwice(100, 0.25, "a", "b")
-		if alerting, blind := b.pingTwice(100, 0.25, "a", "b"); alerting < 50 || alerting+blind < 100 {
+		if alerting, blind := b.pingTwice(100, 0.25, "a", "b"); alerting < 60 || alerting+blind < 100 {
 			t.Errorf("%d of 100 windows alerted, and %d were blind", alerting, blind)
 		}
 	})

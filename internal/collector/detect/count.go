@@ -76,6 +76,8 @@ type wager struct {
 	brief  uint16
 	// excused says that the sample's loss proves no fault. It still counts against a repair, or answers alone would add up to one.
 	excused bool
+	// leastDoubt is as in [lull.alert].
+	leastDoubt float32
 }
 
 // Slight loss is slightLoss times what the law allows. It is weighed against harmlessLoss times as much, since a long count would find any error in the law.
@@ -104,22 +106,24 @@ func wagerOn(null law) wager {
 // test takes how bad each of a window's samples was, from 0 to 1, and returns the window's p-value.
 // Doubtful is how many the history is told were bad: at least their sum.
 func (c *count) test(badness []float64, doubtful float64, stated func() law) float64 {
-	return c.testTrains(badness, doubtful, nil, func(bool) wager { return wagerOn(stated()) })
+	p, _ := c.testTrains(badness, doubtful, nil, func(bool) wager { return wagerOn(stated()) })
+	return p
 }
 
 // testTrains is test where the last samples may follow others in a train, which have a law of their own.
-func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, stated func(inTrain bool) wager) float64 {
+// A hint of a repair raises p, and leaves unhinted as it was.
+func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, stated func(inTrain bool) wager) (p, unhinted float64) {
 	fresh := &c.History.Fresh
 	c.History.add(len(badness), doubtful)
 	if c.idle() && !slices.ContainsFunc(badness, func(bad float64) bool { return bad > 0 }) {
-		return 1
+		return 1, 1
 	}
 	apart := stated(false)
 	inTrain := apart
 	if follows != nil {
 		inTrain, follows = stated(true), follows[len(follows)-len(badness):]
 	}
-	var outage, loss float32
+	var outage, loss, pooled float32
 	for i, bad := range badness {
 		after, w := c.state(), &apart
 		if follows != nil && follows[i] {
@@ -129,14 +133,19 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 			fresh.Near, fresh.Again = fresh.Near+1, fresh.Again+float32(bad)
 		}
 		silence, partial := c.weigh(bad, w, w.null[after])
-		if w.single && c.Clean >= w.brief && c.Lull.hintsAtRepair() {
+		pooled = max(pooled, partial)
+		// Beside liars who hide a fault, its line reads healthy if some members withhold their verdicts while another's is still weak.
+		if sure := partial >= enoughEvidence; sure && w.single && c.Clean >= w.brief && c.Lull.hintsAtRepair() {
 			partial = 0
 		}
 		outage, loss = max(outage, silence), max(loss, partial)
 	}
 	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
 	chances := float64(len(badness)) + inTrain.null[bursting]/(1-inTrain.null[bursting])
-	return min(1, chances*min(1.5*math.Exp(-float64(outage)), 6*math.Exp(-float64(loss))))
+	chanceOf := func(loss float32) float64 {
+		return min(1, chances*min(1.5*math.Exp(-float64(outage)), 6*math.Exp(-float64(loss))))
+	}
+	return chanceOf(loss), chanceOf(pooled)
 }
 
 // weigh takes one sample, of which silence is the chance in a healthy burst. It returns the evidence that then stands.

@@ -90,7 +90,7 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 	bursts := c.History.Fresh.Past[1]
 	s.noteHint(badness)
 	c.Lull.Outage = c.Lull.Outage && float32(c.Clean)*s.Reader.Interval <= float32(flapWithin)
-	p := c.testTrains(badness, total, t.follows, func(inTrain bool) wager {
+	p, unhinted := c.testTrains(badness, total, t.follows, func(inTrain bool) wager {
 		apart := cmp.Or(s.Reader.Interval, math.MaxFloat32)
 		if inTrain {
 			apart = t.shortest
@@ -103,9 +103,9 @@ func (s *series) countPolls(m *metric, badness []float64, total float64, t train
 		return w
 	})
 	// At slow polls, loss that keeps coming back may be hours short of an alert. Its line is not healthy meanwhile.
-	if p <= alertAt || p <= suspectAt && c.Lull.Pauses > 0 && s.Reader.Interval >= float32(slowPoll) {
-		c.Lull.alert()
-	} else if p > suspectAt {
+	if unhinted <= alertAt || unhinted <= suspectAt && c.Lull.Pauses > 0 && s.Reader.Interval >= float32(slowPoll) {
+		c.Lull.alert(0)
+	} else if unhinted > suspectAt {
 		s.calmAt = s.Reader.LastTime
 	}
 	if c.History.Fresh.Past[1] > bursts {

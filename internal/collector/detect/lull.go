@@ -12,6 +12,8 @@ const (
 	// Where healthy lines are so noisy that this may never come, the doubt ends mostPauses after the last alert.
 	// A fault that has had few pauses gets only doubtByPause for each.
 	mostPauses, doubtByPause = 30, 2
+	// A prober that waits for its turn sees only part of a pause. So its doubt is good for leastProbes, however short the pauses seemed.
+	leastProbes = 30
 	// Loss is partial once it has had partialAfter bad samples. An outage counts as one, but a second outage is enough.
 	partialAfter = 3
 	// Two outages that are further apart than flapWithin are taken for separate faults.
@@ -46,7 +48,7 @@ var unknownLull = lull{Pause: 7, Pauses: 1, Partial: partialAfter, Owed: sureEvi
 func (l *lull) follow(c *count, bad float64, w *wager) {
 	switch {
 	case bad < cleanShare && c.Clean == 0:
-		l.endBurst(c.Run, c.Outage >= faultEvidence, w.null[calm] <= linkAllowed)
+		l.endBurst(c.Run, c.Outage >= faultEvidence, w)
 	case bad < cleanShare || c.Clean == 0:
 	case !l.Doubt && c.partial() < episodeEvidence:
 		*l = lull{}
@@ -87,8 +89,8 @@ func (l *lull) weigh(bad float64, inBurst bool, w *wager) float64 {
 }
 
 // endBurst takes a run of bad samples. A link that was down for many polls hides no such outage between two of them, so it is believed until its third.
-func (l *lull) endBurst(length uint16, outage, link bool) {
-	pause := float32(l.Latest)
+func (l *lull) endBurst(length uint16, outage bool, w *wager) {
+	pause, link := float32(l.Latest), w.null[calm] <= linkAllowed
 	losses := max(int(length), 1)
 	if outage && l.Outage && (!link || length <= partialAfter) {
 		losses = partialAfter
@@ -104,17 +106,17 @@ func (l *lull) endBurst(length uint16, outage, link bool) {
 	}
 	l.Pauses = min(l.Pauses+1, pauseMemory)
 	if l.Pause += (pause - l.Pause) / float32(l.Pauses); l.Alerted && (outage || length > partialAfter) {
-		l.alert()
+		l.alert(w.leastDoubt)
 	}
 }
 
-// alert notes that the count has alerted.
-func (l *lull) alert() {
+// alert notes that the count has alerted. The doubt does not run out within the least number of samples.
+func (l *lull) alert(least float32) {
 	if l.Alerted = true; l.Partial < partialAfter || l.Pauses == 0 {
 		return
 	}
 	if l.Left == 0 {
 		l.Owed = l.needed()
 	}
-	l.Doubt, l.Left = l.Owed > 0, min(mostPauses, doubtByPause*float32(l.Pauses))*l.Pause
+	l.Doubt, l.Left = l.Owed > 0, max(min(mostPauses, doubtByPause*float32(l.Pauses))*l.Pause, least)
 }

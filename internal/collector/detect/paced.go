@@ -62,6 +62,14 @@ type Pace struct {
 	Raised bool
 }
 
+// leastDoubt is as in [lull.alert]. On a limited modem, each further answer would cost a whole turn of blindness.
+func (p Pace) leastDoubt() float32 {
+	if p.Limited {
+		return 0
+	}
+	return leastProbes
+}
+
 // Probing is what the config says of the collector's own probes.
 type Probing struct {
 	// Allowed and Burst are the stated law of lost probes.
@@ -154,14 +162,15 @@ func (s *series) unheard(m *metric, end int64) bool {
 
 // testProbes is the count's test of a window of the collector's own probes. Those at the end of samples were so bad.
 func (s *series) testProbes(m *metric, badness []float64, samples []sample, at moment) (p float64, doubtful bool) {
-	var outage, loss float32
+	var outage, loss, pooled float32
 	var pace Pace
 	c := &s.Counts[limit]
 	for i, one := range samples[len(samples)-len(badness):] {
 		if pace = at.paceOf(m, one); pace.Afresh {
-			outage, loss = 0, 0
+			outage, loss, pooled = 0, 0, 0
 		}
 		silence, partial := c.weighProbe(badness[i], pace, m.allowed(), m.burst())
+		pooled = max(pooled, partial)
 		if !pace.Limited && c.Lull.hintsAtRepair() {
 			partial = 0
 		}
@@ -173,8 +182,9 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	chances := float64(len(badness))
 	silent := min(1.5*math.Exp(-float64(c.Outage)), 12*chances*math.Exp(-float64(outage)))
 	partial := 8 * chances * math.Exp(-float64(loss))
-	if silent <= partialAt || partial <= partialAt && !pace.Limited { // There the prober says how long a doubt lasts.
-		c.Lull.alert()
+	lossy := 8*chances*math.Exp(-float64(pooled)) <= partialAt // A hint of a repair ends the alert, but not the doubt.
+	if silent <= partialAt || lossy && !pace.Limited {         // There the prober says how long a doubt lasts.
+		c.Lull.alert(pace.leastDoubt())
 	}
 	p = 1
 	if silent <= silenceAt {
@@ -186,7 +196,7 @@ func (s *series) testProbes(m *metric, badness []float64, samples []sample, at m
 	if proven := 8 * math.Exp(-pace.Proven); proven <= silenceAt { // Beside liars who hide it, a weak p-value would read as healthy.
 		p = min(p, proven)
 	}
-	return p, partial <= partialAt || pace.Lossy || pace.Proven > likelyEvidence
+	return p, lossy || pace.Lossy || pace.Proven > likelyEvidence
 }
 
 // weighProbe takes one probe, and returns the evidence that then stands for silence and for partial loss.
@@ -210,7 +220,7 @@ func (c *count) weighProbe(bad float64, p Pace, allowed float64, burst time.Dura
 	if p.Since == 0 {
 		w = wager{null: w.null, excused: !p.Limited}
 	}
-	w.single = !p.Limited
+	w.single, w.leastDoubt = !p.Limited, p.leastDoubt()
 	if p.Limited {
 		silence = max(silence, p.Lately)
 	}
@@ -230,7 +240,7 @@ type Losses struct {
 func (l *Losses) Add(lost bool, p Pace, law Probing) {
 	outage, loss := l.weighProbe(oneIf(lost), p, law.Allowed, law.Burst)
 	if l.standing = max(outage, loss); l.standing >= faultEvidence && !p.Limited {
-		l.Lull.alert()
+		l.Lull.alert(p.leastDoubt())
 	}
 	if p.Limited && lost && outage < enoughEvidence && l.Run > 1 { // It may be dead, which only a longer silence can show.
 		l.standing = outage

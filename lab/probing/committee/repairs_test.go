@@ -30,3 +30,22 @@ func TestAlertsEndWithTheirFaults(t *testing.T) {
 		})
 	}
 }
+
+// A member that waits for its turn in an outage sees only the end of the pause after it, and so takes the pauses to be short.
+// Beside ten members who hide the fault, one that ends its doubt too soon makes the line read healthy.
+func TestAFlappingLineSeldomReadsHealthyBesideHiders(t *testing.T) {
+	lengthy.Test(t)
+	const warm, lasts, seed = 15 * time.Minute, 5 * time.Minute, 8
+	mix := access.Usual
+	mix.Limited = 0
+	lines := access.New(80, mix, seed)
+	Plant(lines, seed, 1, warm, time.Minute, lasts, Flapping)
+	run, score := New(Config{Lines: lines, Seats: 21, Seed: seed, Liars: Liars{Hide: true}}), Score{Lines: lines, From: warm}
+	for run.Now < warm+lasts+time.Minute {
+		verdicts := run.Next()
+		score.Add(run.Now, 0, verdicts)
+	}
+	if found := score.Since[Healthy] + score.Since[Blind] + score.Since[Alert]; 5*score.Since[Healthy] > found {
+		t.Errorf("%d of %d windows read healthy after the first alert", score.Since[Healthy], found)
+	}
+}
