@@ -10,21 +10,19 @@ import (
 // A line that has a new address looks dead at its old one. So collectors are told up to when the addresses are complete.
 // A quick commit proves that: every edit that came before it is in, and an operator who was wire.AddressLag late has had their turn.
 
-// trialLead is how long before a close the leader tries the log. The proof has to reach the collectors within that.
+// trialLead is how often the leader tries an idle log, and so how long before a close it last does. The proof has to reach the collectors within that.
 const trialLead = 2 * time.Second
 
-// tryLog makes an empty commit ahead of a close, unless another has just been made. It returns when to call it again.
-// Long windows get one every wire.Cutoff, since collectors tell a stall from a slow commit by the age of the last.
+// tryLog makes an empty commit, unless another has just been made or a window's is about to be. It returns when to call it again.
+// Without those, a stall could pass unnoticed while an operator waits for its end.
 func (all *tallies) tryLog(head *state.Head, now time.Time) time.Duration {
 	if head.Facts.Empty() || head.Schedule.Window <= trialLead {
 		return time.Hour
 	}
-	left := (head.Schedule.Close(head.Schedule.LastClosed(now)+1).Sub(now)-1)%wire.Cutoff + 1
+	closed := head.Schedule.LastClosed(now)
+	left := (head.Schedule.Close(closed+1).Sub(now)-1)%trialLead + 1
 	due := now.Add(left - trialLead)
-	if now.Before(due) {
-		return due.Sub(now)
-	}
-	if all.tried.Equal(due) {
+	if all.tried.Equal(due) || !due.After(head.Schedule.Close(closed)) {
 		return left
 	}
 	all.tried = due
@@ -37,7 +35,7 @@ func (all *tallies) tryLog(head *state.Head, now time.Time) time.Duration {
 	return left
 }
 
-// proveLocked takes a commit that was proposed at some time of the cluster's. It has just ended, and the log had made no progress for so long.
+// proveLocked takes a commit that was proposed at some time of the cluster's. It has just ended, and the log may have been stuck for so long.
 func (n *Node) proveLocked(proposed time.Time, stuck time.Duration) {
 	p, now := &n.progress, n.Clock.Now()
 	if stuck >= Outage {

@@ -46,7 +46,8 @@ func (n *Node) Proposing() (ended func(error)) {
 		defer p.mu.Unlock()
 		if p.waiting--; err == nil {
 			p.took = time.Since(began)
-			n.proveLocked(proposed, max(p.took, time.Since(p.stuckAt)))
+			untried := min(max(proposed.Sub(p.committed), 0), trialLead) // A stall may have begun just after the last commit.
+			n.proveLocked(proposed, max(untried+p.took, time.Since(p.stuckAt)))
 			p.stuckAt, p.waited, p.committed = time.Now(), 0, n.Clock.Now()
 		}
 	}
