@@ -5,12 +5,11 @@ package anchors_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/simnet"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/client"
 )
 
 // The cluster has the address at once, but the links that would bring it are silent. A spare link is told only when it is used.
@@ -52,31 +51,72 @@ func TestADeadLineAlertsInItsFirstWindowWhileTheClusterWorks(t *testing.T) {
 	}
 }
 
-// movesInAnIdleStall returns the story of a line that moves just before a stall, which begins and ends between two of the leader's own commits.
-// Its address is first sent so long into the stall.
-func (c *carrier) movesInAnIdleStall(network *leasing, sent time.Duration) string {
-	time.Sleep(9 * time.Second)
-	edit := network.lease(2, "line-3")
-	time.Sleep(3 * time.Second)
-	go c.slowDisks(time.Hour, 6*time.Second)
-	time.Sleep(sent)
-	c.put(edit)
-	time.Sleep(time.Minute)
-	return c.stories(5, "line-3")["line-3"]
+// A line moves 3 s before a stall, in which no window is committed. Its address is first sent in the stall, or 4 s after it.
+func TestALineThatMovesBeforeAStallOfAnIdleLogDoesNotAlert(t *testing.T) {
+	const second = time.Second
+	for _, s := range []struct{ begins, lasts, sent time.Duration }{
+		{2 * second, 6 * second, 1500 * time.Millisecond},
+		{2 * second, 6 * second, 10 * second},
+		{4100 * time.Millisecond, 3500 * time.Millisecond, 7500 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(s), func(t *testing.T) {
+			onLeases(t, 0, func(c *carrier, network *leasing) {
+				time.Sleep(7*second + s.begins)
+				edit := network.lease(2, "line-3")
+				time.Sleep(3 * second)
+				go c.slowDisks(time.Hour, s.lasts)
+				time.Sleep(s.sent)
+				c.put(edit)
+				time.Sleep(time.Minute)
+				c.wantStories(5, map[string]string{"line-3": `[.?]+\.`})
+			})
+		})
+	}
 }
 
-func TestAnEditThatIsStuckShowsAStall(t *testing.T) {
-	onLeases(t, 0, func(c *carrier, network *leasing) {
-		if story := c.movesInAnIdleStall(network, 1500*time.Millisecond); strings.Contains(story, "A") {
-			c.t.Errorf("the line reads %s", story)
-		}
-	})
+// The outage begins so long after a close. A dead line's address goes to a stranger in it, one line moves, and one dies.
+func TestAShortOutageHoldsUpNoLiveWindow(t *testing.T) {
+	for name, s := range map[string]struct{ after, lasts time.Duration }{
+		"a window closes as it begins": {9500 * time.Millisecond, 8 * time.Second},
+		"one closes just after it":     {500 * time.Millisecond, 6 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLeases(t, 0, func(c *carrier, network *leasing) {
+				old, _ := network.addresses.LoadAndDelete("line-5")
+				c.skip(4)
+				time.Sleep(time.Until(c.Schedule.Close(c.window).Add(s.after)))
+				restart := c.crashFirst(2)
+				edit := network.lease(2, "line-3")
+				edit.Put = append(edit.Put, client.LinePut{Line: "line-6", Address: new(old.(string)), AddressSince: time.Now().Format(time.RFC3339)})
+				network.strangers.Store(old, true)
+				network.addresses.Delete("line-4")
+				time.Sleep(s.lasts)
+				restart()
+				ended := time.Now()
+				time.Sleep(4 * time.Second)
+				c.put(edit)
+				time.Sleep(time.Minute)
+				for window := c.window + 1; window <= c.window+3; window++ {
+					got, waited := c.summary(window), max(ended.Sub(c.Schedule.Close(window)), 0)
+					if got.Status != client.Published || got.LatencyMS > (waited+3*time.Second).Milliseconds() {
+						c.t.Errorf("%v of the outage were left at the close of %+v", waited, got)
+					}
+				}
+				c.wantStories(5, map[string]string{"line-3": `\.?\?{0,2}\.+`, "line-4": `\.?\?{0,2}A+`, "line-5": `A?\?+`, "line-7": `\.+`})
+			})
+		})
+	}
 }
 
-// The operator does not try during the stall, so nothing does, and the cluster never knows of it.
-func TestKnownIssueAnAddressThatWaitsOutAnUnnoticedStallComesTooLate(t *testing.T) {
+func TestAStrangerDoesNotAnswerForADeadLineDuringAShortStall(t *testing.T) {
 	onLeases(t, 0, func(c *carrier, network *leasing) {
-		story := c.movesInAnIdleStall(network, 10*time.Second)
-		knownbug.Shows(c.t, strings.Contains(story, "A"), "the line reads %s", story)
+		old, _ := network.addresses.LoadAndDelete("line-5")
+		c.skip(4)
+		network.strangers.Store(old, true)
+		edit := client.InventoryEdit{Put: []client.LinePut{{Line: "line-6", Address: new(old.(string)), AddressSince: time.Now().Format(time.RFC3339)}}}
+		c.slowDisks(time.Hour, 13*time.Second)
+		c.put(edit)
+		time.Sleep(time.Minute)
+		c.wantStories(4, map[string]string{"line-5": `\?+`})
 	})
 }

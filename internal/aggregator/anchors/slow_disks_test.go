@@ -65,7 +65,9 @@ func TestALineThatMovesInAShortOrBrokenStallDoesNotAlert(t *testing.T) {
 				}
 				c.put(edit)
 				time.Sleep(2 * time.Minute)
-				if alerts := c.alertsIn(8, "late/addendum"); alerts["line-3"] > 0 || alerts["line-4"] < 6 {
+				// The dead line is blind in the windows that close before its silence is proved, or the stall counts as an outage.
+				doubted := int64(min(stalls[0]+7, 20) / 10)
+				if alerts := c.alertsIn(8, "late/addendum"); alerts["line-3"] > 0 || alerts["line-4"] < 8-doubted {
 					c.t.Errorf("the alerts are %v", alerts)
 				}
 				c.wantStories(8, map[string]string{"line-3": `\?+\.+`, "line-4": `[?A]+A`})

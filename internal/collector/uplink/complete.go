@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 // The cluster says up to when the collector's addresses are complete. If that is long before a close, because disks stall or
 // the links are cut, a newer silence may be that of an old address. The report then goes out with no verdict on that line.
+// Nor does it pass a line that was silent until then, since a stranger may have been given its address.
 // It is kept whole, so a link that carries it later, when more is known, may have the verdict.
 
 const (
@@ -26,6 +28,8 @@ type completeness struct {
 	awaited wire.Complete
 	// lag is the last time in which the word was known to fall behind. An address that comes soon after may be as late.
 	lag Outage
+	// silent has, for each line that a report of the last minutes blamed on probes, the close of the latest such window.
+	silent map[string]time.Time
 }
 
 func (u *Uplink) onComplete(body []byte) error {
@@ -68,6 +72,20 @@ func (u *Uplink) doubtLocked(window int64) time.Time {
 	return closed.Add(-min(lag, longestLag))
 }
 
+// noteSilences takes the lines that a window's report blames on probes alone.
+func (u *Uplink) noteSilences(closed time.Time, began map[string]time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	c := &u.addresses
+	if c.silent == nil {
+		c.silent = map[string]time.Time{}
+	}
+	maps.DeleteFunc(c.silent, func(_ string, last time.Time) bool { return closed.Sub(last) > 2*longestLag })
+	for line := range began {
+		c.silent[line] = closed
+	}
+}
+
 func (u *Uplink) noteLagLocked() {
 	if now, complete := u.Now(), u.completeLocked(); !complete.IsZero() {
 		u.addresses.lag = Outage{From: now.Add(wire.AddressLag - min(now.Sub(complete), longestLag)), To: now}
@@ -93,7 +111,7 @@ func (u *Uplink) outgoingLocked(p *pending) []byte {
 		return p.frame
 	}
 	doubted := slices.DeleteFunc(p.silences(), func(s silence) bool { return s.BeganMS <= p.doubtFrom.UnixMilli() })
-	if len(doubted) == 0 {
+	if len(doubted)+len(u.addresses.silent) == 0 {
 		return p.frame
 	}
 	complete, moved, wary := u.completeLocked().UnixMilli(), readdressed(u.Assignment(), p.window), *p
@@ -104,5 +122,8 @@ func (u *Uplink) outgoingLocked(p *pending) []byte {
 			}
 		}
 	})
+	if closed := u.Assignment().Schedule().Close(p.window); closed.After(p.doubtFrom) && closed.Sub(u.completeLocked()) > usualLag {
+		wary.retractPasses(func(line string) bool { return u.addresses.silent[line].After(p.doubtFrom) })
+	}
 	return wary.frame
 }

@@ -12,7 +12,7 @@ import (
 // No address can be put while most voters are down, so a line that gets a new one then looks dead, and one whose address a stranger
 // gets looks well. A report cannot be taken back. So one that rests on probes is held for a moment after the outage, in which the collector can correct it.
 // A collector that has had no link has missed new addresses too, and holds such a report until it has fetched them.
-// Anything shorter than an outage holds no report: see complete.go.
+// A short stall holds no report, and a short outage only those that closed in it. The others name their doubts: see complete.go.
 
 const (
 	// addressDelay is the 5 s that an operator has to put an address, and the 2 s in which collectors hear of it.
@@ -26,6 +26,8 @@ const (
 	quickFetch = time.Second
 	// longStall is how old the last commit must be for a stall to count as an outage. A stranger's answers then pass no line that has been dead for 30 s.
 	longStall = 20 * time.Second
+	// shortLag is how far behind a close the addresses may be, if a report after an outage is not to wait. The reason is the same.
+	shortLag = 30 * time.Second
 	// holdStep is how often a hold is looked at. The collector has that long to act on a new assignment.
 	holdStep = time.Second / 4
 )
@@ -43,6 +45,8 @@ type hold struct {
 	before   *wire.Assignment // the last from before the Outage, or nil
 	// ended is resumed, but for the short stalls that have prolonged the hold.
 	ended time.Time
+	// complete is up to when the addresses were complete before the Outage, or zero if that is not known.
+	complete time.Time
 }
 
 // Outage returns the last one, or the zero Outage.
@@ -127,9 +131,9 @@ func (u *Uplink) onStalled(body []byte) {
 // beginHold needs u.mu.
 func (u *Uplink) beginHold(h *hold, from, now time.Time) {
 	if u.hold == nil {
-		u.outage.From = from
+		u.outage.From, h.complete = from, u.completeLocked()
 	} else { // It goes on from the last.
-		h.before = u.hold.before
+		h.before, h.complete = u.hold.before, u.hold.complete
 	}
 	u.outage.To, u.hold = now, h
 	for _, p := range u.pending {
@@ -147,7 +151,13 @@ func (u *Uplink) holds(p *pending) bool {
 	if u.Assignment() == nil || u.saved != nil && p.inherited {
 		return true
 	}
-	now, closed := u.outage.To.Add(time.Since(h.relinked)), u.Assignment().Schedule().Close(p.window)
+	schedule := u.Assignment().Schedule()
+	now, closed := u.outage.To.Add(time.Since(h.relinked)), schedule.Close(p.window)
+	lag := closed.Sub(h.complete)
+	closedBefore, closedAfter := lag <= usualLag, closed.After(u.outage.To) && lag < shortLag
+	if live := !schedule.Overdue(p.window, now) && !p.inherited; live && (closedBefore || closedAfter) {
+		return false
+	}
 	if now.Sub(h.resumed) < addressDelay {
 		return true
 	}

@@ -298,6 +298,7 @@ func (u *Uplink) prepare(report wire.Report, silences Silences) (send func(), wa
 			p.lines = duty.Lines
 		}
 		if len(silences.Began) > 0 {
+			u.noteSilences(a.Schedule().Close(report.Window), silences.Began)
 			p.blamed = blame(a.For(report.Window), report, silences.Began, u.heardOfAddresses())
 		}
 	}
