@@ -39,5 +39,5 @@ On real processes, with three voters, three mergers and windows of 1 s, a commit
 ## What is left
 
 - The last epoch before each move stays whole. Moves are a warm-up apart, which is 40 windows unless an operator says otherwise.
-- A move during a cut, or a restart while its backlog is being fetched, still makes the cluster forget the list from before the cut. Lines that were retired meanwhile then lose faults, as a known issue shows. Reading that list from the disk would cure it, but a liar could then make each report cost a checkpoint's decoding.
+- [Testing](late-lists-tested.md) then kept the list from before a cut through moves and restarts.
 - The list of open epochs is stored with each command, at about 35 bytes for each.

@@ -21,7 +21,7 @@ The roll had a second job. A set names the weak faults that an absent seat could
 | --- | --- |
 | Name them for any absent seat | Not built. Every dead collector would keep lists open to the cutoff beside each borderline line. |
 | Name them in all committees after any silence | Not built. One dead committee would do the same for the whole fleet. |
-| Name them for the seats that have not reported since the silence, for 5 minutes | Chosen. Nothing prolongs that time, so a new leader can assume that all are still away. |
+| Name them for the seats that have not reported since the silence, for 5 minutes | Chosen at first, and [undone](late-lists-tested.md): a dead collector kept borderline lines undecided five times as long. Seats are away for a minute after the last return, as before. |
 
 ## What it gained and costs
 

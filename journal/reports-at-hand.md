@@ -14,9 +14,9 @@ Three shortcuts ignored reports that the cluster had taken, or was about to.
 | --- | --- |
 | Fetch every report that another aggregator has named | Not built. Any liar could cost every set a round trip, and use up the 100,000 lines that a set may fetch. |
 | Fetch them if they could make some line alert, or end its blindness | Chosen. The merge already knew the first. The second is one comparison for each blind line. |
-| Only that | Not enough: the test with a report that is named just after the first view lost its fault. So the set also names the weak lines that reports at hand could add, and the late list takes them. |
+| Only that | Not enough: the test with a report that is named just after the first view lost its fault. The set [now](late-lists-tested.md) fetches once more for those. |
 
-A report of which no aggregator has told by the ranking still counts as absent.
+A report of which no aggregator has told by then still counts as absent.
 
 ## Reports on missed windows
 

@@ -12,6 +12,8 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -99,6 +101,24 @@ func TestAMoveInACutKeepsTheListFromBeforeIt(t *testing.T) {
 	}
 }
 
+// A refused report is put on the present list, which lacks the line that was retired in the last windows.
+func TestKnownIssueACutOfOverTwoDaysWithAnEarlyMoveLosesTheFaultsOfLinesRetiredLateInIt(t *testing.T) {
+	lengthy.Test(t)
+	r, store := backlogOf(t, 2, 6)
+	stageMove(t, r)
+	r.Must(t, &state.Activate{Epoch: r.Head().Next.Move(), First: r.Head().Last + 3})
+	for r.Head().Final < firstFolded+r.Head().Schedule.ReportLife()+10 { // The windows end early here, and not a day later.
+		deferThrough(t, r, r.Head().Last+50)
+		endUpTo(t, r, r.Head().Last)
+	}
+	window := r.Head().Last
+	deferEdits(t, r, 5)
+	now := r.Head().Current
+	edited, _, _ := now.Position(uint32(now.Inventory.Len() - 1))
+	_, _, _, refusal := store.Admit(now.Committees[edited].Members[0], Key{window, 1})
+	knownbug.Shows(t, refusal != nil, "%v", refusal)
+}
+
 // Such a collector may have tested the move's lines too, and can report on them.
 func TestAReportFromBeforeAMoveIsOutdatedWhileItsWindowsListIsServed(t *testing.T) {
 	r, store := backlogOf(t, 2, 6)
@@ -115,7 +135,7 @@ func TestALiarCannotUseUpTheUnfoldingThatACommitteeNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, store := longBacklog(t)
 		for i := range int64(100) {
-			store.Admit(3, Key{firstFolded + i + 1, 1})
+			_, _, _, _ = store.Admit(3, Key{firstFolded + i + 1, 1})
 		}
 		if _, _, _, refusal := store.Admit(0, Key{firstFolded + 150, 1}); refusal != nil {
 			t.Error(refusal)
