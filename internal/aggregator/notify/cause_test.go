@@ -47,11 +47,19 @@ func dimLight(window int64, line uint32) []wire.Reason {
 	return []wire.Reason{{Metric: fmt.Sprintf("rx_dbm{onu=%d}", line), Value: -30 - float64(window/10%8), Expected: -20}}
 }
 
+// wholeNumbers gives all lines each of some values for 20 windows.
+func wholeNumbers(metric string, expected float64, values ...float64) func(int64, uint32) []wire.Reason {
+	return func(window int64, _ uint32) []wire.Reason {
+		return []wire.Reason{{Metric: metric, Value: values[int(window/20)%len(values)], Expected: expected}}
+	}
+}
+
 // The first page is acknowledged after 30 s, and so is any other at the end of its phase. Each phase has a new leader.
 func TestAnAcknowledgementCoversOneCause(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	street, lostGasps := incidentstest.Lines(0, 192, 1), incidentstest.Lines(3, 19, 10)
+	sparse, mostLost := incidentstest.Lines(0, 38, 5), except(slices.Concat(incidentstest.Lines(1, 39, 5), incidentstest.Lines(3, 38, 5)), dyingGasp, signalLost)
 	powerCut := phase{36, street, except(lostGasps, signalLost, dyingGasp)}
 	for name, story := range map[string]struct {
 		phases []phase
@@ -70,6 +78,20 @@ func TestAnAcknowledgementCoversOneCause(t *testing.T) {
 		"it goes back and forth": {
 			[]phase{powerCut, {12, port, always(signalLost)}, {12, port, always(dyingGasp)}, {12, port, always(signalLost)}}, signalLost,
 		},
+		"part of a port, while the rest has no power": {
+			[]phase{{9, street, always(dyingGasp)}, {24, street, except(port[:30], signalLost, dyingGasp)}}, signalLost,
+		},
+		"a cable, while some have no power": {
+			[]phase{{9, street, always(dyingGasp)}, {12, sparse, except(sparse[:25], signalLost, dyingGasp)}}, signalLost,
+		},
+		"another metric, while some have no power": {
+			[]phase{{9, street, always(dyingGasp)}, {12, sparse, except(sparse[:25], linkDown, dyingGasp)}}, linkDown,
+		},
+		"most gasps were lost":            {[]phase{{9, street, mostLost}, {42, port, always(signalLost)}}, signalLost},
+		"they stay lost":                  {phases: []phase{{90, street, mostLost}, {60, port, mostLost}}},
+		"nine of sixteen are cut":         {phases: []phase{{9, street, always(dyingGasp)}, {60, port[:16], except(port[:9], signalLost, dyingGasp)}}},
+		"loss comes in tens":              {phases: []phase{{90, street, wholeNumbers("loss_percent", 0, 80, 90, 70)}}},
+		"a room warms up":                 {phases: []phase{{90, street, wholeNumbers("celsius", 45, 70, 71, 72)}}},
 		"nine lines are cut":              {phases: []phase{powerCut, {60, port[:9], always(signalLost)}}},
 		"modems range as they return":     {phases: []phase{powerCut, {5, street, always(ranging)}}},
 		"a slow poll adds a reason":       {phases: []phase{{9, street, always(noAnswer)}, {60, street, always(dyingGasp, noAnswer)}}},

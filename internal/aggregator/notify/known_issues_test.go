@@ -1,11 +1,17 @@
 package notify_test
 
 import (
+	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/aggregator/incidents/incidentstest"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
@@ -48,5 +54,22 @@ func TestKnownIssueAPagerThatIsMutedBesideAnotherRouteMissesAnEnd(t *testing.T) 
 		c.Play(3, port...)
 		c.Play(40)
 		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
+	})
+}
+
+// A sample cannot tell so few from lines whose dying gasps were lost. Each line's earlier reason could.
+func TestKnownIssueAFewCutLinesAmongManyWithoutPowerStayAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		street := incidentstest.Lines(0, 192, 1)
+		var now atomic.Pointer[phase]
+		s := onDuty(t, func(r *incidents.Runner) {
+			r.Reasons = func(_ context.Context, window int64, line uint32) []wire.Reason { return now.Load().why(window, line) }
+		})
+		now.Store(&phase{why: always(dyingGasp)})
+		s.Play(9, street...)
+		s.Must(t, acknowledgement(1))
+		now.Store(&phase{why: except(incidentstest.Lines(0, 16, 12), signalLost, dyingGasp)})
+		s.Play(45, street...)
+		s.pager.with(func() { knownbug.Shows(t, len(of(critical, s.pager.pages)) < 2, "the pages are %q", s.pager.pages) })
 	})
 }

@@ -13,9 +13,14 @@ type Cause struct {
 	Metric string `json:"metric"`
 	// Code is the value of a state, such as 5 for a dying gasp. A level has none, as its value drifts in one outage.
 	Code *int `json:"code,omitempty"`
-	// Common says that most of the incident's lines gave it, so that its absence is news.
-	Common bool `json:"common,omitempty"`
+	// Share is that of the incident's lines which gave it. Mix has the codes that a quarter of them gave, if there were several.
+	// Both say whose absence is news, and are forgotten once that has paged.
+	Share float64 `json:"share,omitempty"`
+	Mix   []int   `json:"mix,omitempty"`
 }
+
+// Shares of a sample of lines.
+const most, almostAll = 0.75, 0.875
 
 // causes are those that an incident's page, and so its acknowledgement, stands for.
 type causes []Cause
@@ -30,9 +35,13 @@ func metricOf(r wire.Reason) string {
 }
 
 // couldBeCode reports whether a reason looks like that of a state. Collectors do not say what their metrics measure.
+// A healthy code comes early in its list, unlike a temperature. Tens where none are expected are a count or a percentage.
 func couldBeCode(r wire.Reason) bool {
-	small := func(x float64) bool { return x == math.Trunc(x) && x >= 0 && x < 256 }
-	return small(r.Value) && small(r.Expected)
+	under := func(x, limit float64) bool { return x == math.Trunc(x) && x >= 0 && x < limit }
+	if r.Expected == 0 {
+		return under(r.Value, 10)
+	}
+	return under(r.Value, 256) && under(r.Expected, 32)
 }
 
 func (c Cause) explains(r wire.Reason) bool {
@@ -66,7 +75,7 @@ func (cs causes) compare(reasons []wire.Reason) (departure, wire.Reason) {
 	if at := slices.IndexFunc(reasons, func(r wire.Reason) bool { return cs.name(r) && !cs.explain(r) && couldBeCode(r) }); at >= 0 {
 		return otherCode, reasons[at]
 	}
-	lost := slices.DeleteFunc(slices.Clone(cs), func(c Cause) bool { return !c.Common || c.among(reasons) })
+	lost := slices.DeleteFunc(slices.Clone(cs), func(c Cause) bool { return c.Share < most || c.among(reasons) })
 	unknown := slices.DeleteFunc(slices.Clone(reasons), cs.name)
 	switch {
 	case len(unknown) > 0 && (len(lost) > 0 || len(unknown) == len(reasons)):
@@ -75,6 +84,27 @@ func (cs causes) compare(reasons []wire.Reason) (departure, wire.Reason) {
 		return fewerCauses, reasons[0]
 	}
 	return sameCause, wire.Reason{}
+}
+
+// lostACode reports whether no line gives one of the codes that were mixed at first.
+// Many dying gasps can be lost in a power cut, so that loss of signal is no news until the gasps have gone.
+func (cs causes) lostACode(lines [][]wire.Reason) bool {
+	all := slices.Concat(lines...)
+	for _, c := range cs {
+		for _, code := range c.Mix {
+			if !(Cause{Metric: c.Metric, Code: &code}).among(all) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// outvoted reports whether so many of a sample, drawn from some lines, stand for another outage.
+// Half will do if almost all had given the same reasons, and if they stand for enough lines to page.
+func (cs causes) outvoted(n, sample, lines, pageLines int) bool {
+	wereAlike := !slices.ContainsFunc(cs, func(c Cause) bool { return c.Share < almostAll })
+	return float64(n) >= most*float64(sample) || wereAlike && 2*n >= sample && n*lines >= pageLines*sample
 }
 
 // causesOf returns the metrics that a third of some lines give. One has a code if most of those give the very same reason.
@@ -99,16 +129,20 @@ func causesOf(lines [][]wire.Reason) (found causes) {
 			alike := func(o wire.Reason) bool {
 				return metricOf(o) == cause.Metric && o.Value == candidate.Value && o.Expected == candidate.Expected
 			}
-			if alike(candidate) && couldBeCode(candidate) && 2*count(alike) > named {
-				cause.Code = new(int(candidate.Value))
-				break
+			code, given := int(candidate.Value), count(alike)
+			if !alike(candidate) || !couldBeCode(candidate) || 4*given < named || slices.Contains(cause.Mix, code) {
+				continue
+			}
+			cause.Mix = append(cause.Mix, code)
+			if 2*given > named {
+				cause.Code = &code
 			}
 		}
-		cause.Common = mostOf(count(cause.explains), len(lines))
+		if len(cause.Mix) < 2 {
+			cause.Mix = nil
+		}
+		cause.Share = float64(count(cause.explains)) / float64(len(lines))
 		found = append(found, cause)
 	}
 	return found
 }
-
-// mostOf reports whether so many are three quarters of a sample.
-func mostOf(n, sample int) bool { return 4*n >= 3*sample }

@@ -28,6 +28,8 @@ type poll struct {
 	c            *tracked
 	struck       int64
 	whole, place lineset.Set
+	// These count the lines from which each was drawn.
+	inWhole, inPlace int
 }
 
 // surveying is how far an incident's surveys have got. A new leader starts again, which delays a page by a few windows.
@@ -53,11 +55,11 @@ func (t *Tracker) Survey() Survey {
 			c.survey = surveying{}
 			continue
 		}
-		p := poll{c: c, struck: c.Struck, whole: sampleFrom(down, surveyLines, int(t.window/surveyEvery%4096)*surveyLines)}
+		p := poll{c: c, struck: c.Struck, inWhole: down.Len(), whole: sampleFrom(down, surveyLines, int(t.window/surveyEvery%4096)*surveyLines)}
 		if c.survey.suspect.tier != tierLine {
 			within := down.Where(func(line uint32) bool { return t.topology.holding(line) == c.survey.suspect })
 			if within.Len() >= t.policy.PageLines {
-				p.place = sampleOf(within, surveyLines)
+				p.place, p.inPlace = sampleOf(within, surveyLines), within.Len()
 			}
 		}
 		c.survey.last, s.polls, s.Lines = t.window, append(s.polls, p), s.Lines.Union(p.whole).Union(p.place)
@@ -80,21 +82,23 @@ func (t *Tracker) Surveyed(s Survey, reasons map[uint32][]wire.Reason) {
 			continue
 		}
 		place := answersOf(p.place, reasons)
-		inWhole, reason := c.Causes.departureOf(whole)
-		inPlace, placeReason := c.Causes.departureOf(place)
+		ofWhole, ofPlace := t.findingOf(c.Causes, whole, p.inWhole), t.findingOf(c.Causes, place, p.inPlace)
+		if ofWhole.how == sameCause && c.Causes.lostACode(whole) {
+			ofWhole = finding{fewerCauses, whole[0][0], whole}
+		}
 		// A place on other equipment gives other metrics, so only a code is news while the rest stays as it was.
-		placeDeparts := inPlace == otherCode && 2*len(place) >= p.place.Len()
+		placeDeparts := ofPlace.how == otherCode && 2*len(place) >= p.place.Len()
 		wait := int64(recent) // Lines pass through other states as they come back.
-		if inWhole == fewerCauses {
+		if ofWhole.how == fewerCauses {
 			wait += young
 		}
-		wholeLasted := lasted(&c.survey.wholeSince, inWhole != sameCause, s.Window) >= wait
+		wholeLasted := lasted(&c.survey.wholeSince, ofWhole.how != sameCause, s.Window) >= wait
 		placeLasted := lasted(&c.survey.placeSince, placeDeparts, s.Window) >= recent
 		switch {
 		case wholeLasted:
-			c.shift(reason, whole)
+			c.shift(ofWhole)
 		case placeLasted:
-			c.shift(placeReason, place)
+			c.shift(ofPlace)
 		case !placeDeparts:
 			c.survey.suspect = t.suspectAmong(c, p.whole, reasons)
 			c.learn(slices.DeleteFunc(whole, func(line []wire.Reason) bool {
@@ -126,20 +130,27 @@ func answersOf(lines lineset.Set, reasons map[uint32][]wire.Reason) (answers [][
 	return answers
 }
 
-// departureOf returns the furthest departure that most of some lines reach, and the commonest reason that shows it.
-func (cs causes) departureOf(lines [][]wire.Reason) (departure, wire.Reason) {
-	for least := otherCode; least > sameCause && len(lines) > 0; least-- {
-		var shown [][]wire.Reason
-		for _, line := range lines {
+// finding is how some lines depart from an incident's causes, and the commonest reason that shows it.
+type finding struct {
+	how    departure
+	reason wire.Reason
+	lines  [][]wire.Reason
+}
+
+// findingOf returns the furthest departure that enough of a sample of so many lines reach.
+func (t *Tracker) findingOf(cs causes, sample [][]wire.Reason, lines int) finding {
+	for least := otherCode; least > sameCause && len(sample) > 0; least-- {
+		var departed, shown [][]wire.Reason
+		for _, line := range sample {
 			if how, reason := cs.compare(line); how >= least {
-				shown = append(shown, []wire.Reason{reason})
+				departed, shown = append(departed, line), append(shown, []wire.Reason{reason})
 			}
 		}
-		if shared := causesOf(shown); mostOf(len(shown), len(lines)) && len(shared) > 0 {
-			return least, shown[slices.IndexFunc(shown, shared[0].among)][0]
+		if shared := causesOf(shown); len(shared) > 0 && cs.outvoted(len(shown), len(sample), lines, t.policy.PageLines) {
+			return finding{least, shown[slices.IndexFunc(shown, shared[0].among)][0], departed}
 		}
 	}
-	return sameCause, wire.Reason{}
+	return finding{}
 }
 
 // suspectAmong returns the place in which most of some lines give another code, if any does.
@@ -173,9 +184,9 @@ func (c *tracked) learn(lines [][]wire.Reason) {
 }
 
 // shift takes another cause for another outage. The former ones are kept, so that lines that go back and forth page once.
-func (c *tracked) shift(reason wire.Reason, lines [][]wire.Reason) {
+func (c *tracked) shift(f finding) {
 	known := slices.Clone(c.Causes)
-	for _, cause := range causesOf(lines) {
+	for _, cause := range causesOf(f.lines) {
 		same := func(k Cause) bool {
 			return k.Metric == cause.Metric && (k.Code == nil || cause.Code != nil && *k.Code == *cause.Code)
 		}
@@ -184,8 +195,8 @@ func (c *tracked) shift(reason wire.Reason, lines [][]wire.Reason) {
 		}
 	}
 	for at := range known {
-		known[at].Common = false
+		known[at].Share, known[at].Mix = 0, nil
 	}
-	c.Causes, c.reason, c.again, c.survey = known, reason, true, surveying{last: c.survey.last}
+	c.Causes, c.reason, c.again, c.survey = known, f.reason, true, surveying{last: c.survey.last}
 	c.note(EventShifted)
 }
