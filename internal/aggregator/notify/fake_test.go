@@ -187,7 +187,8 @@ func (m *manager) config() string {
 	if m.quiet[0].IsZero() {
 		return ""
 	}
-	return fmt.Sprintf(`{route: {group_interval: 10s, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet], continue: %t}, {}]},
+	return fmt.Sprintf(`{receivers: [{name: all, webhook_configs: [{send_resolved: true}]}],
+  route: {receiver: all, group_interval: 10s, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet], continue: %t}, {}]},
   time_intervals: [{name: quiet, time_intervals: [{times: [{start_time: %q, end_time: %q}]}]}]}`,
 		m.copies, m.quiet[0].UTC().Format("15:04"), m.quiet[1].UTC().Format("15:04"))
 }

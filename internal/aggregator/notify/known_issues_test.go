@@ -45,15 +45,20 @@ func TestKnownIssueAPageThatWasSilencedInAlertmanagerBeforeAnUpgradeFrom050Never
 	})
 }
 
-// To hold the end back would keep an acknowledged page ringing on the other route.
-func TestKnownIssueAPagerThatIsMutedBesideAnotherRouteMissesAnEnd(t *testing.T) {
+// The muted route hears of the end only if the page fires again, which the other route hears too.
+func TestKnownIssueARouteBesideAMutedOneHearsAnEndedPageAgain(t *testing.T) {
 	delivering(t, func(t *testing.T, c *site, m *manager) {
 		m.with(func() {
-			m.copies, m.quiet = true, [2]time.Time{time.Now().Add(time.Minute), time.Now().Add(5 * time.Minute)}
+			m.copies, m.quiet = true, [2]time.Time{time.Now().Add(time.Minute), time.Now().Add(8 * time.Minute)}
 		})
 		c.Play(3, port...)
 		c.Play(40)
-		m.with(func() { knownbug.Shows(t, len(m.open) > 0, "the receivers still have %v", m.open) })
+		fired := false
+		for range 20 {
+			c.Play(1)
+			fired = fired || m.find(critical).firing(time.Now())
+		}
+		knownbug.Shows(t, fired, "the page fires after its end")
 	})
 }
 

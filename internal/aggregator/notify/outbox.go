@@ -12,6 +12,9 @@ import (
 // maxWitnesses bounds a notice's list of them. The oldest go first.
 const maxWitnesses = 16
 
+// longestMute is how long an end waits for one of several routes, which may have left the config.
+const longestMute = 32 * 24 * time.Hour
+
 // standing is what decides an incident's notices.
 type standing struct {
 	incident.Incident
@@ -56,7 +59,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 		}
 		for at, n := range own {
 			// The last is kept while the incident could come back, to number the next.
-			if n.State != state.NoticeEnded || at == len(own)-1 && (s.State.Live() || p.now.Sub(s.Ended) < lifetime) {
+			if n.State != state.NoticeEnded || n.OpenAt != 0 || at == len(own)-1 && (s.State.Live() || p.now.Sub(s.Ended) < lifetime) {
 				notices = append(notices, n)
 			}
 		}
@@ -94,6 +97,9 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 		n.State = state.NoticeFiring
 	}
 	n.Unsent = n.Unsent && len(p.reports) == 0
+	if n.State == state.NoticeEnded && p.now.Sub(n.Until) > longestMute {
+		n.OpenAt = 0
+	}
 	return n
 }
 
@@ -103,18 +109,36 @@ func (p *planner) witness(l labels, n state.Notice) state.Notice {
 	for _, r := range p.reports {
 		reach, listed := r.reach[l]
 		n.Heard = n.Heard || reach.rings
+		n = p.followRoutes(r, l, n)
 		switch witness := slices.Contains(n.Witnesses, r.run); {
 		case n.State == state.NoticeEnding && listed && !reach.ends && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
 			n.Orphaned = true
 		case n.State == state.NoticeEnding && witness && r.outlived[l]:
 			n.State, n.Witnesses = state.NoticeEnded, nil
+			n.OpenAt &= uint64(r.routes.Dropping(l.byName(), p.now.Add(-settleTime)))
 		case n.State != state.NoticeEnded && !witness && (r.notified[l] || first && r.taken[l]):
 			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
 		}
 	}
 	if n.State == state.NoticeEnding && len(n.Witnesses) > 0 && len(p.reports) > 0 && !p.connecting && !witnessed(n.Witnesses, p.reports) {
 		n.Witnesses, n.Orphaned = nil, true // It is to fire again. One that returns may have ended it already, and could not end it twice.
+	}
+	return n
+}
+
+// followRoutes notes which routes hear a notice. One that was muted at its end has it fire and end once more, after those hours.
+// To send just the end would not do: Alertmanager forgets what it has told after two repeat_intervals.
+func (p *planner) followRoutes(r report, l labels, n state.Notice) state.Notice {
+	if r.routes == nil {
+		return n
+	}
+	hearing := uint64(r.routes.Hearing(l.byName(), p.now))
+	switch {
+	case n.State == state.NoticeFiring && r.reach[l].rings:
+		n.OpenAt |= hearing
+	case n.State == state.NoticeEnded && n.OpenAt&hearing != 0:
+		n.State, n.Witnesses, n.Orphaned = state.NoticeEnding, nil, true
 	}
 	return n
 }

@@ -50,14 +50,15 @@ type report struct {
 	outlived map[labels]bool // ended for settleTime
 	dropped  map[labels]bool // taken, and then not listed
 	// reach has each alert that it has listed, as it last did.
-	reach map[labels]reach
+	reach  map[labels]reach
+	routes *routes.Tree
 }
 
 func (r *report) equal(other *report) bool {
 	if r == nil || other == nil {
 		return r == other
 	}
-	return r.run == other.run && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) &&
+	return r.run == other.run && r.routes == other.routes && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) &&
 		maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.reach, other.reach)
 }
 
@@ -178,7 +179,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	r.remember(b, slices.Concat(live, again), ends)
 	r.noteReach(b, shown)
 
-	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach)}
+	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach), routes: r.routes}
 	var toNotify, toSettle time.Duration
 	now.notified, toNotify = older(r.fired, notifyTime)
 	now.outlived, toSettle = older(r.ended, settleTime)

@@ -174,3 +174,30 @@ func TestASilencedPageThatARestoreHasLostEndsAfterThatSilence(t *testing.T) {
 		m.expectOpen(t)
 	})
 }
+
+// The pager is muted from the fifth minute to the fifteenth. The other route must not wait for that.
+func TestAPagerThatIsMutedBesideAnotherRouteGetsItsEnd(t *testing.T) {
+	lengthy.Test(t)
+	for _, story := range []struct {
+		fails, taken int
+		pages        []string
+	}{{3, 20, []string{critical}}, {3, 29, []string{critical}}, {3, 40, []string{critical}}, {3, 85, []string{critical}}, {40, 50, nil}} {
+		delivering(t, func(t *testing.T, c *site, m *manager) {
+			m.with(func() {
+				m.copies, m.quiet = true, [2]time.Time{time.Now().Add(5 * time.Minute), time.Now().Add(15 * time.Minute)}
+			})
+			c.Play(story.fails - 1)
+			c.Play(story.taken-story.fails+1, port...)
+			c.Must(t, acknowledgement(1))
+			c.Play(1, port...)
+			m.expect(t, nil, story.pages...)
+			c.failOver()
+			c.Play(115-story.taken, port...)
+			m.expect(t, nil, story.pages...)
+			m.expectOpen(t, warning)
+			if page := must.Get(c.Outbox()).Notices[1][0]; page.State != state.NoticeEnded || page.OpenAt != 0 {
+				t.Errorf("%+v: the page is left as %+v", story, page)
+			}
+		})
+	}
+}

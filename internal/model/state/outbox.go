@@ -14,7 +14,7 @@ const tableNotices table = "outbox/n/" // by incident
 
 var keyOutboxRevision = []byte("outbox/revision")
 
-// NoticeState is where a Notice is in its life. Apart from a restore, it only moves down this list.
+// NoticeState is where a Notice is in its life. Apart from a restore, or an end that is still owed (Notice.OpenAt), it only moves down this list.
 type NoticeState string
 
 const (
@@ -49,6 +49,8 @@ type Notice struct {
 	Unsent bool `json:"unsent,omitempty"`
 	// Heard says that an Alertmanager has had it firing with no silence, inhibition or muted hours, so a receiver may have it open.
 	Heard bool `json:"heard,omitempty"`
+	// OpenAt has a bit for each of several routes that has heard it, and not its end. It is set only if Alertmanager has muted hours.
+	OpenAt uint64 `json:"open_at,omitempty"`
 	// Orphaned says that it has lost all its witnesses while it was ending.
 	Orphaned bool `json:"orphaned,omitempty"`
 }

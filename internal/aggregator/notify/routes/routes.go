@@ -22,9 +22,12 @@ const defaultInterval = 5 * time.Minute
 type Tree struct {
 	root  *route
 	hours map[string][]interval // by name
+	// takesEnds has the receivers with send_resolved.
+	takesEnds map[string]bool
 }
 
 type route struct {
+	Receiver string
 	Matchers []matcher
 	Match    map[string]string
 	MatchRE  map[string]pattern `yaml:"match_re"`
@@ -48,11 +51,15 @@ func Parse(config string) (*Tree, error) {
 	if err := yaml.Unmarshal([]byte(config), &hours); err != nil || len(hours.Current)+len(hours.Former) == 0 {
 		return nil, err
 	}
-	var top struct{ Route *route }
+	var top struct {
+		Route     *route
+		Receivers []map[string]any
+	}
 	if err := yaml.Unmarshal([]byte(config), &top); err != nil || top.Route == nil {
 		return nil, err
 	}
-	t := &Tree{root: top.Route, hours: map[string][]interval{}}
+	t := &Tree{root: top.Route, hours: map[string][]interval{}, takesEnds: takersOfEnds(top.Receivers)}
+	t.root.inheritReceivers()
 	for _, n := range slices.Concat(hours.Current, hours.Former) {
 		t.hours[n.Name] = n.Intervals
 	}

@@ -85,3 +85,25 @@ func TestAConfigThatCannotBeReadMutesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARouteThatWantsEndsIsOwedOne(t *testing.T) {
+	tree := must.Get(routes.Parse(`
+route:
+  receiver: pager
+  routes:
+  - {receiver: mail, continue: true, matchers: ['severity="critical"']}
+  - {mute_time_intervals: [sundays]}
+receivers:
+- {name: pager, pagerduty_configs: [{send_resolved: true}]}
+- {name: mail, email_configs: [{send_resolved: false}]}
+time_intervals: [{name: sundays, time_intervals: [{weekdays: [sunday]}]}]
+`))
+	page, saturday := map[string]string{"severity": "critical"}, time.Date(2027, 1, 9, 23, 58, 0, 0, time.UTC)
+	got := [...]routes.Set{
+		tree.Hearing(page, saturday), tree.Hearing(page, saturday.Add(time.Hour)), tree.Hearing(nil, saturday),
+		tree.Dropping(page, saturday), tree.Dropping(page, saturday.Add(-time.Hour)),
+	}
+	if want := [...]routes.Set{0b10, 0, 0, 0b10, 0}; got != want {
+		t.Errorf("got %b, want %b", got, want)
+	}
+}
