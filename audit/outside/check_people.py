@@ -10,6 +10,29 @@ from record import OUTAGES, Json, Record
 from rig import alerting
 
 PAGER_PATIENCE = 25  # Seconds. A page that is sent late fires for 15.
+WORK_WINDOWS = 15  # Work has 6 to finish after its silence, and its lines take 6 more to leave. The rest is for deciding and reading.
+
+
+class Work:
+    """The incidents that were silenced, and have had no alert since. Work that is finished in time never gets one."""
+
+    def __init__(self, seconds: float) -> None:
+        self.seconds = seconds
+        self.silenced: dict[str, float] = {}
+
+    def excused(self, at: float, live: list[Json], firing: set[str]) -> set[str]:
+        """Returns those that need no alert now. One that has fired since its silence needs it until it is resolved."""
+        excused = set()
+        for i in live:
+            if "silenced_by" in i:
+                self.silenced[str(i["id"])] = at
+        for i in (i for i in live if "silenced_by" not in i and str(i["id"]) in self.silenced):
+            name = str(i["id"])
+            if name in firing:
+                del self.silenced[name]
+            elif i["state"] == "recovering" or at - self.silenced[name] < self.seconds:
+                excused.add(name)
+        return excused
 
 
 class PeopleChecker(Record):
@@ -110,6 +133,7 @@ class PeopleChecker(Record):
     def check_pager(self) -> None:
         """Alertmanager may differ from the live incidents only briefly, or in an outage."""
         since: dict[tuple[str, str, str], float] = {}
+        work = Work(WORK_WINDOWS * self.o["window"] + self.o["lag"] - PAGER_PATIENCE)  # The two waits do not add up.
         for e in self.events["pager"]:
             if any(f["group"] in OUTAGES and f["t"] < e["t"] < f["end"] for f in self.faults):
                 since = {}
@@ -122,6 +146,8 @@ class PeopleChecker(Record):
             due |= {("QuorvetCannotPublish" if i["kind"] == "outage" else str(i["id"]), "critical")
                     for i in live if i["severity"] == "critical" and "acknowledged" not in i}
             firing = {(a.get("incident", a["alertname"]), a["severity"]) for a in json.loads(self.text[e["alerts"]])}
+            excused = work.excused(e["t"], self.body(e)["items"], {incident for incident, _ in firing})
+            due = {alert for alert in due if alert[0] not in excused}
             if any(0 < e["t"] - restore < 40 * self.o["window"] + self.o["lag"] for _, restore in self.restores):
                 due &= firing  # Its incidents wait for their faults to show.
             if any(f["group"] in OUTAGES and f["t"] < e["t"] < f["end"] + 60 for f in self.faults):

@@ -164,3 +164,23 @@ func TestASilenceForAPortWithNoNodeSparesThatPortOfANode(t *testing.T) {
 		m.expect(t, []string{"QuorvetFault critical 2"}, "QuorvetFault critical 2")
 	})
 }
+
+// Blind lines count for nothing just after an outage of the cluster, whose collectors may be returning.
+func TestWorkThatLeavesItsPortBlindPagesThoughTheClusterKeepsMissingWindows(t *testing.T) {
+	delivering(t, func(t *testing.T, c *site, m *manager) {
+		c.Play(8)
+		c.Must(t, silence(125*time.Second, incident.Place{Node: "node-0"}))
+		for window := range 28 {
+			if window > 10 && window%5 == 0 {
+				miss(t, c, 1)
+			} else {
+				c.Decide(nil, port, nil)
+			}
+		}
+		m.with(func() {
+			if len(of("QuorvetBlind critical", m.pages)) != 1 {
+				t.Errorf("the pages are %q", m.pages)
+			}
+		})
+	})
+}

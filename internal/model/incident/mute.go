@@ -159,11 +159,14 @@ func (t *Tracker) overran(c *tracked) (o overrun) {
 		}
 		alerted := e.Lines.In(t.alertedSince(e.due))
 		dark := e.Lines.In(func(at int) uint64 { return t.history.dark(at) | t.history.undecided[0].Word(at) })
-		switch missed := t.history.deferred; {
+		missed := t.history.deferred
+		if !e.lifted && missed.last(recent+1) != 0 { // Collectors are still returning.
+			o.waits = o.waits || len(dark) > 0 || missed&1 != 0
+			dark = dark.In(t.stayedDarkSince(e.due))
+		}
+		switch {
 		case e.lifted && missed&1 != 0: // Whoever lifts a silence asks for pages again, so an outage of the cluster prolongs nothing.
 			dark = e.Lines
-		case !e.lifted && missed.last(recent+1) != 0: // Collectors are still returning.
-			dark, o.waits = nil, o.waits || len(dark) > 0 || missed&1 != 0
 		case t.window-e.due < longestPause-recent:
 			dark = dark.Without(t.pausedAmong(c, dark))
 		}
@@ -203,6 +206,16 @@ func (t *Tracker) alertedSince(window int64) lineset.Mask {
 		}
 		return lines
 	}
+}
+
+// stayedDarkSince gives the lines that have been blind for longer than collectors take to return, in the published windows from one on.
+// So outages that keep coming cannot put a page off for good.
+func (t *Tracker) stayedDarkSince(window int64) lineset.Mask {
+	since := int(min(Memory-1, t.window-window+1))
+	if published := since - t.history.deferred.last(since).count(); published <= recent {
+		return lineset.Set(nil).Word
+	}
+	return func(at int) uint64 { return t.history.blind.often(at, recent) }
 }
 
 // pausedAmong returns those of some blind lines that have been so ever since their incident's were found to work.
