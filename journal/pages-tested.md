@@ -1,63 +1,55 @@
-# Slow deaths, edits and the network view, tested from outside
+# Testing who decides a page
 
-## With the real programs
+A second reader ran [the tracker's pages](one-place-decides-a-page.md) and [their ends](ends-that-alertmanager-drops.md) on real processes, with Alertmanager 0.25 and Chromium.
 
-Three aggregators, three collectors and a real Alertmanager watched 1,024 lines for 530 windows of 0.5 s. A line was added and another retired every few seconds, and the leader was killed five times.
-Ports died line by line: with alerts, without data, and under a silence. Dead ports were renamed, retired and moved, and a node relapsed.
-That ran once before the first fix below, and once after it.
+## Causes
 
-- The first run missed one page: the first row below. The second missed none.
-- Every page ended, but for the relapse's, whose longer hold outlasted the runs.
-- A dead port that was moved out of its dead node paged in its new place. The manual now says so.
-- All 935 answers of `/v1/network` agreed with a count of the window's own lists and the silences.
-- A label with markup, a formula and a template reached the pager unchanged.
+Sixteen nodes each had another story after an acknowledgement, half of them across a change of leader. Four missed their page, and two paged for nothing.
 
-## Missed pages, now fixed
+| what went wrong | rule now |
+| --- | --- |
+| A cut hid while over a quarter of the lines still had no power (three stories). | Half of a sample will do, if almost all had given one reason and it stands for ten lines. |
+| A cut hid if half the dying gasps had been lost. | It is news when one of two mixed codes has gone. While both last, a sample must be nearly alike. |
+| Loss of 80%, 90% and 70% paged three more times. | Tens where none are expected are no code, nor is anything expected to be 32 or more. |
 
-| what happened | cause | test |
+All of them then came out right. In simulation, 192 lines lost power for 20 minutes and then one port was cut, on 40 new seeds for each row:
+
+| gasps lost | cuts found, before and after | false pages, before and after |
 | --- | --- | --- |
-| A port went blind line by line, under a new leader | That guessed from 11 old windows which lines had ever had verdicts. | `TestANewLeaderKnowsOfVerdictsHoweverBriefAndOfNoOthers` |
-| A node died soon after half of a dead port was moved elsewhere | The port's incident had become the region's, and its page stood for all of that. | `TestAnIncidentThatAnEditHasWidenedSwallowsNoOtherOutage` |
-| A port of 48 lost all 11 lines that were in service | They were under a quarter of it. | `TestAPortPagesOnceTheFewLinesThatItHasInServiceAreDown` |
-| A restored incident had no ticket or page for minutes. The audit found this. | Only the latest window could confirm it, and blind lines counted as well ones. | `notify/restored_test.go` |
+| 5% | 40, 40 | 0, 0 |
+| 15% | 40, 39 | 0, 1 |
+| 25% | 38, 39 | 0, 1 |
+| 40% | 31, 40 | 2, 0 |
+| 60% | 6, 38 | 2, 0 |
 
-The lines that have had verdicts are now in the log. No choice of old windows is exact, and reading them all would delay a new leader's pages.
-The worry was that the set changes with every new line. So a command carries only the new ones, and a row covers 65,536 ids.
+On the seeds used for tuning, the rule for a code that has gone left 6 false pages at 40%. Asking more of a mixed sample removed those.
+To remember each line's reason was not tried: a new leader would forget them, and a large incident has few lines asked twice. So a few cut lines among many without power stay a known issue.
 
-Afterwards the race on seed 4417, without `--weak`, gave the same output as before.
+## A repair within a short outage
 
-## Modems that are off at night
+The tracker now reads the late alerts of an outage afterwards, and gives a new onset to lines that were well for six windows. The usual rules do the rest.
+On three real aggregators, a port that failed again paged, and one that stayed down did not. The build before paged for neither.
 
-`lab/incidents --lines 96000 --collectors 120 --seed 31 night` plays a night with no fault. The **spread** is the factor by which habits differ between ports, at one standard deviation.
-The habits are made up, since we have no carrier's data. These are the pages for ports and nodes, in one night each:
+| option | result |
+| --- | --- |
+| Take every window without an alert for a repair | Not tried: each restart of the collectors with the aggregators would repeat every taken page. |
+| Trust only complete lists | One dead committee leaves them all incomplete. So a second look, 30 windows later, also trusts lines that have any late alert. |
 
-| off in the median port | spread 1 to 2 | spread 3 | the same, if they go blind | spread 3, without `slow.go` |
-| --- | --- | --- | --- | --- |
-| 2% | 0 | 6 | 4 | 0 |
-| 10% | 0 | 4 | 1 | 3 |
+Each look reads at most 28 windows, and only if some fault is critical. Its cost in a storm was not measured.
 
-With 960,000 lines and 2% off, a spread of 1.5 gave none, and one of 2 gave five. So 2 million lines would page about 10 times a night at a spread of 2, and about 100 times at 3.
-The rule is too eager for such a network. The start of the evening also paged once in 5 of the 8 nights, with or without it.
+## A blind port after silenced work
 
-A higher bar would page later for a real slow death. Remembering each line's nights would hide a fault that comes daily. Neither was built, so it is a known issue.
+Its page had been seen to come four windows late after an outage. The wait for returning collectors began again with each missed window, so one a minute put the page off for good. The former release paged.
+Published windows now add up. The one wait stays, since a finished job also reads blind until its collectors are back.
 
-So is the slow warm-up. A longer wait would delay the page for a region that nobody polls. To tell them apart, collectors must say why a line has no verdict. Both were [fixed later](pages-too-many.md).
+## A route that is muted beside another
 
-## The race's 17 missed outages
+The other route must hear of an end at once. So the page fires for 15 s and ends again, when a route that had heard it is no longer muted. A real pager got its end 17 s after its muted minutes, and none from the build before.
+The other route hears that too, which is a known issue. A receiver without `send_resolved` causes none of this.
 
-I traced each. None was without a page that fired.
+## The rest
 
-| outages | hours | what happened |
-| --- | --- | --- |
-| 8 | 62, 170 | The place failed again within 2 minutes of its repair, and its page was still firing. |
-| 1 | 108 | A weak fault of the whole network became clear, a window after it had paged again. |
-| 1 | 51 | A second port failed in the window of the first one's page, which grew to their node. |
-| 7 | 40, 70, 128, 163 | It had its own page. The race counts only one that holds a line which had been well for 8 windows. |
-
-In the first two rows, an acknowledgement would have kept the pager quiet. The manual lists that limit. The latest page of the last row came after 500 s, with polls every 5 minutes.
-
-## The tests that had changed
-
-- `TestARebuiltTrackerDecidesTheSame` was not loosened. It passes with or without the old verdicts, so it never checked them. The first test above does.
-- The two renamed relapse tests are stricter than before. The one over uneven ports also passes 1,500 draws, of which 1,300 are new.
-- The relapse node by node is a true limit: new outages give the same alerts, and paging is the safer answer.
+- Two upgrades from the last release, after a clean stop and a kill, had open, acknowledged, blind and silenced incidents. Each overrun paged once, finished work did not, and every alert ended.
+- The console kept a moved port's incident in its place, marked retired lines, and put exact matches first.
+- The outside audit wanted a ticket for finished work, and the manual promises none. The rule now excuses an incident that has had no alert since its silence, while it recovers. One that has had an alert must keep it.
+- One of the two limits was none. Alertmanager's `/metrics` counts failed notifications, so it can tell those worlds apart. That is a known issue again.

@@ -87,8 +87,11 @@ func TestAnAcknowledgementCoversOneCause(t *testing.T) {
 		"another metric, while some have no power": {
 			[]phase{{9, street, always(dyingGasp)}, {12, sparse, except(sparse[:25], linkDown, dyingGasp)}}, linkDown,
 		},
-		"most gasps were lost":            {[]phase{{9, street, mostLost}, {42, port, always(signalLost)}}, signalLost},
-		"they stay lost":                  {phases: []phase{{90, street, mostLost}, {60, port, mostLost}}},
+		"most gasps were lost": {[]phase{{9, street, mostLost}, {42, port, always(signalLost)}}, signalLost},
+		"they stay lost":       {phases: []phase{{90, street, mostLost}, {60, port, mostLost}}},
+		"a few more of them are lost": {
+			phases: []phase{{9, street, except(incidentstest.Lines(0, 64, 3), signalLost, dyingGasp)}, {60, port[:15], except(port[:12], signalLost, dyingGasp)}},
+		},
 		"nine of sixteen are cut":         {phases: []phase{{9, street, always(dyingGasp)}, {60, port[:16], except(port[:9], signalLost, dyingGasp)}}},
 		"loss comes in tens":              {phases: []phase{{90, street, wholeNumbers("loss_percent", 0, 80, 90, 70)}}},
 		"a room warms up":                 {phases: []phase{{90, street, wholeNumbers("celsius", 45, 70, 71, 72)}}},

@@ -78,3 +78,13 @@ func TestKnownIssueAFewCutLinesAmongManyWithoutPowerStayAcknowledged(t *testing.
 		s.pager.with(func() { knownbug.Shows(t, len(of(critical, s.pager.pages)) < 2, "the pages are %q", s.pager.pages) })
 	})
 }
+
+// Alertmanager's API does not show that a receiver has yet to take an end. Its metrics count failed notifications, so a fix may exist.
+func TestKnownIssueAPageNeverEndsIfAlertmanagerCrashesWithItsEndLongUndelivered(t *testing.T) {
+	t.Parallel()
+	taken, lost := expectNoAnswerSuitsBoth(t, 40)
+	if taken.rang != 1 || taken.open {
+		t.Errorf("a page whose end was taken rang %d times, and is open: %t", taken.rang, taken.open)
+	}
+	knownbug.Shows(t, lost.open, "the page is still open")
+}

@@ -14,7 +14,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-// Alertmanager's API says nothing of what its receivers have had. Each test here builds two worlds that differ only in
+// Alertmanager's API says nothing of what its receivers have had. The test here builds two worlds that differ only in
 // that, and shows that Quorvet gets the same answers in both, though what is right in one is wrong in the other.
 
 // wiretap keeps every answer that a notifier gets.
@@ -101,15 +101,6 @@ func TestLimitARestartOfAlertmanagerJustAfterAnEndPagesOnceMore(t *testing.T) {
 	t.Parallel()
 	taken, lost := expectNoAnswerSuitsBoth(t, 3)
 	if taken.rang != 2 || lost.rang != 2 || taken.open || lost.open {
-		t.Errorf("they rang %d and %d times, and are open: %t and %t", taken.rang, lost.rang, taken.open, lost.open)
-	}
-}
-
-// The same worlds, later. A receiver can be down for any time, so only ringing every past page at every restart would do.
-func TestLimitAPageNeverEndsIfAlertmanagerCrashesWithItsEndLongUndelivered(t *testing.T) {
-	t.Parallel()
-	taken, lost := expectNoAnswerSuitsBoth(t, 40)
-	if taken.rang != 1 || lost.rang != 1 || taken.open || !lost.open {
 		t.Errorf("they rang %d and %d times, and are open: %t and %t", taken.rang, lost.rang, taken.open, lost.open)
 	}
 }

@@ -103,6 +103,9 @@ func (cs causes) lostACode(lines [][]wire.Reason) bool {
 // outvoted reports whether so many of a sample, drawn from some lines, stand for another outage.
 // Half will do if almost all had given the same reasons, and if they stand for enough lines to page.
 func (cs causes) outvoted(n, sample, lines, pageLines int) bool {
+	if slices.ContainsFunc(cs, func(c Cause) bool { return len(c.Mix) > 0 }) { // Chance alone then gives one code to most of a sample.
+		return float64(n) > almostAll*float64(sample)
+	}
 	wereAlike := !slices.ContainsFunc(cs, func(c Cause) bool { return c.Share < almostAll })
 	return float64(n) >= most*float64(sample) || wereAlike && 2*n >= sample && n*lines >= pageLines*sample
 }
