@@ -50,6 +50,7 @@ The other route hears that too, which is a known issue. A receiver without `send
 ## The rest
 
 - Two upgrades from the last release, after a clean stop and a kill, had open, acknowledged, blind and silenced incidents. Each overrun paged once, finished work did not, and every alert ended.
+- After a restore, a power cut that had become a cut fibre paged again, but kept its dying gasp as its reason. The next survey now corrects that, a few windows after the page.
 - The console kept a moved port's incident in its place, marked retired lines, and put exact matches first.
 - The outside audit wanted a ticket for finished work, and the manual promises none. The rule now excuses an incident that has had no alert since its silence, while it recovers. One that has had an alert must keep it.
 - One of the two limits was none. Alertmanager's `/metrics` counts failed notifications, so it can tell those worlds apart. That is a known issue again.

@@ -130,3 +130,25 @@ func TestAnAcknowledgementCoversOneCause(t *testing.T) {
 		})
 	}
 }
+
+func TestAFaultThatPagesAgainAfterALongOutageGetsItsNewReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var now atomic.Pointer[wire.Reason]
+		now.Store(&dyingGasp)
+		s := onDuty(t, func(r *incidents.Runner) {
+			r.Why = func(context.Context, int64, uint32, []wire.Testimony) wire.Reason { return *now.Load() }
+			r.Reasons = func(context.Context, int64, uint32) []wire.Reason { return []wire.Reason{*now.Load()} }
+		})
+		s.Play(9, port...)
+		s.Must(t, acknowledgement(1))
+		s.elect(40)
+		now.Store(&signalLost)
+		s.Play(4, port...)
+		if page := s.pager.find(secondPage); page.Annotations["value"] != fmt.Sprint(signalLost.Value) {
+			t.Errorf("the second page says %q", page.Annotations["summary"])
+		}
+		s.Must(t, acknowledgement(1))
+		s.Play(20, port...)
+		s.pager.expectFaultPages(t, critical, secondPage)
+	})
+}

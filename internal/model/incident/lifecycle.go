@@ -105,7 +105,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		t.recordPeak(c)
 		t.recordStrike(c)
 		if anew := c.back || c.Struck != was.Struck; anew && !c.reason.Valid() {
-			c.Causes, c.survey = nil, surveying{}
+			c.forgetCauses()
 		}
 		t.countReturns(c, gained.Without(news))
 		t.page(c, news.Without(c.heirs).Len())

@@ -39,6 +39,8 @@ type surveying struct {
 	suspect site
 	// These are the windows since which most lines of the incident, and of that place, have departed from its causes.
 	wholeSince, placeSince int64
+	// former are the causes of its last outage, until this one's are known.
+	former causes
 }
 
 // Survey returns what to ask after the last window. Its Lines are usually empty.
@@ -78,6 +80,9 @@ func (t *Tracker) Surveyed(s Survey, reasons map[uint32][]wire.Reason) {
 			continue
 		}
 		if len(c.Causes) == 0 {
+			if len(c.survey.former) > 0 { // It has just paged again, and needs only the right reason.
+				c.reason, c.survey.former = t.findingOf(c.survey.former, whole, p.inWhole).reason, nil
+			}
 			c.learn(whole)
 			continue
 		}
@@ -169,6 +174,14 @@ func (t *Tracker) suspectAmong(c *tracked, lines lineset.Set, reasons map[uint32
 		}
 	}
 	return suspect
+}
+
+// forgetCauses begins the surveys of another outage.
+func (c *tracked) forgetCauses() {
+	if len(c.Causes) == 0 {
+		c.Causes = c.survey.former
+	}
+	c.Causes, c.survey = nil, surveying{former: c.Causes}
 }
 
 // learn adds the metrics that some lines give, and that are not among the incident's causes yet.
