@@ -16,8 +16,6 @@ const (
 	fewestPlaced = 4
 	// One line in oddLines at either end is left out of a place.
 	oddLines = 10
-	// Others who have passed a line for outvotedWindows are not just slow to find a clear fault.
-	outvotedWindows = 8
 	// mostOf a fault's size counts as all of it.
 	mostOf = 0.75
 	// A successor in the same place gets leewayShare of the allowance.
@@ -80,8 +78,9 @@ func (ps places) foreign(c *check, s detect.Series, fit detect.Fit) bool {
 	if s.Placed() || s.Probes() || c.told.Kind == anchor.NoLevel {
 		return false
 	}
-	// Until the check is done, its vote is taken back if the others stop passing the line.
-	vote := oneIf(fit == detect.Outside && c.outvoted >= outvotedWindows || c.vote > 0 && c.outvoted > 0) - oneIf(fit == detect.Within)
+	// It votes at once, or a line that is tested against its anchor could alert first.
+	// The others may only be slow to find a fault, so the vote is taken back if they stop passing the line before the check is done.
+	vote := oneIf(c.outvoted > 0 && (fit == detect.Outside || c.vote > 0)) - oneIf(fit == detect.Within)
 	ps.misfits[c.told.Metric] += vote - c.vote
 	c.vote = vote
 	return ps.misfits[c.told.Metric] >= fewestPlaced
