@@ -15,6 +15,7 @@ func TestRealExportersNamesAreDeclared(t *testing.T) {
 		"scale: 0.002, tolerance: 1000, overload: 60": "zxAnGponRmAniRxOptLevel",
 		"measures: decibels, kind: gauge, bad: low, scale: 1": `lte_rsrp mktxp_lte_nr_rsrq Device.Cellular.Interface.1.RSRP mtxrLTEModemSignalSINR
 			modemmanager_signal_lte_snr dsl_signal_to_noise_margin_db mktxp_interface_sfp_rx_power transceiver_exporter_laser_rx_power_dbm`,
+		"tolerance: 4": "lte_rsrp scc_rsrp mtxrLTEModemSignalRSRP",
 		"measures: decibels, kind: gauge, bad: high": "dsl_line_attenuation_db Device.DSL.Line.1.UpstreamAttenuation",
 		"measures: power":                    "transceiver_exporter_laser_rx_power_milliwatts sfp_rx_power_mw tx_power_watts",
 		"measures: corrections, kind: gauge": "pre_fec_ber optical_channel_state_pre_fec_ber_instant",

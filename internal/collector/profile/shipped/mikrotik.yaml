@@ -20,7 +20,8 @@ metrics:
   mtxrOpticalTxPower: {<<: *thousandths, signed: true}
   "mtxrOptical{RxLoss,TxFault}": {measures: state, states: {"false": 0, "true": 1}, healthy: [0], labels: *module}
   mtxrOpticalTxBiasCurrent: {<<: *bias, labels: *module}
-  "mtxrLTEModemSignal{RSRP,RSRQ}": &signal {measures: decibels, bad: low, labels: [mtxrLTEModemInterfaceIndex]}
+  mtxrLTEModemSignalRSRQ: &signal {measures: decibels, bad: low, labels: [mtxrLTEModemInterfaceIndex]}
+  mtxrLTEModemSignalRSRP: {<<: *signal, tolerance: 4}
   mtxrLTEModemSignalRSSI: {<<: *signal, optional: true}
   mtxrLTEModemSignalSINR: {<<: *signal, signed: true}
   "{mtxrOptical{Index,Name,Wavelength}, mtxrLTEModem{InterfaceIndex,CellId,EnbId,SectorId,Lac,AccessTechnology,IMEI,IMSI,UICC,RAT}}": *ignored

@@ -10,7 +10,8 @@ metrics:
   "{nr,5g,nr5g}_rsrp": {<<: *received, optional: true}
   "{nr,5g,nr5g}_{sinr,snr}": {<<: *ratio, optional: true}
   # A second carrier is added only under load, and the neighbouring cells change.
-  "{scc,scc1,scc2,scc3,scc4,scell,ca,neighbor,neighbour}_{rsrp,rsrq}": {<<: *signal, optional: true}
+  "{scc,scc1,scc2,scc3,scc4,scell,ca,neighbor,neighbour}_rsrp": {<<: *received, optional: true}
+  "{scc,scc1,scc2,scc3,scc4,scell,ca,neighbor,neighbour}_rsrq": {<<: *signal, optional: true}
   "{scc,scc1,scc2,scc3,scc4,scell,ca,neighbor,neighbour}_sinr": {<<: *ratio, optional: true}
   modemmanager_signal_quality: {kind: gauge, bad: low}
 
