@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -184,6 +185,19 @@ func TestADelayThatIsRepairedInAMoveOfItsSizeIsBlind(t *testing.T) {
 		wantStory(t, b.feedLevels(60, rtt(85), rtt(85)), 3, `\?+`)
 		b.assign(acceptingL3())
 		wantStory(t, b.feedLevels(40, rtt(85), rtt(85)), 3, `A?\?{0,25}\.+`)
+	})
+}
+
+// The fault was 45 ms, and was repaired as the line moved 105 ms further. The other lines are from 20 ms nearer to 150 ms further.
+// A fault that stayed gives the same samples, so the line should be blind.
+func TestKnownIssueADelayThatIsRepairedInAMoveAmongMixedDistancesAlerts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stored := gauge("rtt_ms", 40.5, 0.02)
+		b := newBenchKeeping(t, "", stored)
+		b.tell(troubleOf(l3, l3))
+		b.answering(blamed(stored, 45))
+		got := story(b.feedModel(60, delays(rtt(20), rtt(145), rtt(190))), 3)
+		knownbug.Shows(t, strings.Contains(got, "A"), "the repaired line reads %s", got)
 	})
 }
 
