@@ -24,6 +24,22 @@ func (t *sideTest) awaitsADay() bool {
 	return mostlyBack && now < f.WaitEnds
 }
 
+// beyondRecord is by how many tolerances a level must pass the furthest that it has been, since no two nights are alike.
+const beyondRecord = 0.5
+
+// fallsAsNeverBefore reports whether a signal has lost its tolerance within about an hour, and is further from its home than its daily cycle has taken it.
+// That may be a new dip or the start of a decay. It is too soon to alert, but the line is not known to be healthy.
+func (t *sideTest) fallsAsNeverBefore() bool {
+	b, m := &t.series.Baseline, t.m
+	record := &b.Home.Cycle.Record
+	worse := !m.improves(b.Last-b.Anchor) && !m.improves(b.Last-b.Home.Level)
+	if !m.isSignal() || t.tether == 0 || t.atFormer || !record.spansADay() || !worse {
+		return false
+	}
+	quick := math.Abs(b.Last-b.Anchor) > m.tolerance(b.Anchor)+t.least
+	return quick && (record.Fresh > 0 || math.Abs(b.fromHome(m)) > float64(record.Furthest)+beyondRecord)
+}
+
 // maySwing takes a window that would alert, and reports whether it may be in the first swing of a daily cycle, or in a later one that the baseline does not follow.
 func (s *series) maySwing(m *metric) bool {
 	b, c := &s.Baseline, &s.Baseline.Home.Cycle

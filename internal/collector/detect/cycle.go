@@ -27,6 +27,8 @@ const (
 	turnsWithin = 13 * time.Hour
 	// No swing is jumpTolerances from its smoothed level, beyond its noise, in jumpWindows in a row.
 	jumpTolerances, jumpWindows = 0.6, 2
+	// Nor does it move by leapTolerances between two slow polls.
+	leapTolerances = 2
 )
 
 // A cycle is what a gauge has shown of its swings.
@@ -43,7 +45,7 @@ type cycle struct {
 type trip struct {
 	From      int64   // when it left home
 	Peak      float32 // as Away
-	Out, Back float32 // seconds in the middle of each way
+	Out, Back float32 // seconds in the middle of each way. Back is negative after a repair.
 	Alerted   bool
 	Jumps     uint8 // windows in a row that were far from the smoothed level. It stays at jumpWindows.
 	Told      bool  // it has alerted while it was unlike a swing, or has been too quick for one
@@ -62,8 +64,18 @@ type swing struct {
 	Peak        float32
 }
 
-// followCycle takes any window of a gauge, healthy or not.
-func (s *series) followCycle(m *metric, elapsed time.Duration) {
+// jumps returns a trip's Jumps after a window. A level that is smoothed over slow polls lags far behind a quick swing, so there each poll is held against the last.
+func (s *series) jumps(m *metric, previous float64) uint8 {
+	b, c := &s.Baseline, &s.Baseline.Home.Cycle
+	if time.Duration(s.Reader.Interval) > tripSmoothing {
+		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(leapTolerances*m.settling(b.Last), 2*clip*b.Noise)+min(b.Step, m.step)))
+	}
+	jump := math.Abs(b.Last - b.Home.Level - m.moveOf(float64(c.Away), b.Home.Level))
+	return (c.Trip.Jumps + 1) * uint8(oneIf(jump > jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step)))
+}
+
+// followCycle takes any window of a gauge, healthy or not, which came so long after one at the previous level.
+func (s *series) followCycle(m *metric, previous float64, elapsed time.Duration) {
 	b := &s.Baseline
 	c, now := &b.Home.Cycle, s.Reader.LastTime
 	if !b.Home.Known || m.strict() {
@@ -71,8 +83,7 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	}
 	watched, elapsed := elapsed, min(elapsed, slowLeg/4) // A gap shows no slowness.
 	if c.Trip.Jumps < jumpWindows {
-		jump := math.Abs(b.Last - b.Home.Level - m.moveOf(float64(c.Away), b.Home.Level))
-		c.Trip.Jumps = (c.Trip.Jumps + 1) * uint8(oneIf(jump > jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step)))
+		c.Trip.Jumps = s.jumps(m, previous)
 	}
 	c.Away += finite((b.fromHome(m) - float64(c.Away)) * min(float64(elapsed)/float64(tripSmoothing), 0.5))
 	c.Slow += finite((float64(c.Away) - float64(c.Slow)) * float64(elapsed) / float64(anchorMemory))
@@ -84,7 +95,8 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 	t, sign := &c.Trip, float32(signs[side])
 	away, peak := sign*c.Away, sign*t.Peak
 	if withheld := s.Fault.Probation > 0 && t.Alerted && !t.Told; away < max(tripBegins, peak/4) && !withheld {
-		if peak >= tripCounts && t.leftSmoothly() && t.Back >= float32(smoothLeg.Seconds()) && !t.Strayed {
+		cameBackSmoothly := t.Back >= float32((smoothLeg - watched/2).Seconds())
+		if peak >= tripCounts && t.leftSmoothly() && cameBackSmoothly && !t.Strayed {
 			if last := c.Swings[side].Peak; last > 0 && !t.Alerted { // Or a fault that deepens day by day would never alert.
 				peak = last
 			}
@@ -95,13 +107,22 @@ func (s *series) followCycle(m *metric, elapsed time.Duration) {
 		return
 	}
 	if peak == 0 {
-		t.From, t.Late = now, c.Record.Watched == float32(oneDay.Seconds())
+		t.From, t.Late = now, c.Record.spansADay()
 	}
 	t.Peak, t.Alerted = sign*max(peak, away), t.Alerted || s.faulty()
 	if max(peak, away) < tripCounts { // So the last quarter of a deep swing's way back is no swing of its own.
 		t.Out += float32(elapsed.Seconds())
 	}
-	t.Back = (t.Back + float32(elapsed.Seconds())) * float32(oneIf(away < 0.75*peak))
+	last := sign * float32(b.fromHome(m)) // Smoothing would make a repair look slow.
+	regained := float64(sign)*m.tolerancesTo(previous, b.Home.Level) - float64(last)
+	switch {
+	case min(away, last) >= 0.75*peak:
+		t.Back = 0
+	case peak >= tripCounts && regained > max(float64(peak)/2, 2*clip*b.tripNoise(m)): // A repair, whatever the rest of the way is like.
+		t.Back = -float32(oneDay.Seconds())
+	case last > peak/4:
+		t.Back += float32(watched.Seconds())
+	}
 	s.recallStray(m)
 }
 

@@ -75,7 +75,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		return 0, false
 	}
 	if read {
-		s.followCycle(m, min(elapsed, 2*max(time.Duration(at.length), time.Duration(s.Reader.Interval))))
+		s.followCycle(m, previous, min(elapsed, 2*max(time.Duration(at.length), time.Duration(s.Reader.Interval))))
 	}
 	t := sideTest{series: s, slot: at.slot, m: m, values: values, previous: previous, window: time.Duration(at.length), buffers: buffers}
 	if t.polls = len(values); s.Reader.Counter && m.spanned() {
@@ -153,7 +153,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		shifted := jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3
 		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
 	}
-	if told <= suspectAt && (t.awaitsADay() || t.stale && !t.outsideNow()) {
+	if told <= suspectAt && (t.awaitsADay() || t.stale && !t.outsideNow()) || told > suspectAt && t.fallsAsNeverBefore() {
 		return 0, true
 	}
 	if s.habitual(m) || paused {
@@ -226,7 +226,7 @@ func (t *sideTest) test(side int) float64 {
 	if t.m.testsRate() {
 		rated = s.Baseline.Rate.test(t.m, s, t.values, t.outage)
 	}
-	if !t.teaches && c.idle() && rated == 1 && t.harmless() {
+	if !t.teaches && s.shaken == 0 && c.idle() && rated == 1 && t.harmless() {
 		return 1
 	}
 	back, returned := t.back()
@@ -275,6 +275,8 @@ func (t *sideTest) test(side int) float64 {
 		guessed := !t.events && s.Baseline.Steps < trustedSteps && found[0] > rungOf(wanderMargin) && s.Baseline.Age < patience
 		pending.Spoilt, pending.Unscaled = pending.Spoilt || alerting || guessed || t.afterOutage(), pending.Unscaled || !t.scaled()
 		t.teach(pending, found, alerting || rarest <= unusualAt || c.Run > 0)
+	} else if s.shaken > 0 {
+		t.holdFall(&s.Sides[side].Pending, found, p)
 	} else {
 		s.Sides[side].Pending = lesson{Spoilt: true}
 	}

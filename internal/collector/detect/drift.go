@@ -21,6 +21,7 @@ const (
 )
 
 // A home is the level that a gauge had when it was warm. It follows only improvements, and those over days.
+// A delay's is the least of its first day, which is that of its path with no queue.
 type home struct {
 	Level float64
 	Known bool
@@ -29,9 +30,13 @@ type home struct {
 
 // followHome takes a healthy window.
 func (b *baseline) followHome(m *metric, elapsed time.Duration) {
-	if h := &b.Home; !h.Known {
+	switch h := &b.Home; {
+	case !h.Known:
 		h.Level, h.Known = b.Level*oneIf(b.Age >= WarmUp), b.Age >= WarmUp
-	} else if m.improves(b.Level - h.Level) {
+	case !m.improves(b.Level - h.Level):
+	case m.quantity == delay && !m.strict() && !h.Cycle.Record.spansADay(): // It may have warmed up in a busy evening.
+		h.Level = b.Level
+	default:
 		h.Level += (b.Level - h.Level) * min(float64(elapsed)/float64(rangeMemory), 0.01)
 	}
 }

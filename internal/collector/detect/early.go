@@ -104,7 +104,17 @@ func (t *sideTest) followEarlyFault() {
 	case t.outsideNow():
 		s.shaken, t.teaches = probation, false
 	default:
-		s.shaken, t.teaches = s.shaken-1, false
+		s.shaken--
+		t.teaches = t.teaches && s.shaken == 0
+	}
+}
+
+// holdFall keeps a shaken series' falls in its lesson, which is taught when it has settled. One sample that never came again
+// was a glitch, and the tails must learn how often those come, or a pair of them would alert. Anything more spoils the lesson.
+func (t *sideTest) holdFall(pending *lesson, found peaks, p float64) {
+	if t.series.shaken == probation {
+		pending.hold(found)
+		pending.Spoilt = pending.Spoilt || pending.Windows > 1 || t.outside > 1 || p <= alertAt
 	}
 }
 
@@ -115,5 +125,12 @@ func (t *sideTest) fellYoung() bool {
 	if !young || !signal || m.improves(b.Last-b.Level) {
 		return false
 	}
-	return math.Abs(b.Last-b.Level) > max(-m.moveOf(-earlyTolerances, b.Level), 2*t.bound)
+	if len(t.values) == 1 && b.Last == 0 && t.previous != 0 { // Agents send a lone 0 for no reading, and the tails cannot wait to learn that.
+		return false
+	}
+	fall := math.Abs(b.Last - b.Level)
+	if len(t.values) == 2 { // Their median is half of one glitch.
+		fall = min(math.Abs(t.values[0]-b.Level), math.Abs(t.values[1]-b.Level))
+	}
+	return fall > max(-m.moveOf(-earlyTolerances, b.Level), 2*t.bound)
 }

@@ -110,6 +110,27 @@ func TestFaultsThatComeAndGoInTheWarmUpDeafenNoOtherLine(t *testing.T) {
 	}
 }
 
+// One sample in 500 is wrong, so some young line soon has two in a row.
+func TestAPairOfGlitchesOnAYoungSignalRaisesNoAlert(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, wrong := range []float64{0, 1} {
+		b := newBench(t, 200, Config{})
+		b.metric = "snr_db"
+		glitching := polled(func(line, second int) float64 {
+			if window := second / 10; (window*201+line*7)%500 == 0 && line > 0 || line == 0 && (window == 150 || window == 151) {
+				return wrong
+			}
+			return 20 + 0.3*b.random.NormFloat64()
+		})
+		b.alertsOf(150, glitching)
+		b.next(glitching)
+		if p := b.next(glitching)[0]; p <= alertAt {
+			t.Errorf("a pair of readings of %g has p = %g", wrong, p)
+		}
+	}
+}
+
 // The test is still too young to find a fall of two polls.
 func TestShortFaultsJustAfterTheWarmUpDeafenNoOtherLine(t *testing.T) {
 	lengthy.Test(t)

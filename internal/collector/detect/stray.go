@@ -27,6 +27,8 @@ func (r *record) follow(away float32, elapsed time.Duration) {
 	}
 }
 
+func (r *record) spansADay() bool { return r.Watched == float32(oneDay.Seconds()) }
+
 // trips adds up how far a metric's gauges go from their homes.
 type trips struct {
 	lines, long int     // that have a home, and that have been away from it for most of a day, or further than ever
