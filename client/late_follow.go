@@ -19,6 +19,7 @@ const backlogPoll = time.Second
 const partRounds = 10
 
 // FollowLate is Follow for late lists. It yields one for every window, and most are empty.
+// It reads no addendum: to hear of every fault, use [Client.FollowLateAlerts].
 //
 // They come in order, but for the windows that an outage made the cluster miss. Those lists can
 // stay open for minutes, so each comes when it ends. To resume, start from the first window that you have not been given.

@@ -38,7 +38,7 @@ They drew half-deaf, half-mute and slow aggregators. Others were changing the pr
 | 6102000 | 2.8 | None | |
 | 6103000 | 6.5 | 6103002, `not-hidden` | The audit's JSON reporter repeated reports that got 422. Each costs a connection, so it soon had none for live ones. A run of that seed showed this, though not the broken rule. It now sends such a report once. |
 | | | 6103005, `not-deferred` | [A slow leader's late list](a-leader-is-judged-by-its-sets.md#what-it-costs) |
-| | | 6103009, `not-blinded` | The checker's: a set now names the weak lines that a held-up report could add. |
+| | | 6103009, `not-blinded` | A set named the weak lines that a held-up report could add. [It no longer does](late-lists-tested.md). |
 | 6105000, `--with none` | 13.0 | 6105018, `not-deferred` | A slow leader's late list |
 | | | 6105018, `not-blinded` | **Open.** The leader dropped incoming writes of over 300 bytes, and heard nothing from two of a committee's owners. Its set left that committee undecided at 325 ms, and the late list had its faults 15 ms later. A second run of the seed passed. |
 | 6106000 | 15.2 | 6106006, `not-blinded` | The first form of `failed-owners` |
