@@ -1,5 +1,7 @@
 package detect
 
+import "time"
+
 // Evidence of errors is pooled over many polls, so it comes after a fault's start and outlives its repair.
 // This file keeps both stretches blind: the first would read healthy, and the second would be a false alert.
 
@@ -8,6 +10,8 @@ const (
 	lullGaps, lullEvidence = 1, 2
 	// From risingEvidence of more errors, a line is no longer healthy.
 	risingEvidence = 6
+	// A flood lasts for at least briefestFlood.
+	briefestFlood = 25 * time.Second
 )
 
 // ebbed reports whether a fault's window has far fewer errors than the one before. They may be a harmless burst after a repair, so they continue no run.
@@ -41,7 +45,13 @@ func (s *series) errorsRising(m *metric) bool {
 	bySpans := l.Evidence >= risingEvidence && !l.paused()
 	byRate := r.Fault >= risingEvidence && r.Repair < signEvidence
 	byPolls := c.partial() >= risingEvidence && s.Sides[high].Harmful && float32(c.Clean) <= heldGaps*c.Gap
-	return bySpans || byRate || byPolls || s.floodedYoung() || s.errorsStayRisen()
+	return bySpans || byRate || s.errorsStayRisen() || (byPolls || s.floodedYoung()) && !s.inBriefBurst()
+}
+
+// inBriefBurst reports whether the bad polls are one run that is too short for a flood. Quick polls see many of any burst.
+func (s *series) inBriefBurst() bool {
+	c := &s.Counts[high]
+	return c.Gap == 0 && c.Pause == 0 && float32(c.Run)*s.Reader.Interval < float32(briefestFlood)
 }
 
 // errorsStayRisen reports whether errors come more often than healthy ones may, though perhaps never often enough for an alert.

@@ -128,3 +128,12 @@ func TestAFloodOfErrorsAfterAnEarlyBurstIsSoonNotHealthy(t *testing.T) {
 	}
 	b.alerting(10, s)
 }
+
+func TestABurstOfAFewSecondsDoesNotBlindAYoungLine(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 1, Config{})
+	b.metric = "ifInErrors"
+	s := every(2, running(func(_, second int) float64 { return 5 * oneIf(second >= 254 && second < 260) }))
+	b.quiet(23, s)
+	b.sighted(20, s)
+}
