@@ -15,7 +15,7 @@ All steady traffic has a floor, the least level that it has come to by degrees, 
 | The same among households | 100% | 32% |
 | The same among households, polled each minute | 2%, and it alerts | 30%, and it is blind |
 
-The last row is the price: about 0.2 faults a day are blind, where they alerted. Its healthy share is of second falls within a day. A line that has fallen and come back among households is taken for one, and the scoreboard's lines fail daily.
+The last row is the price: about 0.2 faults a day are blind, where they alerted. Its healthy share is of second falls within a day. A line that had fallen and come back among households was taken for one, until [that was narrowed](counters-tested.md).
 
 **What failed.**
 

@@ -163,6 +163,9 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level || y.leash > 0 && math.Abs(b.Level-b.Anchor) > y.leash/4 && !m.improves(b.Level-b.Anchor) {
 		return false // A decay is under way, and is not noise.
 	}
+	if b.surging(m, y, move) {
+		return false
+	}
 	distance, zeros, farthest := 0.0, 0.0, max(clip*y.noise, trusted)
 	for _, v := range values {
 		if d := math.Abs(v - y.level); d < farthest {

@@ -129,6 +129,12 @@ func (s *series) noteSession(m *metric, previous float64, elapsed time.Duration,
 	}
 }
 
+// surging reports whether steady traffic has moved so far above its baseline that the distance is no noise. As noise, it would hide a later fall.
+func (b *baseline) surging(m *metric, y *reference, move float64) bool {
+	steady := m.mayHaveSessions() && b.Sessions.Use == steadyUse && b.Floor.Level > 0
+	return steady && move > max(m.tolerance(y.level), clip*b.Noise)
+}
+
 // beganInSession reports whether traffic that has come back from some level is a household's, whose first hours were one long session.
 // Any other line may be a trunk, which must not read healthy when it falls again.
 func (b *baseline) beganInSession(m *metric, from float64) bool {

@@ -87,3 +87,25 @@ func TestARiseOfTrafficStopsAlertingOnceItIsNoFault(t *testing.T) {
 		b.sighted(300, s)
 	}
 }
+
+// The baseline follows a surge of under five times, and must not take the climb for noise.
+func TestAFallToHalfSoonAfterASmallSurgeIsNotHealthy(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	h, b := households{idle: 150, steady: 29}, newBench(t, 30, Config{})
+	s := h.polled(b, 60)
+	b.alertsOf(windowsADay, s)
+	h.share[29] = -2
+	b.alertsOf(1440, s)
+	h.share[29] = 0
+	b.alertsOf(360, s)
+	h.share[29] = 0.5
+	b.alertsOf(30, s)
+	healthy := 0.0
+	for range 600 {
+		healthy += oneIf(b.next(s)[29] > alertAt)
+	}
+	if healthy > 0 {
+		t.Errorf("%v of 600 windows are healthy at half the traffic", healthy)
+	}
+}
