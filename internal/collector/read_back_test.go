@@ -248,6 +248,7 @@ func (p *plant) buried(suffix string, mib int) string {
 	}
 	p.stream(time.Second)
 	time.Sleep(time.Hour)
+	p.data = p.t.TempDir() // The first collector may have saved its place before it stopped.
 	p.restartAfter(0)
 	for range 6 {
 		p.say(0, "interface,line=L1 counters/in_errors=0")

@@ -104,7 +104,7 @@ func TestASyncPutsOnlyWhatDiffersAndRetiresOnlyItsOwnLines(t *testing.T) {
 	s := newStandIn(t, 30)
 	s.sync.Columns = map[string]string{"Region": "site.region.name", "node": "custom_fields.olt", "port": "custom_fields.pon", "customer": "tenant.name"}
 	lines := s.synced(t)
-	if got := fmt.Sprint(lines[29]); got != "{L30 north olt-1 4 192.0.2.30 0 map[customer: synced_from:netbox synced_object:dcim/devices/30]  false}" || s.siteRequests != 1 {
+	if got := fmt.Sprint(lines[29]); got != "{L30 north olt-1 4 192.0.2.30 0 map[customer: synced_from:netbox synced_object:dcim/devices/30]  false false false}" || s.siteRequests != 1 {
 		t.Errorf("the last line is %s, after %d requests for its site", got, s.siteRequests)
 	}
 	s.sync.Token = "0123"
