@@ -323,11 +323,12 @@ func TestADeadLineAlertsAfterAMove(t *testing.T) {
 			c.loss.Store(line, 1.0)
 		}
 		c.skip(5)
-		c.faulty, c.off = append(c.faulty, died...), unreachable
+		noSignal := c.off // It answers its probe, but its declared signal is due.
+		c.faulty, c.off = append(c.faulty, died...), slices.Concat(noSignal, unreachable)
 		c.change(client.ChangeRequest{Remove: c.members(1)[:1]}, 100)
-		c.expect(40, c.faulty, unreachable, nil)
+		c.expect(40, c.faulty, c.off, nil)
 		c.loss.Clear()
 		c.skip(5)
-		c.expect(10, c.faulty[:1], nil, slices.Concat(died, unreachable))
+		c.expect(10, c.faulty[:1], noSignal, slices.Concat(died, unreachable))
 	})
 }
