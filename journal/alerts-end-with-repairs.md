@@ -7,6 +7,8 @@ All figures are from this command, in which only a window that overlaps a fault 
 
     go run ./lab/probing simulate --lines 300 --faults 0.08 --limited 0 --lasts 5m --warm 15m --length 35m --within 30m --seed N
 
+[The second reading](probes-tested.md) changed when a poller's hint counts, and how long a doubt lasts.
+
 ## Options
 
 These ran for 150 windows on seeds 61 and 62. The last column counts the alerts on faults that had been found, beside ten members who hide them.

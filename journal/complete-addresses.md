@@ -3,6 +3,8 @@
 **Problem.** A line that has moved looks dead at its old address. Collectors inferred from stalls and lost links whether an address could be late, and held whole reports meanwhile.
 That missed a series of short stalls, a stall of disks that were slow already, and links that were silently cut. And one new silence held its committee's reports for 7 s.
 
+[The second reading](probes-tested.md) closed the unnoticed stall, and holds fewer reports after an outage.
+
 ## The rule
 
 A commit that is proposed at T, and is quick, proves that every address from before T - 5 s is in. That needs 5 s with no stall or outage before T, which is the operator's allowance.

@@ -74,7 +74,7 @@ func newLine(name string) *line {
 	return &line{
 		hash: xxhash.Sum64String(name), credit: mostCredit, index: -1,
 		fastAt: never, overdueAt: never, restUntil: longAgo, sent: longAgo, heard: longAgo, lostAt: longAgo,
-		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never}, spare: spare{sendAt: never},
+		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never, periods: noPeriods()}, spare: spare{sendAt: never},
 	}
 }
 

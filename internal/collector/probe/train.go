@@ -92,6 +92,7 @@ type modem struct {
 	train   *train
 	calmAt  time.Duration // when the others' trains that wait for no slot are over too
 	checkAt time.Duration // the earliest time for the next check
+	periods periods
 }
 
 // ignoring reports whether it has answered nothing since a check began.
@@ -100,6 +101,7 @@ func (m *modem) ignoring() bool { return m.Deaf || m.train != nil && m.train.che
 // noteAnswer takes any answer from a line.
 func (p *Prober) noteAnswer(l *line) {
 	m := &l.modem
+	m.noteReturn(p.now)
 	if m.train != nil {
 		m.train.heard = true
 	}
@@ -171,7 +173,7 @@ func (p *Prober) bookTrain(l *line) {
 	} else if l.troubled && m.At != 0 { // It would measure the fault.
 		return
 	}
-	m.trainAt = c.next(l.Seat, max(now, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
+	m.trainAt = c.next(l.Seat, max(now, m.periods.noTrainUntil+p.offset, min(time.Duration(m.At)*time.Second, now)+stands)) - p.offset
 }
 
 // checks reports whether a line's silence needs a check.
@@ -190,6 +192,8 @@ func (p *Prober) checkSilence(l *line) {
 		length := longestCheck
 		if p.trains++; 2*p.trains > mostTrains { // In a wide outage, other dead lines are waiting for theirs.
 			length = longestTrain
+		} else if p.now < m.periods.patientUntil {
+			length = patientCheck
 		}
 		m.train, m.trainAt = &train{start: p.now, answered: make([]bool, length*trainRate/time.Second), check: true}, p.now
 	}
@@ -262,7 +266,7 @@ func (p *Prober) finishTrain(l *line, t *train) {
 	case t.void:
 	case t.rushed && !t.spare && t.sent-t.answers >= mostOverdue: // The others' first trains may have taken its answers.
 	case t.check:
-		m.Deaf = true
+		m.Deaf, m.periods.deafAt = true, p.now
 	default:
 		p.learn(l, t)
 	}

@@ -1,0 +1,31 @@
+package committee
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+	"github.com/quorvet/quorvet/lab/probing/access"
+)
+
+// A member whose train meets the start of a period finds no limit. If trains go on, most members come to that, and then go at full speed for good.
+func TestAStrictModemThatCountsItsAnswersOverAMinuteSeldomAlertsALargeCommittee(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	lines := access.New(60, access.Mix{}, 9)
+	for i := range lines[:50] {
+		lines[i].Modem = access.Modem{Rate: 2, Burst: 120, Periodic: true}
+	}
+	_, run := score(Config{Lines: lines, Seats: 21, Seed: 9}, 0, 2*time.Hour)
+	stuck := map[int]bool{}
+	for range time.Hour / Window {
+		for line, verdict := range run.Next() {
+			if verdict == Alert {
+				stuck[line] = true
+			}
+		}
+	}
+	if len(stuck) > 2 {
+		t.Errorf("%d healthy lines alert in the third hour", len(stuck))
+	}
+}
