@@ -22,6 +22,9 @@ Beside a dead committee some window is always missed, so there are two bounds: 8
 All collectors shared ten unfoldings a second. One liar anywhere could take them all, and the reports of a returning committee then got 429.
 Committees that a window waits for now have 40 a second to themselves. A liar in such a committee can still compete for those.
 
+On real processes, two committees were cut off for 450 windows of 1 s, each with an edit, and then reported through mergers that restarted. One ran the release's collectors, and one posted JSON.
+Neither lost a fault, before this change or after it. The JSON reporters got 429 1,396 times before, and never after.
+
 ## The audit's rule on blind lines
 
 `not-blinded` had been widened in two ways. The guarantees needed neither, so the old rule is back and the cluster meets it.
