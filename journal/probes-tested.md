@@ -13,7 +13,7 @@ Three aggregators and three collectors pinged 30 lines in a network namespace, w
 | A line that moves then, or while all are frozen for 12 s | No alert | No alert | No alert |
 | A line that dies as they freeze, in its second window | Alerts | Alerts | Blind |
 
-That build still had the first try at short outages, which is below. A collector that sends from its loopback called its lines blind when its link went down, as did the control.
+The window that closed in the freeze took 5.6 s, since its reports still wait. It took 3.6 s in the other two runs. A collector that sends from its loopback called its lines blind when its link went down, as did the control.
 
 ## Faults that newly read healthy
 
