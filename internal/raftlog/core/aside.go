@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -26,9 +27,12 @@ type fitness uint64
 
 const (
 	standsAside fitness = 1 << iota
-	diskStalls
 	diskFull
+	// syncShift is where the bits begin that say how many ticks its disk takes.
+	syncShift = iota
 )
+
+func (f fitness) syncTicks() int { return int(f >> syncShift) }
 
 // aside is a node's own fitness to lead, and on a leader the others'.
 type aside struct {
@@ -37,8 +41,10 @@ type aside struct {
 	// awaited is an entry that has been waiting for the disk since the tick awaitedAt.
 	awaited   uint64
 	awaitedAt int
-	full      bool
-	told      map[uint64]fitness
+	// lastSync is how many ticks the last small write took.
+	lastSync int
+	full     bool
+	told     map[uint64]fitness
 }
 
 // Succession is what a leader knows of the voters that could take its place.
@@ -54,9 +60,7 @@ func (n *Node) ownFitness() (f fitness) {
 	if n.synced >= min(a.awaited, n.appended.Index) {
 		a.awaited, a.awaitedAt = n.appended.Index, n.now
 	}
-	if max(n.writeTicks, n.now-a.awaitedAt) >= stallingTicks {
-		f |= diskStalls
-	}
+	f = fitness(max(a.lastSync, n.now-a.awaitedAt)) << syncShift
 	if n.now < a.until {
 		f |= standsAside
 	}
@@ -87,7 +91,20 @@ func (n *Node) needsFullDisk() bool {
 // working lists the voters that answer, and whose disks do not stall.
 func (n *Node) working() []uint64 {
 	n.aside.told[n.cfg.ID] = n.ownFitness()
-	return slices.DeleteFunc(n.log.head.Membership.Voters(), func(id uint64) bool { return !n.alive(id) || n.aside.told[id]&diskStalls != 0 })
+	return slices.DeleteFunc(n.log.head.Membership.Voters(), func(id uint64) bool {
+		return !n.alive(id) || n.aside.told[id].syncTicks() >= stallingTicks
+	})
+}
+
+// quickestOtherSync is how many ticks the best disk takes, of the other voters that answer.
+func (n *Node) quickestOtherSync() int {
+	quickest := math.MaxInt32
+	for _, m := range n.log.head.Membership.Members {
+		if m.Voter && m.ID != n.cfg.ID && n.alive(m.ID) {
+			quickest = min(quickest, n.aside.told[m.ID].syncTicks())
+		}
+	}
+	return quickest
 }
 
 // Succession is zero unless the node leads.

@@ -218,11 +218,12 @@ func (n *Node) giveUpOnLeader() {
 func (n *Node) Unreachable(peer uint64) { n.raft.ReportUnreachable(peer) }
 
 // watchDisk hands over when a majority commits without the leader's own disk,
-// for a disk that is stuck soon takes no more writes.
+// for a disk that is stuck soon takes no more writes. A write that just misses a
+// sync waits for the next, so among equally slow disks any may trail by a whole one.
 func (n *Node) watchDisk() {
 	e := &n.election
 	late := n.synced < e.owed
-	if late && n.now < e.owedBy {
+	if late && n.now-e.owedBy < n.quickestOtherSync() {
 		return
 	}
 	if late {

@@ -92,7 +92,8 @@ func (n *Node) Written(w Write) {
 		n.synced = w.Entries[len(w.Entries)-1].GetIndex()
 	}
 	if n.unwritten -= w.bytes; w.Sync && w.Install == nil && w.bytes < slowDiskBytes {
-		n.writeTicks = min(n.now-w.queuedAt, maxWriteTicks)
+		n.aside.lastSync = n.now - w.queuedAt
+		n.writeTicks = min(n.aside.lastSync, maxWriteTicks)
 	}
 	if w.Install != nil {
 		n.reached, n.synced, n.fetching = w.Install.Applied, w.Install.Applied.Index, false
