@@ -61,17 +61,27 @@ func (c *checker) anyCutOff(w *window) bool {
 // fetching is how long a working cluster may take to get the reports of collectors that were kept away.
 const fetching = time.Minute + 2*cutoff
 
-// addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away or dark.
+// addendumCut reports whether a restore can have ended a window's addendum, while that waited for collectors that were kept away.
 // It cannot if the cluster had worked for long enough before the backup to fetch their reports.
 func (c *checker) addendumCut(w *window) bool {
 	closed := c.Close(w.Number)
+	return c.restoreMetAddendum(w, func(backup record.Time) bool {
+		return c.keptAway(closed, w.final) && (backup < closed || !c.timeline.working(backup.Add(-fetching), backup))
+	})
+}
+
+// darkAddendumCut is addendumCut for a dark region. That excuses no lost fault: only a history that showed what the restore then took.
+func (c *checker) darkAddendumCut(w *window) bool {
+	closed := c.Close(w.Number)
+	return c.restoreMetAddendum(w, func(backup record.Time) bool {
+		stillAway := backup < closed || c.timeline.stood(record.Dark, backup.Add(-fetching), backup)
+		return stillAway && c.timeline.stood(record.Dark, closed.Add(-relinking), closed.Add(cutoff))
+	})
+}
+
+// restoreMetAddendum reports whether a window's addendum is incomplete, and still waited at the backup of a later restore.
+func (c *checker) restoreMetAddendum(w *window, waited func(backup record.Time) bool) bool {
 	return w.late != nil && !w.lateAlerts().Complete && slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		if f.Effect != record.Undone || closed > f.End || f.Start > w.committed.Add(c.Horizon()) {
-			return false
-		}
-		lately := f.Start.Add(-fetching)
-		keptAway := c.keptAway(closed, w.final) && (f.Start < closed || !c.timeline.working(lately, f.Start))
-		dark := c.timeline.stood(record.Dark, closed.Add(-relinking), closed.Add(cutoff)) && (f.Start < closed || c.timeline.stood(record.Dark, lately, f.Start))
-		return keptAway || dark
+		return f.Effect == record.Undone && c.Close(w.Number) <= f.End && f.Start <= w.committed.Add(c.Horizon()) && waited(f.Start)
 	})
 }

@@ -38,3 +38,20 @@ func TestARestoreEndsOnlyAnAddendumThatStillWaited(t *testing.T) {
 		"only an election":           {faults: []string{"1101 1105 kill down 0", restore}},
 	})
 }
+
+func TestADarkRegionExcusesOnlyAHistoryOfWhatTheRestoreTook(t *testing.T) {
+	const restore, dark = "1400 1420 restore undone", "1090 1399 region-9 dark"
+	incomplete := func(t *told) { inDoubt(t); t.incomplete = true }
+	history := func(at int64) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Bodies["history"] = []byte(`{"items":[{"state":"alert","from_window":1100,"through_window":1100}]}`)
+			r.Explanations = []record.Read{{Ask: record.AskHistory, Line: "bad", Began: second(at), Ended: second(at), Code: 200, Sum: "history"}}
+		}
+	}
+	tryExcuses(t, Explained, incomplete, map[string]excuse{
+		"between backup and restore": {faults: []string{dark, restore}, after: history(1410), holds: true},
+		"after the restore":          {faults: []string{dark, restore}, after: history(1430)},
+		"back long before":           {faults: []string{"1090 1130 region-9 dark", restore}, after: history(1410)},
+	})
+	tryExcuses(t, NotHidden, incomplete, map[string]excuse{"a lost fault": {faults: []string{dark, restore}}})
+}

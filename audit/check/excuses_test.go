@@ -313,9 +313,9 @@ func TestACollectorThatIsCutOffExcusesNoLostFault(t *testing.T) {
 	})
 }
 
-func TestALeaderWhoseLinkGoesBadExcusesOnlyTheListThatWasOpen(t *testing.T) {
+func TestASlowLeaderExcusesNoDeferredList(t *testing.T) {
 	tryExcuses(t, NotDeferred, func(t *told) { t.lateStatus = "deferred" }, map[string]excuse{
-		"after the close":   {faults: []string{"1105 1150 impaired/slow-link slow 0 leader"}, holds: true},
+		"after the close":   {faults: []string{"1105 1150 impaired/slow-link slow 0 leader"}},
 		"before its window": {faults: []string{"1099 1150 impaired/slow-link slow 0 leader"}},
 		"a follower's link": {faults: []string{"1105 1150 impaired/slow-link slow 0"}},
 		"the leader's disk": {faults: []string{"1105 1150 stalling-disk slow 0 leader"}},

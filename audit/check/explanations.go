@@ -75,7 +75,8 @@ func (c *checker) checkHistory(read record.Read) {
 // nobody has read. Between the backup and the restore, any undecided line may have been on it. An alert that is
 // shown before or after must be one that the restore kept.
 func (c *checker) alerted(w *window, history record.Read) bool {
-	if c.addendumCut(w) && c.undone(history.Began, history.Ended, record.Never) && w.undecided != nil && slices.Contains(w.undecided.Lines, history.Line) {
+	cut := c.addendumCut(w) || c.darkAddendumCut(w)
+	if cut && c.undone(history.Began, history.Ended, record.Never) && w.undecided != nil && slices.Contains(w.undecided.Lines, history.Line) {
 		return true
 	}
 	if gone := c.sighting(w.Number, lateStage).gone; gone != 0 && !w.alerts(history.Line) {

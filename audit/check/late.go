@@ -3,7 +3,6 @@ package check
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/audit/record"
@@ -39,20 +38,11 @@ func (c *checker) checkLateLabel(w *window) {
 	// Lists are final in order, and after their records, so one may have waited for a window that a fault held up.
 	switch absent := c.sighting(w.Number, lateStage).absent; {
 	case c.interrupted(w.Number):
-	case w.late.Status != "published" && c.leaderImpaired(w):
 	case w.late.Status != "published":
 		c.fail(NotDeferred, w.Number, "its late list is %s, though a majority of recovered voters was connected throughout", w.late.Status)
 	case absent > due.Add(labelling):
 		c.fail(TrueLabel, w.Number, "its late list is published, and was still to come at %v", absent)
 	}
-}
-
-// leaderImpaired reports whether the leader's link went bad in a window, or while its late list was open. It may take the next set to show that, which can be too late for the list.
-func (c *checker) leaderImpaired(w *window) bool {
-	closed := c.Close(w.Number)
-	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		return f.Leader && strings.HasPrefix(f.Name, record.Impaired) && f.Start >= c.Close(w.Number-1) && f.Start <= closed.Add(deadline)
-	})
 }
 
 // timely returns the collectors that sent a report which must have counted by the cutoff.
