@@ -49,12 +49,12 @@ func TestDisksThatFillTogetherPageAndThenHoldWindowsWithNoLoss(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		expectDiskWarnings(t, c, 3, "warning")
 		setFree(c.Aggregators, 900*mib)
-		c.Aggregators[c.Leader()].SetFree(100 * mib)
+		c.Aggregators[c.Leader()].SetFree(30 * mib)
 		time.Sleep(90 * time.Second)
 		expectDiskWarnings(t, c, 3, "critical")
 		expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), 1)
 
-		setFree(c.Aggregators, 100*mib)
+		setFree(c.Aggregators, 30*mib)
 		time.Sleep(15 * time.Second)
 		held := must.Get(operator.Status(t.Context()))
 		time.Sleep(6 * time.Minute)
@@ -74,12 +74,25 @@ func TestDisksThatFillTogetherPageAndThenHoldWindowsWithNoLoss(t *testing.T) {
 	})
 }
 
+func TestASmallStoreGoesOnOnADiskThatOthersHaveNearlyFilled(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(simcluster.Faulty("line-7"))
+		time.Sleep(25 * time.Second)
+		first := c.Schedule.LastClosed(time.Now())
+		setFree(c.Aggregators, 300*mib)
+		time.Sleep(time.Minute)
+		expectDiskWarnings(t, c, 3, "critical")
+		expectSets(t, c, first, c.Schedule.LastClosed(time.Now()), 1)
+	})
+}
+
 func TestAShorterRetentionActsAtOnceOnFullDisks(t *testing.T) {
 	lengthy.Test(t)
 	simcluster.Run(t, simcluster.Config{Aggregators: 3, Collectors: 3, Window: 2 * time.Second, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
 		c.StartCollectors(simcluster.Faulty("line-7"))
 		time.Sleep(3 * time.Minute)
-		setFree(c.Aggregators, 100*mib)
+		setFree(c.Aggregators, 30*mib)
 		time.Sleep(30 * time.Second)
 		operator := c.Operator()
 		must.Do(operator.Retain(t.Context(), client.Retention{Windows: 40}))

@@ -18,7 +18,7 @@ import (
 // remindEvery separates the log's warnings about a disk.
 const remindEvery = time.Hour
 
-var errNoRoom = errors.New("the voters' disks are full: enlarge them, or shorten the retention with `quorvet admin retain`")
+var errNoRoom = errors.New("the voters' disks are full: make room on them, or shorten the retention with `quorvet admin retain`")
 
 // diskWatch has the latest outlook for this aggregator's disk.
 type diskWatch struct{ latest atomic.Pointer[room.Outlook] }
@@ -45,6 +45,9 @@ func (s *Server) watchDisk(ctx context.Context) {
 	for clock.Tick(ctx, pulse) == nil {
 		measured, before := s.raftLog.Room(), s.disk.outlook()
 		outlook := forecast.Observe(time.Now(), measured.Free, measured.Reserve)
+		if !measured.Full() {
+			outlook.Level = min(outlook.Level, room.Urgent)
+		}
 		s.disk.latest.Store(&outlook)
 		switch {
 		case outlook.Level == room.Ample && before.Level != room.Ample:

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
@@ -14,16 +16,20 @@ import (
 const (
 	// largestReserve has room for the largest command, and for the store's own rewriting. A small disk keeps a quarter.
 	largestReserve = 512 << 20
-	measureEvery   = time.Second
+	// leastFloor has room for the write-ahead logs of a store that holds little else.
+	leastFloor   = 64 << 20
+	measureEvery = time.Second
 )
 
 // Room is the space on a replica's disk, in bytes. It is zero if the file system does not tell.
 type Room struct {
 	Free, Reserve int64
+	// Floor is the part of the reserve that windows may not take. A small store, on a disk that others have filled, needs little.
+	Floor int64
 }
 
-// Full reports whether only the reserve is left.
-func (r Room) Full() bool { return r.Free < r.Reserve }
+// Full reports whether only the floor is left.
+func (r Room) Full() bool { return r.Free < r.Floor }
 
 // Room returns the latest measure.
 func (l *Log) Room() Room {
@@ -47,10 +53,19 @@ func memTableSize(f *folder) uint64 {
 func (r *replica) watchRoom() error {
 	for running := true; running; running = clock.Tick(r.life, measureEvery) == nil {
 		if usage, err := r.store.fs.GetDiskUsage(r.store.dir); err == nil && usage.TotalBytes > 0 {
-			r.raftLog.room.Store(&Room{Free: int64(usage.AvailBytes), Reserve: min(largestReserve, int64(usage.TotalBytes/4))})
+			r.raftLog.room.Store(new(r.store.room(usage)))
 		}
 	}
 	return nil
+}
+
+func (s *store) room(usage vfs.DiskUsage) Room {
+	reserve := min(largestReserve, int64(usage.TotalBytes/4))
+	room := Room{Free: int64(usage.AvailBytes), Reserve: reserve, Floor: reserve}
+	if room.Full() { // The store's size is dear to ask for.
+		room.Floor = min(reserve, max(leastFloor, int64(s.db.Metrics().DiskSpaceUsage())))
+	}
+	return room
 }
 
 // reclaim has a full disk give back the space of expired items. Pebble would wait for more writes, and none may come.

@@ -40,7 +40,7 @@ type Outlook struct {
 
 // String goes on from "the disk", and says what to do.
 func (o Outlook) String() string {
-	const remedy = "enlarge it, or shorten the retention with `quorvet admin retain`"
+	const remedy = "make room on it, or shorten the retention with `quorvet admin retain`"
 	switch mib := o.Free >> 20; {
 	case o.Level == Full:
 		return fmt.Sprintf("is full but for a reserve of %d MiB, and windows stop once most voters' are: %s", mib, remedy)
