@@ -124,6 +124,9 @@ func (r *replica) flush() core.Status {
 	if out.FetchFrom != 0 {
 		r.workers.Go(func() { r.fetch(r.life, out.FetchFrom) })
 	}
+	if out.Resigned {
+		r.raftLog.mesh.Resign()
+	}
 	if out.Salvage {
 		r.advanceSalvage()
 	}

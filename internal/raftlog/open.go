@@ -49,7 +49,7 @@ func Open(cfg Config) (*Log, error) {
 	}
 	l.mesh = mesh.New(mesh.Config{
 		Cluster: cfg.Cluster, ID: cfg.ID, Seeds: l.seeds(), Dial: cfg.Dial, Logger: cfg.Logger,
-		Receive: l.receive, Lost: l.lost, Transfer: l.serveTransfer,
+		Receive: l.receive, Lost: l.lost, Resigned: l.resigned, Transfer: l.serveTransfer,
 	})
 	return l, nil
 }

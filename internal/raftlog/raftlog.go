@@ -72,6 +72,11 @@ func (l *Log) lost(peer uint64, disconnected bool) {
 	})
 }
 
+func (l *Log) resigned(peer uint64) {
+	r := l.replica.Load()
+	r.post(func() { r.node.Resigned(peer) })
+}
+
 // Propose adds a command of any size to the log, and returns its result once it
 // has been applied here. ErrNotLeader means that it never will be. After any
 // other error it may still take effect. The command must not be changed afterwards.

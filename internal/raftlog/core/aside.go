@@ -152,6 +152,15 @@ func (n *Node) resignIfDue() {
 	for range 2 { // The first check forgets who has answered, and so the second fails.
 		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
 	}
+	n.out.Resigned = true
+}
+
+// Resigned reports that a peer has stepped down. Its heartbeats may still be queued on a slow link, and must not keep it in office.
+func (n *Node) Resigned(peer uint64) {
+	if status := n.raft.BasicStatus(); status.Lead == peer {
+		n.stall = stall{entry: Point{Term: status.GetTerm()}, leader: peer, until: n.now + holdBackTicks}
+		n.giveUpOnLeader()
+	}
 }
 
 // holdsBack puts off the campaign of a node that stands aside, once for each leader lost.

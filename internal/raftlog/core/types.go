@@ -134,6 +134,8 @@ type Output struct {
 	Forked bool
 	// Salvage says that every voter is up, and has a corrupt block or is recovering, so that none can give a whole copy.
 	Salvage bool
+	// Resigned says that the node has stepped down. Its peers must hear of that ahead of its queued messages.
+	Resigned bool
 }
 
 // Status is a summary of a Node.

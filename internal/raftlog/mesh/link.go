@@ -87,7 +87,7 @@ func (l *link) write(conn net.Conn) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { abort(conn) })
 	watched := &sendingConn{Conn: conn}
-	l.mesh.running.Go(func() { cancel(watched.awaitSilence()) })
+	l.mesh.running.Go(func() { cancel(watched.awaitSilence(func() { l.mesh.cfg.Resigned(l.peer) })) })
 
 	w := bufio.NewWriterSize(watched, 16<<10)
 	var body []byte

@@ -29,6 +29,8 @@ type Config struct {
 	// Lost reports that messages to a peer may not have arrived, and whether
 	// that is because the connection that carries heartbeats broke.
 	Lost func(peer uint64, disconnected bool)
+	// Resigned reports that a peer has called Resign.
+	Resigned func(peer uint64)
 	// Transfer serves a connection that a peer opened with DialTransfer.
 	Transfer func(net.Conn)
 	Logger   *slog.Logger
@@ -46,6 +48,8 @@ type Mesh struct {
 	// members come from the membership, and newcomers from the seeds and from peers' hellos.
 	members, newcomers map[uint64]core.Member
 	links              map[route]*link
+	// controls are the control connections that peers have opened.
+	controls map[*net.Conn]bool
 }
 
 type route struct {
@@ -55,7 +59,7 @@ type route struct {
 
 // New returns a mesh that knows no peers yet.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, newcomers: map[uint64]core.Member{}, links: map[route]*link{}}
+	m := &Mesh{cfg: cfg, newcomers: map[uint64]core.Member{}, links: map[route]*link{}, controls: map[*net.Conn]bool{}}
 	for _, seed := range cfg.Seeds {
 		m.newcomers[seed.ID] = seed
 	}
@@ -194,6 +198,9 @@ func (m *Mesh) Serve(conn net.Conn, from uint64) {
 	if greeting.Lane == transfer {
 		m.cfg.Transfer(conn)
 		return
+	}
+	if greeting.Lane == control {
+		defer m.keepControl(conn)()
 	}
 	m.cfg.Logger.Debug("a peer's connection ended", "peer", core.Index(from), "error", m.read(conn, from))
 	// A dead leader's last messages can be read after its death was reported, and make it seem alive.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -50,11 +51,15 @@ func (c *sendingConn) Write(p []byte) (int, error) {
 }
 
 // awaitSilence reads pulses until one is overdue, or the connection ends.
-func (c *sendingConn) awaitSilence() error {
+func (c *sendingConn) awaitSilence(resigned func()) error {
 	var pulses [64]byte
 	for {
-		if _, err := c.Read(pulses[:]); err != nil {
+		n, err := c.Read(pulses[:])
+		if err != nil {
 			return err
+		}
+		if slices.Contains(pulses[:n], resignation) {
+			resigned()
 		}
 		c.mu.Lock()
 		c.pulsed, c.owed = time.Now(), false
