@@ -1,6 +1,7 @@
 package simcluster_test
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -152,6 +153,37 @@ func TestNoLeaderIsBlamedForTheFleetOrForMostDisks(t *testing.T) {
 					a.SetClock(scene.jump)
 				}
 				time.Sleep(80 * time.Second)
+			})
+		})
+	}
+}
+
+// Four of a committee's nine see a fault and one is silent, so each late list is open until its cutoff.
+// The link is so slow that heartbeats queue up on it.
+func TestALeaderWhoseLinkCrawlsDefersNoLateList(t *testing.T) {
+	lengthy.Test(t)
+	for _, scene := range []struct{ in, out time.Duration }{{in: 550}, {in: 2500}, {in: 850, out: 1000}, {in: 850, out: 1400}} {
+		t.Run(fmt.Sprintf("%d and %d microseconds a byte", scene.in, scene.out), func(t *testing.T) {
+			simcluster.Run(t, simcluster.Config{Collectors: 9, PerLine: 9, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+				faulty := simcluster.Faulty("line-7")
+				c.StartCollectors(func(collector string, window int64, lines []string) (fdr.Report, bool) {
+					if collector < "collector-4" {
+						return faulty(collector, window, lines)
+					}
+					return fdr.Report{}, collector != "collector-8"
+				})
+				time.Sleep(35 * time.Second)
+				bad, first := c.Leader(), c.Schedule.LastClosed(time.Now())
+				c.Network.Throttle(to(bad), scene.in*time.Microsecond, 0)
+				c.Network.Throttle(from(bad), scene.out*time.Microsecond, 0)
+				time.Sleep(time.Minute)
+				reader := c.Operator((bad + 1) % len(c.Aggregators))
+				for window := first; window < first+4; window++ {
+					set, late := must.Get(reader.Summary(t.Context(), window, time.Minute)), must.Get(reader.Late(t.Context(), window, time.Minute))
+					if set.Status != "published" || late.Status != "published" {
+						t.Errorf("window %d is %s, and its late list %s", window-first, set.Status, late.Status)
+					}
+				}
 			})
 		})
 	}

@@ -79,8 +79,8 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 			excused = slices.MaxFunc([]time.Time{excused, closed}, time.Time.Compare)
 		}
 		decided, overdue = head.Decided(), false
-		waited, deaf := now.Sub(excused), time.Since(heard)
-		if max(waited, deaf) < pulse {
+		waited, deaf, unanswered := now.Sub(excused), time.Since(heard), s.windows.Unanswered()
+		if max(waited, deaf, unanswered) < pulse {
 			continue
 		}
 		succession := s.raftLog.Succession(leading)
@@ -90,6 +90,8 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 			excused, heard = now, time.Now()
 		case deaf >= allowed: // The late lists and the next set would be overdue.
 			s.standAside(leading, "it hears nothing about windows from most voters", deaf)
+		case unanswered >= allowed/2: // A list has only 5 s after its cutoff, and a successor needs some of them.
+			s.standAside(leading, "most voters' answers about a late list do not reach it", unanswered)
 		case waited < pulse:
 		case s.awaitsReports(leading, head, &count):
 			excused = now

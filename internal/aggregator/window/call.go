@@ -28,6 +28,19 @@ func (t *tally) heardByMost(m moment, voters []uint64) bool {
 	return 2*answers > len(voters)
 }
 
+// unanswered returns how long ago a list's cutoff was, if most voters still owe an answer to its last call, or are slow to commit it.
+func (t *tally) unanswered(m moment, commits *lane) time.Duration {
+	calling := t.phase == open && t.unansweredAt.Equal(m.now) && m.now.Sub(t.calledAt) >= repeat
+	committing := t.phase == finished && commits.busy && m.now.Sub(commits.began) >= repeat/2
+	if !calling && !committing {
+		return 0
+	}
+	return max(0, m.now.Sub(m.start.Add(wire.Cutoff)))
+}
+
+// Unanswered returns for how long most voters have kept a late list waiting past its cutoff. It is 0 in a storm, whose views hold up their answers.
+func (n *Node) Unanswered() time.Duration { return time.Duration(n.unanswered.Load()) }
+
 // live returns the accounts of the holders to go by, and whether all have answered the last call.
 //
 // In a hurry, it leaves out a minority that has said nothing for a shortWait since. Each new

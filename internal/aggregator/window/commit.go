@@ -30,7 +30,9 @@ type Outcome struct {
 
 // lane is a sequence of commits.
 type lane struct {
-	busy bool
+	// busy says that one is under way, since began.
+	busy  bool
+	began time.Time
 	// took is how long the last one took, and ended when it did.
 	took  time.Duration
 	ended time.Time
@@ -41,6 +43,7 @@ func (all *tallies) commit(l *lane, commands []state.Command, done func(ok bool)
 	if l.busy = len(commands) > 0; !l.busy {
 		return
 	}
+	l.began = all.Clock.Now()
 	ctx := all.leadership
 	all.commits.Go(func() {
 		began := time.Now()

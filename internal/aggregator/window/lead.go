@@ -62,6 +62,8 @@ func (n *Node) lead(ctx context.Context) {
 		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || head.LateFinal(window) })
 		if timer.Stop(); leading {
 			timer.Reset(all.step(head))
+		} else {
+			n.unanswered.Store(0)
 		}
 		select {
 		case <-ctx.Done():
@@ -115,12 +117,14 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
 	members, voters, pause := state.IDs(head.Aggregators), all.Voters(), untilNextClose(head.Schedule, now)
 	all.backlog.resume(head, at(head.Schedule.LastClosed(now)+1).resumed)
+	unanswered, calm := time.Duration(0), true
 	advance := func(t *tally) moment {
 		m := at(t.key.Window)
 		t.rankWeak()
 		if r := t.step(m, members, voters); r != nil {
 			all.broadcast(head, note{Request: r})
 		}
+		unanswered, calm = max(unanswered, t.unanswered(m, &all.lateLists)), calm && t.calm()
 		all.backlog.noteAway(t, m)
 		if t.misses(m) {
 			t.phase = missing
@@ -144,6 +148,10 @@ func (all *tallies) step(head *state.Head) time.Duration {
 			advance(t)
 		}
 	}
+	if !calm {
+		unanswered = 0
+	}
+	all.unanswered.Store(int64(unanswered))
 	all.proposeLateLists(head)
 	pause = min(pause, all.tryLog(head, now))
 	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {

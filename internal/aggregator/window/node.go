@@ -65,6 +65,8 @@ type Node struct {
 	leading    chan context.Context
 	// weakBudget is the constant of that name, but in tests.
 	weakBudget atomic.Int64
+	// unanswered is what Unanswered returns.
+	unanswered atomic.Int64
 	progress   progress
 
 	mu      sync.Mutex
