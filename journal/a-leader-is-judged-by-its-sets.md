@@ -44,4 +44,4 @@ Two options were not built. To let only a leader that has once been prompt hand 
 - Nothing is sent while sets take under 1 s. The leader looks four times a second.
 - A storm that is slow for every leader costs one election in 10 minutes. With links close to saturation, sets of 5 s grew to 8 s with no election, and to a deferred window with one. Each ran once.
 - Aggregators that are all starved do hold elections. On about a tenth of a core each, in the frozen demo, two of nine changes of leader in 12 minutes were for sets of over 7 s.
-- A late list can be deferred if its leader turns slow in its window or soon after, and only the next set is overdue. Four simulated runs showed that, so the audit now allows it. To hand over as soon as a list is 3.5 s past its cutoff might save it, and was not tried.
+- A late list can be deferred if its leader turns slow in its window or soon after, and only the next set is overdue. Four simulated runs showed that. It was [fixed later](leaders-and-disks-tested.md).
