@@ -47,3 +47,5 @@ Three disks of 40 MiB filled together under a storm in every second. The cluster
 One simulated set, under a leader that dropped writes of over 300 bytes, left a committee undecided. Its faults were late alerts 15 ms later.
 The leader was that committee's third owner, and heard nothing from the other two. A set waits for a detour only if all three are silent, which may be the cause.
 It did not show again in 32 scenes with limits from 120 to 400 bytes, so it has no test.
+
+With the changes, `audit simulate --seed 7100000 --hours 3 --acts grey-leader --with none` drew 113 such faults. None of 1,209 windows or their lists was deferred. One more set, under a slow link, named a line blind for no need (seed 7100003).
