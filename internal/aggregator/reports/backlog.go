@@ -56,7 +56,7 @@ func (s *Store) justSpent(head *state.Head, now time.Time, collector uint32, win
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w := s.windows[Key{window, head.EpochNumberFor(window)}]
-	return seated && w != nil && w.slots[committee].spent && now.Sub(w.rested) < keptAtLeast
+	return seated && w != nil && (w.pulled || w.slots[committee].spent && now.Sub(w.rested) < keptAtLeast)
 }
 
 // Pull has a window's reports taken whatever the budget, until Rest.

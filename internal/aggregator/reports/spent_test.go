@@ -34,3 +34,28 @@ func TestAReportJustBehindItsWindowsLastTurnIsNotRefusedUnlessItWasNeeded(t *tes
 		}
 	}
 }
+
+// The turn's result can be applied here before the leader's word that the turn is over, and a sweep can come at any time.
+func TestAReportJustBehindALastTurnIsNotRefusedWhateverComesBetween(t *testing.T) {
+	const window = 1000
+	for _, rested := range []bool{false, true} {
+		schedule := wire.Schedule{Window: time.Second}
+		r, now := statetest.New(t, schedule, must.Get(placement.Synthetic(3, 3, 3, placement.Key{})), window), schedule.Close(window+95)
+		r.Must(t, &state.Defer{Through: window, NowMS: now.UnixMilli()})
+		r.Must(t, &state.Defer{Through: window + 70, NowMS: now.UnixMilli()})
+		store, key, report := New(r.Head, func() time.Time { return now }), Key{window, 1}, wire.AppendFindings(nil, new(fdr.Report))
+		if refusal := store.Take(0, key, report); refusal != nil {
+			t.Fatal(refusal)
+		}
+		store.Sweep()
+		now = now.Add(10 * time.Second)
+		if store.Pull(key, r.Head().Current); rested {
+			store.Rest(key, func(int) bool { return false })
+		}
+		r.Must(t, state.NewConclude(&state.Extend{Late: *state.NewLate(window, nil, true, true)}, nil))
+		store.Sweep()
+		if refusal := store.Take(2, key, report); refusal != nil {
+			t.Errorf("rested %v: %v", rested, refusal)
+		}
+	}
+}

@@ -98,7 +98,10 @@ func (all *holders) rest(key reports.Key, wants []want) {
 // stepPullers returns how long its work holds if nothing happens.
 func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
 	for key, p := range all.pullers {
-		if !unfinished(head, key) || now.Sub(p.requestedAt) > Outage {
+		switch {
+		case !unfinished(head, key): // The turn's result has come before the leader's word, and nothing more is wanted.
+			all.rest(key, nil)
+		case now.Sub(p.requestedAt) > Outage:
 			all.rest(key, p.wants)
 		}
 	}
