@@ -37,12 +37,15 @@ func (f *lateFollower) watchAddendum(list *Late) {
 const addendaPerRound = 20
 
 // offerAddenda offers what the addenda whose round it is have gained. A committee that is back
-// adds to a whole run of windows, so the neighbours of one that has changed are read at once.
+// adds to a whole run of windows, but not all at once. So the neighbours of one that has changed are read at once, and all are read more often for a while.
 func (f *lateFollower) offerAddenda(ctx context.Context, round int64) {
 	f.mu.Lock()
 	watched := slices.Clone(f.addenda)
 	f.mu.Unlock()
 	rounds := int64(max(partRounds, len(watched)/addendaPerRound))
+	if round < f.eagerUntil {
+		rounds = int64(max(1, len(watched)/addendaPerRound))
+	}
 	var due []int
 	for i, a := range watched {
 		if (a.list.Number+round)%rounds == 0 {
@@ -60,7 +63,7 @@ func (f *lateFollower) offerAddenda(ctx context.Context, round int64) {
 			return // A later round tries again.
 		}
 		if changed {
-			due = append(due, i-1, i+1)
+			due, f.eagerUntil = append(due, i-1, i+1), round+partRounds
 		}
 	}
 }

@@ -64,6 +64,8 @@ type lateFollower struct {
 	inParts bool
 	// given has the lines of each open list that parts have had. Only followMissed uses it.
 	given map[int64]map[string]bool
+	// eagerUntil is the round up to which addenda are read as often as may be. Only followMissed uses it.
+	eagerUntil int64
 
 	mu sync.Mutex
 	// passed has the missed windows that followLive has left to followMissed, ascending.
