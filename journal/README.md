@@ -22,7 +22,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | Fixes after 0.5.0 | [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [cost of the fixes after 0.5](cost-of-the-fixes-after-0.5.md), [edits end no fault](edits-end-no-fault.md), [limits sorted](limits-sorted.md), [room for answers](room-for-answers.md), [slow faults](slow-faults.md), [states and dropped samples](states-and-dropped-samples.md), [what a restore keeps](what-a-restore-keeps.md), [when a late list ends](when-a-late-list-ends.md), [addendum](addendum.md), [detection baseline rules](detection-baseline-rules.md), [pauses and elections](pauses-and-elections.md), [blind until time tells](blind-until-time-tells.md), [large edits](large-edits.md), [probing escorts](probing-escorts.md), [start without a cluster](start-without-a-cluster.md), [witnessed starts](witnessed-starts.md), [the last attempts at detection](last-attempts-at-detection.md), [the last runs at full size](size-last-runs.md) |
 | Their tests from outside | [core](core-fixes-tested.md), [detect](detect-fixes-tested.md), [feeds](feeds-fixes-tested.md), [inventory](inventory-fixes-tested.md), [pages](pages-fixes-tested.md), [probing](probing-fixes-tested.md), [recovery and access](recovery-and-access-fixes-tested.md), [access fixes tested](access-fixes-tested.md), [addendum fixes tested](addendum-fixes-tested.md), [feeds second test](feeds-second-test.md), [leads](leads.md), [mergers second test](mergers-second-test.md), [old tests replayed](old-tests-replayed.md), [pages second test](pages-second-test.md), [record second test](record-second-test.md), [detector cycle fixes tested](detector-cycle-fixes-tested.md), [elections fixes tested](elections-fixes-tested.md), [pages second fixes tested](pages-second-fixes-tested.md), [baseline fixes tested](baseline-fixes-tested.md), [changed third test](changed-third-test.md), [credentials fixes tested](credentials-fixes-tested.md), [outage fixes tested](outage-fixes-tested.md), [readers fixes tested](readers-fixes-tested.md), [readers third test](readers-third-test.md), [record third test](record-third-test.md), [restarts fixes tested](restarts-fixes-tested.md), [size third test](size-third-test.md), [stall fixes tested](stall-fixes-tested.md), [states fixes tested](states-fixes-tested.md), [size fixes tested](size-fixes-tested.md), [last fixes tested](last-fixes-tested.md), [changed fourth test](changed-fourth-test.md), [manual fourth test](manual-fourth-test.md), [record fourth test](record-fourth-test.md), [upgrade fourth test](upgrade-fourth-test.md), [backlog fixes tested](backlog-fixes-tested.md), [clocks fixes tested](clocks-fixes-tested.md), [heavy fixes tested](heavy-fixes-tested.md), [paging fixes tested](paging-fixes-tested.md), [rules fixes tested](rules-fixes-tested.md), [syncs fixes tested](syncs-fixes-tested.md), [verdicts fixes tested](verdicts-fixes-tested.md), [the last record check](last-record-check.md) |
 | Fixes after 0.6.0 | [a leader is judged by its sets](a-leader-is-judged-by-its-sets.md), [a line that returns](a-line-that-returns.md), [alerts end with repairs](alerts-end-with-repairs.md), [ci queue](ci-queue.md), [complete addresses](complete-addresses.md), [confirmed means synced](confirmed-means-synced.md), [disks that fill together](disks-that-fill-together.md), [due series](due-series.md), [ends that alertmanager drops](ends-that-alertmanager-drops.md), [errors before and after an alert](errors-before-and-after-an-alert.md), [exporters profiles](exporters-profiles.md), [faults that a score called lost](faults-that-a-score-called-lost.md), [folded epochs](folded-epochs.md), [guessed time](guessed-time.md), [kafka no search](kafka-no-search.md), [lists end at the cutoff](lists-end-at-the-cutoff.md), [one answer in every form](one-answer-in-every-form.md), [one place decides a page](one-place-decides-a-page.md), [onsets around lost disks](onsets-around-lost-disks.md), [reports at hand](reports-at-hand.md), [scoreboard](scoreboard.md), [sign on shared grants](sign-on-shared-grants.md), [slow pollers](slow-pollers.md), [three known issues and the guarantees](three-known-issues-and-the-guarantees.md), [totals of an unknown kind](totals-of-an-unknown-kind.md), [traffic is use](traffic-is-use.md), [two values at one time](two-values-at-one-time.md), [where an incident happened](where-an-incident-happened.md) |
-| Their tests, after 0.6.0 | [counters tested](counters-tested.md), [gauges tested](gauges-tested.md), [intake tested](intake-tested.md), [late lists tested](late-lists-tested.md), [leaders and disks tested](leaders-and-disks-tested.md), [meanings tested](meanings-tested.md), [probes tested](probes-tested.md) |
+| Their tests, after 0.6.0 | [counters tested](counters-tested.md), [gauges tested](gauges-tested.md), [intake tested](intake-tested.md), [late lists tested](late-lists-tested.md), [leaders and disks tested](leaders-and-disks-tested.md), [meanings tested](meanings-tested.md), [probes tested](probes-tested.md), [runs after the fixes tested](runs-after-the-fixes-tested.md) |
 
 ## Replaced by later entries
 
