@@ -36,6 +36,9 @@ type SetSummary struct {
 	// UndecidedLines could have been made alerts by reports that had not come. See Late.
 	UndecidedLines int `json:"undecided_lines"`
 	DegradedLines  int `json:"degraded_lines"`
+	// OffLines and PlaceAlerts are as in Summary.
+	OffLines    int `json:"off_lines"`
+	PlaceAlerts int `json:"place_alerts"`
 }
 
 // Alert returns one of the AlertCount alerts, which are in the inventory's order. It allocates nothing.

@@ -36,6 +36,12 @@ type Summary struct {
 	// Previous is the digest of the window before, in hex.
 	Previous string `json:"previous"`
 	Digest   string `json:"digest"`
+	// OffLines were switched off, by most of their collectors' word. PlaceAlerts are on whole ports and nodes.
+	OffLines    int `json:"off_lines"`
+	PlaceAlerts int `json:"place_alerts"`
+	// AnnexPrevious and AnnexDigest chain the windows that have either. They are empty in any other.
+	AnnexPrevious string `json:"annex_previous,omitempty"`
+	AnnexDigest   string `json:"annex_digest,omitempty"`
 }
 
 // Window is one decided alert set. It never changes.

@@ -23,6 +23,7 @@ type alertsCommand struct {
 	Follow    bool         `short:"f" xor:"mode" help:"Go on printing each window as it is decided, through failovers and outages."`
 	Late      bool         `xor:"list" help:"Print only late alerts: faults that late reports showed, and all those of a window that an outage deferred."`
 	Blind     bool         `xor:"mode,list" help:"List the window's blind lines instead."`
+	Off       bool         `xor:"mode,list" help:"List the lines that were switched off, or had lost power."`
 	Undecided bool         `xor:"mode,list" help:"List the lines that were left undecided for want of reports."`
 	Output    formatFlags  `embed:""`
 }
@@ -53,7 +54,7 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return printEach(r, cluster.FollowLateAlerts(ctx, number), r.printer.PrintLate)
 	case c.Follow:
 		return r.follow(ctx, number)
-	case !c.Late && !c.Blind && !c.Undecided:
+	case !c.Late && !c.Blind && !c.Off && !c.Undecided:
 		return r.printWindow(ctx, number)
 	case number == client.FromLatest:
 		latest, err := cluster.Latest(ctx)
@@ -76,8 +77,11 @@ func (c alertsCommand) printList(ctx context.Context, r alertReader, number int6
 		return r.withAddendum(ctx, late, r.printer.PrintLate)
 	}
 	read := r.cluster.Blind
-	if c.Undecided {
+	switch {
+	case c.Undecided:
 		read = r.cluster.Undecided
+	case c.Off:
+		read = r.cluster.Off
 	}
 	list, err := read(ctx, number)
 	if err != nil {

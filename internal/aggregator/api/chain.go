@@ -30,7 +30,7 @@ func walkCost(s wire.Summary, contents bool) int {
 	case s.AllBlind:
 		return 100
 	}
-	return 100 + s.AlertLines + s.BlindLines
+	return 100 + s.AlertLines + s.BlindLines + s.Link.OffLines
 }
 
 // chainWalk checks that consecutive records link up, and folds them into one hash.
@@ -42,6 +42,8 @@ type chainWalk struct {
 	// expected is the window that should come next, and last the record before it.
 	expected int64
 	last     wire.Summary
+	// These are the first and the last record with an annex.
+	firstAnnexed, lastAnnexed wire.Summary
 }
 
 func (w *chainWalk) problem(window int64, format string, args ...any) {
@@ -67,6 +69,7 @@ func (w *chainWalk) add(s wire.Summary) {
 		int64(s.AlertLines), int64(s.BlindLines), int64(s.DegradedLines)} {
 		w.row = binary.AppendVarint(w.row, field)
 	}
+	w.addAnnex(s)
 	w.fold.Write(w.row)
 	w.Windows++
 	w.last, w.expected = s, nextHeld(w.head, s.Window+1)
@@ -121,13 +124,18 @@ func (s *server) walk(from, through int64, contents bool) (client.ChainSpan, err
 	if w.Windows > 0 {
 		w.Digest, w.Fold = w.last.Digest.String(), hex.EncodeToString(w.fold.Sum(nil))
 	}
-	err = s.checkContents(&w, walked, "contents", s.recordMatches)
+	err = errors.Join(s.checkFirstAnnex(&w), s.checkContents(&w, walked, "contents", s.recordMatches))
 	return w.ChainSpan, err
 }
 
 func (s *server) recordMatches(head *state.Head, window int64) (bool, error) {
 	record, err := s.Store.Record(window)
-	return err == nil && record.Sum(head.Cluster, head.Current.Inventory.Name) == record.Digest, err
+	if err != nil {
+		return false, err
+	}
+	name := head.Current.Inventory.Name
+	noAnnex := record.Link == wire.AnnexLink{} && record.Annex.Empty()
+	return record.Sum(head.Cluster, name) == record.Digest && (noAnnex || record.AnnexSum(head.Cluster, name) == record.Link.Digest), nil
 }
 
 // checkContents recomputes each window's digest from its stored lists.

@@ -20,7 +20,7 @@ func alertDocument(record *wire.Record, schedule wire.Schedule, lines *placement
 		`"blind_lines":%d,"degraded_lines":%d,"latency_ms":%d,"previous":"%s","digest":"%s",`,
 		record.Status, record.Epoch, record.AlertLines,
 		record.BlindLines, record.DegradedLines, record.LatencyMS, record.Previous, record.Digest)
-	return alertList(heading, len(record.Alerts), lines, func(i int) wire.Alert { return record.Alerts[i] })
+	return alertList(appendAnnexHeading(heading, record.Link), len(record.Alerts), lines, func(i int) wire.Alert { return record.Alerts[i] })
 }
 
 // lateDocument is the answer to GET /v1/windows/{number}/late.
@@ -32,8 +32,8 @@ func lateDocument(list *wire.LateList, schedule wire.Schedule, lines *placement.
 
 // setHeading begins both forms of GET /v1/windows/{number}/set.
 func setHeading(set *wire.Set, schedule wire.Schedule) []byte {
-	return fmt.Appendf(windowHeading(set.Window, schedule), `"epoch":%d,"alert_count":%d,"blind_lines":%d,"undecided_lines":%d,"degraded_lines":%d,`,
-		set.Epoch, set.AlertLines, set.BlindLines, set.UndecidedLines, set.DegradedLines)
+	return fmt.Appendf(windowHeading(set.Window, schedule), `"epoch":%d,"alert_count":%d,"blind_lines":%d,"undecided_lines":%d,"degraded_lines":%d,"off_lines":%d,"place_alerts":%d,`,
+		set.Epoch, set.AlertLines, set.BlindLines, set.UndecidedLines, set.DegradedLines, set.OffLines, set.PlaceAlerts)
 }
 
 func windowHeading(window int64, schedule wire.Schedule) []byte {

@@ -238,7 +238,7 @@ func publicReason(r wire.Reason) client.Reason {
 	return client.Reason{Metric: r.Metric, Value: &r.Value, Expected: &r.Expected, Why: r.String()}
 }
 
-var verdictOrder = []wire.Verdict{wire.Outlier, wire.Normal, wire.NoData, wire.Missing, wire.Quarantined}
+var verdictOrder = []wire.Verdict{wire.Outlier, wire.Normal, wire.Off, wire.NoData, wire.Missing, wire.Quarantined}
 
 // publicEvidence orders testimonies by what they say, which tells a reader nothing of seats.
 func (s *server) publicEvidence(window int64, e state.LineEvidence, named bool) client.Evidence {

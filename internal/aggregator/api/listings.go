@@ -53,12 +53,16 @@ func (c *call) windows(schedule wire.Schedule) (from, to int64) {
 }
 
 func publicSummary(s wire.Summary, schedule wire.Schedule) client.Summary {
-	return client.Summary{
+	public := client.Summary{
 		Number: s.Window, Start: schedule.Start(s.Window), End: schedule.End(s.Window),
 		Status: client.WindowStatus(s.Status.String()), Epoch: s.Epoch, LatencyMS: s.LatencyMS,
 		AlertCount: s.AlertLines, BlindLines: s.BlindLines, DegradedLines: s.DegradedLines,
-		Previous: s.Previous.String(), Digest: s.Digest.String(),
+		Previous: s.Previous.String(), Digest: s.Digest.String(), OffLines: s.Link.OffLines, PlaceAlerts: s.Link.PlaceAlerts,
 	}
+	if s.Link != (wire.AnnexLink{}) {
+		public.AnnexPrevious, public.AnnexDigest = s.Link.Previous.String(), s.Link.Digest.String()
+	}
+	return public
 }
 
 // alerts pages through one window's alerts. The cursor is a position in its list.

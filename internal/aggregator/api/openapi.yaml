@@ -166,6 +166,21 @@ paths:
         '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/off:
+    get:
+      operationId: offLines
+      tags: [reader]
+      summary: The lines that most of their committee call off.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BlindLines'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/windows/{number}/alerts:
     get:
       operationId: searchAlerts
@@ -1009,6 +1024,10 @@ components:
         alert_count: {type: integer, format: int64}
         blind_lines: {type: integer, format: int64, description: "Lines with fewer verdicts than an alert needs, and undecided lines."}
         degraded_lines: {type: integer, format: int64, description: "Lines that are blind, or lack a third or more of their verdicts."}
+        off_lines: {type: integer, format: int64, description: "Lines that most of their committee call off. They are neither faulty, healthy nor blind."}
+        place_alerts: {type: integer, format: int64, description: "Alerts on whole ports and nodes."}
+        annex_previous: {type: string, description: "The annex_digest of the last window before that has one."}
+        annex_digest: {type: string, description: "The digest of its off lines and places. Absent if it has neither."}
         latency_ms: {type: integer, format: int64, description: "From the window's close to the commit of its alerts."}
         previous: {type: string}
         digest: {type: string}
@@ -1038,6 +1057,8 @@ components:
         epoch: {type: integer, format: int64}
         alert_count: {type: integer, format: int64}
         blind_lines: {type: integer, format: int64, description: "They include the undecided lines."}
+        off_lines: {type: integer, format: int64, description: "Lines that most of their committee call off. They are neither faulty, healthy nor blind."}
+        place_alerts: {type: integer, format: int64, description: "Alerts on whole ports and nodes."}
         undecided_lines: {type: integer, format: int64}
         degraded_lines: {type: integer, format: int64}
         alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
@@ -1401,7 +1422,7 @@ components:
       required: [verdict]
       properties:
         collector: {type: string, description: "For operators only."}
-        verdict: {type: string, enum: [outlier, normal, no_data, missing, quarantined]}
+        verdict: {type: string, enum: [outlier, normal, "off", no_data, missing, quarantined]}
         p: {type: number}
     Evidence:
       type: object
@@ -1674,6 +1695,7 @@ components:
         window: {type: integer, format: int64}
         p: {type: object, additionalProperties: {type: number, minimum: 0, maximum: 1}}
         no_data: {type: array, items: {type: string}}
+        "off": {type: array, items: {type: string}, description: "The lines whose equipment says that it has lost power."}
         poll_windows: {type: integer, format: int64, description: "The windows between polls, if there are several."}
         why:
           type: object

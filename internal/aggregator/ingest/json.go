@@ -23,6 +23,7 @@ type jsonReport struct {
 	Window      *int64         `json:"window"`
 	P           jsontext.Value `json:"p"`
 	NoData      []string       `json:"no_data"`
+	Off         []string       `json:"off"`
 	PollWindows uint64         `json:"poll_windows"`
 	Why         jsontext.Value `json:"why"`
 }
@@ -146,8 +147,8 @@ func parseJSON(body []byte) (*jsonReport, error) {
 // findings encodes the report. position finds a name among the caller's lines.
 func (r *jsonReport) findings(lines int, position func(name string) (uint32, bool), cut fdr.P) (wire.Findings, error) {
 	type claim struct {
-		tested, noData bool
-		p              fdr.P
+		tested, noData, off bool
+		p                   fdr.P
 	}
 	claims := make([]claim, lines)
 	enter := func(name string, c claim) error {
@@ -156,7 +157,7 @@ func (r *jsonReport) findings(lines int, position func(name string) (uint32, boo
 		case !own:
 			return notAssigned(name)
 		case claims[at].tested:
-			return fmt.Errorf("line %q has two p-values, or both a p-value and no data", name)
+			return fmt.Errorf("line %q has two p-values, or both a p-value and no data, or is off too", name)
 		}
 		claims[at] = c
 		return nil
@@ -169,8 +170,16 @@ func (r *jsonReport) findings(lines int, position func(name string) (uint32, boo
 			return nil, err
 		}
 	}
+	for _, name := range r.Off {
+		if err := enter(name, claim{noData: true, off: true}); err != nil {
+			return nil, err
+		}
+	}
 	var report fdr.Report
 	for at, c := range claims {
+		if c.off {
+			report.Off = append(report.Off, uint32(at))
+		}
 		if c.noData {
 			report.NoData = append(report.NoData, uint32(at))
 		} else if c.tested && c.p >= cut {

@@ -52,6 +52,9 @@ func Testimony(report *fdr.Report, position uint32, cut fdr.P) wire.Testimony {
 	if i, listed := slices.BinarySearch(report.Lines, position); listed && report.P[i] >= cut {
 		return wire.Testimony{Verdict: wire.Outlier, P: report.P[i]}
 	}
+	if _, listed := slices.BinarySearch(report.Off, position); listed {
+		return wire.Testimony{Verdict: wire.Off}
+	}
 	if _, listed := slices.BinarySearch(report.NoData, position); listed {
 		return wire.Testimony{Verdict: wire.NoData}
 	}

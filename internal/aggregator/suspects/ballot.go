@@ -9,7 +9,7 @@ import (
 // Levels of evidence besides the cut and fdr.Strong.
 const (
 	marked   fdr.P = 20 << 10 // p = 2^-20, about 1e-6
-	flagrant fdr.P = 60 << 10 // p = 2^-60, about 1e-18
+	flagrant       = fdr.Flagrant
 )
 
 // A ballot is one report, by position/64.

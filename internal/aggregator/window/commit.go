@@ -100,7 +100,7 @@ func (all *tallies) proposeSets(head *state.Head, overtaken int64) {
 	}
 	if t := all.windows[keyOf(head, next)]; t != nil && t.phase == gathered && !head.Schedule.Overdue(next, now) {
 		set, closed := t.rank(), head.Schedule.Close(next)
-		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded))
+		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded).With(set.Annex))
 		all.outcomes[next] = &Outcome{
 			Window: next, Reports: set.Reports, Alerts: set.Alerts, Undecided: len(set.Undecided),
 			MostViews: max(0, t.mostAt.Sub(closed)), Ranked: now.Sub(closed),

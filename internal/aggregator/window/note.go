@@ -93,19 +93,21 @@ type packedView struct {
 	Provisional bool
 	// Curable is as in fdr.View.
 	Curable bool
-	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested and barely contested lines.
+	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested, barely contested and off lines.
 	Lists []byte
 	// Possible has those lines of fdr.View in the form of the candidates, if there are any.
 	Possible []byte
+	Places   []fdr.PlaceCandidate
 }
 
 // view is a packedView, unpacked. Its lists ascend by position.
 type view struct {
-	seats                               uint64
-	degraded                            int
-	provisional, curable                bool
-	blind, undecided, contested, barely []uint32
-	candidates, possible                levelled
+	seats                                    uint64
+	degraded                                 int
+	provisional, curable                     bool
+	blind, undecided, contested, barely, off []uint32
+	places                                   []fdr.PlaceCandidate
+	candidates, possible                     levelled
 }
 
 // unsettled reports whether the reports that a view lacks could make some line alert, or end its blindness.
@@ -124,8 +126,8 @@ func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited
 }
 
 func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
-	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Curable: v.Curable, Lists: packLevelled(v.Candidates)}
-	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested} {
+	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Curable: v.Curable, Places: v.Places, Lists: packLevelled(v.Candidates)}
+	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested, v.Off} {
 		p.Lists = lineset.AppendPacked(p.Lists, list)
 	}
 	if len(v.Possible) > 0 {
@@ -157,7 +159,7 @@ func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, curable: p.Curable}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, curable: p.Curable, places: p.Places}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
 		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)
@@ -165,7 +167,7 @@ func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested, &v.barely} {
+	for _, list := range []*[]uint32{&v.blind, &v.undecided, &v.contested, &v.barely, &v.off} {
 		if *list, rest, err = lineset.DecodePacked(nil, rest, lines); err != nil {
 			return nil, err
 		}

@@ -17,6 +17,7 @@ type rankedSet struct {
 	// Blind lines have too few verdicts to rule out a clear fault, and Undecided ones could be made alerts by absent reports. A line can be both.
 	Blind, Undecided []uint32
 	Degraded         int
+	Annex            wire.Annex
 	// Reports is how many reports it rests on.
 	Reports int
 }
@@ -62,7 +63,26 @@ func (t *tally) rank() *rankedSet {
 	})
 	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
 	t.nameTheRest(set, alerted)
+	set.Annex.Off = t.offLines()
 	return set
+}
+
+// offLines returns the lines that the best views call off, ascending.
+func (t *tally) offLines() []uint32 {
+	var off lineset.Bitmap
+	for i := range t.committees {
+		v := t.committees[i].view
+		if v == nil || len(v.off) == 0 {
+			continue
+		}
+		if off == nil {
+			off = lineset.NewBitmap(t.activeEpoch.Inventory.Len())
+		}
+		for _, position := range v.off {
+			off.Add(t.activeEpoch.Committees[i].Lines[position])
+		}
+	}
+	return off.IDs()
 }
 
 // ascending returns alerts of lines below a limit by line, each once. A storm's would take too long to sort by comparing them.
@@ -135,7 +155,7 @@ func (t *tally) weakDoubts(alerts int, alerted lineset.Bitmap) (doubts []weakDou
 			} else {
 				e.highest = e.level
 			}
-			doubts = append(doubts, weakDoubt{lines[e.position], e.highest, c.view.degraded == len(lines)})
+			doubts = append(doubts, weakDoubt{lines[e.position], e.highest, c.view.degraded+len(c.view.off) == len(lines)})
 			highest[e.highest]++
 		}
 	}

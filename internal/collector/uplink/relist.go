@@ -1,8 +1,6 @@
 package uplink
 
 import (
-	"slices"
-
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -36,14 +34,10 @@ func (p *pending) relist(duty *wire.Duty) bool {
 		positions[line] = uint32(position)
 	}
 	report := wire.Report{Epoch: duty.Epoch, Window: p.window}
-	for position, line := range duty.Lines {
-		was, listed := positions[line]
-		if _, blind := slices.BinarySearch(old.NoData, was); blind || !listed {
-			report.NoData = append(report.NoData, uint32(position))
-		} else if i, found := slices.BinarySearch(old.Lines, was); found {
-			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, old.P[i])
-		}
-	}
+	report.Report = wire.Relist(&old, len(duty.Lines), func(position int) (uint32, bool) {
+		was, listed := positions[duty.Lines[position]]
+		return was, listed
+	})
 	*p = pending{window: p.window, epoch: duty.Epoch, lines: duty.Lines, frame: wire.Frame(wire.KindReport, report.Encode()), inherited: p.inherited, aged: p.aged}
 	return true
 }

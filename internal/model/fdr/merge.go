@@ -13,6 +13,10 @@ type Report struct {
 	Lines  []uint32
 	P      []P // P[i] belongs to Lines[i]; entries above the cut are ignored
 	NoData []uint32
+	// Off has those of NoData whose equipment says that it is switched off. Unless most say so, that is only a missing verdict.
+	Off []uint32
+	// Places ascend by key. A place that is not listed has a p-value above the cut, or none.
+	Places []PlaceP
 }
 
 // View is what one committee's reports say. Each list ascends by position.
@@ -35,14 +39,18 @@ type View struct {
 	BarelyContested []uint32
 	// Curable says that some blind or contested line would be neither, if the awaited reports passed it.
 	Curable bool
+	// Off lines are called so by a majority. They are on no other list, and Degraded does not count them.
+	Off []uint32
+	// Places are the places that could alert, ascending by key.
+	Places []PlaceCandidate
 }
 
-// workspace has a merge's tables, which are reused. The first three have an entry for each line.
+// workspace has a merge's tables, which are reused. The first four have an entry for each line.
 type workspace struct {
-	votes, strong, noData []uint16
-	backed, rowOf         []uint32
-	cells                 []P
-	sums                  []E
+	votes, strong, noData, off []uint16
+	backed, rowOf              []uint32
+	cells                      []P
+	sums                       []E
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -63,10 +71,14 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	missing := r.count(w, lines, reports)
-	var view View
+	view := View{Places: r.mergePlaces(reports)}
 	w.backed = w.backed[:0]
 	k, need, fewest := r.params.PerLine, r.need, max(1, r.need-awaited)
 	for line, votes := range w.votes {
+		if int(w.off[line]) >= need {
+			view.Off = append(view.Off, uint32(line))
+			continue
+		}
 		if int(votes) >= fewest {
 			w.backed = append(w.backed, uint32(line))
 		}
@@ -104,7 +116,7 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 
 func (r *Rule) count(w *workspace, lines int, reports []*Report) (missing int) {
 	w.votes, w.strong, w.noData = zeroed(w.votes, lines), zeroed(w.strong, lines), zeroed(w.noData, lines)
-	missing = r.params.PerLine
+	w.off, missing = zeroed(w.off, lines), r.params.PerLine
 	for _, report := range reports {
 		if report == nil {
 			continue
@@ -121,6 +133,9 @@ func (r *Rule) count(w *workspace, lines int, reports []*Report) (missing int) {
 		}
 		for _, line := range report.NoData {
 			w.noData[line]++
+		}
+		for _, line := range report.Off {
+			w.off[line]++
 		}
 	}
 	return missing

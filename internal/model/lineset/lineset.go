@@ -123,6 +123,21 @@ func Xor(a, b []uint32) []uint32 {
 	return append(append(out, a...), b...)
 }
 
+// Include adds ids to an ascending set that has none of them, in its own memory if there is room.
+func Include(set, ids []uint32) []uint32 {
+	old := len(set)
+	set = append(set, ids...)
+	for at := len(set) - 1; old > 0 && len(ids) > 0; at-- {
+		if last := ids[len(ids)-1]; last > set[old-1] {
+			set[at], ids = last, ids[:len(ids)-1]
+		} else {
+			set[at], old = set[old-1], old-1
+		}
+	}
+	copy(set, ids) // Any that are left come before all of the set.
+	return set
+}
+
 // Disjoint reports whether two ascending sets share no id.
 func Disjoint(a, b []uint32) bool {
 	for len(a) > 0 && len(b) > 0 {

@@ -98,7 +98,7 @@ func (s *AppendRecord) append(c *change, expire func(window int64) error) ([]byt
 	if record.BlindLines == h.Current.Inventory.Count() {
 		record.AllBlind, record.Blind = true, nil
 	}
-	record.Status = s.Label(h.Schedule)
+	record.Status, record.Annex = s.Label(h.Schedule), decided.annex
 	return []byte{byte(record.Status)}, c.extend(record, expire)
 }
 
@@ -196,6 +196,11 @@ func (h *Head) nextRecord(nowMS int64) *wire.Record {
 func (c *change) extend(record *wire.Record, expire func(window int64) error) error {
 	h := c.head
 	record.Digest = record.Sum(h.Cluster, h.Current.Inventory.Name)
+	if !record.Annex.Empty() {
+		record.Link = wire.AnnexLink{OffLines: len(record.Off), PlaceAlerts: len(record.Places), Follows: h.Annexed, Previous: h.AnnexDigest}
+		record.Link.Digest = record.AnnexSum(h.Cluster, h.Current.Inventory.Name)
+		h.Annexed, h.AnnexDigest = record.Window, record.Link.Digest
+	}
 	c.appendRecord(record)
 	if err := c.observe(record); err != nil {
 		return err

@@ -18,9 +18,10 @@ import (
 // change: a command that must behave differently is a new kind.
 type Kind uint16
 
-// KnownCommandLevel numbers the releases that added commands. Level 8 has the kinds from 2048 on, and level 9 those from 2700 and a Track that mutes.
+// KnownCommandLevel numbers the releases that added commands. Level 8 has the kinds from 2048 on, level 9 those from 2700
+// and a Track that mutes, and level 10 those from 2900 and a Decide with an annex.
 // No command waits for a level: a build of another level can neither open a data folder nor join the log.
-const KnownCommandLevel = 9
+const KnownCommandLevel = 10
 
 // Command is one change to the state. Its exported fields are stored as JSON.
 type Command interface {
@@ -37,7 +38,7 @@ type bulky interface{ bulk() *[]byte }
 type change struct {
 	tx     raftlog.Tx
 	head   *Head
-	blind  *blindBase
+	bases  *bases
 	missed *[]MissedWindow
 	// owners is the index of head.Facts.
 	owners *facts.Index

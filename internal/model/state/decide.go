@@ -16,6 +16,8 @@ type Decide struct {
 	Window   int64  `json:"window"`
 	Epoch    uint64 `json:"epoch"`
 	Degraded int    `json:"degraded"`
+	// AnnexSize is how many bytes at the end of lists are the annex.
+	AnnexSize int `json:"annex_size,omitempty"`
 	// lists is the alerts, and then packed sets: all blind lines, the undecided
 	// lines, and those of them that are blind for no other reason.
 	lists []byte
@@ -36,6 +38,15 @@ func NewPackedDecide(window int64, epoch uint64, alerts []byte, blind, undecided
 	return &Decide{Window: window, Epoch: epoch, Degraded: degraded, lists: lists}
 }
 
+// With adds the window's annex, and returns d.
+func (d *Decide) With(annex wire.Annex) *Decide {
+	if before := len(d.lists); !annex.Empty() {
+		d.lists = annex.Append(d.lists)
+		d.AnnexSize = len(d.lists) - before
+	}
+	return d
+}
+
 // Kind implements Command.
 func (*Decide) Kind() Kind { return 512 }
 
@@ -47,11 +58,19 @@ type decision struct {
 	alerted, blind, undecided []uint32
 	strengths                 []byte
 	packedUndecided           []byte
+	annex                     wire.Annex
 }
 
 func (d *Decide) decode(limit int) (got decision, err error) {
+	if d.AnnexSize < 0 || d.AnnexSize > len(d.lists) {
+		return got, errors.New("its annex is cut short")
+	}
+	lists := d.lists[:len(d.lists)-d.AnnexSize]
+	if got.annex, err = wire.DecodeAnnex(d.lists[len(lists):], limit); err != nil {
+		return got, err
+	}
 	var rest []byte
-	if got.alerted, got.strengths, rest, err = wire.CutAlerts(d.lists, limit); err != nil {
+	if got.alerted, got.strengths, rest, err = wire.CutAlerts(lists, limit); err != nil {
 		return got, err
 	}
 	if got.blind, got.packedUndecided, err = lineset.DecodePacked(nil, rest, limit); err != nil {
@@ -59,7 +78,7 @@ func (d *Decide) decode(limit int) (got decision, err error) {
 	}
 	got.undecided, _, err = lineset.DecodePacked(nil, got.packedUndecided, limit)
 	got.Set = wire.Set{
-		Window: d.Window, Epoch: d.Epoch, Packed: d.lists[:len(d.lists)-len(rest)],
+		Window: d.Window, Epoch: d.Epoch, Packed: lists[:len(lists)-len(rest)], OffLines: len(got.annex.Off), PlaceAlerts: len(got.annex.Places),
 		AlertLines: len(got.alerted), BlindLines: len(got.blind), UndecidedLines: len(got.undecided), DegradedLines: d.Degraded,
 	}
 	return got, err
@@ -77,6 +96,9 @@ func (d *Decide) check(h *Head) (got decision, err error) {
 	}
 	if err == nil && (!lineset.Within(got.undecided, got.blind) || !lineset.Disjoint(got.undecided, got.alerted)) {
 		err = errors.New("an undecided line alerts, or is not blind")
+	}
+	if err == nil && (!lineset.Disjoint(got.annex.Off, got.blind) || !lineset.Disjoint(got.annex.Off, got.alerted)) {
+		err = errors.New("an off line alerts, or is blind")
 	}
 	if err != nil {
 		_, err = refuse("window %d: %v", d.Window, err)

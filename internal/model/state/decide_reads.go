@@ -84,6 +84,7 @@ func (s *Store) Set(window int64) (*wire.Set, error) {
 		return &wire.Set{
 			Window: window, Epoch: stored.Epoch, Packed: wire.AppendAlerts(nil, alerts),
 			AlertLines: stored.AlertLines, BlindLines: stored.BlindLines, UndecidedLines: undecided, DegradedLines: stored.DegradedLines,
+			OffLines: stored.Link.OffLines, PlaceAlerts: stored.Link.PlaceAlerts,
 		}, err
 	})
 }

@@ -279,11 +279,13 @@ func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory
 		blind = slices.Repeat(lineset.Bitmap{math.MaxUint64}, len(blind))
 		blind[len(blind)-1] >>= -lines & 63
 	}
+	off := lineset.SetOf(record.Off...).Bitmap()
 	next := f.with(f.covered(lines), func(i int, w *word) {
 		var alerting, unseen uint64
 		if i < len(alerts) {
 			alerting, unseen = alerts[i], blind[i]
 		}
+		unseen |= off.Word(i) & w.active // Losing power repairs nothing.
 		if f.outlastsRetirement && w.active&^(alerting|unseen) != 0 {
 			unseen |= outOfService(inventory, i, w)
 		}

@@ -22,6 +22,7 @@ func DescribeGap(g raftlog.Gap) string {
 	what, known := map[raftlog.Stream]string{
 		streamRecords:    "windows",
 		streamBlind:      "the blind lines that were first listed in windows",
+		streamOff:        "the off lines that were first listed in windows",
 		streamEpochs:     "epochs",
 		streamUndecided:  "the undecided lines of windows",
 		streamLate:       "the late alerts of windows",

@@ -113,9 +113,12 @@ type Chain struct {
 	Pending bool `json:"pending,omitempty"`
 	// Trimmed is the window below which records have been deleted.
 	Trimmed int64 `json:"trimmed"`
-	// BlindSpent counts the blind lines that records have listed as differences
-	// from the newest base. A new base is written when they add up to its size.
+	// BlindSpent and OffSpent count the lines that records have listed as differences from the newest bases.
 	BlindSpent int `json:"blind_spent"`
+	OffSpent   int `json:"off_spent,omitempty"`
+	// Annexed is the last window whose annex is not empty, or 0, and AnnexDigest is that annex's.
+	Annexed     int64       `json:"annexed,omitempty"`
+	AnnexDigest wire.Digest `json:"annex_digest,omitzero"`
 
 	// Final is the last window up to which every late list and addendum is final or lost. Collectors keep their reports until then.
 	Final int64 `json:"final"`

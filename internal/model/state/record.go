@@ -2,10 +2,8 @@ package state
 
 import (
 	"errors"
-	"fmt"
 	"math"
 
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -13,24 +11,13 @@ import (
 // trimStep is how many windows expire before their records are deleted.
 const trimStep = 256
 
-// blindBase is the newest base. Its window is 0 if there is none. Most blind lines stay blind
-// for days, so a record lists only how they differ from a base, a whole set in a stream of its own.
-type blindBase struct {
-	window int64
-	lines  []uint32
-}
-
 func (c *change) appendRecord(r *wire.Record) {
-	listed, base := r.Blind, int64(0)
-	if len(r.Blind) >= 64 {
-		listed = lineset.Xor(r.Blind, c.blind.lines)
-		if c.head.BlindSpent += len(listed); c.head.BlindSpent >= len(r.Blind) {
-			c.tx.Append(streamBlind, uint64(r.Window), lineset.Append(nil, r.Blind))
-			*c.blind, listed, c.head.BlindSpent = blindBase{window: r.Window, lines: r.Blind}, nil, 0
-		}
-		base = c.blind.window
-	}
+	listed, base := c.bases.blind.differ(c.tx, streamBlind, &c.head.BlindSpent, r.Window, r.Blind)
 	stored := storedRecord{Summary: r.Summary, format: packedRecord, base: base}
+	if annex := r.Annex; !annex.Empty() {
+		annex.Off, stored.offBase = c.bases.off.differ(c.tx, streamOff, &c.head.OffSpent, r.Window, r.Off)
+		stored.annex = annex.Append(nil)
+	}
 	if c.head.Latest == r.Window-1 {
 		stored.format = linkedRecord
 	}
@@ -59,7 +46,7 @@ func readRecord(r raftlog.Reader, window int64, limit int) (*wire.Record, error)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Record{Summary: summary, Alerts: wire.ZipAlerts(lists.alerted, lists.eValues), Blind: lists.blind}, nil
+	return &wire.Record{Summary: summary, Alerts: wire.ZipAlerts(lists.alerted, lists.eValues), Blind: lists.blind, Annex: lists.annex}, nil
 }
 
 func readLists(r raftlog.Reader, window int64, limit int) (_ wire.Summary, lists recordLists, _ error) {
@@ -70,15 +57,21 @@ func readLists(r raftlog.Reader, window int64, limit int) (_ wire.Summary, lists
 	if err == nil {
 		lists, err = stored.format.lines().splitLists(stored.lists, limit)
 	}
-	if err != nil || stored.base == 0 {
-		return stored.Summary, lists, err
+	if err == nil {
+		lists.blind, err = undiffer(r, streamBlind, stored.base, lists.blind, limit)
 	}
-	whole, err := lastBase(r, stored.base, limit)
-	if err == nil && whole.window != stored.base {
-		err = fmt.Errorf("the blind lines of window %d are missing", window)
+	if err == nil {
+		lists.annex, err = stored.readAnnex(r, limit)
 	}
-	lists.blind = lineset.Xor(lists.blind, whole.lines)
 	return stored.Summary, lists, err
+}
+
+func (s storedRecord) readAnnex(r raftlog.Reader, limit int) (wire.Annex, error) {
+	annex, err := wire.DecodeAnnex(s.annex, limit)
+	if err == nil {
+		annex.Off, err = undiffer(r, streamOff, s.offBase, annex.Off, limit)
+	}
+	return annex, err
 }
 
 // link gives a linked record its Previous. It reads the record before, unless that is the one at hand.
@@ -120,19 +113,9 @@ func scanSummaries(r raftlog.Reader, from, to int64, reverse bool, visit func(wi
 	return errors.Join(scanErr, err)
 }
 
-// lastBase returns the newest base written up to a window.
-func lastBase(r raftlog.Reader, through int64, limit int) (base blindBase, err error) {
-	scanErr := r.Items(streamBlind, 0, uint64(through)+1, true, func(seq uint64, value []byte) bool {
-		base.window = int64(seq)
-		base.lines, _, err = lineset.Decode(nil, value, limit)
-		return false
-	})
-	return base, errors.Join(scanErr, err)
-}
-
 // trimRecords deletes the records below a window, and the lists, bases and epochs that only they used.
 func trimRecords(tx raftlog.Tx, below int64) error {
-	base, err := lastBase(tx, below, math.MaxInt32)
+	needed, err := lastBases(tx, below)
 	if err != nil {
 		return err
 	}
@@ -143,7 +126,8 @@ func trimRecords(tx raftlog.Tx, below int64) error {
 	tx.Trim(streamSpells, uint64(below))
 	tx.Trim(streamReasons, uint64(below))
 	tx.Trim(streamRecords, uint64(below-1)) // The oldest record may be linked to that one.
-	tx.Trim(streamBlind, uint64(base.window))
+	tx.Trim(streamBlind, uint64(needed.blind.window))
+	tx.Trim(streamOff, uint64(needed.off.window))
 	var oldest storedRecord
 	scanErr := tx.Items(streamRecords, uint64(below), math.MaxUint64, false, func(seq uint64, value []byte) bool {
 		oldest, err = decodeRecord(int64(seq), value)

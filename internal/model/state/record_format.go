@@ -10,7 +10,7 @@ import (
 )
 
 // A stored record is a format byte, the label, the previous digest, its own,
-// the varints of storedRecord.encode, and its lists.
+// the varints of storedRecord.encode, any annex, and its lists.
 type recordFormat byte
 
 const (
@@ -22,6 +22,9 @@ const (
 	linkedRecord
 )
 
+// annexed is added to the format byte of a record that has an annex.
+const annexed = 16
+
 // storedRecord is a record whose lists are not decoded. A linked one lacks Previous.
 type storedRecord struct {
 	wire.Summary
@@ -29,6 +32,9 @@ type storedRecord struct {
 	// base is the window of the base that its blind lines differ from, or 0.
 	base  int64
 	lists []byte
+	// annex is nil if it is empty. Its off lines differ from offBase in the same way.
+	annex   []byte
+	offBase int64
 }
 
 // encode returns all but the lists.
@@ -38,42 +44,80 @@ func (s storedRecord) encode() []byte {
 		data = append(data, s.Previous[:]...)
 	}
 	data = append(data, s.Digest[:]...)
-	allBlind, age := int64(0), int64(0)
+	allBlind := int64(0)
 	if s.AllBlind {
 		allBlind = 1
 	}
-	if s.base != 0 {
-		age = s.Window - s.base + 1
+	data = appendFields(data, int64(s.Epoch), s.LatencyMS, int64(s.AlertLines), int64(s.BlindLines), int64(s.DegradedLines), allBlind, s.age(s.base))
+	if s.annex == nil {
+		return data
 	}
-	for _, field := range []int64{int64(s.Epoch), s.LatencyMS, int64(s.AlertLines), int64(s.BlindLines), int64(s.DegradedLines), allBlind, age} {
+	data[0] += annexed
+	data = append(append(data, s.Link.Previous[:]...), s.Link.Digest[:]...)
+	data = appendFields(data, int64(s.Link.OffLines), int64(s.Link.PlaceAlerts), s.age(s.Link.Follows), s.age(s.offBase), int64(len(s.annex)))
+	return append(data, s.annex...)
+}
+
+// age turns an earlier window into a small number, and that back into the window. 0 stands for none.
+func (s storedRecord) age(other int64) int64 {
+	if other == 0 {
+		return 0
+	}
+	return s.Window - other + 1
+}
+
+func appendFields(data []byte, fields ...int64) []byte {
+	for _, field := range fields {
 		data = binary.AppendUvarint(data, uint64(field))
 	}
 	return data
 }
 
+func cutFields(data []byte, fields []int64) (rest []byte, ok bool) {
+	for i := range fields {
+		field, n := binary.Uvarint(data)
+		if n <= 0 {
+			return nil, false
+		}
+		fields[i], data = int64(field), data[n:]
+	}
+	return data, true
+}
+
 func decodeRecord(window int64, data []byte) (s storedRecord, err error) {
-	if len(data) < 2 || recordFormat(data[0]) < plainRecord || recordFormat(data[0]) > linkedRecord {
+	if len(data) < 2 || recordFormat(data[0]&^annexed) < plainRecord || recordFormat(data[0]&^annexed) > linkedRecord {
 		return s, fmt.Errorf("window %d is stored in an unknown format: run a newer quorvet", window)
 	}
-	s.Window, s.format, s.Status, data = window, recordFormat(data[0]), wire.Label(data[1]), data[2:]
+	hasAnnex := data[0]&annexed != 0
+	s.Window, s.format, s.Status, data = window, recordFormat(data[0]&^annexed), wire.Label(data[1]), data[2:]
 	if s.format != linkedRecord {
 		data = data[copy(s.Previous[:], data):]
 	}
 	data = data[copy(s.Digest[:], data):]
 	var fields [7]int64
-	for i := range fields {
-		field, n := binary.Uvarint(data)
-		if n <= 0 {
-			return s, fmt.Errorf("the record of window %d is cut short", window)
-		}
-		fields[i], data = int64(field), data[n:]
+	data, whole := cutFields(data, fields[:])
+	if whole && hasAnnex {
+		data, whole = s.cutAnnex(data)
+	}
+	if !whole {
+		return s, fmt.Errorf("the record of window %d is cut short", window)
 	}
 	s.Epoch, s.LatencyMS, s.AllBlind = uint64(fields[0]), fields[1], fields[5] == 1
 	s.AlertLines, s.BlindLines, s.DegradedLines = int(fields[2]), int(fields[3]), int(fields[4])
-	if s.lists = data; fields[6] != 0 {
-		s.base = window - fields[6] + 1
-	}
+	s.lists, s.base = data, s.age(fields[6])
 	return s, nil
+}
+
+func (s *storedRecord) cutAnnex(data []byte) (rest []byte, ok bool) {
+	data = data[copy(s.Link.Previous[:], data):]
+	data = data[copy(s.Link.Digest[:], data):]
+	var fields [5]int64
+	if data, ok = cutFields(data, fields[:]); !ok || uint64(fields[4]) > uint64(len(data)) {
+		return nil, false
+	}
+	s.Link.OffLines, s.Link.PlaceAlerts, s.Link.Follows = int(fields[0]), int(fields[1]), s.age(fields[2])
+	s.offBase, s.annex = s.age(fields[3]), data[:fields[4]]
+	return data[fields[4]:], true
 }
 
 // lineCode is a way to store the alerts' lines.
@@ -114,6 +158,7 @@ func (c lineCode) decodeLists(data []byte, limit int) (alerts []wire.Alert, blin
 type recordLists struct {
 	alerted, blind []uint32
 	eValues        []byte
+	annex          wire.Annex
 }
 
 func (c lineCode) splitLists(data []byte, limit int) (recordLists, error) {
@@ -125,5 +170,5 @@ func (c lineCode) splitLists(data []byte, limit int) (recordLists, error) {
 		return recordLists{}, errors.New("fewer e-values than alerts")
 	}
 	blind, _, err := lineset.Decode(nil, data[len(lines):], limit)
-	return recordLists{lines, blind, data[:len(lines)]}, err
+	return recordLists{alerted: lines, blind: blind, eValues: data[:len(lines)]}, err
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +28,7 @@ const (
 	streamCheckpoints raftlog.Stream = 12 // by epoch
 	streamSpells      raftlog.Stream = 13 // by a chapter's last window
 	streamReasons     raftlog.Stream = 14 // by the window after which they were asked for
+	streamOff         raftlog.Stream = 15 // as streamBlind
 )
 
 var (
@@ -57,7 +57,7 @@ type Store struct {
 
 	// Only the log's calls touch these.
 	head     Head
-	blind    blindBase
+	bases    bases
 	missed   []MissedWindow // that have keys
 	owners   *facts.Index
 	position Position
@@ -116,8 +116,8 @@ func (s *Store) Load(r raftlog.Reader) error {
 		return err
 	}
 	s.owners = indexFacts(head.Facts, head.Current)
-	blind, err := lastBase(r, head.Last, math.MaxInt32)
-	s.head, s.blind, s.missed = head, blind, missed
+	bases, err := lastBases(r, head.Last)
+	s.head, s.bases, s.missed = head, bases, missed
 	return errors.Join(err, s.loadPosition(r))
 }
 
@@ -127,7 +127,7 @@ func (s *Store) Apply(tx raftlog.Tx, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &change{tx: tx, head: &s.head, blind: &s.blind, missed: &s.missed, owners: s.owners}
+	c := &change{tx: tx, head: &s.head, bases: &s.bases, missed: &s.missed, owners: s.owners}
 	if s.head.factsUnstored {
 		if err := c.storeFacts(); err != nil {
 			return nil, err
@@ -186,6 +186,21 @@ func (s *Store) Record(window int64) (record *wire.Record, err error) {
 		return nil, err
 	}
 	return record, nil
+}
+
+// Annex returns that of a decided window, or the error of Head.Absent. It leaves the record's other lists encoded.
+func (s *Store) Annex(window int64) (wire.Annex, error) {
+	head := s.Head()
+	if err := head.Absent(window); err != nil {
+		return wire.Annex{}, err
+	}
+	return view(s, func(r raftlog.Reader) (wire.Annex, error) {
+		stored, err := loadRecord(r, window)
+		if err != nil {
+			return wire.Annex{}, err
+		}
+		return stored.readAnnex(r, head.Current.Inventory.Len())
+	})
 }
 
 // Summaries visits the records of the windows in [from, to), in order or in

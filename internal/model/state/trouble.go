@@ -8,7 +8,7 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
-// Trouble is the lines that were not healthy in a window. Both lists ascend, and no line is on both.
+// Trouble is the lines that were not healthy in a window. The lists ascend, and no line is on two.
 type Trouble struct {
 	// Epoch is 0 if the window was lost or has expired.
 	Epoch uint64
@@ -16,6 +16,7 @@ type Trouble struct {
 	Faulty, Blind []uint32
 	// AllBlind stands for a Blind of every line that is not faulty.
 	AllBlind bool
+	Off      []uint32
 }
 
 // Trouble returns what a decided window and its late alerts so far say. In one that is gone, every line was blind.
@@ -51,7 +52,7 @@ func (s *Store) promptTrouble(window int64) (trouble Trouble, _ error) {
 	}
 	err := s.read(func(r raftlog.Reader) error {
 		summary, lists, err := readLists(r, window, head.Current.Inventory.Len())
-		trouble = Trouble{summary.Epoch, lists.alerted, lists.blind, summary.AllBlind}
+		trouble = Trouble{summary.Epoch, lists.alerted, lists.blind, summary.AllBlind, lists.annex.Off}
 		return err
 	})
 	return trouble, err

@@ -60,6 +60,8 @@ type Summary struct {
 	AllBlind bool
 
 	Previous, Digest Digest
+	// Link is its annex's.
+	Link AnnexLink
 }
 
 // Record is a decided window. It never changes. Both lists ascend by line id.
@@ -67,4 +69,5 @@ type Record struct {
 	Summary
 	Alerts []Alert
 	Blind  []uint32
+	Annex
 }

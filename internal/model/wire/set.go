@@ -12,6 +12,7 @@ type Set struct {
 	Epoch  uint64
 
 	AlertLines, BlindLines, UndecidedLines, DegradedLines int
+	OffLines, PlaceAlerts                                 int
 
 	// Packed is the alerts, as AppendAlerts encodes them.
 	Packed []byte
