@@ -37,8 +37,8 @@ type Summary struct {
 	Previous string `json:"previous"`
 	Digest   string `json:"digest"`
 	// OffLines were switched off, by most of their collectors' word. PlaceAlerts are on whole ports and nodes.
-	OffLines    int `json:"off_lines"`
-	PlaceAlerts int `json:"place_alerts"`
+	OffLines    int `json:"off_lines,omitempty"`
+	PlaceAlerts int `json:"place_alerts,omitempty"`
 	// AnnexPrevious and AnnexDigest chain the windows that have either. They are empty in any other.
 	AnnexPrevious string `json:"annex_previous,omitempty"`
 	AnnexDigest   string `json:"annex_digest,omitempty"`

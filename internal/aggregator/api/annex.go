@@ -15,10 +15,13 @@ func (s *server) off(c *call) (any, error) {
 	})
 }
 
-// appendAnnexHeading adds what a record's heading says of its annex.
-func appendAnnexHeading(heading []byte, link wire.AnnexLink) []byte {
+// appendAnnexHeading adds what a set or a record says of its annex. A set has no digests.
+func appendAnnexHeading(heading []byte, head *state.Head, window int64, link wire.AnnexLink) []byte {
+	if !head.HasAnnex(window) {
+		return heading
+	}
 	heading = fmt.Appendf(heading, `"off_lines":%d,"place_alerts":%d,`, link.OffLines, link.PlaceAlerts)
-	if link == (wire.AnnexLink{}) {
+	if link.Digest == (wire.Digest{}) {
 		return heading
 	}
 	return fmt.Appendf(heading, `"annex_previous":"%s","annex_digest":"%s",`, link.Previous, link.Digest)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -15,12 +16,12 @@ import (
 const timeLayout = "2006-01-02T15:04:05.000Z"
 
 // alertDocument is the answer to GET /v1/windows/{number}.
-func alertDocument(record *wire.Record, schedule wire.Schedule, lines *placement.Inventory) document {
-	heading := fmt.Appendf(windowHeading(record.Window, schedule), `"status":"%s","epoch":%d,"alert_count":%d,`+
+func alertDocument(record *wire.Record, head *state.Head) document {
+	heading := fmt.Appendf(windowHeading(record.Window, head.Schedule), `"status":"%s","epoch":%d,"alert_count":%d,`+
 		`"blind_lines":%d,"degraded_lines":%d,"latency_ms":%d,"previous":"%s","digest":"%s",`,
 		record.Status, record.Epoch, record.AlertLines,
 		record.BlindLines, record.DegradedLines, record.LatencyMS, record.Previous, record.Digest)
-	return alertList(appendAnnexHeading(heading, record.Link), len(record.Alerts), lines, func(i int) wire.Alert { return record.Alerts[i] })
+	return alertList(appendAnnexHeading(heading, head, record.Window, record.Link), len(record.Alerts), head.Current.Inventory, func(i int) wire.Alert { return record.Alerts[i] })
 }
 
 // lateDocument is the answer to GET /v1/windows/{number}/late.
@@ -31,9 +32,10 @@ func lateDocument(list *wire.LateList, schedule wire.Schedule, lines *placement.
 }
 
 // setHeading begins both forms of GET /v1/windows/{number}/set.
-func setHeading(set *wire.Set, schedule wire.Schedule) []byte {
-	return fmt.Appendf(windowHeading(set.Window, schedule), `"epoch":%d,"alert_count":%d,"blind_lines":%d,"undecided_lines":%d,"degraded_lines":%d,"off_lines":%d,"place_alerts":%d,`,
-		set.Epoch, set.AlertLines, set.BlindLines, set.UndecidedLines, set.DegradedLines, set.OffLines, set.PlaceAlerts)
+func setHeading(set *wire.Set, head *state.Head) []byte {
+	heading := fmt.Appendf(windowHeading(set.Window, head.Schedule), `"epoch":%d,"alert_count":%d,"blind_lines":%d,"undecided_lines":%d,"degraded_lines":%d,`,
+		set.Epoch, set.AlertLines, set.BlindLines, set.UndecidedLines, set.DegradedLines)
+	return appendAnnexHeading(heading, head, set.Window, wire.AnnexLink{OffLines: set.OffLines, PlaceAlerts: set.PlaceAlerts})
 }
 
 func windowHeading(window int64, schedule wire.Schedule) []byte {

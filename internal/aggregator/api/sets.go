@@ -53,7 +53,7 @@ func (s *server) setDocument(number int64) (document, error) {
 	}
 	head := s.Store.Head()
 	lines, strengths, _, err := wire.CutAlerts(set.Packed, head.Current.Inventory.Len())
-	return alertList(setHeading(set, head.Schedule), len(lines), head.Current.Inventory, func(i int) wire.Alert {
+	return alertList(setHeading(set, head), len(lines), head.Current.Inventory, func(i int) wire.Alert {
 		return wire.Alert{Line: lines[i], E: wire.Strength(strengths[i])}
 	}), err
 }
@@ -64,7 +64,7 @@ func (s *server) compactSet(number int64) (*body, error) {
 	if err != nil {
 		return nil, err
 	}
-	head := fmt.Appendf(setHeading(set, s.Store.Head().Schedule), `"bytes":%d,"crc32":%d}`+"\n", len(set.Packed), crc32.ChecksumIEEE(set.Packed))
+	head := fmt.Appendf(setHeading(set, s.Store.Head()), `"bytes":%d,"crc32":%d}`+"\n", len(set.Packed), crc32.ChecksumIEEE(set.Packed))
 	return &body{parts: [][]byte{head, set.Packed}, size: len(head) + len(set.Packed)}, nil
 }
 

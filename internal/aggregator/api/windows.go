@@ -28,8 +28,7 @@ func (s *server) window(c *call) (any, error) {
 		if err != nil {
 			return document{}, err
 		}
-		head := s.Store.Head()
-		return alertDocument(record, head.Schedule, head.Current.Inventory), nil
+		return alertDocument(record, s.Store.Head()), nil
 	})
 }
 

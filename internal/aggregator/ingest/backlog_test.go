@@ -63,7 +63,7 @@ func newBacklog(t *testing.T, reachable time.Time) *backlog {
 
 func storm(lines int) (report fdr.Report) {
 	for line := range uint32(lines) {
-		report.Lines, report.P = append(report.Lines, line), append(report.P, fdr.Strong)
+		report.Lines, report.P = append(report.Lines, line), append(report.P, fdr.Strong+1) // Not a coarse level, so it takes two bytes.
 	}
 	return report
 }

@@ -212,7 +212,7 @@ func TestLaterWindowsLeaveRoomForTheOldest(t *testing.T) {
 	head := r.replica.Head()
 	committee, storm := head.Current.Committees[0], fdr.Report{}
 	for line := range uint32(len(committee.Lines)) {
-		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong+1) // Not a coarse level, so it takes two bytes.
 	}
 	findings, held, refused := wire.AppendFindings(nil, &storm), 0, []reports.Key(nil)
 	for w := int64(window); w > head.Final; w-- {
@@ -287,7 +287,7 @@ func TestUndecidedReportsHaveAnAllowanceThatDecisionsFree(t *testing.T) {
 	committee := r.replica.Head().Current.Committees[0]
 	var flood fdr.Report
 	for line := range committee.Lines {
-		flood.Lines, flood.P = append(flood.Lines, uint32(line)), append(flood.P, fdr.Strong)
+		flood.Lines, flood.P = append(flood.Lines, uint32(line)), append(flood.P, fdr.Strong+1) // Not a coarse level, so it takes two bytes.
 	}
 	findings := wire.AppendFindings(nil, &flood)
 	take := func(w int64) *wire.Refusal {

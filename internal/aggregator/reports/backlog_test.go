@@ -23,7 +23,7 @@ func TestABacklogStaysWithinItsBudget(t *testing.T) {
 	store, active := New(replica.Head, func() time.Time { return now }), replica.Head().Current
 	var storm fdr.Report
 	for line := range uint32(3400) {
-		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong+1) // Not a coarse level, so it takes two bytes.
 	}
 	findings := wire.AppendFindings(nil, &storm)
 	send := func(window int64) (refused int) {
@@ -70,7 +70,7 @@ func TestAFinalWindowLeavesTheBacklogItsMemory(t *testing.T) {
 	store, key := New(replica.Head, func() time.Time { return now }), Key{live, 1}
 	var storm fdr.Report
 	for line := range uint32(lines * 9 / 10) {
-		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong)
+		storm.Lines, storm.P = append(storm.Lines, line), append(storm.P, fdr.Strong+1) // Not a coarse level, so it takes two bytes.
 	}
 	findings := wire.AppendFindings(nil, &storm)
 	for collector := range uint32(collectors) {

@@ -40,10 +40,9 @@ func NewPackedDecide(window int64, epoch uint64, alerts []byte, blind, undecided
 
 // With adds the window's annex, and returns d.
 func (d *Decide) With(annex wire.Annex) *Decide {
-	if before := len(d.lists); !annex.Empty() {
-		d.lists = annex.Append(d.lists)
-		d.AnnexSize = len(d.lists) - before
-	}
+	before := len(d.lists)
+	d.lists = annex.Append(d.lists)
+	d.AnnexSize = len(d.lists) - before
 	return d
 }
 
@@ -115,6 +114,9 @@ func (d *Decide) apply(c *change) ([]byte, error) {
 	if got.UndecidedLines > 0 {
 		c.tx.Append(streamUndecided, uint64(d.Window), got.packedUndecided)
 		h.Open = append(slices.Clip(h.Open), d.Window)
+	}
+	if h.AnnexFrom == 0 && d.AnnexSize > 0 {
+		h.AnnexFrom = d.Window
 	}
 	set := got.Set
 	h.unlabelled = &set

@@ -42,6 +42,9 @@ func (h *Head) Decided() int64 {
 	return h.Last
 }
 
+// HasAnnex reports whether a window's answers count its annex. Those that were first given without it must keep their bytes.
+func (h *Head) HasAnnex(window int64) bool { return h.AnnexFrom != 0 && window >= h.AnnexFrom }
+
 // SetAbsent returns why a window has no set, or nil if it has one. The errors are those of Absent.
 func (h *Head) SetAbsent(window int64) error {
 	err := h.Absent(window)

@@ -116,6 +116,8 @@ type Chain struct {
 	// BlindSpent and OffSpent count the lines that records have listed as differences from the newest bases.
 	BlindSpent int `json:"blind_spent"`
 	OffSpent   int `json:"off_spent,omitempty"`
+	// AnnexFrom is the first window that was decided with an annex, or 0. See HasAnnex.
+	AnnexFrom int64 `json:"annex_from,omitempty"`
 	// Annexed is the last window whose annex is not empty, or 0, and AnnexDigest is that annex's.
 	Annexed     int64       `json:"annexed,omitempty"`
 	AnnexDigest wire.Digest `json:"annex_digest,omitzero"`
