@@ -42,6 +42,7 @@ faults that only the scorer knows, and prints what readers got for each window.
 Examples:
   quorvet demo
   quorvet demo --windows 200 --window 200ms --source p-values --attack flood --json
+  quorvet demo --real --lines 7000 --collectors 42 --per-line 21 --window 10s
   quorvet demo --regions 5 --lose-region
   quorvet demo --kill leader --windows 0
   quorvet demo --sites 3 --voters 9 --kill site --address-changes 25
@@ -59,6 +60,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		Aggregators: *cmp.Or(c.Aggregators, new(cmp.Or(c.Voters, folder.DefaultVoters))), Voters: c.Voters, Mergers: c.Mergers, Sites: c.Sites,
 		Window: c.Window, Windows: c.Scoring.Windows, Readers: c.Scoring.Readers, RecordReaders: c.Scoring.RecordReaders, Form: c.Scoring.Form,
 		Kill: c.Kill, Hang: c.Hang, KillEvery: c.KillEvery, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live,
+		Real: c.Fleet.Real, Polls: c.Fleet.Polls,
 		AddressChanges: c.AddressChanges, NewLines: c.NewLines,
 		Binary: binary, Dir: c.Dir, LogDir: c.Fleet.LogSent,
 		AggregatorCores: c.AggregatorCores, Pin: c.Pin, PerProcess: c.Fleet.PerProcess,

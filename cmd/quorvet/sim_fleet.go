@@ -28,11 +28,16 @@ Give every fleet and the scorer the same scenario flags.
 
 Examples:
   quorvet fleet cluster --seed 7 --attack flood
-  quorvet fleet cluster --part 3/100 --per-process 1 --seed 7`
+  quorvet fleet cluster --part 3/100 --per-process 1 --seed 7
+  quorvet fleet cluster --part 3/250 --real --seed 7`
 }
 
 func (c *fleetCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	config := fleet.Config{Dir: c.Dir, Scenario: c.Scenario, Span: c.Range, ByCommittee: c.ByCommittee, ReconnectEvery: c.Fleet.ReconnectEvery, Live: c.Fleet.Live, LogDir: c.Fleet.LogSent}
+	config.Real, config.Polls = c.Fleet.Real, c.Fleet.Polls
+	if err := config.CheckReal(); err != nil {
+		return err
+	}
 	if config.Span.Len() == 0 {
 		stage, err := c.Scenario.Load(c.Dir, true)
 		if err != nil {

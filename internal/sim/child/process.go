@@ -110,28 +110,46 @@ func (p *Process) signal(signal os.Signal) {
 
 // Usage is what a process has consumed. It is zero on systems without /proc.
 type Usage struct {
-	CPU        time.Duration
-	PeakMemory uint64 // resident bytes
+	// Waited is how long its threads were ready to run, and had no core.
+	CPU, Waited time.Duration
+	PeakMemory  uint64 // resident bytes
 }
 
-// Plus returns the total CPU time and the higher peak.
+// Plus returns the total times and the higher peak.
 func (u Usage) Plus(other Usage) Usage {
-	return Usage{CPU: u.CPU + other.CPU, PeakMemory: max(u.PeakMemory, other.PeakMemory)}
+	return Usage{CPU: u.CPU + other.CPU, Waited: u.Waited + other.Waited, PeakMemory: max(u.PeakMemory, other.PeakMemory)}
 }
 
 // Usage returns what the process has consumed so far.
 func (p *Process) Usage() Usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	proc, err := procfs.NewProc(p.ID())
-	if err != nil || !p.Running() {
-		return p.usage
-	}
-	if stat, err := proc.Stat(); err == nil {
-		p.usage.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
-	}
-	if status, err := proc.NewStatus(); err == nil {
-		p.usage.PeakMemory = max(p.usage.PeakMemory, status.VmHWM)
+	if now, ok := UsageOf(p.ID()); ok && p.Running() {
+		now.PeakMemory = max(now.PeakMemory, p.usage.PeakMemory)
+		p.usage = now
 	}
 	return p.usage
+}
+
+// UsageOf returns what any process has consumed so far, if that can be read.
+func UsageOf(id int) (usage Usage, ok bool) {
+	proc, err := procfs.NewProc(id)
+	if err != nil {
+		return usage, false
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return usage, false
+	}
+	usage.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
+	if status, err := proc.NewStatus(); err == nil {
+		usage.PeakMemory = status.VmHWM
+	}
+	threads, _ := procfs.AllThreads(id) // Not every kernel counts waits.
+	for _, thread := range threads {
+		if scheduled, err := thread.Schedstat(); err == nil {
+			usage.Waited += time.Duration(scheduled.WaitingNanoseconds)
+		}
+	}
+	return usage, true
 }

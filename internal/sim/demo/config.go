@@ -31,7 +31,8 @@ type Config struct {
 
 	// The fleet.
 	PerProcess, ReconnectEvery int
-	Live                       bool
+	Live, Real                 bool
+	Polls                      int
 	LogDir                     string
 
 	// The inventory: addresses a second, and lines that are added once.
@@ -72,11 +73,19 @@ func (c Config) check() error {
 	case c.Sites < 0 || c.Sites > c.Aggregators:
 		return fmt.Errorf("%d aggregators cannot stand at %d sites", c.Aggregators, c.Sites)
 	}
-	if err := c.checkKill(); err != nil {
+	if err := cmp.Or(c.checkKill(), c.hosted().CheckReal()); err != nil {
 		return err
 	}
 	_, err := c.Scenario.World(c.Lines)
 	return err
+}
+
+// hosted returns the fleet's config, but for what follows from the cluster.
+func (c Config) hosted() fleet.Config {
+	return fleet.Config{
+		Scenario: c.Scenario, Span: fleet.Span{End: c.Collectors},
+		ReconnectEvery: c.ReconnectEvery, Live: c.Live, Real: c.Real, Polls: c.Polls, LogDir: c.LogDir,
+	}
 }
 
 // checkKill refuses a kill that would stop the cluster, since the demo would wait for its window for ever.

@@ -101,7 +101,7 @@ func (r *run) revive(index int) {
 }
 
 func (r *run) start(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, startLimit)
+	ctx, cancel := context.WithTimeout(ctx, startLimit+r.hosted().WarmUp(r.Window))
 	defer cancel()
 	if err := r.cluster.StartAll(); err != nil {
 		return err
@@ -114,15 +114,15 @@ func (r *run) start(ctx context.Context) (err error) {
 	if mergers := len(r.cluster.Aggregators.Mergers()); mergers > 0 {
 		fmt.Fprintf(r.Progress, "Mergers among its aggregators, numbered last: %d.\n", mergers)
 	}
+	if r.Real {
+		fmt.Fprintf(r.Progress, "The honest ones are real processes, which warm up for %v.\n", r.hosted().WarmUp(r.Window))
+	}
 	r.warnOfOverload()
 	if _, err := r.cluster.Ready(ctx); err != nil {
 		return err
 	}
-	hosted := fleet.Config{
-		Dir: r.cluster.Dir, Scenario: r.Scenario, Span: fleet.Span{End: r.Collectors},
-		ByCommittee:    r.Lines*r.stage.Epoch.Rule.PerLine > mostNames,
-		ReconnectEvery: r.ReconnectEvery, Live: r.Live, LogDir: r.LogDir,
-	}
+	hosted := r.hosted()
+	hosted.Dir, hosted.ByCommittee = r.cluster.Dir, r.Lines*r.stage.Epoch.Rule.PerLine > mostNames
 	began := time.Now()
 	if r.fleet, err = fleet.Spawn(ctx, r.cluster, hosted, r.PerProcess); err != nil {
 		return err

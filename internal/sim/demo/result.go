@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/sim/child"
+	"github.com/quorvet/quorvet/internal/sim/fleet"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/watch"
 )
@@ -30,6 +31,12 @@ type Result struct {
 	// MergerCPU and MergerMemory are the same for the mergers alone.
 	MergerCPU    float64 `json:"merger_cpu_s_per_window,omitempty"`
 	MergerMemory float64 `json:"merger_peak_mib,omitempty"`
+	// RealCollectors counts those that were processes of their own. Each took CollectorCPU of a core, in percent, and waited
+	// CollectorWait milliseconds a window for one, on average. CollectorMemory is the most that any held, the shared program included.
+	RealCollectors  int     `json:"real_collectors,omitempty"`
+	CollectorCPU    float64 `json:"collector_cpu_percent,omitempty"`
+	CollectorWait   float64 `json:"collector_wait_ms_per_window,omitempty"`
+	CollectorMemory float64 `json:"collector_peak_mib,omitempty"`
 	// FleetReady is the seconds from the fleet's start until every collector had its links, and its test was warm.
 	FleetReady float64 `json:"fleet_ready_s"`
 
@@ -46,7 +53,10 @@ type Result struct {
 type sample struct {
 	at                          time.Time
 	aggregators, mergers, fleet child.Usage
-	term                        uint64
+	// collectors is that of the real ones, of which there are so many.
+	collectors child.Usage
+	real       int
+	term       uint64
 }
 
 func (r *run) sample() sample {
@@ -54,6 +64,11 @@ func (r *run) sample() sample {
 	s.mergers = r.cluster.UsageOf(func(m folder.Member) bool { return m.Merger })
 	for _, process := range r.fleet {
 		s.fleet = s.fleet.Plus(process.Usage())
+	}
+	for _, id := range fleet.RealProcesses(r.cluster.Dir) {
+		if usage, ok := child.UsageOf(id); ok {
+			s.collectors, s.real = s.collectors.Plus(usage), s.real+1
+		}
 	}
 	return s
 }
@@ -63,7 +78,7 @@ func (r *run) result(scored watch.Result, failovers Failovers, before, after sam
 	schedule := r.cluster.Schedule
 	closes := float64(max(1, schedule.LastClosed(after.at)-schedule.LastClosed(before.at)))
 	perWindow := func(from, to child.Usage) float64 { return math.Round((to.CPU-from.CPU).Seconds()/closes*1000) / 1000 }
-	return &Result{
+	result := &Result{
 		Result: scored, Failovers: failovers, KilledByHand: int(r.killedByHand.Load()), Elections: after.term - min(before.term, after.term),
 		AggregatorCPU: perWindow(before.aggregators, after.aggregators), FleetCPU: perWindow(before.fleet, after.fleet),
 		AggregatorMemory: math.Round(float64(after.aggregators.PeakMemory) / (1 << 20)),
@@ -72,6 +87,12 @@ func (r *run) result(scored watch.Result, failovers Failovers, before, after sam
 		Lines: r.Lines, Collectors: r.Collectors, PerLine: r.stage.Epoch.Rule.PerLine,
 		Aggregators: len(r.cluster.Aggregators), WindowMS: schedule.Window.Milliseconds(), Scenario: r.Scenario,
 	}
+	if each := float64(after.real); each > 0 {
+		result.RealCollectors, result.CollectorMemory = after.real, math.Round(float64(after.collectors.PeakMemory)/(1<<20))
+		result.CollectorCPU = math.Round(perWindow(before.collectors, after.collectors)/each/schedule.Window.Seconds()*10_000) / 100
+		result.CollectorWait = math.Round(float64((after.collectors.Waited-before.collectors.Waited).Milliseconds())/each/closes*10) / 10
+	}
+	return result
 }
 
 // Print writes the result for a person to read.
@@ -89,6 +110,10 @@ func (r *Result) Print(out io.Writer) {
 	if r.AggregatorMemory > 0 {
 		fmt.Fprintf(out, "Aggregators   %.3f core-seconds a window in all, at most %.0f MiB each, %d new terms\n",
 			r.AggregatorCPU, r.AggregatorMemory, r.Elections)
+	}
+	if r.RealCollectors > 0 {
+		fmt.Fprintf(out, "Collectors    %d real ones, each at %.2f%% of a core and at most %.0f MiB, waiting %.1f ms a window for a core\n",
+			r.RealCollectors, r.CollectorCPU, r.CollectorMemory, r.CollectorWait)
 	}
 	if r.MergerMemory > 0 {
 		fmt.Fprintf(out, "Mergers       %.3f of those core-seconds, at most %.0f MiB each\n", r.MergerCPU, r.MergerMemory)

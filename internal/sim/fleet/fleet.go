@@ -37,6 +37,9 @@ type Config struct {
 	ReconnectEvery int
 	// Live feeds real collectors their samples as they are measured, and not a window's at once, ahead of time.
 	Live bool
+	// Real makes each sound and honest collector a process of this program, which is polled so many times a window.
+	Real  bool
+	Polls int
 	// LogDir, if set, gets a CSV file of what was sent in each window.
 	LogDir string
 }
@@ -72,6 +75,7 @@ type fleet struct {
 	sent     *sentLog
 	pollers  *pollers
 	members  []*member
+	feeders  []*feeder
 	windows  recent[*world.Window]
 	past     past
 }
@@ -87,16 +91,24 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, ready func()) 
 	for _, m := range f.members {
 		group.Go(func() error { return m.run(groupCtx) })
 	}
+	if len(f.feeders) > 0 {
+		group.Go(func() error { return f.runReal(groupCtx) })
+	}
 	group.Go(func() error {
 		if err := f.await(groupCtx, "get a first link", f.assigned); err != nil {
 			return err
 		}
 		f.logger.Info("every collector has a link")
-		group.Go(func() error { return f.play(groupCtx) })
+		if len(f.members) > 0 {
+			group.Go(func() error { return f.play(groupCtx) })
+		}
 		if err := f.await(groupCtx, "connect", f.connected); err != nil {
 			return err
 		}
 		if err := f.await(groupCtx, "warm up", f.warmed); err != nil {
+			return err
+		}
+		if err := pace.Until(groupCtx, func() bool { return !slices.ContainsFunc(f.feeders, func(fd *feeder) bool { return !fd.warm.Load() }) }); err != nil {
 			return err
 		}
 		ready()
@@ -116,6 +128,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, ready func()) 
 }
 
 func load(config Config, logger *slog.Logger) (*fleet, error) {
+	if err := config.CheckReal(); err != nil {
+		return nil, err
+	}
 	stage, err := config.Scenario.Load(config.Dir, config.Scenario.Attack == liar.AllKnowing)
 	if err != nil {
 		return nil, err
@@ -130,8 +145,15 @@ func load(config Config, logger *slog.Logger) (*fleet, error) {
 	}
 	f := &fleet{
 		Config: config, stage: stage, schedule: cluster.Schedule, owners: min(wire.Owners, len(cluster.Aggregators)),
-		logger: logger, pollers: newPollers(stage.World, cluster.Schedule.Window), members: make([]*member, len(ids)),
+		logger: logger, pollers: newPollers(stage.World, cluster.Schedule.Window),
 	}
+	for _, id := range ids {
+		if f.isReal(id) {
+			f.feeders = append(f.feeders, &feeder{fleet: f, id: id, dir: folder.CollectorDir(f.Dir, stage.Epoch.Collectors[id].Name)})
+		}
+	}
+	ids = slices.DeleteFunc(slices.Clone(ids), f.isReal)
+	f.members = make([]*member, len(ids))
 	f.past.first = f.schedule.At(time.Now())
 	if f.sent, err = newSentLog(config.LogDir, config.Span); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
 )
@@ -16,40 +17,64 @@ const roundsAWindow = 10
 
 // drawn is a sample that is not due yet.
 type drawn struct {
-	series *feed.Series
-	at     int64 // Unix nanoseconds
-	value  float64
+	position, metric int32
+	at               int64 // Unix nanoseconds
+	value            float64
 }
 
-// feedLive passes a collector its samples as they are measured, from a window on, as a real feed would. It ends with ctx.
+// A livePoller delivers samples as they are measured, as a real feed would.
+type livePoller struct {
+	schedule wire.Schedule
+	now      func() time.Time
+	// lag is how long it takes to deliver.
+	lag    time.Duration
+	rounds [roundsAWindow][]drawn
+	told   []telemetry.Sample
+}
+
+func newLivePoller(schedule wire.Schedule, now func() time.Time) *livePoller {
+	return &livePoller{schedule: schedule, now: now, lag: rand.N(schedule.Window / 100)}
+}
+
+// poll delivers a window's samples, a round at a time. It reports whether ctx lasted.
+func (p *livePoller) poll(ctx context.Context, window int64, source telemetry.Source, lines []uint32, fault func(line uint32) telemetry.Fault, deliver func([]drawn)) bool {
+	// The window's samples are drawn before the first is due, but after the last window has been decided.
+	start, gap := p.schedule.Start(window), p.schedule.Window/roundsAWindow
+	if !pace.Sleep(ctx, start.Add(gap/2+rand.N(gap/2)).Sub(p.now())) {
+		return false
+	}
+	for position, line := range lines {
+		p.told = source.Append(p.told[:0], line, window, fault(line))
+		for _, sample := range p.told {
+			round := &p.rounds[sample.Time.Sub(start)/gap]
+			*round = append(*round, drawn{int32(position), int32(sample.Metric), sample.Time.UnixNano(), sample.Value})
+		}
+	}
+	for i, round := range p.rounds {
+		p.rounds[i] = round[:0]
+		if len(round) > 0 && pace.Sleep(ctx, start.Add(time.Duration(i)*gap+gap/2+p.lag).Sub(p.now())) {
+			deliver(round)
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// feedLive feeds a collector in this process from a window on, until ctx ends.
 func (f *fleet) feedLive(ctx context.Context, c *collector.Collector, id uint32, p *poller, window int64) {
-	series := make([]feed.Series, len(p.lines))
-	gap, lag := f.schedule.Window/roundsAWindow, rand.N(f.schedule.Window/100)
-	var rounds [roundsAWindow][]drawn
-	var told []telemetry.Sample
+	live, series := newLivePoller(f.schedule, c.Uplink().Now), make([]feed.Series, len(p.lines))
 	var batch []feed.Sample
+	deliver := func(round []drawn) {
+		batch = batch[:0]
+		for _, d := range round {
+			own := &series[d.position] // These lines have one metric each.
+			own.Line, own.Metric = p.names[d.position], telemetry.Stories[d.metric].Name
+			batch = append(batch, feed.Sample{Series: own, Time: time.Unix(0, d.at), Value: d.value})
+		}
+		c.Take(batch, false, new(feed.Receipt))
+	}
 	for ; ; window++ {
-		// The window's samples are drawn before the first is due, but after the last window has been decided.
-		start := f.schedule.Start(window)
-		if pace.Sleep(ctx, start.Add(gap/2+rand.N(gap/2)).Sub(c.Uplink().Now())); ctx.Err() != nil {
+		if source, fault := p.view(id, window); !live.poll(ctx, window, source, p.lines, fault, deliver) {
 			return
-		}
-		source, fault := p.view(id, window)
-		for position, line := range p.lines {
-			told = source.Append(told[:0], line, window, fault(line))
-			for _, sample := range told {
-				series[position].Line, series[position].Metric = p.names[position], telemetry.Stories[sample.Metric].Name
-				round := &rounds[sample.Time.Sub(start)/gap]
-				*round = append(*round, drawn{&series[position], sample.Time.UnixNano(), sample.Value})
-			}
-		}
-		for i, round := range rounds {
-			pace.Sleep(ctx, start.Add(time.Duration(i)*gap+gap/2+lag).Sub(c.Uplink().Now()))
-			batch, rounds[i] = batch[:0], round[:0]
-			for _, d := range round {
-				batch = append(batch, feed.Sample{Series: d.series, Time: time.Unix(0, d.at), Value: d.value})
-			}
-			c.Take(batch, false, new(feed.Receipt))
 		}
 	}
 }

@@ -143,11 +143,19 @@ func (p *poller) view(collector uint32, window int64) (telemetry.Source, func(li
 	source.Poller = 1 + uint64(collector)
 	return source, func(line uint32) telemetry.Fault {
 		if p.world.Off(line) {
-			return telemetry.Fault{Kind: telemetry.Silent}
+			return p.faultless(line)
 		}
 		fault, _ := find(line)
 		return telemetry.FaultOf(p.world.Seen(fault, collector))
 	}
+}
+
+// faultless returns a line's state while no fault is planted.
+func (p *poller) faultless(line uint32) telemetry.Fault {
+	if p.world.Off(line) {
+		return telemetry.Fault{Kind: telemetry.Silent}
+	}
+	return telemetry.Fault{}
 }
 
 // recent remembers a value for each of the last few windows asked for.

@@ -59,6 +59,9 @@ func Spawn(ctx context.Context, launcher Launcher, config Config, perProcess int
 
 func (c Config) args() []string {
 	args := []string{"fleet", "--range=" + c.Span.String(), fmt.Sprint("--reconnect-every=", c.ReconnectEvery), fmt.Sprint("--live=", c.Live)}
+	if c.Real {
+		args = append(args, "--real", fmt.Sprint("--polls=", c.Polls))
+	}
 	if c.ByCommittee {
 		args = append(args, "--by-committee")
 	}

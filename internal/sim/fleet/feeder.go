@@ -1,0 +1,157 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/sim/pace"
+	"github.com/quorvet/quorvet/internal/sim/telemetry"
+)
+
+// measurement is the Influx name of all that a feeder writes. A metric is one of its fields.
+const measurement = "sim"
+
+// A feeder is one real collector's poller. It knows the collector as any poller does: by its address, its list of lines and its answers.
+type feeder struct {
+	fleet *fleet
+	id    uint32
+	dir   string
+	// warm says that the collector has had enough healthy windows, so that faults are now planted.
+	warm atomic.Bool
+
+	client http.Client
+	url    string
+	// listed is the collector's list of lines as it was last read, and poller is for those.
+	listed []byte
+	poller *poller
+	// since has the first window of each faulty line's fault.
+	since map[uint32]int64
+	body  []byte
+}
+
+// complaints is shared, since thousands of feeders would all tell of the same overload.
+var complaints = rate.Sometimes{Interval: 10 * time.Second}
+
+func (fd *feeder) complain(what string, err error) {
+	complaints.Do(func() { fd.fleet.logger.Warn(what, "collector", fd.dir, "error", err) })
+}
+
+func (fd *feeder) run(ctx context.Context) {
+	fd.client.Transport = &http.Transport{MaxIdleConnsPerHost: 1, DisableCompression: true}
+	defer fd.client.CloseIdleConnections()
+	for fd.readLines(ctx) != nil {
+		if !pace.Sleep(ctx, 200*time.Millisecond) {
+			return
+		}
+	}
+	schedule := fd.fleet.schedule
+	live, first := newLivePoller(schedule, time.Now), schedule.At(time.Now())+1
+	for window := first; ; window++ {
+		source, fault := fd.poller.view(fd.id, window)
+		source.OneMetric, source.Samples = false, fd.fleet.Polls
+		if window < first+warmPolls/int64(source.Samples) {
+			fault = fd.poller.faultless
+		} else {
+			fd.warm.Store(true)
+		}
+		if !live.poll(ctx, window, source, fd.poller.lines, fd.dated(window, fault), func(round []drawn) { fd.write(ctx, round) }) {
+			return
+		}
+		// Just after a close, the cores belong to the reports.
+		if pace.Sleep(ctx, time.Until(schedule.End(window).Add(schedule.Window/roundsAWindow/2))) {
+			if err := fd.readLines(ctx); err != nil && ctx.Err() == nil {
+				fd.complain("a feeder cannot read its collector's lines", err)
+			}
+		}
+	}
+}
+
+// warmPolls is how many healthy polls a real collector gets. It would learn a fault that was there from its start.
+const warmPolls = 200
+
+// dated gives each fault its first window, which counters need.
+func (fd *feeder) dated(window int64, fault func(line uint32) telemetry.Fault) func(line uint32) telemetry.Fault {
+	before := fd.since
+	fd.since = map[uint32]int64{}
+	return func(line uint32) telemetry.Fault {
+		found := fault(line)
+		if found.Kind == telemetry.Healthy {
+			return found
+		}
+		since, lasting := before[line]
+		if !lasting {
+			since = window
+		}
+		found.Since, fd.since[line] = since, since
+		return found
+	}
+}
+
+func (fd *feeder) readLines(ctx context.Context) error {
+	if fd.url == "" {
+		address, err := os.ReadFile(addressPath(fd.dir))
+		if err != nil {
+			return err
+		}
+		fd.url = "http://" + strings.TrimSpace(string(address))
+	}
+	listed, err := fd.call(ctx, http.MethodGet, "/lines", nil)
+	if err == nil && (fd.poller == nil || !bytes.Equal(listed, fd.listed)) {
+		fd.listed, fd.poller = listed, fd.fleet.pollers.of(strings.Fields(string(listed)))
+	}
+	return err
+}
+
+// write sends a round as Influx line protocol. Like Telegraf, it tries again unless that is refused for good.
+func (fd *feeder) write(ctx context.Context, round []drawn) {
+	body := fd.body[:0]
+	for _, d := range round {
+		body = append(append(body, measurement+",line="...), fd.poller.names[d.position]...)
+		body = append(append(append(body, ' '), telemetry.Stories[d.metric].Name...), '=')
+		body = append(strconv.AppendFloat(body, d.value, 'g', 9, 64), ' ')
+		body = append(strconv.AppendInt(body, d.at, 10), '\n')
+	}
+	fd.body = body
+	for {
+		_, err := fd.call(ctx, http.MethodPost, "/write", body)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		if fd.complain("a feeder's write failed", err); errors.Is(err, errRefused) || !pace.Sleep(ctx, fd.fleet.schedule.Window/roundsAWindow) {
+			return
+		}
+	}
+}
+
+var errRefused = errors.New("refused")
+
+func (fd *feeder) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, fd.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := fd.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	switch {
+	case response.StatusCode == http.StatusBadRequest:
+		return nil, fmt.Errorf("%w: %.200s", errRefused, answer)
+	case response.StatusCode >= http.StatusMultipleChoices:
+		return nil, fmt.Errorf("%s: %.200s", response.Status, answer)
+	}
+	return answer, err
+}

@@ -1,0 +1,127 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/pki/folder"
+	"github.com/quorvet/quorvet/internal/sim/child"
+	"github.com/quorvet/quorvet/internal/sim/scenario"
+	"github.com/quorvet/quorvet/internal/sim/telemetry"
+)
+
+// The files that a real collector's folder gains.
+const (
+	configName = "simulated.yaml"
+	logName    = "collector.log"
+	pidName    = "collector.pid"
+)
+
+// CheckReal refuses what only collectors in the fleet's own process can do.
+func (c Config) CheckReal() error {
+	s := c.Scenario
+	switch {
+	case !c.Real:
+		return nil
+	case s.Source != scenario.Metrics:
+		return errors.New("--real feeds collectors metrics, so it cannot go with --source p-values")
+	case s.Loses() || s.Stragglers > 0 || s.LateCommittees > 0 || c.ReconnectEvery > 0 || c.LogDir != "":
+		return errors.New("--real cannot cut off, delay or log a real collector's reports: leave out --lose, --stragglers, --late-committees, --reconnect-every and --log-sent")
+	case c.Polls < 1 || roundsAWindow%c.Polls != 0:
+		return errors.New("--polls must be 1, 2, 5 or 10")
+	}
+	return nil
+}
+
+// WarmUp returns how long real collectors are fed before any fault is planted.
+func (c Config) WarmUp(window time.Duration) time.Duration {
+	if !c.Real {
+		return 0
+	}
+	return window * warmPolls / time.Duration(c.Polls)
+}
+
+// isReal reports whether a collector is a process of its own. Those that lie or ail stay simulated.
+func (f *fleet) isReal(id uint32) bool {
+	return f.Real && !f.stage.Lying.Has(id) && f.stage.Ailment(id) == scenario.Sound
+}
+
+// runReal starts and feeds the real collectors until ctx ends, or one of them exits.
+func (f *fleet) runReal(ctx context.Context) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	processes, err := child.NewGroup("")
+	if err != nil {
+		return err
+	}
+	defer processes.Close()
+	running, stop := processes.Supervise(ctx)
+	defer stop()
+	var feeders errgroup.Group
+	for _, one := range f.feeders {
+		if err = startCollector(processes, binary, one.dir); err != nil {
+			stop()
+			break
+		}
+		feeders.Go(func() error { one.run(running); return nil })
+	}
+	<-running.Done()
+	return errors.Join(err, feeders.Wait(), context.Cause(running))
+}
+
+func startCollector(processes *child.Group, binary, dir string) error {
+	config := filepath.Join(dir, configName)
+	// An earlier run's address may be another collector's by now.
+	if err := errors.Join(os.WriteFile(config, testConfig(), 0o600), os.RemoveAll(addressPath(dir))); err != nil {
+		return err
+	}
+	log, err := os.Create(filepath.Join(dir, logName))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(binary, "collector", dir, "--listen=127.0.0.1:0", "--config="+config)
+	cmd.Stderr = log
+	process, err := processes.Start(filepath.Base(dir), cmd)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, pidName), []byte(strconv.Itoa(process.ID())), 0o600)
+}
+
+func addressPath(dir string) string { return filepath.Join(dir, "data", "address") }
+
+// testConfig is telemetry.Config as an operator would write it, under the names that the metrics get from Influx.
+func testConfig() []byte {
+	text, config := []byte("metrics:\n"), telemetry.Config()
+	for _, story := range telemetry.Stories {
+		m := config.Metrics[story.Name]
+		text = fmt.Appendf(text, "  %s_%s:\n    kind: %s\n    bad: %s\n    burst: %v\n", measurement, story.Name, m.Kind, m.Bad, m.Burst)
+		if m.Tolerance.Stated {
+			text = fmt.Appendf(text, "    tolerance: %v\n", m.Tolerance)
+		}
+	}
+	return text
+}
+
+// RealProcesses returns the ids of the real collectors that fleets have started from a cluster's folder.
+func RealProcesses(dir string) (ids []int) {
+	paths, _ := filepath.Glob(filepath.Join(folder.CollectorDir(dir, "*"), pidName)) // Only a bad pattern fails.
+	for _, path := range paths {
+		text, _ := os.ReadFile(path)
+		if id, err := strconv.Atoi(string(text)); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
