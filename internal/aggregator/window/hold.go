@@ -150,7 +150,10 @@ func (all *holders) step(head *state.Head) time.Duration {
 			continue
 		}
 		m, before := at(key.Window), h.phase
-		all.do(head, key, h, m, h.step(m, h.reveal(all.Reports.HeldAndCopies(key, h.activeEpoch))))
+		held, copies := all.Reports.HeldAndCopies(key, h.activeEpoch)
+		todo := h.step(m, h.reveal(held, copies))
+		todo.copies = h.nameCopies(copies)
+		all.do(head, key, h, m, todo)
 		if before == collecting && h.phase != collecting {
 			ms := func(t time.Time) int64 { return max(0, t.Sub(m.start).Milliseconds()) }
 			all.Logger.Debug("reports in", "window", key.Window, "reports", h.arrivals.total(), "tenth_ms", ms(h.arrivals.reached(0.1)),
@@ -166,7 +169,7 @@ func (all *holders) step(head *state.Head) time.Duration {
 
 func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, todo chores) {
 	all.ask(key, h.activeEpoch, todo.ask)
-	last := &delivery{Key: key, Over: todo.over, Deserted: h.toldDeserted}
+	last := &delivery{Key: key, Copies: todo.copies, Over: todo.over, Deserted: h.toldDeserted}
 	all.deliver(head, all.leader, last, todo, func(pick reports.Pick) (view packedView, err error) {
 		c := &h.committees[pick.Committee]
 		if c.view.Pick == pick && c.view.Counted == c.counted {
@@ -197,7 +200,7 @@ func (all *holders) ask(key reports.Key, active *state.ActiveEpoch, picks []repo
 
 // deliver does the chores that are for the leader. It fills in last, which follows all the views.
 func (all *holders) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) (packedView, error)) {
-	if leader == 0 || len(todo.arrived)+len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
+	if leader == 0 || len(todo.arrived)+len(todo.copies)+len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {

@@ -64,6 +64,8 @@ type holding struct {
 	told, merged uint64
 	// named are those that it has heard of before the committee was due.
 	named uint64
+	// namedCopies are those that it knows to be here as second copies.
+	namedCopies uint64
 	// toAsk are the collectors that should be asked for their reports, and asked those that have been.
 	toAsk, asked uint64
 	// fetch are the reports to send on, and fetched those that have been.
@@ -92,7 +94,7 @@ func (m moment) interrupted() bool { return m.resumed.After(m.closed) }
 
 // chores is what a holder's step leaves to be done.
 type chores struct {
-	ask, arrived, held, merge, fetch []reports.Pick
+	ask, arrived, copies, held, merge, fetch []reports.Pick
 	answers                          time.Time
 	over, changed                    bool // changed is about toldDeserted
 }
@@ -153,7 +155,7 @@ func (h *holder) newLeader() {
 	h.answered, h.toldOver, h.toldDeserted = false, false, false
 	for i := range h.committees {
 		c := &h.committees[i]
-		c.named, c.told, c.merged, c.fetched = 0, 0, 0, 0
+		c.named, c.namedCopies, c.told, c.merged, c.fetched = 0, 0, 0, 0, 0
 	}
 }
 
@@ -191,6 +193,19 @@ func (h *holder) reveal(held, copies []uint64) []uint64 {
 		}
 	}
 	return held
+}
+
+// nameCopies returns the second copies that the leader has yet to hear of. They wait for the end of the holder's own rush, to go with its views.
+func (h *holder) nameCopies(copies []uint64) (news []reports.Pick) {
+	if h.phase == setDecided || h.phase == collecting && h.seats > 0 {
+		return nil
+	}
+	for i, seats := range copies {
+		if c := &h.committees[i]; seats&^c.namedCopies != 0 {
+			news, c.namedCopies = append(news, reports.Pick{Committee: i, Seats: seats}), seats
+		}
+	}
+	return news
 }
 
 // step takes the seats whose reports are here, for each committee.

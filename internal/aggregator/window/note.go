@@ -48,6 +48,8 @@ type delivery struct {
 	Views []packedView
 	// Arrived has the seats that are there in the committees which it does not deliver yet.
 	Arrived []reports.Pick
+	// Copies has the seats that are there as second copies, in the committees in which that is news.
+	Copies []reports.Pick
 	// Reports are those that a request fetched.
 	Reports []reports.Batch
 	// Unasked has the committees of missed windows in which a report has come between turns. A delivery with those has nothing else.
@@ -111,7 +113,10 @@ type view struct {
 }
 
 // unsettled reports whether the reports that a view lacks could make some line alert, or end its blindness.
-func (v *view) unsettled() bool { return len(v.undecided) > 0 || v.possible.len() > 0 || v.curable }
+func (v *view) unsettled() bool { return v.unsure() || v.possible.len() > 0 }
+
+// unsure reports whether a set would name some line blind or undecided, only for want of those reports. Unlike weak lines, that is rare.
+func (v *view) unsure() bool { return len(v.undecided) > 0 || v.curable }
 
 // levelled is a packed set of positions, and two bytes of level for each.
 type levelled struct{ positions, levels []byte }

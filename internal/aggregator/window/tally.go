@@ -122,6 +122,8 @@ type committee struct {
 	// arrived are the seats that holders have named ahead of their views, and away those that had yet to come back at the close.
 	// In a turn, holders name all that they have lately heard from.
 	arrived, away uint64
+	// copied are the seats whose second copies some holder has named.
+	copied uint64
 	// thin says that its view has lacked many reports that other holders have, or may have.
 	thin bool
 	// recounted says that its holders must be told which seats count now.
@@ -206,6 +208,9 @@ func (t *tally) take(from uint64, started time.Time, d *delivery) error {
 	a.answers, a.over, a.heardAt = later(a.answers, d.Answers), a.over || d.Over, t.steppedAt
 	for _, pick := range d.Arrived {
 		t.committees[pick.Committee].arrived |= pick.Seats
+	}
+	for _, pick := range d.Copies {
+		t.committees[pick.Committee].copied |= pick.Seats
 	}
 	for _, pick := range d.None {
 		t.committees[pick.Committee].none |= pick.Seats

@@ -17,6 +17,9 @@ func (t *tally) calm() bool { return t.viewBytes < calmViewBytes }
 func (t *tally) awaitStrays(committee int, v *view) bool {
 	c := &t.committees[committee]
 	elsewhere := c.atHand() &^ v.seats
+	if v.unsure() { // A lost packet makes a copy the quicker in most windows, and weak lines are not worth a fetch in each.
+		elsewhere |= c.copied & c.counted &^ v.seats
+	}
 	if elsewhere&^c.awaited == 0 || !v.unsettled() || t.awaitedLines >= linesPerFetch {
 		return false
 	}
@@ -69,6 +72,14 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
 		case c.merged != 0 && c.view.unsettled() && t.owner(m, i) == nil:
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
+		case c.merged != 0 && c.view.unsure() && !m.now.Before(lastCall) && !hanging:
+			// The set does not wait for it, but a last call that is made anyway asks for the rest.
+			mendable = mendable || better
+			if split {
+				w.Fetch = c.counted
+			}
+			wants = append(wants, w)
+			continue
 		case c.merged != 0 && !c.view.provisional && !hanging:
 			// The rest may be just behind, or its holder may not have told of it yet.
 			bare := 2*max(len(c.view.undecided), len(c.view.blind)) > len(t.activeEpoch.Committees[i].Lines)
