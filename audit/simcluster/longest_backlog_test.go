@@ -12,9 +12,11 @@ import (
 	"github.com/quorvet/quorvet/audit/simcluster"
 	"github.com/quorvet/quorvet/audit/simnet"
 	"github.com/quorvet/quorvet/client"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
+
+// pastADay is enough old windows to fill a shelf, and to be taken down in several steps.
+const pastADay = 600
 
 // One committee comes back three minutes after the others, so every list of the backlog is open at once.
 func TestTheLongestBacklogLosesNoFaultAndHoldsNoWindow(t *testing.T) {
@@ -24,7 +26,7 @@ func TestTheLongestBacklogLosesNoFaultAndHoldsNoWindow(t *testing.T) {
 		for _, a := range c.Aggregators {
 			a.Kill()
 		}
-		time.Sleep(time.Duration(c.Schedule.LongestBacklog()+5) * c.Schedule.Window)
+		time.Sleep(time.Duration(c.Schedule.ReportLife()+pastADay) * c.Schedule.Window)
 		time.AfterFunc(3*time.Minute, c.Network.Cut(simnet.Touching(slow...)))
 		for _, a := range c.Aggregators {
 			a.Start()
@@ -34,23 +36,7 @@ func TestTheLongestBacklogLosesNoFaultAndHoldsNoWindow(t *testing.T) {
 		if got := must.Get(c.Operator().Window(t.Context(), live)); got.Status != client.Published || got.LatencyMS > 3000 {
 			t.Errorf("the first live window is %v after %d ms", got.Status, got.LatencyMS)
 		}
-		if late := must.Get(c.Operator().Late(t.Context(), first, 0)); late.Complete {
-			t.Errorf("a window before the backlog: %+v", late)
-		}
-		expectAlerts(t, c, live-c.Schedule.LongestBacklog(), live, mergedLines)
-	})
-}
-
-func TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded(t *testing.T) {
-	simcluster.Run(t, simcluster.Config{Aggregators: 1, Collectors: 3, Lines: mergedLines, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
-		c.StartCollectors(storm)
-		first := c.Schedule.At(time.Now()) + 1
-		c.Aggregators[0].Kill()
-		time.Sleep(time.Duration(c.Schedule.LongestBacklog()+5) * c.Schedule.Window)
-		c.Aggregators[0].Start()
-		time.Sleep(time.Minute)
-		found := recordedFaults(t, c, first)
-		knownbug.Shows(t, found < mergedLines, "%d of %d faults are recorded", found, mergedLines)
+		expectAlerts(t, c, first, live, mergedLines)
 	})
 }
 

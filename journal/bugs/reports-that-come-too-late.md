@@ -8,7 +8,7 @@
 
 **Fix.** In part. [The bound](../addendum.md#beyond-the-horizon) was raised twelvefold, and is now [the same for one committee](../addendum.md#one-bound-for-a-committee-and-an-outage). To go further, open windows need keys of their own.
 
-**Test.** `TestKnownIssueAFaultEarlyInAnOutageBeyondTheLongestBacklogIsNeverRecorded` shows what is left. `TestACommitteeThatIsCutOffBeyondTheHorizonLosesNoFault` shows the fix.
+**Test.** [Shelves and an archive](../outages-of-any-length.md) have since removed the bound. `TestACommitteeThatIsCutOffBeyondTheHorizonLosesNoFault` shows the fix.
 
 ## A second attempt
 

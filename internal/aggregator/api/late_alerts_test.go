@@ -17,7 +17,7 @@ func TestAFollowerPassesTheLongestBacklog(t *testing.T) {
 	lengthy.Test(t)
 	c := start(t, apitest.Options{})
 	schedule, first := c.Head().Schedule, c.Head().Last+1
-	last := first + schedule.LongestBacklog() - 1
+	last := first + schedule.ReportLife() - 1
 	for _, through := range []int64{(first + last) / 2, last} {
 		c.Commit(&state.Defer{Through: through, NowMS: schedule.Close(last).UnixMilli()})
 	}

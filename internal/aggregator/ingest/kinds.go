@@ -28,6 +28,7 @@ type handling struct {
 var frameKinds = map[wire.Kind]handling{
 	wire.KindReport:       {},
 	wire.KindCopy:         {},
+	wire.KindLeavers:      {},
 	wire.KindPulled:       {},
 	wire.KindWarmupReport: {},
 	wire.KindFetch:        {},

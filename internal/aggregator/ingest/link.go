@@ -32,6 +32,8 @@ type link struct {
 	// newest is the last window of which it has carried a report that is held, or that found no room or came too late.
 	newest atomic.Int64
 	pulls  pulls
+	// leavers have come for the next report.
+	leavers wire.Leavers
 	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
 	owed, spare atomic.Bool
 	// sending guards the write deadline.
@@ -164,7 +166,7 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout && kind != wire.KindConfig {
+	if kind != wire.KindLeavers && kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout && kind != wire.KindConfig {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	if kind == wire.KindReport || kind == wire.KindCopy || kind == wire.KindSparePing {
@@ -191,6 +193,9 @@ func (l *link) serveFrame() error {
 		} else {
 			l.Reports.TakeNone(c.id, window)
 		}
+	case wire.KindLeavers:
+		acknowledge = false
+		price, err = l.takeLeavers(body, price)
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
 	case wire.KindAnchors, wire.KindHandover:
@@ -254,6 +259,12 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 	take := l.Reports.Take
 	if kind == wire.KindCopy {
 		take = l.Reports.TakeCopy
+	}
+	if leavers := l.leavers; leavers != nil {
+		l.leavers = nil
+		take = func(collector uint32, key reports.Key, findings wire.Findings) *wire.Refusal {
+			return l.Reports.TakeWithLeavers(collector, key, findings, leavers)
+		}
 	}
 	refusal := l.answered(take(c.id, reports.Key{Window: window, Epoch: epoch}, findings))
 	l.noteReport(c, window, findings, refusal)

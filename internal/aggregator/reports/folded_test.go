@@ -13,7 +13,6 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
-	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -101,22 +100,15 @@ func TestAMoveInACutKeepsTheListFromBeforeIt(t *testing.T) {
 	}
 }
 
-// A refused report is put on the present list, which lacks the line that was retired in the last windows.
-func TestKnownIssueACutOfOverTwoDaysWithAnEarlyMoveLosesTheFaultsOfLinesRetiredLateInIt(t *testing.T) {
-	lengthy.Test(t)
-	r, store := backlogOf(t, 2, 6)
-	stageMove(t, r)
-	r.Must(t, &state.Activate{Epoch: r.Head().Next.Move(), First: r.Head().Last + 3})
-	for r.Head().Final < firstFolded+r.Head().Schedule.ReportLife()+10 { // The windows end early here, and not a day later.
-		deferThrough(t, r, r.Head().Last+50)
-		endUpTo(t, r, r.Head().Last)
+// Each edit leaves an epoch in memory for the windows that wait. The first of them are given up, though they are within the retention.
+func TestKnownIssueACutOfOverADayWithThousandsOfEditsLosesItsFirstFaults(t *testing.T) {
+	head := *statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), firstFolded).Head()
+	life := head.Schedule.ReportLife()
+	for edit := range life + 100 {
+		head.Earlier = append(head.Earlier, state.Tenure{Epoch: uint64(edit + 1), First: firstFolded + edit})
 	}
-	window := r.Head().Last
-	deferEdits(t, r, 5)
-	now := r.Head().Current
-	edited, _, _ := now.Position(uint32(now.Inventory.Len() - 1))
-	_, _, _, refusal := store.Admit(now.Committees[edited].Members[0], Key{window, 1})
-	knownbug.Shows(t, refusal != nil, "%v", refusal)
+	oldest := head.OldestAwaited(firstFolded + life + 100)
+	knownbug.Shows(t, oldest > firstFolded, "the first %d windows are given up", oldest-firstFolded)
 }
 
 // Such a collector may have tested the move's lines too, and can report on them.

@@ -127,14 +127,24 @@ func (s *Store) Over() int64 {
 	return lastOver(head, s.now())
 }
 
-// gone reports whether a window is beyond the longest backlog. One that has its set is not, since late alerts may rest on its reports.
+// gone reports whether a window is too old to be awaited. One that has its set is not, since late alerts may rest on its reports.
 func gone(head *state.Head, now time.Time, window int64) bool {
-	return window > head.Decided() && window < head.Schedule.LastClosed(now)-head.Schedule.LongestBacklog()
+	return window > head.Decided() && window < head.OldestAwaited(head.Schedule.LastClosed(now))
 }
 
-// stale reports whether a window is beyond the longest backlog, and has no open late list that a report could add to.
+// shelved reports whether a window is on a shelf, or bound for one. It takes reports once its turn has come.
+func shelved(head *state.Head, now time.Time, window int64) bool {
+	return head.Shelved(window) || window > head.Decided() && old(head, now, window)
+}
+
+// stale reports whether a window is old, and has no open late list that a report could add to.
 func stale(head *state.Head, now time.Time, window int64) bool {
-	return window < head.Schedule.LastClosed(now)-head.Schedule.LongestBacklog() && !slices.Contains(head.Open, window)
+	_, open := slices.BinarySearch(head.Open, window)
+	return old(head, now, window) && !open && !shelved(head, now, window)
+}
+
+func old(head *state.Head, now time.Time, window int64) bool {
+	return window < head.Schedule.LastClosed(now)-head.Schedule.ReportLife()
 }
 
 // epochFor is Head.EpochFor, also for a final window that still takes reports. It is nil if this store never saw that epoch.
@@ -166,6 +176,11 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 	refuse := func(code int, format string, args ...any) (*state.ActiveEpoch, int, int, *wire.Refusal) {
 		return nil, 0, 0, wire.Refuse(key.Window, code, format, args...)
 	}
+	if gone(head, now, key.Window) || stale(head, now, key.Window) {
+		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
+	} else if shelved(head, now, key.Window) {
+		return nil, 0, 0, noRoom(key.Window)
+	}
 	if !over(head, now, key.Window) || s.justSpent(head, now, collector, key.Window) {
 		if epoch := head.EpochNumberFor(key.Window); head.WouldUnfold(epoch) && !s.awaited(head, key.Window) && !s.mayUnfold(head, collector, key.Window) {
 			return nil, 0, 0, noRoom(key.Window)
@@ -177,8 +192,6 @@ func (s *Store) Admit(collector uint32, key Key) (active *state.ActiveEpoch, com
 		return refuse(http.StatusTooEarly, "window %d has not started: the cluster is at window %d", key.Window, head.Schedule.At(now))
 	case active == nil:
 		return refuse(http.StatusConflict, "window %d is already decided", key.Window)
-	case stale(head, now, key.Window):
-		return refuse(http.StatusConflict, "window %d is too old to be reported", key.Window)
 	}
 	committee, seat, seated := active.Seat(collector)
 	if !seated {
@@ -195,17 +208,17 @@ var scratch = sync.Pool{New: func() any { return new(fdr.Report) }}
 // Take holds a collector's report, and keeps findings. The first report stands:
 // the same one again is taken with no effect, and a different one is refused.
 func (s *Store) Take(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
-	return s.take(collector, key, findings, onLink)
+	return s.take(collector, key, findings, onLink, nil)
 }
 
 // TakePosted is Take for a report that came in JSON. Those go to several owners at once.
 func (s *Store) TakePosted(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
-	return s.take(collector, key, findings, posted)
+	return s.take(collector, key, findings, posted, nil)
 }
 
 // TakeCopy is Take for the second copy of a report that has gone to another aggregator.
 func (s *Store) TakeCopy(collector uint32, key Key, findings wire.Findings) *wire.Refusal {
-	return s.take(collector, key, findings, copied)
+	return s.take(collector, key, findings, copied, nil)
 }
 
 // manner is how a report came.
@@ -217,7 +230,7 @@ const (
 	copied
 )
 
-func (s *Store) take(collector uint32, key Key, findings wire.Findings, how manner) *wire.Refusal {
+func (s *Store) take(collector uint32, key Key, findings wire.Findings, how manner, leavers wire.Leavers) *wire.Refusal {
 	active, committee, seat, refusal := s.Admit(collector, key)
 	if refusal != nil {
 		return refusal
@@ -226,11 +239,14 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	listed, _ := lister.LinesAt(theirs, key.Epoch)
 	lines, err := s.asListed(active.Committees[committee].Lines, listed)
 	if err != nil {
-		return wire.Refuse(key.Window, http.StatusServiceUnavailable, "cannot look up the lines of an earlier list: send the report again")
+		return noNames(key.Window)
 	}
 	findings, err = findings.Relisted(listed, lines)
 	if key.Epoch = active.Number; err != nil {
 		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
+	}
+	if findings, err = s.withLeavers(findings, active.Committees[committee].Lines, listed, leavers); err != nil {
+		return noNames(key.Window)
 	}
 	// A backlog is mostly reports that are not needed now, so those are turned away before they are decoded.
 	if settled, refusal := s.offer(collector, key, active, committee, seat, findings, how, false); settled {
@@ -244,6 +260,10 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	}
 	_, refusal = s.offer(collector, key, active, committee, seat, findings, how, true)
 	return refusal
+}
+
+func noNames(window int64) *wire.Refusal {
+	return wire.Refuse(window, http.StatusServiceUnavailable, "cannot look up the lines of an earlier list: send the report again")
 }
 
 // offer answers a report that would change nothing. It holds any other if that has been checked.
@@ -325,7 +345,7 @@ func (s *Store) Sweep() (ended []Key) {
 		}
 		// During a backlog, a storm's evidence must be gone before the next window's reports come.
 		crowds := len(head.Missed) > 0 && w.bytes > room && !w.final.IsZero() && now.Sub(w.final) > keptAtLeast
-		if crowds || gone(head, now, key.Window) {
+		if crowds || gone(head, now, key.Window) || shelved(head, now, key.Window) {
 			delete(s.windows, key)
 		}
 		if !w.final.IsZero() || missed && !w.unranked {

@@ -38,14 +38,14 @@ func TestTheLastWindowOfAnEpochTakesReportsUntilItsCutoff(t *testing.T) {
 }
 
 // An outage has left one list open, and the windows after it were abandoned. Reports on those would count as a backlog, and keep it open.
-func TestBeyondTheLongestBacklogOnlyAnOpenListTakesReports(t *testing.T) {
+func TestBeyondTheRetentionOnlyAnOpenListTakesReports(t *testing.T) {
 	const open = 1000
 	schedule := wire.Schedule{Window: 10 * time.Second}
 	replica := statetest.New(t, schedule, must.Get(placement.Synthetic(10, 3, 3, placement.Key{})), open)
 	replica.Must(t, state.NewDecide(open, 1, nil, []uint32{3}, []uint32{3}, 1), &state.AppendRecord{Window: open})
 	kept := int64(open + 600)
-	now := schedule.Close(kept + schedule.LongestBacklog())
-	replica.Must(t, &state.Abandon{Through: kept - 1, NowMS: now.UnixMilli()})
+	now := schedule.Close(kept + schedule.ReportLife())
+	replica.Must(t, &state.Retain{Windows: schedule.ReportLife()}, &state.Abandon{Through: kept - 1, NowMS: now.UnixMilli()})
 	store := New(replica.Head, func() time.Time { return now })
 	for window, taken := range map[int64]bool{open: true, open + 1: false, kept - 1: false, kept: true} {
 		if _, _, _, refusal := store.Admit(0, Key{Window: window, Epoch: 1}); (refusal == nil) != taken {

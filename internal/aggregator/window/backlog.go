@@ -42,7 +42,7 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 		return true
 	case t.turnAt.Before(later(b.Resumed, m.closed).Add(backlogPatience)):
 		return true
-	case b.pastHorizon(t.head.Schedule, t.key.Window, t.turnAt):
+	case b.pastHorizon(t.head, t.key.Window, t.turnAt):
 		return false
 	}
 	for i := range t.committees {
@@ -55,9 +55,9 @@ func (b *backlog) mayGrow(t *tally, m moment) bool {
 	return false
 }
 
-func (b *backlog) pastHorizon(schedule wire.Schedule, window int64, at time.Time) bool {
-	last, reached := schedule.LastClosed(at), schedule.LastClosed(later(b.Resumed, b.Last))
-	return max(window, reached) < last-schedule.Horizon() || window < last-schedule.ReportLife()
+func (b *backlog) pastHorizon(head *state.Head, window int64, at time.Time) bool {
+	last, reached := head.Schedule.LastClosed(at), head.Schedule.LastClosed(later(b.Resumed, b.Last))
+	return max(window, reached) < last-head.Schedule.Horizon() || window < head.OldestAwaited(last)
 }
 
 // listWaits reports whether a missed window's list is to go on waiting, and not leave that to its addendum.
@@ -72,7 +72,7 @@ func (b *backlog) listWaits(t *tally, now time.Time) bool {
 
 // stepBacklog steps the missed windows' tallies, and starts the next batch of turns once the last is over.
 func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, members, voters []uint64) {
-	if len(head.Missed) == 0 {
+	if len(head.Missed)+len(head.Shelves) == 0 {
 		return
 	}
 	m := at(head.Decided() + 1)
@@ -161,7 +161,8 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 func (all *tallies) parkedIsDue(head *state.Head, window int64, now time.Time) bool {
 	p, b := all.parked[window], &all.backlog
 	rest := min(max(parkedRest, now.Sub(p.missedAt)/40), max(longestRest, time.Duration(len(head.Missed))*idleTurn))
-	return !p.dueAt.After(now) && (b.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(head.Schedule, window, now))
+	grewOld := window < firstYoung(head, head.Schedule.LastClosed(now)) && window >= firstYoung(head, head.Schedule.LastClosed(p.turnAt))
+	return !p.dueAt.After(now) && (b.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(head, window, now) || grewOld)
 }
 
 // conclude ends a list that needs no more turns, once the log has all its alerts. One that has dropped its weak
@@ -238,7 +239,9 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 		}
 		if !final && t.found() == 0 {
 			if doubtful := t.doubtful(); len(doubtful) != missed.Narrowed() {
-				commands = append(commands, state.NewNarrow(missed.Window, doubtful))
+				narrow := state.NewNarrow(missed.Window, doubtful)
+				narrow.Partial = t.partial
+				commands = append(commands, narrow)
 			}
 			continue
 		}
@@ -248,5 +251,5 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 			lines += t.activeEpoch.Inventory.Len() / 4 // Its digest covers every undecided line.
 		}
 	}
-	all.commitLists(&all.missedLists, commands, proposed, func() {})
+	all.commitLists(&all.missedLists, append(commands, all.shelving(head)...), proposed, func() {})
 }

@@ -86,12 +86,18 @@ func (all *tallies) proposeSets(head *state.Head, overtaken int64) {
 		record := &state.AppendRecord{Window: next, NowMS: now.UnixMilli(), Deferred: now.Sub(head.Schedule.Close(next)) > wire.Deadline}
 		commands, labels, next = append(commands, record), append(labels, record), next+1
 	}
-	gone := head.Schedule.LastClosed(now) - head.Schedule.LongestBacklog() - 1
+	last := head.Schedule.LastClosed(now)
+	gone := head.OldestAwaited(last) - 1
 	if through := min(gone, next-1+state.MaxAbandoned); through >= next {
-		all.Logger.Warn("deferring windows whose reports are gone", "from", next, "through", through)
+		all.Logger.Warn("deferring windows that are past the retention", "from", next, "through", through)
 		commands, next = append(commands, &state.Abandon{Through: through, NowMS: now.UnixMilli()}), through+1
 	}
-	if through := min(max(head.Schedule.LastOverdue(now), overtaken), next-1+min(head.Schedule.Horizon(), state.MaxAbandoned)); through >= next && next > gone {
+	old := firstYoung(head, last) - 1
+	if through := min(old, next-1+shelvedAtOnce); through >= next && next > gone {
+		all.Logger.Warn("deferring the first windows of a long outage", "from", next, "through", through)
+		commands, next = append(commands, &state.Defer{Through: through, NowMS: now.UnixMilli(), Shelved: true}), through+1
+	}
+	if through := min(max(head.Schedule.LastOverdue(now), overtaken), next-1+min(head.Schedule.Horizon(), state.MaxAbandoned)); through >= next && next > old {
 		commands = append(commands, &state.Defer{Through: through, NowMS: now.UnixMilli()})
 		for ; next <= through; next++ {
 			labels = append(labels, &state.AppendRecord{Window: next, Deferred: true})

@@ -33,6 +33,7 @@
 // Before that, an owner tells the leader which seats it has. If another aggregator has named seats that a view lacks, and
 // those could make a line alert or end its blindness, the leader fetches them and merges them itself. The set waits for that
 // twice at most: for those named before the first views, and for the rest. It fetches about 100,000 lines at most.
+// Second owners name their copies too. The set waits for those only if it would otherwise call a line blind or undecided.
 // In a storm, the leader fetches the reports of only so many lines at a time.
 //
 // # When an owner fails
@@ -59,6 +60,7 @@
 // If the leader lacks a view, or part of a committee's reports, it has every aggregator ask those collectors. Holders
 // send on any reports that are split between them. Lines whose reports do not come within 2 s are undecided.
 //
+//   - That call also asks for the reports that would keep any other line from being blind or undecided.
 //   - The leader also asks if a view of mostly JSON reports lacks most of the other collectors. JSON reports go to all
 //     three owners, so another probably has the rest.
 //   - If most voters do not answer, the leader waits, since it is the one that is cut off.
@@ -100,6 +102,8 @@
 // merges reports that are split between owners. A window ends when no report that it needs may still come: see
 // [backlog.mayGrow]. A tally holds nothing that the log and the reports cannot give again, so it starts afresh under a
 // new leader, or when a quarantine changes the seats.
+//
+// Of the windows that are over a day old, only the first few take turns. The rest wait on shelves: see shelves.go.
 //
 // Collectors of 0.4.0 and JSON reporters send their whole backlog unasked, oldest first. An aggregator keeps what fits
 // its budget, and has the rest sent again later.

@@ -136,7 +136,7 @@ func (t *tally) proposal(now time.Time, final, deferred bool) state.Command {
 	if len(t.admitted) > 0 {
 		found = slices.Concat(found, t.admitted)
 	}
-	late := state.NewLate(t.key.Window, ascending(found, t.activeEpoch.Inventory.Len()), final, final && t.complete())
+	late := state.NewLate(t.key.Window, ascending(found, t.activeEpoch.Inventory.Len()), final, final && t.complete() && !t.partial)
 	late.NowMS, late.Deferred = now.UnixMilli(), deferred
 	extend := &state.Extend{Late: *late, Listed: t.listed}
 	switch {

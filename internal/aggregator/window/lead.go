@@ -58,8 +58,8 @@ func (n *Node) lead(ctx context.Context) {
 				delete(all.windows, key)
 			}
 		}
-		maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || head.LateFinal(window) })
-		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || head.LateFinal(window) })
+		maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || !takesReports(head, window) })
+		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || !takesReports(head, window) })
 		if timer.Stop(); leading {
 			timer.Reset(all.step(head))
 		} else {
@@ -154,7 +154,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	all.unanswered.Store(int64(unanswered))
 	all.proposeLateLists(head)
 	pause = min(pause, all.tryLog(head, now))
-	if all.stepBacklog(head, at, members, voters); len(head.Missed) > 0 {
+	if all.stepBacklog(head, at, members, voters); len(head.Missed)+len(head.Shelves) > 0 {
 		pause = min(pause, 10*tallyTick)
 	}
 	all.tellSilences(all.backlog.silences)
@@ -196,11 +196,11 @@ func (all *tallies) inherit(head *state.Head, t *tally) bool {
 			delete(all.parked, t.key.Window)
 		}
 		for i := range t.committees {
-			if c := &t.committees[i]; !entry.Awaits(i) {
-				c.endWeakDoubts(func(e evidence) bool { return e.highest != alreadyAlerts })
-				c.doubts, t.ranked = nil, false
+			if !entry.Awaits(i) {
+				t.giveUp(i)
 			}
 		}
+		t.partial = entry.Partial
 	}
 	return true
 }

@@ -95,7 +95,7 @@ func TestAListWhoseReportsWereDroppedSaysSo(t *testing.T) {
 			r.post(0, seat, time.Duration(seat/(need-1))*2*time.Second, strong(5), 2)
 		}
 		older := *r.Head()
-		older.Schedule.Lag -= time.Duration(r.schedule.LongestBacklog()) * r.schedule.Window // To the holder, the outage is that much longer.
+		older.Schedule.Lag -= time.Duration(r.schedule.ReportLife()) * r.schedule.Window // To the holder, the outage is that much longer.
 		r.at(time.Minute, func() { r.stale[2].Store(&older) })
 		r.outlastTheHorizon(func() { r.stale[2].Store(nil) })
 		if got := r.result(); got.late.Complete || len(got.found()) > 0 {

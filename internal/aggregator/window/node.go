@@ -362,7 +362,11 @@ func liveWindows(head *state.Head, now time.Time) (first, last int64) {
 
 // unfinished reports whether a key names a window whose set or late list is still to be committed.
 func unfinished(head *state.Head, key reports.Key) bool {
-	return !head.LateFinal(key.Window) && head.EpochNumberFor(key.Window) == key.Epoch
+	return takesReports(head, key.Window) && head.EpochNumberFor(key.Window) == key.Epoch
+}
+
+func takesReports(head *state.Head, window int64) bool {
+	return !head.LateFinal(window) && !head.Shelved(window)
 }
 
 func keyOf(head *state.Head, window int64) reports.Key {

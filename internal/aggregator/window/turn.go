@@ -15,6 +15,8 @@ const linesPerFetch = 100_000
 
 // turns is the part of a tally that only a missed window has.
 type turns struct {
+	// partial says that it has given up on some committee, and so can never be complete.
+	partial bool
 	// lean says that its weak lines were dropped, and must be pulled again before it ends.
 	lean bool
 	// missedAt is when the tally first rested, turnAt when its last turn began, and dueAt when the next should.
@@ -91,7 +93,7 @@ func (t *tally) endTurn(m moment, b *backlog) {
 	}
 	t.rankWeak()
 	t.scattered = false
-	partial := false
+	skimmed := false
 	t.expectant = false
 	for i := range t.committees {
 		c, held := &t.committees[i], uint64(0)
@@ -99,12 +101,15 @@ func (t *tally) endTurn(m moment, b *backlog) {
 			held |= a.held[i]
 		}
 		c.split, c.fetching = t.needs(i) && majority(held, c.counted) && !c.covers(held), false
-		t.scattered, partial = t.scattered || c.split, partial || t.needs(i) && (t.byOwners || !c.wanted)
+		t.scattered, skimmed = t.scattered || c.split, skimmed || t.needs(i) && (t.byOwners || !c.wanted)
 		t.expectant = b.comingBack(i, c, m.now) && t.needs(i) || t.expectant
 	}
 	clear(t.holders)
+	t.thorough = !t.scattered && !skimmed
+	if t.thorough && t.key.Window < firstYoung(t.head, t.head.Schedule.LastClosed(t.turnAt)) {
+		t.giveUpOnStragglers(b)
+	}
 	t.phase, t.dueAt, t.ending = resting, m.now, !b.mayGrow(t, m)
-	t.thorough = !t.scattered && !partial
 	if t.over = t.ending && t.thorough; !t.ending && !t.scattered {
 		t.dueAt = m.now.Add(min(max(repeat, m.now.Sub(t.missedAt)/8), wire.Cutoff))
 	}

@@ -78,7 +78,7 @@ func (u *Uplink) sendOn(l *link, p *pending) bool {
 		return false
 	}
 	p.sent = append(slices.DeleteFunc(p.sent, func(old *link) bool { return old.route.link != old }), l)
-	l.send(u.outgoingLocked(p))
+	l.send(u.frameForLocked(l, p))
 	return true
 }
 
@@ -86,7 +86,7 @@ func (u *Uplink) sendOn(l *link, p *pending) bool {
 // gets no answer, so it is the pings that show whether the link works. One that is due goes
 // in the same packet: waking both ends for it would cost more than the copy does.
 func (u *Uplink) copyOn(l *link, p *pending) {
-	if l == nil || p.held || l == p.copied || slices.Contains(p.sent, l) {
+	if l == nil || p.held || p.relistOn != nil || l == p.copied || slices.Contains(p.sent, l) {
 		return
 	}
 	p.copied, l.copied = l, time.Now()
@@ -132,7 +132,10 @@ func (u *Uplink) onPull(l *link, window int64) {
 		l.pulled = window
 		return
 	} else if p != nil {
-		body = u.outgoingLocked(p)[wire.HeaderSize:]
+		if p.aged && p.epoch == u.forgotten { // A refusal could cost it the window's last turn.
+			u.relistLocked(p)
+		}
+		body = u.frameForLocked(l, p)[wire.HeaderSize:]
 	}
 	l.enqueue(wire.Frame(wire.KindPulled, body))
 }

@@ -164,6 +164,12 @@ func (u *Uplink) Reguess(by time.Duration) bool {
 		p.move(shift)
 		return p.window <= u.lastRun.newest
 	})
+	u.redateArchiveLocked(false, func(b *bundle) int64 {
+		if b.first <= u.lastRun.newest {
+			return 0
+		}
+		return shift
+	})
 	u.misdated.Store(true)
 	u.spool.wake()
 	return true
@@ -193,6 +199,12 @@ func (u *Uplink) redate(shift int64) {
 		repeated := p.guessed && p.window <= last
 		p.guessed, last = false, max(last, p.window)
 		return repeated
+	})
+	u.redateArchiveLocked(true, func(b *bundle) int64 {
+		if shift > 0 && u.saved.clockWentBack && !b.afterReset {
+			return 0
+		}
+		return shift
 	})
 	if shift != 0 && u.Assignment() != nil {
 		u.misdated.Store(true)

@@ -74,6 +74,7 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 		u.onStalled(body)
 	case wire.KindPull:
 		window, _ := binary.Varint(body)
+		u.thaw(window)
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.onPull(l, window)
@@ -248,6 +249,9 @@ func (u *Uplink) onRefusal(l *link, refusal *wire.Refusal) error {
 	defer u.mu.Unlock()
 	if p := u.find(refusal.Window); p != nil && refusal.Code == http.StatusUnprocessableEntity {
 		p.outdated = true
+		if p.aged {
+			u.forgotten = p.epoch
+		}
 		u.relistOutdated()
 	}
 	if refusal.Retryable() && !slices.Contains(l.refused, refusal.Window) {

@@ -42,7 +42,9 @@ type spool struct {
 	written map[int64]pending
 	// listed has the epochs whose lists have files.
 	listed map[uint64]bool
-	due    chan struct{}
+	// bundles has the names of the archive's files.
+	bundles map[string]bool
+	due     chan struct{}
 }
 
 func (s *spool) path(window int64) string { return filepath.Join(s.dir, strconv.FormatInt(window, 10)) }
@@ -71,15 +73,19 @@ func (s *spool) wake() {
 	}
 }
 
-func encodeSpooled(p pending) []byte {
+func spoolFormatOf(guessed, afterReset bool) byte {
 	format := byte(spoolFormat)
-	if p.guessed {
+	if guessed {
 		format |= guessedBit
 	}
-	if p.afterReset {
+	if afterReset {
 		format |= afterResetBit
 	}
-	data := binary.BigEndian.AppendUint64([]byte{format}, uint64(p.silenced.UnixMilli()))
+	return format
+}
+
+func encodeSpooled(p pending) []byte {
+	data := binary.BigEndian.AppendUint64([]byte{spoolFormatOf(p.guessed, p.afterReset)}, uint64(p.silenced.UnixMilli()))
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(p.blamed))), p.blamed...)
 	return withSum(append(data, p.frame[wire.HeaderSize:]...))
 }
@@ -102,7 +108,7 @@ func decodeSpooled(data []byte) (*pending, error) {
 
 // loadSpool takes over the reports of the last run. One that cannot be read is given up, as if it had never been made.
 func (u *Uplink) loadSpool() {
-	u.spool = spool{dir: u.config.Spool, written: map[int64]pending{}, listed: map[uint64]bool{}, due: make(chan struct{}, 1)}
+	u.spool = spool{dir: u.config.Spool, written: map[int64]pending{}, listed: map[uint64]bool{}, bundles: map[string]bool{}, due: make(chan struct{}, 1)}
 	files, err := os.ReadDir(u.spool.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		u.config.Logger.Error("cannot read the saved reports", "error", err)
@@ -112,7 +118,7 @@ func (u *Uplink) loadSpool() {
 		path := filepath.Join(u.spool.dir, file.Name())
 		data, unread := os.ReadFile(path)
 		if epoch, err := strconv.ParseUint(strings.TrimPrefix(file.Name(), listPrefix), 10, 64); err == nil && path == u.spool.listPath(epoch) && withoutSum(data) != nil {
-			lists[epoch], u.spool.listed[epoch] = strings.Split(string(withoutSum(data)), "\n"), true
+			lists[epoch], u.spool.listed[epoch] = decodeList(data), true
 			continue
 		}
 		p, err := decodeSpooled(data)
@@ -137,7 +143,8 @@ func (u *Uplink) keepSpool(ctx context.Context) {
 			stopping = true
 		case <-u.spool.due:
 		}
-		if err := u.spool.mirror(u.spoolable(stopping)); err != nil {
+		reports := u.spoolable(stopping) // Any that has left these is in the archive before its own file goes.
+		if err := errors.Join(u.mirrorArchive(), u.spool.mirror(reports)); err != nil {
 			warning.Do(func() { u.config.Logger.Error("cannot save the reports that the cluster still needs", "error", err) })
 		}
 	}
@@ -149,6 +156,9 @@ func (u *Uplink) spoolable(all bool) map[int64]pending {
 	defer u.mu.Unlock()
 	reports := map[int64]pending{}
 	for _, p := range u.pending {
+		if p.thawed {
+			continue
+		}
 		if all || !time.Now().Before(p.spoolAt) || u.spool.written[p.window].frame != nil {
 			reports[p.window] = *p
 		}
@@ -182,7 +192,7 @@ func (s *spool) mirrorLists(reports map[int64]pending) (failure error) {
 		if needed[p.epoch] = true; len(p.lines) == 0 || s.listed[p.epoch] {
 			continue
 		}
-		if err := durable.Replace(s.listPath(p.epoch), 0o666, durable.Bytes(withSum([]byte(strings.Join(p.lines, "\n"))))); err != nil {
+		if err := durable.Replace(s.listPath(p.epoch), 0o666, durable.Bytes(encodeList(p.lines))); err != nil {
 			return err
 		}
 		s.listed[p.epoch] = true

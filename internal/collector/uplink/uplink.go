@@ -21,6 +21,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/durable"
 	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	NoFacts bool
 	// Spool, if set, is a folder in which reports outlast a restart.
 	Spool string
+	// DiskRoom returns the free and total bytes of a folder's disk. Only tests need to set it.
+	DiskRoom func(dir string) (free, total uint64, _ error)
 	// AssignmentFile, if set, keeps the assignment for a start at which no aggregator answers.
 	AssignmentFile string
 	// Boot, if set, names this boot of the machine and says how long ago it was. A restart within one boot then needs no wall clock.
@@ -84,10 +87,14 @@ type Uplink struct {
 	rejected   chan struct{} // see Rejected
 	misdated   atomic.Bool   // see Misdated
 
+	archiveFiles sync.Mutex // held while the archive's files are read or changed, and taken before mu
+
 	mu           sync.Mutex // guards what follows, and every route and link; never held during I/O
 	routes       []*route   // in order of preference
 	duty         *wire.Duty // that gave the order
 	pending      []*pending // the reports on windows that are not final, oldest first
+	archive      []*bundle  // the older ones, oldest first
+	forgotten    uint64     // the epoch of the last list on which an aged report was refused
 	decided      int64
 	polling      int // windows between polls
 	faults       wire.ActiveFaults
@@ -125,6 +132,8 @@ type pending struct {
 	// lines is the list that it is on, if that is known. outdated says that an aggregator has refused that list.
 	lines    []string
 	outdated bool
+	// relistOn, if set, is the list that it is sent on instead.
+	relistOn *wire.Duty
 	// sent are the links that have carried it as a report, and copied the last to have carried a copy.
 	sent   []*link
 	copied *link
@@ -141,6 +150,8 @@ type pending struct {
 	guessed, afterReset bool
 	// aged says that it is older than the horizon, so that the collector can no longer correct it.
 	aged bool
+	// thawed says that it is back from the archive, which still has it.
+	thawed bool
 	// blamed has the addresses of its lines, if it blames a silence: see blame.go.
 	blamed []byte
 }
@@ -165,6 +176,9 @@ func New(config Config) *Uplink {
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The protocol has its own pings.
 	}
+	if config.DiskRoom == nil {
+		config.DiskRoom = durable.Room
+	}
 	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1), rejected: make(chan struct{})}
 	u.configID, u.metricConfigs = cmp.Or(config.ConfigID, wire.DefaultConfig), make(chan string, 1)
 	u.clock.start()
@@ -178,6 +192,7 @@ func New(config Config) *Uplink {
 	}
 	if config.Spool != "" {
 		u.loadSpool()
+		u.loadArchive()
 	}
 	u.lastRun.owing = config.Owes
 	if len(u.pending) > 0 {
@@ -269,7 +284,7 @@ func (u *Uplink) ActiveFaults() (_ wire.ActiveFaults, window int64) {
 func (u *Uplink) Refused() uint64 { return u.refused.Load() }
 
 // Send delivers a report, and keeps it for other aggregators until its window is
-// final or too old for the cluster. It never blocks, and does not keep the report's slices.
+// final or there is no room. It never blocks, and does not keep the report's slices.
 // It replaces a report on the same window under another epoch.
 func (u *Uplink) Send(report wire.Report) { u.SendSilences(report, Silences{}) }
 
@@ -317,6 +332,7 @@ func (u *Uplink) submit(report *pending) {
 		outrun := p.inherited && p.window >= report.window // The cluster's time has been set back.
 		return outrun || p.window == report.window && p.epoch != report.epoch
 	})
+	u.archive = slices.DeleteFunc(u.archive, func(b *bundle) bool { return b.first >= report.window })
 	report.held, report.doubtFrom = u.holds(report), u.doubtLocked(report.window)
 	at := len(u.pending)
 	for at > 0 && u.pending[at-1].window > report.window {
@@ -350,27 +366,33 @@ func (u *Uplink) SendTo(rank int, report wire.Report) {
 	}
 }
 
-// agedBytes bounds the reports that are older than the horizon, which only a long outage leaves.
-const agedBytes = 32 << 20
+const (
+	// agedBytes bounds the reports in memory that are older than the horizon, which only a long outage leaves.
+	agedBytes = 32 << 20
+	// pendingBytes is about what each takes beside its contents.
+	pendingBytes = 256
+)
 
-// trim drops the oldest reports, if the cluster cannot need them or they are beyond agedBytes.
+// trim archives the oldest reports. It drops those beyond agedBytes, which takes a collector with no disk that works.
 func (u *Uplink) trim(schedule wire.Schedule, newest int64) {
-	// A window is ranked once more as it ends, and the leader may have to pull its reports again for that.
-	over, room := newest-schedule.ReportLife()-max(3, int64(time.Minute/schedule.Window)), agedBytes
+	var over int64
+	var size int
 	for _, p := range slices.Backward(u.pending) {
 		if p.aged = p.aged || p.window <= newest-schedule.Horizon(); !p.aged {
 			continue
 		}
-		if room -= len(p.frame) + len(p.blamed); room < 0 {
+		if size += len(p.frame) + len(p.blamed) + pendingBytes; size > agedBytes {
 			over = max(over, p.window)
 		}
 	}
-	u.forget(over)
+	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window <= over })
+	u.bundleOldestLocked(schedule, newest, size)
 }
 
 // forget drops the reports up to and including a window.
 func (u *Uplink) forget(window int64) {
 	u.pending = slices.DeleteFunc(u.pending, func(p *pending) bool { return p.window <= window })
+	u.archive = slices.DeleteFunc(u.archive, func(b *bundle) bool { return b.last <= window })
 }
 
 // links yields the open links in order of preference.

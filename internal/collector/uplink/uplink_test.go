@@ -88,9 +88,8 @@ func TestAnOutageKeepsReportsWhileTheClusterCanNeedThem(t *testing.T) {
 		c.wantLinks("")
 		var kept []int64
 		for w := range int64(8860) {
-			if c.send(w + 1); w+1 > 8860-8640-90-6 { // The longest backlog, the horizon, and a minute.
-				kept = append(kept, w+1)
-			}
+			c.send(w + 1)
+			kept = append(kept, w+1)
 		}
 		c.locked(func() { c.nodes["e"].down = false })
 		time.Sleep(maxBackoff + time.Millisecond)
@@ -103,7 +102,7 @@ func TestAnOutageKeepsReportsWhileTheClusterCanNeedThem(t *testing.T) {
 }
 
 func TestReportsBeyondTheHorizonHaveABudget(t *testing.T) {
-	u, schedule, frame := New(Config{}), wire.Schedule{Window: 10 * time.Second}, make([]byte, agedBytes/10)
+	u, schedule, frame := New(Config{}), wire.Schedule{Window: 10 * time.Second}, make([]byte, agedBytes/10-pendingBytes)
 	for window := range int64(200) {
 		u.pending = append(u.pending, &pending{window: window, frame: frame})
 		u.trim(schedule, window)

@@ -45,7 +45,7 @@ func (e *Conclude) apply(c *change) ([]byte, error) {
 			h.shut(e.Window)
 			return
 		}
-		h.miss(MissedWindow{Window: e.Window, Unranked: entry.Unranked, Committees: e.Awaited, Addendum: true})
+		h.miss(MissedWindow{Window: e.Window, Unranked: entry.Unranked, Committees: e.Awaited, Addendum: true, Partial: entry.Partial})
 	})
 }
 
@@ -62,25 +62,36 @@ func (l *Late) amend(c *change, added []wire.Alert) error {
 }
 
 // keepOnlyAddenda shuts every other open window, and those of which a backup lacks something that a ranking needs.
-func (c *change) keepOnlyAddenda() error {
+func (c *change) keepOnlyAddenda() (failure error) {
 	h := c.head
-	var open []int64
-	var kept []MissedWindow
-	for _, missed := range h.Missed {
+	keeps := func(missed MissedWindow) bool {
 		if !missed.Addendum {
-			continue
+			return false
 		}
 		_, setErr := loadRecord(c.tx, missed.Window)
 		_, undecidedErr := countUndecided(c.tx, missed.Window)
 		list, listErr := readLateLink(c.tx, missed.Window)
-		if err := errors.Join(setErr, undecidedErr, listErr); err == nil && list.Final {
-			open, kept = append(open, missed.Window), append(kept, missed)
-		} else if err != nil && !errors.Is(err, ErrLost) {
-			return err
+		err := errors.Join(setErr, undecidedErr, listErr)
+		if err != nil && !errors.Is(err, ErrLost) {
+			failure = err
+		}
+		return err == nil && list.Final
+	}
+	entries, shelves := h.Missed, h.Shelves
+	h.Open, h.Missed, h.Shelves = nil, nil, nil
+	for _, missed := range entries {
+		if keeps(missed) {
+			h.Open, h.Missed = append(h.Open, missed.Window), append(h.Missed, missed)
 		}
 	}
-	h.Open, h.Missed = open, kept
-	return nil
+	for _, shelf := range shelves {
+		for window := shelf.From; window <= shelf.Through; window++ {
+			if keeps(shelf.entry(window)) {
+				h.addShelf(Shelf{Span{window, window}, shelf.Like})
+			}
+		}
+	}
+	return failure
 }
 
 // lateAlerts returns all that an open window has.

@@ -18,6 +18,8 @@ var chainCommands = []func() Command{
 	func() Command { return new(RankLate) },
 	func() Command { return new(Extend) },
 	func() Command { return new(Narrow) },
+	func() Command { return new(Shelve) },
+	func() Command { return new(Unshelve) },
 	func() Command { return new(Conclude) },
 	func() Command { return new(hiddenDecide) },
 	func() Command { return new(timedAppendRecord) },
@@ -102,8 +104,8 @@ func (s *AppendRecord) append(c *change, expire func(window int64) error) ([]byt
 	return []byte{byte(record.Status)}, c.extend(record, expire)
 }
 
-// Abandon defers the windows up to Through, whose reports are beyond the
-// horizon, with every line blind. It lets a cluster catch up after a long outage.
+// Abandon defers the windows up to Through, for whose reports the cluster
+// no longer waits, with every line blind. It lets a cluster catch up after a long outage.
 type Abandon struct {
 	Through int64 `json:"through"`
 	NowMS   int64 `json:"now_ms"`

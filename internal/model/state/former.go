@@ -69,7 +69,7 @@ func (h *Head) firstAfter(earlier Tenure) int64 {
 // unneededFormer counts the oldest former epochs that can go. Beside a dead committee some window is always missed. The head then
 // keeps no more epochs than a report's life has windows, and one that a move has left whole for no longer than that life.
 func (h *Head) unneededFormer() int {
-	if len(h.Missed) == 0 {
+	if len(h.Missed)+len(h.Shelves) == 0 {
 		return len(h.Former)
 	}
 	life := h.Schedule.ReportLife()

@@ -129,7 +129,9 @@ type Chain struct {
 	// Open lists the windows that have undecided lines and can still get alerts, ascending. Missed has some of them, and all up to Passed.
 	Open   []int64        `json:"open,omitempty"`
 	Missed []MissedWindow `json:"missed,omitempty"`
-	Grace  Grace          `json:"grace,omitzero"`
+	// Shelves has the missed windows that are in neither of those, ascending.
+	Shelves []Shelf `json:"shelves,omitempty"`
+	Grace   Grace   `json:"grace,omitzero"`
 	// MissedSeq counts the lists of missed windows that have ended.
 	MissedSeq uint64 `json:"missed_seq,omitempty"`
 	// LateSeq counts the commands that added late alerts.

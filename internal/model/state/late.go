@@ -148,7 +148,7 @@ func (h *Head) ListFinal(window int64) bool {
 
 // LateFinal reports whether a window can get no more late alerts.
 func (h *Head) LateFinal(window int64) bool {
-	_, missed := h.searchMissed(window)
+	_, missed := h.FindMissed(window)
 	return window <= h.Passed && !missed
 }
 
@@ -157,6 +157,9 @@ func (h *Head) advanceFinal() {
 	h.Passed = max(h.Passed, h.Final, min(h.Last, h.nextInTurn()-1))
 	if h.Final = h.Passed; len(h.Missed) > 0 {
 		h.Final = min(h.Passed, h.Missed[0].Window-1)
+	}
+	if len(h.Shelves) > 0 {
+		h.Final = min(h.Final, h.Shelves[0].From-1)
 	}
 	h.dropEarlier()
 }

@@ -20,6 +20,8 @@ type MissedWindow struct {
 	Committees []byte `json:"committees,omitempty"`
 	// Addendum says that its list has ended.
 	Addendum bool `json:"addendum,omitempty"`
+	// Partial says that it has stopped waiting for reports that could have added an alert.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Narrowed returns how many committees it is known to wait for, or 0.
@@ -35,6 +37,12 @@ func (h *Head) Backlog() (windows []int64) {
 			windows = append(windows, missed.Window)
 		}
 	}
+	for _, shelf := range h.Shelves {
+		for window := shelf.From; window <= shelf.Through && !shelf.Like.Addendum; window++ {
+			windows = append(windows, window)
+		}
+	}
+	slices.Sort(windows)
 	return windows
 }
 
@@ -51,6 +59,18 @@ func (h *Head) FinalFor(collector uint32) int64 { return h.FinalOnceSent(collect
 // FinalOnceSent is FinalFor for a collector that sends no new reports while it keeps many old ones.
 // Those that it has sent, up to some window, are left to the aggregators to keep for an addendum.
 func (h *Head) FinalOnceSent(collector uint32, sent int64) int64 {
+	final := max(h.Passed, h.Final)
+	for _, shelf := range h.Shelves {
+		from := shelf.From
+		if shelf.Like.Addendum {
+			from = max(from, sent+1)
+		}
+		for window := from; window <= min(shelf.Through, final); window = h.seatsEnd(window) {
+			if h.awaitsFrom(shelf.entry(window), collector) {
+				final = window - 1
+			}
+		}
+	}
 	var others []byte // Beside a dead committee, thousands of windows in a row await the same ones.
 	var epochEnd int64
 	for i := range h.Missed {
@@ -61,17 +81,25 @@ func (h *Head) FinalOnceSent(collector uint32, sent int64) int64 {
 		if others = missed.Committees; missed.Window >= epochEnd {
 			epochEnd = h.seatsEnd(missed.Window)
 		}
-		if committee, _, seated := h.SeatsFor(missed.Window).Seat(collector); missed.Committees == nil || seated && missed.Awaits(committee) {
-			return min(h.Passed, missed.Window-1)
+		if h.awaitsFrom(*missed, collector) {
+			return min(final, h.Passed, missed.Window-1)
 		}
 	}
-	return max(h.Passed, h.Final)
+	return final
 }
 
-// FindMissed returns a window's entry in Missed, if it has one.
+func (h *Head) awaitsFrom(missed MissedWindow, collector uint32) bool {
+	committee, _, seated := h.SeatsFor(missed.Window).Seat(collector)
+	return missed.Committees == nil || seated && missed.Awaits(committee)
+}
+
+// FindMissed returns a window's entry, if it is missed. It may be on a shelf.
 func (h *Head) FindMissed(window int64) (MissedWindow, bool) {
 	if at, found := h.searchMissed(window); found {
 		return h.Missed[at], true
+	}
+	if at, shelved := h.shelfOf(window); shelved {
+		return h.Shelves[at].entry(window), true
 	}
 	return MissedWindow{}, false
 }
@@ -85,6 +113,8 @@ func (h *Head) searchMissed(window int64) (int, bool) {
 type Defer struct {
 	Through int64 `json:"through"`
 	NowMS   int64 `json:"now_ms"`
+	// Shelved puts them on a shelf.
+	Shelved bool `json:"shelved,omitempty"`
 }
 
 // Kind implements Command.
@@ -104,8 +134,12 @@ func (d *Defer) apply(c *change) ([]byte, error) {
 		}
 		record := h.nextBlindRecord(d.NowMS)
 		c.tx.Append(streamUndecided, uint64(record.Window), undecided)
-		h.Open = append(slices.Clip(h.Open), record.Window)
-		h.Missed = append(slices.Clip(h.Missed), MissedWindow{Window: record.Window, Unranked: true})
+		if d.Shelved {
+			h.addShelf(Shelf{Span{record.Window, record.Window}, MissedWindow{Unranked: true}})
+		} else {
+			h.Open = append(slices.Clip(h.Open), record.Window)
+			h.Missed = append(slices.Clip(h.Missed), MissedWindow{Window: record.Window, Unranked: true})
+		}
 		if err := c.extend(record, c.expireTracked); err != nil {
 			return nil, err
 		}
@@ -143,15 +177,16 @@ func (h *Head) miss(entry MissedWindow) {
 	h.advanceFinal()
 }
 
-// Narrow says which committees a missed window's list still waits for. It has all the alerts of the others.
+// Narrow says which committees a missed window's list still waits for. It has all the alerts of the others, unless Partial is set.
 type Narrow struct {
 	Window     int64  `json:"window"`
 	Committees []byte `json:"committees"`
+	Partial    bool   `json:"partial,omitempty"`
 }
 
 // NewNarrow returns the command for ascending committees.
 func NewNarrow(window int64, committees []uint32) *Narrow {
-	return &Narrow{window, lineset.AppendPacked(nil, committees)}
+	return &Narrow{Window: window, Committees: lineset.AppendPacked(nil, committees)}
 }
 
 // Kind implements Command.
@@ -164,7 +199,7 @@ func (n *Narrow) apply(c *change) ([]byte, error) {
 		return refuse("window %d is not missed, or its list has ended", n.Window)
 	}
 	h.Missed = slices.Clone(h.Missed)
-	h.Missed[at].Committees = n.Committees
+	h.Missed[at].Committees, h.Missed[at].Partial = n.Committees, h.Missed[at].Partial || n.Partial
 	return nil, c.saveChain()
 }
 

@@ -19,7 +19,8 @@ func missedKey(window int64) []byte {
 }
 
 func (m MissedWindow) equal(other MissedWindow) bool {
-	return m.Window == other.Window && m.Unranked == other.Unranked && m.Addendum == other.Addendum && bytes.Equal(m.Committees, other.Committees)
+	sameFlags := m.Unranked == other.Unranked && m.Addendum == other.Addendum && m.Partial == other.Partial
+	return m.Window == other.Window && sameFlags && bytes.Equal(m.Committees, other.Committees)
 }
 
 func (c *change) saveChain() (err error) {

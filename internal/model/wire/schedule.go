@@ -48,12 +48,9 @@ func (s Schedule) Overdue(window int64, t time.Time) bool { return window <= s.L
 // that is more. It counts from the close, or from the end of an outage that came in between.
 func (s Schedule) Horizon() int64 { return max(90, int64(5*time.Minute/s.Window)) }
 
-// LongestBacklog is how many of an outage's last windows get their faults: 8,640, or the
-// horizon if that is more. Older ones are deferred with every line blind, and take no reports.
-func (s Schedule) LongestBacklog() int64 { return max(8640, s.Horizon()) }
-
-// ReportLife is the age, in windows, beyond which the cluster never waits for a report.
-func (s Schedule) ReportLife() int64 { return s.LongestBacklog() + s.Horizon() }
+// ReportLife is the age, in windows, up to which the cluster waits for any report that may still come: a day of 10 s windows and a horizon.
+// Beyond it, it waits only for committees that were silent, or for the end of an outage. Collectors then keep their reports on disk alone.
+func (s Schedule) ReportLife() int64 { return max(8640, s.Horizon()) + s.Horizon() }
 
 // FirstAnnounceable returns the first window by whose close every collector has had time to hear of what is announced at some time.
 func (s Schedule) FirstAnnounceable(at time.Time) int64 {

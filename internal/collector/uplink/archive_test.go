@@ -1,0 +1,131 @@
+package uplink
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// sparseOutage has a few reports on each of four days. The first three days' end up in the archive, in a file each.
+func (c *cluster) sparseOutage() (windows []int64) {
+	c.kill(order...)
+	for day := range int64(4) {
+		for window := range int64(3) {
+			windows = append(windows, 10_000*day+window+1)
+			c.send(windows[len(windows)-1])
+			time.Sleep(spoolDelay)
+			synctest.Wait()
+		}
+	}
+	return windows
+}
+
+func (c *cluster) pullFromA(windows []int64) {
+	c.locked(func() { c.nodes["a"].windows = nil })
+	for _, window := range windows {
+		c.tell("a", wire.WindowFrame(wire.KindPull, window))
+	}
+}
+
+func TestReportsOfManyDaysLeaveMemoryAndOutlastARestart(t *testing.T) {
+	spool := filepath.Join(t.TempDir(), "reports")
+	var windows []int64
+	scenario(t, func(c *cluster) { c.spool = spool }, func(t *testing.T, c *cluster) {
+		if windows = c.sparseOutage(); c.uplink.Pending() != 3 {
+			t.Errorf("%d reports are in memory", c.uplink.Pending())
+		}
+	})
+	files := must.Get(filepath.Glob(spool + archiveSuffix + "/10001_*"))
+	rotted := must.Get(os.ReadFile(files[0]))
+	rotted[len(rotted)/3]++ // In its first report.
+	must.Do(os.WriteFile(files[0], rotted, 0o600))
+	must.Do(os.WriteFile(files[0]+".new", nil, 0o600))
+	scenario(t, func(c *cluster) { c.spool = spool }, func(t *testing.T, c *cluster) {
+		c.pullFromA(windows)
+		c.wantWindows("a", slices.Delete(slices.Clone(windows), 3, 4)...)
+		c.locked(func() { c.decided = 40_000 })
+		c.send(40_000)
+		time.Sleep(2 * spoolDelay)
+		c.send(40_001)
+		if time.Sleep(2 * spoolDelay); len(must.Get(os.ReadDir(spool+archiveSuffix))) > 0 {
+			t.Error("reports on final windows are still on the disk")
+		}
+	})
+}
+
+func TestAStormFillsTheArchiveAndNotMemory(t *testing.T) {
+	u, schedule := New(Config{Spool: filepath.Join(t.TempDir(), "reports")}), wire.Schedule{Window: 10 * time.Second}
+	report := wire.Report{Epoch: 1}
+	for position := range uint32(100_000) {
+		report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong+fdr.P(position*position%9973))
+	}
+	findings := wire.AppendFindings(nil, &report.Report)
+	last := int64(100 + 2*agedBytes/len(findings))
+	for window := int64(1); window <= last; window++ {
+		header := (&wire.Report{Epoch: 1, Window: window}).Encode()
+		_, _, empty, _ := wire.SplitReport(header)
+		u.pending = append(u.pending, &pending{window: window, epoch: 1, frame: wire.Frame(wire.KindReport, append(header[:len(header)-len(empty)], findings...))})
+		u.trim(schedule, window)
+		must.Do(u.mirrorArchive())
+	}
+	if held := (len(u.pending) - 90) * len(findings); held > agedBytes/2 {
+		t.Errorf("%d bytes are in memory", held)
+	}
+	for window := int64(1); window <= last; window++ {
+		if u.thaw(window); u.find(window) == nil || len(u.pending) > 91+mostThawed+agedBytes/2/len(findings) {
+			t.Fatalf("window %d is lost, or %d reports are in memory", window, len(u.pending))
+		}
+	}
+}
+
+func TestArchivedReportsMoveWithAWrongGuessOfTheTime(t *testing.T) {
+	spool := filepath.Join(t.TempDir(), "reports")
+	u := New(Config{Spool: spool})
+	for _, window := range []int64{5, 10_000} {
+		u.pending = append(u.pending, &pending{window: window, guessed: true, frame: wire.Frame(wire.KindReport, (&wire.Report{Epoch: 1, Window: window}).Encode())})
+	}
+	u.trim(wire.Schedule{Window: 10 * time.Second}, 10_000)
+	must.Do(u.mirrorArchive())
+	u.saved = &savedAssignment{}
+	u.redate(2)
+	must.Do(u.mirrorArchive())
+	restarted := New(Config{Spool: spool})
+	restarted.saved = &savedAssignment{}
+	restarted.redate(100)
+	restarted.thaw(5)
+	restarted.thaw(7)
+	if _, window, _, _ := wire.SplitReport(restarted.pending[0].frame[wire.HeaderSize:]); len(restarted.pending) != 1 || window != 7 {
+		t.Errorf("it has %d reports, the first on window %d", len(restarted.pending), window)
+	}
+}
+
+// No fix exists. A disk has only so many states, and a long enough outage has more ways to go. So some two outages, which differ in
+// a fault, leave the same disk, and then send the same answers. Here they are a fault in the first window, and none.
+// The answer is that there is no report, so that window's late alerts are incomplete, and its lines stay undecided.
+func TestLimitAnOutageThatFillsTheCollectorsDisksLosesItsFirstFaults(t *testing.T) {
+	for _, first := range []fdr.Report{{}, {Lines: []uint32{3}, P: []fdr.P{fdr.Strong}}} {
+		spool := filepath.Join(t.TempDir(), "reports")
+		var windows []int64
+		scenario(t, func(c *cluster) { c.spool = spool }, func(_ *testing.T, c *cluster) {
+			c.kill(order...)
+			c.uplink.Send(wire.Report{Epoch: 1, Window: 1, Report: first})
+			c.diskFree.Store(1)
+			for _, window := range []int64{10_000, 10_001} {
+				c.send(window)
+				time.Sleep(2 * spoolDelay)
+			}
+			windows = []int64{1, 10_000, 10_001}
+		})
+		scenario(t, func(c *cluster) { c.spool = spool }, func(_ *testing.T, c *cluster) {
+			c.pullFromA(windows)
+			c.wantWindows("a", windows[1:]...)
+		})
+	}
+}

@@ -1,0 +1,10 @@
+package durable
+
+import "golang.org/x/sys/unix"
+
+// Room returns the free and total bytes of a folder's disk.
+func Room(dir string) (free, total uint64, _ error) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	return disk.Bavail * uint64(disk.Bsize), disk.Blocks * uint64(disk.Bsize), err
+}
