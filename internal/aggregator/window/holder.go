@@ -95,8 +95,8 @@ func (m moment) interrupted() bool { return m.resumed.After(m.closed) }
 // chores is what a holder's step leaves to be done.
 type chores struct {
 	ask, arrived, copies, held, merge, fetch []reports.Pick
-	answers                          time.Time
-	over, changed                    bool // changed is about toldDeserted
+	answers                                  time.Time
+	over, changed                            bool // changed is about toldDeserted
 }
 
 func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
