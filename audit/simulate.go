@@ -39,13 +39,15 @@ type simulateCommand struct {
 	With  []string      `enum:"none,${features}" placeholder:"NAME" help:"What the clusters have: none, or any of ${features}. By default each seed draws its own."`
 }
 
-// features returns those that were named, or else each in two seeds of three.
+// features returns those that were named, or else each in two seeds of three, but for those that must be named.
 func (c simulateCommand) features(seed uint64) []string {
 	if c.With != nil {
 		return c.With
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
-	return slices.DeleteFunc(simulate.Features(), func(feature string) bool { return feature == simulate.WithMergers || random.IntN(3) == 0 })
+	return slices.DeleteFunc(simulate.Features(), func(feature string) bool {
+		return feature == simulate.WithMergers || feature == simulate.WithHouseholds || random.IntN(3) == 0
+	})
 }
 
 func (c simulateCommand) Run(ctx context.Context) error {
@@ -92,6 +94,9 @@ var simulatedTraps = map[string]struct {
 	rule check.Rule
 }{
 	"no-undecided":      {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.BlindNamed},
+	"minority-off":      {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithHouseholds}}, check.NotInvented},
+	"off-is-healthy":    {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithHouseholds}}, check.BlindNamed},
+	"off-is-blind":      {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithHouseholds}}, check.NotBlinded},
 	"no-late-alerts":    {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.NotHidden},
 	"waits-for-all":     {simulateCommand{Hours: 0.5, Acts: []string{"inventory"}}, check.NotHeld},
 	"waits-for-backlog": {simulateCommand{Hours: 0.5, Acts: []string{"majority"}}, check.NotHeld},

@@ -148,6 +148,7 @@ func Check(r *record.Record, slack time.Duration) Result {
 		}
 		c.checkChain(w)
 		c.checkSet(w)
+		c.checkAnnex(w)
 		c.checkLate(w)
 		c.checkTiming(w)
 		c.checkBacklog(w)

@@ -42,13 +42,16 @@ func (p *panel) relist(r record.Report, listed []string) record.Report {
 		return r
 	}
 	sent := r
-	r.Lines, r.P, r.NoData, r.Faulty = nil, nil, nil, nil
+	r.Lines, r.P, r.NoData, r.Off, r.Faulty = nil, nil, nil, nil, nil
 	for i, line := range p.lines {
 		at := slices.Index(listed, line)
 		if at < 0 || slices.Contains(sent.NoData, uint32(at)) {
 			r.NoData = append(r.NoData, uint32(i))
 		} else if j := slices.Index(sent.Lines, uint32(at)); j >= 0 {
 			r.Lines, r.P = append(r.Lines, uint32(i)), append(r.P, sent.P[j])
+		}
+		if at >= 0 && slices.Contains(sent.Off, uint32(at)) {
+			r.Off = append(r.Off, uint32(i))
 		}
 		if at >= 0 && slices.Contains(sent.Faulty, uint32(at)) {
 			r.Faulty = append(r.Faulty, uint32(i))

@@ -44,7 +44,9 @@ type testimony struct {
 	timely int
 	// heldUp counts those of the prompt that a lost packet is known to have held up.
 	heldUp int
-	faulty bool
+	// off counts those that called it off before the set was decided, and promptOff those that did so promptly, and said nothing else.
+	off, promptOff int
+	faulty         bool
 }
 
 // hear gathers what a panel sent about each of its lines. outdated has the reports of collectors that sent only one under an earlier move.
@@ -97,12 +99,15 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 	for i := range lines {
 		t, early, later := &lines[i], math.Inf(1), math.Inf(1) // no verdict
 		swift, timely, abstained := false, false, !counts
+		calledOff, swiftOff, onlyOff := false, false, true
 		weakest := 0.0 // After an edit an honest collector may report twice, and either report may count.
 		for r, report := range reports {
 			value := said[r][i]
+			_, off := slices.BinarySearch(report.Off, uint32(i))
+			onlyOff = onlyOff && off
 			abstained = abstained || value > 1
 			if report.Sent <= w.decided().Add(c.slack) {
-				early = min(early, value)
+				early, calledOff = min(early, value), calledOff || off
 			}
 			if report.Sent <= max(w.final, w.cutShort).Add(c.slack) {
 				later = min(later, value)
@@ -110,7 +115,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			weakest = max(weakest, value)
 			// A liar's flood in JSON is costly to read. It may be read last, so it need not be in time for the set.
 			if flood := member.Lies && member.JSON && 2*len(report.Lines) > len(lines); counts && report.Sent <= closed.Add(prompt) && !flood {
-				swift = swift || value <= 1
+				swift, swiftOff = swift || value <= 1, swiftOff || off
 			}
 			timely = timely || counts && report.Sent <= inTime
 		}
@@ -125,9 +130,10 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 			}
 		}
 		t.couldBeClear += one(counts && len(reports) == 0)
+		t.off, t.promptOff = t.off+one(calledOff), t.promptOff+one(swiftOff && onlyOff)
 		t.prompt += one(swift)
 		t.timely += one(timely)
-		t.heldUp += one(swift && heldUp)
+		t.heldUp += one((swift || swiftOff) && heldUp)
 		t.abstained += one(abstained)
 		t.unrefuted += one(early > 1 || !member.Lies && early <= clearP)
 		t.refuting += one(swift && early > nearlyClearP)
@@ -166,9 +172,9 @@ type hearing struct {
 	*checker
 	window *window
 	// perLine is the size of the committees in its epoch, need a majority of one, and lines the size of its inventory.
-	perLine, need, lines int
-	alerts, late         map[string]uint64
-	blind, undecided     map[string]bool
+	perLine, need, lines  int
+	alerts, late          map[string]uint64
+	blind, undecided, off map[string]bool
 	// owed and owedLate have the least e-value that each line can have had in the set and in the late list, and clear the clear faults.
 	owed, owedLate map[string]float64
 	clear          map[string]bool
@@ -277,7 +283,7 @@ func (h *hearing) count(alerts int) {
 func (c *checker) newHearing(w *window, e *epoch) *hearing {
 	h := &hearing{
 		checker: c, window: w, perLine: e.perLine, need: e.perLine/2 + 1, alerts: map[string]uint64{}, late: map[string]uint64{},
-		blind: setOf(w.blind.Lines), failed: map[Rule]bool{}, excused: map[Excuse]bool{}, returning: map[*panel]int{},
+		blind: setOf(w.blind.Lines), off: setOf(w.offLines()), failed: map[Rule]bool{}, excused: map[Excuse]bool{}, returning: map[*panel]int{},
 		owed: map[string]float64{}, owedLate: map[string]float64{}, clear: map[string]bool{},
 	}
 	for _, alert := range w.Alerts {
@@ -338,6 +344,11 @@ func (h *hearing) judge(line string, t testimony) {
 		} else if late {
 			h.judgeListed(line)
 		}
+	}
+	// A restore can take the list before anybody has read it.
+	if unread := h.window.Off > 0 && h.window.off == nil; unread && t.off >= need && !h.blind[line] || h.off[line] {
+		h.judgeOff(line, t)
+		return
 	}
 	if t.couldBeClear >= need && !alerts && !h.undecided[line] && h.undecided != nil && !h.window.blind.All {
 		h.fail(BlindNamed, "absent reports could have made %s a clear fault, and it is not named undecided", line)

@@ -99,7 +99,7 @@ func (h *hearing) excuses(e Excuse) bool {
 func (h *hearing) judgeBlind(line string, t testimony) {
 	// needless says that the line would not be blind if all prompt reports had come but so many.
 	needless := func(slow int) bool {
-		return t.refuting-slow >= h.need || t.prompt-slow >= h.need && !h.undecided[line] && t.abstained == 0
+		return max(t.refuting, t.promptOff)-slow >= h.need || t.prompt-slow >= h.need && !h.undecided[line] && t.abstained == 0
 	}
 	switch {
 	case !needless(0):
@@ -107,7 +107,7 @@ func (h *hearing) judgeBlind(line string, t testimony) {
 	case !h.Lossless && !needless(max(1, t.heldUp)): // Owners stop on the arrivals alone.
 		h.excuses(SlowReport)
 	case !h.excuses(h.blindExcuse(line, needless)):
-		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly, and %d of them spoke against a clear fault (%d ms)", line, t.prompt, t.refuting, h.window.LatencyMS)
+		h.fail(NotBlinded, "%s is blind, though %d verdicts were sent promptly, and %d of them spoke against a clear fault; %d called it off (%d ms)", line, t.prompt, t.refuting, t.promptOff, h.window.LatencyMS)
 	}
 }
 

@@ -63,7 +63,8 @@ func (c *checker) checkHistory(read record.Read) {
 			if w == nil || w.blind == nil || c.lost(number, recordStage) {
 				continue
 			}
-			if spell.State == "alert" && !c.alerted(w, read) || spell.State == "blind" && !slices.Contains(w.blind.Lines, read.Line) {
+			notOff := spell.State == "off" && w.off != nil && !slices.Contains(w.off.Lines, read.Line)
+			if notOff || spell.State == "alert" && !c.alerted(w, read) || spell.State == "blind" && !slices.Contains(w.blind.Lines, read.Line) {
 				c.fail(Explained, number, "at %v the history of %s said %q, and the window does not", read.Ended, read.Line, spell.State)
 				return
 			}

@@ -53,12 +53,12 @@ func (c *checker) repaired(incident uint64, pager record.Pager) bool {
 	})
 }
 
-// seenWell reports whether the record has all of some windows, and none of some lines alerts or is blind in them.
+// seenWell reports whether the record has all of some windows, and none of some lines alerts, is blind or is off in them.
 func (c *checker) seenWell(lines []string, from, through int64) bool {
 	for number := from; number <= through; number++ {
 		w := c.windows[number]
 		if w == nil || w.blind == nil || w.blind.All || slices.ContainsFunc(lines, func(line string) bool {
-			return w.alerts(line) || w.alertsLate(line) || slices.Contains(w.blind.Lines, line)
+			return w.alerts(line) || w.alertsLate(line) || slices.Contains(w.blind.Lines, line) || slices.Contains(w.offLines(), line)
 		}) {
 			return false
 		}

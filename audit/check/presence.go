@@ -53,7 +53,7 @@ func (c *checker) checkInForce(w *window, e *epoch, reports []record.Report) {
 	if len(c.edits) == 0 || e == nil || w.blind == nil {
 		return
 	}
-	named := slices.Clone(w.blind.Lines)
+	named := slices.Concat(w.blind.Lines, w.offLines())
 	for _, a := range slices.Concat(w.Alerts, cmp.Or(w.amended, w.late, new(document)).Alerts) {
 		named = append(named, a.Line)
 	}

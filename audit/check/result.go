@@ -30,6 +30,8 @@ type Result struct {
 	Edits, UnansweredEdits, Exports, Addresses int
 	// ClearFaults and BlindLines count, once for each line and window, those that had to be shown.
 	Alerts, ClearFaults, BlindLines int
+	// OffLines counts those that were listed as off.
+	OffLines int
 	// WeakFaults counts likewise those that had to alert and were not clear. MissedWeakFaults of them were owed as late alerts.
 	WeakFaults, MissedWeakFaults int
 	// Undecided and LateAlerts count lines likewise. Late alerts are among the Alerts too.
@@ -90,6 +92,7 @@ func (r *Result) Add(name string, other Result) {
 	r.WeakFaults += other.WeakFaults
 	r.MissedWeakFaults += other.MissedWeakFaults
 	r.BlindLines += other.BlindLines
+	r.OffLines += other.OffLines
 	r.Undecided += other.Undecided
 	r.LateAlerts += other.LateAlerts
 	r.SumFDP += other.SumFDP
@@ -135,7 +138,7 @@ func (r Result) Print(w io.Writer, most int) {
 	if r.Edits > 0 {
 		fmt.Fprintf(w, "edits     %d confirmed, %d with no answer; %d exports, %d addresses due at collectors\n", r.Edits, r.UnansweredEdits, r.Exports, r.Addresses)
 	}
-	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.Undecided, 100*r.MeanFDP())
+	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d off, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.OffLines, r.Undecided, 100*r.MeanFDP())
 	fmt.Fprintf(w, "          %d weak faults that had to alert, %d of them as late alerts\n", r.WeakFaults, r.MissedWeakFaults)
 	if len(r.Excused) > 0 {
 		fmt.Fprintf(w, "excused  %s\n", list(r.Excused))

@@ -25,6 +25,10 @@ type document struct {
 	Previous   string
 	Digest     string
 	Alerts     []alert
+	// These are of its annex.
+	Off           int    `json:"off_lines"`
+	AnnexPrevious string `json:"annex_previous"`
+	AnnexDigest   string `json:"annex_digest"`
 }
 
 type alert struct {
@@ -44,8 +48,8 @@ type lineList struct {
 // window is a labelled record as readers first saw it, with its other parts. One that nobody read is nil.
 type window struct {
 	document
-	set, late        *document
-	blind, undecided *lineList
+	set, late             *document
+	blind, undecided, off *lineList
 	// amended is the late list along with its addendum, if that was read.
 	amended *document
 	// kept has the alerts of a late list that a restore cut short, and cutShort is when it was found gone, if nobody read it whole.
@@ -75,6 +79,7 @@ func (c *checker) collectWindows(first map[resource]record.Read) {
 		w := &window{seen: min(read.Ended, cmp.Or(c.sighting(key.window, setStage).seen, record.Never))}
 		for ask, into := range map[record.Ask]any{
 			record.AskWindow: &w.document, record.AskBlind: &w.blind, record.AskSet: &w.set, record.AskUndecided: &w.undecided, record.AskLate: &w.late,
+			record.AskOff: &w.off,
 		} {
 			if read, ok := first[resource{key.window, ask}]; ok {
 				c.parse(read, into)

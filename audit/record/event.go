@@ -130,6 +130,8 @@ type Report struct {
 	Lines     []uint32  `json:"lines,omitempty"`
 	P         []float64 `json:"p,omitempty"`
 	NoData    []uint32  `json:"no_data,omitempty"`
+	// Off has those of NoData that it calls off.
+	Off []uint32 `json:"off,omitempty"`
 	// Owners are the indexes of the aggregators to which its collector stays connected, if the recorder knew them.
 	Owners []int `json:"owners,omitempty"`
 	// First is when it was sent under an epoch that proved to be over, if this is the second time.
@@ -151,6 +153,8 @@ const (
 	AskSet       Ask = "set"
 	AskUndecided Ask = "undecided"
 	AskLate      Ask = "late"
+	// AskOff is asked only of a window that counts off lines.
+	AskOff Ask = "off"
 	// AskKept is what a restore kept of a late list that is gone.
 	AskKept Ask = "late/so-far"
 	// AskAddendum is the late alerts that came after an incomplete list had ended.

@@ -23,6 +23,9 @@ func (s Script) onCarrier(window int64, l line) condition {
 		return always
 	}
 	age, era := window%episode, uint64(window/episode)
+	if s.Households && s.draw("night", uint64((window+int64(l.number))/(episode/3)), l.hash) < 0.03 {
+		return off
+	}
 	if s.draw("port", era, l.number/placement.LinesPerPort) < 0.02 && age < episode/2 && int64(l.number%placement.LinesPerPort) <= age*age/4 {
 		return plain
 	}

@@ -35,7 +35,7 @@ func (f frames) sendTo(rank int, _ *wire.Duty, report record.Report) { f.SendTo(
 
 func encode(sent record.Report) wire.Report {
 	report := wire.Report{Epoch: sent.Epoch, Window: sent.Window}
-	report.Lines, report.NoData = sent.Lines, sent.NoData
+	report.Lines, report.NoData, report.Off = sent.Lines, sent.NoData, sent.Off
 	for _, p := range sent.P {
 		encoded, _ := fdr.ParseP(p) // The script's p-values are between 0 and 1.
 		report.P = append(report.P, encoded)
@@ -148,6 +148,9 @@ func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, te
 		}
 		if p := test(l, state); math.IsNaN(p) {
 			sent.NoData = append(sent.NoData, position)
+			if c.script.callsOff(window, l, hash(c.name)) {
+				sent.Off = append(sent.Off, position)
+			}
 		} else if p <= duty.Cut {
 			sent.Lines, sent.P = append(sent.Lines, position), append(sent.P, p)
 		}

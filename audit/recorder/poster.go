@@ -198,14 +198,22 @@ func (p *poster) sendTo(rank int, duty *wire.Duty, report record.Report) {
 
 // jsonReport writes out a report with its lines' names.
 func jsonReport(duty *wire.Duty, report record.Report) []byte {
-	p, noData := map[string]float64{}, []string{}
+	p, lists := map[string]float64{}, map[string][]string{"no_data": {}}
 	for i, position := range report.Lines {
 		p[duty.Lines[position]] = report.P[i]
 	}
 	for _, position := range report.NoData {
-		noData = append(noData, duty.Lines[position])
+		list := "no_data"
+		if slices.Contains(report.Off, position) {
+			list = "off"
+		}
+		lists[list] = append(lists[list], duty.Lines[position])
 	}
-	return asJSON(map[string]any{"epoch": report.Epoch, "window": report.Window, "p": p, "no_data": noData})
+	body := map[string]any{"epoch": report.Epoch, "window": report.Window, "p": p}
+	for name, lines := range lists {
+		body[name] = lines
+	}
+	return asJSON(body)
 }
 
 func asJSON(value map[string]any) []byte {

@@ -130,8 +130,11 @@ func (r *readers) follow(ctx context.Context, choose func() (replica int), ask r
 	defer waiting.Wait()
 	for window := r.first; pace.Sleep(ctx, r.header.Close(window).Sub(now())-pause); {
 		replica := choose()
-		switch code, _ := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window}, "?wait=2s"); code {
+		switch code, body := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window}, "?wait=2s"); code {
 		case http.StatusOK:
+			if ask == record.AskWindow && countsOff(body) {
+				r.read(ctx, record.Read{Replica: replica, Ask: record.AskOff, Window: window}, "")
+			}
 			for _, list := range with {
 				r.read(ctx, record.Read{Replica: replica, Ask: list, Window: window}, "")
 			}
@@ -235,7 +238,9 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 func (r *readers) readParts(ctx context.Context, replica int, window int64) bool {
 	for _, ask := range parts {
 		code, body := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, "")
-		if ask == record.AskLate && code == http.StatusGone {
+		if ask == record.AskWindow && countsOff(body) {
+			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskOff, Window: window, Final: true}, "")
+		} else if ask == record.AskLate && code == http.StatusGone {
 			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskKept, Window: window, Final: true}, "")
 		} else if list := (struct{ Complete bool }{}); ask == record.AskLate && code == http.StatusOK && json.Unmarshal(body, &list) == nil && !list.Complete {
 			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskAddendum, Window: window, Final: true}, "")
@@ -245,6 +250,13 @@ func (r *readers) readParts(ctx context.Context, replica int, window int64) bool
 		}
 	}
 	return true
+}
+
+func countsOff(window []byte) bool {
+	var counts struct {
+		Off int `json:"off_lines"`
+	}
+	return json.Unmarshal(window, &counts) == nil && counts.Off > 0
 }
 
 // await returns once some replica has shown all of each window up to one, or that cannot be expected any more, or ctx ends.

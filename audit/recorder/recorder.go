@@ -41,6 +41,7 @@ type Config struct {
 	Operate      bool          `help:"The recorder that reads also acknowledges, writes notes, silences and revokes tokens. It needs private/."`
 	Churn        bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
 	Adjust       bool          `help:"The recorder that reads also sets the retention and one liar's quarantine, over and over. It needs private/."`
+	Households   bool          `help:"With --carrier, also have lines lose power for minutes, and collectors call them off."`
 	Carrier      bool          `help:"Play an ordinary carrier, with lines that are always faulty or off, and faults that last. No change is then forced."`
 	Probed       bool          `help:"The parts that this recorder does not host are real collectors, which probe their lines. Note which lines Alertmanager is told of."`
 	Alertmanager string        `placeholder:"HOST:PORT" help:"Also record what this Alertmanager shows. It must speak plain HTTP."`
@@ -74,7 +75,9 @@ func (c Config) dialer(host string) Dialer {
 	return c.Dial(host)
 }
 
-func (c Config) script() Script { return Script{Seed: c.Seed, Carrier: c.Carrier, Dead: c.Dead} }
+func (c Config) script() Script {
+	return Script{Seed: c.Seed, Carrier: c.Carrier, Households: c.Households, Dead: c.Dead}
+}
 
 const (
 	startTimeout = 2 * time.Minute

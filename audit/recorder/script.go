@@ -15,6 +15,8 @@ type Script struct {
 	Seed uint64
 	// Carrier has faults stand or last. Otherwise each window has its own, and some have storms.
 	Carrier bool
+	// Households has lines lose power, and collectors say so.
+	Households bool
 	// Dead is that of the Config.
 	Dead func(window int64, line int) bool
 }
@@ -141,6 +143,11 @@ func (s Script) honest(window int64, l line, collector uint64, c condition) floa
 		return s.draw("shared", uint64(window), line)
 	}
 	return own
+}
+
+// callsOff reports whether the collectors that lack data on a line say that it is off. Most do, so that a patchy line has about a majority.
+func (s Script) callsOff(window int64, l line, collector uint64) bool {
+	return s.Households && l.number%4 != 0 && s.draw("gasp", uint64(window), mix(collector)+l.hash) < 0.9
 }
 
 // lie is what a liar does in one window.

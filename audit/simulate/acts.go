@@ -88,12 +88,16 @@ const (
 	withRegions = "regions"
 	withSites   = "sites"
 	withEdits   = "edits"
+	// WithHouseholds has lines that are off. It must be named, so that a seed without it plays as it always has.
+	WithHouseholds = "households"
 	// WithMergers costs several times as much, so it must be named.
 	WithMergers = "mergers"
 )
 
 // Features returns their names.
-func Features() []string { return []string{withRegions, withSites, withEdits, WithMergers} }
+func Features() []string {
+	return []string{withRegions, withSites, withEdits, WithHouseholds, WithMergers}
+}
 
 // needs has the acts that belong to a feature. A run has either both or neither.
 var needs = map[string]string{

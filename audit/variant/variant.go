@@ -62,6 +62,9 @@ var Mutants = map[string][]Patch{
 
 	// These are hunted in simulated time.
 	"no-undecided":   {{"internal/model/state/decide.go", "lists, only := ", "undecided = nil\nlists, only := "}},
+	"minority-off":   {{"internal/model/fdr/merge.go", "int(w.off[line]) >= need", "int(w.off[line]) >= need-1"}},
+	"off-is-healthy": {{"internal/model/fdr/merge.go", "view.Off = append(view.Off, uint32(line))", ""}},
+	"off-is-blind":   {{"internal/model/fdr/merge.go", "w.off[line]++", "_ = line"}},
 	"no-late-alerts": {{"internal/model/state/late.go", "complete bool) *Late {", "complete bool) *Late {\nalerts = nil"}},
 	// The set waits for every report, or for the cutoff.
 	"waits-for-all": {{"internal/aggregator/window/tally.go", "t.steppedAt = m.now", `for _, c := range t.committees {

@@ -1,0 +1,44 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// offLines returns the lines that a window lists as off. Readers ask only if it counts some.
+func (w *window) offLines() []string { return cmp.Or(w.off, new(lineList)).Lines }
+
+// checkAnnex wants a window's off lines to be as its set and its record count them, and as its annex's digest has them.
+func (c *checker) checkAnnex(w *window) {
+	if w.set != nil && w.set.Off != w.Off {
+		c.fail(SameBytes, w.Number, "its set counts %d off lines, and its record %d", w.set.Off, w.Off)
+	}
+	if w.Off == 0 || w.off == nil && c.lost(w.Number, recordStage) {
+		return
+	}
+	if len(w.offLines()) != w.Off {
+		c.fail(Chain, w.Number, "it counts %d off lines, and lists %d", w.Off, len(w.offLines()))
+	}
+	heading := fmt.Sprintf("quorvet-annex/1 %s %s\n%d %d 0\n", c.Cluster, w.AnnexPrevious, w.Number, w.Off) // No collector here tests places.
+	if digest(heading, nil, w.offLines()) != w.AnnexDigest {
+		c.fail(Chain, w.Number, "its annex's digest is not that of its off lines")
+	}
+	before := c.predecessor(w)
+	for before != nil && before.AnnexDigest == "" {
+		before = c.predecessor(before)
+	}
+	if before != nil && before.AnnexDigest != w.AnnexPrevious {
+		c.fail(Chain, w.Number, "its annex does not follow that of window %d", before.Number)
+	}
+}
+
+// judgeOff takes a line that is listed as off.
+func (h *hearing) judgeOff(line string, t testimony) {
+	h.result.OffLines++
+	if t.off < h.need {
+		h.fail(NotInvented, "%s is off, and only %d collectors had said so", line, t.off)
+	}
+	if h.window.alerts(line) || h.window.alertsLate(line) || h.blind[line] {
+		h.fail(BlindNamed, "%s is off, and also alerts or is blind", line)
+	}
+}
