@@ -24,7 +24,7 @@ The room went to silences, onsets, the usual rate, missed windows and search.
 
 ## The race
 
-The former tracker is in `lab/incidents/former`. `lab/incidents race` draws hours with three outages each, which often lie within each other.
+The former tracker is in `lab/incidents/former` up to commit 83d2bcfd. The test of upgrades keeps the incidents that it made. `lab/incidents race` draws hours with three outages each, which often lie within each other.
 A third of them flap, and a third leave one line without data. An outage is missed if no new page holds its lines, and unheld if no paging incident ever does.
 
 I tuned on seeds 1, 7101 and 7106, read the misses of 9001, and fixed one that 9502 showed. This is seed 9703, run once afterwards, with 400 hours for each row:

@@ -39,7 +39,7 @@ I looked for one or two causes, and found that they have more.
 
 ## The race
 
-`lab/incidents --lines 20000 --collectors 120 --seed N race --only shipped --hours 200 --verbose` lists each outage's wait, so two builds can be compared outage by outage.
+`lab/incidents --lines 20000 --collectors 120 --seed N race --hours 200 --verbose` lists each outage's wait, so two builds can be compared outage by outage.
 `--weak` is new, and makes every other fault show faintly on 60% of its lines at each poll. These are sums over the three polls, with `--weak`, on seed 12:
 
 | rule for a weak incident | missed, of 1,383 | later | earlier | pages |
@@ -50,7 +50,7 @@ I looked for one or two causes, and found that they have more.
 | The same, but they count once another line is news | 12 | 2 | 4 | 2,546 |
 
 The first passed the known issue's story. But on staggered polls the new lines form incidents of their own, so few pages were saved, and some real outages waited up to 110 s longer.
-The last is kept as `lab/incidents/weak-news.patch`.
+The last is kept as `lab/incidents/weak-news.patch` in commit 13a8f060.
 
 What was kept ran once on the unused seed 4417. All 2,766 outages paged in the same window as before, or were missed as before.
 

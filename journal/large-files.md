@@ -40,6 +40,6 @@ These are three runs each, in turn, on an otherwise idle machine of 32 cores. Th
 | `detect` | 11.6, 11.8, 16.4 | 9.1, 8.0, 7.6 | 8.8, 8.1, 10.8 |
 | `backtest` | 11.8, 11.9, 16.4 | 8.5, 7.9, 7.9 | 7.7, 8.1, 7.8 |
 
-We built the second core again before reading the section above, and it lost again: a sixth off `decide` at best, nothing off the others, and a tenth more CPU. `lab/files/second-core.patch` has it. The middle column is that code with no batch read ahead.
+We built the second core again before reading the section above, and it lost again: a sixth off `decide` at best, nothing off the others, and a tenth more CPU. `lab/files/second-core.patch`, in commit e8680c6c, has it. The middle column is that code with no batch read ahead.
 
 The targets of 12 s and 5 s are missed. Over half of what is left of `decide` is `encoding/csv` and the tidying of fields. A splitter of our own for rows without quotes might halve that, but would be a second CSV parser.

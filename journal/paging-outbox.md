@@ -18,7 +18,7 @@ All come from one fact: Alertmanager passes an end on only if it remembers the "
 The ticket has `severity="warning"` and the page `severity="critical"`, so the documented route needs no change.
 
 **The race.** `TestARealAlertmanagerMissesNoPageAndLeavesNoneOpen` tells 13 stories to a real Alertmanager with the shipped route and a `group_interval` of 1 s.
-`lab/paging/former.sh` runs the same file against the release's package. Each cell counts the firing pages that the pager's webhook got. An end or a page was given up after a minute.
+`lab/paging/former.sh`, which is last in commit 83d2bcfd, runs the same file against the release's package. Each cell counts the firing pages that the pager's webhook got. An end or a page was given up after a minute.
 Three runs on Alertmanager 0.25 and one on 0.35 each left the same stories open.
 
 | story | 0.4.0 | now |

@@ -36,7 +36,7 @@ Pull survives as the leader's request, for whatever was not pushed.
 
 ## One owner against three
 
-`lab/owners/three-at-once.patch` makes a collector send on all its links. Aggregators need no change, since any holder of a majority delivers a view. That is also how the release's collectors
+`lab/owners/three-at-once.patch`, in commit bc73247d, makes a collector send on all its links. Aggregators need no change, since any holder of a majority delivers a view. That is also how the release's collectors
 and JSON reporters are served. Both ran side by side for 16 windows, with the leader frozen for 4 s in every second window, half of the time with a follower.
 
 | | between failures, p50 | the leader frozen, p50 (worst) | core-seconds a window, all five |

@@ -32,7 +32,6 @@ type carrierCommand struct {
 	Nightly float64 `default:"0.1" help:"Share that are off at night too."`
 	Mute    float64 `default:"0.1" help:"Share of lines that never answer."`
 	Lossy   float64 `default:"0.05" help:"Share that always lose 2 to 10% of their probes."`
-	Design  string  `default:"shipped" enum:"shipped,former" help:"The tracker."`
 	Verbose bool    `help:"List the pages."`
 }
 
@@ -134,7 +133,7 @@ func (c *carrierCommand) Run(f *fleet) error {
 		}
 		probers = append(probers, p)
 	}
-	tracker := designs[slices.IndexFunc(designs, func(d design) bool { return d.name == c.Design })].start()
+	tracker := designs[0].start()
 	for window := range int64(c.Windows) {
 		d.plant(window)
 		var group errgroup.Group

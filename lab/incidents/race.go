@@ -21,7 +21,6 @@ type raceCommand struct {
 	Hours   int    `default:"300" help:"Hours for each polling interval."`
 	Poll    []int  `default:"1,6,30" help:"Windows between a line's polls."`
 	Weak    bool   `help:"Make every other fault weak: a poll shows it faintly, on 60% of its lines."`
-	Only    string `help:"Run only this design: shipped or former."`
 	Trace   *int   `placeholder:"HOUR" help:"Play only this hour, and list its outages and what happens to its critical incidents."`
 	Verbose bool   `help:"List each outage's wait or miss, and the pages that never ended. Two builds' lists can be compared with diff."`
 }
@@ -229,7 +228,6 @@ func (r *runner) score(h *hour, fresh []lineset.Bitmap, t *tally, report func(st
 }
 
 func (c *raceCommand) Run(f *fleet) error {
-	designs = slices.DeleteFunc(designs, func(d design) bool { return c.Only != "" && d.name != c.Only })
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "poll\tdesign\toutages\tmissed\tunheld\tunending\tpages\tfor nothing new\tincidents\tmean wait")
 	for _, poll := range c.Poll {

@@ -4,10 +4,8 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/lab/incidents/former"
 )
 
 // tracker is one of the designs that are raced.
@@ -22,21 +20,9 @@ type design struct {
 	start func() tracker
 }
 
+// designs has the trackers to compare. Add a rival here to race it.
 var designs = []design{
 	{"shipped", func() tracker { return incident.NewTracker(incident.DefaultPolicy(), schedule) }},
-	{"former", func() tracker { return formerTracker{former.NewTracker(former.DefaultPolicy(), schedule)} }},
-}
-
-type formerTracker struct{ *former.Tracker }
-
-func (t formerTracker) Step(w incident.Window, epoch *placement.Epoch) (changes []incident.Change, err error) {
-	made, err := t.Tracker.Step(former.Window{Record: w.Record, Undecided: w.Undecided}, epoch)
-	for _, c := range made {
-		changes = append(changes, incident.Change{
-			Incident: c.Incident, Joined: []incident.Cohort{{Onset: w.Window, Lines: lineset.SetOf(c.Joined...)}}, Left: lineset.SetOf(c.Left...), Events: c.Events,
-		})
-	}
-	return changes, err
 }
 
 // pager knows which incidents are paging.
