@@ -18,11 +18,11 @@ import (
 
 // raceCommand plays hard hours to each design. It draws the alerts themselves, so it is quick enough for many hours.
 type raceCommand struct {
-	Hours   int    `default:"300" help:"Hours for each polling interval."`
-	Poll    []int  `default:"1,6,30" help:"Windows between a line's polls."`
-	Weak    bool   `help:"Make every other fault weak: a poll shows it faintly, on 60% of its lines."`
-	Trace   *int   `placeholder:"HOUR" help:"Play only this hour, and list its outages and what happens to its critical incidents."`
-	Verbose bool   `help:"List each outage's wait or miss, and the pages that never ended. Two builds' lists can be compared with diff."`
+	Hours   int   `default:"300" help:"Hours for each polling interval."`
+	Poll    []int `default:"1,6,30" help:"Windows between a line's polls."`
+	Weak    bool  `help:"Make every other fault weak: a poll shows it faintly, on 60% of its lines."`
+	Trace   *int  `placeholder:"HOUR" help:"Play only this hour, and list its outages and what happens to its critical incidents."`
+	Verbose bool  `help:"List each outage's wait or miss, and the pages that never ended. Two builds' lists can be compared with diff."`
 }
 
 // outage is one true cause. It may come back once, and may be repaired but for a few lines.
