@@ -5,24 +5,39 @@ For how Quorvet works now, read [the manual](../README.md#documentation).
 
 Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cause, its fix and its test. They are not listed here.
 
+## Design decisions
+
 | subject | entries |
 | --- | --- |
-| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [the worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders and stray reports](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [their return in a storm](storm-return.md), [the waits](window-waits.md), [elections that looked like outages](elections-and-outages.md) |
-| The alert rule | [safety](rule-safety.md), [power](rule-power.md) |
-| Committees | [their size](placement-committees.md), [widening](placement-widening.md), [changes](placement-changes.md), [regions and whole nodes](placement-regions.md), [sites](sites.md), [edits](inventory-edits.md), [a large one beside leases](overtaken-edits.md), [addresses and labels](facts.md), [active faults](active-faults.md), [anchors](anchors.md), [a test of them](anchors-from-outside.md), [five wrong answers](moves-known-issues.md) |
-| The collector | [the fleet's list and config](fleet.md), [probing](probing.md), [one budget of probes](probing-budget.md), [its test from outside](probing-tested.md), [volleys](probing-volleys.md), [their test](probing-volleys-tested.md), [swells, lulls and first bursts](swells-and-lulls.md), [spikes after a repair](spikes-after-a-repair.md), [limited modems](probing-limited.md), [feeds](feeds.md), [OTLP](otlp.md), [Kafka](kafka.md), and [its test](kafka-test.md), [profiles and identity](profiles-and-identity.md), [late samples](collector-late-samples.md), [the close](collector-close.md), [memory](collector-memory.md), [its whole cost](collector-cost.md), [calm series](calm-series.md), [a test of those savings](collector-cost-tested.md), [the reserves' share of it](reserve-memory.md), [large files](large-files.md), [crashes](collector-crashes.md) |
-| The collector's test | [a stated null](detection-stated-null.md), [counts and counters](detection-counts-and-counters.md), [spells and tails](detection-spells-and-tails.md), [spans](detection-spans.md), [beats, places and renames](beats-places-and-renames.md), [their test](metrics-tested.md), [caches and renumbering](caches-and-renumbering.md) |
-| Incidents | [places](incidents-places.md), [slow deaths and moved lines](incidents-slow-deaths.md), [the network at a glance, and labels](glance-and-labels.md), [a test of those two](pages-tested.md), [nights, warm-ups and edits](pages-too-many.md), [opening](incidents-opening.md), [late alerts](incidents-late-alerts.md), [paging](paging-outbox.md), [their test from outside](on-call-test.md), [reasons](reasons.md), [graphs](graphs.md), [reports](reports.md), [every interface, timed](interface-timings.md), [a test of habits and reports](habits-and-reports-tested.md) |
-| Suspects | [framing](suspects-framing.md), [polling](suspects-polling.md), [hindsight](suspects-hindsight.md), [vantage](suspects-vantage.md) |
-| The log | [recovery](log-recovery.md), [storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [latency](log-latency.md), [slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [clocks](shared-clock-errors.md) |
-| Connections | [a collector's links](collector-links.md), [an aggregator's](links.md), [reconnection](reconnection.md), [pacing by load](pacing-by-load.md), [handshakes](handshakes.md), [the CPU budget](cpu-budget.md), [a place in it](budget-places.md), [ending certificates](ending-certificates.md), [joining](joining.md), [its test and the fleet's](joining-tested.md), [changes of config](config-changes.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md), [roles and the record](roles-and-record.md), [sign-on](sign-on.md) and [its test](sign-on-tested.md) |
-| Cost and size | [a calm window](idle-cost.md), [its wake-ups](wake-ups.md), [memory](aggregator-memory.md), [starts and more lines](starts.md), [mergers](mergers.md), [the large size on separate machines](large-size-on-machines.md) |
-| Testing | [CI](ci.md), [the race detector](race-detector.md), [the simulator](simulator.md), [simulated clusters](simulated-clusters.md), [their last breaks](simulator-breaks.md), [the audit](audit.md), [its scenarios](audit-scenarios.md), [its runs](audit-runs.md), [its excuses](audit-excuses.md), [a second reading of its rules](audit-second-reading.md), [its regions, sites and edits](audit-regions-sites-edits.md), [on separate machines](audit-machines.md), [starvation](audit-starvation.md), [drills on a busy machine](drills-under-contention.md), [drills and late reports](late-drills.md), [missed windows](missed-windows-tested.md), [regions and storage](placement-and-storage-tested.md), [metrics](metrics-tested.md), [edits](edits-tested.md), [the fixes of known issues](fixes-tested.md), [mergers](mergers-tested.md), [the last audit](last-audit.md) |
-| The project | [the first baseline](baseline.md), [the published figures](figures.md), [past runs](past-runs.md), [folders and names](layout.md), [the manual](manual.md), [its caveats](caveats.md), [the promises that were weakened](weakened-promises.md) |
-| Fixes after 0.5.0 | [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [cost of the fixes after 0.5](cost-of-the-fixes-after-0.5.md), [edits end no fault](edits-end-no-fault.md), [limits sorted](limits-sorted.md), [room for answers](room-for-answers.md), [slow faults](slow-faults.md), [states and dropped samples](states-and-dropped-samples.md), [what a restore keeps](what-a-restore-keeps.md), [when a late list ends](when-a-late-list-ends.md), [addendum](addendum.md), [detection baseline rules](detection-baseline-rules.md), [pauses and elections](pauses-and-elections.md), [blind until time tells](blind-until-time-tells.md), [large edits](large-edits.md), [probing escorts](probing-escorts.md), [start without a cluster](start-without-a-cluster.md), [witnessed starts](witnessed-starts.md), [the last attempts at detection](last-attempts-at-detection.md), [the last runs at full size](size-last-runs.md) |
-| Their tests from outside | [core](core-fixes-tested.md), [detect](detect-fixes-tested.md), [feeds](feeds-fixes-tested.md), [inventory](inventory-fixes-tested.md), [pages](pages-fixes-tested.md), [probing](probing-fixes-tested.md), [recovery and access](recovery-and-access-fixes-tested.md), [access fixes tested](access-fixes-tested.md), [addendum fixes tested](addendum-fixes-tested.md), [feeds second test](feeds-second-test.md), [leads](leads.md), [mergers second test](mergers-second-test.md), [old tests replayed](old-tests-replayed.md), [pages second test](pages-second-test.md), [record second test](record-second-test.md), [detector cycle fixes tested](detector-cycle-fixes-tested.md), [elections fixes tested](elections-fixes-tested.md), [pages second fixes tested](pages-second-fixes-tested.md), [baseline fixes tested](baseline-fixes-tested.md), [changed third test](changed-third-test.md), [credentials fixes tested](credentials-fixes-tested.md), [outage fixes tested](outage-fixes-tested.md), [readers fixes tested](readers-fixes-tested.md), [readers third test](readers-third-test.md), [record third test](record-third-test.md), [restarts fixes tested](restarts-fixes-tested.md), [size third test](size-third-test.md), [stall fixes tested](stall-fixes-tested.md), [states fixes tested](states-fixes-tested.md), [size fixes tested](size-fixes-tested.md), [last fixes tested](last-fixes-tested.md), [changed fourth test](changed-fourth-test.md), [manual fourth test](manual-fourth-test.md), [record fourth test](record-fourth-test.md), [upgrade fourth test](upgrade-fourth-test.md), [backlog fixes tested](backlog-fixes-tested.md), [clocks fixes tested](clocks-fixes-tested.md), [heavy fixes tested](heavy-fixes-tested.md), [paging fixes tested](paging-fixes-tested.md), [rules fixes tested](rules-fixes-tested.md), [syncs fixes tested](syncs-fixes-tested.md), [verdicts fixes tested](verdicts-fixes-tested.md), [the last record check](last-record-check.md) |
-| Fixes after 0.6.0 | [a leader is judged by its sets](a-leader-is-judged-by-its-sets.md), [a line that returns](a-line-that-returns.md), [alerts end with repairs](alerts-end-with-repairs.md), [ci queue](ci-queue.md), [complete addresses](complete-addresses.md), [confirmed means synced](confirmed-means-synced.md), [disks that fill together](disks-that-fill-together.md), [due series](due-series.md), [ends that alertmanager drops](ends-that-alertmanager-drops.md), [errors before and after an alert](errors-before-and-after-an-alert.md), [exporters profiles](exporters-profiles.md), [faults that a score called lost](faults-that-a-score-called-lost.md), [folded epochs](folded-epochs.md), [guessed time](guessed-time.md), [kafka no search](kafka-no-search.md), [lists end at the cutoff](lists-end-at-the-cutoff.md), [one answer in every form](one-answer-in-every-form.md), [one place decides a page](one-place-decides-a-page.md), [onsets around lost disks](onsets-around-lost-disks.md), [reports at hand](reports-at-hand.md), [scoreboard](scoreboard.md), [sign on shared grants](sign-on-shared-grants.md), [slow pollers](slow-pollers.md), [three known issues and the guarantees](three-known-issues-and-the-guarantees.md), [totals of an unknown kind](totals-of-an-unknown-kind.md), [traffic is use](traffic-is-use.md), [two values at one time](two-values-at-one-time.md), [where an incident happened](where-an-incident-happened.md) |
-| Their tests, after 0.6.0 | [counters tested](counters-tested.md), [gauges tested](gauges-tested.md), [intake tested](intake-tested.md), [late lists tested](late-lists-tested.md), [leaders and disks tested](leaders-and-disks-tested.md), [meanings tested](meanings-tested.md), [probes tested](probes-tested.md), [runs after the fixes tested](runs-after-the-fixes-tested.md) |
+| From the close to the set | [the path](the-path.md), [storms](storms.md), [when to stop](when-to-stop.md), [turnout](turnout.md), [worst attack](worst-attack.md), [late lists](late-lists.md), [failing leaders](failing-leaders.md), [delivering sets](delivering-sets.md), [missed windows](missed-windows.md), [storm return](storm-return.md), [window waits](window-waits.md), [elections and outages](elections-and-outages.md), [when a late list ends](when-a-late-list-ends.md), [addendum](addendum.md), [lists end at the cutoff](lists-end-at-the-cutoff.md), [reports at hand](reports-at-hand.md), [a leader is judged by its sets](a-leader-is-judged-by-its-sets.md), [one wire format](one-wire-format.md), [one answer in every form](one-answer-in-every-form.md), [pauses and elections](pauses-and-elections.md) |
+| The alert rule | [rule safety](rule-safety.md), [rule power](rule-power.md) |
+| Committees and the inventory | [placement committees](placement-committees.md), [placement widening](placement-widening.md), [placement changes](placement-changes.md), [placement regions](placement-regions.md), [sites](sites.md), [inventory edits](inventory-edits.md), [overtaken edits](overtaken-edits.md), [facts](facts.md), [active faults](active-faults.md), [anchors](anchors.md), [moves known issues](moves-known-issues.md), [edits end no fault](edits-end-no-fault.md), [large edits](large-edits.md), [a line that returns](a-line-that-returns.md), [folded epochs](folded-epochs.md), [complete addresses](complete-addresses.md), [onsets around lost disks](onsets-around-lost-disks.md) |
+| Probing | [probing](probing.md), [probing budget](probing-budget.md), [probing volleys](probing-volleys.md), [swells and lulls](swells-and-lulls.md), [spikes after a repair](spikes-after-a-repair.md), [probing limited](probing-limited.md), [probing escorts](probing-escorts.md), [alerts end with repairs](alerts-end-with-repairs.md) |
+| A collector's feeds, files and cost | [fleet](fleet.md), [feeds](feeds.md), [otlp](otlp.md), [kafka](kafka.md), [kafka no search](kafka-no-search.md), [profiles and identity](profiles-and-identity.md), [exporters profiles](exporters-profiles.md), [collector late samples](collector-late-samples.md), [collector close](collector-close.md), [collector memory](collector-memory.md), [collector cost](collector-cost.md), [calm series](calm-series.md), [reserve memory](reserve-memory.md), [large files](large-files.md), [collector crashes](collector-crashes.md), [states and dropped samples](states-and-dropped-samples.md), [start without a cluster](start-without-a-cluster.md), [confirmed means synced](confirmed-means-synced.md), [guessed time](guessed-time.md), [slow pollers](slow-pollers.md), [two values at one time](two-values-at-one-time.md), [due series](due-series.md) |
+| A collector's test | [detection stated null](detection-stated-null.md), [detection counts and counters](detection-counts-and-counters.md), [detection spells and tails](detection-spells-and-tails.md), [detection spans](detection-spans.md), [beats places and renames](beats-places-and-renames.md), [caches and renumbering](caches-and-renumbering.md), [slow faults](slow-faults.md), [detection baseline rules](detection-baseline-rules.md), [blind until time tells](blind-until-time-tells.md), [last attempts at detection](last-attempts-at-detection.md), [errors before and after an alert](errors-before-and-after-an-alert.md), [totals of an unknown kind](totals-of-an-unknown-kind.md), [traffic is use](traffic-is-use.md), [scoreboard](scoreboard.md) |
+| Incidents and pages | [incidents places](incidents-places.md), [incidents slow deaths](incidents-slow-deaths.md), [glance and labels](glance-and-labels.md), [pages too many](pages-too-many.md), [incidents opening](incidents-opening.md), [incidents late alerts](incidents-late-alerts.md), [paging outbox](paging-outbox.md), [reasons](reasons.md), [graphs](graphs.md), [reports](reports.md), [interface timings](interface-timings.md), [acknowledgements cover one outage](acknowledgements-cover-one-outage.md), [ends that alertmanager drops](ends-that-alertmanager-drops.md), [one place decides a page](one-place-decides-a-page.md), [where an incident happened](where-an-incident-happened.md) |
+| Suspects | [suspects framing](suspects-framing.md), [suspects polling](suspects-polling.md), [suspects hindsight](suspects-hindsight.md), [suspects vantage](suspects-vantage.md) |
+| The log, disks and recovery | [log recovery](log-recovery.md), [log storage](log-storage.md), [corrupt blocks](corrupt-blocks.md), [log latency](log-latency.md), [log slow disks](log-slow-disks.md), [false elections](false-elections.md), [late attempts](late-attempts.md), [shared clock errors](shared-clock-errors.md), [what a restore keeps](what-a-restore-keeps.md), [witnessed starts](witnessed-starts.md), [disks that fill together](disks-that-fill-together.md) |
+| Connections and access | [collector links](collector-links.md), [links](links.md), [reconnection](reconnection.md), [pacing by load](pacing-by-load.md), [handshakes](handshakes.md), [cpu budget](cpu-budget.md), [budget places](budget-places.md), [ending certificates](ending-certificates.md), [joining](joining.md), [config changes](config-changes.md), [trusting peers](trusting-peers.md), [tokens in a partition](tokens-in-a-partition.md), [roles and record](roles-and-record.md), [sign on](sign-on.md), [sign on shared grants](sign-on-shared-grants.md) |
+| An aggregator's cost and size | [idle cost](idle-cost.md), [wake ups](wake-ups.md), [aggregator memory](aggregator-memory.md), [starts](starts.md), [mergers](mergers.md), [large size on machines](large-size-on-machines.md), [cost of the fixes after 0.5](cost-of-the-fixes-after-0.5.md), [room for answers](room-for-answers.md), [size last runs](size-last-runs.md) |
+| Testing | [ci](ci.md), [ci queue](ci-queue.md), [race detector](race-detector.md), [simulator](simulator.md), [simulated clusters](simulated-clusters.md), [simulator breaks](simulator-breaks.md), [audit](audit.md), [audit scenarios](audit-scenarios.md), [audit excuses](audit-excuses.md), [audit regions sites edits](audit-regions-sites-edits.md), [audit starvation](audit-starvation.md), [drills under contention](drills-under-contention.md), [late drills](late-drills.md), [faults that a score called lost](faults-that-a-score-called-lost.md) |
+| The project | [baseline](baseline.md), [figures](figures.md), [past runs](past-runs.md), [layout](layout.md), [manual](manual.md), [caveats](caveats.md), [weakened promises](weakened-promises.md), [limits sorted](limits-sorted.md), [three known issues and the guarantees](three-known-issues-and-the-guarantees.md) |
+
+## Testers' reports
+
+| subject | entries |
+| --- | --- |
+| From the close to the set | [missed windows tested](missed-windows-tested.md), [core fixes tested](core-fixes-tested.md), [addendum fixes tested](addendum-fixes-tested.md), [outage fixes tested](outage-fixes-tested.md), [stall fixes tested](stall-fixes-tested.md), [backlog fixes tested](backlog-fixes-tested.md), [late lists tested](late-lists-tested.md), [elections fixes tested](elections-fixes-tested.md) |
+| Committees and the inventory | [anchors from outside](anchors-from-outside.md), [placement and storage tested](placement-and-storage-tested.md), [edits tested](edits-tested.md), [inventory fixes tested](inventory-fixes-tested.md) |
+| Probing | [probing tested](probing-tested.md), [probing volleys tested](probing-volleys-tested.md), [probing fixes tested](probing-fixes-tested.md), [probes tested](probes-tested.md) |
+| A collector's feeds, files and cost | [kafka test](kafka-test.md), [collector cost tested](collector-cost-tested.md), [feeds fixes tested](feeds-fixes-tested.md), [feeds second test](feeds-second-test.md), [states fixes tested](states-fixes-tested.md), [syncs fixes tested](syncs-fixes-tested.md), [intake tested](intake-tested.md), [meanings tested](meanings-tested.md) |
+| A collector's test | [metrics tested](metrics-tested.md), [detect fixes tested](detect-fixes-tested.md), [detector cycle fixes tested](detector-cycle-fixes-tested.md), [baseline fixes tested](baseline-fixes-tested.md), [verdicts fixes tested](verdicts-fixes-tested.md), [counters tested](counters-tested.md), [gauges tested](gauges-tested.md) |
+| Incidents and pages | [pages tested](pages-tested.md), [on call test](on-call-test.md), [habits and reports tested](habits-and-reports-tested.md), [pages fixes tested](pages-fixes-tested.md), [pages second test](pages-second-test.md), [pages second fixes tested](pages-second-fixes-tested.md), [paging fixes tested](paging-fixes-tested.md), [readers fixes tested](readers-fixes-tested.md), [readers third test](readers-third-test.md), [rules fixes tested](rules-fixes-tested.md) |
+| The log, disks and recovery | [recovery and access fixes tested](recovery-and-access-fixes-tested.md), [restarts fixes tested](restarts-fixes-tested.md), [clocks fixes tested](clocks-fixes-tested.md), [leaders and disks tested](leaders-and-disks-tested.md), [upgrade fourth test](upgrade-fourth-test.md) |
+| Connections and access | [joining tested](joining-tested.md), [sign on tested](sign-on-tested.md), [access fixes tested](access-fixes-tested.md), [credentials fixes tested](credentials-fixes-tested.md) |
+| An aggregator's cost and size | [mergers tested](mergers-tested.md), [mergers second test](mergers-second-test.md), [size third test](size-third-test.md), [size fixes tested](size-fixes-tested.md), [heavy fixes tested](heavy-fixes-tested.md) |
+| Testing | [audit runs](audit-runs.md), [audit second reading](audit-second-reading.md), [audit machines](audit-machines.md), [last audit](last-audit.md), [fixes tested](fixes-tested.md), [leads](leads.md), [old tests replayed](old-tests-replayed.md), [record second test](record-second-test.md), [record third test](record-third-test.md), [record fourth test](record-fourth-test.md), [changed third test](changed-third-test.md), [changed fourth test](changed-fourth-test.md), [last fixes tested](last-fixes-tested.md), [last record check](last-record-check.md), [runs after the fixes tested](runs-after-the-fixes-tested.md) |
+| The project | [manual fourth test](manual-fourth-test.md) |
 
 ## Replaced by later entries
 
