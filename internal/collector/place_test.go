@@ -9,7 +9,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -40,7 +39,7 @@ func TestAFaultInADelayIsMeasuredFromWhereItsHeirIs(t *testing.T) {
 		"a small fault, further":   {85, 140, 140, []float64{185, 140}, []string{alerts, recovers}},
 		"nearer":                   {85, 5, 5, []float64{50, 5}, []string{alerts, recovers}},
 		"hidden by the nearness":   {70, 5, 5, []float64{35, 5}, []string{alerts, recovers}},
-		"at mixed distances":       {85, 20, 190, []float64{145, 100}, []string{alerts, recovers}},
+		"at mixed distances":       {85, 20, 190, []float64{145, 100}, []string{`\?+`, recovers}},
 		"on every line":            {85, 85, 85, []float64{85, 130, 40}, []string{`\?+`, alerts, recovers}},
 		"milder than it was":       {440, 50, 100, []float64{400, 100}, []string{alerts, recovers}},
 		"worse, and half repaired": {230, 90, 90, []float64{900, 280, 90}, []string{alerts, `\??A+`, recovers}},
@@ -189,15 +188,15 @@ func TestADelayThatIsRepairedInAMoveOfItsSizeIsBlind(t *testing.T) {
 }
 
 // The fault was 45 ms, and was repaired as the line moved 105 ms further. The other lines are from 20 ms nearer to 150 ms further.
-// A fault that stayed gives the same samples, so the line should be blind.
-func TestKnownIssueADelayThatIsRepairedInAMoveAmongMixedDistancesAlerts(t *testing.T) {
+// A fault that stayed gives the same samples, so the line is blind.
+func TestADelayThatIsRepairedInAMoveAmongMixedDistancesIsBlind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stored := gauge("rtt_ms", 40.5, 0.02)
 		b := newBenchKeeping(t, "", stored)
 		b.tell(troubleOf(l3, l3))
 		b.answering(blamed(stored, 45))
-		got := story(b.feedModel(60, delays(rtt(20), rtt(145), rtt(190))), 3)
-		knownbug.Shows(t, strings.Contains(got, "A"), "the repaired line reads %s", got)
+		wantStory(t, b.feedModel(60, delays(rtt(20), rtt(145), rtt(190))), 3, `\?+`)
+		wantStory(t, b.feedModel(20, delays(rtt(20), rtt(400), rtt(190))), 3, `\?{0,3}A+`)
 	})
 }
 

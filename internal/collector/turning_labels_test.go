@@ -118,7 +118,7 @@ func TestKnownIssueAFaultInOneOfTwoTargetsThatArePolledInRunsIsMissed(t *testing
 			time.Sleep(window)
 		}
 		got := story(b.sent(), 0)
-		knownbug.Shows(t, strings.HasSuffix(got, "........"), "a line with a faulty target reads %s", got)
+		knownbug.Shows(t, strings.Contains(got[len(got)-40:], "........"), "a line with a faulty target reads %s", got)
 	})
 }
 

@@ -4,28 +4,29 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
 // missedAfterSpikes has a tenth of some young lines move for two polls in every four, from just after their warm-up.
 // Then another line moves as far, and stays. It returns in how many windows that reads healthy.
-func (g collapsingGauge) missedAfterSpikes(t *testing.T, spike float64) int {
+func (g collapsingGauge) missedAfterSpikes(t *testing.T) int {
 	b := newBench(t, 200, Config{})
 	b.metric, b.random = g.name, rand.New(rand.NewPCG(1, 2))
 	healthy := func(int, int) float64 { return g.level + g.noise*b.random.NormFloat64() }
 	b.alertsOf(WarmUp+10, polled(func(line, second int) float64 {
-		return healthy(line, second) + spike*oneIf(second/10 >= WarmUp+2 && line%10 == 1 && (second/10+line/10)/2%2 == 0)
+		return healthy(line, second) + g.move*oneIf(second/10 >= WarmUp+2 && line%10 == 1 && (second/10+line/10)/2%2 == 0)
 	}))
 	return b.healthyOf(30, polled(with(plus(healthy, g.move), healthy)))
 }
 
 // A signal's short falls teach nothing while it is young. These gauges may spike when they are healthy, so theirs are learnt as noise.
-func TestKnownIssueShortSpikesOfYoungDelaysOrUnnamedGaugesSlowALikeFault(t *testing.T) {
+// Only the first poll of a like fault may then pass for one.
+func TestShortSpikesOfYoungDelaysOrUnnamedGaugesHideNoLikeFault(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	for _, g := range []collapsingGauge{{"rtt_ms", 20, 0.3, 60}, {"reading", 20, 0.3, 8}} {
-		usual, slowed := g.missedAfterSpikes(t, 0), g.missedAfterSpikes(t, g.move)
-		knownbug.Shows(t, slowed > usual+1, "a fault in %s reads healthy in %d windows, and in %d with no spikes", g.name, slowed, usual)
+	for _, g := range []collapsingGauge{{"rtt_ms", 20, 0.3, 60}, {"reading", 20, 0.3, 8}, {"reading", 20, 0.3, -8}, {"rtt_ms", 8, 0.5, 900}, {"reading", 3000, 10, 5000}} {
+		if missed := g.missedAfterSpikes(t); missed > 1 {
+			t.Errorf("a fault in %s reads healthy in %d windows", g.name, missed)
+		}
 	}
 }

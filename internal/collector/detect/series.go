@@ -193,7 +193,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 			s.Baseline.learnStep(before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests)
+	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests) || s.excusedByNoise(m, p)
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {

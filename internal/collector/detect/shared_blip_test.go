@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -27,10 +26,10 @@ func (g collapsingGauge) missedAfterABlip(t *testing.T, from, lasts int) int {
 	return b.healthyOf(30, with(plus(healthy, g.move), healthy))
 }
 
-func TestABlipOfManySignalsInTheWarmUpHidesNoLaterCollapse(t *testing.T) {
+func TestABlipOfManyGaugesInTheWarmUpHidesNoLaterCollapse(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	for _, g := range []collapsingGauge{{"rx_power_dbm", -24, 0.05, -11}, {"snr_margin_db", 16, 0.2, -14}} {
+	for _, g := range []collapsingGauge{{"rx_power_dbm", -24, 0.05, -11}, {"snr_margin_db", 16, 0.2, -14}, {"rtt_ms", 20, 0.5, 480}, {"rtt_ms", 20, 0.5, 100}, {"reading", 20, 0.3, 30}} {
 		for _, lasts := range []int{1, 2, 6} {
 			for from := 0; from < WarmUp; from += 4 {
 				if missed := g.missedAfterABlip(t, from, lasts); missed > 0 {
@@ -39,16 +38,4 @@ func TestABlipOfManySignalsInTheWarmUpHidesNoLaterCollapse(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The rises are learnt as the spells of full queues.
-func TestKnownIssueRisesOfManyDelaysInTheWarmUpHideALaterOneForMinutes(t *testing.T) {
-	lengthy.Test(t)
-	t.Parallel()
-	delay := collapsingGauge{"rtt_ms", 20, 0.5, 480}
-	if missed := delay.missedAfterABlip(t, 8, 0); missed > 0 {
-		t.Fatalf("with no blip, the rise reads healthy in %d windows", missed)
-	}
-	missed := delay.missedAfterABlip(t, 8, 6)
-	knownbug.Shows(t, missed > 6, "a delay of 25 times its level reads healthy in %d of 30 windows", missed)
 }

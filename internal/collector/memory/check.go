@@ -297,7 +297,7 @@ func (c *check) knownFault(l *line, s detect.Series) float32 {
 	case c.told.Has(anchor.Distrusted), c.guessed:
 	case l.watched && !c.shifted && c.told.Has(anchor.Blamed):
 		return c.anchor(l).Sizes[anchor.Fault]
-	case s.Alerting():
+	case s.Alerting(), c.place != nil && c.place.single && !l.found:
 	case c.place != nil && c.outside >= spellWindows:
 		return c.place.fault(s, &c.told, s.Allowance(c.anchor(l)))
 	case c.place != nil && (c.outside >= lastingWindows || c.told.Has(anchor.Blamed)):

@@ -34,6 +34,8 @@ type line struct {
 	// contested says that it was faulty when the collector met it, or that those who had it before could not call it healthy.
 	// A level that was learnt of it with no anchor is then not offered.
 	contested bool
+	// found says that its committee still finds its fault.
+	found bool
 	// watched says that its earlier collectors are still judging its fault, and explained that this one has found it.
 	watched, explained bool
 	// seen is by series, for those in which this collector may have seen a fault.
@@ -177,7 +179,8 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 	}
 	p := l.pair(m.detector.Survey(position))
 	l.contested = l.contested || !l.reported && l.sampled && news.Told && blind
-	l.watched = !l.reported && news.Fresh && faulty && !blind
+	l.found = faulty && !blind
+	l.watched = !l.reported && news.Fresh && l.found
 	l.explained = faulty && (l.explained || l.clear && m.detector.Worsened(position, l.trusts))
 	// An honest member that was sure of the line has passed it, in a window in which this collector did not.
 	// The first news may be of a window that this collector passed itself, before it lost its disk.
@@ -192,7 +195,7 @@ func (m *Memory) advance(window int64, position int, l *line, news *News) (over 
 		if c != nil && !c.done {
 			c.series, l.restarted = s.Name, l.restarted && s.Own()
 			m.places.note(m.detector.Lines()[position], s, &c.told, vouched)
-			c.locate(l, s, m.placeFor(l, s, &c.told), faulty && !blind)
+			c.locate(l, s, m.placeFor(l, s, &c.told))
 			m.follow(window, l, c, s, news, faulty, vouched)
 		}
 	}

@@ -27,7 +27,7 @@ type place struct {
 	Least float32 `json:"least"`
 	Usual float32 `json:"usual"`
 	Most  float32 `json:"most"`
-	// single says that it is of one line: see locate.
+	// single says that it is a guess for one line, which cannot show a fault by itself: see locate.
 	single bool
 }
 
@@ -152,9 +152,9 @@ func (m *Memory) placeFor(l *line, s detect.Series, told *anchor.Anchor) *place 
 }
 
 // locate gives a check its place. That is the collector's, unless this leaves it open whether a fault that the cluster has found is still there.
-// A repair just as a line moves is rare, so the fault is then taken to have been in the first level that was measured here.
-// That says where this one line is. It holds while the line is at that level, or under it by about the size of the fault.
-func (c *check) locate(l *line, s detect.Series, common *place, stillFound bool) {
+// The first level that was measured here may then have the fault, or be that of a repaired line on a longer path. So the line
+// is blind at that level, unless others still find its fault. A fall from it by about the size of the fault is a repair.
+func (c *check) locate(l *line, s detect.Series, common *place) {
 	c.leeway = s.Allowance(&c.told) * leewayShare
 	c.place, c.near = common, common.near(s, &c.told, c.leeway)
 	offset, measured := s.Offset(&c.told)
@@ -170,19 +170,9 @@ func (c *check) locate(l *line, s detect.Series, common *place, stillFound bool)
 	}
 	met := *seen.Met
 	open := outside && common.fault(s, &c.told, s.Allowance(&c.told)) == 0
-	if !stillFound && common.resembles(size) {
-		return
-	}
 	if fallen := (met - offset) / size; open && met-c.told.Sizes[anchor.Above] >= mostOf*size && (fallen < 1-mostOf || fallen > mostOf) {
 		c.place, c.near = &place{met - size, met - size, met - size, true}, false
 	}
-}
-
-// resembles reports whether the other lines are all over their anchors by about a fault's size. They may share the fault,
-// or it may have been repaired as the collector's place added as much. Neither is the likelier, so the line is blind
-// unless other collectors still find its fault.
-func (p *place) resembles(fault float32) bool {
-	return p.Least >= mostOf*fault && p.Most <= (2-mostOf)*fault
 }
 
 // move makes an anchor the one that this collector would have learnt. A line that is not known to be faulty may also be where it was.
