@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 var errLost = errors.New("the collector is lost")
@@ -76,6 +77,16 @@ type trackedConn struct {
 	member uint32
 	// mute says that the aggregator is to hear nothing more, not even the close.
 	mute atomic.Bool
+}
+
+// SyscallConn lets the uplink read the round trip from the kernel, as a real collector's does.
+// Without it, a simulated collector's clock trails by half of that, and so does each of its reports.
+func (c *trackedConn) SyscallConn() (syscall.RawConn, error) {
+	socket, ok := c.Conn.(syscall.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
 }
 
 func (c *trackedConn) Write(b []byte) (int, error) {

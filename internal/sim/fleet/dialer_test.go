@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -30,5 +31,20 @@ func TestALostCollectorIsNotHeardUntilItIsRestored(t *testing.T) {
 		must.Get(dial(1)).Close()
 		must.Get(listener.Accept()).Close()
 		far.Close()
+	}
+}
+
+func TestASimulatedCollectorCanAskTheKernelForItsRoundTrip(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	var d dialer
+	conn := must.Get(d.dial(t.Context(), 1, listener.Addr().String()))
+	defer conn.Close()
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		t.Fatal("the connection hides its socket")
+	}
+	if _, err := socket.SyscallConn(); err != nil {
+		t.Error(err)
 	}
 }
