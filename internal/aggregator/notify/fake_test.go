@@ -1,6 +1,7 @@
 package notify_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -76,12 +77,24 @@ type manager struct {
 	posted   int             // alerts
 	ends     []string        // every end that it was sent
 
+	// copied is what the route that is never muted has open, and copyRings how often it has rung.
+	copied    map[string]bool
+	copyRings int
+	repeat    time.Duration // its repeat_interval, if not the default
+	toldAt    map[string]time.Time
+	turn      time.Duration // its group_interval, if not the manual's
+	refusing  bool          // its receivers take no end
+	failures  int
+
 	open  map[string]string // the name of each alert that is open at the receivers
 	pages []string          // every alert that they were told is firing
 }
 
 func newManager(mu *sync.Mutex) *manager {
-	return &manager{mu: mu, run: rand.Text(), alerts: map[string]alert{}, told: map[string]bool{}, saved: map[string]bool{}, open: map[string]string{}}
+	return &manager{
+		mu: mu, run: rand.Text(), alerts: map[string]alert{}, told: map[string]bool{}, saved: map[string]bool{}, open: map[string]string{},
+		copied: map[string]bool{}, toldAt: map[string]time.Time{},
+	}
 }
 
 func (m *manager) now() time.Time { return time.Now().Add(-m.behind) }
@@ -126,6 +139,10 @@ func (m *manager) serve(w io.Writer, r *http.Request) (status int) {
 			listed[at].Status.State = map[bool]string{false: "active", true: "suppressed"}[m.mutes(a)]
 		}
 		answer = listed
+	case call == "GET /metrics":
+		const name = "alertmanager_notification_requests_failed_total"
+		fmt.Fprintf(w, "# TYPE %s counter\n%s{integration=\"webhook\"} %d\n", name, name, m.failures)
+		return 0
 	case call == "GET silences":
 		answer = m.silences
 	case call == "GET status" && m.run == "":
@@ -169,12 +186,25 @@ func (m *manager) take(body io.Reader) int {
 
 // notify tells the receivers of new alerts at once, and of ends a flush later.
 func (m *manager) notify() {
+	for key, at := range m.toldAt {
+		if _, held := m.alerts[key]; !held && m.repeat > 0 && m.now().Sub(at) > 2*m.repeat {
+			delete(m.told, key)
+		}
+	}
 	for _, key := range slices.Sorted(maps.Keys(m.alerts)) {
 		a := m.alerts[key]
-		switch muted, past := m.mutes(a) || m.inMutedHours(a), m.now().Add(-flush); {
+		if m.copies && a.firing(m.now()) && a.Labels["severity"] == "critical" && !m.copied[key] {
+			m.copied[key] = true
+			m.copyRings++
+		}
+		switch muted, past := m.mutes(a) || m.inMutedHours(a), m.now().Add(-max(flush, m.turn)); {
 		case a.firing(m.now()) && !muted && !m.told[key]:
 			m.told[key], m.open[key], m.pages = true, a.name(), append(m.pages, a.name())
+			m.toldAt[key] = m.now()
+		case !a.firing(past) && m.refusing:
+			m.failures++
 		case !a.firing(past) && !a.UpdatedAt.After(past):
+			delete(m.copied, key)
 			if delete(m.alerts, key); m.told[key] && !muted {
 				delete(m.told, key)
 				delete(m.open, key)
@@ -184,13 +214,16 @@ func (m *manager) notify() {
 }
 
 func (m *manager) config() string {
+	if m.turn > 0 {
+		return fmt.Sprintf("route: {group_interval: %v}", m.turn)
+	}
 	if m.quiet[0].IsZero() {
 		return ""
 	}
 	return fmt.Sprintf(`{receivers: [{name: all, webhook_configs: [{send_resolved: true}]}],
-  route: {receiver: all, group_interval: 10s, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet], continue: %t}, {}]},
+  route: {receiver: all, group_interval: 10s, repeat_interval: %v, routes: [{matchers: ['severity="critical"'], mute_time_intervals: [quiet], continue: %t}, {}]},
   time_intervals: [{name: quiet, time_intervals: [{times: [{start_time: %q, end_time: %q}]}]}]}`,
-		m.copies, m.quiet[0].UTC().Format("15:04"), m.quiet[1].UTC().Format("15:04"))
+		cmp.Or(m.repeat, 4*time.Hour), m.copies, m.quiet[0].UTC().Format("15:04"), m.quiet[1].UTC().Format("15:04"))
 }
 
 func (m *manager) inMutedHours(a alert) bool {

@@ -133,19 +133,24 @@ func (m *manager) post(ctx context.Context, what string, value any) error {
 }
 
 func (m *manager) call(ctx context.Context, request Request, answer any) error {
+	response, err := m.fetch(ctx, request)
+	if err != nil || answer == nil {
+		return err
+	}
+	return json.Unmarshal(response.Body, answer)
+}
+
+func (m *manager) fetch(ctx context.Context, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request.URL = m.url
 	response, err := m.exchange(ctx, request)
 	switch {
 	case err != nil:
-		return err
 	case response.Status/100 != 2:
-		return refusal{response.Status, string(bytes.TrimSpace(response.Body[:min(len(response.Body), 512)]))}
+		err = refusal{response.Status, string(bytes.TrimSpace(response.Body[:min(len(response.Body), 512)]))}
 	case strings.HasPrefix(response.Type, "text/html"):
-		return errors.New("a web page has answered, and not Alertmanager's API")
-	case answer != nil:
-		return json.Unmarshal(response.Body, answer)
+		err = errors.New("a web page has answered, and not Alertmanager's API")
 	}
-	return nil
+	return response, err
 }

@@ -41,10 +41,12 @@ type planner struct {
 	now     time.Time
 	awaits  bool // this aggregator has been given an Alertmanager
 	contact
+	before []state.Notice // the notices of the incident in hand
 }
 
 // plan returns what an incident's notices should be. It leaves those that it is given alone.
 func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Notice) {
+	p.before = before
 	for _, severity := range []incident.Severity{incident.Critical, incident.Warning} {
 		var own []state.Notice
 		for _, n := range before {
@@ -69,7 +71,7 @@ func (p *planner) plan(s *standing, before []state.Notice) (notices []state.Noti
 
 func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 	l := noticeLabels(p.cluster, s.ID, n)
-	n = p.witness(l, n)
+	n = p.witness(s, n)
 	away, tried := p.turnedAway[l]
 	unwitnessed := len(n.Witnesses) == 0 && len(p.reports) == 0
 	switch {
@@ -104,19 +106,26 @@ func (p *planner) advance(s *standing, n state.Notice) state.Notice {
 }
 
 // witness takes in what the runs of Alertmanager have had of a notice.
-func (p *planner) witness(l labels, n state.Notice) state.Notice {
+func (p *planner) witness(s *standing, n state.Notice) state.Notice {
+	l := noticeLabels(p.cluster, s.ID, n)
+	if !n.Followed && len(n.Witnesses) > 0 { // It may have rung before a silence. One more ring is better than no end.
+		n.Heard = true
+	}
 	first := len(n.Witnesses) == 0 && !n.Orphaned // No other run has paged, so these have nothing to make up for.
 	for _, r := range p.reports {
 		reach, listed := r.reach[l]
 		n.Heard = n.Heard || reach.rings
-		n = p.followRoutes(r, l, n)
+		n = p.followRoutes(r, s, n)
 		switch witness := slices.Contains(n.Witnesses, r.run); {
 		case n.State == state.NoticeEnding && listed && !reach.ends && n.Heard: // It will not pass this end on, so it neither stays a witness nor becomes one.
 			n.Witnesses = slices.DeleteFunc(slices.Clone(n.Witnesses), func(run string) bool { return run == r.run })
 			n.Orphaned = true
-		case n.State == state.NoticeEnding && witness && r.outlived[l]:
+		case n.State == state.NoticeEnding && witness && r.outlived[l].Equal(n.Until):
 			n.State, n.Witnesses = state.NoticeEnded, nil
 			n.OpenAt &= uint64(r.routes.Dropping(l.byName(), p.now.Add(-settleTime)))
+			if n.OpenAt != 0 {
+				n.Witnesses = []string{r.run}
+			}
 		case n.State != state.NoticeEnded && !witness && (r.notified[l] || first && r.taken[l]):
 			n.Witnesses = append(slices.Clone(n.Witnesses[max(0, len(n.Witnesses)+1-maxWitnesses):]), r.run)
 		}
@@ -127,20 +136,34 @@ func (p *planner) witness(l labels, n state.Notice) state.Notice {
 	return n
 }
 
-// followRoutes notes which routes hear a notice. One that was muted at its end has it fire and end once more, after those hours.
-// To send just the end would not do: Alertmanager forgets what it has told after two repeat_intervals.
-func (p *planner) followRoutes(r report, l labels, n state.Notice) state.Notice {
-	if r.routes == nil {
-		return n
-	}
+// followRoutes notes which routes hear a notice. One that was muted at its end is sent another after those hours.
+// The other routes pass that over, since they have nothing open. Only if that would not do does the notice fire first, which they hear too.
+func (p *planner) followRoutes(r report, s *standing, n state.Notice) state.Notice {
+	l := noticeLabels(p.cluster, s.ID, n)
 	hearing := uint64(r.routes.Hearing(l.byName(), p.now))
 	switch {
 	case n.State == state.NoticeFiring && r.reach[l].rings:
 		n.OpenAt |= hearing
-	case n.State == state.NoticeEnded && n.OpenAt&hearing != 0:
+	case n.State != state.NoticeEnded || n.OpenAt&hearing == 0:
+	case witnessed(n.Witnesses, p.reports) && n.OpenAt&hearing&^p.awaitingEnd(r, s, n) == 0:
+		n.State, n.Until = state.NoticeEnding, p.now.UTC()
+	default:
 		n.State, n.Witnesses, n.Orphaned = state.NoticeEnding, nil, true
 	}
 	return n
+}
+
+// awaitingEnd returns the routes that would pass on a notice's end by itself. They must remember it.
+// And they must be owed no other end of its incident: the first to come closes the whole group, in Alertmanager's books.
+func (p *planner) awaitingEnd(r report, s *standing, n state.Notice) uint64 {
+	own := noticeLabels(p.cluster, s.ID, n)
+	awaiting := r.routes.Remembering(own.byName(), p.now.Sub(n.From))
+	for _, other := range p.before {
+		if l := noticeLabels(p.cluster, s.ID, other); l != own && !other.Until.IsZero() {
+			awaiting &^= r.routes.Shared(own.byName(), l.byName())
+		}
+	}
+	return uint64(awaiting)
 }
 
 // witnessed reports whether any of some witnesses is running.
@@ -166,7 +189,7 @@ func (p *planner) refused(s *standing, n state.Notice) bool {
 func (p *planner) begin(s *standing, severity incident.Severity, earlier []state.Notice) state.Notice {
 	n := state.Notice{
 		Name: names[s.Kind], Severity: severity, Region: s.Scope.Region, Node: s.Scope.Node, Number: 1,
-		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages, Unsent: len(p.reports) == 0,
+		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages, Unsent: len(p.reports) == 0, Followed: true,
 	}
 	if s.Kind == incident.Outage {
 		n.Number = s.Window // as a watchdog numbers it

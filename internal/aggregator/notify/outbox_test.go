@@ -23,11 +23,17 @@ func TestAPlanComesToRestWhateverAlertmanagersReport(t *testing.T) {
 		notices := p.plan(s, nil)
 		page := noticeLabels("", s.ID, notices[0])
 		some := func() map[labels]bool { return map[labels]bool{page: maybe()} }
+		settled := func() map[labels]time.Time {
+			if maybe() {
+				return map[labels]time.Time{page: notices[0].Until}
+			}
+			return nil
+		}
 		for range 3 {
 			s.taken, p.contact = maybe(), contact{connecting: maybe(), turnedAway: some()}
 			for _, run := range []string{"a", "b", "c"} {
 				if maybe() {
-					p.reports = append(p.reports, report{run: run, taken: some(), notified: some(), outlived: some(), dropped: some(), reach: map[labels]reach{page: {maybe(), maybe()}}})
+					p.reports = append(p.reports, report{run: run, taken: some(), notified: some(), outlived: settled(), dropped: some(), reach: map[labels]reach{page: {maybe(), maybe()}}})
 				}
 			}
 			notices = planToRest(t, &p, s, notices)

@@ -45,10 +45,10 @@ type entry struct {
 // report is what a receiver knows of the present run of its Alertmanager.
 type report struct {
 	run      string
-	taken    map[labels]bool // just sent, and not yet ending then
-	notified map[labels]bool // fired for notifyTime
-	outlived map[labels]bool // ended for settleTime
-	dropped  map[labels]bool // taken, and then not listed
+	taken    map[labels]bool      // just sent, and not yet ending then
+	notified map[labels]bool      // fired for notifyTime
+	outlived map[labels]time.Time // the ends that have settled, with the time in each
+	dropped  map[labels]bool      // taken, and then not listed
 	// reach has each alert that it has listed, as it last did.
 	reach  map[labels]reach
 	routes *routes.Tree
@@ -59,7 +59,7 @@ func (r *report) equal(other *report) bool {
 		return r == other
 	}
 	return r.run == other.run && r.routes == other.routes && maps.Equal(r.taken, other.taken) && maps.Equal(r.notified, other.notified) &&
-		maps.Equal(r.outlived, other.outlived) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.reach, other.reach)
+		maps.EqualFunc(r.outlived, other.outlived, time.Time.Equal) && maps.Equal(r.dropped, other.dropped) && maps.Equal(r.reach, other.reach)
 }
 
 // receiver feeds one Alertmanager at its own pace, so that a dead one holds up no other.
@@ -81,11 +81,13 @@ type receiver struct {
 	started string
 	repeats int
 	// fired and ended have when this run was first told so of each alert. No alert is in both.
-	fired, ended map[labels]time.Time
-	reach        map[labels]reach
-	config       string // as it last stated it
-	routes       *routes.Tree
-	migrated     bool
+	fired    map[labels]time.Time
+	ended    map[labels]sentEnd
+	failures float64 // see settle.go
+	reach    map[labels]reach
+	config   string // as it last stated it
+	routes   *routes.Tree
+	migrated bool
 }
 
 const delivering = "delivering alerts"
@@ -147,7 +149,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	}
 	run := r.identify(ctx)
 	if run != r.run {
-		r.run, r.fired, r.ended, r.migrated = run, map[labels]time.Time{}, map[labels]time.Time{}, false
+		r.run, r.fired, r.ended, r.migrated = run, map[labels]time.Time{}, map[labels]sentEnd{}, false
 		r.reach = map[labels]reach{}
 		r.publish(&report{run: run})
 		return retry / 10, err // The alerts may have gone to the run before.
@@ -178,11 +180,12 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	}
 	r.remember(b, slices.Concat(live, again), ends)
 	r.noteReach(b, shown)
+	r.watchFailures(ctx, b)
 
 	now := &report{run: run, taken: early.taken, reach: maps.Clone(r.reach), routes: r.routes}
 	var toNotify, toSettle time.Duration
 	now.notified, toNotify = older(r.fired, notifyTime)
-	now.outlived, toSettle = older(r.ended, settleTime)
+	now.outlived, toSettle = r.settled()
 	if listErr == nil && err == nil && run != r.unnamed {
 		now.dropped = r.dropped(ctx, live, shown)
 	}
@@ -204,7 +207,7 @@ func (r *receiver) identify(ctx context.Context) string {
 	if config := status.Config.Original; config != r.config {
 		r.config = config
 		r.routes, err = routes.Parse(config)
-		r.note(ctx, "reading its muted hours", err)
+		r.note(ctx, "reading its routes", err)
 	}
 	if status.Uptime == r.started {
 		r.repeats++
@@ -244,7 +247,7 @@ func (r *receiver) firing(alerts []alert) []alert {
 func (r *receiver) endings(b *bulletin) (again, ends []alert) {
 	running := append(r.reports(), report{run: r.run})
 	for _, e := range b.entries {
-		switch _, sent := r.ended[e.Labels]; {
+		switch sent := r.ended[e.Labels].endsAt.Equal(e.EndsAt); {
 		case e.state == state.NoticeEnding && len(e.witnesses) == 0:
 			again = append(again, e.alert)
 		case e.state == state.NoticeEnding && !witnessed(e.witnesses, running): // The leader is about to strike them out.
@@ -256,19 +259,19 @@ func (r *receiver) endings(b *bulletin) (again, ends []alert) {
 }
 
 func (r *receiver) remember(b *bulletin, fired, ended []alert) {
-	move := func(alerts []alert, from, to map[labels]time.Time) {
-		for _, a := range alerts {
-			if delete(from, a.Labels); to[a.Labels].IsZero() {
-				to[a.Labels] = time.Now()
-			}
+	for _, a := range fired {
+		delete(r.ended, a.Labels)
+		if r.fired[a.Labels].IsZero() {
+			r.fired[a.Labels] = time.Now()
 		}
 	}
-	move(fired, r.ended, r.fired)
-	move(ended, r.fired, r.ended)
-	known := b.states()
-	for _, times := range []map[labels]time.Time{r.fired, r.ended} {
-		maps.DeleteFunc(times, func(l labels, _ time.Time) bool { return known[l] == "" })
+	for _, a := range ended {
+		delete(r.fired, a.Labels)
+		r.ended[a.Labels] = r.newEnd(a)
 	}
+	known := b.states()
+	maps.DeleteFunc(r.fired, func(l labels, _ time.Time) bool { return known[l] == "" })
+	maps.DeleteFunc(r.ended, func(l labels, _ sentEnd) bool { return known[l] == "" })
 }
 
 func (b *bulletin) states() map[labels]state.NoticeState {

@@ -34,6 +34,7 @@ type realManager struct {
 	t            *testing.T
 	address, dir string
 	process      *exec.Cmd
+	gossip       []string // its flags, if it has peers
 
 	mu   sync.Mutex
 	told []string // such as "firing QuorvetFault critical 1", each time that it is in a notification
@@ -103,7 +104,11 @@ func (m *realManager) start() {
 	if err != nil {
 		program = "alertmanager"
 	}
-	m.process = exec.Command(program, "--config.file="+filepath.Join(m.dir, "config.yml"), "--storage.path="+m.dir, "--web.listen-address="+m.address, "--cluster.listen-address=")
+	flags := []string{"--config.file=" + filepath.Join(m.dir, "config.yml"), "--storage.path=" + m.dir, "--web.listen-address=" + m.address}
+	if m.gossip == nil {
+		flags = append(flags, "--cluster.listen-address=")
+	}
+	m.process = exec.Command(program, append(flags, m.gossip...)...)
 	check(m.t, m.process.Start())
 }
 

@@ -49,6 +49,8 @@ type Notice struct {
 	Unsent bool `json:"unsent,omitempty"`
 	// Heard says that an Alertmanager has had it firing with no silence, inhibition or muted hours, so a receiver may have it open.
 	Heard bool `json:"heard,omitempty"`
+	// Followed says that Heard has been kept from its start. Without it, Heard may be false for a notice that has rung.
+	Followed bool `json:"followed,omitempty"`
 	// OpenAt has a bit for each of several routes that has heard it, and not its end. It is set only if Alertmanager has muted hours.
 	OpenAt uint64 `json:"open_at,omitempty"`
 	// Orphaned says that it has lost all its witnesses while it was ending.

@@ -12,11 +12,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"go.yaml.in/yaml/v3"
 )
-
-// defaultInterval is Alertmanager's group_interval.
-const defaultInterval = 5 * time.Minute
 
 // Tree is the routes of one config. A nil Tree mutes nothing.
 type Tree struct {
@@ -32,9 +30,10 @@ type route struct {
 	Match    map[string]string
 	MatchRE  map[string]pattern `yaml:"match_re"`
 	Continue bool
-	Mute     []string `yaml:"mute_time_intervals"`
-	Active   []string `yaml:"active_time_intervals"`
-	Interval string   `yaml:"group_interval"`
+	Mute     []string       `yaml:"mute_time_intervals"`
+	Active   []string       `yaml:"active_time_intervals"`
+	Interval model.Duration `yaml:"group_interval"`
+	Repeat   model.Duration `yaml:"repeat_interval"`
 	Routes   []*route
 }
 
@@ -44,23 +43,18 @@ func Parse(config string) (*Tree, error) {
 		Name      string
 		Intervals []interval `yaml:"time_intervals"`
 	}
-	var hours struct {
-		Current []named `yaml:"time_intervals"`
-		Former  []named `yaml:"mute_time_intervals"`
-	}
-	if err := yaml.Unmarshal([]byte(config), &hours); err != nil || len(hours.Current)+len(hours.Former) == 0 {
-		return nil, err
-	}
 	var top struct {
 		Route     *route
 		Receivers []map[string]any
+		Current   []named `yaml:"time_intervals"`
+		Former    []named `yaml:"mute_time_intervals"`
 	}
 	if err := yaml.Unmarshal([]byte(config), &top); err != nil || top.Route == nil {
 		return nil, err
 	}
 	t := &Tree{root: top.Route, hours: map[string][]interval{}, takesEnds: takersOfEnds(top.Receivers)}
-	t.root.inheritReceivers()
-	for _, n := range slices.Concat(hours.Current, hours.Former) {
+	t.root.inherit(&defaults)
+	for _, n := range slices.Concat(top.Current, top.Former) {
 		t.hours[n.Name] = n.Intervals
 	}
 	return t, nil
@@ -72,8 +66,8 @@ func (t *Tree) Muted(labels map[string]string, at time.Time) (now, soon bool) {
 		return false, false
 	}
 	now, soon = true, true
-	t.root.visit(labels, defaultInterval, func(r *route, interval time.Duration) {
-		now, soon = now && t.mutes(r, at), soon && t.mutes(r, at.Add(interval))
+	t.root.visit(labels, func(r *route) {
+		now, soon = now && t.mutes(r, at), soon && t.mutes(r, at.Add(r.interval()))
 	})
 	return now, soon
 }
@@ -86,23 +80,20 @@ func (t *Tree) mutes(r *route, at time.Time) bool {
 }
 
 // visit calls take for the deepest routes that match an alert, from one that does.
-func (r *route) visit(labels map[string]string, interval time.Duration, take func(*route, time.Duration)) {
-	if own, err := time.ParseDuration(r.Interval); err == nil {
-		interval = own
-	}
+func (r *route) visit(labels map[string]string, take func(*route)) {
 	taken := false
 	for _, child := range r.Routes {
 		if child == nil || !child.matches(labels) {
 			continue
 		}
-		child.visit(labels, interval, take)
+		child.visit(labels, take)
 		taken = true
 		if !child.Continue {
 			break
 		}
 	}
 	if !taken {
-		take(r, interval)
+		take(r)
 	}
 }
 

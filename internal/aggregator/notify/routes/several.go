@@ -8,10 +8,10 @@ type Set uint64
 // Of an alert with several routes, each is muted at its own hours. So one can hear that it fires, and miss its end.
 
 // Hearing returns the routes that pass an alert on at a time, and whose receivers want its end.
-// It returns none for an alert with one route, whose end can wait for that.
+// It returns none for an alert with one route, whose end can wait for that, nor if no hours are muted.
 func (t *Tree) Hearing(labels map[string]string, at time.Time) Set {
-	hearing, routes := t.choose(labels, func(r *route, _ time.Duration) bool { return t.takesEnds[r.Receiver] && !t.mutes(r, at) })
-	if routes < 2 {
+	hearing, routes := t.choose(labels, func(r *route) bool { return t.takesEnds[r.Receiver] && !t.mutes(r, at) })
+	if routes < 2 || len(t.hours) == 0 {
 		return 0
 	}
 	return hearing
@@ -19,33 +19,21 @@ func (t *Tree) Hearing(labels map[string]string, at time.Time) Set {
 
 // Dropping returns the routes that may not pass on an end that is sent at a time.
 func (t *Tree) Dropping(labels map[string]string, at time.Time) Set {
-	dropping, _ := t.choose(labels, func(r *route, interval time.Duration) bool { return t.mutes(r, at) || t.mutes(r, at.Add(interval)) })
+	dropping, _ := t.choose(labels, func(r *route) bool { return t.mutes(r, at) || t.mutes(r, at.Add(r.interval())) })
 	return dropping
 }
 
-func (t *Tree) choose(labels map[string]string, suits func(*route, time.Duration) bool) (chosen Set, routes int) {
+func (t *Tree) choose(labels map[string]string, suits func(*route) bool) (chosen Set, routes int) {
 	if t == nil {
 		return 0, 0
 	}
-	t.root.visit(labels, defaultInterval, func(r *route, interval time.Duration) {
-		if suits(r, interval) {
+	t.root.visit(labels, func(r *route) {
+		if suits(r) {
 			chosen |= 1 << routes
 		}
 		routes++
 	})
 	return chosen, routes
-}
-
-func (r *route) inheritReceivers() {
-	for _, child := range r.Routes {
-		if child == nil {
-			continue
-		}
-		if child.Receiver == "" {
-			child.Receiver = r.Receiver
-		}
-		child.inheritReceivers()
-	}
 }
 
 // takersOfEnds takes receivers, each of which has a name, and a list of settings for each kind of integration.
