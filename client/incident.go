@@ -13,8 +13,10 @@ import (
 type Incident struct {
 	ID    uint64 `json:"id"`
 	Title string `json:"title"`
-	// Kind is what opened it: "fault", "blind" or "outage".
+	// Kind is what opened it: "fault", "blind", "power" or "outage".
 	Kind string `json:"kind"`
+	// Cause is "power" or "signal", if its lines' equipment said why they went down.
+	Cause string `json:"cause,omitempty"`
 	// State is "open", "recovering", "resolved" or "merged".
 	State string `json:"state"`
 	// Severity is "warning" or "critical".
@@ -119,8 +121,8 @@ type IncidentPlace struct {
 // IncidentQuery selects incidents. A field that is left out selects all.
 type IncidentQuery struct {
 	// States may include "live", which stands for open and recovering.
-	States         []string
-	Kind, Severity string
+	States                []string
+	Kind, Cause, Severity string
 	// Search is an id, or part of a title, metric, note or operator's name, or of the name, place, address or labels of a line.
 	Search string
 	// Line selects those that have ever affected it.
@@ -137,7 +139,7 @@ type IncidentQuery struct {
 func (c *Client) Incidents(ctx context.Context, q IncidentQuery) iter.Seq2[Incident, error] {
 	query := q.Period.query()
 	for name, value := range map[string]string{
-		"state": strings.Join(q.States, ","), "kind": q.Kind, "severity": q.Severity, "search": q.Search, "line": q.Line,
+		"state": strings.Join(q.States, ","), "kind": q.Kind, "cause": q.Cause, "severity": q.Severity, "search": q.Search, "line": q.Line,
 	} {
 		if value != "" {
 			query.Set(name, value)

@@ -10,7 +10,7 @@ import (
 
 // Spell is a run of windows in which a line was not seen to be healthy.
 type Spell struct {
-	// State is "alert", "blind", "unwatched" if the cluster or its inventory did not have the line,
+	// State is "alert", "blind", "off", "unwatched" if the cluster or its inventory did not have the line,
 	// or "unknown" if the windows have expired or are yet to come.
 	State   string    `json:"state"`
 	From    int64     `json:"from_window"`

@@ -12,9 +12,10 @@ type Area struct {
 	// Place has "-" for a level that these lines lack.
 	Place      Place `json:"place"`
 	TotalLines int   `json:"total_lines"`
-	// FaultyLines have an alert or a late alert, and BlindLines no verdict. SilencedLines may be either, or healthy.
+	// FaultyLines have an alert or a late alert, BlindLines no verdict, and OffLines no power. SilencedLines may be any, or healthy.
 	FaultyLines   int `json:"faulty_lines"`
 	BlindLines    int `json:"blind_lines"`
+	OffLines      int `json:"off_lines"`
 	SilencedLines int `json:"silenced_lines"`
 }
 

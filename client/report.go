@@ -42,16 +42,16 @@ func (q ReportQuery) Level() string {
 	return "region"
 }
 
-// Columns names those of the report as a table: the levels down to its own, and the four times.
+// Columns names those of the report as a table: the levels down to its own, and the five times.
 func (q ReportQuery) Columns() []string {
-	return slices.Concat(reportLevels[:q.depth()], []string{"healthy_seconds", "faulty_seconds", "unmeasured_seconds", "silenced_seconds"})
+	return slices.Concat(reportLevels[:q.depth()], []string{"healthy_seconds", "faulty_seconds", "unmeasured_seconds", "silenced_seconds", "off_seconds"})
 }
 
 func (q ReportQuery) depth() int { return slices.Index(reportLevels, q.Level()) + 1 }
 
 // Cells returns a row's values for the Columns.
 func (q ReportQuery) Cells(r ReportRow) []string {
-	cells := append(make([]string, 0, 8), r.Place.Region, r.Place.Node, r.Place.Port, r.Place.Line)[:q.depth()]
+	cells := append(make([]string, 0, 9), r.Place.Region, r.Place.Node, r.Place.Port, r.Place.Line)[:q.depth()]
 	for _, seconds := range r.times() {
 		cells = append(cells, formatSeconds(*seconds))
 	}
@@ -80,18 +80,19 @@ func (q ReportQuery) parse(cells []string) (r ReportRow, err error) {
 	return r, err
 }
 
-// ReportRow is the time of a place, summed over its lines. Each line's four times add up to the period.
-// A moment is silenced, or else faulty, or else unmeasured, or else healthy.
+// ReportRow is the time of a place, summed over its lines. Each line's five times add up to the period.
+// A moment is silenced, or else faulty, or else off, or else unmeasured, or else healthy.
 type ReportRow struct {
 	Place             Place   `json:"place"`
 	HealthySeconds    float64 `json:"healthy_seconds"`
 	FaultySeconds     float64 `json:"faulty_seconds"`
 	UnmeasuredSeconds float64 `json:"unmeasured_seconds"`
 	SilencedSeconds   float64 `json:"silenced_seconds"`
+	OffSeconds        float64 `json:"off_seconds"`
 }
 
-func (r *ReportRow) times() [4]*float64 {
-	return [...]*float64{&r.HealthySeconds, &r.FaultySeconds, &r.UnmeasuredSeconds, &r.SilencedSeconds}
+func (r *ReportRow) times() [5]*float64 {
+	return [...]*float64{&r.HealthySeconds, &r.FaultySeconds, &r.UnmeasuredSeconds, &r.SilencedSeconds, &r.OffSeconds}
 }
 
 // ReportTop is the first rows of a report, which is what the API gives as JSON.

@@ -10,7 +10,7 @@ import (
 // WindowLine is what a window says of a line that is not known to be well.
 type WindowLine struct {
 	Line string `json:"line"`
-	// State is "alert", "late" for a late alert, "undecided" or "blind".
+	// State is "alert", "late" for a late alert, "undecided", "blind" or "off".
 	State string `json:"state"`
 	// E is the e-value of an alert, late or not.
 	E uint64 `json:"e,omitempty"`
@@ -27,7 +27,7 @@ type WindowLines struct {
 }
 
 // SearchLines yields a window's lines whose names, places, addresses or labels hold some text, in any case. The
-// list is "alerts", "late", "undecided", "blind", or "" for all of them.
+// list is "alerts", "late", "undecided", "blind", "off", or "" for all of them.
 func (c *Client) SearchLines(ctx context.Context, window int64, in, search string) iter.Seq2[WindowLine, error] {
 	return list[WindowLine](ctx, c, fmt.Sprintf("/v1/windows/%d/lines", window), url.Values{"list": {in}, "search": {search}})
 }

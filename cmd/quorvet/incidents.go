@@ -14,7 +14,8 @@ import (
 type incidentsCommand struct {
 	Cluster  clusterFlags `embed:""`
 	State    []string     `default:"live" enum:"live,open,recovering,resolved,merged,all" help:"Which to list: ${enum}."`
-	Kind     string       `default:"" enum:",fault,blind,outage" placeholder:"KIND" help:"Only fault, blind or outage incidents."`
+	Kind     string       `default:"" enum:",fault,blind,power,outage" placeholder:"KIND" help:"Only fault, blind, power or outage incidents."`
+	Cause    string       `default:"" enum:",power,signal" placeholder:"CAUSE" help:"Only those whose lines have lost their power, or their signal."`
 	Severity string       `default:"" enum:",warning,critical" placeholder:"SEVERITY" help:"Only warning or critical ones."`
 	Search   string       `placeholder:"TEXT" help:"An id, or part of a title, metric, note or operator's name, or of the name, place, address or labels of a line."`
 	Line     string       `placeholder:"NAME" help:"Only those that have ever affected this line."`
@@ -36,7 +37,7 @@ func (c incidentsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	query := client.IncidentQuery{Kind: c.Kind, Severity: c.Severity, Search: c.Search, Line: c.Line, Period: c.Period.period(), WorstFirst: c.Worst, Stale: c.Stale}
+	query := client.IncidentQuery{Kind: c.Kind, Cause: c.Cause, Severity: c.Severity, Search: c.Search, Line: c.Line, Period: c.Period.period(), WorstFirst: c.Worst, Stale: c.Stale}
 	if !slices.Contains(c.State, "all") {
 		query.States = c.State
 	}

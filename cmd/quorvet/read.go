@@ -9,15 +9,15 @@ type readCommands struct {
 type readerCommands struct {
 	Alerts    alertsCommand    `cmd:"" help:"Print a window's alerts, or follow them."`
 	Windows   windowsCommand   `cmd:"" help:"List windows with their counts and latency; by default, five minutes of them."`
-	Network   networkCommand   `cmd:"" help:"Count the faulty, blind and silenced lines by region, node or port."`
+	Network   networkCommand   `cmd:"" help:"Count the faulty, blind, silenced and off lines by region, node or port."`
 	Incidents incidentsCommand `cmd:"" help:"List incidents; by default, the live ones."`
 	Incident  incidentCommand  `cmd:"" help:"Show one incident, or its lines, history or evidence."`
 	Events    eventsCommand    `cmd:"" help:"Print what happened to incidents, silences and the cluster, or follow it."`
 	Activity  activityCommand  `cmd:"" help:"List what people have done, newest first."`
 	Silences  silencesCommand  `cmd:"" help:"List silences."`
 	Graph     graphCommand     `cmd:"" help:"Show a line's metrics over the last day."`
-	History   historyCommand   `cmd:"" help:"Show when a line was alerting or blind; by default, over a day."`
-	Report    reportCommand    `cmd:"" help:"Sum the healthy, faulty, unmeasured and silenced time of places or lines; by default, over a day."`
+	History   historyCommand   `cmd:"" help:"Show when a line was alerting, blind or off; by default, over a day."`
+	Report    reportCommand    `cmd:"" help:"Sum the healthy, faulty, unmeasured, silenced and off time of places or lines; by default, over a day."`
 	Evidence  evidenceCommand  `cmd:"" help:"Show what each of a line's collectors said."`
 	Status    statusCommand    `cmd:"" help:"Show the cluster's health."`
 	Verify    verifyCommand    `cmd:"" help:"Walk the chain of windows on every replica, and report any difference."`

@@ -23,7 +23,7 @@ type reportCommand struct {
 }
 
 func (reportCommand) Help() string {
-	return `A second is silenced, or else faulty, or else unmeasured, or else healthy. A row sums the seconds of its lines.
+	return `A second is silenced, or else faulty, or else off, or else unmeasured, or else healthy. A row sums the seconds of its lines.
 
 Examples:
 

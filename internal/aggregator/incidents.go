@@ -16,7 +16,7 @@ func (s *Server) wireIncidents() {
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
 		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
-		Reasons: s.allReasons, Now: s.Now, Policy: policy, Logger: s.Logger,
+		Reasons: s.allReasons, Cause: s.cause, Now: s.Now, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
@@ -30,6 +30,12 @@ func (s *Server) whyBlind(ctx context.Context, line uint32) wire.Reason {
 	q := s.question(head.Latest, line, nil)
 	q.Window = wire.Now
 	return s.reasons.Ask(ctx, near, q)
+}
+
+// cause returns what a majority of a line's collectors give as that of its alert in one of the newest windows.
+func (s *Server) cause(ctx context.Context, window int64, line uint32) wire.Cause {
+	near, _ := s.holders(s.store.Head(), window, line)
+	return s.reasons.AskForCause(ctx, near, s.question(window, line, nil))
 }
 
 // allReasons returns every reason that a majority of a line's collectors give for one of the newest windows.

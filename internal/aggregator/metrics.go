@@ -100,6 +100,7 @@ func (s *Server) wireMetrics() {
 	})
 	latest("alert_lines", "Alerts in the latest window.", func(w wire.Summary) int { return w.AlertLines })
 	latest("blind_lines", "Blind lines in the latest window.", func(w wire.Summary) int { return w.BlindLines })
+	latest("off_lines", "Lines that are off in the latest window.", func(w wire.Summary) int { return w.Link.OffLines })
 	latest("degraded_lines", "Degraded lines in the latest window.", func(w wire.Summary) int { return w.DegradedLines })
 }
 

@@ -35,7 +35,7 @@ func (c *Collector) blindReasons(behind lags) (commonest [wire.MaxBlindReasons]w
 	last, counts := &c.readings[len(c.readings)-1], map[string]uint32{}
 	for _, position := range last.report().NoData {
 		name := last.duty.Lines[position]
-		if line, stays := c.lineTable.index[name]; stays {
+		if line, stays := c.lineTable.index[name]; stays && !last.off[name] {
 			counts[c.whyBlind(name, line, behind)]++
 		}
 	}

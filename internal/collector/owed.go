@@ -80,11 +80,11 @@ func (c *Collector) clearFaultsLocked(window int64) (_ wire.Report, found bool) 
 		}
 	}
 	duty := c.dutyFor(window)
-	findings := c.lineTable.findings(duty, values)
+	findings := c.lineTable.findings(duty, values, nil)
 	if len(findings.Lines) == 0 {
 		return wire.Report{}, false
 	}
-	c.keep(window, duty, values)
+	c.keep(window, duty, values, nil)
 	return wire.Report{Epoch: duty.Epoch, Window: window, Report: findings}, true
 }
 

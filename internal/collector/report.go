@@ -53,15 +53,16 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	values = c.withholdBehind(values, behind)
 	values = c.withholdShared(values, news)
 	duty := c.dutyFor(window)
-	c.keep(window, duty, values)
+	off := c.offLines(values, behind)
+	c.keep(window, duty, values, off)
 	if len(duty.Lines) == 0 {
 		c.stats = stats{reports: c.stats.reports}
 		return wire.Report{}, false
 	}
-	findings := c.lineTable.findings(duty, values)
+	findings := c.lineTable.findings(duty, values, off)
 	c.stats = stats{
 		reports: c.stats.reports + 1, testTime: time.Since(began),
-		lines: len(duty.Lines), outliers: len(findings.Lines), noData: len(findings.NoData),
+		lines: len(duty.Lines), outliers: len(findings.Lines), noData: len(findings.NoData) - len(findings.Off),
 	}
 	return wire.Report{Epoch: duty.Epoch, Window: window, Report: findings}, true
 }
@@ -80,8 +81,23 @@ func (c *Collector) dutyFor(window int64) *wire.Duty {
 	return last.duty
 }
 
-// findings lists a duty's lines that are at or under its cut, or have no verdict. values is by line table index.
-func (r lineTable) findings(duty *wire.Duty, values []float64) (found fdr.Report) {
+// offLines returns the names of the lines that have lost their power. Samples that are behind may not have its return.
+// The caller holds the lock.
+func (c *Collector) offLines(values []float64, behind lags) (off map[string]bool) {
+	for line, p := range values {
+		if !math.IsNaN(p) || c.detector.Cause(line) != wire.PowerLost || behind[c.lineTable.lines[line]] > 0 {
+			continue
+		}
+		if off == nil {
+			off = map[string]bool{}
+		}
+		off[c.lineTable.lines[line]] = true
+	}
+	return off
+}
+
+// findings lists a duty's lines that are at or under its cut, have no verdict, or are off. values is by line table index.
+func (r lineTable) findings(duty *wire.Duty, values []float64, off map[string]bool) (found fdr.Report) {
 	for position, name := range duty.Lines {
 		value := math.NaN()
 		if duty == &r.assignment.Duty {
@@ -92,6 +108,9 @@ func (r lineTable) findings(duty *wire.Duty, values []float64) (found fdr.Report
 		switch {
 		case math.IsNaN(value), r.displaced[name] && !memory.ClearFault(value):
 			found.NoData = append(found.NoData, uint32(position))
+			if off[name] {
+				found.Off = append(found.Off, uint32(position))
+			}
 		case value <= duty.Cut:
 			p, _ := fdr.ParseP(value) // The test gives nothing under 0.
 			found.Lines, found.P = append(found.Lines, uint32(position)), append(found.P, p)

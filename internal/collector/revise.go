@@ -19,6 +19,7 @@ type reading struct {
 	lineTable lineTable
 	// notable has, by line table index, the p-values at or under the cut, and NaN for no verdict.
 	notable []verdict
+	off     map[string]bool // by name
 	// probed is set if it has probed lines. It is when the last of them fell silent, or the window's start if that is later.
 	probed time.Time
 }
@@ -32,11 +33,11 @@ type verdict struct {
 }
 
 // keep holds a window's reading, and drops those that are of no more use. The caller holds the lock.
-func (c *Collector) keep(window int64, duty *wire.Duty, values []float64) {
+func (c *Collector) keep(window int64, duty *wire.Duty, values []float64, off map[string]bool) {
 	a := c.lineTable.assignment
 	over := max(c.uplink.Decided(), window-a.Schedule().Horizon())
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.window <= over })
-	r := reading{window: window, duty: duty, lineTable: c.lineTable}
+	r := reading{window: window, duty: duty, lineTable: c.lineTable, off: off}
 	cut := c.lineTable.cut()
 	for line, p := range values {
 		if r.probed.IsZero() && len(a.Addresses) > 0 && c.detector.Probed(line) {
@@ -112,7 +113,7 @@ func (r *reading) retractAnswers(retractions map[string]retraction) (changed boo
 }
 
 func (r *reading) report() wire.Report {
-	return wire.Report{Epoch: r.duty.Epoch, Window: r.window, Report: r.lineTable.findings(r.duty, r.values())}
+	return wire.Report{Epoch: r.duty.Epoch, Window: r.window, Report: r.lineTable.findings(r.duty, r.values(), r.off)}
 }
 
 // probed returns that of a window's reading, and when each silence in it began.

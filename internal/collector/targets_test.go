@@ -18,7 +18,7 @@ func TestADisplacedLineIsNoTargetAndNeverHealthy(t *testing.T) {
 	if targets := table.targets([]string{"line"}); len(targets) != 1 || targets[0].Labels["line"] != "L0" {
 		t.Errorf("the targets are %v", targets)
 	}
-	found := table.findings(&a.Duty, []float64{1, 1, 1e-4, 1e-20})
+	found := table.findings(&a.Duty, []float64{1, 1, 1e-4, 1e-20}, nil)
 	if !slices.Equal(found.NoData, []uint32{1, 2}) || !slices.Equal(found.Lines, []uint32{3}) {
 		t.Errorf("found %+v", found)
 	}

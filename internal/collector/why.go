@@ -21,6 +21,8 @@ type reasons struct {
 	warming map[string]time.Duration
 	// paused has the lines that had no verdict in the last window, though they work again.
 	paused map[string]bool
+	// off has those that were off in it.
+	off map[string]bool
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
 	slowed map[string]bool
 }
@@ -38,6 +40,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 		return []wire.Reason{{Metric: wire.Paused}}
 	}
 	found, _ := r.recent.Find(window, line)
+	if len(found) == 0 && r.off[line] {
+		return []wire.Reason{{Metric: wire.NoPower, Cause: wire.PowerLost}}
+	}
 	return found
 }
 
@@ -50,7 +55,7 @@ func (c *Collector) keepReasons() {
 	paused := map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
-			if c.detector.Paused(v.line) {
+			if !r.off[r.lineTable.lines[v.line]] && c.detector.Paused(v.line) {
 				paused[r.lineTable.lines[v.line]] = true
 			}
 			continue
@@ -61,12 +66,12 @@ func (c *Collector) keepReasons() {
 			levels[0].Metric = slowedProbe
 		}
 		for _, l := range levels[:min(len(levels), wire.MaxReasons)] {
-			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: wire.MetricName(l.Metric), Value: l.Now, Expected: l.Usual}})
+			found = append(found, wire.LineReason{Line: r.lineTable.lines[v.line], Reason: wire.Reason{Metric: wire.MetricName(l.Metric), Value: l.Now, Expected: l.Usual, Cause: c.detector.Cause(v.line)}})
 		}
 	}
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
-	c.reasons.paused = paused
+	c.reasons.paused, c.reasons.off = paused, r.off
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }
 

@@ -19,7 +19,7 @@ func BenchmarkKeepReasons(b *testing.B) {
 		for line := range c.lineTable.lines {
 			c.detector.Observe(line, link, c.schedule().Start(w), float64(1+min(1, w-first)))
 		}
-		c.keep(w, c.dutyFor(w), c.detector.Seal(w))
+		c.keep(w, c.dutyFor(w), c.detector.Seal(w), nil)
 	}
 	for b.Loop() {
 		c.keepReasons()

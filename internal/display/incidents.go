@@ -51,6 +51,7 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 		}
 	}
 	field("incident "+unsigned(i.ID), i.Title)
+	field("cause", i.Cause)
 	field("why", i.Why)
 	field("state", strings.TrimSpace(i.State+", "+i.Severity+" "+flags(i)))
 	field("merged into", onlyIf(i.MergedInto != 0, unsigned(i.MergedInto)))
@@ -93,9 +94,9 @@ var IncidentPlaces = Table[client.IncidentPlace]{
 
 // Areas is the table of the network at a glance.
 var Areas = Table[client.Area]{
-	Columns: []string{"region", "node", "port", "faulty", "blind", "silenced", "lines"},
+	Columns: []string{"region", "node", "port", "faulty", "blind", "silenced", "lines", "off"},
 	Row: func(a client.Area) []string {
-		return []string{a.Place.Region, a.Place.Node, a.Place.Port, number(a.FaultyLines), number(a.BlindLines), number(a.SilencedLines), number(a.TotalLines)}
+		return []string{a.Place.Region, a.Place.Node, a.Place.Port, number(a.FaultyLines), number(a.BlindLines), number(a.SilencedLines), number(a.TotalLines), number(a.OffLines)}
 	},
 	Empty: "No lines.",
 }

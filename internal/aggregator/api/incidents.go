@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // liveStates is the value of ?state= that stands for open and recovering.
@@ -19,7 +20,8 @@ func (s *server) incidents(c *call) (any, error) {
 	limit := c.limit()
 	q := state.IncidentQuery{
 		States:   c.states(),
-		Kind:     choice(c, "kind", c.query.Get("kind"), incident.Fault, incident.Blind, incident.Outage),
+		Kind:     choice(c, "kind", c.query.Get("kind"), incident.Fault, incident.Blind, incident.Power, incident.Outage),
+		Cause:    choice(c, "cause", c.query.Get("cause"), wire.PowerLost, wire.SignalLost),
 		Severity: choice(c, "severity", c.query.Get("severity"), incident.Warning, incident.Critical),
 		Touches:  incident.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")},
 		Search:   strings.TrimSpace(c.query.Get("search")),
@@ -72,7 +74,7 @@ func (c *call) states() (states []incident.State) {
 func publicIncident(i incident.Incident) client.Incident {
 	return client.Incident{
 		ID: uint64(i.ID), Title: i.Headline(), Kind: string(i.Kind), State: string(i.State), Severity: string(i.Severity),
-		Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
+		Cause: string(i.Cause), Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
 		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak, TotalLines: i.Size, Where: i.Where(), Shared: client.Shared(i.Shared),
 		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,
 		RetiredLines: i.Retired, Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),

@@ -110,12 +110,14 @@ func (s *server) lineHistory(c *call) (any, error) {
 
 // extendSpells adds the next older window to a list of spells.
 func extendSpells(spells []client.Spell, seen state.Sighting, schedule wire.Schedule) []client.Spell {
-	if !seen.Alert && !seen.Blind && !seen.Unwatched {
+	if !seen.Alert && !seen.Blind && !seen.Off && !seen.Unwatched {
 		return spells
 	}
 	spell := client.Spell{State: "blind", Undecided: seen.Undecided, Through: seen.Window, End: schedule.End(seen.Window)}
 	if seen.Unwatched {
 		spell.State = "unwatched"
+	} else if seen.Off {
+		spell.State = "off"
 	}
 	if seen.Alert { // An undecided line can only have alerted late.
 		spell.State, spell.Late, spell.Undecided = "alert", seen.Undecided, false

@@ -95,7 +95,7 @@ func below(place client.Place, name string) client.Place {
 }
 
 func publicArea(a *glance.Area, place client.Place) client.Area {
-	return client.Area{Place: place, TotalLines: a.Lines, FaultyLines: a.Faulty, BlindLines: a.Blind, SilencedLines: a.Silenced}
+	return client.Area{Place: place, TotalLines: a.Lines, FaultyLines: a.Faulty, BlindLines: a.Blind, OffLines: a.Off, SilencedLines: a.Silenced}
 }
 
 // survey counts a window, under the silences that are in force now.

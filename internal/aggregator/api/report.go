@@ -80,7 +80,7 @@ func publicRow(place incident.Place, t spells.Times) client.ReportRow {
 	seconds := func(ms int64) float64 { return float64(ms) / 1000 }
 	return client.ReportRow{
 		Place: client.Place(place), HealthySeconds: seconds(t.Healthy), FaultySeconds: seconds(t.Faulty),
-		UnmeasuredSeconds: seconds(t.Unmeasured), SilencedSeconds: seconds(t.Silenced),
+		UnmeasuredSeconds: seconds(t.Unmeasured), SilencedSeconds: seconds(t.Silenced), OffSeconds: seconds(t.Off),
 	}
 }
 

@@ -29,13 +29,14 @@ type linesCursor struct {
 // inLists has, by a line's state, the values of ?list= that hold it.
 var inLists = map[string][]string{
 	"late": {"", "late", "undecided", "blind"}, "alert": {"", "alerts"}, "undecided": {"", "undecided", "blind"}, "blind": {"", "blind"},
+	"off": {"", "off"},
 }
 
 // windowLines pages through all that a window says of lines.
 func (s *server) windowLines(c *call) (any, error) {
 	var cursor linesCursor
 	number, continued, limit := c.pathNumber("number"), c.cursor(&cursor), c.limit()
-	list := choice(c, "list", c.query.Get("list"), "alerts", "late", "undecided", "blind")
+	list := choice(c, "list", c.query.Get("list"), "alerts", "late", "undecided", "blind", "off")
 	search := strings.ToLower(strings.TrimSpace(c.query.Get("search")))
 	if err := s.confirmUnlessFinal(c, number, (*state.Head).LateFinal); err != nil {
 		return nil, err
@@ -113,5 +114,7 @@ func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page
 	for i := range open {
 		open[i].E = since[open[i].Line]
 	}
-	return page, []lineGroup{{"late", earlier}, {"alert", record.Alerts}, {"undecided", open}, {"blind", without(record.Blind, undecided)}}, nil
+	return page, []lineGroup{
+		{"late", earlier}, {"alert", record.Alerts}, {"undecided", open}, {"blind", without(record.Blind, undecided)}, {"off", without(record.Off, nil)},
+	}, nil
 }

@@ -5,12 +5,12 @@ interface Me { name: string; role: "reader" | "responder" | "operator"; expires?
 interface Stamp { by: string; at: string }
 interface Place { region?: string; node?: string; port?: string; line?: string }
 interface Alert { line: string; e: number }
-interface WindowLine { line: string; state: "alert" | "late" | "undecided" | "blind"; e?: number }
+interface WindowLine { line: string; state: "alert" | "late" | "undecided" | "blind" | "off"; e?: number }
 interface LateCounts { undecided_lines: number; late_alerts: number; late_final: boolean; late_complete: boolean }
 
 interface Summary {
   window: number; start: string; end: string; status: "published" | "deferred"; epoch: number;
-  alert_count: number; blind_lines: number; degraded_lines: number; latency_ms: number; digest: string;
+  alert_count: number; blind_lines: number; off_lines?: number; degraded_lines: number; latency_ms: number; digest: string;
   late_alerts?: number;
 }
 
@@ -26,13 +26,13 @@ interface Incident extends Reason {
 
 interface IncidentLine { line: string; affected: boolean; retired?: boolean; place: Place }
 interface IncidentPlace { place: Place; lines: number; ever_lines: number; total_lines: number; window?: number; onset?: string }
-interface Area { place: Place; total_lines: number; faulty_lines: number; blind_lines: number; silenced_lines: number }
+interface Area { place: Place; total_lines: number; faulty_lines: number; blind_lines: number; off_lines: number; silenced_lines: number }
 interface Glance extends Page<Area> { whole: Area; window: number; end: string }
-interface ReportRow { place: Place; healthy_seconds: number; faulty_seconds: number; unmeasured_seconds: number; silenced_seconds: number }
+interface ReportRow { place: Place; healthy_seconds: number; faulty_seconds: number; unmeasured_seconds: number; silenced_seconds: number; off_seconds: number }
 interface ReportTop { from: string; to: string; by: keyof Place; items: ReportRow[]; rows: number; whole: ReportRow }
 interface IncidentEvent { seq: number; type: string; at: string; incident?: number; silence?: number; by?: string; text: string }
 interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
-interface Spell { state: "alert" | "blind" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
+interface Spell { state: "alert" | "blind" | "off" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
 interface InventoryLine extends Place { line: string; address?: string; address_taken_by?: string; labels?: Record<string, string>; exact?: boolean; retired?: boolean }
 interface Move { window: number; at: string; from: Place; to: Place }

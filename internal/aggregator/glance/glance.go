@@ -1,4 +1,4 @@
-// Package glance counts one window's faulty, blind and silenced lines in every region, node and port.
+// Package glance counts one window's faulty, blind, off and silenced lines in every region, node and port.
 // That takes a step for each port and each line in trouble, and none for a healthy line.
 package glance
 
@@ -15,8 +15,8 @@ import (
 type Area struct {
 	// Name is [incident.Unnamed] for the lines that have no place of its level.
 	Name string
-	// No line is both faulty and blind. A silenced one may be either.
-	Lines, Faulty, Blind, Silenced int
+	// A line is at most one of faulty, blind and off. A silenced one may be any.
+	Lines, Faulty, Blind, Off, Silenced int
 
 	parts []*Area
 }
@@ -30,6 +30,9 @@ func Survey(inventory *placement.Inventory, record *wire.Record, late []wire.Ale
 	}
 	for _, line := range record.Blind {
 		port(line).Blind++
+	}
+	for _, line := range record.Off {
+		port(line).Off++
 	}
 	for _, alert := range late { // Its line was blind.
 		port(alert.Line).Faulty++
@@ -107,9 +110,10 @@ func (a *Area) sum(allBlind bool) {
 	for _, part := range a.parts {
 		part.sum(allBlind)
 		a.Lines, a.Faulty, a.Blind, a.Silenced = a.Lines+part.Lines, a.Faulty+part.Faulty, a.Blind+part.Blind, a.Silenced+part.Silenced
+		a.Off += part.Off
 	}
 	if allBlind {
-		a.Blind = a.Lines - a.Faulty
+		a.Blind = a.Lines - a.Faulty - a.Off
 	}
 }
 

@@ -42,6 +42,8 @@ type Runner struct {
 	Why func(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
 	// Reasons, if set, returns all that a majority of them give for a window just decided.
 	Reasons func(ctx context.Context, window int64, line uint32) []wire.Reason
+	// Cause, if set, returns what a majority of them give as the cause of its alert in a window just decided.
+	Cause func(ctx context.Context, window int64, line uint32) wire.Cause
 	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
 	WhyBlind func(ctx context.Context, line uint32) wire.Reason
 	// Holds is told which pages should wait for their reasons.
@@ -256,7 +258,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
-	w.Outage = p.outage
+	w.Outage, w.Causes = p.outage, p.askCauses(ctx)
 	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const (
@@ -31,11 +32,12 @@ const (
 const (
 	faultName  = "QuorvetFault"
 	blindName  = "QuorvetBlind"
+	powerName  = "QuorvetPower"
 	outageName = "QuorvetCannotPublish"
 	stuckName  = "QuorvetNotTracking"
 )
 
-var names = map[incident.Kind]string{incident.Fault: faultName, incident.Blind: blindName, incident.Outage: outageName}
+var names = map[incident.Kind]string{incident.Fault: faultName, incident.Blind: blindName, incident.Power: powerName, incident.Outage: outageName}
 
 // alert is one element of the body of POST /api/v2/alerts.
 type alert struct {
@@ -54,19 +56,21 @@ type labels struct {
 	Incident string            `json:"incident,omitempty"`
 	Region   string            `json:"region,omitempty"`
 	Node     string            `json:"node,omitempty"`
+	Cause    wire.Cause        `json:"cause,omitempty"`
 	Page     string            `json:"page,omitempty"`
 }
 
 func (l labels) byName() map[string]string {
 	return map[string]string{
 		"alertname": l.Name, "cluster": l.Cluster, "severity": string(l.Severity), "incident": l.Incident, "region": l.Region, "node": l.Node, "page": l.Page,
+		"cause": string(l.Cause),
 	}
 }
 
 // noticeLabels name no incident for an outage. So the aggregators that raise one
 // without a leader, and the leader that later records it, raise one alert.
 func noticeLabels(cluster string, id incident.ID, n state.Notice) labels {
-	l := labels{Name: n.Name, Cluster: cluster, Severity: n.Severity, Region: n.Region, Node: n.Node}
+	l := labels{Name: n.Name, Cluster: cluster, Severity: n.Severity, Region: n.Region, Node: n.Node, Cause: n.Cause}
 	if n.Name != outageName {
 		l.Incident = strconv.FormatUint(uint64(id), 10)
 	}

@@ -41,7 +41,19 @@ func middle(reasons []wire.Reason, majority int) (_ wire.Reason, sound bool) {
 	value, valueSpread := fdr.Median(reasons, majority, func(r wire.Reason) float64 { return r.Value })
 	expected, expectedSpread := fdr.Median(reasons, majority, func(r wire.Reason) float64 { return r.Expected })
 	near := max(valueSpread, expectedSpread) <= scale(value, expected)/3
-	return wire.Reason{Metric: reasons[0].Metric, Value: value, Expected: expected}, near || len(reasons) >= 2*majority-1
+	return wire.Reason{Metric: reasons[0].Metric, Value: value, Expected: expected, Cause: commonCause(reasons, majority)}, near || len(reasons) >= 2*majority-1
+}
+
+// commonCause returns the cause that a majority give, or none.
+func commonCause(reasons []wire.Reason, majority int) wire.Cause {
+	votes := map[wire.Cause]int{}
+	for _, r := range reasons {
+		votes[r.Cause]++
+		if votes[r.Cause] >= majority {
+			return r.Cause
+		}
+	}
+	return ""
 }
 
 // scale is how far a value has left what was expected. Its own size says nothing, since a level in dBm has an arbitrary zero.

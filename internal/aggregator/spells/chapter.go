@@ -1,6 +1,6 @@
-// Package spells reports how long lines were healthy, faulty, unmeasured and silenced.
+// Package spells reports how long lines were healthy, faulty, unmeasured, silenced and off.
 //
-// A spell is a run of windows in which a line was faulty, or blind. The leader condenses final
+// A spell is a run of windows in which a line was faulty, blind or off. The leader condenses final
 // windows into chapters of spells, an hour or less each, and commits them (keep.go). A report adds up
 // the chapters of its period (count.go, tally.go). Where none is stored, as for the newest windows,
 // it writes one for itself in the same way. So the answer does not depend on which are stored.
@@ -25,7 +25,8 @@ import (
 //	spells  A condition, a first window, a number of windows, and the packed set of the lines that had just that spell.
 //
 // A spell that goes on is cut at the chapter's end, so that each chapter can be read and expire alone.
-const chapterFormat = 1
+// Format 1 is the same, and has no spell that is off.
+const chapterFormat = 2
 
 // The kinds of event.
 const (
@@ -40,6 +41,7 @@ type condition byte
 const (
 	faulty condition = iota
 	blind
+	off
 	conditions
 )
 
@@ -66,7 +68,7 @@ func (c chapter) encode() []byte {
 func decodeChapter(data []byte) (chapter, error) {
 	d := decoder{rest: data}
 	format, from, windows, events := d.number(), d.number(), d.number(), d.number()
-	if d.err != nil || format != chapterFormat || uint64(events) > uint64(len(d.rest)) {
+	if d.err != nil || format < 1 || format > chapterFormat || uint64(events) > uint64(len(d.rest)) {
 		return chapter{}, errChapter
 	}
 	return chapter{from, from + windows, d.rest[:events], d.rest[events:]}, nil

@@ -11,10 +11,10 @@ import (
 )
 
 // Times divides some lines' time, in milliseconds.
-type Times struct{ Healthy, Faulty, Unmeasured, Silenced int64 }
+type Times struct{ Healthy, Faulty, Unmeasured, Silenced, Off int64 }
 
 func (t *Times) add(more Times) {
-	*t = Times{t.Healthy + more.Healthy, t.Faulty + more.Faulty, t.Unmeasured + more.Unmeasured, t.Silenced + more.Silenced}
+	*t = Times{t.Healthy + more.Healthy, t.Faulty + more.Faulty, t.Unmeasured + more.Unmeasured, t.Silenced + more.Silenced, t.Off + more.Off}
 }
 
 // A tally adds up a period's chapters, in order.
@@ -245,7 +245,10 @@ func (t *tally) divide(s span, silenced timeline) (times Times) {
 
 // correction returns what to add to time that was counted as calm, if the line had the condition.
 func (c condition) correction(calm Times) Times {
-	if c == faulty {
+	switch c {
+	case off:
+		return Times{Healthy: -calm.Healthy, Unmeasured: -calm.Unmeasured, Off: calm.Healthy + calm.Unmeasured}
+	case faulty:
 		return Times{Healthy: -calm.Healthy, Unmeasured: -calm.Unmeasured, Faulty: calm.Healthy + calm.Unmeasured}
 	}
 	return Times{Healthy: -calm.Healthy, Unmeasured: calm.Healthy}

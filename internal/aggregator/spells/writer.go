@@ -125,8 +125,9 @@ func (w *writer) add(trouble state.Trouble) {
 	}
 	w.turn(faulty, trouble.Faulty)
 	w.turn(blind, trouble.Blind)
+	w.turn(off, trouble.Off)
 	w.to++
-	w.listed += len(trouble.Faulty) + len(trouble.Blind)
+	w.listed += len(trouble.Faulty) + len(trouble.Blind) + len(trouble.Off)
 }
 
 // turn makes some lines those that have a condition in the next window, and writes the spells that end with that.

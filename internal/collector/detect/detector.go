@@ -24,6 +24,7 @@
 //     await.go says what has no verdict until a day has shown which it is, and stray.go finds the decays that are left.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go and due.go say which it cannot do without.
+//   - causes.go finds the lines that are off, by their equipment's word.
 //
 // A line's p-value is the smallest of all its tests', multiplied by the number of tests.
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
@@ -104,6 +105,8 @@ type Detector struct {
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
 
+	downtimes []*downtime // by line, as far as any has one: see causes.go
+
 	verdicts verdicts
 	forecast forecast
 	sealed   int64 // the window that is closed and not yet learnt from, or unopened
@@ -139,6 +142,7 @@ func (d *Detector) SetLines(names []string) {
 	}
 	d.lines = slices.Clone(names)
 	d.verdicts.moveLines(moved, len(names))
+	d.moveDowntimes(moved)
 	d.regroup(func(_ *metric, _ *series, o *binding) int { return moved[o.Line] })
 }
 

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Explain writes a table of the metrics: what each is taken for, and on whose word.
@@ -87,6 +89,9 @@ func (d *Detector) Guesses(yield func(metric, takenFor string) bool) {
 // WhyBlind says why a line had no verdict in the last window.
 func (d *Detector) WhyBlind(line int) string {
 	d.Learn()
+	if d.Cause(line) == wire.PowerLost {
+		return "it is off: its equipment says that it has lost power"
+	}
 	end := (d.buffer.closed + 1) * d.buffer.length
 	if k := d.markOf(line, end); k != nil {
 		return printable(k.Metric) + ": " + whyDropped[k.Why]

@@ -129,7 +129,7 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 			at.teaches = (int64(slot)+b.window/turnLength)%turns == 0
 			s.step(m, group, at, &d.scratch)
 		}
-		if told {
+		if told && !d.downtimeOf(int(m.bindings[slot].Line)).predates(m, s, at.start+at.length) {
 			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
 		}
 		if polled || s.Told != wasTold {
@@ -172,6 +172,7 @@ func (d *Detector) Seal(window int64) []float64 {
 		}
 	}
 	d.verdicts, d.forecast.verdicts, d.sealed = d.forecast.verdicts, d.verdicts, window
+	d.markOff(window)
 	return d.verdicts.p
 }
 

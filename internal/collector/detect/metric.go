@@ -92,7 +92,7 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	m.quantity, m.status = quantities[config.Measures], config.Measures == profile.Code
 	m.liveness, m.result = livenessOf(m.role, m.quantity), config.Measures == profile.Result || config.Measures == profile.PollError
 	switch m.total = totalOf(fullName); {
-	case m.setup, m.total == pings: // These say nothing of a line by themselves.
+	case m.setup, m.total == pings, config.Measures == profile.Cause: // These say nothing of a line by themselves.
 		m.config.Kind, m.config.Limit = Gauge, nil
 	case m.role == success || m.role == linkState:
 	case m.config.Bad == High, m.config.Bad == "" && m.result: // A code of 0 is never a fault.

@@ -24,7 +24,7 @@ func (d *Detector) readWord(st *Stream, word string) (code float64, isState bool
 	} else {
 		meaning = d.meaning(st.Metric)
 	}
-	if meaning.Measures != profile.Code && meaning.Measures != profile.State {
+	if meaning.Measures != profile.Code && meaning.Measures != profile.State && meaning.Measures != profile.Cause {
 		st.oddities().wordless = true
 	}
 	return d.codeOf(st.Metric, meaning, word)

@@ -3,6 +3,8 @@ package detect
 import (
 	"math"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
 )
 
 // A verdict joins the p-values of one line's metrics.
@@ -25,6 +27,8 @@ type verdict struct {
 	// shown and awaited are the best signs of life among the metrics that are sent, and those that have stopped.
 	shown, awaited liveness
 	erred          bool // a probe has failed with an error
+
+	outage outageSigns
 
 	// several says that the line is in verdicts.others.
 	several bool
@@ -101,6 +105,10 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 	}
 	if o.unsure() || s.backAtZero(o) || o.Rare != nil && o.Rare.swapped {
 		to.unknown = to.unknown || !s.Retired
+		return
+	}
+	to.outage.note(m, s, current)
+	if m.config.Measures == profile.Cause {
 		return
 	}
 	to.unknown = to.unknown || o.leftZero() && !s.Retired

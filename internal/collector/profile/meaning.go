@@ -70,7 +70,7 @@ func (m Metric) allows(measure Measure) bool {
 
 // complete fills in what a measure brings.
 func (m *Meaning) complete() {
-	if m.Measures == "" && m.Limit == nil && m.Kind != Counter && m.Healthy != nil {
+	if m.Measures == "" && m.Limit == nil && m.Kind != Counter && (m.Healthy != nil || m.Causes.Any()) {
 		m.Measures = State
 	}
 	if m.Restarts > 0 {
@@ -81,6 +81,8 @@ func (m *Meaning) complete() {
 		if m.Kind = Gauge; len(m.Healthy) == 0 {
 			m.Healthy = []float64{1}
 		}
+	case Cause:
+		m.Kind, m.Optional = Gauge, true
 	case Success:
 		m.Kind, m.Bad = Gauge, cmp.Or(m.Bad, Low)
 	case Loss, Result:
@@ -99,7 +101,7 @@ func (m *Meaning) complete() {
 
 // Declared reports whether a profile or the config says what the metric measures, so that this is no guess.
 func (m Meaning) Declared() bool {
-	return m.Profile != "" || m.Stated.Measures != "" || m.Stated.Healthy != nil
+	return m.Profile != "" || m.Stated.Measures != "" || m.Stated.Healthy != nil || m.Stated.Causes.Any()
 }
 
 // Due reports whether the metric is known to be a level that a working line has at all times, as the quality of a call is not.
@@ -183,6 +185,10 @@ func (m Meaning) String() string {
 	}
 	add("measures", m.Measures, m.Measures != "")
 	add("healthy", strings.ReplaceAll(fmt.Sprint(m.Healthy), " ", ", "), m.Measures == State)
+	add("causes", m.Causes, m.Causes.Any())
+	if m.Measures == Cause {
+		return strings.Join(keys, ", ")
+	}
 	add("kind", cmp.Or(m.Kind, Auto), m.Measures != State && !m.Measures.Probes())
 	add("bad", cmp.Or(m.Bad, Both), m.Measures != State && !m.Measures.Probes())
 	add("scale", m.Scale, m.Scale != 0 && m.Measures != Result)

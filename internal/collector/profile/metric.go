@@ -57,6 +57,7 @@ type Measure string
 const (
 	State       Measure = "state"       // a code or a word, of which only the healthy ones are no fault
 	Code        Measure = "code"        // a state whose healthy code is not known, so that any change is a fault
+	Cause       Measure = "cause"       // why a line last went down; it is not tested
 	Success     Measure = "success"     // 1 for a probe that was answered, and 0 for one that was not
 	Loss        Measure = "loss"        // the share of probes lost
 	Result      Measure = "result"      // 0 for a probe that was answered, and any other code for one that was not
@@ -71,7 +72,7 @@ const (
 	Corrections Measure = "corrections" // errors that did no harm
 )
 
-var measures = []Measure{State, Code, Success, Loss, Result, PollError, Delay, Decibels, Power, Usage, Traffic, Failures, Errors, Corrections}
+var measures = []Measure{State, Code, Cause, Success, Loss, Result, PollError, Delay, Decibels, Power, Usage, Traffic, Failures, Errors, Corrections}
 
 // Probes reports whether a measure is a probe's outcome.
 func (m Measure) Probes() bool { return m == Success || m == Loss || m == Result }
@@ -111,6 +112,7 @@ type Metric struct {
 	// States gives the code of each word, and Healthy the codes that are no fault.
 	States  map[string]float64 `yaml:"states"`
 	Healthy Codes              `yaml:"healthy"`
+	Causes  Causes             `yaml:"causes"`
 	// OnChange says that a state may be sent only when it changes.
 	OnChange bool `yaml:"on_change"`
 
@@ -148,7 +150,7 @@ func (m Metric) check() error {
 			return fmt.Errorf("the state %q is %g: use a finite number", word, code)
 		}
 	}
-	return nil
+	return m.checkCauses()
 }
 
 // over returns m, with the keys that it leaves out taken from base.
@@ -168,6 +170,9 @@ func (m Metric) over(base Metric) Metric {
 	}
 	if m.Healthy == nil {
 		m.Healthy = base.Healthy
+	}
+	if m.Causes.Power == nil && m.Causes.Signal == nil {
+		m.Causes = base.Causes
 	}
 	if m.Only == nil {
 		m.Only = base.Only

@@ -11,7 +11,7 @@ import (
 // These words mean the same for any state, whatever its profile lists. So does any word that ends in "down". O1 to O7 are a GPON terminal's.
 var (
 	goodWords = strings.Fields("up online connected operational working showtime synchronized established registered locked running normal inservice active ok true o5")
-	badWords  = strings.Fields("offline disconnected testing unknown dormant notpresent nocarrier los lof dyinggasp outofservice failed false o1 o2 o3 o4 o6 o7")
+	badWords  = strings.Fields("offline disconnected testing unknown dormant notpresent nocarrier outofservice failed false o1 o2 o3 o4 o6 o7")
 )
 
 // Unhealthy is the code of a word that is not healthy, and has none of its own.
@@ -38,6 +38,10 @@ func (m Meaning) CodeOf(text string) (code float64, known bool) {
 		return m.Healthy[0], true
 	case IsHealthyWord(text):
 		return 1, true
+	case slices.Contains(powerWords, word):
+		return powerWord, true
+	case slices.Contains(signalWords, word):
+		return signalWord, true
 	case strings.HasSuffix(word, "down") || slices.Contains(badWords, word):
 		return Unhealthy, true
 	case m.Measures == Code:
@@ -55,7 +59,7 @@ func IsHealthyWord(text string) bool { return slices.Contains(goodWords, wordIn(
 // TakesText reports whether some text is a sample of the metric. An undeclared status may be a message, which changes at any time.
 func (m Meaning) TakesText(text string) bool {
 	_, known := m.CodeOf(text)
-	return m.Measures == State || m.Measures == Code && (known || len(text) <= 32 && !strings.ContainsAny(text, "0123456789"))
+	return m.Measures == State || m.Measures == Cause || m.Measures == Code && (known || len(text) <= 32 && !strings.ContainsAny(text, "0123456789"))
 }
 
 // Revised returns the meaning of a metric whose samples have settled what its name left open:

@@ -15,6 +15,7 @@ type history struct {
 
 	// These count published windows only. A deferred one says nothing about lines, since it is the cluster that could not see.
 	blind     planes
+	off       offLines // Those count as blind too, since they say as little of a fault. But they are not dark.
 	undecided [recent]lineset.Set
 	issued    [Memory]int    // the line ids that existed, newest first
 	unseen    lineset.Bitmap // the lines that were blind or undecided in a recent window
@@ -48,6 +49,8 @@ func (h *history) add(w Window, ids int, decisive float64) {
 	}
 	h.measure(dark)
 	dark.Exclude(undecided)
+	dark.Add(w.Off...)
+	h.off.add(w.Off, ids)
 	h.blind.push(dark)
 	h.blind.backfill(dark, h.issued[0]) // Those have never been seen.
 	copy(h.issued[1:], h.issued[:])
@@ -141,7 +144,7 @@ func (h *history) unsettled(at int) uint64 {
 }
 
 // dark gives the lines that have no verdict.
-func (h *history) dark(at int) uint64 { return h.blind.word(at, 0) }
+func (h *history) dark(at int) uint64 { return h.blind.word(at, 0) &^ h.off.now(at) }
 
 // alertingLate gives the dark lines that have had a late alert in a recent window.
 func (h *history) alertingLate(at int) uint64 {
@@ -153,7 +156,9 @@ func (h *history) alertingLate(at int) uint64 {
 }
 
 // gone gives the lines that have had a verdict, and have had none for longer than a blip.
-func (h *history) gone(at int) uint64 { return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) }
+func (h *history) gone(at int) uint64 {
+	return h.measured.Word(at) & h.dark(at) & h.blind.word(at, 1) &^ h.off.lately.Word(at)
+}
 
 // failing gives the lines that alerted in the newest window.
 func (h *history) failing(at int) uint64 { return h.alerts.word(at, 0) }
@@ -211,7 +216,7 @@ const lastingDark = 2 * recent
 // A modem that is always off has no verdicts to lose.
 func (h *history) lost(shortest, longest int) lineset.Mask {
 	return func(at int) (lines uint64) {
-		still := h.measured.Word(at) &^ h.never.Word(at)
+		still := h.measured.Word(at) &^ (h.never.Word(at) | h.off.lately.Word(at))
 		for dark := 1; dark <= longest && still != 0; dark++ {
 			if still &= h.blind.word(at, dark-1); dark >= shortest {
 				onlyOnce := ^uint64(0) // One verdict amid none is a blip too.
@@ -228,5 +233,7 @@ func (h *history) lost(shortest, longest int) lineset.Mask {
 // unmeasured returns the lines that have been in the inventory for all of Memory, and never had a verdict in it.
 func (h *history) unmeasured(among lineset.Mask) lineset.Set {
 	ids := h.issued[Memory-1]
-	return lineset.Select(ids, func(at int) uint64 { return among(at) & h.never.Word(at) & (^uint64(0) >> max(0, 64*at+64-ids)) })
+	return lineset.Select(ids, func(at int) uint64 {
+		return among(at) & h.never.Word(at) &^ h.off.lately.Word(at) & (^uint64(0) >> max(0, 64*at+64-ids))
+	})
 }

@@ -18,6 +18,7 @@ type Kind string
 const (
 	Fault  Kind = "fault"  // lines alerted
 	Blind  Kind = "blind"  // lines that had verdicts stopped having them
+	Power  Kind = "power"  // many lines of a place went off together
 	Outage Kind = "outage" // the cluster missed a window's deadline
 )
 
@@ -55,6 +56,8 @@ type Incident struct {
 	Peak     int      `json:"peak_lines"`       // the most affected at once
 	Sample   []Line   `json:"sample,omitempty"` // its strongest lines when it last opened; their evidence is kept
 
+	// Cause is what its lines' equipment gave when it last opened, if any did.
+	Cause wire.Cause `json:"cause,omitempty"`
 	// Size is the lines that its place has in all, and Worst the places within it that have most of its lines.
 	Size  int     `json:"place_lines,omitempty"`
 	Worst []Share `json:"worst,omitempty"`

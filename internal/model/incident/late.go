@@ -37,6 +37,7 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 
 func (t *Tracker) placeLate() []Change {
 	t.releaseSeen()
+	t.awaitCauses()
 	t.place(Fault)
 	return t.changes()
 }

@@ -99,7 +99,7 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 		}
 	}
 	if c.isNew || c.back {
-		c.Sample = t.sample(gained)
+		c.Sample, c.Cause = t.sample(gained), t.causeOf(c, gained)
 	}
 	if c.State != Merged {
 		t.recordPeak(c)
@@ -190,6 +190,8 @@ func (t *Tracker) page(c *tracked, news int) {
 func (t *Tracker) pagesBySize(c *tracked) bool {
 	other := t.sibling(c)
 	switch {
+	case c.Kind == Power:
+		return false
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
 	case other == nil || c.Lines == 0:
@@ -211,7 +213,7 @@ func (t *Tracker) pagesWithSibling(c *tracked, lines int) bool {
 // sibling returns the incident that has the other kind of trouble in the same place, or nil.
 func (t *Tracker) sibling(c *tracked) *tracked {
 	return t.find(c.site, func(o *tracked) bool {
-		return o.Kind != c.Kind && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
+		return o.Kind != c.Kind && o.Kind != Power && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
 	})
 }
 

@@ -24,7 +24,7 @@ func (t *Tracker) sides(kind Kind, do func(side)) {
 	}
 }
 
-// covers gives the side's lines, and has those of them that are in no incident.
+// covers gives the side's lines, and has those of them that are in no incident, and may get one.
 func (s side) covers(at int) uint64 {
 	if s.silenced {
 		return s.Tracker.silenced.Word(at)
@@ -32,7 +32,9 @@ func (s side) covers(at int) uint64 {
 	return ^s.Tracker.silenced.Word(at)
 }
 
-func (s side) has(at int) uint64 { return s.free(at) & s.covers(at) }
+func (s side) has(at int) uint64 {
+	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | s.waiting.Word(at))
+}
 
 // admits reports whether an incident can take the side's lines.
 func (s side) admits(c *tracked) bool {

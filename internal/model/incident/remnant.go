@@ -21,7 +21,8 @@ func (t *Tracker) spent(c *tracked) bool {
 // handOverRemnants takes apart the spent incidents that have stopped shrinking.
 func (t *Tracker) handOverRemnants() {
 	for _, c := range slices.Clone(t.cases) {
-		if c.Lines == 0 || c.Kind == Fault && c.Severity != Critical || !t.spent(c) || dominant(c.count(t.history.mending), c.Lines) {
+		hasRemnants := c.Kind == Blind || c.Severity == Critical
+		if c.Lines == 0 || !hasRemnants || !t.spent(c) || dominant(c.count(t.history.mending), c.Lines) {
 			continue
 		}
 		finished := c.silenced && c.count(t.history.clear.Word) == c.Lines // Waiting would page for these as the silence ends.
@@ -53,13 +54,13 @@ func (t *Tracker) handOverRemnants() {
 func (t *Tracker) separateSilenced() {
 	freed := t.sortSilenced()
 	for _, c := range slices.Clone(t.cases) {
-		if t.silenced == nil || c.silenced || c.Scattered {
+		if t.silenced == nil || c.silenced || c.Scattered || c.Kind == Power {
 			continue
 		}
 		side{Tracker: t, kind: c.Kind, silenced: true}.expel(c, c.parts(math.MinInt64, t.silenced.Word))
 	}
 	for _, c := range freed {
-		if c.Lines > 0 && c.Severity != Critical && !c.Scattered {
+		if c.Lines > 0 && c.Severity != Critical && !c.Scattered && c.Kind != Power {
 			side{Tracker: t, kind: c.Kind}.rejoin(c)
 		}
 	}

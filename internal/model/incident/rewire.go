@@ -43,7 +43,7 @@ func (t *Tracker) follow(c *tracked) {
 		p := places.of(at(line), line)
 		return 2*p.now*t.topology.size(home.site) < home.now*t.topology.size(p.site)
 	})
-	if n := away.Len(); dominant(n, c.Lines) && (n >= t.policy.PageLines || 2*n >= c.Lines) {
+	if n := away.Len(); c.Kind == Power || dominant(n, c.Lines) && (n >= t.policy.PageLines || 2*n >= c.Lines) {
 		t.settle(c, t.topology.widen(home.site, home.line, lines), home.line)
 		return
 	}

@@ -34,8 +34,8 @@ func epochOf(t testing.TB, inventory *placement.Inventory) *placement.Epoch {
 
 // seen is what one window says.
 type seen struct {
-	clear, weak, blind, undecided []uint32
-	deferred                      bool
+	clear, weak, blind, undecided, off []uint32
+	deferred                           bool
 }
 
 func span(first, count int) (lines []uint32) {
@@ -92,6 +92,7 @@ type scene struct {
 	events   map[incident.ID][]incident.EventType
 	commits  int
 	warming  func(lineset.Set) lineset.Set
+	causes   incident.AskCauses
 	measured lineset.Set
 	sighted  []incident.Sighting
 }
@@ -117,6 +118,7 @@ func (s *scene) record(w seen) incident.Window {
 	if w.deferred {
 		record.Status, record.AllBlind = wire.Deferred, len(w.clear) == 0
 	}
+	record.Off = slices.Sorted(slices.Values(w.off))
 	alerts := map[uint32]wire.Strength{}
 	for _, line := range w.weak {
 		alerts[line] = wire.StrengthOf(float64(s.epoch.Rule.Lines))
@@ -131,7 +133,7 @@ func (s *scene) record(w seen) incident.Window {
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Causes: s.causes, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {

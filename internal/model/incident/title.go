@@ -1,11 +1,15 @@
 package incident
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
 
 // Headline describes an open incident as it is now, and any other at its peak.
 func (i *Incident) Headline() string {
 	now, peak, blind := i.Faulty(), i.Peak-i.PeakOthers, i.Blind
-	if i.Kind == Blind {
+	if i.Kind == Blind || i.Kind == Power {
 		now, blind = i.Lines, 0
 	}
 	switch {
@@ -26,8 +30,11 @@ func (i *Incident) Faulty() int { return i.Lines - i.Blind - i.Quiet }
 // describe words a title. Renewed reads the level of the scope back from it.
 func (i *Incident) describe(lines, blind int) (title string) {
 	what, noun := "faulty", "lines"
-	if i.Kind == Blind {
+	switch {
+	case i.Kind == Blind:
 		what = "without data"
+	case i.Kind == Power:
+		what = "without power"
 	}
 	if lines == 1 {
 		noun = "line"
@@ -44,6 +51,9 @@ func (i *Incident) describe(lines, blind int) (title string) {
 		title = fmt.Sprintf("%d %s %s across the network", lines, noun, what)
 	default:
 		title = fmt.Sprintf("%d %s %s in %s", lines, noun, what, i.Scope)
+	}
+	if i.Cause == wire.SignalLost {
+		title += ", by loss of signal"
 	}
 	switch {
 	case i.Retired > 0 && i.Scope.Level == LevelLine && i.Lines == 0:

@@ -30,6 +30,8 @@ type Window struct {
 	Warming func(lineset.Set) lineset.Set
 	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
 	Paused func(lineset.Set) lineset.Set
+	// Causes, if set, is asked about lines that have begun to alert.
+	Causes AskCauses
 	// AroundOutage, if set, visits the windows of a short outage that ended with one, and HindsightMargin on each side.
 	AroundOutage func(last int64, visit func(Hindsight))
 }
@@ -43,6 +45,7 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 // one incident at most, from its onset until it has been seen well. Each window goes through the same steps:
 //
 //  1. Lines that are well leave (lifecycle.go). Silenced lines, and the last few of a large incident, are regrouped (remnant.go).
+//     Power cuts take their lines (power.go), and lines whose causes are about to come are set aside (awaited.go).
 //  2. The loose lines are counted by port, node and region, to find the widest places that have one cause (group.go).
 //     A line is loose if it has no incident, or if its onset is young and no page stands for it.
 //  3. Each such place's lines go to its incident (place.go).
@@ -75,6 +78,9 @@ type Tracker struct {
 	silences  []Silence
 	silenced  lineset.Bitmap // nil if there are no silences
 	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
+	askCauses AskCauses
+	causes    map[uint32]wire.Cause // of the lines that were asked about, for the alerts being placed
+	waiting   lineset.Bitmap        // the lines that get no incident before their causes have come
 	decisive  float64
 	lost      int64 // as in the newest Window
 	window    int64
@@ -99,11 +105,14 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	}
 	t.forget()
 	t.releaseWell()
+	t.releaseOff()
 	if t.rewired {
 		t.rewired = false
 		t.rescope()
 	}
 	t.separateSilenced()
+	t.awaitCauses()
+	t.placePower()
 	t.place(Fault)
 	t.resumeRested(w.AroundOutage)
 	if w.Status == wire.Published {
@@ -148,6 +157,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.labels, t.lost = nil, w.Labels, w.Lost
+	t.askCauses = w.Causes
 	t.history.add(w, t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
 	return nil

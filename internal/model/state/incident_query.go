@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -15,6 +16,7 @@ import (
 type IncidentQuery struct {
 	States   []incident.State
 	Kind     incident.Kind
+	Cause    wire.Cause
 	Severity incident.Severity
 	Place    incident.Place // those wholly within it
 	// Touches selects those that have ever affected a line of a place, which is given as for a silence.
@@ -80,6 +82,7 @@ func (q *IncidentQuery) selects(a *atlas, i *incident.Incident, chosen []uint32,
 	switch {
 	case len(q.States) > 0 && !slices.Contains(q.States, i.State),
 		q.Kind != "" && q.Kind != i.Kind,
+		q.Cause != "" && q.Cause != i.Cause,
 		q.Severity != "" && q.Severity != i.Severity,
 		!q.Place.Covers(i.Scope.Place),
 		!q.To.IsZero() && !cmp.Or(i.First, i.Opened).Before(q.To),

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,11 +14,11 @@ import (
 
 // Sighting is what one window says of one line.
 type Sighting struct {
-	Window       int64
-	Alert, Blind bool
-	Unwatched    bool          // The line was not in the inventory.
-	Undecided    bool          // It is then blind too, and any alert is late.
-	E            wire.Strength // of an alert
+	Window            int64
+	Alert, Blind, Off bool
+	Unwatched         bool          // The line was not in the inventory.
+	Undecided         bool          // It is then blind too, and any alert is late.
+	E                 wire.Strength // of an alert
 }
 
 // Sightings visits the windows in [from, to), newest first, until visit returns
@@ -112,12 +113,17 @@ func (s *Store) watchedIn(r raftlog.Reader, head *Head, ids []uint32, from int64
 	return watched
 }
 
-// lineFinder looks for a line in stored records. It remembers the last base of blind lines that it searched.
+// lineFinder looks for a line in stored records.
 type lineFinder struct {
-	reader raftlog.Reader
-	line   uint32
-	base   int64
-	inBase bool
+	reader     raftlog.Reader
+	line       uint32
+	blind, off searchedBase
+}
+
+// searchedBase remembers the last base of a stream that was searched for a line.
+type searchedBase struct {
+	window int64
+	has    bool
 }
 
 func (f *lineFinder) look(stored storedRecord, into *Sighting) error {
@@ -131,10 +137,10 @@ func (f *lineFinder) look(stored storedRecord, into *Sighting) error {
 	if position, _, _, err = lineset.Find(lists[alerts:], f.line); err != nil {
 		return err
 	}
-	if err := f.useBase(stored.base); err != nil {
+	if err := cmp.Or(f.search(&f.blind, streamBlind, stored.base), f.lookOff(stored, into)); err != nil {
 		return err
 	}
-	if into.Blind = into.Blind || (position >= 0) != f.inBase; !into.Blind && !stored.AllBlind {
+	if into.Blind = into.Blind || (position >= 0) != f.blind.has; !into.Blind && !stored.AllBlind {
 		return nil
 	}
 	return f.lookLate(into)
@@ -165,18 +171,29 @@ func (f *lineFinder) lookLate(into *Sighting) error {
 	return err
 }
 
-func (f *lineFinder) useBase(base int64) error {
-	if base == f.base {
+func (f *lineFinder) lookOff(stored storedRecord, into *Sighting) error {
+	if stored.Link.OffLines == 0 {
 		return nil
 	}
-	if f.base, f.inBase = 0, false; base == 0 {
+	position, _, _, err := lineset.FindPacked(stored.annex, f.line)
+	if err = cmp.Or(err, f.search(&f.off, streamOff, stored.offBase)); err == nil {
+		into.Off = into.Off || (position >= 0) != f.off.has
+	}
+	return err
+}
+
+func (f *lineFinder) search(last *searchedBase, stream raftlog.Stream, base int64) error {
+	if base == last.window {
 		return nil
 	}
-	whole, err := f.reader.Item(streamBlind, uint64(base))
+	if *last = (searchedBase{}); base == 0 {
+		return nil
+	}
+	whole, err := f.reader.Item(stream, uint64(base))
 	if err != nil {
 		return err
 	}
 	position, _, _, err := lineset.Find(whole, f.line)
-	f.base, f.inBase = base, position >= 0
+	*last = searchedBase{base, position >= 0}
 	return err
 }

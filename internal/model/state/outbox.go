@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -35,6 +36,7 @@ type Notice struct {
 	Severity incident.Severity `json:"severity"`
 	Region   string            `json:"region,omitempty"`
 	Node     string            `json:"node,omitempty"`
+	Cause    wire.Cause        `json:"cause,omitempty"`
 	// Number is higher than that of the incident's notice before it of the same severity. An outage's is a window.
 	Number int64 `json:"number"`
 

@@ -61,11 +61,13 @@ type Reason struct {
 	Metric   string  `json:"metric"`
 	Value    float64 `json:"value"`
 	Expected float64 `json:"expected"`
+	// Cause is the line's, and not only this metric's.
+	Cause Cause `json:"cause,omitempty"`
 }
 
 // Valid reports whether the name is fit to show, and the numbers to calculate with.
 func (r Reason) Valid() bool {
-	return r.Metric != "" && len(r.Metric) <= MaxMetricName && math.Abs(r.Value)+math.Abs(r.Expected) <= math.MaxFloat32
+	return r.Metric != "" && len(r.Metric) <= MaxMetricName && math.Abs(r.Value)+math.Abs(r.Expected) <= math.MaxFloat32 && r.Cause.known()
 }
 
 // MetricName cuts a series' name to what an answer may hold.

@@ -11,13 +11,13 @@ import (
 
 func TestAReasonShowsItsDifference(t *testing.T) {
 	for want, r := range map[string]Reason{
-		"m -31.2, expected -19.4":        {"m", -31.2345, -19.4123},
-		"m 0, expected 1":                {"m", 0, 1},
-		"m 0.0123, expected 0.0000412":   {"m", 0.012345, 0.00004123},
-		"m 100031, expected 100002":      {"m", 100031.2, 100002.4},
-		"m 12300000, expected 0":         {"m", 12345678, math.Copysign(0, -1)},
-		"m 3.2e-09, expected 1e-12":      {"m", 3.2e-9, 1e-12},
-		"m out of range, expected -19.4": {"m", -1e30, -19.4},
+		"m -31.2, expected -19.4":        {"m", -31.2345, -19.4123, ""},
+		"m 0, expected 1":                {"m", 0, 1, ""},
+		"m 0.0123, expected 0.0000412":   {"m", 0.012345, 0.00004123, ""},
+		"m 100031, expected 100002":      {"m", 100031.2, 100002.4, ""},
+		"m 12300000, expected 0":         {"m", 12345678, math.Copysign(0, -1), ""},
+		"m 3.2e-09, expected 1e-12":      {"m", 3.2e-9, 1e-12, ""},
+		"m out of range, expected -19.4": {"m", -1e30, -19.4, ""},
 		"":                               {},
 	} {
 		if got := r.String(); got != want {
@@ -27,7 +27,7 @@ func TestAReasonShowsItsDifference(t *testing.T) {
 }
 
 func TestTheLargestAnswerFitsOnAnyLink(t *testing.T) {
-	longest := Reason{strings.Repeat("<", MaxMetricName), -math.Pi * 1e-300, -math.Pi * 1e-300}
+	longest := Reason{strings.Repeat("<", MaxMetricName), -math.Pi * 1e-300, -math.Pi * 1e-300, CauseAwaited}
 	given := []Reason{{Metric: "m", Value: math.NaN()}, {}, {Metric: longest.Metric + "x"}, longest, longest, longest, longest}
 	_, body, err := ReadFrame(bytes.NewReader(Why{ID: math.MaxUint64, Reasons: Allowed(given)}.Frame()), MaxReportSize(1))
 	if err != nil {

@@ -38,12 +38,7 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 	}
 	result := newResult(len(recording.Lines))
 	tracker := incident.NewTracker(options.Policy, wire.Schedule{Window: options.Window})
-	warming := func(lines lineset.Set) lineset.Set {
-		return lines.Where(func(line uint32) bool {
-			at, recorded := slices.BinarySearch(c.ids, line)
-			return recorded && recording.WarmingUp(c.columns[at])
-		})
-	}
+	c.recording = recording
 	for window, err := range recording.Windows() {
 		if err != nil {
 			return nil, err
@@ -52,11 +47,11 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 		if err != nil {
 			return nil, err
 		}
-		changes, err := tracker.Step(incident.Window{Record: record, Warming: warming}, c.epoch)
+		changes, err := tracker.Step(incident.Window{Record: record, Warming: c.warming, Causes: c.causes}, c.epoch)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		result.add(window.Start, record, changes)
+		result.add(window.Start, record, changes, c.why)
 		if options.Progress != nil {
 			options.Progress()
 		}
@@ -66,8 +61,9 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 
 // cluster decides windows as one committee of collectors that agree.
 type cluster struct {
-	epoch *placement.Epoch
-	rule  *fdr.Rule
+	epoch     *placement.Epoch
+	rule      *fdr.Rule
+	recording *replay.Recording
 	// ids are the recorded lines, ascending, and columns their places in a replay.Window.
 	ids     []uint32
 	columns []int
@@ -113,13 +109,53 @@ func flatInventory(names []string) (*placement.Inventory, error) {
 	return builder.Build(), nil
 }
 
+// column returns a line's place in a replay.Window, if it has samples.
+func (c *cluster) column(line uint32) (column int, recorded bool) {
+	at, recorded := slices.BinarySearch(c.ids, line)
+	if !recorded {
+		return 0, false
+	}
+	return c.columns[at], true
+}
+
+func (c *cluster) warming(lines lineset.Set) lineset.Set {
+	return lines.Where(func(line uint32) bool {
+		column, recorded := c.column(line)
+		return recorded && c.recording.WarmingUp(column)
+	})
+}
+
+func (c *cluster) causes(_ int64, lines lineset.Set) map[uint32]wire.Cause {
+	causes := map[uint32]wire.Cause{}
+	for line := range lines.All() {
+		if column, recorded := c.column(line); recorded && c.recording.Cause(column) != "" {
+			causes[line] = c.recording.Cause(column)
+		}
+	}
+	return causes
+}
+
+// why returns the reason of the first of some lines that alerts now.
+func (c *cluster) why(lines []incident.Line) wire.Reason {
+	for _, line := range lines {
+		if column, recorded := c.column(line.ID); recorded && c.recording.Why(column).Valid() {
+			return c.recording.Why(column)
+		}
+	}
+	return wire.Reason{}
+}
+
 func (c *cluster) decide(window replay.Window) (*wire.Record, error) {
 	record := &wire.Record{Summary: wire.Summary{Window: window.Number, Status: wire.Published}}
 	var report fdr.Report
 	for position, id := range c.ids {
 		value := window.P[c.columns[position]]
 		if math.IsNaN(value) {
-			record.Blind = append(record.Blind, id)
+			if c.recording.Cause(c.columns[position]) == wire.PowerLost {
+				record.Off = append(record.Off, id)
+			} else {
+				record.Blind = append(record.Blind, id)
+			}
 			continue
 		}
 		p, err := fdr.ParseP(value)

@@ -18,13 +18,16 @@ import (
 type Result struct {
 	Lines int `json:"lines"`
 	// Windows counts those in which any line had a verdict, and Days is their length.
-	Windows         int                 `json:"windows"`
-	Days            float64             `json:"days"`
-	Alerts          int                 `json:"alerts"`
+	Windows int     `json:"windows"`
+	Days    float64 `json:"days"`
+	Alerts  int     `json:"alerts"`
+	// OffLines is the most that were off at once.
+	OffLines        int                 `json:"off_lines"`
 	Pages           int                 `json:"pages"`
 	IncidentsPerDay float64             `json:"incidents_per_day"`
 	PagesPerDay     float64             `json:"pages_per_day"`
 	ByDay           []Day               `json:"by_day"`
+	PageList        []Page              `json:"page_list"`
 	Incidents       []incident.Incident `json:"incidents"` // by id, as they stood at the end
 }
 
@@ -36,9 +39,20 @@ type Day struct {
 	Pages     int    `json:"pages"`
 }
 
-func newResult(lines int) *Result { return &Result{Lines: lines, Incidents: []incident.Incident{}} }
+// Page is one time that somebody would have been woken.
+type Page struct {
+	Incident incident.ID `json:"incident"`
+	At       time.Time   `json:"at"`
+	Title    string      `json:"title"`
+	Cause    wire.Cause  `json:"cause,omitempty"`
+	Why      string      `json:"why,omitempty"`
+}
 
-func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Change) {
+func newResult(lines int) *Result {
+	return &Result{Lines: lines, PageList: []Page{}, Incidents: []incident.Incident{}}
+}
+
+func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Change, why func([]incident.Line) wire.Reason) {
 	if date := start.Format(time.DateOnly); len(r.ByDay) == 0 || r.ByDay[len(r.ByDay)-1].Date != date {
 		r.ByDay = append(r.ByDay, Day{Date: date})
 	}
@@ -46,16 +60,22 @@ func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Ch
 	if len(record.Blind) < r.Lines {
 		r.Windows++
 	}
-	r.Alerts += len(record.Alerts)
+	r.Alerts, r.OffLines = r.Alerts+len(record.Alerts), max(r.OffLines, len(record.Off))
 	for _, change := range changes {
 		if int(change.Incident.ID) > len(r.Incidents) {
 			r.Incidents = append(r.Incidents, incident.Incident{})
 			day.Incidents++
 		}
 		known := &r.Incidents[change.Incident.ID-1]
-		if change.Incident.Paging() && (!known.Paging() || slices.Contains(change.Events, incident.EventSpread)) {
+		i := &change.Incident
+		i.Reason = known.Reason
+		if i.Kind == incident.Fault && (i.Sampled() != known.Sampled() || !i.Reason.Valid()) {
+			i.Reason = why(i.Sample)
+		}
+		if i.Paging() && (!known.Paging() || slices.Contains(change.Events, incident.EventSpread)) {
 			day.Pages++
 			r.Pages++
+			r.PageList = append(r.PageList, Page{i.ID, i.Updated, i.Headline(), i.Cause, i.Reason.String()})
 		}
 		*known = change.Incident
 	}
@@ -85,6 +105,14 @@ var incidentRows = display.Table[incident.Incident]{
 	},
 }
 
+var pageRows = display.Table[Page]{
+	Columns: []string{"paged", "incident", "title", "why"},
+	Empty:   "No pages.",
+	Row: func(p Page) []string {
+		return []string{p.At.Format(time.RFC3339), fmt.Sprint(p.Incident), p.Title, p.Why}
+	},
+}
+
 var dayRows = display.Table[Day]{
 	Columns: []string{"date", "incidents", "pages"},
 	Row:     func(d Day) []string { return []string{d.Date, strconv.Itoa(d.Incidents), strconv.Itoa(d.Pages)} },
@@ -100,8 +128,10 @@ func (r *Result) Print(w io.Writer, format display.Format) error {
 		return err
 	}
 	fmt.Fprintln(w)
-	err = dayRows.Print(w, format, display.Each(r.ByDay))
-	_, summaryErr := fmt.Fprintf(w, "\nlines: %d, days tested: %.3g, alerts: %d\nincidents: %d (%.1f a day), pages: %d (%.1f a day)\n",
-		r.Lines, r.Days, r.Alerts, len(r.Incidents), r.IncidentsPerDay, r.Pages, r.PagesPerDay)
+	err = pageRows.Print(w, format, display.Each(r.PageList))
+	fmt.Fprintln(w)
+	err = errors.Join(err, dayRows.Print(w, format, display.Each(r.ByDay)))
+	_, summaryErr := fmt.Fprintf(w, "\nlines: %d, days tested: %.3g, alerts: %d, most lines off: %d\nincidents: %d (%.1f a day), pages: %d (%.1f a day)\n",
+		r.Lines, r.Days, r.Alerts, r.OffLines, len(r.Incidents), r.IncidentsPerDay, r.Pages, r.PagesPerDay)
 	return errors.Join(err, summaryErr)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // longestGap is how many windows in a row are yielded when they hold neither samples nor verdicts.
@@ -75,6 +76,17 @@ func (r *Recording) observe(number int64) error {
 
 // WarmingUp reports whether a line is being learnt, as of the last window.
 func (r *Recording) WarmingUp(line int) bool { return r.detector.WarmingUp(line) > 0 }
+
+// Cause returns why a line was down in the last window, if its equipment has said so or is about to.
+func (r *Recording) Cause(line int) wire.Cause { return r.detector.Cause(line) }
+
+// Why returns the reason for a line's alert in the last window, or none.
+func (r *Recording) Why(line int) (reason wire.Reason) {
+	if levels := r.detector.Why(line); len(levels) > 0 {
+		reason = wire.Reason{Metric: wire.MetricName(levels[0].Metric), Value: levels[0].Now, Expected: levels[0].Usual, Cause: r.Cause(line)}
+	}
+	return reason
+}
 
 // Remaining returns how many windows with samples Windows has yet to test.
 func (r *Recording) Remaining() int { return len(r.spool.windows) }

@@ -15,7 +15,7 @@ const verdicts = { outlier: "faulty", normal: "normal", no_data: "no data", miss
 /** @param {WindowLine["state"] | Spell["state"]} state */
 export const stateTag = (state) =>
   ({ alert: tag("alerting", "bad"), late: tag("late alert", "bad"), undecided: tag("undecided", "warn"), blind: tag("blind", "blind"),
-    unwatched: tag("not watched"), unknown: tag("no record") })[state];
+    off: tag("off"), unwatched: tag("not watched"), unknown: tag("no record") })[state];
 
 /** @param {Reason} of */
 const reason = ({ why }) => why && h("div", { class: "reason" }, why);

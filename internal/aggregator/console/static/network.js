@@ -44,6 +44,7 @@ function heading(context, { whole, window, end }) {
     h("div", { class: "figures" },
       figure("Faulty", count(whole.faulty_lines), share(whole.faulty_lines), whole.faulty_lines > 0 && "bad"),
       figure("Blind", count(whole.blind_lines), share(whole.blind_lines), whole.blind_lines > 0 && "blind"),
+      figure("Off", count(whole.off_lines), share(whole.off_lines)),
       figure("Silenced", count(whole.silenced_lines), share(whole.silenced_lines)),
       figure("Lines", count(whole.total_lines), link("window", { number: window }, `at ${moment(end)}`))),
   ];
@@ -65,6 +66,7 @@ export function networkView(context) {
       "Share in trouble:wide": shares,
       "Faulty:number": (a) => cell(a.faulty_lines, "bad"),
       "Blind:number": (a) => cell(a.blind_lines, "blind"),
+      "Off:number:wide": (a) => cell(a.off_lines, "plain"),
       "Silenced:number": (a) => cell(a.silenced_lines, "plain"),
       "Lines:number:wide": (a) => count(a.total_lines),
     }, "There are none.");

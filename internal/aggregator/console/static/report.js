@@ -7,7 +7,7 @@ import { count, duration, moment, sentence } from "./format.js";
 import { button, card, figure, filters, labelled, lineLink, link, quiet, select, table, timeBox } from "./widgets.js";
 
 const levels = /** @type {const} */ (["region", "node", "port", "line"]);
-const kinds = /** @type {const} */ ({ Healthy: "healthy_seconds", Faulty: "faulty_seconds", Unmeasured: "unmeasured_seconds", Silenced: "silenced_seconds" });
+const kinds = /** @type {const} */ ({ Healthy: "healthy_seconds", Faulty: "faulty_seconds", Unmeasured: "unmeasured_seconds", Silenced: "silenced_seconds", Off: "off_seconds" });
 
 /**
  * Only none of the time reads 0%, and only all of it 100%.
@@ -52,6 +52,7 @@ function results({ from, to, by, items, rows, whole }, period) {
       "Healthy:number:wide": cell(kinds.Healthy),
       "Faulty:number": cell(kinds.Faulty),
       "Unmeasured:number": cell(kinds.Unmeasured),
+      "Off:number:wide": cell(kinds.Off),
       "Silenced:number": cell(kinds.Silenced),
     }, "The inventory had no such line in that time."),
     rows > items.length && h("p", { class: "empty" }, `These are the ${items.length} most faulty of ${count(rows)}. The export has all.`)),

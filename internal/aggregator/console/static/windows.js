@@ -56,7 +56,7 @@ export function windowView(context) {
   }
   const saveBlind = async () => saveCSV(`blind-${number}.csv`, (await getLarge(`${base}/blind`)).lines, { line: (line) => line });
   const narrow = filters(context, searchBox("Search the alerts and blind lines"),
-    select("list", { "": "Alerts and blind lines", alerts: "Alerts", late: "Late alerts", undecided: "Undecided lines", blind: "Blind lines" }),
+    select("list", { "": "Alerts and blind lines", alerts: "Alerts", late: "Late alerts", undecided: "Undecided lines", blind: "Blind lines", off: "Lines that are off" }),
     button("Export alerts", saveAlerts), button("Export blind lines", saveBlind));
 
   /** @param {Status} status */

@@ -82,9 +82,20 @@ func (c *Cluster) Undecided(lines ...uint32) int64 { return c.Decide(nil, nil, l
 
 // Decide decides the next window as it closes, and returns its number.
 func (c *Cluster) Decide(faulty, blind, undecided []uint32) int64 {
+	return c.decide(faulty, blind, undecided, nil)
+}
+
+// PlayOff is Play while some other lines are off.
+func (c *Cluster) PlayOff(windows int, off []uint32, faulty ...uint32) {
+	for range windows {
+		c.decide(faulty, nil, nil, off)
+	}
+}
+
+func (c *Cluster) decide(faulty, blind, undecided, off []uint32) int64 {
 	window := c.Head().Last + 1
 	time.Sleep(time.Until(c.Head().Schedule.Close(window)))
-	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0),
+	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0).With(wire.Annex{Off: off}),
 		&state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
 	synctest.Wait()
 	return window

@@ -9,6 +9,11 @@ metrics:
 
   # Huawei. An ONT that is off gives 2147483647. The power at the OLT is 100 dB too high, which changes no difference.
   hwGponDeviceOntControlRunStatus: {measures: state, states: {up: 1, online: 1, down: 2, offline: 2, invalid: -1}, healthy: [1]}
+  # Why it last went down: 1 and 2 are a loss of signal, on the port and on the ONT, 3 is a loss of frame, and 13 a dying gasp.
+  hwGponDeviceOntControlLastDownCause:
+    measures: cause
+    states: {los: 1, losi: 2, lobi: 2, LOSi/LOBi: 2, lofi: 3, dying-gasp: 13}
+    causes: {power: [13], signal: [1, 2, 3]}
   "hwGponOntOpticalDdm{RxPower,OltRxOntPower,TxPower}": {measures: decibels, scale: 0.01, tolerance: 200, bad: low, no_reading: [2147483647]}
   hwGponOntOpticalDdmBiasCurrent: {kind: gauge, bad: high, tolerance: 50%, no_reading: [2147483647]}
   "{hwGponOntOpticalDdm*, hwGponDeviceOnt*}": {ignore: true}
@@ -18,6 +23,7 @@ metrics:
     measures: state
     states: {logging: 1, los: 2, syncMib: 3, working: 4, dyingGasp: 5, authFailed: 6, offline: 7}
     healthy: [4]
+    causes: {power: [5], signal: [2]}
   # The ONU's own light is in steps of 0.002 dB over -30 dBm. Less than that wraps around to the top of 16 bits, which is the overload.
   "{zxAnGponRmAni{Rx,Tx}OptLevel, zxGponPonRxOpticalLevel}": {measures: decibels, scale: 0.002, tolerance: 1000, bad: low, overload: 60, no_reading: [65535]}
   # The light at the OLT is in thousandths of a dBm.

@@ -1,0 +1,238 @@
+package detect
+
+import (
+	"math"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/profile"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Equipment may say why a line is down. A line that has lost its power is off: it has no verdict, whatever its tests found.
+// The word comes in one of two ways:
+//
+//   - A state has a code for it. That holds for as long as the state does.
+//   - A metric that measures a cause has it. That keeps its value while the line is up, and may lag the state by a poll.
+//     Or it is sent once, as a session ends. Either way it counts only for the outage that it belongs to.
+
+const (
+	// startUp is how long a line may stay down after its power is back, and still be off.
+	startUp = int64(5 * time.Minute)
+	// A cause is polled once it has come pollsSeen times while its line was up, each within slowestCause of the last.
+	pollsSeen    = 3
+	slowestCause = int64(20 * time.Minute)
+	// longestSaid is how long a cause holds that was sent only once.
+	longestSaid = int64(24 * time.Hour)
+)
+
+// outageSigns are what a line's series show of one in a window. Times are those of samples, or 0 if there is none.
+type outageSigns struct {
+	stated wire.Cause // by a state
+	// upAt is the latest sign of life, and askedAt the last poll of a link that was up.
+	upAt, askedAt int64
+	// deadAt is the last sample of a probe that failed, or of a level with no reading.
+	deadAt           int64
+	linkDown, probed bool
+	answers          bool  // a probe does
+	sentAt           int64 // the last sample of any series that is still coming
+	statesCauses     bool  // it has a state with codes for them
+
+	// These are of the metric that measures a cause.
+	said   wire.Cause
+	code   float64
+	saidAt int64
+}
+
+// note takes in one series.
+func (o *outageSigns) note(m *metric, s *series, current bool) {
+	at, value := s.Reader.LastTime, s.Reader.LastValue
+	switch {
+	case m.config.Measures == profile.Cause:
+		if at > o.saidAt {
+			o.said, o.code, o.saidAt = m.config.CauseOf(value, m.worded), value, at
+		}
+		return
+	case !current:
+		o.upAt = max(o.upAt, s.WellAt)
+		return
+	case m.role == noRole && noReading(value):
+		o.deadAt, o.upAt = max(o.deadAt, at), max(o.upAt, s.WellAt)
+	case m.role == noRole: // A dead line's counters are still polled, so this is no sign of life.
+	case m.role == linkState && m.failure(value) == 1:
+		o.linkDown, o.upAt = true, max(o.upAt, s.WellAt)
+		if cause := m.config.CauseOf(value, m.worded); cause != "" && o.stated != wire.PowerLost {
+			o.stated = cause
+		}
+	case m.role == linkState:
+		o.askedAt, o.upAt = max(o.askedAt, at), max(o.upAt, at)
+		o.statesCauses = o.statesCauses || m.config.Causes.Any()
+	case m.failure(value) == 1:
+		o.probed, o.deadAt, o.upAt = true, max(o.deadAt, at), max(o.upAt, s.WellAt)
+	default:
+		o.probed, o.answers, o.upAt = true, true, max(o.upAt, at)
+	}
+	o.sentAt = max(o.sentAt, at)
+}
+
+// down goes by a line's links, or else by its probes, or else by its levels.
+func (o *outageSigns) down() bool {
+	switch {
+	case o.linkDown || o.askedAt != 0:
+		return o.linkDown
+	case o.probed:
+		return !o.answers
+	}
+	return o.deadAt != 0 || o.sentAt == 0
+}
+
+// A downtime is what is remembered of a line that gives causes. It is not saved: the series that are show enough.
+type downtime struct {
+	cause wire.Cause // in the last window
+	// These are when the line went down, and when it first looked dead to a probe or a level. They are 0 while it does not.
+	downAt, deadAt int64
+	upAt           int64
+	// It was last off from its sign of life at offFrom to the end of a window at offUntil, and had no power until unpowered.
+	offFrom, unpowered, offUntil int64
+
+	// These follow the metric that measures a cause.
+	code              float64
+	saidAt, changedAt int64
+	every             int64
+	polls             int
+}
+
+// markOff takes the verdicts away from the lines that are off.
+func (d *Detector) markOff(window int64) {
+	v, end := &d.verdicts, (window+1)*d.buffer.length
+	for line := range v.lines {
+		signs := &v.lines[line].outage
+		o := d.downtimeOf(line)
+		if o == nil && signs.stated == "" && signs.saidAt == 0 && (!signs.statesCauses || signs.deadAt == 0) {
+			continue
+		}
+		if o == nil {
+			o = new(downtime)
+			d.downtimes = append(d.downtimes, make([]*downtime, max(0, line+1-len(d.downtimes)))...)
+			d.downtimes[line] = o
+		}
+		o.follow(signs, end, d.buffer.length)
+		if o.cause == wire.PowerLost {
+			v.p[line] = math.NaN()
+		}
+	}
+}
+
+func (d *Detector) downtimeOf(line int) *downtime {
+	if line >= len(d.downtimes) {
+		return nil
+	}
+	return d.downtimes[line]
+}
+
+// moveDowntimes follows a change of lines. moved has each old line's new position, or -1.
+func (d *Detector) moveDowntimes(moved []int) {
+	was := d.downtimes
+	if d.downtimes = nil; len(was) > 0 {
+		d.downtimes = make([]*downtime, len(d.lines))
+	}
+	for from, o := range was {
+		if moved[from] >= 0 {
+			d.downtimes[moved[from]] = o
+		}
+	}
+}
+
+// follow takes in the window that ends at some time.
+func (o *downtime) follow(signs *outageSigns, end, window int64) {
+	down := signs.down()
+	o.downAt, o.deadAt = since(o.downAt, down, end-window), since(o.deadAt, signs.deadAt != 0, signs.deadAt)
+	o.upAt = max(o.upAt, signs.upAt)
+	if onlyLevels := signs.askedAt == 0 && !signs.probed; onlyLevels && !down {
+		o.upAt = max(o.upAt, signs.sentAt)
+	}
+	o.hear(signs, down)
+	wasOff := o.cause == wire.PowerLost
+	if o.cause = signs.stated; o.cause == "" {
+		o.cause = o.told(signs, end, window)
+	}
+	// Its link comes up first, and its probes are answered once it has a session.
+	stillDead := signs.linkDown || signs.probed && !signs.answers
+	switch {
+	case o.cause == wire.PowerLost:
+		if !wasOff {
+			o.offFrom = o.upAt
+		}
+		o.unpowered, o.offUntil = end, end
+	case wasOff && stillDead && o.cause != wire.SignalLost && end <= o.unpowered+startUp:
+		o.cause, o.offUntil = wire.PowerLost, end
+	}
+}
+
+// since keeps the time from which something has held.
+func since(was int64, holds bool, now int64) int64 {
+	switch {
+	case !holds:
+		return 0
+	case was != 0:
+		return was
+	}
+	return now
+}
+
+// hear takes in a new sample of the metric that measures a cause.
+func (o *downtime) hear(signs *outageSigns, down bool) {
+	if signs.saidAt <= o.saidAt {
+		return
+	}
+	if signs.code != o.code || o.saidAt == 0 {
+		o.changedAt = signs.saidAt
+	}
+	o.code, o.every, o.saidAt = signs.code, signs.saidAt-o.saidAt, signs.saidAt
+	switch {
+	case o.every > slowestCause:
+		o.polls = 0
+	case !down:
+		o.polls = min(o.polls+1, pollsSeen)
+	}
+}
+
+// told returns the cause of a line whose states give none.
+func (o *downtime) told(signs *outageSigns, end, window int64) wire.Cause {
+	polled := o.polls >= pollsSeen
+	coming := polled && end <= o.saidAt+2*o.every+window
+	if o.downAt == 0 {
+		if unasked := signs.askedAt < o.deadAt; unasked && (signs.statesCauses || coming && signs.askedAt != 0) {
+			return wire.CauseAwaited
+		}
+		return ""
+	}
+	switch {
+	case !polled && o.saidAt >= o.upAt-window && end <= o.saidAt+longestSaid:
+		return signs.said
+	case !coming:
+		return ""
+	case o.changedAt >= o.downAt-o.every/2, o.saidAt >= o.downAt+o.every/2: // It has changed with the state, or has been polled once more.
+		return signs.said
+	}
+	return wire.CauseAwaited
+}
+
+// predates reports whether all that a level says is of a time at which its line had no power. The line is judged without it
+// until its next poll, which may be far slower than that of its link. One that was faulty before that time still counts.
+func (o *downtime) predates(m *metric, s *series, end int64) bool {
+	if o == nil || m.role != noRole || m.config.Measures == profile.Cause {
+		return false
+	}
+	whileOff := s.Reader.LastTime > o.offFrom && s.Reader.LastTime <= o.offUntil
+	faultyBefore := s.HeldSince != 0 && s.HeldSince <= o.offFrom
+	return whileOff && !faultyBefore && end <= s.Until
+}
+
+// Cause returns why a line was down in the last window, if its equipment has said so or is about to.
+// A line that has lost its power is off, and its p-value is NaN.
+func (d *Detector) Cause(line int) wire.Cause {
+	if o := d.downtimeOf(line); o != nil {
+		return o.cause
+	}
+	return ""
+}

@@ -1,0 +1,118 @@
+package detect_test
+
+import (
+	"math"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A causePoller gives one metric's sample for each letter of a story, every so many windows. A letter that it lacks gives none.
+type causePoller struct {
+	metric string
+	every  int
+	values map[byte]detect.Sample
+}
+
+func polledAs(metric string, every int, letters string, values ...float64) causePoller {
+	p := causePoller{metric, every, map[byte]detect.Sample{}}
+	for i := range letters {
+		p.values[letters[i]] = detect.Sample{Value: values[i]}
+	}
+	return p
+}
+
+// In a story, each letter is a minute in which the line is up (u), has no power (p), starts up (b), is cut (c) or loses pings upstream (x).
+// Capitals are the same, with a last-down cause that is still that of a loss of power. A dash is a poller that has stopped.
+var (
+	ztePhase   = polledAs("zxAnGponSrvOnuPhaseStatus", 6, "upbcx", 4, 5, 1, 2, 4)
+	huaweiUp   = polledAs("hwGponDeviceOntControlRunStatus", 6, "uUpPcC", 1, 1, 2, 2, 2, 2)
+	huaweiWhy  = polledAs("hwGponDeviceOntControlLastDownCause", 6, "uUpPcC", 2, 13, 2, 13, 2, 13)
+	quickPings = polledAs("probe_success", 1, "uUpPbcCxh", 1, 1, 0, 0, 0, 0, 0, 0, 0)
+	slowLight  = polledAs("hwGponOntOpticalDdmRxPower", 18, "upb", -2000, math.MaxInt32, math.MaxInt32)
+	hangUp     = causePoller{"Acct-Terminate-Cause", 6, map[byte]detect.Sample{'h': {Word: "User-Request"}}}
+	wordedONU  = causePoller{"onu_status", 6, map[byte]detect.Sample{'u': {Word: "online"}, 'p': {Word: "dying-gasp"}, 'c': {Word: "LOS"}}}
+)
+
+// tellCauses returns a mark for each window of a story: healthy (.), blind (?), off (o), or an alert
+// whose cause is the signal (S), is awaited (w) or is unknown (A). The story follows two hours of its first letter.
+// Each letter begins three windows before a poll.
+func tellCauses(story string, pollers ...causePoller) string {
+	const warm, first = 720, 18_000_000
+	d := detect.New(must.Get(detect.ParseConfig([]byte("version: 1"))), 10*time.Second)
+	d.SetLines([]string{"L"})
+	streams, marks := make([]detect.Stream, len(pollers)), []byte(nil)
+	for w := range warm + 6*len(story) {
+		for i, p := range pollers {
+			s, sent := p.values[story[max(0, w-warm)/6]]
+			streams[i].Metric = p.metric
+			for n := 0; sent && w%p.every == 3%p.every && (n == 0 || p.every == 1 && n < 10); n++ {
+				s.Time = time.Unix(int64(10*(first+w)+n), 0)
+				d.Take(0, &streams[i], s)
+			}
+		}
+		p, mark := d.Close(int64(first + w))[0], byte('.')
+		switch {
+		case d.Cause(0) == wire.PowerLost && math.IsNaN(p):
+			mark = 'o'
+		case math.IsNaN(p):
+			mark = '?'
+		case p < 1e-7:
+			mark = map[wire.Cause]byte{"": 'A', wire.SignalLost: 'S', wire.CauseAwaited: 'w'}[d.Cause(0)]
+		}
+		marks = append(marks, mark)
+	}
+	return string(marks[warm:])
+}
+
+func TestALineIsOffForAsLongAsItsEquipmentSaysThatItHasNoPower(t *testing.T) {
+	zte, huawei := []causePoller{ztePhase}, []causePoller{huaweiUp, huaweiWhy}
+	for name, c := range map[string]struct {
+		pollers     []causePoller
+		story, want string
+	}{
+		"a dying gasp, and a start":          {zte, "uppbuu", `\.{9}o{18}\.+`},
+		"a cut":                              {zte, "uccu", `\.{9}S{12}\.+`},
+		"a cut that shows as power returns":  {zte, "uppcc", `\.{9}o{12}S+`},
+		"a modem that never starts":          {zte, "upbbbbbbb", `\.{9}o{36}A+`},
+		"off from the first sample":          {zte, "ppuu", `o{15}\?{6}\.+`},
+		"its poller stops":                   {zte, "up-----", `\.{9}o{6,12}\?+`},
+		"words, with no config":              {[]causePoller{wordedONU}, "upucc", `\.{9}o{6}\.{6}S+`},
+		"pings fail before the poll":         {[]causePoller{ztePhase, quickPings}, "uppbuu", `\.{6}w{3}o{18}\.+`},
+		"pings fail after its link is back":  {[]causePoller{ztePhase, quickPings}, "uppxuuu", `\.{6}w{3}o{15}[?o]*\.+`},
+		"pings fail though the link is up":   {[]causePoller{ztePhase, quickPings}, "uxxx", `\.{6}w{3}A+`},
+		"its light is polled slowly":         {[]causePoller{ztePhase, slowLight}, "uppppppuuuuuuu", `\.{9}o{36}\.+`},
+		"a last cause, while the line is up": {huawei, "UUU", `\.+`},
+		"it changes with the state":          {huawei, "uPPU", `\.{9}o{12}\.+`},
+		"it lags the state":                  {huawei, "upPU", `\.{9}w{6}o{6}\.+`},
+		"it was power last time too":         {huawei, "UPPU", `\.{9}w{6}o{6}\.+`},
+		"it was power, and lags a cut":       {huawei, "UCcc", `\.{9}w{6}S+`},
+		"it was power, and changes with one": {huawei, "Uccc", `\.{9}S+`},
+		"a session ends at its user's word":  {[]causePoller{hangUp, quickPings}, "uhcccccccuu", `\.{6}A{3}o{45}[?o]*\.+`},
+		"that is no cause of a later outage": {[]causePoller{hangUp, quickPings}, "uhuuuuuuuucc", `\.{6}A{3}o{3}[?o]*\.+A{12}`},
+		"a line with no causes awaits none":  {[]causePoller{huaweiUp, quickPings}, "ucc", `\.{6}A+`},
+	} {
+		if got := tellCauses(c.story, c.pollers...); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestCausesThatContradictTheirMetricAreRefused(t *testing.T) {
+	for entry, want := range map[string]string{
+		"{causes: {power: [5], signal: [5]}}":        "both",
+		"{healthy: [5], causes: {power: [5]}}":       "healthy",
+		"{measures: decibels, causes: {power: [5]}}": "state or cause",
+		"{measures: cause, on_change: true}":         "not tested",
+		"{causes: {powr: [5]}}":                      "powr",
+	} {
+		if _, err := detect.ParseConfig([]byte("version: 1\nmetrics: {m: " + entry + "}")); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", entry, err)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package profile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Causes lists the codes that say why a line is down.
+type Causes struct {
+	Power  Codes `yaml:"power"`
+	Signal Codes `yaml:"signal"`
+}
+
+// These words give a cause in any state. dgi and lobi are the defects of Broadband Forum TR-385.
+var (
+	powerWords  = strings.Fields("dyinggasp dgi powerfail")
+	signalWords = strings.Fields("los losi lobi lof lofi")
+)
+
+// Their codes, unless a profile or the config has others.
+const powerWord, signalWord = -2, -3
+
+// Any reports whether some code is listed.
+func (c Causes) Any() bool { return len(c.Power)+len(c.Signal) > 0 }
+
+func (c Causes) String() string {
+	list := func(codes []float64) string { return strings.ReplaceAll(fmt.Sprint(codes), " ", ", ") }
+	return fmt.Sprintf("{power: %s, signal: %s}", list(c.Power), list(c.Signal))
+}
+
+// CauseOf returns the cause that a code stands for, if any. worded says that the metric comes as words.
+func (m *Meaning) CauseOf(code float64, worded bool) wire.Cause {
+	switch {
+	case m.Measures == State && slices.Contains(m.Healthy, code):
+		return ""
+	case slices.Contains(m.Causes.Power, code), worded && code == powerWord:
+		return wire.PowerLost
+	case slices.Contains(m.Causes.Signal, code), worded && code == signalWord:
+		return wire.SignalLost
+	}
+	return ""
+}
+
+func (m Metric) checkCauses() error {
+	for _, code := range m.Causes.Power {
+		if slices.Contains(m.Causes.Signal, code) {
+			return fmt.Errorf("causes has %g under both power and signal", code)
+		}
+	}
+	for _, code := range slices.Concat(m.Causes.Power, m.Causes.Signal) {
+		if slices.Contains(m.Healthy, code) {
+			return fmt.Errorf("causes has %g, which is healthy", code)
+		}
+	}
+	isLevel := m.Kind == Counter || m.Limit != nil
+	switch {
+	case m.Causes.Any() && (isLevel || m.Measures != "" && m.Measures != State && m.Measures != Cause):
+		return errors.New("causes is for a metric that measures state or cause")
+	case m.Measures == Cause && (isLevel || m.OnChange || m.Healthy != nil):
+		return errors.New("a metric that measures cause is not tested, so it takes no kind, limit, healthy or on_change")
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package incident_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// powerCut is some lines without power, of which a tenth have lost their dying gasps.
+func powerCut(lines []uint32, seed uint64) (cut seen) {
+	draw := rand.New(rand.NewPCG(seed, 1))
+	for _, line := range lines {
+		if draw.IntN(10) == 0 {
+			cut.clear = append(cut.clear, line)
+		} else {
+			cut.off = append(cut.off, line)
+		}
+	}
+	return cut
+}
+
+// withDead adds some lines that alert, and are not off.
+func (w seen) withDead(lines []uint32) seen {
+	w.clear, w.off = slices.Concat(w.clear, lines), lineset.Without(w.off, lines)
+	return w
+}
+
+func (s *scene) answer(cause wire.Cause) {
+	s.causes = func(_ int64, lines lineset.Set) map[uint32]wire.Cause {
+		causes := map[uint32]wire.Cause{}
+		for line := range lines.All() {
+			causes[line] = cause
+		}
+		return causes
+	}
+}
+
+func TestHouseholdsThatAreOffOpenNothing(t *testing.T) {
+	s := newScene(t, 20*node)
+	s.play(40, seen{off: every(30, 0, 20*node/30)})
+	s.play(40, seen{})
+	s.expect()
+}
+
+func TestAPowerCutAcrossNodesIsOneWarningWithItsLostGasps(t *testing.T) {
+	for seed := range uint64(20) {
+		s, street := newScene(t, 10*node), span(node-3*port-15, 6*port)
+		s.play(100, powerCut(street, seed))
+		s.expect("power open warning region region-0 288")
+		s.play(6, seen{clear: powerCut(street, seed).clear}) // They are the last to start.
+		s.play(60, seen{off: street[100:101]})               // One household has switched off.
+		s.expect("power resolved warning region region-0 0")
+	}
+}
+
+func TestAPortThatLosesItsSignalPagesBeforeDuringAndAfterAPowerCut(t *testing.T) {
+	cut, dead := powerCut(span(0, 6*port), 1), span(port, port)
+	for name, story := range map[string][]seen{
+		"before":                   {{clear: dead}, cut.withDead(dead)},
+		"in the same moment":       {cut.withDead(dead)},
+		"during":                   {cut, cut.withDead(dead)},
+		"as the power returns":     {cut, {clear: dead}},
+		"ten live lines, later on": {{off: span(port, port-10)}, {off: span(port, port-10), clear: dead[port-10:]}},
+	} {
+		s := newScene(t, 10*node)
+		s.answer(wire.SignalLost)
+		for _, w := range story[:len(story)-1] {
+			s.play(12, w)
+		}
+		s.play(1, story[len(story)-1])
+		page := s.holder(dead[port-1])
+		if s.pages() != 1 || !page.Paging() || page.Scope.Level != incident.LevelPort || page.Cause != wire.SignalLost {
+			t.Errorf("%s: %q", name, s.titles())
+		}
+	}
+}
+
+func TestABrokenFibreInAPowerCutGetsItsOwnTicketOnceItCanBeToldApart(t *testing.T) {
+	street, broken := span(0, 4*port), uint32(7)
+	cut := seen{off: lineset.Without(street, []uint32{broken})}
+	for name, story := range map[string][]seen{
+		"it breaks later":               {cut, cut.withDead([]uint32{broken})},
+		"it stays down after the power": {cut.withDead([]uint32{broken}), {clear: []uint32{broken}}},
+	} {
+		s := newScene(t, 10*node)
+		for _, w := range story {
+			s.play(42, w)
+		}
+		if s.holder(broken).Scope.Level != incident.LevelLine || s.pages() > 0 {
+			t.Errorf("%s: %q", name, s.titles())
+		}
+	}
+}
+
+func TestBeingOffEndsNoFaultAndKeepsNoRepairedIncidentOpen(t *testing.T) {
+	s, dim := newScene(t, 10*node), span(0, port)
+	s.play(6, seen{clear: append(dim, node)})
+	s.play(90, seen{off: append(dim, node)})
+	s.expect("fault open critical port region-0/node-0/port-0 48", "fault open warning line line-960 1")
+	s.play(30, seen{off: append(dim[:3:3], node)})
+	s.expect("fault resolved critical port region-0/node-0/port-0 0", "fault open warning line line-960 1")
+}
+
+func TestLinesThatAreSlowToGiveVerdictsAfterAPowerCutDoNotPage(t *testing.T) {
+	s, street := newScene(t, 10*node), span(0, 4*port)
+	s.play(6, seen{off: street})
+	s.play(24, seen{blind: street})
+	if s.play(60, seen{}); s.pages() > 0 {
+		t.Error(s.titles())
+	}
+}
+
+func TestPagesAndTicketsWaitForThePollThatCanBringTheCause(t *testing.T) {
+	street := span(0, 6*port)
+	for after, want := range map[*seen]string{
+		new(powerCut(street, 1)): "power open warning node region-0/node-0 288",
+		{clear: street}:          "fault open critical node region-0/node-0 288",
+	} {
+		s := newScene(t, 10*node)
+		s.answer(wire.CauseAwaited)
+		s.play(12, seen{clear: street})
+		s.expect()
+		s.answer(wire.SignalLost)
+		s.play(1, *after)
+		s.expect(want)
+	}
+}

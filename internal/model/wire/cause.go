@@ -1,0 +1,16 @@
+package wire
+
+// A Cause is why a line is down, by its equipment's own word. The zero value is that none is known.
+type Cause string
+
+const (
+	PowerLost  Cause = "power"  // it was switched off, or its power has failed
+	SignalLost Cause = "signal" // the other end has stopped hearing it, with no warning
+	// CauseAwaited says that the poll which can bring the cause is yet to come.
+	CauseAwaited Cause = "awaited"
+)
+
+// NoPower is the metric in the reason of a collector that calls a line off.
+const NoPower = "no power"
+
+func (c Cause) known() bool { return c == "" || c == PowerLost || c == SignalLost || c == CauseAwaited }
