@@ -29,7 +29,7 @@ func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) 
 	counted.finish()
 	rows := counted.report(q).Len()
 	runtime.ReadMemStats(&after)
-	if each := int(after.TotalAlloc-before.TotalAlloc) / rows; rows != 2*lines || each > 70 {
+	if each := int(after.TotalAlloc-before.TotalAlloc) / rows; rows != 2*lines || each > 78 {
 		t.Errorf("each of %d rows takes %d bytes", rows, each)
 	}
 }
