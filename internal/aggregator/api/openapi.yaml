@@ -207,7 +207,7 @@ paths:
         - {$ref: '#/components/parameters/number'}
         - {$ref: '#/components/parameters/cursor'}
         - {$ref: '#/components/parameters/limit'}
-        - {name: list, in: query, schema: {type: string, enum: [alerts, late, undecided, blind]}, description: "Only the lines on that list. Late alerts are undecided too, and undecided lines are blind."}
+        - {name: list, in: query, schema: {type: string, enum: [alerts, late, undecided, blind, "off"]}, description: "Only the lines on that list. Late alerts are undecided too, and undecided lines are blind."}
         - {name: search, in: query, schema: {type: string}, description: "Part of a line's name, or of its present place, address or labels, in any case."}
         - {$ref: '#/components/parameters/stale'}
       responses:
@@ -295,7 +295,8 @@ paths:
       summary: Incidents, newest first. With `from` or `to`, those that were live in that time.
       parameters:
         - {name: state, in: query, schema: {type: string}, description: "A list, with commas, of live, open, recovering, resolved and merged. By default, all."}
-        - {name: kind, in: query, schema: {type: string, enum: [fault, blind, outage]}, description: "What opened it."}
+        - {name: kind, in: query, schema: {type: string, enum: [fault, blind, power, outage]}, description: "What opened it."}
+        - {name: cause, in: query, schema: {type: string, enum: [power, signal]}, description: "What its lines have lost."}
         - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
         - {name: search, in: query, schema: {type: string}, description: "An id, a line's whole name, or else part of a title, metric, note or operator's name, or of the name, place, address or labels of a line that it has affected."}
         - {name: region, in: query, schema: {type: string}, description: "The region of a line that it has affected, or - for none."}
@@ -1161,7 +1162,8 @@ components:
       properties:
         id: {type: integer, format: int64}
         title: {type: string}
-        kind: {type: string, enum: [fault, blind, outage]}
+        kind: {type: string, enum: [fault, blind, power, outage]}
+        cause: {type: string, enum: [power, signal], description: "What its lines had lost as it opened, if their equipment said so."}
         state: {type: string, enum: [open, recovering, resolved, merged]}
         severity: {type: string, enum: [warning, critical]}
         level: {type: string, enum: [line, port, node, region, network]}
@@ -1212,12 +1214,13 @@ components:
         neighbours_percent: {type: integer, format: int64}
     Area:
       type: object
-      required: [place, total_lines, faulty_lines, blind_lines, silenced_lines]
+      required: [place, total_lines, faulty_lines, blind_lines, off_lines, silenced_lines]
       properties:
         place: {$ref: '#/components/schemas/Place'}
         total_lines: {type: integer, format: int64}
         faulty_lines: {type: integer, format: int64, description: "With an alert or a late alert."}
         blind_lines: {type: integer, format: int64, description: "With no verdict. None of them is faulty."}
+        off_lines: {type: integer, format: int64, description: "Without power, by their equipment's word."}
         silenced_lines: {type: integer, format: int64, description: "Under a silence now. They may also be faulty or blind."}
     Glance:
       type: object
@@ -1231,13 +1234,14 @@ components:
     ReportRow:
       type: object
       description: "Seconds to the millisecond, summed over the place's lines. A moment is silenced, or else faulty, or else unmeasured, or else healthy."
-      required: [place, healthy_seconds, faulty_seconds, unmeasured_seconds, silenced_seconds]
+      required: [place, healthy_seconds, faulty_seconds, unmeasured_seconds, silenced_seconds, off_seconds]
       properties:
         place: {$ref: '#/components/schemas/Place'}
         healthy_seconds: {type: number}
         faulty_seconds: {type: number, description: "With an alert or a late alert."}
         unmeasured_seconds: {type: number, description: "Blind, not in the inventory, or with no window on record."}
         silenced_seconds: {type: number}
+        off_seconds: {type: number}
     ReportTop:
       type: object
       required: [from, to, by, items, rows, whole]
@@ -1341,14 +1345,14 @@ components:
             required: [line, state]
             properties:
               line: {type: string}
-              state: {type: string, enum: [late, alert, undecided, blind]}
+              state: {type: string, enum: [late, alert, undecided, blind, "off"]}
               e: {type: integer, format: int64}
         next: {type: string}
     Spell:
       type: object
       required: [state, from_window, through_window, start, end]
       properties:
-        state: {type: string, enum: [alert, blind, unwatched, unknown], description: "unwatched: the cluster or its inventory did not have the line. unknown: the windows have expired, or are yet to come."}
+        state: {type: string, enum: [alert, blind, "off", unwatched, unknown], description: "unwatched: the cluster or its inventory did not have the line. unknown: the windows have expired, or are yet to come."}
         late: {type: boolean, description: "Its alerts were late alerts."}
         undecided: {type: boolean, description: "It was blind as an undecided line."}
         from_window: {type: integer, format: int64}

@@ -22,7 +22,7 @@ func TestAReportIsTheSameOnEveryReplicaAndItsNamesStayText(t *testing.T) {
 	for replica := range c.Replicas {
 		same(t, "the file", newCaller(t, c, replica, identity.Reader).get(http.StatusOK, path+"&format=csv"),
 			"region,node,port,line,healthy_seconds,faulty_seconds,unmeasured_seconds,silenced_seconds,off_seconds\n"+
-				",,p2,'+4930123,10,10,5,0,0\n"+`,"'@olt, ""a""",p1,'=1+1,10,0,15,0`+"\n")
+				",,p2,'+4930123,10,10,5,0,0\n"+`,"'@olt, ""a""",p1,'=1+1,10,0,15,0,0`+"\n")
 	}
 	same(t, "the client's rows", all(t, c.Client(identity.Reader).Report(t.Context(), client.ReportQuery{Within: client.Place{Port: "p1"}})),
 		[]client.ReportRow{{Place: client.Place{Node: `@olt, "a"`, Port: "p1", Line: "=1+1"}, HealthySeconds: 10, UnmeasuredSeconds: 86390}})
