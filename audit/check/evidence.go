@@ -36,8 +36,8 @@ type testimony struct {
 	refuting, settling int
 	// couldBeClear counts the honest that sent p <= 1e-12 at any time, and all that sent no report.
 	couldBeClear int
-	// abstained counts the seats that said that they had no data, or may have been banned.
-	abstained int
+	// abstained counts the seats that said that they had no data, or may have been banned. noData counts only the first.
+	abstained, noData int
 	// unrefuted counts the honest that sent p <= 1e-12 before the set was decided, and all that had sent no verdict by then.
 	unrefuted int
 	// timely counts all that reported in time for the cutoff.
@@ -135,6 +135,7 @@ func (c *checker) hearMember(w *window, member *record.Duty, reports []record.Re
 		t.timely += one(timely)
 		t.heldUp += one((swift || swiftOff) && heldUp)
 		t.abstained += one(abstained)
+		t.noData += one(weakest > 1)
 		t.unrefuted += one(early > 1 || !member.Lies && early <= clearP)
 		t.refuting += one(swift && early > nearlyClearP)
 		t.settling += one(timely && later > nearlyClearP)

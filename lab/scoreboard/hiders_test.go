@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -24,10 +23,10 @@ func TestAHintOfARepairLetsNoFlappingLineReadHealthyBesideHiders(t *testing.T) {
 	}
 }
 
-// A member whose p-value is short of a clear fault counts as passing the line, unless the line alerts. It does not while another
-// member sees a hint of a repair. To withhold such p-values too would make the alert half as late again where nobody lies.
-func TestKnownIssueALossyLineReadsHealthyBesideHidersUntilEveryPollerIsSure(t *testing.T) {
+// Some honest members see a hint of a repair and have no verdict, while the p-values of others are short of a clear fault.
+func TestALossyLineIsBlindBesideHidersUntilEveryPollerIsSure(t *testing.T) {
 	lengthy.Test(t)
-	s := pingedBesideHiders("ping-loss-30")
-	knownbug.Shows(t, 3*s.Hidden > s.Ill, "%d of %d windows read healthy", s.Hidden, s.Ill)
+	if s := pingedBesideHiders("ping-loss-30"); 3*s.Hidden > s.Ill {
+		t.Errorf("%d of %d windows read healthy", s.Hidden, s.Ill)
+	}
 }

@@ -43,18 +43,22 @@ func (t *sideTest) fallsAsNeverBefore() bool {
 // maySwing takes a window that would alert, and reports whether it may be in the first swing of a daily cycle, or in a later one that the baseline does not follow.
 func (s *series) maySwing(m *metric) bool {
 	b, c := &s.Baseline, &s.Baseline.Home.Cycle
-	t, side := &c.Trip, high
-	if t.Peak == 0 || m.strict() {
+	t, side := &c.Trip, c.side()
+	if m.strict() {
 		return false
-	} else if t.Peak < 0 {
-		side = low
+	}
+	if s.keepsHabit(m) && !t.Told && !noReading(s.Reader.LastValue) {
+		return true
+	}
+	if t.Peak == 0 {
+		return false
 	}
 	peak, noise := signs[side]*float64(t.Peak), b.tripNoise(m)
 	grown := max(m.settling(b.Home.Level+m.moveOf(float64(t.Peak), b.Home.Level))/m.settling(b.Home.Level), 1) // A tolerance may grow with the level.
 	slow := math.Abs(float64(c.Away-c.Slow)) <= swingSpeed*grown+noise
 	first := slow && t.Out >= float32(slowLeg.Seconds()) && peak >= shallowestSwing && peak <= deepestSwing*grown && c.Swings[side].Peak == 0 && !t.Late
 	due := c.due(side, s.Reader.LastTime)
-	again := due > 0 && peak <= due+max(1, due/10)
+	again := due > 0 && asDeepAs(peak, due)
 	if !first && !again || !s.inTime(m) || t.Jumps == jumpWindows || noReading(s.Reader.LastValue) {
 		t.Told = t.Told || s.Departed || !slow && !again
 		return false

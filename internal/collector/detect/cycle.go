@@ -29,6 +29,8 @@ const (
 	jumpTolerances, jumpWindows = 0.6, 2
 	// Nor does it move by leapTolerances between two slow polls.
 	leapTolerances = 2
+	// In a swing that is known, a jump is also over swingJumpShare of its depth.
+	swingJumpShare = 1.0 / 3
 )
 
 // A cycle is what a gauge has shown of its swings.
@@ -39,6 +41,7 @@ type cycle struct {
 	Freed  bool    // see frees
 	Trip   trip
 	Swings [2]swing // the last to each side
+	Habits dailyHabits
 }
 
 // A trip is a swing that is under way.
@@ -51,6 +54,7 @@ type trip struct {
 	Told      bool  // it has alerted while it was unlike a swing, or has been too quick for one
 	Late      bool  // it began after the gauge's first day, which would have shown a daily cycle
 	Strayed   bool  // it has outlasted any cycle
+	Rest      bool  // it is what a repair has left of another, so it shows nothing of the cycle
 }
 
 // leftSmoothly reports whether a trip began without a step. A deep one passes its first tolerances quickly all the same.
@@ -68,11 +72,48 @@ type swing struct {
 func (s *series) jumps(m *metric, previous float64) uint8 {
 	b, c := &s.Baseline, &s.Baseline.Home.Cycle
 	if time.Duration(s.Reader.Interval) > tripSmoothing {
-		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(leapTolerances*m.settling(b.Last), 2*clip*b.Noise)+min(b.Step, m.step)))
+		return jumpWindows * uint8(oneIf(math.Abs(b.Last-previous) > max(b.leap(m), s.swingNoise(m))))
 	}
 	jump := math.Abs(b.Last - b.Home.Level - m.moveOf(float64(c.Away), b.Home.Level))
-	return (c.Trip.Jumps + 1) * uint8(oneIf(jump > jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step)))
+	return (c.Trip.Jumps + 1) * uint8(oneIf(jump > max(jumpTolerances*m.settling(b.Last)+clip*b.Noise+min(b.Step, m.step), s.swingNoise(m))))
 }
+
+// leap returns the most that a gauge moves between two polls without a step.
+func (b *baseline) leap(m *metric) float64 {
+	return max(leapTolerances*m.settling(b.Last), 2*clip*b.Noise) + min(b.Step, m.step)
+}
+
+// swingNoise returns how far a gauge may jump within the swing that is due. A queue that is full is far noisier than the empty one that the baseline knows.
+func (s *series) swingNoise(m *metric) float64 {
+	h := &s.Baseline.Home
+	due := h.Cycle.due(h.Cycle.side(), s.Reader.LastTime)
+	return math.Abs(m.moveOf(signs[h.Cycle.side()]*due, h.Level)) * swingJumpShare
+}
+
+// side returns that to which the present trip goes.
+func (c *cycle) side() int {
+	if c.Trip.Peak < 0 || c.Trip.Peak == 0 && c.Away < 0 {
+		return low
+	}
+	return high
+}
+
+// repairedIntoSwing reports whether a faulty gauge has just leapt back to where its daily cycle may have it.
+func (s *series) repairedIntoSwing(m *metric, previous float64) bool {
+	b, c := &s.Baseline, &s.Baseline.Home.Cycle
+	side := c.side()
+	usual := c.usualDepth(side, s.Reader.LastTime)
+	leapt := signs[side]*(previous-b.Last) > max(b.leap(m)/2, s.swingNoise(m))
+	return c.Trip.Told && usual > 0 && leapt && asDeepAs(signs[side]*b.fromHome(m), usual)
+}
+
+// usualDepth returns how many tolerances a swing or a habit takes the gauge to one side at about this hour, or 0.
+func (c *cycle) usualDepth(side int, now int64) float64 {
+	return max(c.due(side, now), c.Habits.Slight.due(side, now), c.Habits.Marked.due(side, now))
+}
+
+// asDeepAs reports whether so many tolerances are no more than a swing of some depth may reach on another day.
+func asDeepAs(away, depth float64) bool { return away <= depth+max(1, depth/10) }
 
 // followCycle takes any window of a gauge, healthy or not, which came so long after one at the previous level.
 func (s *series) followCycle(m *metric, previous float64, elapsed time.Duration) {
@@ -82,21 +123,25 @@ func (s *series) followCycle(m *metric, previous float64, elapsed time.Duration)
 		return
 	}
 	watched, elapsed := elapsed, min(elapsed, slowLeg/4) // A gap shows no slowness.
-	if c.Trip.Jumps < jumpWindows {
+	if s.repairedIntoSwing(m, previous) {                // What is left is a trip of its own, which has had no step.
+		c.Away = finite(b.fromHome(m))
+		c.Trip = trip{From: now, Peak: c.Away, Alerted: true, Late: true, Rest: true}
+	} else if c.Trip.Jumps < jumpWindows {
 		c.Trip.Jumps = s.jumps(m, previous)
 	}
 	c.Away += finite((b.fromHome(m) - float64(c.Away)) * min(float64(elapsed)/float64(tripSmoothing), 0.5))
 	c.Slow += finite((float64(c.Away) - float64(c.Slow)) * float64(elapsed) / float64(anchorMemory))
 	c.Record.follow(max(c.Away, -c.Away), watched)
-	side := high
-	if c.Trip.Peak < 0 || c.Trip.Peak == 0 && c.Away < 0 {
-		side = low
-	}
+	side := c.side()
 	t, sign := &c.Trip, float32(signs[side])
 	away, peak := sign*c.Away, sign*t.Peak
 	if withheld := s.Fault.Probation > 0 && t.Alerted && !t.Told; away < max(tripBegins, peak/4) && !withheld {
 		cameBackSmoothly := t.Back >= float32((smoothLeg - watched/2).Seconds())
-		if peak >= tripCounts && t.leftSmoothly() && cameBackSmoothly && !t.Strayed {
+		switch smooth := t.leftSmoothly() && cameBackSmoothly; {
+		case t.Strayed || t.Rest:
+		case peak < tripCounts || !smooth:
+			c.Habits.note(t, now, smooth)
+		default:
 			if last := c.Swings[side].Peak; last > 0 && !t.Alerted { // Or a fault that deepens day by day would never alert.
 				peak = last
 			}

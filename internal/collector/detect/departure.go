@@ -83,7 +83,10 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	t.teaches = at.teaches && !b.keptAlive() && (s.Departed || s.Fault.Probation == 0)
 	t.outage = s.followOutage(m, at)
-	t.measure(m, s, values)
+	if t.measure(m, s, values); read && t.plunged() {
+		b.move(b.Anchor)
+		t.measure(m, s, values)
+	}
 	t.decayed = b.heldBack(m, &t.reference, b.Last-b.Level)
 	// A return to a former level is no noise, and no shift. Nor is the part of a decay that the baseline does not follow.
 	t.teaches = t.teaches && !t.atFormer && !t.decayed
@@ -112,8 +115,11 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	default:
 		b.Rejoined, s.unplaced = 0, s.unplaced && warm && (t.showsNoLevel() || t.outsideNow())
 	}
-	if m.errors() && b.Lasting.breaks(values, fewEvents*t.step) {
-		s.Counts[high].withdraw()
+	if m.errors() {
+		b.Lasting.noteBurst(m, values, elapsed.Seconds()*oneIf(s.Reader.Counter))
+		if b.Lasting.breaks(values, fewEvents*t.step) {
+			s.Counts[high].withdraw()
+		}
 	}
 	for _, side := range m.sides {
 		found := t.test(side)
@@ -129,7 +135,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	} else if m.errors() {
 		b.Lasting.take(m, sorted, elapsed, s.Reader.Counter, at.dead)
 		if lasts := b.Lasting.chance(); warm && lasts < told {
-			if p = min(p, lasts); !b.Lasting.paused() {
+			if p = min(p, lasts); !b.Lasting.paused() && !b.Lasting.BetweenBursts {
 				told, s.Value, s.Expected, t.stale = lasts, float64(b.Lasting.Last), b.Lasting.usual(), false
 			}
 		}

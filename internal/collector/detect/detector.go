@@ -20,7 +20,7 @@
 //   - size.go weighs how far out they are, so that a large fault needs few samples.
 //   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.
 //     rise.go withholds the verdict on one that is too slight for either.
-//   - drift.go keeps a baseline from following a slow decay, or a small step. cycle.go tells those from a daily cycle.
+//   - drift.go keeps a baseline from following a slow decay, or a small step. cycle.go and habit.go tell those from a daily cycle.
 //     await.go says what has no verdict until a day has shown which it is, and stray.go finds the decays that are left.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
 //   - verdicts.go joins a line's metrics, and stopped.go and due.go say which it cannot do without.

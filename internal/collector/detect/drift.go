@@ -11,6 +11,8 @@ import (
 const (
 	// A baseline follows a decay for driftTolerances from its home. The line alerts a tolerance later.
 	driftTolerances = 2
+	// It follows none that loses plungeTolerances within about an hour.
+	plungeTolerances = 2.5
 	// After a step past the tolerance, at least stepShare of the windows are past it. Before, at most half are.
 	stepShare = 0.8
 	// Its p-value is multiplied by stepCost, so that it takes little of the risk.
@@ -111,6 +113,26 @@ func (b *baseline) heldBack(m *metric, y *reference, move float64) bool {
 	leashed := y.leash > 0 && lead*move > 0 && math.Abs(lead) > y.leash && !swinging
 	tethered := y.tether > 0 && away*move > 0 && math.Abs(away) > y.tetherTo(m, &b.Home, side)
 	return (leashed || tethered) && !m.improves(move)
+}
+
+// plunged reports whether a signal's baseline has followed part of a quick, deep decay, so that the rest could pass for noise.
+// A signal's first day would have shown a daily dip of that depth.
+func (t *sideTest) plunged() bool {
+	s, b, m := t.series, &t.series.Baseline, t.m
+	c := &b.Home.Cycle
+	if t.tether == 0 || !m.isSignal() || !c.Record.spansADay() || s.Fault.Probation > 0 || t.atFormer {
+		return false
+	}
+	side := low
+	if b.Last > b.Anchor {
+		side = high
+	}
+	depth := min(signs[side]*m.tolerancesTo(b.Last, b.Anchor), signs[side]*m.tolerancesTo(t.previous, b.Anchor))
+	if depth < plungeTolerances || m.improves(signs[side]) || signs[side]*(b.Level-b.Anchor) < m.settling(b.Anchor)/4 {
+		return false
+	}
+	usual := c.usualDepth(side, s.Reader.LastTime)
+	return usual == 0 || !asDeepAs(signs[side]*b.fromHome(m), usual)
 }
 
 // decayLasts reports whether a decay that has alerted is still beyond its baseline, which is itself past the tolerance from where it began.

@@ -66,7 +66,7 @@ func (m *metric) describe() string {
 	if k := m.kinds; !m.config.Settled() && k.all > 0 {
 		text += fmt.Sprintf(" (%d of %d read as counters)", k.readAsCounters, k.all)
 	}
-	if m.converted {
+	if m.converted && m.seen {
 		text += " (read as whole decibels: unless the config has one, the tolerance is 2, or a tenth if that is more)"
 	}
 	if m.parts > 0 {

@@ -65,7 +65,7 @@ func (b *baseline) goBack(y *reference) (jumped bool) {
 		}
 		b.Stood, b.Former = b.Former.Seconds, former{}
 	}
-	b.Least, b.Most, b.Home = b.Level, b.Level, home{Cycle: cycle{Swings: b.Home.Cycle.Swings}}
+	b.Least, b.Most, b.Home = b.Level, b.Level, home{Cycle: cycle{Swings: b.Home.Cycle.Swings, Habits: b.Home.Cycle.Habits}}
 	return true
 }
 

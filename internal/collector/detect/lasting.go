@@ -22,6 +22,8 @@ const (
 	leastSpotless, mostSpotless = 0.4, 0.98
 	// The p-value is multiplied by lastingCost, so that it takes little of the risk.
 	lastingCost = 10
+	// A window with leastBurst errors has had a burst. Each lesser one leaves burstKept of it in mind.
+	leastBurst, burstKept = 8, 0.75
 	// Errors are unbroken once unbrokenPolls in a row have each had over a part in breakBy of their mean.
 	// After a break they are so again with resumedPolls, or are taken to come in bursts after brokenSpans.
 	unbrokenPolls, breakBy, resumedPolls, brokenSpans = 20, 8, 6, 10
@@ -40,6 +42,9 @@ type lasting struct {
 	Found            bool  // it has alerted
 	// Quiet is the seconds since a window was past the tolerance, and Pause how many usually are while there is Evidence.
 	Quiet, Pause float32
+	// Burst is the most errors that such windows have lately had. BetweenBursts says that those were many, and that the last window had far fewer.
+	Burst         float32
+	BetweenBursts bool
 	// WhileDead is the recent mean of the spans in which its line has been dead, and 0 while that works.
 	WhileDead float32
 	// Level is the recent mean of the Polls since the last that had far fewer errors.
@@ -126,6 +131,21 @@ func (l *lasting) notePause(bad bool, seconds float32) {
 // paused reports whether the errors have stopped for much longer than the fault's usually do. Its evidence may then be of the past alone.
 func (l *lasting) paused() bool {
 	return l.Quiet > heldGaps*l.Pause || l.Clean > uint8(oneIf(l.Gaps)) || l.Broken > 0
+}
+
+// noteBurst takes a window's values, which cover so many seconds if they are rates, or else 0.
+// Once a burst is over, only time can tell whether another will come or the line is repaired.
+func (l *lasting) noteBurst(m *metric, values []float64, seconds float64) {
+	sum := 0.0
+	for _, v := range values {
+		sum += min(max(v, 0), math.MaxUint32)
+	}
+	mean := sum / float64(len(values))
+	errors := float32(cmp.Or(mean*seconds, sum))
+	if l.past(m, mean) {
+		l.Burst = max(errors, burstKept*l.Burst)
+	}
+	l.BetweenBursts = l.Burst >= leastBurst && breakBy*errors <= l.Burst
 }
 
 func (l *lasting) weigh(m *metric, bad bool) {

@@ -82,7 +82,7 @@ func TestUpToThreeTimesTheUsualErrorsAreHealthy(t *testing.T) {
 }
 
 // Each burst counts for little against the rate, and the quiet polls between them took that back.
-func TestBurstsAmongRareErrorsAlertAndAreHeld(t *testing.T) {
+func TestEachBurstAmongRareErrorsAlertsAndItsLineIsNeverHealthy(t *testing.T) {
 	for _, c := range [][2]int{{1, 3}, {1, 5}, {10, 3}, {10, 5}} {
 		poll, each, bursting := c[0], c[1], false
 		b := newBench(t, 20, Config{})
@@ -94,9 +94,16 @@ func TestBurstsAmongRareErrorsAlertAndAreHeld(t *testing.T) {
 		bursting = true
 		b.within(20*poll, s)
 		b.alertsOf(40, s)
-		b.alerting(600, s)
+		for held := 0; held < 600 || b.window%each != 0; held++ {
+			hasBurst := poll == 1 || b.window%each == 0
+			if p := b.next(s)[0]; p > alertAt || hasBurst && math.IsNaN(p) {
+				t.Fatalf("a burst in every %d polls of %d s: window %d has p = %g", each, poll, b.window, p)
+			}
+		}
 		bursting = false
-		b.alertsOf(30, s)
+		if alerts := b.alertsOf(30, s); alerts > 0 {
+			t.Errorf("a burst in every %d polls of %d s: %d windows alert after the repair", each, poll, alerts)
+		}
 		b.sighted(100, s)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -29,18 +28,21 @@ func TestAQuickDipIsLearntAtPollsOfAQuarterHour(t *testing.T) {
 	}
 }
 
-// A fall that has come and gone at the same hours on earlier days should be blind at worst.
-func TestKnownIssueADipThatIsAsSuddenAsAStepAlertsEveryNight(t *testing.T) {
+// A fall that has come and gone at the same hours on earlier days is blind.
+func TestADipThatIsAsSuddenAsAStepAlertsOnlyOnItsFirstTwoNights(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	dip := func(hour float64) float64 {
 		return decay(19, 19.3, 9)(math.Mod(hour, 24)) - decay(21, 21.3, 9)(math.Mod(hour, 24))
 	}
-	alertsBy := func(hours float64) int {
-		return tale{hours: hours, move: dip, noise: 0.1}.tell(t, dslMargin, 900, 1).falseAlerts
+	for _, poll := range []int{60, 300, 900} {
+		alertsBy := func(hours float64) int {
+			return tale{hours: hours, move: dip, noise: 0.1}.tell(t, dslMargin, poll, 1).falseAlerts
+		}
+		if later := alertsBy(144) - alertsBy(48); later > 0 {
+			t.Errorf("polled every %d s, %d windows alert after its second night", poll, later)
+		}
 	}
-	fourth := alertsBy(96) - alertsBy(72)
-	knownbug.Shows(t, fourth > 0, "%d windows of its fourth night alert", fourth)
 }
 
 func TestALearntDipExcusesNoStepAtItsHoursAtPollsOfAQuarterHour(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 type units struct {
 	// converted says that levels which are declared in parts of a decibel look like whole decibels, as if the poller had divided them.
 	converted bool
+	// seen says that some line has a level. Until then the unit is only assumed.
+	seen bool
 	// parts is how many of a signal's units make a decibel, if its name does not say so. Otherwise it is 0.
 	parts float64
 	// measured says that most lines have levels that no count of use could have.
@@ -82,7 +84,7 @@ func (r *readings) add(b *baseline) {
 func (r *readings) most(lines int) bool { return 2*lines > r.lines }
 
 func (r *readings) units(m *metric) units {
-	u := units{measured: r.most(r.steady)}
+	u := units{measured: r.most(r.steady), seen: r.peak > 0}
 	if m.config.Stated.Scale != 0 {
 		return u
 	}

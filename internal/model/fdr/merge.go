@@ -32,7 +32,7 @@ type View struct {
 	Undecided []uint32
 	// Possible lines can be no clear faults, but could be candidates with the awaited reports. Each has the most that its e-value can become.
 	Possible []Candidate
-	// Contested lines are not blind, but the members without a verdict could have made them clear faults.
+	// Contested lines are not blind, but the members without a verdict could have made them clear faults, or those with no data could have made them candidates.
 	// They must not pass for healthy. Liars alone cannot contest a line, since they are a minority.
 	Contested []uint32
 	// BarelyContested are those of them that Degraded does not count.
@@ -89,10 +89,12 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		if k-absent < need {
 			view.Blind = append(view.Blind, uint32(line))
 		}
-		if strong >= need || strong+absent < need {
+		// Members who withhold their verdicts may be as suspicious as those who send weak ones. No awaited report can change that.
+		suspected := w.noData[line] > 0 && int(votes+w.noData[line]) >= need
+		if strong >= need || strong+absent < need && !suspected {
 			continue
 		}
-		if strong+absent-awaited < need {
+		if strong+absent-awaited < need && !suspected {
 			view.Curable = true
 		}
 		if k-absent >= need {

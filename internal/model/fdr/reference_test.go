@@ -89,7 +89,8 @@ func slowMerge(r *Rule, lines int, w window) View {
 		if verdicts < n {
 			view.Blind = append(view.Blind, line)
 		}
-		if verdicts >= n && strong < n && verdicts-strong < k-n+1 {
+		withheld := k - missing - verdicts
+		if verdicts >= n && strong < n && (verdicts-strong < k-n+1 || withheld > 0 && votes+withheld >= n) {
 			view.Contested = append(view.Contested, line)
 		}
 		if fraction(k-verdicts, uint64(k)).Cmp(fraction(1, 3)) >= 0 {

@@ -1,0 +1,100 @@
+package detect
+
+import (
+	"math"
+	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
+
+// The fault is repaired just after a burst. Its line is blind from the first clean poll.
+func TestAnAlertForSparseErrorsEndsWithItsLastBurst(t *testing.T) {
+	t.Parallel()
+	for name, bursts := range map[string]func(poll int) bool{
+		"on a beat, like a cache": func(poll int) bool { return poll%4 == 3 },
+		"at uneven times":         func(poll int) bool { return poll%7 == 1 || poll%5 == 4 },
+	} {
+		b, faulty := newBench(t, 8, Config{}), false
+		b.metric, b.alert = "ifInErrors", alertAt
+		s := polled(running(func(line, second int) float64 { return 30 * oneIf(faulty && line == 0 && bursts(second/10)) }))
+		b.quiet(400, s)
+		faulty = true
+		b.alertsOf(399, s)
+		b.alerting(1, s)
+		faulty = false
+		if alerts := b.alertsOf(5, s); alerts > 0 {
+			t.Errorf("%s: %d windows alert after the repair", name, alerts)
+		}
+		b.quiet(100, s)
+	}
+}
+
+// suddenNights falls by so much within some minutes, and is back as quickly two hours later. It comes up to 40 minutes late.
+func suddenNights(depth float64) func(float64) float64 {
+	return func(hour float64) float64 {
+		hour = math.Mod(hour, 24) - float64(int(hour/24)*2%3)/3
+		return decay(19, 19.05, depth)(hour) - decay(21, 21.05, depth)(hour)
+	}
+}
+
+func TestANightlyHabitHidesNoOtherFault(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fault       func(float64) float64
+		from, until float64
+	}{
+		"a deeper fall":     {stepAt(92, 6), 92.6, 93},
+		"at another hour":   {stepAt(82, 9), 82.6, 84},
+		"one that stays on": {stepAt(93, 9), 95.5, 97},
+	} {
+		fall := func(hour float64) float64 { return suddenNights(9)(hour) + c.fault(hour) }
+		if got := (tale{hours: c.until, move: fall, noise: 0.1, faultyFrom: c.from}).tell(t, dslMargin, 300, 1); got != (outcome{}) {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+// falseAlertsBetween counts a healthy tale's alerts between two hours.
+func falseAlertsBetween(t *testing.T, tl tale, w wording, poll int, from, until float64) int {
+	before, after := tl, tl
+	before.hours, after.hours = from, until
+	return after.tell(t, w, poll, 1).falseAlerts - before.tell(t, w, poll, 1).falseAlerts
+}
+
+func TestASuddenDipThatComesEarlyOrLateIsAHabitToo(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	if alerts := falseAlertsBetween(t, tale{move: suddenNights(6), noise: 0.3}, dslMargin, 300, 48, 144); alerts > 0 {
+		t.Errorf("%d windows alert after its second night", alerts)
+	}
+}
+
+// The fault is a step, which no swing has. But its repair ends it, and what is left is the usual dip.
+func TestAFaultThatIsRepairedInANightlyDipStopsAlerting(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, depth := range []float64{3.3, 7} {
+		for _, poll := range []int{60, 300, 900} {
+			fall := func(hour float64) float64 { return evenings(depth)(hour) + stepAt(65, 5)(hour) - stepAt(67.5, 5)(hour) }
+			if alerts := falseAlertsBetween(t, tale{move: fall, noise: 0.1}, dslMargin, poll, 67.8, 72); alerts > 0 {
+				t.Errorf("a dip of %g dB, polled every %d s: %d windows alert after the repair", depth, poll, alerts)
+			}
+		}
+	}
+}
+
+// A full queue is far noisier than an empty one.
+func TestASpikeAtTheHeightOfADelaysDailySwingIsNoStep(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	busy := func(hour float64) float64 {
+		spike := stepAt(69, 12)(hour) - stepAt(69.1, 12)(hour)
+		return 50*math.Pow(math.Sin(math.Pi*ramp(math.Mod(hour, 24), 11, 23)), 2) + spike
+	}
+	for _, poll := range []int{60, 900} {
+		if alerts := falseAlertsBetween(t, tale{move: busy, noise: 0.3}, wording{"ping_average_response_ms", 17, 1, 1, 0.01}, poll, 48, 72); alerts > 0 {
+			t.Errorf("polled every %d s, %d windows alert", poll, alerts)
+		}
+	}
+}
