@@ -99,6 +99,7 @@ func (b board) print(out io.Writer, before board) error {
 	fmt.Fprintf(out, "%s\n%s\n", b.Terms, legend)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	var was, is figures
+	changed := 0
 	for i, r := range b.Rows {
 		if i == 0 || r.Liars != b.Rows[i-1].Liars {
 			fmt.Fprintf(table, "\nliars: %s\n%s\n", r.Liars, heading)
@@ -108,6 +109,9 @@ func (b board) print(out io.Writer, before board) error {
 		at := slices.IndexFunc(before.Rows, func(o row) bool { return o.Kind == r.Kind && o.Poll == r.Poll && o.Liars == r.Liars })
 		if at >= 0 {
 			old.Tally = before.Rows[at].Tally
+		}
+		if old.Tally.Digest != r.Tally.Digest {
+			changed++
 		}
 		var one, other figures
 		one.add(old)
@@ -121,6 +125,9 @@ func (b board) print(out io.Writer, before board) error {
 			was.fdp, is.fdp = was.falseLines/(was.falseLines+was.alerting), is.falseLines/(is.falseLines+is.alerting)
 			printRow(table, "total", 0, was, is)
 		}
+	}
+	if before.Rows != nil {
+		fmt.Fprintf(table, "\nSome polled p-value differs in %d of %d rows.\n", changed, len(b.Rows))
 	}
 	return table.Flush()
 }

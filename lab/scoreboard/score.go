@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -42,6 +44,8 @@ type tally struct {
 	FDP float64
 	// Small counts the Well windows in which one member's p-value was at most each of the levels.
 	Small [len(levels)]int
+	// Digest is of every p-value of that member, so that two builds can be compared verdict for verdict.
+	Digest uint64
 }
 
 // levels are those at which healthy p-values are checked. A valid test passes each in at most that share of its windows.
@@ -115,6 +119,8 @@ func (s *score) add(closed time.Duration, verdicts, alone []jury.Verdict) {
 // addValues takes one member's p-values for the window that was added last.
 func (s *score) addValues(closed time.Duration, values []float64) {
 	for line, p := range values {
+		const prime = 1099511628211
+		s.Digest = bits.RotateLeft64(s.Digest^math.Float64bits(p), 29) * prime
 		if l := &s.lines[line]; !(p <= levels[0]) || l.neighbour || !l.wellAt(closed) {
 			continue
 		}
