@@ -24,14 +24,12 @@ RESULTS
 
 ## Errors between bursts
 
-An alert for bursts stood through one usual pause, so the last pause was a false alert. No window of a pause can tell a repair from the next burst's delay, so each is now blind. That took three changes, since three tests hold such an alert:
+An alert for bursts stood through one usual pause, so the last pause was a false alert. No window of a pause can tell a repair from the next burst's delay, so each is now blind. Three tests can hold such an alert: of bad polls, of the rate and of spans. Each now needs a window with over an eighth of the recent bursts' errors, if those had five or more.
 
-- The count of bad polls needs one in the window.
-- The tests of the rate and of spans need a window with over an eighth of the recent bursts' errors, if those had eight or more.
-- Bursts on an exact beat are taken for a cache, whose verdict stood between refreshes. It no longer does while it alerts.
+Two wider rules were built and dropped. Asking for errors in every window made a rise of single errors blind in over half of its windows. And bursts on an exact beat are taken for a cache:
+ending that verdict between refreshes left a flood on a counter that is cached for two minutes alerting in one window of twelve. The two send the same samples, so that is a limit.
 
-On seed 7731, false lines among tenfold rises fell from 0.018 to 0.006 in a million. No more faults were missed, and their delay was the same. Bursts at a poll a minute are blind for 50% of the fault, and not 43%.
-Errors that come one by one keep their alert through a clean poll, since most of their polls are clean.
+ERRORS
 
 ## Loss beside hiders
 

@@ -6,8 +6,9 @@ import "time"
 // This file keeps both stretches blind: the first would read healthy, and the second would be a false alert.
 
 const (
-	// An alert for bursts needs one in the window. One for errors that come one by one stands until there is lullEvidence that their rate is back.
-	lullEvidence = 2
+	// An alert for bursts needs one in the window. One for errors that come one by one stands through a pause
+	// of lullGaps of their usual ones, or until there is lullEvidence that their rate is back.
+	lullGaps, lullEvidence = 1, 2
 	// From risingEvidence of more errors, a line is no longer healthy.
 	risingEvidence = 6
 	// A flood lasts for at least briefestFlood.
@@ -27,20 +28,13 @@ func (s *series) restartedClean(m *metric) bool {
 	return m.errors() && s.Departed && !byDesign && breakBy*s.Reader.LastValue <= s.Baseline.Last*seconds
 }
 
-// awaitErrors takes a window that ends no span, and the total before it. Bursts that keep a beat look like a cache's refreshes,
-// and the last may have come before a repair. So their alert does not stand while the total does.
-func (s *series) awaitErrors(m *metric, before float64) {
-	if m.errors() && s.Departed && s.Reader.Span.Beat.Kept && s.Reader.LastValue == before {
-		s.P = 0
-	}
-}
-
 // lulled reports whether the p-values of the count and of the rate rest only on errors that have since paused.
 func (t *sideTest) lulled(counted, rated float64) bool {
 	c, r := &t.series.Counts[t.side], &t.series.Baseline.Rate
-	recent := int(c.Clean) < len(t.values)
+	betweenBursts := t.series.Baseline.Lasting.BetweenBursts
+	recent := int(c.Clean) < len(t.values) || !betweenBursts && float32(c.Clean) <= lullGaps*c.Gap+0.5
 	counting := counted <= suspectAt && recent
-	rating := rated <= suspectAt && r.steady(t.m) && r.Repair < lullEvidence && !t.series.Baseline.Lasting.BetweenBursts
+	rating := rated <= suspectAt && r.steady(t.m) && r.Repair < lullEvidence && !betweenBursts
 	return t.m.errors() && !counting && !rating
 }
 

@@ -23,7 +23,7 @@ const (
 	// The p-value is multiplied by lastingCost, so that it takes little of the risk.
 	lastingCost = 10
 	// A window with leastBurst errors has had a burst. Each lesser one leaves burstKept of it in mind.
-	leastBurst, burstKept = 8, 0.75
+	leastBurst, burstKept = 5, 0.75
 	// Errors are unbroken once unbrokenPolls in a row have each had over a part in breakBy of their mean.
 	// After a break they are so again with resumedPolls, or are taken to come in bursts after brokenSpans.
 	unbrokenPolls, breakBy, resumedPolls, brokenSpans = 20, 8, 6, 10

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/quorvet/quorvet/internal/support/lengthy"
@@ -10,23 +11,49 @@ import (
 // The fault is repaired just after a burst. Its line is blind from the first clean poll.
 func TestAnAlertForSparseErrorsEndsWithItsLastBurst(t *testing.T) {
 	t.Parallel()
-	for name, bursts := range map[string]func(poll int) bool{
-		"on a beat, like a cache": func(poll int) bool { return poll%4 == 3 },
-		"at uneven times":         func(poll int) bool { return poll%7 == 1 || poll%5 == 4 },
-	} {
+	for _, size := range []float64{6, 30, 5000} {
 		b, faulty := newBench(t, 8, Config{}), false
 		b.metric, b.alert = "ifInErrors", alertAt
-		s := polled(running(func(line, second int) float64 { return 30 * oneIf(faulty && line == 0 && bursts(second/10)) }))
+		s := polled(running(func(line, second int) float64 {
+			poll := second / 10
+			return size * oneIf(faulty && line == 0 && (poll%7 == 1 || poll%5 == 4))
+		}))
 		b.quiet(400, s)
 		faulty = true
 		b.alertsOf(399, s)
 		b.alerting(1, s)
 		faulty = false
 		if alerts := b.alertsOf(5, s); alerts > 0 {
-			t.Errorf("%s: %d windows alert after the repair", name, alerts)
+			t.Errorf("bursts of %g: %d windows alert after the repair", size, alerts)
 		}
 		b.quiet(100, s)
 	}
+}
+
+// One line has a burst in exactly every fourth poll, and is repaired just after one. The other has a steady flood, which goes on,
+// and its device refreshes the total every 40 s. That is a clear fault in every window, so it must alert until a refresh shows otherwise.
+func TestLimitBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
+	t.Parallel()
+	const begins, repaired = 4000, 8000
+	bursts := func(second int) float64 { return float64(30 * ((min(max(second, begins), repaired) - begins) / 40)) }
+	cachedFlood := func(second int) float64 { return 0.75 * float64(max(second/40*40-begins, 0)) }
+	var sent [2][]float64
+	var benches [2]*bench
+	var signals [2]signal
+	for i, total := range []func(int) float64{bursts, cachedFlood} {
+		b := newBench(t, 8, Config{})
+		b.metric, b.alert = "ifInErrors", alertAt
+		benches[i], signals[i] = b, every(10, func(line, second int) float64 { return total(second/10*10) * oneIf(line == 0) })
+		s := recorded(signals[i], &sent[i])
+		b.alertsOf(repaired/10, s)
+		b.alerting(4, s)
+	}
+	if !slices.Equal(sent[0], sent[1]) {
+		t.Fatal("the worlds differ before the next refresh")
+	}
+	benches[1].alerting(100, signals[1])
+	benches[0].alertsOf(1, signals[0])
+	benches[0].quiet(100, signals[0])
 }
 
 // suddenNights falls by so much within some minutes, and is back as quickly two hours later. It comes up to 40 minutes late.

@@ -157,8 +157,7 @@ func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) 
 	s.unplaced = s.unplaced || s.silence(elapsed-time.Duration(int64(s.lostWindows)*at.length), at)
 	s.lostWindows = 0
 	if len(values) == 0 && read.open && !quickened || (s.P > 0 || s.Inherited) && s.Baseline.Age >= WarmUp && !s.faulty() && s.awaitsRate(m) {
-		s.awaitErrors(m, before)
-		return // Any other verdict stands until the span ends.
+		return // Its verdict stands until the span ends.
 	}
 	elapsed = max(elapsed, read.covered)
 	if len(values) == 0 || quickened { // A counter's rate is unknown as it falls and as it comes back. Its verdict stands, unless that had lapsed.
