@@ -14,8 +14,6 @@
 
 The first four were measured together: on the gauges of seeds 11 and 12, false lines fell from 13.5 and 19.4 to 3.2 and 4.4. The last by itself found all five missed decays of seeds 12 and 13.
 
-RESULTS
-
 **What failed.** At first any trip that had not alerted was a habit at once. A step that was too weak to alert then blinded the next day's step, and three more of 2,592 faults were missed. A tighter bound on the depth did not help. The trip must be smooth both ways.
 
 **Considered.** A profile of each half hour of the last three days would be one rule for all of these. But a step at the start of a smooth dip's hours fits such a profile, and must alert.
@@ -29,7 +27,6 @@ An alert for bursts stood through one usual pause, so the last pause was a false
 Two wider rules were built and dropped. Asking for errors in every window made a rise of single errors blind in over half of its windows. And bursts on an exact beat are taken for a cache:
 ending that verdict between refreshes left a flood on a counter that is cached for two minutes alerting in one window of twelve. The two send the same samples, so that is a limit.
 
-ERRORS
 
 ## Loss beside hiders
 
