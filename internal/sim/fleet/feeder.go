@@ -57,7 +57,7 @@ func (fd *feeder) run(ctx context.Context) {
 	}
 	schedule := fd.fleet.schedule
 	live, first := newLivePoller(schedule, time.Now), schedule.At(time.Now())+1
-	for window := first; ; window++ {
+	for window := first; ; window = max(window+1, schedule.At(time.Now())) { // A poller that falls behind skips polls.
 		source, fault := fd.poller.view(fd.id, window)
 		source.OneMetric, source.Samples = false, fd.fleet.Polls
 		if window < first+warmPolls/int64(source.Samples) {

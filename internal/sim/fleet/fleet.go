@@ -37,7 +37,7 @@ type Config struct {
 	ReconnectEvery int
 	// Live feeds real collectors their samples as they are measured, and not a window's at once, ahead of time.
 	Live bool
-	// Real makes each sound and honest collector a process of this program, which is polled so many times a window.
+	// Real makes each collector that runs the test a process of this program, which is polled so many times a window.
 	Real  bool
 	Polls int
 	// LogDir, if set, gets a CSV file of what was sent in each window.

@@ -49,10 +49,8 @@ func (c Config) WarmUp(window time.Duration) time.Duration {
 	return window * warmPolls / time.Duration(c.Polls)
 }
 
-// isReal reports whether a collector is a process of its own. Those that lie or ail stay simulated.
-func (f *fleet) isReal(id uint32) bool {
-	return f.Real && !f.stage.Lying.Has(id) && f.stage.Ailment(id) == scenario.Sound
-}
+// isReal reports whether a collector is a process of its own: each that runs the test. It is then as late as it really is.
+func (f *fleet) isReal(id uint32) bool { return f.Real && f.tests(&member{id: id}) }
 
 // runReal starts and feeds the real collectors until ctx ends, or one of them exits.
 func (f *fleet) runReal(ctx context.Context) error {
