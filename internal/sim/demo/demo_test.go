@@ -79,6 +79,14 @@ func TestEndToEnd(t *testing.T) {
 		}
 	})
 
+	t.Run("with households off, and liars that call every line so", func(t *testing.T) {
+		config := small(binary)
+		config.Scenario.Source, config.Scenario.Households, config.Scenario.Attack, config.Windows = scenario.PValues, 0.1, "switch-off", 10
+		if result := run(t, config); !result.Passed || result.ClearFaults == 0 || result.ClearRecall < 1 {
+			t.Errorf("%+v", result)
+		}
+	})
+
 	t.Run("with the leader killed by hand", func(t *testing.T) {
 		config, once := small(binary), sync.Once{}
 		var pids pidReader

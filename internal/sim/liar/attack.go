@@ -41,13 +41,15 @@ const (
 	Fickle Attack = "fickle"
 	// AllKnowing inverts, but backs as many faults as makes the FDP largest.
 	AllKnowing Attack = "all-knowing"
+	// SwitchOff calls every line off.
+	SwitchOff Attack = "switch-off"
 	// Mixed gives each liar one of the attacks from Flood to Sleeper.
 	Mixed Attack = "mixed"
 )
 
 // Attacks lists the attacks on the decision. Delays lists the others.
 func Attacks() []Attack {
-	return append(mixture(), Fickle, AllKnowing, Mixed, None)
+	return append(mixture(), Fickle, AllKnowing, SwitchOff, Mixed, None)
 }
 
 func mixture() []Attack {
@@ -148,6 +150,9 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 		return Move{Report: FloodAll(c)}
 	case AllKnowing:
 		return Move{Report: floodExcept(c, g.Oracle.Hidden(c))}
+	case SwitchOff:
+		all := FloodAll(c).Lines
+		return Move{Report: &fdr.Report{NoData: all, Off: all}}
 	case None:
 	default:
 		return g.delay(c, collector)

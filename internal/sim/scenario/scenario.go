@@ -36,12 +36,13 @@ type Scenario struct {
 	Source         string      `json:"source" default:"metrics" enum:"metrics,p-values" help:"metrics runs the collector's test on synthetic samples; p-values skips it, for fleets too large for one machine."`
 	Regions        int         `json:"regions" placeholder:"N" help:"Simulated regions of very uneven size, in a ring. For fleet and score, make the cluster with init --regions N."`
 	Liars          float64     `json:"liars" default:"0.1" placeholder:"SHARE" help:"Share of the collectors that lie (default: ${default})."`
-	Attack         liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, none, or mixed (the default). To slow the cluster: early, tardy, turns, strong, split, trickle, linger, repeat, json, json-burst, bigjson, fetch or connect."`
+	Attack         liar.Attack `json:"attack" default:"mixed" placeholder:"NAME" help:"How they lie: flood, hide, withhold, invert, late, two-faced, creep, sleeper, fickle, all-knowing, switch-off, none, or mixed (the default). To slow the cluster: early, tardy, turns, strong, split, trickle, linger, repeat, json, json-burst, bigjson, fetch or connect."`
 	Takeover       string      `json:"takeover" default:"random" enum:"random,hosts,minority,region" help:"Who lies: a random share of each region, or whole hosts. Whatever --liars says: the largest minority of every committee, or one whole region."`
 	Noise          world.Noise `json:"noise" default:"line" help:"How honest p-values depend on each other with --source p-values: independent, line, port or negative."`
 	Rho            float64     `json:"rho" default:"0.9" help:"Strength of that dependence, from 0 to 1."`
 	Faults         float64     `json:"faults_asked" default:"-1" placeholder:"N" help:"Faulty lines in an average window (default: a thousandth of the lines, or 30 if that is more)."`
 	Off            float64     `json:"off" placeholder:"SHARE" help:"Share of the lines that never have data."`
+	Households     float64     `json:"households,omitempty" placeholder:"SHARE" help:"Share of the lines that are switched off, and say so. It needs --source p-values."`
 	StormEvery     int         `json:"storm_every" placeholder:"N" help:"Make every Nth window a storm."`
 	StormShare     float64     `json:"storm_share" default:"0.2" placeholder:"SHARE" help:"Share of the lines that fault at once in a storm (default: ${default})."`
 	StormVaried    bool        `json:"storm_varied" help:"Give a storm's lines p-values from 1e-4 to 1e-15, which differ between lines and collectors."`
@@ -88,11 +89,14 @@ func (s Scenario) World(lines int) (*world.World, error) {
 	if err := s.checkCollectors(); err != nil {
 		return nil, err
 	}
+	if s.Households > 0 && s.Source != PValues {
+		return nil, errors.New("--households needs --source p-values")
+	}
 	config := world.Default(s.Seed, lines)
 	config.Noise, config.Rho, config.Off, config.Stragglers = s.Noise, s.Rho, s.Off, s.Stragglers
 	config.StormEvery, config.StormShare = s.StormEvery, s.StormShare
 	config.StormVaried, config.StormScattered = s.StormVaried, s.StormScattered
-	config.Vantage, config.Sensitivity = s.Vantage, s.Sensitivity
+	config.Vantage, config.Sensitivity, config.Households = s.Vantage, s.Sensitivity, s.Households
 	if s.Source == Metrics {
 		config.Brief = BriefWithMetrics
 	}

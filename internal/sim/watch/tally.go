@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/score"
 )
@@ -75,16 +76,40 @@ func (w *Watcher) check(ctx context.Context, number int64, t *tally) error {
 	if got.set != nil {
 		t.answer.Undecided = got.set.UndecidedLines
 	}
-	if t.answer.Alerts = w.ids(got.alerts); got.label.BlindLines == 0 {
-		return nil
+	t.answer.Alerts = w.ids(got.alerts)
+	var err error
+	if got.label.BlindLines > 0 {
+		t.answer.Blind, err = w.list(ctx, number, w.clerk.Blind)
 	}
-	var blind client.BlindLines
+	if err != nil || len(t.answer.Blind) < got.label.BlindLines || got.label.OffLines == 0 && w.config.Stage.Households == 0 {
+		return err
+	}
+	off, err := w.list(ctx, number, w.clerk.Off)
+	if err == nil && len(off) == got.label.OffLines {
+		w.checkOff(number, off, t.answer.Blind)
+	}
+	return err
+}
+
+// checkOff wants only the households to be off, and none of them to read healthy.
+func (w *Watcher) checkOff(number int64, off, blind []uint32) {
+	households := w.config.Stage.World.Households().IDs()
+	if wrong := lineset.Without(off, households); len(wrong) > 0 && w.config.Stage.Captured() == 0 {
+		w.conflict("window %d calls line-%d off, which is not", number, wrong[0])
+	}
+	if healthy := lineset.Without(lineset.Without(households, off), blind); len(healthy) > 0 && w.config.Stage.Captured() == 0 {
+		w.conflict("in window %d, line-%d is switched off, and is neither listed so nor blind", number, healthy[0])
+	}
+}
+
+// list reads one of a window's lists of lines.
+func (w *Watcher) list(ctx context.Context, number int64, get func(context.Context, int64) (client.BlindLines, error)) ([]uint32, error) {
+	var lines client.BlindLines
 	r := w.await(ctx, number, func(ctx context.Context, _ *read) (err error) {
-		blind, err = w.clerk.Blind(ctx, number)
+		lines, err = get(ctx, number)
 		return err
 	})
-	t.answer.Blind = w.blindIDs(blind)
-	return r.err
+	return w.blindIDs(lines), r.err
 }
 
 // askStatus delivers the log's term and leader, if an aggregator tells them soon.

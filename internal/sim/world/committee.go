@@ -15,6 +15,8 @@ type Committee struct {
 	Lines []uint32
 	// Faulty and Off hold positions, ascending.
 	Faulty, Off []uint32
+	// households has those of Off that say why.
+	households []uint32
 
 	hot []hotLine
 	// stormy holds the positions of the storm's lines, and levels their levels.
@@ -32,6 +34,9 @@ func (w *Window) Committee(lines []uint32) *Committee {
 		}
 		if w.world.Off(line) {
 			c.Off = append(c.Off, uint32(position))
+			if w.world.households.Has(line) {
+				c.households = append(c.households, uint32(position))
+			}
 			continue
 		}
 		if w.Storm.Has(line) {
@@ -59,7 +64,7 @@ func (c *Committee) Honest(collector uint32) *fdr.Report {
 		return calm
 	}
 	storm, size := c.Window.Storm, len(c.stormy)+len(calm.Lines)
-	report, own := &fdr.Report{Lines: c.stormy, P: make([]fdr.P, 0, size), NoData: c.Off}, storm.seenBy(collector)
+	report, own := &fdr.Report{Lines: c.stormy, P: make([]fdr.P, 0, size), NoData: c.Off, Off: c.households}, storm.seenBy(collector)
 	mixed, next := len(calm.Lines) > 0, 0
 	if mixed {
 		report.Lines = make([]uint32, 0, size)
@@ -80,7 +85,7 @@ func (c *Committee) Honest(collector uint32) *fdr.Report {
 func (c *Committee) calm(collector uint32) *fdr.Report {
 	w := c.Window
 	room := len(c.Faulty) - len(c.stormy) + 8
-	report := &fdr.Report{Lines: make([]uint32, 0, room), P: make([]fdr.P, 0, room), NoData: c.Off}
+	report := &fdr.Report{Lines: make([]uint32, 0, room), P: make([]fdr.P, 0, room), NoData: c.Off, Off: c.households}
 	if len(c.Lines) == 0 {
 		return report
 	}

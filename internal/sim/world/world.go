@@ -72,6 +72,8 @@ type Config struct {
 	Broken float64
 	// Off is the share of lines that never have data, and so never a fault.
 	Off float64
+	// Households is a further share that have none because they are switched off, as their equipment says.
+	Households float64
 	// Stragglers is the share of honest reports that are later than Straggle.
 	// Zero means that all are sent at the close.
 	Stragglers float64
@@ -91,7 +93,9 @@ type World struct {
 	config Config
 	key    chance.Key
 	off    lineset.Bitmap
-	broken []Episode
+	// households has those of off that say why.
+	households lineset.Bitmap
+	broken     []Episode
 	// vantageKey fixes each collector's path to each line.
 	vantageKey chance.Key
 }
@@ -106,6 +110,11 @@ func New(config Config) (*World, error) {
 	for line := range w.key.Named("off").Sample(config.Lines, config.Off) {
 		w.off.Add(uint32(line))
 	}
+	w.households = lineset.NewBitmap(config.Lines)
+	for line := range w.key.Named("households").Sample(config.Lines, config.Households) {
+		w.off.Add(uint32(line))
+		w.households.Add(uint32(line))
+	}
 	for line := range w.key.Named("broken").Sample(config.Lines, config.Broken) {
 		w.broken = append(w.broken, Episode{First: uint32(line), Lines: 1, Shift: ClearShift})
 	}
@@ -116,7 +125,7 @@ func (c Config) check() error {
 	shares := map[string]float64{
 		"rho": c.Rho, "the storm's share": c.StormShare, "the broken share": c.Broken,
 		"the share that is off": c.Off, "the share of stragglers": c.Stragglers,
-		"the vantage": c.Vantage, "the sensitivity": c.Sensitivity,
+		"the share of households": c.Households, "the vantage": c.Vantage, "the sensitivity": c.Sensitivity,
 	}
 	for name, share := range shares {
 		if !(share >= 0 && share <= 1) {
@@ -141,5 +150,8 @@ func (w *World) Config() Config { return w.config }
 
 // Off reports whether a line never has data. One that the world lacks has none.
 func (w *World) Off(line uint32) bool { return w.lacks(line) || w.off.Has(line) }
+
+// Households returns the lines that honest collectors call off. The caller must not change them.
+func (w *World) Households() lineset.Bitmap { return w.households }
 
 func (w *World) lacks(line uint32) bool { return int(line) >= w.config.Lines }
