@@ -20,4 +20,4 @@ What the story does break is an instruction in [Recovery](../docs/recovery.md#wh
 | Ask for one more witness | Two plain restarts beside a dead voter send the same messages, and would stall until somebody vouched. That is far more common. |
 | Let the machine's note expire, and have `vouch` wait that long | It would close the gap. But longer restarts beside a dead voter would stall, every `vouch` would wait, and the model in `lab/recovery` has no witnessed starts with which to check the change. |
 
-Nothing was changed, and the test stays a known issue. Until it is fixed, delete a voter's old folder when you move it.
+Nothing was changed then. The last option was [built later](timed-stops.md), with witnesses' clocks in place of the note's.

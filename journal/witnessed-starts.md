@@ -30,8 +30,8 @@ Now a request waits only if the log that it names is not yet synced, and a witne
 
 ## What is left
 
-A reboot or a new container loses the note, and takes the guard's three rounds. `lab/recovery` models only those.
-A run that was vouched for can [escape the witnesses](bugs/vouched-run-goes-unwitnessed.md).
+A reboot or a new container loses the note, and takes the guard's three rounds.
+A run that was vouched for could [escape the witnesses](bugs/vouched-run-goes-unwitnessed.md), until they [timed the stop](timed-stops.md).
 
 ## Checks and cost
 

@@ -11,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/raftlog/core"
 )
 
 type statusCommand struct {
@@ -111,5 +112,8 @@ func (c vouchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	fmt.Printf("Vouched: the aggregators no longer wait for voters %v.\n", waiting.WaitingFor)
+	if len(waiting.WaitingFor) > 1 {
+		fmt.Printf("If only a bare majority is up, it resumes once each has run for %.0f s.\n", core.VouchWait.Seconds())
+	}
 	return nil
 }

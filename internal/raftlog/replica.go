@@ -77,7 +77,7 @@ func newReplica(l *Log, s *store) (*replica, error) {
 			return nil, err
 		}
 	}
-	cfg := core.Config{ID: l.cfg.ID, Previous: r.previousRun(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
+	cfg := core.Config{ID: l.cfg.ID, Previous: r.previousRun(), Now: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log}
 	cfg.KeepBytes = 2 * int(memTableSize(l.folder))
 	l.recollect(&cfg)
 	if r.node, err = core.New(cfg, stored); err != nil {

@@ -1,6 +1,6 @@
 # A voter that returned to its first machine after a vouch changed decided windows
 
-**Found by** the tester of [witnessed starts](../witnessed-starts.md), which caused it. It is **open if two voters go back to their old machines**.
+**Found by** the tester of [witnessed starts](../witnessed-starts.md), which caused it. What was left open below is [closed by timing the stop](../timed-stops.md).
 
 **How it showed.** Of three voters, A was cut off. S moved to a second machine, the operator vouched, and S and B decided windows. S then started on its first machine. A testified for it, and the two decided those windows again.
 

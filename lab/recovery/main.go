@@ -2,11 +2,14 @@
 // it, by visiting every state of a small abstract cluster.
 //
 //	go run ./lab/recovery -nodes 5 -campaigns 1 -restarts 1 -design outline
+//	go run ./lab/recovery -nodes 5 -witnessed untimed
 //
 // The model is of the protocol, not of the code: internal/raftlog/core's
 // simulation runs that. It has no clock, any message may take any time, and each
 // leader writes one entry. It checks safety only. Where it simplifies, it allows
 // more than the code does, never less.
+//
+// Witnessed starts, moves and vouches have a model of their own: see [witnessModel].
 package main
 
 import (
@@ -72,10 +75,14 @@ func main() {
 	flag.BoolVar(&m.lemmas, "lemmas", false, "check too the claims that the promises rest on")
 	flag.IntVar(&m.change, "change", 0, "1 adds the last voter, and -1 removes it")
 	maxTerm := flag.Uint("max-term", 4, "the highest term of an election, up to 9")
+	witnessed := flag.String("witnessed", "", fmt.Sprint("check witnessed starts instead, with up to 9 nodes, by one of ", slices.Sorted(maps.Keys(witnessDesigns))))
 	flag.Parse()
+	if design, known := witnessDesigns[*witnessed]; known && m.nodes >= 3 && m.nodes <= maxOthers+1 {
+		os.Exit(int(bit(!witnessModel{design, m.nodes}.report(*witnessed))))
+	}
 	var known bool
 	m.maxTerm = uint8(*maxTerm)
-	if m.design, known = designs[*name]; !known || m.nodes < 3 || m.nodes > maxNodes ||
+	if m.design, known = designs[*name]; !known || *witnessed != "" || m.nodes < 3 || m.nodes > maxNodes ||
 		m.campaigns >= maxCampaigns || m.restarts > maxRestarts || *maxTerm > 9 {
 		flag.Usage()
 		os.Exit(2)

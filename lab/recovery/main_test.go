@@ -12,3 +12,12 @@ func TestOnlyAWholeGuardIsSafe(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheWholeProofOfAWitnessedStartIsSafe(t *testing.T) {
+	for name, design := range witnessDesigns {
+		states, sound, broken := witnessModel{design, 5}.check()
+		if safe := broken == nil; safe != (name == "shipped") || safe && sound == 0 {
+			t.Errorf("%s: %d of %d states witness a sound start, and this one a lost disk: %+v", name, sound, states, broken)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -25,7 +26,7 @@ func newScripted(t *testing.T) *scripted {
 	for id := range uint64(5) {
 		members = append(members, Member{ID: id + 1, Voter: true})
 	}
-	cfg := Config{ID: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
+	cfg := Config{ID: 1, Now: func() time.Time { return timeOf(0) }, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
 	node, err := New(cfg, bootstrapImage(members).Stored)
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,8 @@ type Config struct {
 	Removed func(id uint64) bool
 	// Previous, if not 0, is the Start of an earlier run of which the disk is known to hold every synced write.
 	Previous uint64
+	// Now is the time by which a witness measures a voter's stop. Ticks will not do, since a paused replica gets none.
+	Now func() time.Time
 	// Rand must give a different sequence at each start.
 	Rand   *rand.Rand
 	Logger *slog.Logger

@@ -30,6 +30,8 @@ type Answer struct {
 	Term  uint64 `json:"term"`
 	// Previous, if not 0, is the Start of the run that came straight before the one that polled.
 	Previous uint64 `json:"previous,omitempty"`
+	// Brief says that under briefStop passed between those two runs.
+	Brief bool `json:"brief,omitempty"`
 	// Last ends the log. It is zero if the disk is empty.
 	Last Point `json:"last"`
 	// Membership is the latest that the replica knows to be committed.
@@ -39,9 +41,7 @@ type Answer struct {
 	Remembered Remembered `json:"remembered,omitzero"`
 	// Suspect says that the disk may lack something that it once held.
 	Suspect bool `json:"suspect,omitempty"`
-	// Remembers says that the machine's memory vouches for the disk: see Config.Previous.
-	Remembers bool `json:"remembers,omitempty"`
-	Damaged   bool `json:"damaged,omitempty"`
+	Damaged bool `json:"damaged,omitempty"`
 	// Busy says that the replica leads, and would rather not be deposed just now.
 	Busy bool `json:"busy,omitempty"`
 	// Stretch holds the first of the entries that the poll asked for.
@@ -76,11 +76,11 @@ func (n *Node) answer(poll Message) {
 		Start:      n.start,
 		Term:       n.log.hard.GetTerm(),
 		Previous:   n.testimony(poll),
+		Brief:      n.watches[poll.From].brief,
 		Last:       n.log.last(),
 		Membership: n.log.committedMembership(),
 		Origin:     n.log.head.Origin,
 		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
-		Remembers:  n.cfg.Previous != 0,
 		Damaged:    n.survey != nil,
 		Busy:       n.busy && n.leads(),
 	}

@@ -47,7 +47,7 @@ func (g *guard) quorate() bool {
 	switch {
 	case !proved && (t.last.Term > BootstrapTerm || g.justRestored(t.last)) && g.n.now < callTicks, g.outnumberedBy(t.last) != nil:
 		return false
-	case slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) }):
+	case !g.tooYoungToVouchFor(t) && slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) }):
 		return true
 	case g.justRestored(t.last):
 		return t.answered >= majority && len(g.silent(g.membership.Voters())) == 0 || t.answered-t.empty >= majority && g.outnumbersSuspects(t)

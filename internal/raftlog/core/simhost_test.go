@@ -3,6 +3,7 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -42,10 +43,12 @@ type host struct {
 	votes       map[uint64]uint64
 }
 
+func timeOf(tick int) time.Time { return time.Unix(0, 0).Add(time.Duration(tick) * TickInterval) }
+
 func (h *host) start() {
 	cfg := Config{
 		ID: h.id, Rand: rand.New(rand.NewPCG(h.w.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
-		PieceBytes: 32, KeepEntries: h.w.keep, Previous: h.previous(),
+		PieceBytes: 32, KeepEntries: h.w.keep, Previous: h.previous(), Now: func() time.Time { return timeOf(h.w.now) },
 	}
 	for _, peer := range h.w.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.id)

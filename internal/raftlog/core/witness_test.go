@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -37,20 +36,17 @@ func TestSimulationNoticesMissingWitnesses(t *testing.T) {
 	}
 }
 
-// besideADeadVoter has 2 and 3 answer as given, while 4 has just started too and 5 is down. It reports whether the node takes part.
-func besideADeadVoter(t *testing.T, previous uint64, testimonies [2]uint64, fourth ...func(*Answer)) bool {
+// besideADeadVoter has 2 and 3 answer as given of a brief stop, while 4 has just started too and 5 is down. It reports whether the node takes part.
+func besideADeadVoter(t *testing.T, previous uint64, testimonies [2]uint64) bool {
 	s := newScripted(t)
 	s.now, s.cfg.Previous = callTicks, previous
 	for range 10 {
-		a := Answer{Start: 1, Term: 7, Last: s.log.last(), Membership: s.log.head.Membership}
+		a := Answer{Start: 1, Term: 7, Brief: true, Last: s.log.last(), Membership: s.log.head.Membership}
 		for i, testimony := range testimonies {
 			a.Previous = testimony
 			s.answer(a, uint64(2+i))
 		}
-		a.Previous, a.Suspect, a.Term, a.Remembers = 0, true, BootstrapTerm+1, true
-		for _, change := range fourth {
-			change(&a)
-		}
+		a.Previous, a.Suspect, a.Term = 0, true, BootstrapTerm+1
 		s.answer(a, 4)
 	}
 	if s.guard != nil && !slices.Contains(s.Status().WaitingFor, 5) {
@@ -92,13 +88,6 @@ func TestAStartIsNotWitnessedPastARunThatWasVouchedFor(t *testing.T) {
 	}
 }
 
-// As above, but 4 is back on a disk from before the vouch too, and 5 is down.
-func TestAnOldDiskDoesNotCompleteAProof(t *testing.T) {
-	if besideADeadVoter(t, 9, [2]uint64{9, 9}, func(a *Answer) { a.Remembers = false }) {
-		t.Error("it takes part")
-	}
-}
-
 func TestAWitnessedStartDoesNotStandInATermThatItMayHaveLed(t *testing.T) {
 	s := newScripted(t)
 	s.cfg.Previous = 9
@@ -121,9 +110,4 @@ func TestVotesAreAskedOnlyForALogThatIsSynced(t *testing.T) {
 	if s.settle(); !s.has(pb.MsgVote) {
 		t.Fatal("it never asks")
 	}
-}
-
-// Here 4 has moved for the vouch as well, and is back on its first machine. The answers are those of two plain restarts.
-func TestKnownIssueTwoVotersThatGoBackToBeforeAVouchLoseItsWindows(t *testing.T) {
-	knownbug.Shows(t, besideADeadVoter(t, 9, [2]uint64{9, 9}), "it takes part without the windows since the vouch")
 }
