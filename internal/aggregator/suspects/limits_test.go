@@ -88,3 +88,11 @@ func TestALinesSecondOutageIsANewFaultToReport(t *testing.T) {
 		t.Errorf("named %v", named)
 	}
 }
+
+// A liar that hides its committee's only three faults sends the same reports, and must be named.
+func TestLimitACollectorThatAloneReachesItsCommitteesOnlyFaultsIsNamedAHider(t *testing.T) {
+	named := newBench(t, 0).hear(2*suspects.Span, func(_, seat int) *fdr.Report { return listing(0, 3*min(1, seat), certain) })
+	if _, is := named["0"]; !is {
+		t.Errorf("named %v", named)
+	}
+}

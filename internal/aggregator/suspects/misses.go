@@ -1,6 +1,10 @@
 package suspects
 
-import "github.com/quorvet/quorvet/internal/model/lineset"
+import (
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
 
 // A collector that passes a faulty line may only be able to reach it when most
 // of its committee cannot. Its reports then look just like a hider's. So hiding
@@ -31,9 +35,11 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 		empty(p.lines, &m.lines, &m.counted, &m.reported, &m.lately)
 	}
 	standing, fresh := m.noteReported(past.faulty, past.lists[seat])
-	if fresh {
-		clear(m.lines)
-		clear(m.counted)
+	if fresh { // That answers for the faults which stand now, so they never count again.
+		for i := range m.lines {
+			m.lines[i] = past.faulty[i] &^ past.lists[seat][i]
+		}
+		copy(m.counted, m.lines)
 		m.separate, m.untilSeparate = 0, 0
 		return
 	}
@@ -50,6 +56,23 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 			m.separate, m.untilSeparate = m.separate+1, 2*min(every, Span*Span)+1
 		}
 		m.lines.Add(line)
+	}
+}
+
+// relocate takes another list of lines.
+func (m *misses) relocate(from, to []uint32) {
+	if m.lines == nil {
+		return
+	}
+	before := []lineset.Bitmap{m.lines, m.counted, m.reported, m.lately}
+	m.lines, m.counted, m.reported, m.lately = nil, nil, nil, nil
+	empty(len(to), &m.lines, &m.counted, &m.reported, &m.lately)
+	for i, after := range []lineset.Bitmap{m.lines, m.counted, m.reported, m.lately} {
+		for _, was := range before[i].IDs() {
+			if position, stays := slices.BinarySearch(to, from[was]); stays {
+				after.Add(uint32(position))
+			}
+		}
 	}
 }
 

@@ -124,7 +124,7 @@ func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute
 func (s *Scorer) relocate(lines []uint32) {
 	s.past, s.faults = s.past.relocated(s.lines, lines), nil
 	for seat := range s.habits {
-		s.habits[seat].misses = misses{}
+		s.habits[seat].misses.relocate(s.lines, lines)
 	}
 	for _, j := range s.windows {
 		for seat := range j.seats {

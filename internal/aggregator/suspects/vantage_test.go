@@ -45,3 +45,25 @@ func TestFloodersCannotFrameThoseWhoDoNotShareOnePollersTrouble(t *testing.T) {
 		t.Errorf("named %v, want only the %d flooders", named, seats/2)
 	}
 }
+
+// Seat 0 can reach three lines that no other can. Every 12 windows a line fails for a moment, and all report that.
+func TestStandingFaultsDoNotCountAgainAfterANewOneIsReported(t *testing.T) {
+	for name, edits := range map[string]bool{"on one list": false, "while lines are retired": true} {
+		b := newBench(t, 0)
+		for round := range 8 {
+			if committee := &b.epoch.Committees[0]; edits && round%4 == 3 {
+				committee.Lines = committee.Lines[:len(committee.Lines)-1]
+			}
+			named := b.hear(12, func(window, seat int) *fdr.Report {
+				report, blip := listing(0, 3*min(1, seat), certain), listing(10+round, 10+round, certain)
+				if window == 1 {
+					blip = listing(10+round, 11+round, certain)
+				}
+				return &fdr.Report{Lines: append(report.Lines, blip.Lines...), P: append(report.P, blip.P...)}
+			})
+			if len(named) > 0 {
+				t.Fatalf("%s: named %v in round %d", name, named, round)
+			}
+		}
+	}
+}
