@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -105,6 +106,7 @@ func TestVouchRevivesAVoterThatMissedTheGrowth(t *testing.T) {
 		c.nodes[id].start()
 	}
 	c.eventually("the third takes the operator's word", func() bool { return c.nodes[3].raftLog.Load().Vouch() == nil })
+	time.Sleep(core.VouchWait) // Three of five are a bare majority.
 	c.agree()
 }
 
