@@ -17,6 +17,9 @@ type Incident struct {
 	Kind string `json:"kind"`
 	// Cause is "power" or "signal", if its lines' equipment said why they went down.
 	Cause string `json:"cause,omitempty"`
+	// PagedFor is the label for which the policy made it critical, as NAME=VALUE. Labels are the policy's alert_labels that it has.
+	PagedFor string            `json:"paged_for,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
 	// State is "open", "recovering", "resolved" or "merged".
 	State string `json:"state"`
 	// Severity is "warning" or "critical".

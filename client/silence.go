@@ -21,12 +21,24 @@ type Silence struct {
 	Reason  string    `json:"reason"`
 	Created Stamp     `json:"created"`
 	Lifted  *Stamp    `json:"lifted,omitempty"`
+	// These are as in its request. For one that recurs, From and Until are those of its present or next time.
+	Label       string `json:"label,omitempty"`
+	ListedLines int    `json:"listed_lines,omitempty"`
+	Every       string `json:"every,omitempty"`
+	UpToSeconds uint32 `json:"up_to_seconds,omitempty"`
 }
 
 // SilenceRequest asks for a silence.
 type SilenceRequest struct {
 	Place Place `json:"place"`
-	// Everything must be set, and Place empty, to silence the whole network.
+	// Label, as NAME=VALUE, and Lines keep it to such lines. They narrow any Place.
+	Label string   `json:"label,omitempty"`
+	Lines []string `json:"lines,omitempty"`
+	// Every is "day" or "week" for one that recurs until it is lifted.
+	Every string `json:"every,omitempty"`
+	// UpToSeconds, if set, is how long a line may be down before it is no longer covered.
+	UpToSeconds uint32 `json:"up_to_seconds,omitempty"`
+	// Everything must be set, and no lines be chosen, to silence the whole network.
 	Everything bool `json:"everything,omitempty"`
 	// From is now, by the cluster's clock, if it is zero.
 	From time.Time `json:"from,omitzero"`

@@ -17,6 +17,7 @@ type backtestCommand struct {
 	Lines     *os.File `placeholder:"FILE" help:"The inventory, as for init. Without it, lines are not grouped by port, node and region."`
 	PerLine   int      `placeholder:"K" default:"21" help:"Collectors for each line (default: ${default})."`
 	PageLines uint     `placeholder:"N" default:"10" help:"An incident of this many lines pages (default: ${default})."`
+	Policy    string   `placeholder:"FILE" help:"The rules for pages and tickets, as for policy set."`
 	formatFlags
 }
 
@@ -37,6 +38,12 @@ func (c *backtestCommand) Run(ctx context.Context, logger *slog.Logger) (err err
 		if options.Inventory, err = placement.ReadInventory(warnOfUnused(os.Stderr, c.Lines.Name(), c.Lines, placement.LineColumns), nil); err != nil {
 			return fmt.Errorf("%s: %w", c.Lines.Name(), err)
 		}
+	}
+	if c.Policy != "" {
+		if _, options.Policy.Rules, err = readPolicy(c.Policy); err != nil {
+			return err
+		}
+		warnOfUnknownLabels(options.Policy.UnknownLabels(options.Labels()))
 	}
 	recording, progress, err := c.read(ctx, logger)
 	if err != nil {

@@ -69,24 +69,33 @@ func (c setConfigCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return err
 }
 
-// readFleetConfig returns a file as UTF-8. It is checked here too, since JSON would hide bytes that are not text.
+// readFleetConfig checks the file here too, since JSON would hide bytes that are not text.
 func readFleetConfig(path string) ([]byte, error) {
+	text, err := readSettings(path, wire.MaxConfigSize, "config")
+	if err != nil {
+		return nil, err
+	}
+	if err := profile.Check(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
+}
+
+// readSettings returns, as UTF-8, the file of a command that sets something.
+func readSettings(path string, most int64, command string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), wire.MaxConfigSize+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), most+1))
 	switch {
 	case err != nil:
 		return nil, err
-	case len(text) > wire.MaxConfigSize:
-		return nil, fmt.Errorf("%s is over %d bytes", path, wire.MaxConfigSize)
+	case int64(len(text)) > most:
+		return nil, fmt.Errorf("%s is over %d bytes", path, most)
 	case len(bytes.TrimSpace(text)) == 0:
-		return nil, fmt.Errorf("%s is empty: to remove a config, use `quorvet config remove`", path)
-	}
-	if err := profile.Check(text); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s is empty: to remove a %s, use `quorvet %[2]s remove`", path, command)
 	}
 	return text, nil
 }

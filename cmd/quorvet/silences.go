@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/display"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -40,9 +41,13 @@ type silenceCommand struct {
 	Node       string        `narrows:"" placeholder:"NAME" help:"The node; in any region, unless --region is given."`
 	Port       string        `narrows:"" placeholder:"NAME" help:"The port; on any node, unless --node is given."`
 	Line       string        `narrows:"" placeholder:"NAME" help:"One line."`
+	Label      string        `narrows:"" placeholder:"NAME=VALUE" help:"The lines that have this label."`
+	Lines      *os.File      `placeholder:"FILE" help:"The lines that a file lists: one name a row, or CSV with a line column."`
 	Everything bool          `help:"The whole network."`
 	For        time.Duration `required:"" placeholder:"DURATION" help:"How long it lasts, such as 2h."`
 	From       time.Time     `placeholder:"TIME" help:"When it starts, such as 2027-01-05T22:00:00Z. By default, now."`
+	Every      string        `default:"" enum:",day,week" placeholder:"day|week" help:"Repeat it at the same time, by UTC, until it is lifted."`
+	UpTo       time.Duration `placeholder:"DURATION" help:"Cover a line only while it has been down for less than this, such as 10m."`
 	Reason     string        `required:"" placeholder:"TEXT" help:"Why."`
 	Output     formatFlags   `embed:""`
 }
@@ -52,9 +57,11 @@ func (silenceCommand) Help() string {
 
 A level that you leave out stands for any. Give - for lines that have none, as in --node - --port p1.
 
-Example:
+Examples:
 
-	quorvet silence fleet --region north --node n17 --for 2h --reason "line card swap"`
+	quorvet silence fleet --region north --node n17 --for 2h --reason "line card swap"
+	quorvet silence fleet --label model=F660 --for 4h --up-to 10m --reason firmware
+	quorvet silence fleet --node n9 --from 2027-01-05T19:00:00Z --for 12h --every day --reason "business park"`
 }
 
 func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -62,8 +69,15 @@ func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return fmt.Errorf("--for cannot be %v", c.For)
 	}
 	place := client.Place{Region: c.Region, Node: c.Node, Port: c.Port, Line: c.Line}
-	if c.Everything == (place != client.Place{}) {
-		return errors.New("give --region, --node, --port or --line, or else --everything")
+	if c.Everything == (place != client.Place{} || c.Label != "" || c.Lines != nil) {
+		return errors.New("give --region, --node, --port, --line, --label or --lines, or else --everything")
+	}
+	if c.UpTo != 0 && (c.UpTo < time.Second || c.UpTo > incident.LongestWait) {
+		return fmt.Errorf("--up-to cannot be %v", c.UpTo)
+	}
+	listed, err := readLineNames(c.Lines)
+	if err != nil {
+		return err
 	}
 	cluster, err := c.Cluster.connect(identity.Responder, logger)
 	if err != nil {
@@ -71,6 +85,7 @@ func (c silenceCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	return c.Output.silence(cluster.AddSilence(ctx, client.SilenceRequest{
 		Place: place, Everything: c.Everything, From: c.From, Seconds: uint32(c.For.Seconds()), Reason: c.Reason,
+		Label: c.Label, Lines: listed, Every: c.Every, UpToSeconds: uint32(c.UpTo.Seconds()),
 	}))
 }
 

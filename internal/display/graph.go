@@ -49,9 +49,9 @@ func Graph(w io.Writer, format Format, g client.Graph) error {
 		if to.Equal(g.To) { // An alert may be newer than the last point.
 			to = to.Add(time.Hour)
 		}
-		return map[string]rune{"alert": '!', "blind": '~', "unwatched": '-', "unknown": '-', "": '.'}[stateIn(g.Spells, from, to)]
+		return map[string]rune{"alert": '!', "blind": '~', "off": 'o', "unwatched": '-', "unknown": '-', "": '.'}[stateIn(g.Spells, from, to)]
 	})
-	fmt.Fprintf(&text, "\n%s  ! alerting, ~ blind%s\n", row, onlyIf(strings.Contains(row, "-"), ", - not watched, or no record"))
+	fmt.Fprintf(&text, "\n%s  ! alerting, ~ blind%s%s\n", row, onlyIf(strings.Contains(row, "o"), ", o off"), onlyIf(strings.Contains(row, "-"), ", - not watched, or no record"))
 	_, err := io.WriteString(w, text.String())
 	return err
 }

@@ -53,6 +53,7 @@ func Incident(w io.Writer, format Format, i client.Incident) error {
 	field("incident "+unsigned(i.ID), i.Title)
 	field("cause", i.Cause)
 	field("why", i.Why)
+	field("pages for", i.PagedFor)
 	field("state", strings.TrimSpace(i.State+", "+i.Severity+" "+flags(i)))
 	field("merged into", onlyIf(i.MergedInto != 0, unsigned(i.MergedInto)))
 	field("place", i.Place.String())
@@ -118,9 +119,19 @@ var Silences = Table[client.Silence]{
 		if s.Lifted != nil {
 			s.Until = slices.MaxFunc([]time.Time{s.Lifted.At, s.From}, time.Time.Compare)
 		}
-		return []string{unsigned(s.ID), s.State, covered(s.Place), when(s.From), when(s.Until), s.Created.By, s.Reason}
+		return []string{unsigned(s.ID), s.State, planned(s), when(s.From), when(s.Until), s.Created.By, s.Reason}
 	},
 	Empty: "No silences.",
+}
+
+// planned names what a silence covers, and how.
+func planned(s client.Silence) string {
+	parts := []string{
+		onlyIf(s.Place != client.Place{} || s.Label == "" && s.ListedLines == 0, covered(s.Place)),
+		s.Label, onlyIf(s.ListedLines > 0, Count(s.ListedLines, "listed line")), onlyIf(s.Every != "", "every "+s.Every),
+		onlyIf(s.UpToSeconds > 0, fmt.Sprint("up to ", time.Duration(s.UpToSeconds)*time.Second)),
+	}
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ", ")
 }
 
 // covered names a silence's place. If that leaves out a wider level, a path would mislead, so it names the levels.

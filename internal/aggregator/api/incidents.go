@@ -74,7 +74,7 @@ func (c *call) states() (states []incident.State) {
 func publicIncident(i incident.Incident) client.Incident {
 	return client.Incident{
 		ID: uint64(i.ID), Title: i.Headline(), Kind: string(i.Kind), State: string(i.State), Severity: string(i.Severity),
-		Cause: string(i.Cause), Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
+		Cause: string(i.Cause), PagedFor: i.PagedFor, Labels: i.Labels, Level: string(i.Scope.Level), Place: client.Place(i.Scope.Place),
 		Lines: i.Lines, BlindLines: i.Blind, PeakLines: i.Peak, TotalLines: i.Size, Where: i.Where(), Shared: client.Shared(i.Shared),
 		Window: i.Window, Opened: i.Opened, Updated: i.Updated, Ended: i.Ended,
 		RetiredLines: i.Retired, Flapping: i.Flapping, Flaps: i.Flaps, MergedInto: uint64(i.MergedInto), Reason: publicReason(i.Reason),

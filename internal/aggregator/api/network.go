@@ -113,7 +113,7 @@ func (s *server) survey(window int64) (*glance.Area, error) {
 	}
 	silences = incident.InForce(silences, s.Cluster.Now())
 	if last.network != nil && last.window == window && last.late == count &&
-		slices.EqualFunc(silences, last.silences, func(a, b incident.Silence) bool { return a.Place == b.Place }) {
+		slices.EqualFunc(silences, last.silences, incident.SameLines) {
 		return last.network, nil
 	}
 	record, err := s.Store.Record(window)
@@ -128,7 +128,7 @@ func (s *server) survey(window int64) (*glance.Area, error) {
 	if err != nil {
 		return nil, err
 	}
-	last.network = glance.Survey(epoch.Inventory, record, late.Alerts, silences)
+	last.network = glance.Survey(epoch.Inventory, record, late.Alerts, silences, s.Store.Head().Facts)
 	last.window, last.late, last.silences = window, len(late.Alerts), silences
 	return last.network, nil
 }

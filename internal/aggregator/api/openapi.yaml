@@ -640,6 +640,30 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/MetricConfig'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/policy:
+    get:
+      operationId: policy
+      tags: [reader]
+      summary: The rules for pages and tickets.
+      parameters:
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: setPolicy
+      tags: [operator]
+      summary: Replace them. An empty text removes them.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PolicyRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/suspects:
     get:
       operationId: suspects
@@ -1163,6 +1187,8 @@ components:
         id: {type: integer, format: int64}
         title: {type: string}
         kind: {type: string, enum: [fault, blind, power, outage]}
+        paged_for: {type: string, description: "The label for which the policy made it critical, as NAME=VALUE."}
+        labels: {type: object, additionalProperties: {type: string}, description: "Those of the policy's alert_labels that it has."}
         cause: {type: string, enum: [power, signal], description: "What its lines had lost as it opened, if their equipment said so."}
         state: {type: string, enum: [open, recovering, resolved, merged]}
         severity: {type: string, enum: [warning, critical]}
@@ -1233,7 +1259,7 @@ components:
         end: {type: string, format: date-time, description: "That window's end."}
     ReportRow:
       type: object
-      description: "Seconds to the millisecond, summed over the place's lines. A moment is silenced, or else faulty, or else unmeasured, or else healthy."
+      description: "Seconds to the millisecond, summed over the place's lines. A moment is silenced, or else faulty, or else off, or else unmeasured, or else healthy."
       required: [place, healthy_seconds, faulty_seconds, unmeasured_seconds, silenced_seconds, off_seconds]
       properties:
         place: {$ref: '#/components/schemas/Place'}
@@ -1313,6 +1339,10 @@ components:
         reason: {type: string}
         created: {$ref: '#/components/schemas/Stamp'}
         lifted: {$ref: '#/components/schemas/Stamp'}
+        label: {type: string}
+        listed_lines: {type: integer, format: int64}
+        every: {type: string, enum: [day, week], description: "If set, from and until are those of its present or next time."}
+        up_to_seconds: {type: integer, format: int64}
     SilencePage:
       type: object
       required: [items]
@@ -1321,10 +1351,14 @@ components:
         next: {type: string}
     SilenceRequest:
       type: object
-      description: Give place or everything, and until or seconds. By default it starts now.
+      description: Give any of place, label and lines, or else everything. Give until or seconds. By default it starts now.
       required: [reason]
       properties:
         place: {$ref: '#/components/schemas/Place'}
+        label: {type: string, description: "Only the lines with this label, as NAME=VALUE."}
+        lines: {type: array, items: {type: string}, description: "Only these lines."}
+        every: {type: string, enum: [day, week], description: "It recurs until it is lifted."}
+        up_to_seconds: {type: integer, format: int64, description: "A line that stays down for longer is not covered."}
         everything: {type: boolean}
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
@@ -1507,6 +1541,18 @@ components:
         text: {type: string}
         by: {type: string}
         at: {type: string, format: date-time}
+    Policy:
+      type: object
+      required: [text]
+      properties:
+        text: {type: string, description: "YAML, or empty if there is none."}
+        set: {$ref: '#/components/schemas/Stamp'}
+        unknown_labels: {type: array, items: {type: string}, description: "Those that it names, and no line has."}
+    PolicyRequest:
+      type: object
+      required: [text]
+      properties:
+        text: {type: string}
     MetricConfigs:
       type: object
       required: [items]

@@ -9,7 +9,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/state"
 )
 
@@ -25,19 +25,30 @@ func (s *server) silences(c *call) (any, error) {
 }
 
 func (s *server) publicSilence(silence incident.Silence) client.Silence {
-	phase := "active"
-	switch now := s.Cluster.Now(); {
+	phase, now := "active", s.Cluster.Now()
+	turn := silence.Next(now)
+	switch {
 	case silence.Lifted != nil:
 		phase = "lifted"
 	case silence.Over(now):
 		phase = "expired"
-	case now.Before(silence.From):
+	case now.Before(turn.From):
 		phase = "pending"
 	}
-	return client.Silence{
-		ID: silence.ID, State: phase, Place: client.Place(silence.Place), From: silence.From, Until: silence.Until,
+	public := client.Silence{
+		ID: silence.ID, State: phase, Place: client.Place(silence.Place), From: turn.From, Until: turn.Until,
 		Reason: silence.Reason, Created: client.Stamp(silence.Created), Lifted: (*client.Stamp)(silence.Lifted),
+		ListedLines: silence.Listed.Len(), UpToSeconds: uint32(silence.UpTo.Seconds()),
 	}
+	if silence.Label.Name != "" {
+		public.Label = silence.Label.Name + "=" + silence.Label.Value
+	}
+	for name, period := range periods {
+		if period == silence.Every {
+			public.Every = name
+		}
+	}
+	return public
 }
 
 func (s *server) addSilence(c *call) (any, error) {
@@ -47,7 +58,12 @@ func (s *server) addSilence(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	stored, err := s.submit(c, &state.AddSilence{Silence: silence, StatedFrom: request.From.UTC(), StatedUntil: request.Until.UTC(), Key: c.key()})
+	add := state.AddSilence{Silence: silence, StatedFrom: request.From.UTC(), StatedUntil: request.Until.UTC(), Key: c.key()}
+	var command state.Command = &add
+	if !silence.Plan.IsZero() {
+		command = &state.AddPlannedSilence{AddSilence: add}
+	}
+	stored, err := s.submit(c, command)
 	if err == nil {
 		err = json.Unmarshal(stored, &silence)
 	}
@@ -57,7 +73,7 @@ func (s *server) addSilence(c *call) (any, error) {
 func (s *server) requestedSilence(c *call, request client.SilenceRequest) incident.Silence {
 	silence := incident.Silence{
 		Place: incident.Place(request.Place), From: request.From.UTC(), Until: request.Until.UTC(),
-		Reason: strings.TrimSpace(request.Reason), Created: c.stamp(),
+		Reason: strings.TrimSpace(request.Reason), Created: c.stamp(), Plan: s.requestedPlan(c, request),
 	}
 	if silence.From.IsZero() {
 		silence.From = silence.Created.At
@@ -66,24 +82,59 @@ func (s *server) requestedSilence(c *call, request client.SilenceRequest) incide
 		silence.Until = silence.From.Add(time.Duration(request.Seconds) * time.Second)
 	}
 	switch {
-	case request.Everything == (request.Place != client.Place{}):
-		c.reject("name a place to silence, or else set everything")
+	case c.invalid != nil:
+	case request.Everything == (request.Place != client.Place{} || silence.PicksLines()):
+		c.reject("name a place, a label or lines to silence, or else set everything")
+	case silence.Every > 0 && silence.Until.Sub(silence.From) >= silence.Every:
+		c.reject("a silence for every %s must be shorter than that", request.Every)
 	case request.Until.IsZero() == (request.Seconds == 0):
 		c.reject("give either until or seconds")
 	case min(silence.From.Year(), silence.Until.Year()) < 0 || max(silence.From.Year(), silence.Until.Year()) > 9999:
 		c.reject("a silence must lie within the years 0 to 9999, in UTC")
 	case silence.Reason == "":
 		c.reject("a silence needs a reason")
-	case !holdsLine(s.Store.Head().Current.Inventory, silence.Place):
-		c.reject("no line of the inventory is in %.200q", silence.Place.String())
+	case !holdsLine(s.Store.Head(), &silence):
+		c.reject("no line of the inventory is in %.200q", strings.TrimSpace(silence.Place.String()+" "+request.Label))
 	}
 	return silence
 }
 
-// holdsLine guards against a misspelt place, which would silence nothing.
-func holdsLine(lines *placement.Inventory, place incident.Place) bool {
+// periods are the values of every.
+var periods = map[string]time.Duration{"day": 24 * time.Hour, "week": 7 * 24 * time.Hour}
+
+func (s *server) requestedPlan(c *call, request client.SilenceRequest) incident.Plan {
+	plan := incident.Plan{Every: periods[choice(c, "every", request.Every, "day", "week")], UpTo: time.Duration(request.UpToSeconds) * time.Second}
+	if plan.UpTo > incident.LongestWait {
+		c.reject("a line can be covered for up to %v", incident.LongestWait)
+	}
+	if request.Label != "" {
+		var err error
+		if plan.Label, err = incident.ParseLabel(request.Label); err != nil {
+			c.reject("label: %v", err)
+		}
+	}
+	if request.Lines != nil && len(request.Lines) == 0 {
+		c.reject("the list of lines is empty")
+	}
+	inventory, ids := s.Store.Head().Current.Inventory, make([]uint32, len(request.Lines))
+	for n, name := range request.Lines {
+		id, known := inventory.Lookup(name)
+		if !known || !inventory.Active(id) {
+			c.reject("there is no line %.200q", name)
+			break
+		}
+		ids[n] = id
+	}
+	slices.Sort(ids)
+	plan.Listed.Set = lineset.SetOf(slices.Compact(ids)...)
+	return plan
+}
+
+// holdsLine guards against a misspelt place or label, which would silence nothing.
+func holdsLine(head *state.Head, silence *incident.Silence) bool {
+	lines, labels := head.Current.Inventory, head.Facts.Scanning()
 	for id := range uint32(lines.Len()) {
-		if lines.Active(id) && place.Holds(incident.Place(placeOf(lines, id))) {
+		if lines.Active(id) && silence.HoldsLine(lines, labels, id) {
 			return true
 		}
 	}

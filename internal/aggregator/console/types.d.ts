@@ -31,7 +31,8 @@ interface Glance extends Page<Area> { whole: Area; window: number; end: string }
 interface ReportRow { place: Place; healthy_seconds: number; faulty_seconds: number; unmeasured_seconds: number; silenced_seconds: number; off_seconds: number }
 interface ReportTop { from: string; to: string; by: keyof Place; items: ReportRow[]; rows: number; whole: ReportRow }
 interface IncidentEvent { seq: number; type: string; at: string; incident?: number; silence?: number; by?: string; text: string }
-interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp }
+interface Silence { id: number; state: string; place: Place; from: string; until: string; reason: string; created: Stamp; lifted?: Stamp;
+  label?: string; listed_lines?: number; every?: string; up_to_seconds?: number }
 interface Spell { state: "alert" | "blind" | "off" | "unwatched" | "unknown"; late?: boolean; undecided?: boolean; from_window: number; through_window: number; start: string; end: string; peak_e?: number }
 interface LineHistory extends Page<Spell> { place: Place; retired: boolean; from_window: number; through_window: number }
 interface InventoryLine extends Place { line: string; address?: string; address_taken_by?: string; labels?: Record<string, string>; exact?: boolean; retired?: boolean }

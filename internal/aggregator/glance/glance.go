@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -22,7 +24,7 @@ type Area struct {
 }
 
 // Survey returns the network in a window, given its own inventory and its late alerts.
-func Survey(inventory *placement.Inventory, record *wire.Record, late []wire.Alert, silences []incident.Silence) *Area {
+func Survey(inventory *placement.Inventory, record *wire.Record, late []wire.Alert, silences []incident.Silence, labels *facts.Table) *Area {
 	network, ports := layOut(inventory)
 	port := func(line uint32) *Area { return &ports[inventory.PlaceIndex(line)] }
 	for _, alert := range record.Alerts {
@@ -39,16 +41,16 @@ func Survey(inventory *placement.Inventory, record *wire.Record, late []wire.Ale
 		port(alert.Line).Blind--
 	}
 	var places []incident.Place
-	lines := map[uint32]bool{}
+	var picked lineset.Set
 	for _, s := range silences {
-		if s.Place.Line == "" {
+		if s.ByLine() {
+			picked = picked.Union(s.PickedLines(inventory, labels))
+		} else {
 			places = append(places, s.Place)
-		} else if line, ok := inventory.Lookup(s.Place.Line); ok && inventory.Active(line) && !lines[line] {
-			at := inventory.Place(line)
-			if lines[line] = s.Place.Holds(incident.Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: s.Place.Line}); lines[line] {
-				port(line).Silenced++
-			}
 		}
+	}
+	for line := range picked.All() {
+		port(line).Silenced++
 	}
 	network.silence(places, 0)
 	network.sum(record.AllBlind)

@@ -101,6 +101,7 @@ type pass struct {
 	outage    int64            // as in incident.Window
 	survey    chan answered    // nil unless one is under way
 	waits     map[string]wait  // by region
+	policy    string           // the text of the Tracker's rules
 	damaged   bool             // it has waited in vain for a sound voter to take over
 }
 
@@ -272,6 +273,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return err
 	}
 	p.finishSurvey()
+	p.followPolicy()
 	changes, err := p.tracker.Step(w, p.epoch)
 	tracked := time.Since(began)
 	p.work += tracked

@@ -27,7 +27,7 @@ func (p *pass) heed() (next time.Time, err error) {
 	now := p.Now()
 	p.tracker.Heed(silences, now, p.Store.Head().Current.Inventory)
 	for _, s := range silences {
-		if from, _ := s.Span(); from.After(now) && (next.IsZero() || from.Before(next)) {
+		if from := s.NextStart(now); from.After(now) && (next.IsZero() || from.Before(next)) {
 			next = from
 		}
 	}

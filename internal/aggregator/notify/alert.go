@@ -17,7 +17,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 const (
@@ -48,29 +47,10 @@ type alert struct {
 	GeneratorURL string            `json:"generatorURL,omitempty"`
 }
 
-// labels is an alert's identity. No two notices share it, since Alertmanager does not page for labels that it takes to be firing.
-type labels struct {
-	Name     string            `json:"alertname"`
-	Cluster  string            `json:"cluster"`
-	Severity incident.Severity `json:"severity"`
-	Incident string            `json:"incident,omitempty"`
-	Region   string            `json:"region,omitempty"`
-	Node     string            `json:"node,omitempty"`
-	Cause    wire.Cause        `json:"cause,omitempty"`
-	Page     string            `json:"page,omitempty"`
-}
-
-func (l labels) byName() map[string]string {
-	return map[string]string{
-		"alertname": l.Name, "cluster": l.Cluster, "severity": string(l.Severity), "incident": l.Incident, "region": l.Region, "node": l.Node, "page": l.Page,
-		"cause": string(l.Cause),
-	}
-}
-
 // noticeLabels name no incident for an outage. So the aggregators that raise one
 // without a leader, and the leader that later records it, raise one alert.
 func noticeLabels(cluster string, id incident.ID, n state.Notice) labels {
-	l := labels{Name: n.Name, Cluster: cluster, Severity: n.Severity, Region: n.Region, Node: n.Node, Cause: n.Cause}
+	l := labels{Name: n.Name, Cluster: cluster, Severity: n.Severity, Region: n.Region, Node: n.Node, Cause: n.Cause, More: encodeMore(n.Labels)}
 	if n.Name != outageName {
 		l.Incident = strconv.FormatUint(uint64(id), 10)
 	}
@@ -106,6 +86,9 @@ func annotations(i *incident.Incident) map[string]string {
 	}
 	if where := i.Where(); where != "" {
 		a["summary"], a["where"] = a["summary"]+"; worst: "+where, where
+	}
+	if i.PagedFor != "" {
+		a["summary"], a["paged_for"] = a["summary"]+"; pages for "+i.PagedFor, i.PagedFor
 	}
 	if i.Muted.By != 0 {
 		a["state"] = "silenced"

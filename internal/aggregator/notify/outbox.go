@@ -188,7 +188,7 @@ func (p *planner) refused(s *standing, n state.Notice) bool {
 
 func (p *planner) begin(s *standing, severity incident.Severity, earlier []state.Notice) state.Notice {
 	n := state.Notice{
-		Name: names[s.Kind], Severity: severity, Region: s.Scope.Region, Node: s.Scope.Node, Cause: s.Cause, Number: 1,
+		Name: names[s.Kind], Severity: severity, Region: s.Scope.Region, Node: s.Scope.Node, Cause: s.Cause, Labels: s.Labels, Number: 1,
 		State: state.NoticeFiring, From: s.Opened, Repages: s.Repages, Unsent: len(p.reports) == 0, Followed: true,
 	}
 	if s.Kind == incident.Outage {

@@ -50,7 +50,7 @@ func (r *receiver) raise(ctx context.Context, b *bulletin) (next time.Duration, 
 	r.note(ctx, "listing alerts", listErr)
 	for _, earlier := range r.raised.of(r.url) {
 		was := earlier
-		if at := slices.IndexFunc(shown, func(a shownAlert) bool { return a.Labels == earlier.Alert.Labels }); at >= 0 {
+		if at := slices.IndexFunc(shown, func(a shownAlert) bool { return a.Labels.bare() == earlier.Alert.Labels }); at >= 0 {
 			reach := r.reachOf(shown[at])
 			earlier.Heard = earlier.Heard || reach.rings
 			earlier.Stuck = earlier.Heard && !reach.ends

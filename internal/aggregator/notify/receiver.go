@@ -170,6 +170,7 @@ func (r *receiver) deliver(ctx context.Context, b *bulletin) (next time.Duration
 	}
 	shown, listErr := r.shown(ctx)
 	r.note(ctx, "listing alerts", listErr)
+	r.latest.Load().recognise(shown)
 	strays := r.strays(shown)
 	b = r.latest.Load() // It may have newer ends.
 	again, ends := r.endings(b)

@@ -22,7 +22,7 @@ func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) 
 	now, q := editor.Build(), Query{From: schedule.Start(first), To: schedule.Start(first + 10), By: ByLine}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	counted := newTally(q, schedule, was, now, nil)
+	counted := newTally(q, schedule, was, now, nil, nil)
 	for id := range uint32(lines) {
 		counted.put(id, now.PlaceIndex(id), counted.start(first+5))
 	}

@@ -64,7 +64,7 @@ func (l Ledger) tally(ctx context.Context, head *state.Head, q Query) (*tally, e
 	if err != nil {
 		return nil, err
 	}
-	t := newTally(q, head.Schedule, epoch.Inventory, head.Current.Inventory, silences)
+	t := newTally(q, head.Schedule, epoch.Inventory, head.Current.Inventory, silences, head.Facts)
 	t.dark.add(span{t.period.from, t.start(next)})
 	source := chapters{l, &writer{store: l.Store, chapter: chapter{from: next, to: next}, epoch: epoch}}
 	for end := min(head.Last, head.Schedule.At(q.To.Add(-time.Millisecond))) + 1; next < end; {
@@ -85,8 +85,8 @@ func (l Ledger) tally(ctx context.Context, head *state.Head, q Query) (*tally, e
 func (l Ledger) silences(head *state.Head, from time.Time) ([]incident.Silence, error) {
 	silences, err := l.Store.SilencesSince(from)
 	for i, s := range silences {
-		if oldest := head.Schedule.Start(head.Oldest); s.From.Before(oldest) {
-			silences[i].From = oldest
+		if oldest := head.Schedule.Start(head.Oldest); s.Created.At.Before(oldest) {
+			silences[i].Created.At = oldest // No time of it counts from before then.
 		}
 	}
 	return silences, err

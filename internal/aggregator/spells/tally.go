@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -26,6 +27,7 @@ type tally struct {
 	schedule wire.Schedule
 	names    *placement.Inventory // has every line and place of the period
 	silences silenceIndex
+	picked   []pickedSilence
 	// dark is when no line was seen to be healthy, so far.
 	dark   timeline
 	places []site
@@ -59,7 +61,7 @@ type line struct {
 	row uint32
 	// A line is counted once it has been in the inventory during the period, and until it has an heir.
 	counted, watched bool
-	// named says that some silence names it.
+	// named says that some silence picks it out.
 	named bool
 }
 
@@ -76,13 +78,12 @@ type pastStay struct {
 }
 
 // newTally starts with the lines of the period's first window.
-func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence) *tally {
+func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence, labels *facts.Table) *tally {
 	t := &tally{
 		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
 		queues: make([][]spell, names.Len()/neighbours+1), retired: map[string]uint32{},
 	}
-	var named map[string]bool
-	t.silences, named = indexSilences(silences, t.period)
+	t.silences, t.picked = indexSilences(silences, t.period, names, labels)
 	for at := range uint32(names.PlaceCount()) {
 		silenced := t.silences.of(t.name(at, ""))
 		if at > 0 && slices.Equal(silenced, t.places[at-1].silenced) { // A node's ports can mostly share one.
@@ -100,7 +101,11 @@ func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory
 				rows++
 			}
 		}
-		t.lines[id].named = len(named) > 0 && named[names.Name(id)]
+	}
+	for _, s := range t.picked {
+		for id := range s.lines.All() {
+			t.lines[id].named = true
+		}
 	}
 	if q.By == ByLine {
 		t.rows = make([]row, 0, rows)
@@ -224,7 +229,7 @@ func (t *tally) countStay(id uint32, until int64) {
 // calm divides a stay of a line that is watched and has no spell.
 func (t *tally) calm(id uint32, s stay) Times {
 	if t.lines[id].named {
-		return t.divide(s.span, t.silences.of(t.name(s.place, t.names.Name(id))))
+		return t.divide(s.span, t.silencedLine(id, s.place))
 	}
 	return t.divide(s.span, t.places[s.place].silenced)
 }

@@ -1,11 +1,7 @@
 package spells
 
 import (
-	"cmp"
-	"slices"
 	"sort"
-
-	"github.com/quorvet/quorvet/internal/model/incident"
 )
 
 // A span is the Unix milliseconds [from, to). It is empty unless from < to.
@@ -44,48 +40,4 @@ func (t timeline) outside(s span) int64 {
 		free -= part.within(s).length()
 	}
 	return free
-}
-
-// silenceIndex has a period's silences by their places, less the port. A place then need not be tried against them all.
-type silenceIndex map[incident.Place][]incident.Silence
-
-func spanOf(s incident.Silence) span {
-	from, until := s.Span()
-	return span{from.UnixMilli(), until.UnixMilli()}
-}
-
-// indexSilences also returns the lines that some silence names.
-func indexSilences(all []incident.Silence, period span) (_ silenceIndex, named map[string]bool) {
-	index, named := silenceIndex{}, map[string]bool{}
-	for _, s := range all {
-		if spanOf(s).within(period).length() == 0 {
-			continue
-		}
-		key := incident.Place{Region: s.Place.Region, Node: s.Place.Node, Line: s.Place.Line}
-		if index[key] = append(index[key], s); key.Line != "" {
-			named[key.Line] = true
-		}
-	}
-	return index, named
-}
-
-// of returns when a place, or a line at it, was silenced.
-func (index silenceIndex) of(place incident.Place) (silenced timeline) {
-	var spans []span
-	for _, region := range []string{"", cmp.Or(place.Region, incident.Unnamed)} {
-		for _, node := range []string{"", cmp.Or(place.Node, incident.Unnamed)} {
-			for _, line := range slices.Compact([]string{"", place.Line}) {
-				for _, s := range index[incident.Place{Region: region, Node: node, Line: line}] {
-					if s.Place.Holds(place) {
-						spans = append(spans, spanOf(s))
-					}
-				}
-			}
-		}
-	}
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	for _, s := range spans {
-		silenced.add(s)
-	}
-	return silenced
 }

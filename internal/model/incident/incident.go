@@ -58,6 +58,9 @@ type Incident struct {
 
 	// Cause is what its lines' equipment gave when it last opened, if any did.
 	Cause wire.Cause `json:"cause,omitempty"`
+	// PagedFor is the label, as NAME=VALUE, for which a PageRule made it critical. Labels are its lines' AlertLabels.
+	PagedFor string            `json:"paged_for,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
 	// Size is the lines that its place has in all, and Worst the places within it that have most of its lines.
 	Size  int     `json:"place_lines,omitempty"`
 	Worst []Share `json:"worst,omitempty"`

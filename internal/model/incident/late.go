@@ -38,7 +38,9 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 func (t *Tracker) placeLate() []Change {
 	t.releaseSeen()
 	t.awaitCauses()
+	t.followOnsets()
 	t.place(Fault)
+	t.pageByRules()
 	return t.changes()
 }
 

@@ -132,6 +132,9 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 			c.Shared = t.shared(c, lines)
 		}
 	}
+	if c.Lines > 0 {
+		c.Labels = t.alertLabels(c)
+	}
 	change.Incident, change.Events, change.Unseen = c.Incident, c.events, t.unseenLimit(c)
 	change.Reason = c.reason
 	if len(c.heirs) > 0 && news.Without(c.heirs).Len() < change.Unseen { // The log would count them as new lines.
@@ -169,6 +172,9 @@ func (t *Tracker) page(c *tracked, news int) {
 	}
 	escalates := c.Severity != Critical && (c.Kind == Outage || t.pagesBySize(c))
 	if escalates {
+		if c.ruled.Name != "" {
+			c.PagedFor = c.ruled.Name + "=" + c.ruled.Value
+		}
 		c.Severity, c.Escalated = Critical, t.now
 		c.note(EventEscalated)
 	}
@@ -192,6 +198,8 @@ func (t *Tracker) pagesBySize(c *tracked) bool {
 	switch {
 	case c.Kind == Power:
 		return false
+	case c.ruled.Name != "":
+		return true
 	case c.Scattered:
 		return c.whole && c.Lines >= t.policy.PageLines
 	case other == nil || c.Lines == 0:

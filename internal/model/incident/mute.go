@@ -29,6 +29,7 @@ type MuteMark struct {
 type muting struct {
 	begun     []Silence // those that have begun by the clock, even if they are over
 	inForce   []Silence
+	briefs    []Silence            // all that have an UpTo
 	inventory *placement.Inventory // the present one, by which operators name places
 	marks     []MuteMark           // yet to be saved
 }
@@ -39,10 +40,18 @@ func (t *Tracker) Heed(silences []Silence, now time.Time, inventory *placement.I
 	m, inForce := &t.muting, InForce(silences, now)
 	same := inventory == m.inventory && slices.EqualFunc(inForce, m.inForce, func(a, b Silence) bool { return a.ID == b.ID })
 	m.inForce, m.inventory = inForce, inventory
-	m.begun = slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool {
-		from, until := s.Span()
-		return from.After(now) || !until.After(from)
-	})
+	m.begun, m.briefs = nil, nil
+	for _, s := range silences {
+		if s.UpTo > 0 {
+			m.briefs = append(m.briefs, s)
+			continue
+		}
+		for _, turn := range s.Turns(now.Add(-s.Every), now.Add(time.Nanosecond)) { // Windows that are late may be of the time before.
+			if from, until := turn.Span(); !from.After(now) && until.After(from) {
+				m.begun = append(m.begun, turn)
+			}
+		}
+	}
 	if same {
 		return
 	}
@@ -73,9 +82,9 @@ func (t *Tracker) cover(c *tracked, inForce []Silence) Mute {
 	case len(inForce) == 0 || t.muting.inventory == nil:
 		return Mute{}
 	case c.Lines == 0:
-		return Cover(inForce, c.ever, t.muting.inventory)
+		return Cover(inForce, c.ever, t.muting.inventory, t.labels)
 	}
-	return Cover(inForce, LinesOf(c.cohorts), t.muting.inventory)
+	return Cover(inForce, LinesOf(c.cohorts), t.muting.inventory, t.labels)
 }
 
 func (t *Tracker) muteCovered() {
@@ -250,7 +259,7 @@ func (t *Tracker) excuses(parts []part) (excuses []excuse) {
 		return until.Before(oldest)
 	})
 	for _, p := range parts {
-		for _, held := range heldUntil(silences, p.Lines, t.muting.inventory) {
+		for _, held := range heldUntil(silences, p.Lines, t.muting.inventory, t.labels) {
 			e := excuse{part: p.with(held.lines), due: p.Onset}
 			if held.by != nil {
 				_, until := held.by.Span()

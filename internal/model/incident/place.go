@@ -33,7 +33,7 @@ func (s side) covers(at int) uint64 {
 }
 
 func (s side) has(at int) uint64 {
-	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | s.waiting.Word(at))
+	return s.free(at) & s.covers(at) &^ (s.history.off.now(at) | s.waiting.Word(at) | s.spared.Word(at))
 }
 
 // admits reports whether an incident can take the side's lines.

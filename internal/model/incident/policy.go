@@ -18,6 +18,8 @@ type Policy struct {
 	Persist int
 	// Recur is the fewest alerts that open an incident when they come with pauses.
 	Recur int
+
+	Rules
 }
 
 // DefaultPolicy returns the policy that docs/incidents.md describes.

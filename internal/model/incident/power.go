@@ -126,7 +126,7 @@ func (s side) takeLostGasps() {
 			began := h.downFor(lines.First())
 			together := off[port].Where(func(line uint32) bool { return max(h.downFor(line)-began, began-h.downFor(line)) < recent })
 			if couldBeLostGasps(lines.Len(), together.Len()) {
-				s.move(c, part{nil, Cohort{s.window, lines}})
+				s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
 			}
 		}
 	}

@@ -64,13 +64,16 @@ func (c *tracked) gathers() bool { return c.Scattered && c.Severity != Critical 
 // scatter places the loose lines that belong to no cluster.
 func (s side) scatter(rest []part, g *grouping) {
 	var scattered []part
-	var fitful, newcomers, lasted lineset.Set
+	var fitful, newcomers, overdue, lasted lineset.Set
 	for _, p := range rest {
 		switch {
 		case p.from == nil && s.kind == Fault:
 			newcomers = s.joinPorts(p.Lines.In(g.sure))
 			fitful = p.Lines.Without(p.Lines.In(g.sure)).Where(func(line uint32) bool { return g.comesAndGoes(s.history.alerts.past(line)) })
-			scattered = append(scattered, p.with(newcomers))
+			// A line whose ticket is held stays loose. It counts towards a surge while it is young, and towards the usual rate once.
+			overdue = newcomers.In(s.heldSince(s.window - young).Word)
+			scattered = append(scattered, p.with(newcomers.Without(overdue)))
+			newcomers = newcomers.Without(s.heldSince(s.window))
 		case p.from == nil:
 			p.Lines = s.joinPorts(p.Lines)
 			newcomers, scattered = p.Lines.In(s.history.lost(shortestDark, shortestDark)), append(scattered, p)
@@ -93,7 +96,7 @@ func (s side) scatter(rest []part, g *grouping) {
 		}
 	}
 	if s.kind == Fault {
-		s.list(s.groupByLabels(scattered), nil)
+		s.list(s.withoutHeld(append(s.groupByLabels(scattered), part{nil, Cohort{s.window, overdue}})), nil)
 		if s.singles() >= crowd || slices.ContainsFunc(s.cases, s.summarises) {
 			s.gather(part{nil, Cohort{s.window, fitful}}) // A line that is always a little broken shows so before it is sure.
 		}
@@ -197,6 +200,8 @@ func (s side) list(parts []part, ending *tracked) {
 			known := slices.ContainsFunc(summaries, func(c *tracked) bool { return c.ever.Has(line) })
 			switch crowded := singles >= crowd; {
 			case host != nil:
+			case s.pagesAlone(line):
+				host = s.open(Fault, s.topology.scope(own, line))
 			case clear >= burst, known && (crowded || !sudden):
 				return true
 			case crowded && sudden && s.strayed(topicStrays, line, 0) >= 2, known && s.strayed(topicRepeats, line, 0) >= 2:

@@ -93,6 +93,7 @@ type scene struct {
 	commits  int
 	warming  func(lineset.Set) lineset.Set
 	causes   incident.AskCauses
+	muted    map[incident.ID]bool // only under a plan
 	measured lineset.Set
 	sighted  []incident.Sighting
 }
@@ -100,7 +101,7 @@ type scene struct {
 // newScene starts after ten quiet windows.
 func newScene(t testing.TB, lines int) *scene {
 	s := &scene{
-		t: t, epoch: epochOf(t, placement.SyntheticInventory(lines)), window: 1000,
+		t: t, epoch: epochOf(t, placement.SyntheticInventory(lines)), window: 1000, muted: map[incident.ID]bool{},
 		tracker: incident.NewTracker(incident.DefaultPolicy(), schedule), events: map[incident.ID][]incident.EventType{},
 	}
 	rule, err := fdr.NewRule(s.epoch.Rule)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 )
@@ -19,6 +20,7 @@ type Silence struct {
 	Reason  string    `json:"reason"`
 	Created Stamp     `json:"created"`
 	Lifted  *Stamp    `json:"lifted,omitempty"` // set if it was ended early
+	Plan
 }
 
 // Unnamed, in a silence's place, stands for a level that a line lacks. No inventory file can give it as a name.
@@ -31,9 +33,9 @@ func (p Place) Holds(line Place) bool {
 }
 
 // Over reports whether the silence has expired or was lifted.
-func (s *Silence) Over(now time.Time) bool { return s.Lifted != nil || !now.Before(s.Until) }
+func (s *Silence) Over(now time.Time) bool { return s.Lifted != nil || !now.Before(s.End()) }
 
-// Span returns when the silence is, or was, in force.
+// Span returns when the silence is, or was, in force. For one that recurs, see Turns.
 func (s *Silence) Span() (from, until time.Time) {
 	from, until = s.From, s.Until
 	if s.Created.At.After(from) {
@@ -45,12 +47,13 @@ func (s *Silence) Span() (from, until time.Time) {
 	return from, until
 }
 
-// InForce returns the silences that hold at a time, in the order in which they began.
-func InForce(silences []Silence, at time.Time) []Silence {
-	held := slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool {
-		from, until := s.Span()
-		return at.Before(from) || !at.Before(until)
-	})
+// InForce returns the silences that mute at a time, as they are for that time, in the order in which they began.
+func InForce(silences []Silence, at time.Time) (held []Silence) {
+	for _, s := range silences {
+		if turn, inForce := s.at(at); inForce && s.UpTo == 0 {
+			held = append(held, turn)
+		}
+	}
 	slices.SortStableFunc(held, func(a, b Silence) int {
 		first, _ := a.Span()
 		second, _ := b.Span()
@@ -60,18 +63,19 @@ func InForce(silences []Silence, at time.Time) []Silence {
 }
 
 // silencedLines returns the lines that some silences hold, or nil if there are no silences.
-func (t topology) silencedLines(silences []Silence) lineset.Bitmap {
+func (t topology) silencedLines(silences []Silence, labels *facts.Table) lineset.Bitmap {
 	if len(silences) == 0 {
 		return nil
 	}
 	lines := lineset.NewBitmap(t.Len())
+	byPlace := slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool { return s.ByLine() })
 	// Lines with the same narrowest site have the same place.
 	held, last, silenced := map[site]bool{}, site{}, false
 	for line := range uint32(t.Len()) {
 		if s := t.holding(line); s != last {
 			known := false
 			if silenced, known = held[s]; !known {
-				silenced = t.under(silences, line, "")
+				silenced = t.under(byPlace, nil, line)
 				held[s] = silenced
 			}
 			last = s
@@ -81,20 +85,26 @@ func (t topology) silencedLines(silences []Silence) lineset.Bitmap {
 		}
 	}
 	for _, s := range silences {
-		if s.Place.Line == "" {
-			continue
-		}
-		if line, ok := t.Lookup(s.Place.Line); ok && t.under(silences, line, s.Place.Line) {
-			lines.Add(line)
+		if s.ByLine() {
+			lines.Include(s.PickedLines(t.Inventory, labels))
 		}
 	}
 	return lines
 }
 
-// under reports whether some silences hold a line. Without its name, that is whether they hold its place.
-func (t topology) under(silences []Silence, line uint32, name string) bool {
-	at := t.Place(line)
-	return slices.ContainsFunc(silences, func(s Silence) bool { return s.Place.Holds(Place{at.Region, at.Node, at.Port, name}) })
+// under reports whether some silences hold a line.
+func (t topology) under(silences []Silence, labels *facts.Table, line uint32) bool {
+	return firstFor(silences, t.Inventory, labels, line) >= 0
+}
+
+// firstFor returns the position of the first of some silences that holds a line, or -1.
+func firstFor(silences []Silence, inventory *placement.Inventory, labels *facts.Table, line uint32) int {
+	for n := range silences {
+		if silences[n].HoldsLine(inventory, labels, line) {
+			return n
+		}
+	}
+	return -1
 }
 
 // resilence looks again only at the lines that are new, or have moved, since an earlier inventory. Every window can have its own.
@@ -103,7 +113,7 @@ func (t *Tracker) resilence(before *placement.Inventory) {
 	t.silenced = append(t.silenced, make(lineset.Bitmap, max(0, len(t.held)-len(t.silenced)))...)
 	t.silenced.Exclude(lineset.SetOf(d.LinesRewired...))
 	for _, line := range slices.Concat(d.LinesAdded, d.LinesRewired) {
-		if t.topology.under(t.silences, line, t.topology.Name(line)) {
+		if t.topology.under(t.silences, t.labels, line) {
 			t.silenced.Add(line)
 		}
 	}
@@ -116,7 +126,7 @@ type Mute struct {
 }
 
 // Cover says whether silences that are InForce together cover some lines, wherever the inventory has those.
-func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory) Mute {
+func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory, labels *facts.Table) Mute {
 	needed := -1
 	var covered *placement.Place // A storm's lines come place by place.
 	for line := range lines.All() {
@@ -124,12 +134,11 @@ func Cover(inForce []Silence, lines lineset.Set, inventory *placement.Inventory)
 		if covered != nil && *covered == at {
 			continue
 		}
-		place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
-		first := slices.IndexFunc(inForce, func(s Silence) bool { return s.Place.Holds(place) })
+		first := firstFor(inForce, inventory, labels, line)
 		if first < 0 {
 			return Mute{}
 		}
-		if needed = max(needed, first); inForce[first].Place.Line == "" {
+		if needed = max(needed, first); !inForce[first].ByLine() {
 			covered = new(at)
 		}
 	}
@@ -147,7 +156,7 @@ type heldLines struct {
 }
 
 // heldUntil sorts some lines by the last of their silences to end.
-func heldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inventory) []heldLines {
+func heldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inventory, labels *facts.Table) []heldLines {
 	silences = slices.SortedStableFunc(slices.Values(silences), func(a, b Silence) int {
 		_, first := a.Span()
 		_, second := b.Span()
@@ -157,13 +166,12 @@ func heldUntil(silences []Silence, lines lineset.Set, inventory *placement.Inven
 	for n := range silences {
 		held[n+1].by = &silences[n]
 	}
-	byName := slices.ContainsFunc(silences, func(s Silence) bool { return s.Place.Line != "" })
+	byLine := slices.ContainsFunc(silences, func(s Silence) bool { return s.ByLine() })
 	var known placement.Place // A storm's lines come place by place.
 	var group *heldLines
 	for line := range lines.All() {
-		if at := inventory.Place(line); group == nil || byName || at != known {
-			place := Place{Region: at.Region, Node: at.Node, Port: at.Port, Line: inventory.Name(line)}
-			known, group = at, &held[1+slices.IndexFunc(silences, func(s Silence) bool { return s.Place.Holds(place) })]
+		if at := inventory.Place(line); group == nil || byLine || at != known {
+			known, group = at, &held[1+firstFor(silences, inventory, labels, line)]
 		}
 		group.lines.Push(line)
 	}

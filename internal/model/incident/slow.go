@@ -26,7 +26,7 @@ func (t *Tracker) placeSlow() {
 
 // down returns the lines that alert or have lost their verdicts, and for which no place's page stands.
 func (t *Tracker) down() []part {
-	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free)}}
+	gone := part{nil, Cohort{t.window, lineset.Select(t.topology.Len(), t.history.gone).In(t.free).In(func(at int) uint64 { return ^t.spared.Word(at) })}}
 	return append(t.unpaged(t.history.down), gone)
 }
 

@@ -46,6 +46,7 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //
 //  1. Lines that are well leave (lifecycle.go). Silenced lines, and the last few of a large incident, are regrouped (remnant.go).
 //     Power cuts take their lines (power.go), and lines whose causes are about to come are set aside (awaited.go).
+//     So are those under a brief silence (held.go). Once the rest are placed, the carrier's own rules may page for some (ruled.go).
 //  2. The loose lines are counted by port, node and region, to find the widest places that have one cause (group.go).
 //     A line is loose if it has no incident, or if its onset is young and no page stands for it.
 //  3. Each such place's lines go to its incident (place.go).
@@ -70,14 +71,22 @@ type Tracker struct {
 	at      map[site][]*tracked
 	held    lineset.Bitmap // the lines that are in an incident
 
-	epoch     *placement.Epoch
-	topology  topology
-	active    lineset.Bitmap
-	rewired   bool // the epoch has changed since the scopes were last checked
-	labels    *facts.Table
-	silences  []Silence
-	silenced  lineset.Bitmap // nil if there are no silences
-	darkPorts map[site]int   // each port's blind lines in this window, once they have been asked for
+	epoch      *placement.Epoch
+	topology   topology
+	active     lineset.Bitmap
+	rewired    bool // the epoch has changed since the scopes were last checked
+	labels     *facts.Table
+	silences   []Silence
+	silenced   lineset.Bitmap // nil if there are no silences
+	darkPorts  map[site]int   // each port's blind lines in this window, once they have been asked for
+	silencedBy *facts.Table   // the labels by which silenced was found
+	// See held.go. spared lines get no incident yet, and unticketed ones none of their own.
+	onsets             []Cohort
+	spared, unticketed lineset.Bitmap
+	// See ruled.go.
+	members      map[facts.Label]lineset.Set
+	membersSince int64
+
 	askCauses AskCauses
 	causes    map[uint32]wire.Cause // of the lines that were asked about, for the alerts being placed
 	waiting   lineset.Bitmap        // the lines that get no incident before their causes have come
@@ -112,8 +121,10 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	}
 	t.separateSilenced()
 	t.awaitCauses()
+	t.followOnsets()
 	t.placePower()
 	t.place(Fault)
+	t.pageByRules()
 	t.resumeRested(w.AroundOutage)
 	if w.Status == wire.Published {
 		t.measureLone(w.Warming)
@@ -150,13 +161,16 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.active = t.topology.ActiveLines()
 		t.makeRoom(t.topology.Len())
 	}
-	if !slices.EqualFunc(w.Silences, t.silences, func(a, b Silence) bool { return a.Place == b.Place }) {
-		t.silences, t.silenced = w.Silences, t.topology.silencedLines(w.Silences)
+	// Every new address makes another table of labels, and to read one takes a while.
+	relabelled := w.Window%recent == 0 && w.Labels != t.silencedBy && slices.ContainsFunc(w.Silences, func(s Silence) bool { return s.Label.Name != "" })
+	t.labels = w.Labels
+	if relabelled || !slices.EqualFunc(w.Silences, t.silences, SameLines) {
+		t.silences, t.silenced, t.silencedBy = w.Silences, t.topology.silencedLines(w.Silences, w.Labels), w.Labels
 	} else if t.silenced != nil && before != epoch.Inventory {
 		t.resilence(before)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
-	t.darkPorts, t.labels, t.lost = nil, w.Labels, w.Lost
+	t.darkPorts, t.lost = nil, w.Lost
 	t.askCauses = w.Causes
 	t.history.add(w, t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)

@@ -64,6 +64,7 @@ var commands = byKind(
 	sessionCommands,
 	factCommands,
 	metricConfigCommands,
+	policyCommands,
 	historyCommands,
 	retiredCommands,
 )

@@ -98,7 +98,7 @@ func topics(command Command) []Kind {
 		return []Kind{new(Quarantine).Kind()}
 	case *AddNote:
 		return []Kind{new(addUnlikeNote).Kind()}
-	case *AddSilence, *LiftSilence:
+	case *AddSilence, *AddPlannedSilence, *LiftSilence:
 		return []Kind{new(addUnlikeSilence).Kind()}
 	}
 	return []Kind{command.Kind()}

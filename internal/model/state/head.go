@@ -33,6 +33,7 @@ type Head struct {
 	Sessions Sessions
 	// MetricConfigs has those that operators have set.
 	MetricConfigs MetricConfigs
+	Policy        Policy
 	// tallies is by operator.
 	tallies map[string]tally
 	// Renewals has the nodes whose renewal was finished.

@@ -62,7 +62,7 @@ func expireEvents(tx raftlog.Tx, before time.Time) (err error) {
 func (c *change) expireSilences(before time.Time) error {
 	silences, err := readSilences(c.tx)
 	for _, s := range silences {
-		if s.Until.Before(before) {
+		if s.End().Before(before) {
 			c.tx.Delete(tableSilences.key(s.ID))
 		}
 	}

@@ -53,7 +53,7 @@ func (s *Store) silenced(r raftlog.Reader, i *incident.Incident, inForce []incid
 	if err == nil && len(lines) == 0 {
 		lines, err = readLines(r, tableEver, i.ID)
 	}
-	return incident.Cover(inForce, lines, s.Head().Current.Inventory), err
+	return incident.Cover(inForce, lines, s.Head().Current.Inventory, s.Head().Facts), err
 }
 
 // markSilenced sets a live incident's SilencedBy.

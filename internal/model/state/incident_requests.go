@@ -111,7 +111,11 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 	if a.StatedUntil.IsZero() {
 		length = s.Until.Sub(s.From)
 	}
-	key, id, err := c.earlierRequest("silence", s.Created.By, a.Key, s.Place, s.Reason, a.StatedFrom, a.StatedUntil, length)
+	identity := []any{"silence", s.Created.By, a.Key, s.Place, s.Reason, a.StatedFrom, a.StatedUntil, length}
+	if !s.Plan.IsZero() {
+		identity = append(identity, s.Plan)
+	}
+	key, id, err := c.earlierRequest(identity...)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +126,7 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 	case earlier.ID != 0 && a.Key != "":
 		return json.Marshal(earlier)
 	case earlier.ID != 0 && earlier.Lifted == nil && !earlier.Over(s.Created.At):
-		if s.Until.Sub(earlier.Until) > leeway(s) {
+		if s.Every == 0 && s.Until.Sub(earlier.Until) > leeway(s) {
 			earlier.Until = s.Until
 			if err := c.saveSilence(&earlier, incident.EventProlonged, s.Created); err != nil {
 				return nil, err
@@ -147,7 +151,7 @@ func leeway(s incident.Silence) time.Duration { return min(retrySpan, s.Until.Su
 
 func checkSilence(s incident.Silence) (err error) {
 	switch {
-	case !s.Until.After(s.From) || !s.Until.After(s.Created.At):
+	case !s.Until.After(s.From) || !s.End().After(s.Created.At):
 		_, err = refuse("a silence must end in the future, and after it starts")
 	case len(s.Reason)+len(s.Place.String()) > maxText:
 		_, err = refuse("a silence's place and reason must fit in %d bytes", maxText)

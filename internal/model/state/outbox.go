@@ -37,6 +37,7 @@ type Notice struct {
 	Region   string            `json:"region,omitempty"`
 	Node     string            `json:"node,omitempty"`
 	Cause    wire.Cause        `json:"cause,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
 	// Number is higher than that of the incident's notice before it of the same severity. An outage's is a window.
 	Number int64 `json:"number"`
 

@@ -10,7 +10,7 @@ import (
 )
 
 // tablePastSilences has the silences that are no longer listed, for as long as their windows are kept.
-// It is by the millisecond of Until, and id.
+// It is by the millisecond of their ends, and id.
 const tablePastSilences table = "spells/silence/"
 
 func milliseconds(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) }
@@ -19,13 +19,13 @@ func milliseconds(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) }
 func (c *change) shelveSilences(before time.Time) error {
 	listed, err := readSilences(c.tx)
 	for _, s := range listed {
-		if s.Until.Before(before) {
-			err = errors.Join(err, c.save(tablePastSilences.key(milliseconds(s.Until), s.ID), s))
+		if s.End().Before(before) {
+			err = errors.Join(err, c.save(tablePastSilences.key(milliseconds(s.End()), s.ID), s))
 		}
 	}
 	expired, scanErr := rows[incident.Silence](c.tx, tablePastSilences, 0, milliseconds(c.head.Schedule.Start(c.head.Oldest)))
 	for _, s := range expired {
-		c.tx.Delete(tablePastSilences.key(milliseconds(s.Until), s.ID))
+		c.tx.Delete(tablePastSilences.key(milliseconds(s.End()), s.ID))
 	}
 	return errors.Join(err, scanErr)
 }

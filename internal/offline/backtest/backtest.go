@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -30,6 +31,14 @@ type Options struct {
 	Progress func()
 }
 
+// Labels returns those of the inventory, if there is one.
+func (o Options) Labels() *facts.Table {
+	if o.Inventory == nil {
+		return nil
+	}
+	return o.Inventory.Listed
+}
+
 // Run tests a recording, which it uses up.
 func Run(ctx context.Context, recording *replay.Recording, options Options) (*Result, error) {
 	c, err := newCluster(recording.Lines, options)
@@ -47,7 +56,7 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 		if err != nil {
 			return nil, err
 		}
-		changes, err := tracker.Step(incident.Window{Record: record, Warming: c.warming, Causes: c.causes}, c.epoch)
+		changes, err := tracker.Step(incident.Window{Record: record, Labels: options.Labels(), Warming: c.warming, Causes: c.causes}, c.epoch)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}

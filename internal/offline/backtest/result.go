@@ -45,6 +45,7 @@ type Page struct {
 	At       time.Time   `json:"at"`
 	Title    string      `json:"title"`
 	Cause    wire.Cause  `json:"cause,omitempty"`
+	PagedFor string      `json:"paged_for,omitempty"`
 	Why      string      `json:"why,omitempty"`
 }
 
@@ -75,7 +76,7 @@ func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Ch
 		if i.Paging() && (!known.Paging() || slices.Contains(change.Events, incident.EventSpread)) {
 			day.Pages++
 			r.Pages++
-			r.PageList = append(r.PageList, Page{i.ID, i.Updated, i.Headline(), i.Cause, i.Reason.String()})
+			r.PageList = append(r.PageList, Page{i.ID, i.Updated, i.Headline(), i.Cause, i.PagedFor, i.Reason.String()})
 		}
 		*known = change.Incident
 	}
@@ -106,10 +107,10 @@ var incidentRows = display.Table[incident.Incident]{
 }
 
 var pageRows = display.Table[Page]{
-	Columns: []string{"paged", "incident", "title", "why"},
+	Columns: []string{"paged", "incident", "title", "why", "pages_for"},
 	Empty:   "No pages.",
 	Row: func(p Page) []string {
-		return []string{p.At.Format(time.RFC3339), fmt.Sprint(p.Incident), p.Title, p.Why}
+		return []string{p.At.Format(time.RFC3339), fmt.Sprint(p.Incident), p.Title, p.Why, p.PagedFor}
 	},
 }
 

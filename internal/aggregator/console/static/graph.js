@@ -75,7 +75,7 @@ function chart({ metric, points }, spells, from, to) {
       // What may be healthy is shaded once, and what surely is twice.
       area("healthy", bounded, (p) => p.healthy_from?.min ?? -Infinity, (p) => p.healthy_to?.max ?? Infinity),
       area("healthy", bounded, (p) => p.healthy_from?.max ?? -Infinity, (p) => Math.max(p.healthy_to?.min ?? Infinity, p.healthy_from?.max ?? -Infinity)),
-      ["unwatched", "blind", "alert"].map((state) => svg("path", { class: `mark-${state}`, d: spells.filter((s) => s.state.replace("unknown", "unwatched") === state && Date.parse(s.end) > from).map((s) => {
+      ["unwatched", "blind", "alert"].map((state) => svg("path", { class: `mark-${state}`, d: spells.filter((s) => s.state.replace(/unknown|off/, "unwatched") === state && Date.parse(s.end) > from).map((s) => {
         const end = x(Date.parse(s.end));
         return `M${Math.min(x(Date.parse(s.start)), end - 3).toFixed(1)},${height}V0H${end.toFixed(1)}V${height}Z`;
       }).join("") })),
@@ -93,7 +93,7 @@ function charts(graph) {
   if (!series.length) return h("p", { class: "empty" }, `No majority measured anything in that time, or too few are within reach. ${answered}`);
   return [h("div", { class: "graphs" }, series.map((s) => chart(s, graph.spells, from, to))),
     h("div", { class: "graph-notes quiet" },
-      Object.entries({ median: "median", healthy: "healthy", alert: "alerting", blind: "blind", unwatched: "not watched, or no record" }).map(([mark, word]) => h("span", {}, h("i", { class: `mark-${mark}` }), word)),
+      Object.entries({ median: "median", healthy: "healthy", alert: "alerting", blind: "blind", unwatched: "off, not watched, or no record" }).map(([mark, word]) => h("span", {}, h("i", { class: `mark-${mark}` }), word)),
       h("p", {}, answered,
         series.some((s) => s.points.some((p) => p.value.min < p.value.max)) && " Where the median is a band, it lies in there whatever the silent ones would say.",
         graph.more && " It has more metrics than are shown: see quorvet graph --metric."))];

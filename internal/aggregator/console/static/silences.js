@@ -1,7 +1,7 @@
 // @ts-check
 import { post } from "./api.js";
 import { h } from "./dom.js";
-import { moment, path } from "./format.js";
+import { duration, moment, path, plural } from "./format.js";
 import { ask, button, card, form, labelled, pagedList, quiet, select, table, tag, timeBox, when } from "./widgets.js";
 
 /** @param {Place} place whose levels are named if it leaves out a wider one */
@@ -10,6 +10,10 @@ export function covered(place) {
   if (levels.slice(0, named.length).every(([, name]) => name)) return path(place) || "The whole network";
   return named.map((pair) => pair.join(" ")).join(", ");
 }
+
+/** @param {Silence} s */
+const planned = (s) => [(path(s.place) || !(s.label || s.listed_lines)) && covered(s.place), s.label, s.listed_lines && plural(s.listed_lines, "listed line"),
+  s.every && `every ${s.every}`, s.up_to_seconds && `up to ${duration(1000 * s.up_to_seconds)}`].filter(Boolean).join(", ");
 
 /** @param {Context} context */
 function silenceForm(context) {
@@ -42,7 +46,7 @@ export function silencesView(context) {
   /** @type {Record<string, (s: Silence) => Child>} */
   const columns = {
     "State": (s) => tag(s.state, s.state === "active" ? "warn" : "plain"),
-    "Place:main": (s) => [h("div", {}, covered(s.place)), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`),
+    "Place:main": (s) => [h("div", {}, planned(s)), quiet(`${s.reason} (${s.created.by})`, s.lifted && `, lifted by ${s.lifted.by}`),
       s.state === "pending" && h("div", { class: "narrow" }, quiet(`from ${moment(s.from)}`))],
     "From:wide": (s) => when(s.from),
     "Until": (s) => (s.lifted && Date.parse(s.lifted.at) < Date.parse(s.from) ? quiet("never began") : when(s.lifted?.at ?? s.until)),

@@ -1,0 +1,76 @@
+package incident
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// A line may be down for a while before it gets an incident: a single one for the rules' TicketAfter, and any for the UpTo of a silence.
+// Both can be longer than Memory, so the Tracker keeps the onsets of such lines. A new leader knows at most Memory windows of
+// each, so it holds them for longer.
+
+// followOnsets notes when the lines that are down, and in no incident, went down.
+func (t *Tracker) followOnsets() {
+	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > s.UpTo })
+	t.spared, t.unticketed = nil, nil
+	if t.policy.TicketAfter == 0 && len(briefs) == 0 {
+		t.onsets = nil
+		return
+	}
+	h, known := &t.history, lineset.NewBitmap(t.topology.Len())
+	stillDown := func(at int) uint64 { return t.free(at) &^ (h.calm(at) | h.off.now(at)) }
+	for n := range t.onsets {
+		t.onsets[n].Lines = t.onsets[n].Lines.In(stillDown)
+		known.Include(t.onsets[n].Lines)
+	}
+	t.onsets = slices.DeleteFunc(t.onsets, func(c Cohort) bool { return len(c.Lines) == 0 })
+	var byAge [Memory + 1]lineset.Set
+	for line := range lineset.Select(t.topology.Len(), func(at int) uint64 { return h.down(at) & t.free(at) &^ known.Word(at) }).All() {
+		byAge[bits.TrailingZeros32(^uint32(h.alerts.past(line)|h.blind.past(line)&^h.off.past(line)))].Push(line)
+	}
+	for age, lines := range byAge {
+		if len(lines) > 0 {
+			t.onsets = append(t.onsets, Cohort{t.window - int64(age) + 1, lines})
+		}
+	}
+	t.spared, t.unticketed = known, lineset.NewBitmap(t.topology.Len())
+	clear(t.spared)
+	for _, c := range t.onsets {
+		t.hold(c, briefs)
+	}
+}
+
+// hold adds a cohort's lines to those that wait, if they still do.
+func (t *Tracker) hold(c Cohort, briefs []Silence) {
+	downFor := time.Duration(t.window-c.Onset) * t.schedule.Window
+	if downFor < t.policy.TicketAfter {
+		t.unticketed.Include(c.Lines)
+	}
+	for _, s := range briefs {
+		if _, began := s.at(t.schedule.End(c.Onset)); began && downFor < s.UpTo && (s.Lifted == nil || t.now.Before(s.Lifted.At)) {
+			t.spared.Include(c.Lines.Where(func(line uint32) bool { return s.HoldsLine(t.topology.Inventory, t.labels, line) }))
+		}
+	}
+}
+
+// withoutHeld leaves out the lines whose tickets are held. One that keeps coming and going is no reboot.
+func (s side) withoutHeld(parts []part) []part {
+	if s.unticketed == nil {
+		return parts
+	}
+	parts = slices.Clone(parts)
+	for n, p := range parts {
+		if p.from == nil {
+			parts[n].Lines = p.Lines.In(func(at int) uint64 { return ^s.unticketed.Word(at) | s.history.alerts.fitful(at) })
+		}
+	}
+	return parts
+}
+
+// heldSince returns the lines that went down before a window, and have had no incident since.
+func (t *Tracker) heldSince(window int64) lineset.Set {
+	return LinesOf(slices.DeleteFunc(slices.Clone(t.onsets), func(c Cohort) bool { return c.Onset >= window }))
+}

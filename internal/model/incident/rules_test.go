@@ -1,0 +1,167 @@
+package incident_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+const hospital = 100
+
+// newCarrier has splitters of eight lines, four models of modem, and one hospital.
+func newCarrier(t *testing.T, lines int, policy string) *scene {
+	s, draft := newScene(t, lines), facts.NewDraft()
+	for line := range uint32(lines) {
+		labels := []facts.Label{{Name: "model", Value: fmt.Sprint("F", line%4)}, {Name: "splitter", Value: fmt.Sprint("S", line/8)}}
+		if line == hospital {
+			labels = append(labels, facts.Label{Name: "tier", Value: "Hospital"})
+		}
+		must.Do(draft.Put(line, facts.Patch{Labels: labels}))
+	}
+	s.labels = draft.Table()
+	s.tracker.SetRules(must.Get(incident.ParseRules([]byte(policy))))
+	return s
+}
+
+const carriersPolicy = "{page: [{label: tier=hospital, lines: 1}, {by: splitter, share: 75%, lines: 4}], ticket_after: 10m, alert_labels: [tier, splitter]}"
+
+func TestAPolicyPagesForALabelAndForAShareOfASplitter(t *testing.T) {
+	crowd := every(2*port+1, 1000, 55)
+	for name, c := range map[string]struct {
+		story    []seen
+		pagedFor string
+		labels   map[string]string
+		pages    int
+	}{
+		"a hospital":                {[]seen{{clear: span(hospital, 1)}}, "tier=Hospital", map[string]string{"tier": "Hospital", "splitter": "S12"}, 1},
+		"it is off":                 {story: []seen{{off: span(hospital, 1)}}},
+		"it is among many strays":   {[]seen{{clear: crowd[:40]}, {clear: append(crowd[:40:40], hospital)}}, "tier=Hospital", map[string]string{"tier": "Hospital", "splitter": "S12"}, 1},
+		"it is on a dead port":      {story: []seen{{clear: span(2*port, port)}}, pages: 1},
+		"it fails in a power cut":   {[]seen{seen{off: span(2*port, port)}.withDead(span(hospital, 1))}, "tier=Hospital", map[string]string{"tier": "Hospital", "splitter": "S12"}, 1},
+		"six of a splitter's eight": {[]seen{{clear: span(96, 4)}, {clear: slices.Concat(span(96, 4), span(101, 2))}}, "splitter=S12", map[string]string{"splitter": "S12"}, 1},
+		"five of them":              {story: []seen{{clear: span(88, 5)}}},
+		"five, and three are off":   {[]seen{{off: span(93, 3)}, {off: span(93, 3), clear: span(88, 5)}}, "splitter=S11", map[string]string{"splitter": "S11"}, 1},
+	} {
+		s := newCarrier(t, 10*node, carriersPolicy)
+		for _, w := range c.story[:len(c.story)-1] {
+			s.play(70, w)
+		}
+		last := c.story[len(c.story)-1]
+		if s.play(1, last); s.pages() != c.pages {
+			t.Errorf("%s: %d pages at once: %q", name, s.pages(), s.titles())
+		}
+		if at := slices.IndexFunc(s.saved, func(i saved) bool { return i.Paging() }); at >= 0 && (s.saved[at].PagedFor != c.pagedFor || !maps.Equal(s.saved[at].Labels, c.labels)) {
+			t.Errorf("%s: it pages for %q, with %v", name, s.saved[at].PagedFor, s.saved[at].Labels)
+		}
+		s.play(100, last)
+		if s.play(60, seen{}); s.pages() != c.pages || slices.ContainsFunc(s.saved, func(i saved) bool { return i.State.Live() }) {
+			t.Errorf("%s: %d pages in the end: %q", name, s.pages(), s.titles())
+		}
+	}
+}
+
+func TestAPolicyHoldsOnlyASingleLinesTicket(t *testing.T) {
+	s := newCarrier(t, 10*node, "ticket_after: 10m")
+	s.play(18, seen{clear: span(7, 1)})
+	s.play(40, seen{})
+	s.play(60, seen{clear: span(7, 1)})
+	s.expect()
+	s.play(1, seen{clear: append(span(7, 1), span(port, port)...)})
+	s.expect("fault open critical port region-0/node-0/port-1 48", "fault open warning line line-7 1")
+}
+
+func TestRebootsWhoseTicketsAreHeldAddUpToNoPage(t *testing.T) {
+	s, lines := newCarrier(t, 40*node, "ticket_after: 20m"), every(port+1, 0, 600)
+	for w := range 600 { // One more goes down in each window, for 15 minutes.
+		s.play(1, seen{clear: lines[max(0, w-90):w]})
+	}
+	s.expect()
+}
+
+// plan has the scene obey a silence, as the leader has its Tracker do.
+func (s *scene) plan(length time.Duration, plan incident.Plan) (play func(windows int, w seen)) {
+	from := schedule.End(s.window)
+	silences := []incident.Silence{{ID: 1, From: from, Until: from.Add(length), Plan: plan}}
+	return func(windows int, w seen) {
+		for range windows {
+			now := schedule.End(s.window + 1)
+			s.tracker.Heed(silences, now, s.epoch.Inventory)
+			s.silences = incident.InForce(silences, now)
+			s.play(1, w)
+			for _, mark := range s.tracker.NewMutes() {
+				s.muted[mark.Incident] = mark.Muted.By != 0
+			}
+		}
+	}
+}
+
+// heard returns the scopes of the pages that no silence mutes.
+func (s *scene) heard() (scopes []string) {
+	for _, i := range s.saved {
+		if i.Paging() && !s.muted[i.ID] {
+			scopes = append(scopes, i.Scope.String())
+		}
+	}
+	return scopes
+}
+
+func TestAFirmwareWavePagesNobodyAndACutDuringItDoes(t *testing.T) {
+	wave, cut := every(4, 1, 5*node), span(port, port)
+	model, listed := facts.Label{Name: "model", Value: "F1"}, incident.ListedLines{Set: lineset.SetOf(wave...)}
+	for name, c := range map[string]struct {
+		plan  incident.Plan
+		after int // the windows that the cut takes to page
+	}{
+		"by label":          {incident.Plan{Label: model}, 1},
+		"by list":           {incident.Plan{Listed: listed}, 1},
+		"by label, briefly": {incident.Plan{Label: model, UpTo: 10 * time.Minute}, 1},
+		"all, briefly":      {incident.Plan{UpTo: 10 * time.Minute}, 61},
+	} {
+		s := newCarrier(t, 20*node, "")
+		play := s.plan(4*time.Hour, c.plan)
+		for batch := range slices.Chunk(wave, node) {
+			for _, w := range []seen{{clear: batch}, {blind: batch}, {}} {
+				if play(18, w); s.heard() != nil {
+					t.Fatalf("%s: the wave pages for %q", name, s.heard())
+				}
+			}
+		}
+		play(c.after-1, seen{clear: cut})
+		early := s.heard()
+		if play(1, seen{clear: cut}); early != nil || !slices.Equal(s.heard(), []string{"port region-0/node-0/port-1"}) {
+			t.Errorf("%s: the cut pages for %q, and then %q", name, early, s.heard())
+		}
+	}
+}
+
+func TestALineThatStaysDownForLongerThanABriefSilenceIsNotCovered(t *testing.T) {
+	s := newCarrier(t, 10*node, "")
+	play := s.plan(time.Minute, incident.Plan{UpTo: 10 * time.Minute}) // It ends while the line is down.
+	play(60, seen{clear: span(7, 1)})
+	s.expect()
+	play(1, seen{clear: span(7, 1)})
+	s.expect("fault open warning line line-7 1")
+}
+
+func TestASilenceThatRecursMutesEachTimeAndOnlyThen(t *testing.T) {
+	s, park := newScene(t, 10*node), seen{clear: span(0, port)}
+	play := s.plan(30*time.Minute, incident.Plan{Every: 3 * time.Hour})
+	for turn := range 3 {
+		if play(150, park); s.heard() != nil {
+			t.Fatalf("it pages in turn %d", turn)
+		}
+		if play(3*hour-150, seen{}); s.heard() != nil {
+			t.Fatalf("it pages after turn %d", turn)
+		}
+	}
+	if play(190, park); len(s.heard()) != 1 {
+		t.Errorf("work that overran: %q", s.titles())
+	}
+}
