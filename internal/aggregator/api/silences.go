@@ -60,7 +60,7 @@ func (s *server) addSilence(c *call) (any, error) {
 	}
 	add := state.AddSilence{Silence: silence, StatedFrom: request.From.UTC(), StatedUntil: request.Until.UTC(), Key: c.key()}
 	var command state.Command = &add
-	if !silence.Plan.IsZero() {
+	if !silence.Plain() {
 		command = &state.AddPlannedSilence{AddSilence: add}
 	}
 	stored, err := s.submit(c, command)

@@ -20,8 +20,8 @@ type Plan struct {
 	UpTo time.Duration `json:"up_to,omitempty"`
 }
 
-// IsZero reports whether the plan has nothing.
-func (p Plan) IsZero() bool { return !p.PicksLines() && p.Every == 0 && p.UpTo == 0 }
+// Plain reports whether the plan has nothing.
+func (p Plan) Plain() bool { return !p.PicksLines() && p.Every == 0 && p.UpTo == 0 }
 
 // PicksLines reports whether the plan leaves out some lines of its place.
 func (p Plan) PicksLines() bool { return p.Label.Name != "" || p.Listed.Set != nil }

@@ -30,10 +30,10 @@ func (i *Incident) Faulty() int { return i.Lines - i.Blind - i.Quiet }
 // describe words a title. Renewed reads the level of the scope back from it.
 func (i *Incident) describe(lines, blind int) (title string) {
 	what, noun := "faulty", "lines"
-	switch {
-	case i.Kind == Blind:
+	switch i.Kind {
+	case Blind:
 		what = "without data"
-	case i.Kind == Power:
+	case Power:
 		what = "without power"
 	}
 	if lines == 1 {

@@ -112,7 +112,7 @@ func (a *AddSilence) apply(c *change) ([]byte, error) {
 		length = s.Until.Sub(s.From)
 	}
 	identity := []any{"silence", s.Created.By, a.Key, s.Place, s.Reason, a.StatedFrom, a.StatedUntil, length}
-	if !s.Plan.IsZero() {
+	if !s.Plain() {
 		identity = append(identity, s.Plan)
 	}
 	key, id, err := c.earlierRequest(identity...)
