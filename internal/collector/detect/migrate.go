@@ -135,7 +135,7 @@ func (m *metric) mendRanges() {
 
 // decodeMetricV3 fills in what version 3 lacked. A series that had departed begins its fault at its next sample.
 func (d *Detector) decodeMetricV3(decoder *gob.Decoder, count int) (*metric, error) {
-	m, err := d.decodeMetric(decoder, count)
+	m, err := d.decodeMetric(decoder, count, decodeBatches[series])
 	if err != nil {
 		return nil, err
 	}

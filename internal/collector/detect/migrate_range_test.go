@@ -31,7 +31,11 @@ func (b *bench) reloadAs(version byte) {
 	encoder := gob.NewEncoder(saved)
 	must.Do(encoder.Encode(heading{Window: testWindow, Lines: b.lines, Series: []int{m.series.len()}}))
 	must.Do(encoder.Encode(savedMetric{Name: m.name, Tails: m.tails}))
-	must.Do(encodeSeries(encoder, &m.series))
+	var all []series
+	for _, s := range m.series.all {
+		all = append(all, *s)
+	}
+	must.Do(encodeBatches(encoder, all))
 	file := saved.Bytes()
 
 	b.Detector = New(Config{}, testWindow)

@@ -25,9 +25,10 @@ import (
 // whole value, so batches keep a save from needing memory in proportion to the lines.
 // From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see reconfigure.go.
 // Versions 9 and 10 only add fields, which start from zero. Version 10 may have waiting samples that are over MaxDelay old.
+// From version 11 on, series are in columns: see columns.go.
 const (
 	saveMagic   = "QVBASE"
-	saveVersion = 10
+	saveVersion = 11
 	saveBatch   = 128
 )
 
@@ -42,6 +43,7 @@ type heading struct {
 	Lines  []string
 	Series []int       // how many each metric has
 	Paces  []savedPace // of the waiting samples
+	Fields []savedField
 
 	Relabelled map[[2]anchor.Key]bool
 	Marks      map[string][]mark
@@ -96,7 +98,7 @@ func (d *Detector) save(w io.Writer, waiting bool) error {
 }
 
 func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
-	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Relabelled: d.relabelled, Marks: d.marks}
+	h := heading{Window: time.Duration(d.buffer.length), Lines: d.lines, Fields: savedFields(), Relabelled: d.relabelled, Marks: d.marks}
 	if waiting {
 		h.Paces = d.waitingPaces()
 	}
@@ -116,20 +118,6 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 			return err
 		}
 		if err := cmp.Or(encodeSeries(encoder, &m.series), encodeBatches(encoder, m.bindings)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func encodeSeries(encoder *gob.Encoder, t *table) error {
-	batch := make([]series, min(t.len(), saveBatch))
-	for from := 0; from < t.len(); from += saveBatch {
-		batch = batch[:min(t.len()-from, saveBatch)]
-		for i := range batch {
-			t.read(from+i, &batch[i])
-		}
-		if err := encoder.Encode(batch); err != nil {
 			return err
 		}
 	}
@@ -200,14 +188,12 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 	if data[start-1] >= 7 {
 		stream = flate.NewReader(stream)
 	}
-	decoder, decodeMetric := gob.NewDecoder(stream), d.decodeMetric
-	switch data[start-1] {
-	case 2:
-		decodeMetric = d.migrateMetric
-	case 3:
-		decodeMetric = d.decodeMetricV3
-	}
+	decoder := gob.NewDecoder(stream)
 	if err := decoder.Decode(&h); err != nil {
+		return h, nil, err
+	}
+	decodeMetric, err := d.metricDecoder(data[start-1], h.Fields)
+	if err != nil {
 		return h, nil, err
 	}
 	for _, count := range h.Series {
@@ -242,7 +228,25 @@ func (d *Detector) decode(data []byte) (h heading, metrics []*metric, err error)
 	return h, metrics, err
 }
 
-func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err error) {
+// metricDecoder returns what reads a metric with so many series, in a file of some version.
+func (d *Detector) metricDecoder(version byte, fields []savedField) (func(*gob.Decoder, int) (*metric, error), error) {
+	switch {
+	case version == 2:
+		return d.migrateMetric, nil
+	case version == 3:
+		return d.decodeMetricV3, nil
+	case version <= 10:
+		return func(decoder *gob.Decoder, count int) (*metric, error) {
+			return d.decodeMetric(decoder, count, decodeBatches[series])
+		}, nil
+	}
+	columns, err := newColumnReader(fields)
+	return func(decoder *gob.Decoder, count int) (*metric, error) {
+		return d.decodeMetric(decoder, count, columns.decode)
+	}, err
+}
+
+func (d *Detector) decodeMetric(decoder *gob.Decoder, count int, decodeSeries func(*gob.Decoder, int, func(series)) error) (*metric, error) {
 	var saved savedMetric
 	if err := decoder.Decode(&saved); err != nil {
 		return nil, err
@@ -254,7 +258,7 @@ func (d *Detector) decodeMetric(decoder *gob.Decoder, count int) (_ *metric, err
 	m.tails, m.scaled, m.rank = saved.Tails, saved.Scaled, saved.Rank
 	m.savedUnder, m.worded, m.shelf, m.undo = saved.Terms, saved.Worded, saved.Shelf, saved.Undo
 	m.series.rows = make([]row, 0, count)
-	return m, decodeBatches(decoder, count, m.series.add)
+	return m, decodeSeries(decoder, count, m.series.add)
 }
 
 func decodeBatches[T any](decoder *gob.Decoder, count int, take func(T)) error {
@@ -265,7 +269,7 @@ func decodeBatches[T any](decoder *gob.Decoder, count int, take func(T)) error {
 			return err
 		}
 		if len(batch) != min(count, saveBatch) {
-			return errors.New("a batch of baselines has the wrong length")
+			return errBatchLength
 		}
 		for _, one := range batch {
 			take(one)
