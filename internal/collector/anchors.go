@@ -74,7 +74,7 @@ func (c *Collector) answerPoll(poll wire.Anchors, lines []string) *wire.Anchors 
 		}
 	}
 	for position, name := range lines[:listed] {
-		if c.memory.Moved(c.lineTable.index[name]) {
+		if c.memory.Moved(poll.Window, c.lineTable.index[name]) {
 			answer.Moved.Add(uint32(position))
 		}
 	}

@@ -75,7 +75,45 @@ type common struct {
 	silence float32 // see uses.usual
 }
 
-// advance ends a window.
+// What manySeries have in common changes slowly while they are calm. They are then pooled after each has had calmPolls, or after calmWindows.
+// A part in stirringPart of them ends that wait.
+const manySeries, calmPolls, calmWindows, stirringPart = 512, 6, 30, 16
+
+// news counts the series that have been written, and the windows that had samples.
+type news struct {
+	windows, polls, stirring int
+	latest                   int64 // the time of their last sample
+}
+
+func (n *news) add(at int64, stirring bool) {
+	n.polls, n.latest = n.polls+1, max(n.latest, at)
+	if stirring {
+		n.stirring++
+	}
+}
+
+// followWindow ends one that had samples.
+func (m *metric) followWindow() {
+	n, size := &m.series.news, m.series.len()
+	n.windows++
+	waited := n.windows >= calmWindows || n.polls >= calmPolls*size
+	if size < manySeries || waited || stirringPart*n.stirring > size {
+		m.advance()
+		return
+	}
+	m.latest = max(m.latest, n.latest)
+	m.refreshTails()
+}
+
+func (m *metric) refreshTails() {
+	for _, side := range m.sides {
+		if m.tails[side].refresh(!m.stated()); m.scaled[side].Samples > 0 {
+			m.scaled[side].refresh(!m.stated())
+		}
+	}
+}
+
+// advance pools the series.
 func (m *metric) advance() {
 	var all [checks]survey
 	var lines, restless, shifting, live, moving, erratic, uneven, even, below, nonzero, atHome, bounded int
@@ -147,10 +185,9 @@ func (m *metric) advance() {
 			share /= 10
 		}
 		c.habits[side] = all[side].habits(share)
-		if m.tails[side].refresh(!m.stated()); m.scaled[side].Samples > 0 {
-			m.scaled[side].refresh(!m.stated())
-		}
 	}
+	m.refreshTails()
+	m.series.news = news{}
 	m.warned = m.warned && c.restless == m.restless && (m.erratic || !c.erratic)
 	m.common = c
 }

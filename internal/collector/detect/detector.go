@@ -237,7 +237,7 @@ func (d *Detector) moment(b *batch) moment {
 // beforeChange finishes what depends on the lines and baselines as they are.
 func (d *Detector) beforeChange() {
 	d.Learn()
-	d.forecast.batch, d.settled = nil, unopened
+	d.forecast.batch, d.settled, d.verdicts.basis = nil, unopened, basis{}
 }
 
 // Clone returns a Detector with the same lines, metric ids and baselines, and no waiting samples.

@@ -28,33 +28,55 @@ type metricForecast struct {
 func (d *Detector) Forecast(window int64) {
 	d.Learn()
 	if b := d.buffer.oldest(window); b != nil {
-		d.try(b, true)
+		d.try(b, true, &d.verdicts)
 	}
 }
 
-// try brings the forecast up to date with a batch. Told says that its verdicts are a window's.
-func (d *Detector) try(b *batch, told bool) {
+// try brings the forecast up to date with a batch. Told says that its verdicts are a window's. last has those of the window before, or is nil.
+func (d *Detector) try(b *batch, told bool, last *verdicts) {
 	f, end := &d.forecast, b.start+d.buffer.length
-	if !f.markStale(b, len(d.lines), d.metrics) {
-		return
+	afresh := f.batch != b || len(f.stale) != len(d.lines)
+	if afresh {
+		f.begin(b, len(d.lines), d.metrics)
 	}
-	for line, stale := range f.stale {
-		if stale {
-			f.reset(line, d.markOf(line, end) != nil)
-		}
+	if found := f.markStale(b, d.metrics, afresh, last); !found {
+		return
 	}
 	dead := d.deadLines(b)
 	tested := make([][]sample, len(d.metrics))
 	for id := range d.metrics {
 		tested[id], f.metrics[id].waiting = d.measured(b, MetricID(id), dead)
 	}
+	if afresh {
+		if told {
+			d.letRest(last, tested, end)
+		}
+		f.basis = d.basisAt(end)
+	}
+	for line, stale := range f.stale {
+		if stale {
+			f.reset(line, d.markOf(line, end) != nil)
+		}
+	}
 	for id := range d.metrics {
-		d.tryMetric(MetricID(id), b, tested[id], dead, told)
+		d.tryMetric(MetricID(id), b, tested[id], dead, told, afresh)
 	}
 	for line, stale := range f.stale {
 		if stale {
 			f.finish(line)
 		}
+	}
+}
+
+// begin drops what was forecast of any other batch.
+func (f *forecast) begin(b *batch, lines int, metrics []*metric) {
+	f.resize(lines)
+	f.batch, f.stale = b, slices.Grow(f.stale[:0], lines)[:lines]
+	for id := range f.metrics {
+		f.metrics[id].teachings = f.metrics[id].teachings[:0]
+	}
+	for _, m := range metrics {
+		m.series.withdrawAll()
 	}
 }
 
@@ -65,18 +87,14 @@ func (f *forecast) void(line int) {
 	}
 }
 
-// markStale finds the lines whose forecast does not cover b, and reports whether there are any.
-func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool) {
-	afresh := f.batch != b || len(f.stale) != lines
-	if found = afresh; afresh {
-		f.resize(lines)
-		f.batch, f.stale = b, slices.Grow(f.stale[:0], lines)[:lines]
-	}
+// markStale finds the lines whose forecast does not cover b, and reports whether there are any. A line that has changed does not rest on its last verdict.
+func (f *forecast) markStale(b *batch, metrics []*metric, afresh bool, last *verdicts) (found bool) {
+	found = afresh
 	for line := range f.stale {
 		f.stale[line] = afresh
 	}
 	for _, line := range f.voided {
-		if line < lines {
+		if line < len(f.stale) {
 			f.stale[line], found = true, true
 		}
 	}
@@ -85,10 +103,12 @@ func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool
 	b.samples = append(b.samples, make([][]sample, max(len(metrics)-len(b.samples), 0))...)[:len(metrics)]
 	for id, m := range metrics {
 		samples, own := b.samples[id], &f.metrics[id]
-		if m.series.putBack(); !afresh {
-			for _, slot := range m.series.changed {
-				f.stale[m.bindings[slot].Line], found = true, true
-			}
+		m.series.putBack()
+		for _, slot := range m.series.changed {
+			f.stale[m.bindings[slot].Line], found = true, true
+			last.wake(m.bindings[slot].Line)
+		}
+		if !afresh {
 			for _, s := range samples[own.seen:] {
 				f.stale[m.bindings[s.slot].Line], found = true, true
 			}
@@ -99,17 +119,14 @@ func (f *forecast) markStale(b *batch, lines int, metrics []*metric) (found bool
 }
 
 // tryMetric tests one metric's series on the stale lines.
-func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []bool, told bool) {
+func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []bool, told, afresh bool) {
 	f, own, m, at := &d.forecast, &d.forecast.metrics[id], d.metrics[id], d.moment(b)
 	wanted := d.scratch.wanted[:0]
 	for slot := range m.bindings {
 		wanted = append(wanted, f.stale[m.bindings[slot].Line])
 	}
-	all := !slices.Contains(wanted, false)
-	if d.scratch.wanted = wanted; all {
-		m.series.proposed.free()
-		own.teachings = own.teachings[:0]
-	}
+	d.scratch.wanted = wanted
+	all := afresh || !slices.Contains(wanted, false)
 	d.scratch.teachings = slices.DeleteFunc(own.teachings, func(t teaching) bool { return wanted[t.slot] })
 	var group []sample
 	// A closed batch that is tested whole needs no second copy of its samples, or of the series.
@@ -133,9 +150,9 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
 		}
 		if polled || s.Told != wasTold {
-			m.series.propose(slot, s)
+			m.series.propose(slot, s, s.stirs(m))
 		} else {
-			m.series.propose(slot, nil)
+			m.series.withdraw(slot)
 		}
 		if final {
 			m.series.confirm(slot)
@@ -161,12 +178,15 @@ func (d *Detector) Seal(window int64) []float64 {
 		return d.verdicts.p
 	}
 	d.followNumbers((window + 1) * d.buffer.length)
-	if d.settled = unopened; d.forecast.batch == nil { // Without forecasts, one set of verdicts is enough.
-		d.verdicts, d.forecast.verdicts = d.forecast.verdicts, d.verdicts
+	d.settled = unopened
+	last := &d.verdicts
+	if d.forecast.batch == nil { // Without forecasts, one set of verdicts is enough.
+		d.verdicts, d.forecast.verdicts, last = d.forecast.verdicts, d.verdicts, &d.forecast.verdicts
 	}
 	for _, b := range d.buffer.close(window) {
 		earlier := b.window < window
-		d.try(b, b.window == d.buffer.closed)
+		d.try(b, b.window == d.buffer.closed, last)
+		last = nil
 		if d.finishBatch(b); earlier {
 			d.commit()
 		}
@@ -234,7 +254,7 @@ func (d *Detector) commit() {
 			d.forecast.metrics[id].teachings = nil
 		}
 		if own.tested {
-			m.advance()
+			m.followWindow()
 		}
 	}
 }

@@ -201,6 +201,10 @@ func (d *Detector) regroup(lineOf func(*metric, *series, *binding) int) {
 		if m.series.rows, m.bindings = slices.Delete(rows, kept, len(rows)), m.bindings[:kept]; kept < cap(rows)/2 {
 			m.series.rows, m.bindings = slices.Clone(m.series.rows), slices.Clone(m.bindings)
 		}
+		m.series.changed = nil // Every line is tested afresh, since the generation changes.
+		if kept < len(rows) {
+			m.series.compact()
+		}
 		d.buffer.move(MetricID(id), moved)
 		slots[id] = moved
 	}

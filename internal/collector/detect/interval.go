@@ -14,10 +14,10 @@ func (d *Detector) Interval() int {
 	var counts [longestInterval + 1]int32
 	total := int32(0)
 	for _, m := range d.metrics {
-		for _, p := range m.series.allPacked {
-			if peek(p, &layout.P) > 0 && peek(p, &layout.Until) >= (d.buffer.closed+1)*d.buffer.length {
+		for _, s := range m.series.glances {
+			if s.judged && s.until >= (d.buffer.closed+1)*d.buffer.length {
 				const jitter = 0.25
-				windows := math.Ceil(float64(peek(p, &layout.Reader.Interval))/float64(d.buffer.length) - jitter)
+				windows := math.Ceil(float64(s.interval)/float64(d.buffer.length) - jitter)
 				counts[int(min(max(windows, 1), longestInterval))]++
 				total++
 			}
@@ -35,8 +35,9 @@ func (d *Detector) MostlyWithin(gap time.Duration) bool {
 	const stride = 31
 	lead := 0
 	for _, m := range d.metrics {
+		m.series.putBack()
 		for slot := 0; slot < m.series.len(); slot += stride {
-			if own := peek(m.series.packed(slot), &layout.Reader.Interval); own > float32(gap) {
+			if own := m.series.rows[slot].now.interval; own > float32(gap) {
 				lead--
 			} else if own > 0 {
 				lead++

@@ -76,16 +76,28 @@ func (p packed) unpack(s *series) {
 // layout names the fields for peek. It is never written.
 var layout series
 
+type scalar interface {
+	int64 | seconds | float64 | float32 | uint16 | bool
+}
+
 // peek reads one field of a packed series, as in peek(p, &layout.Until).
-func peek[T int64 | seconds | float64 | float32 | uint16 | bool](p packed, field *T) (value T) {
+func peek[T scalar](p packed, field *T) (value T) {
+	if at := find(p, field); at != nil {
+		return *at
+	}
+	return value
+}
+
+// find returns where a field is in a packed series, or nil if its whole word is zero.
+func find[T scalar](p packed, field *T) *T {
 	offset := uintptr(unsafe.Pointer(field)) - uintptr(unsafe.Pointer(&layout))
 	part, bit := offset/8/64, uint64(1)<<(offset/8%64)
 	if len(p) == 0 || uint64(p[part])&bit == 0 {
-		return value
+		return nil
 	}
 	n := int(maskWords) + bits.OnesCount64(uint64(p[part])&(bit-1))
 	for _, mask := range p[:part] {
 		n += bits.OnesCount64(uint64(mask))
 	}
-	return *(*T)(unsafe.Add(unsafe.Pointer(&p[n]), offset%8))
+	return (*T)(unsafe.Add(unsafe.Pointer(&p[n]), offset%8))
 }

@@ -56,7 +56,7 @@ func TestPackingLosesNothing(t *testing.T) {
 				table.write(slot, &s)
 			} else if slot%3 != 0 {
 				want[slot] = s
-				table.propose(slot, &s)
+				table.propose(slot, &s, false)
 			}
 			if round == 3 {
 				table.confirm(slot)

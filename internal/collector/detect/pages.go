@@ -2,11 +2,16 @@ package detect
 
 import "sync"
 
-// Packed series lie one after another in pages, in the order of their slots, so a pass over them seldom waits for memory.
-// Each window writes them to new pages and frees the old, which leaves no holes.
+// Packed series lie one after another in pages, in the order in which they were written. A series that changes is written anew.
+// Those that are polled together are written together, so their page is soon free, and a pass over them seldom waits for memory.
 const pageWords = 1024
 
-type pages []page
+type pages struct {
+	all    []page
+	unused []uint32 // places in all
+	last   uint32   // the page that is being filled
+	words  int      // that series take
+}
 
 type page struct {
 	words  []int64 // more than pageWords only for a series with many troubled times
@@ -21,36 +26,56 @@ type spot struct {
 	from, words uint16
 }
 
-func (ps pages) get(at spot) packed {
+func (ps *pages) get(at spot) packed {
 	if at.words == 0 {
 		return nil
 	}
-	return ps[at.page].words[at.from:][:at.words]
+	return ps.all[at.page].words[at.from:][:at.words]
 }
 
 func (ps *pages) add(p packed) spot {
 	if len(p) == 0 {
 		return spot{}
 	}
-	last := len(*ps) - 1
-	if last < 0 || len(p) > cap((*ps)[last].words)-len((*ps)[last].words) {
-		fresh, _ := freePages.Get().(*[pageWords]int64)
-		*ps, last = append(*ps, page{words: fresh[:0]}), last+1
+	if len(ps.all) == 0 || len(p) > cap(ps.all[ps.last].words)-len(ps.all[ps.last].words) {
+		ps.turn()
 	}
-	to := &(*ps)[last]
+	to := &ps.all[ps.last]
 	from := len(to.words)
 	to.words, to.series = append(to.words, p...), to.series+1
-	return spot{uint32(last), uint16(from), uint16(len(p))}
+	ps.words += len(p)
+	return spot{ps.last, uint16(from), uint16(len(p))}
+}
+
+// turn begins a page.
+func (ps *pages) turn() {
+	if n := len(ps.unused); n > 0 {
+		ps.last, ps.unused = ps.unused[n-1], ps.unused[:n-1]
+	} else {
+		ps.last, ps.all = uint32(len(ps.all)), append(ps.all, page{})
+	}
+	fresh, _ := freePages.Get().(*[pageWords]int64)
+	ps.all[ps.last].words = fresh[:0]
 }
 
 // remove frees a page with its last series.
-func (ps pages) remove(at spot) {
+func (ps *pages) remove(at spot) {
 	if at.words == 0 {
 		return
 	}
-	if ps[at.page].series--; ps[at.page].series == 0 {
-		ps[at.page].free()
+	p := &ps.all[at.page]
+	ps.words -= int(at.words)
+	p.series--
+	if p.series == 0 {
+		p.free()
+		ps.unused = append(ps.unused, at.page)
 	}
+}
+
+// sparse reports whether the pages have many holes, as they do if a few series of each have stopped.
+func (ps *pages) sparse() bool {
+	const spare = 4
+	return (len(ps.all)-len(ps.unused)-spare)*pageWords > ps.words*4/3
 }
 
 func (p *page) free() {
@@ -58,11 +83,4 @@ func (p *page) free() {
 		freePages.Put((*[pageWords]int64)(p.words[:pageWords]))
 	}
 	*p = page{}
-}
-
-func (ps *pages) free() {
-	for i := range *ps {
-		(*ps)[i].free()
-	}
-	*ps = (*ps)[:0]
 }

@@ -8,22 +8,32 @@ import "slices"
 //   - metric.at and edit give one whose changes are kept. The first leaves it in hand until it is put back.
 //   - propose takes what a window would make of it. That changes nothing until commit.
 type table struct {
-	rows            []row
-	pages, proposed pages
+	rows  []row
+	pages pages
 
 	// hand has the slots that are in hand, which are all of one line, and held their series. It may have spare ones.
 	hand []int32
 	held []*series
-	// changed lists the slots that have been written while the table was proposing. What was found of them is void.
+	// changed lists the slots that have been written since the last window was tested. What was found of them is void.
 	changed   []int32
 	proposing bool
+
+	// news is what has been written since the metric's series were last pooled.
+	news news
 
 	buffer packed
 }
 
 type row struct {
-	now, proposal spot
+	now, proposal version
 	selector      string
+	stirred       bool // since Stirred last asked
+}
+
+// A version is a series as it is, or as a window would leave it.
+type version struct {
+	spot
+	glance
 }
 
 func (t *table) len() int { return len(t.rows) }
@@ -36,7 +46,7 @@ func (t *table) add(s series) {
 
 func (t *table) packed(slot int) packed {
 	t.putBack()
-	return t.pages.get(t.rows[slot].now)
+	return t.pages.get(t.rows[slot].now.spot)
 }
 
 // read copies a series into s, and returns that. It is valid until the series changes.
@@ -44,7 +54,7 @@ func (t *table) read(slot int, s *series) *series {
 	if i := slices.Index(t.hand, int32(slot)); i >= 0 {
 		*s = *t.held[i]
 	} else {
-		t.pages.get(t.rows[slot].now).unpack(s)
+		t.pages.get(t.rows[slot].now.spot).unpack(s)
 		s.Selector = t.rows[slot].selector
 	}
 	return s
@@ -54,18 +64,21 @@ func (t *table) read(slot int, s *series) *series {
 func (t *table) write(slot int, s *series) {
 	r := &t.rows[slot]
 	r.selector = s.Selector
+	seen := s.glance(r.now.stirring)
 	t.buffer = s.pack(t.buffer)
-	switch old := t.pages.get(r.now); {
+	switch old := t.pages.get(r.now.spot); {
 	case slices.Equal(old, t.buffer):
 		return
-	case len(t.buffer) <= len(old):
-		r.now.words = uint16(copy(old, t.buffer))
+	case len(t.buffer) == len(old):
+		copy(old, t.buffer)
 	default:
-		r.now = t.pages.add(t.buffer)
+		t.pages.remove(r.now.spot)
+		r.now.spot = t.pages.add(t.buffer)
 	}
-	if r.proposal = (spot{}); t.proposing {
-		t.changed = append(t.changed, int32(slot))
-	}
+	r.now.glance, r.stirred = seen, true
+	t.news.stirring++
+	t.withdraw(slot)
+	t.changed = append(t.changed, int32(slot))
 }
 
 // rename gives a series a selector, which leaves its proposal good.
@@ -121,7 +134,17 @@ func (t *table) all(yield func(int, *series) bool) {
 func (t *table) allPacked(yield func(int, packed) bool) {
 	t.putBack()
 	for slot := range t.rows {
-		if !yield(slot, t.pages.get(t.rows[slot].now)) {
+		if !yield(slot, t.pages.get(t.rows[slot].now.spot)) {
+			return
+		}
+	}
+}
+
+// glances is like all, and reads no series.
+func (t *table) glances(yield func(int, glance) bool) {
+	t.putBack()
+	for slot := range t.rows {
+		if !yield(slot, t.rows[slot].now.glance) {
 			return
 		}
 	}
@@ -147,43 +170,67 @@ func (t *table) edit(yield func(int, *series) bool) {
 	}
 }
 
-// propose takes a series as a window would leave it, or nil if that is as it is. It replaces any earlier proposal, and spoils s.
-func (t *table) propose(slot int, s *series) {
-	if t.rows[slot].proposal, t.proposing = (spot{}), true; s != nil {
-		t.buffer = s.pack(t.buffer)
-		t.rows[slot].proposal = t.proposed.add(t.buffer)
-	}
+// propose takes a series as a window would leave it. It replaces any earlier proposal, and spoils s.
+func (t *table) propose(slot int, s *series, stirring bool) {
+	t.withdraw(slot)
+	t.buffer = s.pack(t.buffer)
+	t.rows[slot].proposal, t.proposing = version{t.pages.add(t.buffer), s.glance(stirring)}, true
 }
 
-// confirm says that a series' proposal is its last, which frees its room for the next. It cannot then be read until commit.
-func (t *table) confirm(slot int) {
+// withdraw drops a series' proposal, if it has one.
+func (t *table) withdraw(slot int) {
 	r := &t.rows[slot]
-	if r.proposal.words == 0 {
-		r.proposal = t.proposed.add(t.pages.get(r.now))
-	}
-	t.pages.remove(r.now)
-	r.now = spot{}
+	t.pages.remove(r.proposal.spot)
+	r.proposal = version{}
 }
 
-// commit makes each series what was last proposed.
+func (t *table) withdrawAll() {
+	for slot := 0; t.proposing && slot < len(t.rows); slot++ {
+		t.withdraw(slot)
+	}
+}
+
+// confirm makes a series what was last proposed, which frees its room for the next.
+func (t *table) confirm(slot int) {
+	if r := &t.rows[slot]; r.proposal.words > 0 {
+		t.pages.remove(r.now.spot)
+		r.now, r.proposal, r.stirred = r.proposal, version{}, r.stirred || r.proposal.stirring
+		t.news.add(peek(t.pages.get(r.now.spot), &layout.Reader.LastTime), r.now.stirring)
+	}
+}
+
+// commit confirms every series.
 func (t *table) commit() {
 	if t.putBack(); !t.proposing {
 		return
 	}
 	for slot := range t.rows {
-		r := &t.rows[slot]
 		t.confirm(slot)
-		r.now, r.proposal = r.proposal, spot{}
 	}
-	t.pages.free()
-	t.pages, t.proposed, t.changed, t.proposing = t.proposed, t.pages, t.changed[:0], false
+	t.proposing = false
+	if t.pages.sparse() {
+		t.compact()
+	}
+}
+
+// compact writes the series to new pages, which leaves out the holes and the series that have lost their rows.
+func (t *table) compact() {
+	old := t.pages
+	t.pages = pages{}
+	for slot := range t.rows {
+		for _, at := range [...]*spot{&t.rows[slot].now.spot, &t.rows[slot].proposal.spot} {
+			was := *at
+			*at = t.pages.add(old.get(was))
+			old.remove(was)
+		}
+	}
 }
 
 // clone returns a table with the same series, and no proposals.
 func (t *table) clone() table {
-	twin := table{rows: make([]row, len(t.rows))}
+	twin := table{rows: make([]row, len(t.rows)), news: t.news}
 	for slot, p := range t.allPacked {
-		twin.rows[slot] = row{now: twin.pages.add(p), selector: t.rows[slot].selector}
+		twin.rows[slot] = row{now: version{twin.pages.add(p), t.rows[slot].now.glance}, selector: t.rows[slot].selector, stirred: true}
 	}
 	return twin
 }

@@ -47,12 +47,12 @@ func (d *Detector) TakePoints(to []Point, line int) []Point {
 	d.Learn()
 	end := (d.buffer.closed + 1) * d.buffer.length
 	for _, id := range d.index[line].refs {
-		m, s, o := d.at(id)
+		m, s, o := d.view(id)
 		r := Point{Metric: m.name, Selector: s.Selector, Value: math.NaN()}
 		if s.trace.known && (s.trace.windows > 0 || s.current(o, end)) {
 			r.Value = float64(s.trace.mean)
 		}
-		s.trace.windows = 0
+		m.series.restartTrace(id.slot)
 		r.Low, r.Usual, r.High = s.healthy(m)
 		to = append(to, r)
 	}
@@ -88,4 +88,16 @@ func (s *series) healthy(m *metric) (least, usual, most float64) {
 		}
 	}
 	return edges[low], usual, edges[high]
+}
+
+// restartTrace begins a series' next mean. No verdict depends on that, so it is written in place, and ends no rest.
+func (t *table) restartTrace(slot int32) {
+	if t.proposing { // A forecast has added to the old mean.
+		var s series
+		t.putBack()
+		t.read(int(slot), &s).trace.windows = 0
+		t.write(int(slot), &s)
+	} else if windows := find(t.packed(int(slot)), &layout.trace.windows); windows != nil {
+		*windows = 0
+	}
 }

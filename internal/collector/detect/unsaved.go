@@ -32,8 +32,8 @@ func (d *Detector) NoteStops(u *Unsaved) {
 	u.Stops = slices.DeleteFunc(u.Stops, func(stop Stop) bool { return !stop.Long })
 	kept := stopTimes(u.Stops)
 	for _, m := range d.metrics {
-		for slot, p := range m.series.allPacked {
-			if until := peek(p, &layout.Until); until < u.since || until >= newest {
+		for slot, seen := range m.series.glances {
+			if seen.until < u.since || seen.until >= newest {
 				continue
 			}
 			s := m.series.read(slot, &d.scratch.series)
@@ -79,9 +79,7 @@ func (d *Detector) hashOf(m *metric, slot int, s *series) uint64 {
 func (d *Detector) newestSample() (newest int64) {
 	d.Learn()
 	for _, m := range d.metrics {
-		for _, p := range m.series.allPacked {
-			newest = max(newest, peek(p, &layout.Reader.LastTime))
-		}
+		newest = max(newest, m.latest)
 	}
 	return newest
 }

@@ -30,6 +30,8 @@ type verdict struct {
 
 	outage outageSigns
 
+	restsUntil int64 // see rest.go
+
 	// several says that the line is in verdicts.others.
 	several bool
 }
@@ -47,6 +49,7 @@ type verdicts struct {
 	lines []verdict
 	// others has the further causes of the few lines on which several metrics are suspect.
 	others map[int][]cause
+	basis  basis
 }
 
 func (v *verdicts) resize(lines int) {
@@ -87,11 +90,18 @@ func (v *verdicts) moveSeries(moved [][]int) {
 	}
 }
 
-func (v *verdicts) reset(line int, crowded bool) {
+func (v *verdicts) reset(line int, marked bool) {
+	v.forgetOthers(line)
+	v.lines[line] = verdict{cause: cause{p: 1}, unknown: marked}
+	if !marked {
+		v.lines[line].restsUntil = unbounded
+	}
+}
+
+func (v *verdicts) forgetOthers(line int) {
 	if v.lines[line].several {
 		delete(v.others, line)
 	}
-	v.lines[line] = verdict{cause: cause{p: 1}, unknown: crowded}
 }
 
 // add counts a series' verdict, if it has one that stands at the end of a window.
@@ -99,6 +109,7 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 	o := &m.bindings[id.slot]
 	line, current := int(o.Line), s.current(o, end)
 	to := &v.lines[line]
+	to.restsUntil = min(to.restsUntil, s.restsUntil(m, o, end))
 	if o.sibling && s.Reach == unreached {
 		to.unused = to.unused || current
 		return

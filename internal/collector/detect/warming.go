@@ -8,21 +8,19 @@ import (
 // WarmingUp returns the polling interval of a line whose samples are coming and will give it verdicts, or 0.
 // It does so for a few polls after that, since the line's other collectors may be behind.
 func (d *Detector) WarmingUp(line int) (interval time.Duration) {
-	const spare = 4
 	if len(d.index[line].refs) == 0 {
 		return d.firstRound()
 	}
 	for _, r := range d.index[line].refs {
-		p := d.metrics[r.metric].series.packed(int(r.slot))
-		paceless := peek(p, &layout.Reader.Interval) == 0 || peek(p, &layout.Reader.Unconfirmed)
-		if peek(p, &layout.Baseline.Age) > WarmUp+spare && !peek(p, &layout.Inherited) && !paceless {
-			continue // Most are long warm, and need not be unpacked.
+		t := &d.metrics[r.metric].series
+		if t.putBack(); t.rows[r.slot].now.settled {
+			continue
 		}
 		m, s, _ := d.view(r)
-		justWarm := len(m.sides) > 0 && s.Baseline.Age >= WarmUp && s.Baseline.Age <= WarmUp+spare
+		justWarm := len(m.sides) > 0 && s.Baseline.Age >= WarmUp && s.Baseline.Age <= WarmUp+warmSpare
 		learning, answers := justWarm || s.warming(m), m.role != noRole && s.Reach >= justReached
 		switch {
-		case paceless && (learning || answers):
+		case s.paceless() && (learning || answers):
 			interval = max(interval, d.awaitsPace(s.Reader.LastTime, cmp.Or(s.Reader.Interval, m.slowest)))
 		case learning && s.Until >= d.present():
 			interval = max(interval, time.Duration(s.Reader.Interval), time.Duration(d.buffer.length))

@@ -76,7 +76,9 @@ type Memory struct {
 
 	shared, wellShared map[string]bool // see shared.go
 
-	// offer reuses these, since each poll asks it about every line.
+	// unmoved has, by position, the turn in which a line was last found not to have moved, or 0.
+	unmoved []int64
+	// offer reuses these, since a poll may ask it about every line.
 	survey  []detect.Series
 	anchors []anchor.Anchor
 
@@ -93,6 +95,7 @@ func New(detector *detect.Detector, window time.Duration) *Memory {
 // Move comes before the Detector's SetLines. It returns whether each of the lines was there before.
 func (m *Memory) Move(index map[string]int, now time.Time) (kept []bool) {
 	m.noteAbsences(index, now)
+	m.unmoved = nil
 	kept = make([]bool, len(index))
 	for _, name := range m.detector.Lines() {
 		if position, stays := index[name]; stays {

@@ -81,10 +81,27 @@ func (m *Memory) Offer(pack *anchor.Pack, most int, number uint32, position int)
 	return true
 }
 
+// reviewWindows is for about how long a line that stays calm is taken not to have moved. Its levels can only creep meanwhile.
+const reviewWindows = 60
+
 // Moved reports whether a line's offer would differ from the last one made. An Unchecked level is offered until the cluster has taken it.
-func (m *Memory) Moved(position int) bool {
+func (m *Memory) Moved(window int64, position int) bool {
 	name := m.detector.Lines()[position]
+	if len(m.unmoved) != len(m.detector.Lines()) {
+		m.unmoved = make([]int64, len(m.detector.Lines()))
+	}
+	own := m.lines[name] == nil && m.pending[name] == nil && !m.shared[name] && !m.wellShared[name]
+	// Lines take turns, so that no poll has to look at them all.
+	turn := (window+int64(position))/reviewWindows + 1
+	if stirred := m.detector.Stirred(position); own && !stirred && m.unmoved[position] == turn {
+		return false
+	}
 	anchors, ok := m.offer(position, name)
 	before, _ := m.names.Read(m.offered[name]) // There is none before the first offer.
-	return ok && (anchor.AnyMoved(before, anchors) || slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Unchecked) }))
+	moved := ok && (anchor.AnyMoved(before, anchors) || slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Unchecked) }))
+	m.unmoved[position] = 0
+	if own && !moved {
+		m.unmoved[position] = turn
+	}
+	return moved
 }
