@@ -25,6 +25,9 @@ import (
 // CompactSetType is the media type of a set's compact form.
 const CompactSetType = "application/vnd.quorvet.set"
 
+// GradedSetType asks for that form too, and says that a storm may come with two bits of strength for each alert.
+const GradedSetType = CompactSetType + ";graded=1"
+
 const (
 	// maxParts is the most replicas that are asked at once.
 	maxParts = 7
@@ -44,13 +47,14 @@ func (c *Client) compactSet(ctx context.Context, number int64, wait time.Duratio
 		return nil, err
 	}
 	set := &Set{SetSummary: whole.SetSummary}
-	set.lines, set.strengths, _, err = wire.CutAlerts(whole.packed, math.MaxInt32)
-	if err != nil || crc32.ChecksumIEEE(whole.packed) != whole.CRC32 || len(set.lines) != set.AlertCount {
+	alerts, _, err := wire.CutAlertList(whole.packed, math.MaxInt32)
+	if err != nil || crc32.ChecksumIEEE(whole.packed) != whole.CRC32 || alerts.Len() != set.AlertCount {
 		return nil, fmt.Errorf("the set of window %d is unreadable", set.Number)
 	}
+	set.list, set.index = alerts, alerts.Indexed()
 	needed := 0
-	if len(set.lines) > 0 {
-		needed = int(set.lines[len(set.lines)-1]) + 1
+	if set.AlertCount > 0 {
+		needed = int(set.index.At(set.AlertCount-1).Line) + 1
 	}
 	if set.names, err = c.namesFor(ctx, whole.names, needed); err != nil {
 		return nil, err
@@ -59,7 +63,7 @@ func (c *Client) compactSet(ctx context.Context, number int64, wait time.Duratio
 }
 
 func (c *Client) wholeSet(ctx context.Context, wait time.Duration) (setPart, error) {
-	answer, err := c.race(ctx, request{method: http.MethodGet, path: windowPath(FromLatest, "/set", wait), wait: wait, accept: CompactSetType})
+	answer, err := c.race(ctx, request{method: http.MethodGet, path: windowPath(FromLatest, "/set", wait), wait: wait, accept: GradedSetType})
 	if err != nil {
 		return setPart{}, err
 	}
@@ -141,7 +145,7 @@ func (c *Client) gatherParts(ctx context.Context, number int64, wait time.Durati
 		path := fmt.Sprintf("/v1/windows/%d/set?part=%d&parts=%d&wait=%dms", number, index, count, wait.Milliseconds())
 		requests.Go(func() {
 			n := partNews{index: index, replica: replica}
-			answer, err := c.open(asking, addresses[replica], request{method: http.MethodGet, path: path, wait: wait, accept: CompactSetType})
+			answer, err := c.open(asking, addresses[replica], request{method: http.MethodGet, path: path, wait: wait, accept: GradedSetType})
 			if err == nil {
 				news <- n
 				n.setPart, err = c.readPart(answer)

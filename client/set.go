@@ -17,11 +17,11 @@ import (
 // It never changes. The Window, which adds a label and a digest, follows it.
 type Set struct {
 	SetSummary
-	// A set that came as JSON has alerts. A compact one has lines, strengths and names.
-	alerts    []Alert
-	lines     []uint32
-	strengths []byte
-	names     *nameTable
+	// A set that came as JSON has alerts. A compact one has them as they came, with an index and names.
+	alerts []Alert
+	list   wire.AlertList
+	index  *wire.AlertIndex
+	names  *nameTable
 }
 
 // SetSummary is a Set without its alerts.
@@ -46,17 +46,29 @@ func (s *Set) Alert(i int) Alert {
 	if s.names == nil {
 		return s.alerts[i]
 	}
-	return Alert{Line: s.names.name(s.lines[i]), E: wire.Strength(s.strengths[i]).Value()}
+	return s.named(s.index.At(i))
 }
 
-// Alerts returns all the alerts. In a storm, a loop over Alert takes far less memory.
-func (s *Set) Alerts() []Alert {
-	all := make([]Alert, s.AlertCount)
-	for i := range all {
-		all[i] = s.Alert(i)
-	}
-	return all
+func (s *Set) named(alert wire.Alert) Alert {
+	return Alert{Line: s.names.name(alert.Line), E: alert.E.Value()}
 }
+
+// All yields the alerts in the inventory's order. It is the quickest way through a storm's.
+func (s *Set) All() iter.Seq[Alert] {
+	if s.names == nil {
+		return slices.Values(s.alerts)
+	}
+	return func(yield func(Alert) bool) {
+		for alert := range s.list.All() {
+			if !yield(s.named(alert)) {
+				return
+			}
+		}
+	}
+}
+
+// Alerts returns all the alerts. In a storm, a loop over All takes far less memory.
+func (s *Set) Alerts() []Alert { return slices.AppendSeq(make([]Alert, 0, s.AlertCount), s.All()) }
 
 // MarshalJSON gives the set in the shape that the API serves.
 func (s *Set) MarshalJSON() ([]byte, error) {

@@ -101,6 +101,9 @@ func (s *Server) commitWindows(ctx context.Context, commands []state.Command) er
 			return err
 		}
 	}
+	if label, ok := commands[0].(*state.AppendRecord); ok {
+		commands = append([]state.Command{s.store.Seal(label)}, commands[1:]...)
+	}
 	_, err := s.commitAll(ctx, commands)
 	return err
 }

@@ -36,6 +36,7 @@ func (c *Collector) reportNoData(window int64) {
 }
 
 func (c *Collector) send(report wire.Report) {
+	report.Coarsen()
 	if c.config.OnReport != nil {
 		c.config.OnReport(report)
 	}

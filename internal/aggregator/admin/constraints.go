@@ -53,9 +53,8 @@ func (o *Planner) constraints(head *state.Head, readiness []Readiness) (placemen
 	if err != nil {
 		return s, err
 	}
-	// Each backer from the bare majority up adds the least e-value of a clear fault.
-	unit := current.Merger.Clear().Float()
-	least, most := wire.StrengthOf(unit), wire.StrengthOf(unit*(0.5+float64(placement.SeatsPerStep(current.Rule.PerLine))))
+	weakest, strongest := placement.BarelyClear(current.Merger)
+	least, most := wire.StrengthOf(weakest.Float()), wire.StrengthOf(strongest.Float())
 	for _, alert := range record.Alerts {
 		if least <= alert.E && alert.E <= most && s.Pinned.Has(alert.Line) {
 			s.Fragile.Add(alert.Line)

@@ -1071,7 +1071,7 @@ components:
       required: [line, e]
       properties:
         line: {type: string}
-        e: {type: integer, format: int64, description: "The merged e-value, rounded down."}
+        e: {type: integer, format: int64, description: "The merged e-value, rounded down. A set of over 131,000 alerts has only a few values."}
     Set:
       type: object
       required: [window, start, end, epoch, alert_count, blind_lines, undecided_lines, degraded_lines, alerts]
@@ -1103,6 +1103,9 @@ components:
         - Any other tag is k + 1: a length in bytes follows, and a code of that length. Each number is `gap >> k` zeros, a one, and the gap's low k bits, lowest first.
 
         A strength s stands for `e = 4 * s` if it is under 8, and otherwise for `e = 4 * (8 + s % 8) * 2^(floor(s / 8) - 1)`.
+
+        If `Accept` has the parameter `graded=1`, the rest may instead begin with the byte 254. The lines' numbers follow, then a byte n, and n strengths.
+        Last comes each line's index among those, in as few bits as n - 1 needs.
 
         `/v1/names/0`, `/v1/names/1` and so on turn numbers into names. Keep those while their `version` equals the set's header `Quorvet-Names`.
     Late:

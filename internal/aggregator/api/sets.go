@@ -26,7 +26,11 @@ func (s *server) set(c *call) (any, error) {
 	if !strings.Contains(c.Header.Get("Accept"), client.CompactSetType) {
 		return s.windowBody(c, bodyKey{"set", number, negotiate(c.Request)}, func() (document, error) { return s.setDocument(number) })
 	}
-	whole, err := s.sharedBody(c, bodyKey{resource: "compact set", number: number}, func() (*body, error) { return s.compactSet(number) })
+	resource, graded := "compact set", strings.Contains(strings.ReplaceAll(c.Header.Get("Accept"), " ", ""), client.GradedSetType)
+	if graded {
+		resource = "graded set"
+	}
+	whole, err := s.sharedBody(c, bodyKey{resource: resource, number: number}, func() (*body, error) { return s.compactSet(number, graded) })
 	if err != nil {
 		return nil, err
 	}
@@ -52,20 +56,26 @@ func (s *server) setDocument(number int64) (document, error) {
 		return document{}, err
 	}
 	head := s.Store.Head()
-	lines, strengths, _, err := wire.CutAlerts(set.Packed, head.Current.Inventory.Len())
-	return alertList(setHeading(set, head), len(lines), head.Current.Inventory, func(i int) wire.Alert {
-		return wire.Alert{Line: lines[i], E: wire.Strength(strengths[i])}
-	}), err
+	alerts, _, err := wire.CutAlertList(set.Packed, head.Current.Inventory.Len())
+	return alertList(setHeading(set, head), alerts.Len(), head.Current.Inventory, alerts.Indexed().At), err
 }
 
-// compactSet is a line of JSON, and then the alerts as they were committed.
-func (s *server) compactSet(number int64) (*body, error) {
+// compactSet is a line of JSON, and then the alerts: as they were committed if the reader knows the graded form, and otherwise in the exact one.
+func (s *server) compactSet(number int64, graded bool) (*body, error) {
 	set, err := s.Store.Set(number)
 	if err != nil {
 		return nil, err
 	}
-	head := fmt.Appendf(setHeading(set, s.Store.Head()), `"bytes":%d,"crc32":%d}`+"\n", len(set.Packed), crc32.ChecksumIEEE(set.Packed))
-	return &body{parts: [][]byte{head, set.Packed}, size: len(head) + len(set.Packed)}, nil
+	head, packed := s.Store.Head(), set.Packed
+	if !graded && wire.Graded(packed) {
+		alerts, _, err := wire.CutAlertList(packed, head.Current.Inventory.Len())
+		if err != nil {
+			return nil, err
+		}
+		packed = alerts.Exact()
+	}
+	heading := fmt.Appendf(setHeading(set, head), `"bytes":%d,"crc32":%d}`+"\n", len(packed), crc32.ChecksumIEEE(packed))
+	return &body{parts: [][]byte{heading, packed}, size: len(heading) + len(packed)}, nil
 }
 
 func (s *server) undecided(c *call) (any, error) {

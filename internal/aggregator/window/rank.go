@@ -50,10 +50,7 @@ func (t *tally) rank() *rankedSet {
 			}
 		}
 	})
-	// This is what wire.AppendAlerts would write.
-	packed, places := alerted.AppendPacked(nil), alerted.Positions()
-	packed = append(make([]byte, 0, len(packed)+alerts+4096), packed...)
-	values := packed[len(packed):][:alerts]
+	packedLines, places, values := alerted.AppendPacked(nil), alerted.Positions(), make([]byte, alerts)
 	t.eachView(func(v *view, lines, candidates []uint32) {
 		for j, position := range candidates {
 			if level := v.candidates.level(j); level >= least {
@@ -61,7 +58,12 @@ func (t *tally) rank() *rankedSet {
 			}
 		}
 	})
-	set := &rankedSet{Alerts: alerts, Packed: packed[:len(packed)+alerts]}
+	set := &rankedSet{Alerts: alerts}
+	if alerts < gradedFrom {
+		set.Packed = append(packedLines, values...) // This is what wire.AppendAlerts would write.
+	} else {
+		set.Packed = wire.AppendGraded(nil, packedLines, values, t.grades(&counts, least, alerts))
+	}
 	t.nameTheRest(set, alerted)
 	set.Annex.Off = t.offLines()
 	return set

@@ -13,7 +13,7 @@ func (r *Rule) Extend(alerts, candidates *Histogram) LogE {
 	for i := len(ties) - 1; i >= 0; i-- {
 		level := ties[i].E.LogE()
 		weakest := uint64(candidates[level])
-		if weakest > 0 && (r.ample(ties[i].E, size) || r.safe(ties, size)) {
+		if weakest > 0 && (ties[i].E >= r.Ample(int(size)) || r.safe(ties, size)) {
 			return level
 		}
 		size, ties[i].Lines = size-weakest, ties[i].Lines-weakest
@@ -24,9 +24,9 @@ func (r *Rule) Extend(alerts, candidates *Histogram) LogE {
 	return LogEs
 }
 
-// ample reports whether an e-value pays for its own place among so many alerts, whatever the others are.
-func (r *Rule) ample(e E, size uint64) bool {
-	return e >= r.least && uint64(e) > mulDiv(uint64(r.threshold(size)), WholeSlack, uint64(WholeSlack-r.params.Slack))
+// Ample returns the least e-value that pays for its own place among so many alerts, whatever the others are.
+func (r *Rule) Ample(alerts int) E {
+	return max(r.least, E(mulDiv(uint64(r.threshold(uint64(alerts))), WholeSlack, uint64(WholeSlack-r.params.Slack))+1))
 }
 
 // Reach returns a level under which no line can ever alert. It takes the highest levels that

@@ -45,7 +45,7 @@ func TestAlertsPassTheTestAfterEveryExtension(t *testing.T) {
 			}
 		}
 		for i, e := range waiting {
-			if r.ample(e, uint64(len(alerts)+len(waiting)-i)) {
+			if e >= r.Ample(len(alerts)+len(waiting)-i) {
 				t.Errorf("seed %d: %v is left out beside %d alerts", seed, e, len(alerts))
 			}
 		}

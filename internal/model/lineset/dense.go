@@ -1,6 +1,7 @@
 package lineset
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -53,20 +54,29 @@ func countBits(bitmap []byte) (n int) {
 	return n
 }
 
-func decodeDense(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, err error) {
-	size, bitmap, rest, err := cutCode(data)
-	if err != nil || len(bitmap)%8 != 0 || len(bitmap) > 1<<29 || size > uint64(limit) || countBits(bitmap) != int(size) {
-		return nil, nil, ErrMalformed
+// cutDense checks a dense set of ids below limit, and returns its bitmap.
+func cutDense(data []byte, limit int) (bitmap []byte, size int, rest []byte, _ error) {
+	count, bitmap, rest, err := cutCode(data)
+	if err != nil || len(bitmap)%8 != 0 || len(bitmap) > 1<<29 || count > uint64(limit) || countBits(bitmap) != int(count) {
+		return nil, 0, nil, ErrMalformed
 	}
-	ids, n := slices.Grow(buf[:0], int(size))[:size], 0
+	if used := bytes.TrimRight(bitmap, "\x00"); len(used) > 0 && 8*(len(used)-1)+bits.Len8(used[len(used)-1]) > limit {
+		return nil, 0, nil, ErrMalformed
+	}
+	return bitmap, int(count), rest, nil
+}
+
+func decodeDense(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, err error) {
+	bitmap, size, rest, err := cutDense(data, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	ids, n := slices.Grow(buf[:0], size)[:size], 0
 	for at := 0; at < len(bitmap); at += 8 {
 		for word := binary.LittleEndian.Uint64(bitmap[at:]); word != 0; word &= word - 1 {
 			ids[n] = uint32(8*at + bits.TrailingZeros64(word))
 			n++
 		}
-	}
-	if n > 0 && int(ids[n-1]) >= limit {
-		return nil, nil, ErrMalformed
 	}
 	return ids, rest, nil
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -21,9 +22,9 @@ func (s *Store) AlertedLines(from, to int64, wanted func(alerts int) bool, visit
 			if stored, err = decodeRecord(int64(seq), value); err != nil || !wanted(stored.AlertLines) {
 				return err == nil
 			}
-			var lines []uint32
-			lines, _, err = stored.format.lines().decode(nil, stored.lists, head.Current.Inventory.Len())
-			return err == nil && visit(stored.Window, lines)
+			var alerts wire.AlertList
+			alerts, _, err = wire.CutAlertList(stored.format.packed(stored.lists), head.Current.Inventory.Len())
+			return err == nil && visit(stored.Window, alerts.Lines.IDs())
 		})
 		return errors.Join(scanErr, err)
 	})

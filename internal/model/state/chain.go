@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -12,6 +13,7 @@ import (
 var chainCommands = []func() Command{
 	func() Command { return new(Decide) },
 	func() Command { return new(AppendRecord) },
+	func() Command { return new(SealedRecord) },
 	func() Command { return new(Late) },
 	func() Command { return new(Defer) },
 	func() Command { return new(Miss) },
@@ -86,22 +88,33 @@ func latencyMS(schedule wire.Schedule, window, nowMS int64) int64 {
 func (s *AppendRecord) apply(c *change) ([]byte, error) { return s.append(c, c.expireTracked) }
 
 func (s *AppendRecord) append(c *change, expire func(window int64) error) ([]byte, error) {
-	h := c.head
-	if !h.Pending || s.Window != h.Last+1 {
-		return refuse("window %d does not wait for its label", s.Window)
-	}
-	decided, _, err := h.pendingDecision(c.tx)
+	record, err := s.draft(c.head, c.tx)
 	if err != nil {
 		return nil, err
 	}
+	return []byte{byte(record.Status)}, c.extend(record, expire)
+}
+
+// draft returns the record that s makes of the pending set, or a Refusal.
+func (s *AppendRecord) draft(h *Head, r raftlog.Reader) (*draft, error) {
+	if !h.Pending || s.Window != h.Last+1 {
+		return nil, Refusal(fmt.Sprintf("window %d does not wait for its label", s.Window))
+	}
+	decided, _, err := h.pendingDecision(r)
+	if err != nil {
+		return nil, err
+	}
+	if decided.Window != s.Window { // Outside the apply loop, the store may be ahead of h.
+		return nil, Refusal(fmt.Sprintf("window %d has its label", s.Window))
+	}
 	record := h.nextRecord(s.NowMS)
-	record.Alerts, record.Blind = wire.ZipAlerts(decided.alerted, decided.strengths), decided.blind
+	record.alerts, record.Blind = decided.alerts, decided.blind
 	record.AlertLines, record.BlindLines, record.DegradedLines = decided.AlertLines, decided.BlindLines, decided.DegradedLines
 	if record.BlindLines == h.Current.Inventory.Count() {
 		record.AllBlind, record.Blind = true, nil
 	}
 	record.Status, record.Annex = s.Label(h.Schedule), decided.annex
-	return []byte{byte(record.Status)}, c.extend(record, expire)
+	return record, nil
 }
 
 // Abandon defers the windows up to Through, for whose reports the cluster
@@ -149,7 +162,7 @@ func (h *Head) comeNext(through int64) bool {
 }
 
 // nextBlindRecord returns the next window's record, as deferred with every line blind.
-func (h *Head) nextBlindRecord(nowMS int64) *wire.Record {
+func (h *Head) nextBlindRecord(nowMS int64) *draft {
 	record, lines := h.nextRecord(nowMS), h.Current.Inventory.Count()
 	record.AllBlind, record.BlindLines, record.DegradedLines = true, lines, lines
 	return record
@@ -186,21 +199,25 @@ func (c *change) lose(through int64) error {
 }
 
 // nextRecord starts the next window's record, as deferred and empty.
-func (h *Head) nextRecord(nowMS int64) *wire.Record {
+func (h *Head) nextRecord(nowMS int64) *draft {
 	window := h.Last + 1
-	return &wire.Record{Summary: wire.Summary{
+	return &draft{alerts: noAlerts, Record: wire.Record{Summary: wire.Summary{
 		Window: window, Epoch: h.Current.Number, Status: wire.Deferred, Previous: h.Digest,
 		LatencyMS: latencyMS(h.Schedule, window, nowMS),
-	}}
+	}}}
 }
 
 // extend seals a record and adds it to the chain. expire is given the last window that is past the retention.
-func (c *change) extend(record *wire.Record, expire func(window int64) error) error {
+func (c *change) extend(record *draft, expire func(window int64) error) error {
+	record.link(c.head)
+	record.hash(c.head)
+	return c.addToChain(record, expire)
+}
+
+// addToChain is extend for a record that has its digests.
+func (c *change) addToChain(record *draft, expire func(window int64) error) error {
 	h := c.head
-	record.Digest = record.Sum(h.Cluster, h.Current.Inventory.Name)
 	if !record.Annex.Empty() {
-		record.Link = wire.AnnexLink{OffLines: len(record.Off), PlaceAlerts: len(record.Places), Follows: h.Annexed, Previous: h.AnnexDigest}
-		record.Link.Digest = record.AnnexSum(h.Cluster, h.Current.Inventory.Name)
 		h.Annexed, h.AnnexDigest = record.Window, record.Link.Digest
 	}
 	c.appendRecord(record)

@@ -54,10 +54,10 @@ func (d *Decide) bulk() *[]byte { return &d.lists }
 // decision is a Decide, decoded.
 type decision struct {
 	wire.Set
-	alerted, blind, undecided []uint32
-	strengths                 []byte
-	packedUndecided           []byte
-	annex                     wire.Annex
+	alerts           wire.AlertList
+	blind, undecided []uint32
+	packedUndecided  []byte
+	annex            wire.Annex
 }
 
 func (d *Decide) decode(limit int) (got decision, err error) {
@@ -69,7 +69,7 @@ func (d *Decide) decode(limit int) (got decision, err error) {
 		return got, err
 	}
 	var rest []byte
-	if got.alerted, got.strengths, rest, err = wire.CutAlerts(lists, limit); err != nil {
+	if got.alerts, rest, err = wire.CutAlertList(lists, limit); err != nil {
 		return got, err
 	}
 	if got.blind, got.packedUndecided, err = lineset.DecodePacked(nil, rest, limit); err != nil {
@@ -77,10 +77,15 @@ func (d *Decide) decode(limit int) (got decision, err error) {
 	}
 	got.undecided, _, err = lineset.DecodePacked(nil, got.packedUndecided, limit)
 	got.Set = wire.Set{
-		Window: d.Window, Epoch: d.Epoch, Packed: lists[:len(lists)-len(rest)], OffLines: len(got.annex.Off), PlaceAlerts: len(got.annex.Places),
-		AlertLines: len(got.alerted), BlindLines: len(got.blind), UndecidedLines: len(got.undecided), DegradedLines: d.Degraded,
+		Window: d.Window, Epoch: d.Epoch, Packed: got.alerts.Packed, OffLines: len(got.annex.Off), PlaceAlerts: len(got.annex.Places),
+		AlertLines: got.alerts.Len(), BlindLines: len(got.blind), UndecidedLines: len(got.undecided), DegradedLines: d.Degraded,
 	}
 	return got, err
+}
+
+// alertsAny reports whether one of some ascending lines alerts.
+func (d *decision) alertsAny(lines []uint32) bool {
+	return lineset.SetOf(lines...).Without(d.alerts.Lines).Len() < len(lines)
 }
 
 // check returns what d holds, or a Refusal.
@@ -93,10 +98,10 @@ func (d *Decide) check(h *Head) (got decision, err error) {
 	default:
 		got, err = d.decode(h.Current.Inventory.Len())
 	}
-	if err == nil && (!lineset.Within(got.undecided, got.blind) || !lineset.Disjoint(got.undecided, got.alerted)) {
+	if err == nil && (!lineset.Within(got.undecided, got.blind) || got.alertsAny(got.undecided)) {
 		err = errors.New("an undecided line alerts, or is not blind")
 	}
-	if err == nil && (!lineset.Disjoint(got.annex.Off, got.blind) || !lineset.Disjoint(got.annex.Off, got.alerted)) {
+	if err == nil && (!lineset.Disjoint(got.annex.Off, got.blind) || got.alertsAny(got.annex.Off)) {
 		err = errors.New("an off line alerts, or is blind")
 	}
 	if err != nil {
@@ -140,8 +145,8 @@ type hiddenDecide struct{ Decide }
 func (*hiddenDecide) Kind() Kind { return 1 }
 
 func (d *hiddenDecide) current(limit int) (*Decide, error) {
-	alerts, blind, err := plainLines.decodeLists(d.lists, limit)
-	return NewDecide(d.Window, d.Epoch, alerts, blind, nil, d.Degraded), err
+	lists, err := plainRecord.splitLists(d.lists, limit)
+	return NewDecide(d.Window, d.Epoch, lists.alerts.Slice(), lists.blind, nil, d.Degraded), err
 }
 
 func (d *hiddenDecide) apply(c *change) ([]byte, error) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -78,14 +79,17 @@ func (s *Store) Set(window int64) (*wire.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Replicas may hold one record in different formats, so it is encoded again.
-		alerts, _, err := stored.format.lines().decodeLists(stored.lists, limit)
+		alerts, _, err := wire.CutAlertList(stored.format.packed(stored.lists), limit)
 		if err != nil {
 			return nil, err
 		}
+		packed := slices.Clone(alerts.Packed)
+		if !wire.Graded(packed) { // Replicas may hold an old record in different formats, so it is encoded again.
+			packed = wire.AppendAlerts(nil, alerts.Slice())
+		}
 		undecided, err := countUndecided(r, window)
 		return &wire.Set{
-			Window: window, Epoch: stored.Epoch, Packed: wire.AppendAlerts(nil, alerts),
+			Window: window, Epoch: stored.Epoch, Packed: packed,
 			AlertLines: stored.AlertLines, BlindLines: stored.BlindLines, UndecidedLines: undecided, DegradedLines: stored.DegradedLines,
 			OffLines: stored.Link.OffLines, PlaceAlerts: stored.Link.PlaceAlerts,
 		}, err

@@ -260,8 +260,8 @@ func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines 
 }
 
 // after returns how the lines of an inventory stand after a window.
-func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory) *ActiveFaults {
-	lines, dark := inventory.Len(), record.AllBlind && len(record.Alerts) == 0
+func (f *ActiveFaults) after(record *draft, inventory *placement.Inventory) *ActiveFaults {
+	lines, dark := inventory.Len(), record.AllBlind && record.alerts.Len() == 0
 	if f == nil {
 		return nil
 	}
@@ -272,9 +272,7 @@ func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory
 		return next
 	}
 	alerts, blind := lineset.NewBitmap(lines), lineset.NewBitmap(lines)
-	for _, alert := range record.Alerts {
-		alerts.Add(alert.Line)
-	}
+	alerts.Include(record.alerts.Lines)
 	if blind.Add(record.Blind...); record.AllBlind {
 		blind = slices.Repeat(lineset.Bitmap{math.MaxUint64}, len(blind))
 		blind[len(blind)-1] >>= -lines & 63
@@ -301,7 +299,7 @@ func (f *ActiveFaults) after(record *wire.Record, inventory *placement.Inventory
 }
 
 // observe takes a window's record into the active faults.
-func (c *change) observe(record *wire.Record) error {
+func (c *change) observe(record *draft) error {
 	h := c.head
 	next := h.Faults.after(record, h.Current.Inventory)
 	if next != h.Faults {

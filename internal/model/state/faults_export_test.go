@@ -22,7 +22,9 @@ func Observer(epoch *placement.Epoch) func(*wire.Record) int {
 	head := &Head{Setup: Setup{Schedule: wire.Schedule{Window: 10 * time.Second}}, Current: &ActiveEpoch{Epoch: epoch}, Faults: new(ActiveFaults)}
 	return func(record *wire.Record) int {
 		tx := new(countingTx)
-		must.Do((&change{tx: tx, head: head}).observe(record))
+		alerts, _, err := wire.CutAlertList(wire.AppendAlerts(nil, record.Alerts), epoch.Inventory.Len())
+		must.Do(err)
+		must.Do((&change{tx: tx, head: head}).observe(&draft{*record, alerts}))
 		return tx.written
 	}
 }

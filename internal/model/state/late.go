@@ -59,7 +59,8 @@ func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	lines, strengths, rest, err := wire.CutAlerts(l.alerts, limit)
+	list, _, err := wire.CutAlertList(l.alerts, limit)
+	lines := list.Lines.IDs()
 	if err != nil || !lineset.Within(lines, undecided) {
 		return refuse("a late alert of window %d is not one of its undecided lines", l.Window)
 	}
@@ -68,7 +69,7 @@ func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte
 		return nil, err
 	}
 	// A storm's list mostly comes whole, and is then stored as it came.
-	alerts, packed := wire.ZipAlerts(lines, strengths), l.alerts[:len(l.alerts)-len(rest)]
+	alerts, packed := list.Slice(), list.Packed
 	added, news := alerts, packed
 	if len(before) > 0 {
 		alerts, added = mergeAlerts(before, alerts)

@@ -127,14 +127,15 @@ type searchedBase struct {
 }
 
 func (f *lineFinder) look(stored storedRecord, into *Sighting) error {
-	position, alerts, lists, err := stored.format.lines().find(stored.lists, f.line)
-	if err != nil || len(lists) < alerts {
+	e, alerts, blind, err := wire.FindAlert(stored.format.packed(stored.lists), f.line)
+	if err != nil {
 		return fmt.Errorf("the alerts of window %d are malformed", into.Window)
 	}
-	if position >= 0 {
-		into.Alert, into.E = true, wire.Strength(lists[position])
+	if alerts {
+		into.Alert, into.E = true, e
 	}
-	if position, _, _, err = lineset.Find(lists[alerts:], f.line); err != nil {
+	position, _, _, err := lineset.Find(blind, f.line)
+	if err != nil {
 		return err
 	}
 	if err := cmp.Or(f.search(&f.blind, streamBlind, stored.base), f.lookOff(stored, into)); err != nil {
@@ -163,9 +164,9 @@ func (f *lineFinder) lookLate(into *Sighting) error {
 		if late == nil || err != nil {
 			continue
 		}
-		position, _, strengths, malformed := lineset.FindPacked(late, f.line)
-		if err = malformed; err == nil && position >= 0 && position < len(strengths) {
-			into.Alert, into.E = true, wire.Strength(strengths[position])
+		e, alerts, _, malformed := wire.FindAlert(late, f.line)
+		if err = malformed; alerts {
+			into.Alert, into.E = true, e
 		}
 	}
 	return err

@@ -3,7 +3,9 @@ package state
 import (
 	"errors"
 	"math"
+	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -11,7 +13,7 @@ import (
 // trimStep is how many windows expire before their records are deleted.
 const trimStep = 256
 
-func (c *change) appendRecord(r *wire.Record) {
+func (c *change) appendRecord(r *draft) {
 	listed, base := c.bases.blind.differ(c.tx, streamBlind, &c.head.BlindSpent, r.Window, r.Blind)
 	stored := storedRecord{Summary: r.Summary, format: packedRecord, base: base}
 	if annex := r.Annex; !annex.Empty() {
@@ -21,7 +23,7 @@ func (c *change) appendRecord(r *wire.Record) {
 	if c.head.Latest == r.Window-1 {
 		stored.format = linkedRecord
 	}
-	c.tx.Append(streamRecords, uint64(r.Window), stored.format.lines().appendLists(stored.encode(), r.Alerts, listed))
+	c.tx.Append(streamRecords, uint64(r.Window), slices.Concat(stored.encode(), r.alerts.Packed, lineset.Append(nil, listed)))
 }
 
 func loadRecord(r raftlog.Reader, window int64) (storedRecord, error) {
@@ -46,7 +48,7 @@ func readRecord(r raftlog.Reader, window int64, limit int) (*wire.Record, error)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Record{Summary: summary, Alerts: wire.ZipAlerts(lists.alerted, lists.eValues), Blind: lists.blind, Annex: lists.annex}, nil
+	return &wire.Record{Summary: summary, Alerts: lists.alerts.Slice(), Blind: lists.blind, Annex: lists.annex}, nil
 }
 
 func readLists(r raftlog.Reader, window int64, limit int) (_ wire.Summary, lists recordLists, _ error) {
@@ -55,7 +57,7 @@ func readLists(r raftlog.Reader, window int64, limit int) (_ wire.Summary, lists
 		err = link(r, &stored, storedRecord{})
 	}
 	if err == nil {
-		lists, err = stored.format.lines().splitLists(stored.lists, limit)
+		lists, err = stored.format.splitLists(stored.lists, limit)
 	}
 	if err == nil {
 		lists.blind, err = undiffer(r, streamBlind, stored.base, lists.blind, limit)

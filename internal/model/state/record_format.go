@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -16,7 +15,7 @@ type recordFormat byte
 const (
 	// plainRecord is only read.
 	plainRecord recordFormat = iota + 1
-	// packedRecord has the alerts' lines as a packed set.
+	// packedRecord has the alerts as wire.CutAlertList reads them.
 	packedRecord
 	// linkedRecord also leaves out the previous digest, which the window before has.
 	linkedRecord
@@ -120,55 +119,25 @@ func (s *storedRecord) cutAnnex(data []byte) (rest []byte, ok bool) {
 	return data[fields[4]:], true
 }
 
-// lineCode is a way to store the alerts' lines.
-type lineCode struct {
-	append func(dst []byte, ids []uint32) []byte
-	decode func(buf []uint32, data []byte, limit int) (ids []uint32, rest []byte, err error)
-	find   func(data []byte, id uint32) (position, size int, rest []byte, err error)
-}
-
-var plainLines = lineCode{lineset.Append, lineset.Decode, lineset.Find}
-
-func (f recordFormat) lines() lineCode {
+// packed returns a record's lists as the newer formats have them. A plain set is a packed one without its first byte.
+func (f recordFormat) packed(lists []byte) []byte {
 	if f == plainRecord {
-		return plainLines
+		return append([]byte{0}, lists...)
 	}
-	return lineCode{lineset.AppendPacked, lineset.DecodePacked, lineset.FindPacked}
+	return lists
 }
 
-// appendLists encodes the alerts' lines, a byte of strength for each, and the blind lines.
-func (c lineCode) appendLists(dst []byte, alerts []wire.Alert, blind []uint32) []byte {
-	lines := make([]uint32, len(alerts))
-	for i, alert := range alerts {
-		lines[i] = alert.Line
-	}
-	dst = c.append(dst, lines)
-	for _, alert := range alerts {
-		dst = append(dst, byte(alert.E))
-	}
-	return lineset.Append(dst, blind)
-}
-
-func (c lineCode) decodeLists(data []byte, limit int) (alerts []wire.Alert, blind []uint32, err error) {
-	lists, err := c.splitLists(data, limit)
-	return wire.ZipAlerts(lists.alerted, lists.eValues), lists.blind, err
-}
-
-// recordLists are a record's lists, in a third of the room that making its alerts takes.
+// recordLists are a record's lists. Its alerts share memory with what they were read from.
 type recordLists struct {
-	alerted, blind []uint32
-	eValues        []byte
-	annex          wire.Annex
+	alerts wire.AlertList
+	blind  []uint32
+	annex  wire.Annex
 }
 
-func (c lineCode) splitLists(data []byte, limit int) (recordLists, error) {
-	lines, data, err := c.decode(nil, data, limit)
-	if err != nil {
-		return recordLists{}, err
+// splitLists reads the alerts, and then a plain set of blind lines.
+func (f recordFormat) splitLists(data []byte, limit int) (lists recordLists, err error) {
+	if lists.alerts, data, err = wire.CutAlertList(f.packed(data), limit); err == nil {
+		lists.blind, _, err = lineset.Decode(nil, data, limit)
 	}
-	if len(data) < len(lines) {
-		return recordLists{}, errors.New("fewer e-values than alerts")
-	}
-	blind, _, err := lineset.Decode(nil, data[len(lines):], limit)
-	return recordLists{alerted: lines, blind: blind, eValues: data[:len(lines)]}, err
+	return lists, err
 }

@@ -52,7 +52,7 @@ func (s *Store) promptTrouble(window int64) (trouble Trouble, _ error) {
 	}
 	err := s.read(func(r raftlog.Reader) error {
 		summary, lists, err := readLists(r, window, head.Current.Inventory.Len())
-		trouble = Trouble{summary.Epoch, lists.alerted, lists.blind, summary.AllBlind, lists.annex.Off}
+		trouble = Trouble{summary.Epoch, lists.alerts.Lines.IDs(), lists.blind, summary.AllBlind, lists.annex.Off}
 		return err
 	})
 	return trouble, err

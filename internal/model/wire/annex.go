@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -47,7 +48,7 @@ func (r *Record) AnnexSum(cluster string, name func(line uint32) string) Digest 
 	for _, place := range r.Places {
 		fmt.Fprintln(&heading, place.Level, len(place.Name), place.Name, place.E.Value())
 	}
-	return sum(heading.String(), nil, r.Off, name)
+	return sum(heading.String(), slices.Values([]Alert(nil)), r.Off, name)
 }
 
 // Append encodes an annex: the off lines as a packed set, and then each place's strength, level and name to the end.

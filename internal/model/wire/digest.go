@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"iter"
+	"slices"
 )
 
 // Digest is a SHA-256 sum. The first link of a chain has all zeros before it.
@@ -20,9 +22,14 @@ func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 //	LENGTH NAME E    (for each alert)
 //	LENGTH NAME      (for each blind line, unless all lines are blind)
 func (r *Record) Sum(cluster string, name func(line uint32) string) Digest {
+	return r.SumOf(slices.Values(r.Alerts), cluster, name)
+}
+
+// SumOf is Sum for a record whose alerts are kept apart from it.
+func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line uint32) string) Digest {
 	heading := fmt.Sprintf("quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n", cluster, r.Previous,
 		r.Window, r.Epoch, r.Status, r.LatencyMS, r.AlertLines, r.BlindLines, r.DegradedLines)
-	return sum(heading, r.Alerts, r.Blind, name)
+	return sum(heading, alerts, r.Blind, name)
 }
 
 // Sum computes a final list's digest in the same way, from this text.
@@ -34,28 +41,27 @@ func (r *Record) Sum(cluster string, name func(line uint32) string) Digest {
 func (l *LateList) Sum(cluster string, undecided []uint32, name func(line uint32) string) Digest {
 	heading := fmt.Sprintf("quorvet-late/1 %s %s\n%d %s %t %d %d\n", cluster, l.Previous,
 		l.Window, l.Status, l.Complete, len(l.Alerts), len(undecided))
-	return sum(heading, l.Alerts, undecided, name)
+	return sum(heading, slices.Values(l.Alerts), undecided, name)
 }
 
 // sum hashes its text in pieces that stay in the processor's cache.
-func sum(heading string, alerts []Alert, lines []uint32, name func(line uint32) string) Digest {
+func sum(heading string, alerts iter.Seq[Alert], lines []uint32, name func(line uint32) string) Digest {
 	const piece, longestRow = 16 << 10, 512 // No name is longer than 255 bytes.
 	hash, text, n := sha256.New(), new([piece + longestRow]byte), 0
 	_, _ = hash.Write([]byte(heading)) // A hash takes every write.
-	for i := range len(alerts) + len(lines) {
-		line, end := uint32(0), &lineEnd
-		if i < len(alerts) {
-			line, end = alerts[i].Line, &alertEnds[alerts[i].E]
-		} else {
-			line = lines[i-len(alerts)]
-		}
-		called := name(line)
+	row := func(called string, end *snippet) {
 		n += rowStarts[len(called)].put(text[n:])
 		n += copy(text[n:], called)
 		if n += end.put(text[n:]); n >= piece {
 			_, _ = hash.Write(text[:n])
 			n = 0
 		}
+	}
+	for alert := range alerts {
+		row(name(alert.Line), &alertEnds[alert.E])
+	}
+	for _, line := range lines {
+		row(name(line), &lineEnd)
 	}
 	_, _ = hash.Write(text[:n])
 	return Digest(hash.Sum(nil))

@@ -96,6 +96,10 @@ func (f *fleet) prepare(number int64, benches map[*string]*bench) error {
 				continue
 			}
 			report := wire.Report{Epoch: b.duty.Epoch, Window: number, Report: *move.Report}
+			if !f.stage.Lying.Has(m.id) { // A liar sends as many bytes as it can.
+				report.P = slices.Clone(report.P)
+				report.Coarsen()
+			}
 			if err := f.sent.add(m.name, b.duty.Lines, report); err != nil {
 				return err
 			}

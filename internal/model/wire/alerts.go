@@ -1,0 +1,210 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+)
+
+// Alerts ascend by line, and are encoded in one of two forms. The exact one is a packed set of their lines, and a byte of strength for each.
+// The graded one is for a storm, in which those bytes would be nearly all that the log and the readers are sent:
+//
+//	gradedTag
+//	a packed set  the lines
+//	a byte        the number of grades
+//	a byte each   their strengths
+//	bits          each line's grade, from each byte's lowest bit on: see gradeBits
+const gradedTag = 254
+
+// gradeBits returns how many bits each alert takes.
+func gradeBits(grades int) int { return bits.Len(uint(grades - 1)) }
+
+var errFewStrengths = errors.New("fewer e-values than alerts")
+
+// AppendAlerts encodes alerts in the exact form.
+func AppendAlerts(dst []byte, alerts []Alert) []byte {
+	lines, strengths := make([]uint32, len(alerts)), make([]byte, len(alerts))
+	for i, alert := range alerts {
+		lines[i], strengths[i] = alert.Line, byte(alert.E)
+	}
+	return append(lineset.AppendPacked(dst, lines), strengths...)
+}
+
+// AppendGraded encodes alerts in the graded form, from a packed set of their lines and a byte of strength for each.
+// Each strength is rounded down to one of the grades. Those ascend, are under 256 in number, and begin with the weakest.
+func AppendGraded(dst, lines, strengths []byte, grades []Strength) []byte {
+	width := gradeBits(len(grades))
+	size := (len(strengths)*width + 7) / 8
+	dst = slices.Grow(dst, 2+len(lines)+len(grades)+size+16)
+	dst = append(append(append(dst, gradedTag), lines...), byte(len(grades)))
+	var gradeOf [256]uint64
+	for grade, least := range grades {
+		dst = append(dst, byte(least))
+		for s := int(least); s < len(gradeOf); s++ {
+			gradeOf[s] = uint64(grade)
+		}
+	}
+	if width == 0 {
+		return dst
+	}
+	end := len(dst) + size
+	for ; len(strengths) > 0; strengths = strengths[min(8, len(strengths)):] {
+		var word uint64
+		for i, s := range strengths[:min(8, len(strengths))] {
+			word |= gradeOf[s] << (i * width & 63)
+		}
+		dst = binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+width] // Eight fields fill so many bytes.
+	}
+	return dst[:end]
+}
+
+// Graded reports whether encoded alerts have that form.
+func Graded(packed []byte) bool { return len(packed) > 0 && packed[0] == gradedTag }
+
+// column holds the strengths of some alerts as they are encoded: a field of so many bits for each.
+type column struct {
+	fields []byte
+	width  int
+	// grades has the strength that each field stands for.
+	grades *[256]byte
+}
+
+// everyStrength is the grades of the exact form.
+var everyStrength = func() (grades [256]byte) {
+	for s := range grades {
+		grades[s] = byte(s)
+	}
+	return grades
+}()
+
+// cutColumn takes the strengths of so many alerts.
+func cutColumn(data []byte, alerts int, graded bool) (c column, rest []byte, _ error) {
+	c = column{width: 8, grades: &everyStrength}
+	if graded {
+		if len(data) == 0 || data[0] == 0 || len(data) <= int(data[0]) {
+			return column{}, nil, errFewStrengths
+		}
+		grades := data[1:][:data[0]]
+		c, data = column{width: gradeBits(len(grades)), grades: new([256]byte)}, data[1+len(grades):]
+		copy(c.grades[:], grades)
+	}
+	size := (alerts*c.width + 7) / 8
+	if len(data) < size {
+		return column{}, nil, errFewStrengths
+	}
+	c.fields = data[:size]
+	return c, data[size:], nil
+}
+
+func (c *column) at(i int) Strength {
+	if c.width == 0 {
+		return Strength(c.grades[0])
+	}
+	bit := i * c.width
+	pair := uint(c.fields[bit>>3]) | uint(c.fields[(bit+c.width-1)>>3])<<8
+	return Strength(c.grades[byte(pair>>(bit&7)&(1<<(c.width&15)-1))])
+}
+
+// linesOf returns encoded alerts from their packed set on.
+func linesOf(data []byte) []byte {
+	if Graded(data) {
+		return data[1:]
+	}
+	return data
+}
+
+// AlertList is encoded alerts, checked and ready to read. A storm's takes two bits a line beside its encoding, where a slice of Alert takes 64.
+type AlertList struct {
+	// Packed is the encoding.
+	Packed []byte
+	Lines  lineset.Set
+
+	packedLines []byte
+	count       int
+	strengths   column
+}
+
+// CutAlertList reads alerts in either form, of lines below limit. The list shares memory with data.
+func CutAlertList(data []byte, limit int) (l AlertList, rest []byte, err error) {
+	if l.Lines, rest, err = lineset.DecodePackedSet(linesOf(data), limit); err != nil {
+		return AlertList{}, nil, err
+	}
+	l.count, l.packedLines = l.Lines.Len(), linesOf(data[:len(data)-len(rest)])
+	if l.strengths, rest, err = cutColumn(rest, l.count, Graded(data)); err != nil {
+		return AlertList{}, nil, err
+	}
+	l.Packed = data[:len(data)-len(rest)]
+	return l, rest, nil
+}
+
+// Len returns the number of alerts.
+func (l *AlertList) Len() int { return l.count }
+
+// All yields the alerts in order.
+func (l *AlertList) All() iter.Seq[Alert] {
+	return func(yield func(Alert) bool) {
+		i := 0
+		for line := range l.Lines.All() {
+			if !yield(Alert{line, l.strengths.at(i)}) {
+				return
+			}
+			i++
+		}
+	}
+}
+
+// Slice lists the alerts.
+func (l *AlertList) Slice() []Alert {
+	alerts := make([]Alert, 0, l.count)
+	for alert := range l.All() {
+		alerts = append(alerts, alert)
+	}
+	return alerts
+}
+
+// AlertIndex gives the alert at any position of a list.
+type AlertIndex struct {
+	lines     lineset.Indexed
+	strengths column
+}
+
+// Indexed indexes the list.
+func (l *AlertList) Indexed() *AlertIndex { return &AlertIndex{l.Lines.Indexed(), l.strengths} }
+
+// At returns the alert that has so many before it.
+func (x *AlertIndex) At(i int) Alert { return Alert{x.lines.At(i), x.strengths.at(i)} }
+
+// Exact returns the alerts' encoding in the exact form.
+func (l *AlertList) Exact() []byte {
+	if !Graded(l.Packed) {
+		return l.Packed
+	}
+	exact := append(make([]byte, 0, len(l.packedLines)+l.count), l.packedLines...)
+	for i := range l.count {
+		exact = append(exact, byte(l.strengths.at(i)))
+	}
+	return exact
+}
+
+// DecodeAlerts is CutAlertList, for a caller that wants a slice.
+func DecodeAlerts(data []byte, limit int) (alerts []Alert, rest []byte, err error) {
+	list, rest, err := CutAlertList(data, limit)
+	return list.Slice(), rest, err
+}
+
+// FindAlert looks for a line in encoded alerts, without decoding them. It also returns the bytes that follow them.
+func FindAlert(data []byte, line uint32) (e Strength, found bool, rest []byte, _ error) {
+	position, alerts, rest, err := lineset.FindPacked(linesOf(data), line)
+	if err != nil {
+		return 0, false, nil, err
+	}
+	strengths, rest, err := cutColumn(rest, alerts, Graded(data))
+	if err != nil || position < 0 {
+		return 0, false, rest, err
+	}
+	return strengths.at(position), true, rest, nil
+}
