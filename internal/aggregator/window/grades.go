@@ -50,3 +50,13 @@ func grade(counts *fdr.Histogram, least fdr.LogE, starts func(wire.Strength) boo
 	slices.Reverse(ties)
 	return grades, ties
 }
+
+// noteGraded takes a storm's committed set. Later views may not raise an alert beyond the strength that readers were given, so it is enough to count each grade.
+func (t *tally) noteGraded(set *wire.AlertList) {
+	t.graded = map[wire.Strength]int{}
+	for strength, lines := range set.Counts() {
+		if lines > 0 {
+			t.graded[wire.Strength(strength)] = lines
+		}
+	}
+}

@@ -10,9 +10,13 @@ import (
 )
 
 // reopen starts the search for late alerts, among the lines that the committed set left undecided.
-func (t *tally) reopen(set []wire.Alert, undecided []uint32) {
-	t.inSet = len(set)
-	t.noteWeakAlerts(set)
+func (t *tally) reopen(set *wire.AlertList, undecided []uint32) {
+	t.inSet = set.Len()
+	if wire.Graded(set.Packed) {
+		t.noteGraded(set)
+	} else {
+		t.noteWeakAlerts(set.Slice())
+	}
 	named := lineset.NewBitmap(t.activeEpoch.Inventory.Len())
 	named.Add(undecided...)
 	t.doubt(func(lines []uint32) []uint32 { return positions(lines, undecided, named) })
@@ -178,7 +182,7 @@ func (t *tally) resolve(committee int, v *view) {
 			c.weak[i].highest = e.level
 		}
 	}
-	all, before := joinEvidence(t.evidence(committee, v), c.weak), c.doubts
+	all, before := joinEvidence(t.evidence(committee, v, nil), c.weak), c.doubts
 	var doubts []uint32
 	c.weak = nil
 	for _, e := range all {

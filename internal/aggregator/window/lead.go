@@ -213,12 +213,12 @@ func (all *tallies) readLists(t *tally, unranked bool) error {
 		if err != nil {
 			return err
 		}
-		alerts, _, malformed := wire.DecodeAlerts(set.Packed, t.activeEpoch.Inventory.Len())
+		alerts, _, malformed := wire.CutAlertList(set.Packed, t.activeEpoch.Inventory.Len())
 		undecided, err := all.Store.Undecided(t.key.Window)
 		if err = errors.Join(err, malformed); err != nil {
 			return err
 		}
-		t.reopen(alerts, undecided)
+		t.reopen(&alerts, undecided)
 	}
 	if t.proposing || t.settled && t.reign == all.reign {
 		return nil

@@ -148,10 +148,7 @@ func (t *tally) weakDoubts(alerts int, alerted lineset.Bitmap) (doubts []weakDou
 			unknown += len(lines) * min(1, count(c.counted))
 			continue
 		}
-		for _, e := range t.evidence(i, c.view) {
-			if alerted.Has(lines[e.position]) {
-				continue
-			}
+		for _, e := range t.evidence(i, c.view, alerted) {
 			if c.heldUp() {
 				strongestGain = max(strongestGain, e.highest)
 			} else {

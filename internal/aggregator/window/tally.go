@@ -91,6 +91,8 @@ type tally struct {
 
 	// inSet and listed count the alerts of the set, and the late ones that the log has.
 	inSet, listed int
+	// graded counts the alerts of a storm's set by strength. No committee lists those as weak.
+	graded map[wire.Strength]int
 	// settled says that this node has proposed none since it looked, and proposing that its commit is under way.
 	settled, proposing bool
 	// late has the clear faults that are not among those, and admitted the weak lines that may join them all.

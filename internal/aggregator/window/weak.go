@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -28,17 +29,27 @@ func (e evidence) ceiling() fdr.LogE {
 	return levelOf(strengths()[e.level]+1) - 1
 }
 
-// evidence lists a view's candidates, possible lines and undecided lines, by position.
-func (t *tally) evidence(committee int, v *view) []evidence {
-	candidates, possible, undecided := make([]evidence, v.candidates.len()), make([]evidence, v.possible.len()), make([]evidence, len(v.undecided))
+// evidence lists a view's candidates, possible lines and undecided lines, by position. It leaves out those that have alerted, which in a storm are nearly all.
+func (t *tally) evidence(committee int, v *view, alerted lineset.Bitmap) []evidence {
+	lines := t.activeEpoch.Committees[committee].Lines
+	var candidates, possible, undecided []evidence
+	if alerted == nil {
+		candidates = make([]evidence, 0, v.candidates.len())
+	}
 	for i, position := range t.positions(committee, v.candidates) {
-		candidates[i] = evidence{position, v.candidates.level(i), v.candidates.level(i)}
+		if !alerted.Has(lines[position]) {
+			candidates = append(candidates, evidence{position, v.candidates.level(i), v.candidates.level(i)})
+		}
 	}
 	for i, position := range t.positions(committee, v.possible) {
-		possible[i] = evidence{position: position, highest: v.possible.level(i)}
+		if !alerted.Has(lines[position]) {
+			possible = append(possible, evidence{position: position, highest: v.possible.level(i)})
+		}
 	}
-	for i, position := range v.undecided {
-		undecided[i] = evidence{position: position, highest: alreadyAlerts - 1}
+	for _, position := range v.undecided {
+		if !alerted.Has(lines[position]) {
+			undecided = append(undecided, evidence{position: position, highest: alreadyAlerts - 1})
+		}
 	}
 	return joinEvidence(joinEvidence(candidates, possible), undecided)
 }
@@ -96,6 +107,10 @@ func (t *tally) rankWeak() {
 		candidates[e.level]++
 		highest[e.highest]++
 		weakDoubts++
+	}
+	for strength, lines := range t.graded {
+		alerts[levelOf(strength)] += uint32(lines)
+		clearAlerts -= lines
 	}
 	alerts[levelOf(t.clearStrength())] += uint32(clearAlerts)
 	reach := rule.Reach(&highest, others-weakDoubts)

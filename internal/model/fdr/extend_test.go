@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 func histogramOf(values []E) *Histogram {
@@ -79,5 +81,35 @@ func TestNoAwaitedReportLiftsALineBeyondWhatWasPossible(t *testing.T) {
 	}
 	if lifted < 100 {
 		t.Errorf("only %d weak candidates", lifted)
+	}
+}
+
+func TestAStormsViewLeavesOutOfPossibleOnlyWhatAlertsAnyway(t *testing.T) {
+	const lines, awaited = 3000, 3
+	r := must.Get(NewRule(must.Get(DefaultParams(2_000_000, 21, 0.05))))
+	random := rand.New(rand.NewPCG(6, 2))
+	reports := make([]*Report, 21)
+	for seat := range 21 - awaited {
+		reports[seat] = new(Report)
+		for line := range uint32(lines) {
+			reports[seat].Lines, reports[seat].P = append(reports[seat].Lines, line), append(reports[seat].P, r.cut+P(8*line)+P(random.IntN(3000)))
+		}
+	}
+	early := r.MergeAwaiting(lines, reports, awaited)
+	covered := map[uint32]bool{}
+	for _, c := range slices.Concat(early.Possible, r.Rank(early.Candidates)) {
+		covered[c.Line] = true
+	}
+	for seat := 21 - awaited; seat < 21; seat++ {
+		reports[seat] = &Report{Lines: reports[0].Lines, P: slices.Repeat([]P{Strong}, lines)}
+	}
+	late := r.Merge(lines, reports).Candidates
+	for _, c := range late {
+		if !covered[c.Line] {
+			t.Fatalf("line %d becomes a candidate, and neither was possible nor alerted", c.Line)
+		}
+	}
+	if 3*len(early.Possible) > 2*len(late) {
+		t.Errorf("%d of %d lines are listed as possible", len(early.Possible), len(late))
 	}
 }

@@ -1,6 +1,7 @@
 package fdr
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -31,6 +32,7 @@ type View struct {
 	// Undecided lines have too few strong reports for a clear fault, and would have enough with the awaited ones.
 	Undecided []uint32
 	// Possible lines can be no clear faults, but could be candidates with the awaited reports. Each has the most that its e-value can become.
+	// In a storm, those are left out that alert as they are, whatever other committees say.
 	Possible []Candidate
 	// Contested lines are not blind, but the members without a verdict could have made them clear faults, or those with no data could have made them candidates.
 	// They must not pass for healthy. Liars alone cannot contest a line, since they are a minority.
@@ -51,6 +53,7 @@ type workspace struct {
 	backed, rowOf              []uint32
 	cells                      []P
 	sums                       []E
+	possible                   []Candidate
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -111,7 +114,7 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		view.Candidates = r.candidates(w, lines, reports)
 	}
 	if awaited > 0 {
-		view.Possible = r.possible(w, awaited)
+		view.Possible = r.possible(w, awaited, r.selfEvident(view.Candidates))
 	}
 	return view
 }
@@ -173,11 +176,8 @@ func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidat
 		order(column(int(pair[0])), column(int(pair[1])))
 	}
 	w.sums = zeroed(w.sums, rows)
-	for seat := range r.need {
-		sums := w.sums[:rows]
-		for row, p := range column(seat) {
-			sums[row] += r.Calibrate(p)
-		}
+	for seat := 0; seat < r.need; seat += 4 {
+		r.addCalibrated(w.sums, w.cells[seat*rows:min(seat+4, r.need)*rows])
 	}
 	candidates := make([]Candidate, 0, len(w.backed))
 	for i, line := range w.backed {
@@ -188,23 +188,55 @@ func (r *Rule) candidates(w *workspace, lines int, reports []*Report) []Candidat
 	return candidates
 }
 
-// possible merges the sorted columns again, as if each awaited report had come and was strong.
-func (r *Rule) possible(w *workspace, awaited int) (possible []Candidate) {
-	rows := len(w.backed) + 1
+// addCalibrated adds the e-values of some columns to each row's sum. Four at once save most of the loads and stores.
+func (r *Rule) addCalibrated(sums []E, columns []P) {
+	rows, table := len(sums), r.table
+	if len(columns) == 4*rows {
+		a, b, c, d := columns[:rows], columns[rows:][:rows], columns[2*rows:][:rows], columns[3*rows:][:rows]
+		for row := range sums {
+			sums[row] += table[min(a[row], Strong)] + table[min(b[row], Strong)] + table[min(c[row], Strong)] + table[min(d[row], Strong)]
+		}
+		return
+	}
+	for column := range slices.Chunk(columns, rows) {
+		for row, p := range column {
+			sums[row] += table[min(p, Strong)]
+		}
+	}
+}
+
+// selfEvident returns an e-value that so many of a storm's candidates reach that they are an alert set by themselves. With none, it is the greatest E.
+func (r *Rule) selfEvident(candidates []Candidate) E {
+	for enough := len(candidates) / 2; enough >= ManyOutliers/2; enough /= 4 {
+		ample, reaching := r.Ample(enough), 0
+		for _, c := range candidates {
+			reaching += int((ample - 1 - c.E) >> 63) // A branch would be mispredicted.
+		}
+		if reaching >= enough {
+			return ample
+		}
+	}
+	return math.MaxUint64
+}
+
+// possible merges the sorted columns again, as if each awaited report had come and was strong. It leaves out the candidates that reach selfEvident.
+func (r *Rule) possible(w *workspace, awaited int, selfEvident E) []Candidate {
+	rows, last := len(w.backed)+1, min(awaited+r.need, r.params.PerLine)
+	w.possible = w.possible[:0]
 	for i, line := range w.backed {
-		if int(w.strong[line])+awaited >= r.need {
+		alerts := int(w.votes[line]) >= r.need && (w.sums[i+1]/E(r.need)).rounded() >= selfEvident
+		if alerts || int(w.strong[line])+awaited >= r.need {
 			continue
 		}
-		last := min(awaited+r.need, r.params.PerLine)
 		sum := E(awaited+r.need-last) * r.Calibrate(Strong)
 		for seat := awaited; seat < last; seat++ {
 			sum += r.Calibrate(w.cells[seat*rows+i+1])
 		}
 		if e := (sum / E(r.need)).rounded(); e >= r.least {
-			possible = append(possible, Candidate{line, e})
+			w.possible = append(w.possible, Candidate{line, e})
 		}
 	}
-	return possible
+	return append([]Candidate(nil), w.possible...)
 }
 
 // sortingNetwork lists the exchanges of Batcher's merge-exchange sort of k items.

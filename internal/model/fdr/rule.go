@@ -11,11 +11,14 @@ type Rule struct {
 	params  Params
 	cut     P
 	need    int
-	table   []E        // the e-value of each P up to Strong
+	table   *calibrator
 	network [][2]uint8 // sorts one line's p-values
 	budget  uint64     // m/alpha as an E, rounded up
 	least   E          // 1/alpha: no line with less can alert
 }
+
+// calibrator has the e-value of each P up to Strong.
+type calibrator [int(Strong) + 1]E
 
 // NewRule builds the rule that params describe. It refuses one under which a
 // lying minority could hide a clear fault.
@@ -28,11 +31,11 @@ func NewRule(params Params) (*Rule, error) {
 		params:  params,
 		cut:     params.Cut(),
 		need:    params.PerLine/2 + 1,
-		table:   make([]E, int(Strong)+1),
+		table:   new(calibrator),
 		network: sortingNetwork(params.PerLine),
 	}
 	for _, band := range params.Bands {
-		band.addTo(r.table)
+		band.addTo(r.table[:])
 	}
 	// Lines with m/(alpha (1-slack)) each are an alert set whatever their number.
 	if float64(params.Lines)/params.Alpha()*WholeSlack/float64(WholeSlack-params.Slack) >= r.Clear().Float() {

@@ -95,7 +95,19 @@ func Skip(data []byte) (size int, rest []byte) {
 	return int(total), data
 }
 
+// counting has the first ids. A storm's report is one run of its committee's positions, and copying that is far quicker than counting.
+var counting = func() (ids [1 << 13]uint32) {
+	for id := range ids {
+		ids[id] = uint32(id)
+	}
+	return ids
+}()
+
 func countFrom(ids []uint32, id uint32) {
+	if len(ids) > 16 && int(id)+len(ids) <= len(counting) {
+		copy(ids, counting[id:])
+		return
+	}
 	for ; len(ids) >= 8; ids, id = ids[8:], id+8 {
 		ids[0], ids[1], ids[2], ids[3], ids[4], ids[5], ids[6], ids[7] = id, id+1, id+2, id+3, id+4, id+5, id+6, id+7
 	}

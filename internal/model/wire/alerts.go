@@ -166,6 +166,14 @@ func (l *AlertList) Slice() []Alert {
 	return alerts
 }
 
+// Counts returns how many alerts have each strength.
+func (l *AlertList) Counts() (counts [256]int) {
+	for i := range l.count {
+		counts[l.strengths.at(i)]++
+	}
+	return counts
+}
+
 // AlertIndex gives the alert at any position of a list.
 type AlertIndex struct {
 	lines     lineset.Indexed

@@ -102,10 +102,14 @@ func cutCoarse(values []fdr.P, data []byte) (rest []byte, _ error) {
 	if len(data) < len(values) {
 		return nil, errFewValues
 	}
-	for i, level := range data[:len(values)] {
+	levels, rest := data[:len(values)], data[len(values):]
+	for ; len(levels) >= 4; levels, values = levels[4:], values[4:] { // A loop of one at a time takes twice as long.
+		*(*[4]fdr.P)(values) = [4]fdr.P{coarseP[levels[0]], coarseP[levels[1]], coarseP[levels[2]], coarseP[levels[3]]}
+	}
+	for i, level := range levels {
 		values[i] = coarseP[level]
 	}
-	return data[len(values):], nil
+	return rest, nil
 }
 
 func cutUsual(values []fdr.P, data []byte) (rest []byte, _ error) {
