@@ -31,10 +31,16 @@ func (s *Store) HeldKeys(give func(key, value []byte)) (from, to []byte, err err
 }
 
 // spared lists the keys that a backup may lack. Anchors are the first of all.
-var spared = []struct{ from, to, what string }{
-	{"", string(keyAnchorNames), "some lines' anchors"},
-	{prefixAbsent, "anchors-absent0", "the ages of some retired lines' anchors"},
-	{"incident/", "incident0", "some incidents or silences, or their details"},
+var spared = []struct {
+	from, to, what string
+	// mirrored keys are mostly few, so only those that find no room in memory can be lost.
+	mirrored bool
+}{
+	{"", string(keyAnchorNames), "some lines' anchors", false},
+	{prefixAbsent, "anchors-absent0", "the ages of some retired lines' anchors", false},
+	{"incident/", "incident0", "some incidents or silences, or their details", false},
+	{"late/", "late0", "some open late lists or addenda, which a restore writes again from their second copies", true},
+	{string(tablePieces), "piece0", "part of a change that was still being sent, which no restore needs", true},
 }
 
 // DescribeLostKeys names what a backup lacks. It is empty for keys that cannot be spared.
@@ -54,9 +60,15 @@ func (*Store) Spares(lost raftlog.LostKeys) bool { return DescribeLostKeys(lost)
 func (*Store) Unmirrored() iter.Seq2[string, string] {
 	ranges := map[string]string{heldFrom: heldTo}
 	for _, keys := range spared {
-		ranges[keys.from] = keys.to
+		if !keys.mirrored {
+			ranges[keys.from] = keys.to
+		}
 	}
 	return maps.All(ranges)
+}
+
+func isLost(lost []raftlog.LostKeys, key []byte) bool {
+	return slices.ContainsFunc(lost, func(l raftlog.LostKeys) bool { return string(l.From) <= string(key) && string(key) < string(l.To) })
 }
 
 // mendIncidents drops the incidents that have lost their own row or their lines, and indexes the rest afresh.
@@ -65,13 +77,10 @@ func (c *change) mendIncidents(lost []raftlog.LostKeys) error {
 	if len(lost) == 0 {
 		return nil
 	}
-	isLost := func(key []byte) bool {
-		return slices.ContainsFunc(lost, func(l raftlog.LostKeys) bool { return string(l.From) <= string(key) && string(key) < string(l.To) })
-	}
 	var stale, indexed [][]byte
 	kept := map[uint64]bool{}
 	err := tableIncidents.scan(c.tx, 0, math.MaxUint64, false, func(id uint64, row []byte) (bool, error) {
-		if isLost(tableMembers.key(id)) || isLost(tableEver.key(id)) {
+		if isLost(lost, tableMembers.key(id)) || isLost(lost, tableEver.key(id)) {
 			return true, nil
 		}
 		var i incident.Incident
@@ -93,10 +102,10 @@ func (c *change) mendIncidents(lost []raftlog.LostKeys) error {
 	for _, key := range indexed {
 		c.tx.Set(key, []byte{valueVersion})
 	}
-	if isLost(keyTracked) { // Or every window would open its incidents again.
+	if isLost(lost, keyTracked) { // Or every window would open its incidents again.
 		err = errors.Join(err, c.save(keyTracked, c.head.Last))
 	}
-	if isLost(keyTrackedLate) {
+	if isLost(lost, keyTrackedLate) {
 		err = errors.Join(err, c.save(keyTrackedLate, c.head.LateSeq))
 	}
 	return err

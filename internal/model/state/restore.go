@@ -34,7 +34,7 @@ type Restore struct {
 func (*Restore) Kind() Kind { return 64 }
 
 func (r *Restore) apply(c *change) ([]byte, error) {
-	if err := errors.Join(c.mendIncidents(r.Lost), c.bridgeLateGaps(), c.noteCutShort(), c.loseUnfinished()); err != nil {
+	if err := errors.Join(c.mendIncidents(r.Lost), c.rebuildLateLists(r.Lost), c.bridgeLateGaps(), c.noteCutShort(), c.loseUnfinished()); err != nil {
 		return nil, err
 	}
 	c.dropSessions(c.head.Sessions.Of("")) // Any of them may have been ended since the backup.
