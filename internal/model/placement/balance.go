@@ -88,6 +88,21 @@ func newHousing(s *step) *housing {
 
 func (h *housing) placeOf(line uint32) uint32 { return h.Inventory.placeOf.At(line) }
 
+// A vote finds the committee that has most of a place's lines, in one pass, by Boyer and Moore's method.
+type vote struct {
+	home uint32
+	lead int
+}
+
+func (v *vote) cast(home uint32) {
+	if v.home == home || v.lead == 0 {
+		v.home = home
+		v.lead++
+	} else {
+		v.lead--
+	}
+}
+
 // evict takes from their committees the lines that must move, and returns all that have none, by region.
 func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
 	taking := make([]bool, len(h.Committees))
@@ -99,18 +114,15 @@ func (h *housing) evict(takers map[string][]int) map[string][]uint32 {
 	welcome := func(line, home uint32) bool {
 		return home != nowhere && taking[home] && h.Committees[home].Region == h.regionOf(line) && (!h.regrouping || h.Pinned.Has(line))
 	}
-	lead := make([]int, len(h.home)) // Boyer and Moore's vote finds a majority in one pass.
+	votes := slices.Repeat([]vote{{home: nowhere}}, len(h.home))
 	for id, home := range h.homes {
-		switch line, place := uint32(id), h.placeOf(uint32(id)); {
-		case h.node[place] == noGroup || !welcome(line, home):
-		case h.home[place] == home || lead[place] == 0:
-			h.home[place] = home
-			lead[place]++
-		default:
-			lead[place]--
+		if line, place := uint32(id), h.placeOf(uint32(id)); h.node[place] != noGroup && welcome(line, home) {
+			votes[place].cast(home)
 		}
 	}
-	for place, home := range h.home {
+	for place, vote := range votes {
+		home := vote.home
+		h.home[place] = home
 		if homes := h.nodeHomes[h.node[place]]; home != nowhere && !slices.Contains(homes, int(home)) {
 			h.nodeHomes[h.node[place]] = append(homes, int(home))
 		}

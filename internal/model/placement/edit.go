@@ -159,10 +159,10 @@ func (e *Epoch) newArrivals(lines []uint32) *arrivals {
 // findNeighbours tells the model which committees have the other lines of its ports and nodes.
 func (a *arrivals) findNeighbours(placeIn map[uint32]uint32) {
 	v, h, nodeIn := a.epoch.Inventory, a.model, map[GroupID]GroupID{}
-	unseen, arriving := lineset.NewBitmap(v.places.Len()), lineset.NewBitmap(v.Len())
+	near, arriving := lineset.NewBitmap(v.places.Len()), lineset.NewBitmap(v.Len())
 	for real, place := range placeIn {
 		if h.whole[place] = v.indivisible(real); h.whole[place] {
-			unseen.Add(real)
+			near.Add(real)
 		}
 		if node := v.groupsOf.At(real)[Node]; node != noGroup {
 			nodeIn[node] = h.node[place]
@@ -170,27 +170,35 @@ func (a *arrivals) findNeighbours(placeIn map[uint32]uint32) {
 	}
 	for real, groups := range v.groupsOf.All {
 		if _, wanted := nodeIn[groups[Node]]; wanted {
-			unseen.Add(real)
+			near.Add(real)
 		}
 	}
 	arriving.Add(a.lines...)
-	for line, real := range v.placeOf.All {
-		if !unseen.Has(real) || arriving.Has(line) {
-			continue
-		}
-		home := a.epoch.homeOf.At(line) - 1
-		if !a.takes(home, v.served(real, h.regional)) {
-			continue
-		}
+	ports := map[uint32]*vote{}
+	neighbour := func(real, home uint32) {
 		if place, wanted := placeIn[real]; wanted {
 			h.home[place] = home
 		}
 		if node, wanted := nodeIn[v.groupsOf.At(real)[Node]]; wanted && !slices.Contains(h.nodeHomes[node], int(home)) {
 			h.nodeHomes[node] = append(h.nodeHomes[node], int(home))
 		}
-		if v.indivisible(real) { // One line tells where a port is.
-			unseen[real/64] &^= 1 << (real % 64)
+	}
+	for line, real := range v.placeOf.All {
+		if !near.Has(real) || arriving.Has(line) {
+			continue
 		}
+		switch home := a.epoch.homeOf.At(line) - 1; {
+		case !a.takes(home, v.served(real, h.regional)):
+		case !v.indivisible(real):
+			neighbour(real, home)
+		case ports[real] == nil:
+			ports[real] = &vote{home, 1}
+		default: // A line that was rewired to the port may still be elsewhere.
+			ports[real].cast(home)
+		}
+	}
+	for _, real := range slices.Sorted(maps.Keys(ports)) {
+		neighbour(real, ports[real].home)
 	}
 }
 
