@@ -82,6 +82,7 @@ type Collector struct {
 	memory       *memory.Memory
 	running      time.Time // since when, by the cluster's time
 	readings     []reading
+	found        map[string]finding // by line
 	skew         skew
 	stamps       stamps
 	generation   int32 // grows whenever the lines or the metric config change

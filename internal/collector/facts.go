@@ -44,22 +44,38 @@ func (r *lineTable) takeFacts(a *wire.Assignment) {
 }
 
 // withholdShared leaves no verdict but a clear fault to a line that is probed at an address which it shares, since an answer may be another line's.
-// But answers end the address's own outage, or its incident would stay open for good, and the next outage would page nobody.
+// It notes where answers show the end of the address's own outage, for the leader to ask.
 // The caller holds the lock.
-func (c *Collector) withholdShared(values []float64, news *memory.News) []float64 {
+func (c *Collector) withholdShared(values []float64) []float64 {
+	c.noteAnswers(values)
 	if len(c.lineTable.shared)+len(c.lineTable.sharedIP) > 0 {
 		values = slices.Clone(values)
 	}
 	for _, names := range []map[string]bool{c.lineTable.shared, c.lineTable.sharedIP} {
 		for name := range names {
 			line := c.lineTable.index[name]
-			inOutage := c.lineTable.shared[name] && news.Fresh && news.Faulty.Has(uint32(line)) && c.memory.FailedWhileShared(name)
-			if c.answeredByOthers(line) && !inOutage && !memory.ClearFault(values[line]) {
+			if c.answeredByOthers(line) && !memory.ClearFault(values[line]) {
 				values[line] = math.NaN()
 			}
 		}
 	}
 	return values
+}
+
+// answeredWindows is in how many windows in a row a shared address must pass for its outage to be over.
+const answeredWindows = 6
+
+// noteAnswers counts those windows. A fault that a line brought to the address is no part of its outage. The caller holds the lock.
+func (c *Collector) noteAnswers(values []float64) {
+	c.reasons.mu.Lock()
+	defer c.reasons.mu.Unlock()
+	before, cut := c.reasons.answered, c.lineTable.cut()
+	c.reasons.answered = map[string]int{}
+	for name := range c.lineTable.shared {
+		if values[c.lineTable.index[name]] > cut && c.memory.FailedWhileShared(name) {
+			c.reasons.answered[name] = before[name] + 1
+		}
+	}
 }
 
 // answeredByOthers reports whether the answers to a line's probes may be another line's. The caller holds the lock.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -137,15 +136,27 @@ func afterSharedOutage(t *testing.T, data string) (*bench, *wire.Assignment) {
 	return b, a
 }
 
+// wantOutageOver checks what is said of L0. Both lines must be blind, since the answers may be other lines', and L1's fault must never be over.
+func (b *bench) wantOutageOver(want bool) {
+	b.t.Helper()
+	b.wantLast(nil, []uint32{0, 1})
+	for line, want := range map[string]bool{"L0": want, "L1": false} {
+		if why := b.reasons.find(wire.Now, line); slices.Contains(why, wire.Reason{Metric: wire.AddressAnswers}) != want {
+			b.t.Errorf("of %s it says %v", line, why)
+		}
+	}
+}
+
 func TestAnswersEndASharedOutageButNoOlderFault(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := afterSharedOutage(t, t.TempDir())
-		b.wantLast(nil, []uint32{1})
-		b.tell(troubleOf([]uint32{1}, nil))
-		b.probeAll(30, 0)
-		b.wantLast(nil, []uint32{0, 1})
+		b.wantOutageOver(true)
+		b.probeAll(30, 2)
+		b.wantLast([]uint32{0, 1}, nil)
+		b.probeAll(50, 0)
+		b.wantOutageOver(false)
 	})
 }
 
@@ -166,36 +177,25 @@ func TestASharedAddressEndsOnlyItsOwnOutageWhoeverAsksIt(t *testing.T) {
 		}
 	}
 	type story struct {
-		next  func(t *testing.T, old *bench, data string, a *wire.Assignment) *bench
-		blind []uint32
+		next func(t *testing.T, old *bench, data string, a *wire.Assignment) *bench
+		over bool
 	}
 	eachCase(t, map[string]story{
 		"restarted": {func(t *testing.T, old *bench, data string, a *wire.Assignment) *bench {
 			old.stop()
 			return newBench(t, data, a)
-		}, []uint32{1}},
+		}, true},
 		"reconfigured": {func(_ *testing.T, old *bench, _ string, _ *wire.Assignment) *bench {
 			old.takeMetricConfig("metrics: {other: {ignore: true}}")
 			return old
-		}, []uint32{1}},
-		"replaced":  {succeeded(0), []uint32{1}},
-		"evacuated": {succeeded(anchor.Distrusted), []uint32{0, 1}},
+		}, true},
+		"replaced":  {succeeded(0), true},
+		"evacuated": {succeeded(anchor.Distrusted), false},
 	}, func(t *testing.T, data string, c story) {
 		old, a := afterSharedOutage(t, data)
 		b := c.next(t, old, data, a)
 		b.tell(troubleOf([]uint32{0, 1}, nil))
 		b.probeAll(120, 0)
-		b.wantLast(nil, c.blind)
-	})
-}
-
-// L0's modem may have died during the outage, and the answers be another line's. It should be blind, and its incident should end all the same.
-func TestKnownIssueTheEndOfASharedOutageVouchesForEveryLine(t *testing.T) {
-	lengthy.Test(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b, _ := afterSharedOutage(t, t.TempDir())
-		sent := b.sent()
-		knownbug.Shows(t, !slices.Contains(sent[len(sent)-1].NoData, 0), "L0 reads healthy")
+		b.wantOutageOver(c.over)
 	})
 }

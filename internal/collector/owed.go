@@ -64,6 +64,7 @@ func (c *Collector) openFirstLocked(first int64) (owed []wire.Report) {
 }
 
 func (c *Collector) observeLoggedLocked(samples []feed.Sample) {
+	samples = c.takeFindingsLocked(samples, false)
 	c.route(samples)
 	for i := range samples {
 		c.observe(&samples[i], samples[i].Time, c.uptime())
@@ -73,7 +74,8 @@ func (c *Collector) observeLoggedLocked(samples []feed.Sample) {
 // clearFaultsLocked closes a window of which the collector saw only a part. So it passes no line.
 func (c *Collector) clearFaultsLocked(window int64) (_ wire.Report, found bool) {
 	news := c.newsFor(window)
-	values := slices.Clone(c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), news))
+	values := c.memory.Withhold(window, c.detector.Seal(window), c.lineTable.index, c.lineTable.cut(), news)
+	values = slices.Clone(c.withFindingsLocked(values))
 	for line, p := range values {
 		if !memory.ClearFault(p) {
 			values[line] = math.NaN()

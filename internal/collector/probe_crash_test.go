@@ -10,7 +10,6 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -25,30 +24,46 @@ func (b *bench) probeFor(seconds int, lost bool) {
 }
 
 // The silence becomes a clear fault in the open window, and ends while the collector is down.
-func TestKnownIssueACrashLosesAFaultThatItsOwnProbesHadJustFound(t *testing.T) {
+func TestACrashLosesNoFaultThatItsOwnProbesHadJustFound(t *testing.T) {
 	lengthy.Test(t)
-	clearFault := func(r wire.Report) bool { return len(r.P) > 0 && r.P[0] >= fdr.Strong }
-	reported := func(crash bool) (found bool) {
-		data := t.TempDir()
-		synctest.Test(t, func(t *testing.T) {
-			b := newBench(t, data, assignment(0, names(0, 1)))
-			b.probeFor(395, false)
-			b.probeFor(14, true)
-			if slices.ContainsFunc(b.sent(), clearFault) {
-				t.Fatal("the fault was reported before the stop")
-			}
-			if crash {
+	type story struct {
+		silent int
+		// stops has a letter for each: c for a crash, and s for a clean stop.
+		stops   string
+		down    time.Duration
+		address string
+		found   bool
+	}
+	eachCase(t, map[string]story{
+		"a clean stop":             {silent: 14, stops: "s", found: true},
+		"a crash":                  {silent: 14, stops: "c", found: true},
+		"a crash past the close":   {silent: 14, stops: "c", down: 5 * time.Second, found: true},
+		"a crash for an hour":      {silent: 14, stops: "c", down: time.Hour, found: true},
+		"two crashes":              {silent: 14, stops: "cc", found: true},
+		"a crash and a stop":       {silent: 14, stops: "cs", found: true},
+		"a crash after the report": {silent: 16, stops: "c"},
+		"no fault yet":             {silent: 4, stops: "c"},
+		"an old address":           {silent: 14, stops: "c", address: "192.0.2.9"},
+	}, func(t *testing.T, data string, c story) {
+		a := assignment(0, names(0, 1))
+		b := newBench(t, data, a)
+		b.probeFor(395, false)
+		b.probeFor(c.silent, true)
+		if c.address != "" {
+			a = a.Amended(wire.Facts{To: 1, Lines: []wire.LineFacts{{Line: "L0", Address: c.address}}})
+		}
+		for _, stop := range c.stops {
+			if synctest.Wait(); stop == 'c' {
 				data = copyOf(t, data)
 			}
 			b.stop()
-			b = newBench(t, data, assignment(0, names(0, 1)))
-			b.probeFor(30, false)
-			found = slices.ContainsFunc(b.sent(), clearFault)
-		})
-		return found
-	}
-	if !reported(false) {
-		t.Fatal("even a clean stop loses the fault")
-	}
-	knownbug.Shows(t, !reported(true), "after a crash, no report has the fault")
+			time.Sleep(c.down)
+			b = newBench(t, data, a)
+		}
+		b.probeFor(30, false)
+		clean := func(r wire.Report) bool { return len(r.P) == 0 || r.P[0] < fdr.Strong }
+		if found := slices.DeleteFunc(b.sent(), clean); len(found) > 0 != c.found {
+			t.Errorf("these reports have the fault: %+v", found)
+		}
+	})
 }

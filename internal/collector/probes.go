@@ -45,6 +45,7 @@ type probeHost struct {
 	series  map[string]*probeSeries // by line
 	samples []feed.Sample
 	limits  pingLimits
+	lookout lookout
 	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	// answered holds the aggregators that answered the last check.
 	answered []string
@@ -70,6 +71,7 @@ func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 	}
 	h.told, h.series = r, make(map[string]*probeSeries, len(r.lines))
 	h.limits.keepOnly(r.index)
+	maps.DeleteFunc(h.lookout.losses, func(line string, _ int) bool { _, stays := r.index[line]; return !stays })
 	h.mu.Lock()
 	if h.reasons.slowed == nil {
 		h.reasons.slowed = map[string]bool{}
@@ -120,6 +122,7 @@ func (h *probeHost) Take(results []probe.Result) {
 	}
 	h.mu.Unlock()
 	h.Collector.Take(h.samples, false, new(feed.Receipt)) // Their times are the cluster's already.
+	h.logFindings(results)
 }
 
 func (h *probeHost) Tip(line string) {

@@ -52,7 +52,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 	values, news := c.detector.Seal(window), c.newsFor(window)
 	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
 	values = c.withholdBehind(values, behind)
-	values = c.withholdShared(values, news)
+	values = c.withFindingsLocked(c.withholdShared(values))
 	duty := c.dutyFor(window)
 	off := c.offLines(values, behind)
 	c.keep(window, duty, values, off)

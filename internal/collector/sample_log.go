@@ -95,7 +95,7 @@ type samplePage struct {
 	Words    []string
 }
 
-// loggingSink is the collector as pollers' writes see it. Kafka's samples can be read again, and probes are sent again.
+// loggingSink is the collector as pollers' writes see it. Kafka's samples can be read again, and of probes only the findings are logged.
 type loggingSink struct{ *Collector }
 
 // Take implements feed.Sink.
@@ -390,7 +390,12 @@ func (c *Collector) retakeSamples() (paths []string) {
 		for _, path := range logged[window] {
 			paths = append(paths, path)
 			if !c.sampleLog.hasReported(window) {
-				readSamples(path, func(samples []feed.Sample) { loggingSink{c}.Take(samples, false, new(feed.Receipt)) })
+				readSamples(path, func(samples []feed.Sample) {
+					c.mu.Lock()
+					samples = c.takeFindingsLocked(samples, true)
+					c.mu.Unlock()
+					loggingSink{c}.Take(samples, false, new(feed.Receipt))
+				})
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 		c.stopped.Store(ctx.Err() != nil)
 		err := c.save()
 		if c.stopped.Load() {
-			err = errors.Join(err, endSampleLog(err == nil))
+			err = errors.Join(err, endSampleLog(err == nil && !c.owesFindings()))
 		}
 		c.mu.Lock()
 		if c.saveFailing = err != nil; c.saveFailing {

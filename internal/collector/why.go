@@ -21,7 +21,9 @@ type reasons struct {
 	warming map[string]time.Duration
 	// paused has the lines that had no verdict in the last window, though they work again.
 	paused map[string]bool
-	// off has those that were off in it.
+	// answered has for how many windows in a row the shared addresses of some lines have passed.
+	answered map[string]int
+	// off has those that were off in the last window.
 	off map[string]bool
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
 	slowed map[string]bool
@@ -35,6 +37,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	defer r.mu.Unlock()
 	if interval := r.warming[line]; window == wire.Now && interval > 0 {
 		return []wire.Reason{{Metric: wire.WarmingUp, Value: interval.Seconds()}}
+	}
+	if window == wire.Now && r.answered[line] >= answeredWindows {
+		return []wire.Reason{{Metric: wire.AddressAnswers}}
 	}
 	if window == wire.Now && r.paused[line] {
 		return []wire.Reason{{Metric: wire.Paused}}

@@ -260,6 +260,10 @@ func (p *pass) step(ctx context.Context, window int64) error {
 	}
 	read := time.Since(began)
 	w.Outage, w.Causes = p.outage, p.askCauses(ctx)
+	if err := p.endSharedOutages(ctx, w.Record); err != nil {
+		return err
+	}
+	w.Faulty = p.Store.Head().Faults.Has
 	w.Warming = func(lines lineset.Set) lineset.Set { return p.warming(ctx, lines) }
 	w.Paused = func(lines lineset.Set) lineset.Set {
 		return p.blindBecause(ctx, lines, func(_ uint32, why wire.Reason) bool { return why.Metric == wire.Paused })

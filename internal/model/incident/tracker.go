@@ -30,6 +30,8 @@ type Window struct {
 	Warming func(lineset.Set) lineset.Set
 	// Paused, if set, returns those of a few blind lines that work, but have failed too often to pass yet.
 	Paused func(lineset.Set) lineset.Set
+	// Faulty, if set, reports whether a line's fault is still active. One at a shared address ends without a verdict.
+	Faulty func(line uint32) bool
 	// Causes, if set, is asked about lines that have begun to alert.
 	Causes AskCauses
 	// AroundOutage, if set, visits the windows of a short outage that ended with one, and HindsightMargin on each side.
@@ -122,6 +124,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.separateSilenced()
 	t.awaitCauses()
 	t.followOnsets()
+	t.releaseShared(w)
 	t.placePower()
 	t.place(Fault)
 	t.pageByRules()

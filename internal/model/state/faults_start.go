@@ -14,6 +14,7 @@ var faultCommands = []func() Command{
 	func() Command { return new(StageWithFaults) },
 	func() Command { return new(KeepAnchors) },
 	func() Command { return new(MigrateBaselines) },
+	func() Command { return new(EndSharedOutage) },
 	// Nothing proposes the rest any more.
 	func() Command { return new(keepExpected) },
 	func() Command { return new(replaceExpected) },

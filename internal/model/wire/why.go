@@ -23,10 +23,12 @@ const (
 
 // A question about the window Now asks why a line has no verdict.
 // The value of WarmingUp is the seconds between the line's polls. Paused says that it works, but has failed too often to pass yet.
+// AddressAnswers says that the address at which it failed answers again, though perhaps for another line.
 const (
-	Now       = 0
-	WarmingUp = "warming up"
-	Paused    = "fault paused"
+	Now            = 0
+	WarmingUp      = "warming up"
+	Paused         = "fault paused"
+	AddressAnswers = "shared address answers"
 )
 
 // A Why is an aggregator's question why a line was an outlier in a recent window, or a collector's answer.

@@ -1,0 +1,11 @@
+package detect
+
+// SoFar returns the p-values that Seal would give a window if no more samples came, or nil if it has none or is not the next to close.
+// They are valid until the Detector is used again.
+func (d *Detector) SoFar(window int64) []float64 {
+	d.Forecast(window)
+	if b := d.buffer.oldest(window); b == nil || d.forecast.batch != b {
+		return nil
+	}
+	return d.forecast.verdicts.p
+}
