@@ -3,10 +3,14 @@ package detect
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // Where many lines have had large spells, the test allows any line the same. But those may have been faults, as in a warm-up,
 // in which nothing can alert. So such spells can delay a line's alert, and never show that the line is well.
+
+// longestSpike is for how long a healthy gauge that is polled quickly may be far off.
+const longestSpike = 9 * time.Second
 
 // excusedByNoise reports whether a gauge stays so far off that its line must be blind unless it alerts.
 // A suspect p-value stands, since it alerts beside other faults. A young series' does not, since it rests on few spells.
@@ -15,11 +19,11 @@ func (s *series) excusedByNoise(m *metric, p float64) bool {
 }
 
 // staysFarOff reports whether a gauge is twice as far from its baseline as its tolerance and its own noise allow, and beyond
-// any busy spell. One such sample may be a glitch, so it takes two in a row.
+// any busy spell. One such sample may be a glitch, so it takes two in a row, and longer than a spike.
 func (s *series) staysFarOff(m *metric) bool {
 	b := &s.Baseline
 	return b.Age >= WarmUp && slices.ContainsFunc(m.sides, func(side int) bool {
-		if s.Counts[side].Run < 2 {
+		if run := s.Counts[side].Run; run < 2 || float32(run)*s.Reader.Interval < float32(longestSpike) {
 			return false
 		}
 		y := s.lastReference(m)
