@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
@@ -35,7 +36,9 @@ type outageSigns struct {
 	linkDown, probed bool
 	answers          bool  // a probe does
 	sentAt           int64 // the last sample of any series that is still coming
-	statesCauses     bool  // it has a state with codes for them
+	// unpolled says that a series has stopped which a dead line would still have, or whose pace is not known yet.
+	unpolled     bool
+	statesCauses bool // it has a state with codes for them
 
 	// These are of the metric that measures a cause.
 	said   wire.Cause
@@ -54,13 +57,18 @@ func (o *outageSigns) note(m *metric, s *series, current bool) {
 		return
 	case !current:
 		o.upAt = max(o.upAt, s.WellAt)
+		o.unpolled = o.unpolled || m.role != noRole || s.Reader.Interval == 0
 		return
 	case m.role == noRole && noReading(value):
 		o.deadAt, o.upAt = max(o.deadAt, at), max(o.upAt, s.WellAt)
 	case m.role == noRole: // A dead line's counters are still polled, so this is no sign of life.
 	case m.role == linkState && m.failure(value) == 1:
 		o.linkDown, o.upAt = true, max(o.upAt, s.WellAt)
-		if cause := m.config.CauseOf(value, m.worded); cause != "" && o.stated != wire.PowerLost {
+		cause := m.config.CauseOf(value, m.worded)
+		if firstPoll := float32(at-s.WellAt) < 1.5*s.Reader.Interval; firstPoll && slices.Contains(m.config.Causes.Starting, value) {
+			cause = wire.CauseAwaited // It went down between two polls, and may be up by the next.
+		}
+		if cause != "" && o.stated != wire.PowerLost {
 			o.stated = cause
 		}
 	case m.role == linkState:
@@ -82,7 +90,7 @@ func (o *outageSigns) down() bool {
 	case o.probed:
 		return !o.answers
 	}
-	return o.deadAt != 0 || o.sentAt == 0
+	return o.deadAt != 0 || o.sentAt == 0 && !o.unpolled
 }
 
 // A downtime is what is remembered of a line that gives causes. It is not saved: the series that are show enough.

@@ -76,26 +76,29 @@ func TestALineIsOffForAsLongAsItsEquipmentSaysThatItHasNoPower(t *testing.T) {
 		pollers     []causePoller
 		story, want string
 	}{
-		"a dying gasp, and a start":          {zte, "uppbuu", `\.{9}o{18}\.+`},
-		"a cut":                              {zte, "uccu", `\.{9}S{12}\.+`},
-		"a cut that shows as power returns":  {zte, "uppcc", `\.{9}o{12}S+`},
-		"a modem that never starts":          {zte, "upbbbbbbb", `\.{9}o{36}A+`},
-		"off from the first sample":          {zte, "ppuu", `o{15}\?{6}\.+`},
-		"its poller stops":                   {zte, "up-----", `\.{9}o{6,12}\?+`},
-		"words, with no config":              {[]causePoller{wordedONU}, "upucc", `\.{9}o{6}\.{6}S+`},
-		"pings fail before the poll":         {[]causePoller{ztePhase, quickPings}, "uppbuu", `\.{6}w{3}o{18}\.+`},
-		"pings fail after its link is back":  {[]causePoller{ztePhase, quickPings}, "uppxuuu", `\.{6}w{3}o{15}[?o]*\.+`},
-		"pings fail though the link is up":   {[]causePoller{ztePhase, quickPings}, "uxxx", `\.{6}w{3}A+`},
-		"its light is polled slowly":         {[]causePoller{ztePhase, slowLight}, "uppppppuuuuuuu", `\.{9}o{36}\.+`},
-		"a last cause, while the line is up": {huawei, "UUU", `\.+`},
-		"it changes with the state":          {huawei, "uPPU", `\.{9}o{12}\.+`},
-		"it lags the state":                  {huawei, "upPU", `\.{9}w{6}o{6}\.+`},
-		"it was power last time too":         {huawei, "UPPU", `\.{9}w{6}o{6}\.+`},
-		"it was power, and lags a cut":       {huawei, "UCcc", `\.{9}w{6}S+`},
-		"it was power, and changes with one": {huawei, "Uccc", `\.{9}S+`},
-		"a session ends at its user's word":  {[]causePoller{hangUp, quickPings}, "uhcccccccuu", `\.{6}A{3}o{45}[?o]*\.+`},
-		"that is no cause of a later outage": {[]causePoller{hangUp, quickPings}, "uhuuuuuuuucc", `\.{6}A{3}o{3}[?o]*\.+A{12}`},
-		"a line with no causes awaits none":  {[]causePoller{huaweiUp, quickPings}, "ucc", `\.{6}A+`},
+		"a dying gasp, and a start":             {zte, "uppbuu", `\.{9}o{18}\.+`},
+		"a cut":                                 {zte, "uccu", `\.{9}S{12}\.+`},
+		"a cut that shows as power returns":     {zte, "uppcc", `\.{9}o{12}S+`},
+		"a reboot between two polls":            {zte, "ubu", `\.{9}w{6}\.+`},
+		"it does not finish":                    {zte, "ubbb", `\.{9}w{6}A+`},
+		"a last cause, and a poller that stops": {huawei, "U-----", `\.+\?+`},
+		"a modem that never starts":             {zte, "upbbbbbbb", `\.{9}o{36}A+`},
+		"off from the first sample":             {zte, "ppuu", `o{15}\?{6}\.+`},
+		"its poller stops":                      {zte, "up-----", `\.{9}o{6,12}\?+`},
+		"words, with no config":                 {[]causePoller{wordedONU}, "upucc", `\.{9}o{6}\.{6}S+`},
+		"pings fail before the poll":            {[]causePoller{ztePhase, quickPings}, "uppbuu", `\.{6}w{3}o{18}\.+`},
+		"pings fail after its link is back":     {[]causePoller{ztePhase, quickPings}, "uppxuuu", `\.{6}w{3}o{15}[?o]*\.+`},
+		"pings fail though the link is up":      {[]causePoller{ztePhase, quickPings}, "uxxx", `\.{6}w{3}A+`},
+		"its light is polled slowly":            {[]causePoller{ztePhase, slowLight}, "uppppppuuuuuuu", `\.{9}o{36}\.+`},
+		"a last cause, while the line is up":    {huawei, "UUU", `\.+`},
+		"it changes with the state":             {huawei, "uPPU", `\.{9}o{12}\.+`},
+		"it lags the state":                     {huawei, "upPU", `\.{9}w{6}o{6}\.+`},
+		"it was power last time too":            {huawei, "UPPU", `\.{9}w{6}o{6}\.+`},
+		"it was power, and lags a cut":          {huawei, "UCcc", `\.{9}w{6}S+`},
+		"it was power, and changes with one":    {huawei, "Uccc", `\.{9}S+`},
+		"a session ends at its user's word":     {[]causePoller{hangUp, quickPings}, "uhcccccccuu", `\.{6}A{3}o{45}[?o]*\.+`},
+		"that is no cause of a later outage":    {[]causePoller{hangUp, quickPings}, "uhuuuuuuuucc", `\.{6}A{3}o{3}[?o]*\.+A{12}`},
+		"a line with no causes awaits none":     {[]causePoller{huaweiUp, quickPings}, "ucc", `\.{6}A+`},
 	} {
 		if got := tellCauses(c.story, c.pollers...); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
 			t.Errorf("%s: %s, want %s", name, got, c.want)
@@ -103,9 +106,18 @@ func TestALineIsOffForAsLongAsItsEquipmentSaysThatItHasNoPower(t *testing.T) {
 	}
 }
 
+// A first poll stands for only a window, since its pace is not known.
+func TestALastCauseDoesNotTurnALineOffBetweenItsFirstPolls(t *testing.T) {
+	for _, polled := range []causePoller{huaweiUp, polledAs("hwGponOntOpticalDdmRxPower", 6, "U", -2000)} {
+		if got := tellCauses("-UUUU", polled, huaweiWhy); strings.Contains(got, "o") {
+			t.Errorf("%s: %s", polled.metric, got)
+		}
+	}
+}
+
 func TestCausesThatContradictTheirMetricAreRefused(t *testing.T) {
 	for entry, want := range map[string]string{
-		"{causes: {power: [5], signal: [5]}}":        "both",
+		"{causes: {power: [5], signal: [5]}}":        "twice",
 		"{healthy: [5], causes: {power: [5]}}":       "healthy",
 		"{measures: decibels, causes: {power: [5]}}": "state or cause",
 		"{measures: cause, on_change: true}":         "not tested",

@@ -13,6 +13,8 @@ import (
 type Causes struct {
 	Power  Codes `yaml:"power"`
 	Signal Codes `yaml:"signal"`
+	// Starting are the steps of a modem on its way up.
+	Starting Codes `yaml:"starting"`
 }
 
 // These words give a cause in any state. dgi and lobi are the defects of Broadband Forum TR-385.
@@ -25,11 +27,11 @@ var (
 const powerWord, signalWord = -2, -3
 
 // Any reports whether some code is listed.
-func (c Causes) Any() bool { return len(c.Power)+len(c.Signal) > 0 }
+func (c Causes) Any() bool { return len(c.Power)+len(c.Signal)+len(c.Starting) > 0 }
 
 func (c Causes) String() string {
 	list := func(codes []float64) string { return strings.ReplaceAll(fmt.Sprint(codes), " ", ", ") }
-	return fmt.Sprintf("{power: %s, signal: %s}", list(c.Power), list(c.Signal))
+	return fmt.Sprintf("{power: %s, signal: %s, starting: %s}", list(c.Power), list(c.Signal), list(c.Starting))
 }
 
 // CauseOf returns the cause that a code stands for, if any. worded says that the metric comes as words.
@@ -46,12 +48,11 @@ func (m *Meaning) CauseOf(code float64, worded bool) wire.Cause {
 }
 
 func (m Metric) checkCauses() error {
-	for _, code := range m.Causes.Power {
-		if slices.Contains(m.Causes.Signal, code) {
-			return fmt.Errorf("causes has %g under both power and signal", code)
+	codes := slices.Concat(m.Causes.Power, m.Causes.Signal, m.Causes.Starting)
+	for at, code := range codes {
+		if slices.Contains(codes[:at], code) {
+			return fmt.Errorf("causes has %g twice", code)
 		}
-	}
-	for _, code := range slices.Concat(m.Causes.Power, m.Causes.Signal) {
 		if slices.Contains(m.Healthy, code) {
 			return fmt.Errorf("causes has %g, which is healthy", code)
 		}

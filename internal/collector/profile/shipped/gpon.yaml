@@ -23,7 +23,7 @@ metrics:
     measures: state
     states: {logging: 1, los: 2, syncMib: 3, working: 4, dyingGasp: 5, authFailed: 6, offline: 7}
     healthy: [4]
-    causes: {power: [5], signal: [2]}
+    causes: {power: [5], signal: [2], starting: [1, 3]}
   # The ONU's own light is in steps of 0.002 dB over -30 dBm. Less than that wraps around to the top of 16 bits, which is the overload.
   "{zxAnGponRmAni{Rx,Tx}OptLevel, zxGponPonRxOpticalLevel}": {measures: decibels, scale: 0.002, tolerance: 1000, bad: low, overload: 60, no_reading: [65535]}
   # The light at the OLT is in thousandths of a dBm.
