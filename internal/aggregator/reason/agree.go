@@ -44,6 +44,30 @@ func middle(reasons []wire.Reason, majority int) (_ wire.Reason, sound bool) {
 	return wire.Reason{Metric: reasons[0].Metric, Value: value, Expected: expected, Cause: commonCause(reasons, majority)}, near || len(reasons) >= 2*majority-1
 }
 
+// agreeOnCause returns the cause that a majority give. Those that have heard of a loss of power count with those that
+// await the cause, since each has its own poller. Failing that, it returns a loss of power if a third have heard of one.
+// That may delay only the news of a blind line.
+func agreeOnCause(answers Answers, majority int) wire.Cause {
+	var first []wire.Reason
+	off := 0
+	for _, reasons := range answers {
+		if len(reasons) == 0 {
+			continue
+		}
+		reason := reasons[0]
+		if reason.Cause == wire.PowerLost {
+			reason.Cause = wire.CauseAwaited
+			off++
+		}
+		first = append(first, reason)
+	}
+	cause := commonCause(first, majority)
+	if cause == "" && 3*off >= 2*majority-1 {
+		return wire.PowerLost
+	}
+	return cause
+}
+
 // commonCause returns the cause that a majority give, or none.
 func commonCause(reasons []wire.Reason, majority int) wire.Cause {
 	votes := map[wire.Cause]int{}

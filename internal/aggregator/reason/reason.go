@@ -96,21 +96,9 @@ func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.
 	return agree(a.gather(ctx, aggregators, q), q.Majority)
 }
 
-// AskForCause returns the cause that a majority give for a line that alerts. Those that have heard of its
-// loss of power count with those that await its cause, since each has its own poller.
+// AskForCause is Ask for a line's cause.
 func (a *Asker) AskForCause(ctx context.Context, aggregators []uint64, q Question) wire.Cause {
-	var first []wire.Reason
-	for _, reasons := range a.gather(ctx, aggregators, q) {
-		if len(reasons) == 0 {
-			continue
-		}
-		reason := reasons[0]
-		if reason.Cause == wire.PowerLost {
-			reason.Cause = wire.CauseAwaited
-		}
-		first = append(first, reason)
-	}
-	return commonCause(first, q.Majority)
+	return agreeOnCause(a.gather(ctx, aggregators, q), q.Majority)
 }
 
 // AskForAll is Ask, and returns the other metrics on which a majority agree too.

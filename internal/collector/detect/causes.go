@@ -231,7 +231,7 @@ func (o *downtime) predates(m *metric, s *series, end int64) bool {
 	if o == nil || m.role != noRole || m.config.Measures == profile.Cause {
 		return false
 	}
-	whileOff := s.Reader.LastTime > o.offFrom && s.Reader.LastTime <= o.offUntil
+	whileOff := s.Reader.LastTime > o.offFrom && s.Reader.LastTime < o.offUntil
 	faultyBefore := s.HeldSince != 0 && s.HeldSince <= o.offFrom
 	return whileOff && !faultyBefore && end <= s.Until
 }

@@ -96,6 +96,8 @@ func TestALineIsOffForAsLongAsItsEquipmentSaysThatItHasNoPower(t *testing.T) {
 		"it was power last time too":            {huawei, "UPPU", `\.{9}w{6}o{6}\.+`},
 		"it was power, and lags a cut":          {huawei, "UCcc", `\.{9}w{6}S+`},
 		"it was power, and changes with one":    {huawei, "Uccc", `\.{9}S+`},
+		"light and a last cause":                {[]causePoller{polledAs("hwGponOntOpticalDdmRxPower", 6, "uUP", -2000, -2000, math.MaxInt32), huaweiWhy}, "uPPPUUU", `\.{9}o{18}[?o]{0,6}\.+`},
+		"rates that stop with a session":        {[]causePoller{polledAs("Actual-Data-Rate-Downstream", 6, "u", 1e8), hangUp}, "uhccccuuu", `\.+o+\?{0,6}\.+`},
 		"a session ends at its user's word":     {[]causePoller{hangUp, quickPings}, "uhcccccccuu", `\.{6}A{3}o{45}[?o]*\.+`},
 		"that is no cause of a later outage":    {[]causePoller{hangUp, quickPings}, "uhuuuuuuuucc", `\.{6}A{3}o{3}[?o]*\.+A{12}`},
 		"a line with no causes awaits none":     {[]causePoller{huaweiUp, quickPings}, "ucc", `\.{6}A+`},

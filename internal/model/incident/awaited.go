@@ -17,65 +17,90 @@ import (
 const askedFirst, askedAtMost = 4, 128
 
 // AskCauses returns what most of each line's collectors give as its cause in a window. It leaves out those that give none.
+// A loss of power needs only a third of them.
 type AskCauses func(window int64, lines lineset.Set) map[uint32]wire.Cause
 
 // awaitCauses finds the lines that wait for theirs.
+//
+// Each collector has its own poller, so a line may also be blind for a part of a poll, while some call it off and a few
+// say nothing. It waits for as long as it would be newly blind, and no longer.
 func (t *Tracker) awaitCauses() {
 	t.waiting, t.causes = nil, nil
 	if t.askCauses == nil {
 		return
 	}
 	h := &t.history
-	fresh := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.clear.Word(at) & t.free(at) &^ h.off.now(at) })
-	if len(fresh) == 0 {
-		return
+	alerting := t.inquire(func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
+	dark := t.inquire(h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited)
+	t.causes, t.waiting = alerting.answers, alerting.waiting().Union(dark.waiting()).Bitmap()
+}
+
+// An inquiry is what the collectors of some lines have said. The lines wait if that is among some causes.
+type inquiry struct {
+	*Tracker
+	lines   lineset.Set
+	ports   map[site]lineset.Set
+	waitOn  []wire.Cause
+	answers map[uint32]wire.Cause
+}
+
+// inquire asks about those lines of a mask that are in no incident.
+func (t *Tracker) inquire(mask lineset.Mask, waitOn ...wire.Cause) *inquiry {
+	q := &inquiry{Tracker: t, lines: lineset.Select(t.topology.Len(), mask).In(t.free), waitOn: waitOn}
+	if len(q.lines) == 0 {
+		return q
 	}
-	ports := t.topology.byHolder(fresh)
-	t.causes = map[uint32]wire.Cause{}
-	if !h.off.some && !t.ask(ports, askedFirst) {
-		return
+	q.ports, q.answers = t.topology.byHolder(q.lines), map[uint32]wire.Cause{}
+	if t.history.off.some || q.ask(askedFirst) {
+		q.ask(askedAtMost)
 	}
-	t.ask(ports, askedAtMost)
-	asked, awaited := map[site]bool{}, map[site]bool{}
-	for line, cause := range t.causes {
-		port := t.topology.holding(line)
-		if asked[port] = true; cause == wire.CauseAwaited {
-			awaited[port] = true
-		}
-	}
-	// The ports that there was no time to ask about go with the majority. Others are asked in the next window.
-	mostWait := 2*len(awaited) > len(asked)
-	t.waiting = fresh.Where(func(line uint32) bool {
-		port := t.topology.holding(line)
-		cause, wasAsked := t.causes[line]
-		if wasAsked && port.tier > tierPort { // So wide a place always has some line that waits.
-			return cause == wire.CauseAwaited
-		}
-		return awaited[port] || !asked[port] && mostWait
-	}).Bitmap()
+	return q
 }
 
 // ask adds the causes of up to so many lines, the fullest ports' first. It reports whether any is known.
-func (t *Tracker) ask(ports map[site]lineset.Set, lines int) (known bool) {
-	turn := func(s site) uint32 { return (s.id + uint32(t.window)) * 0x9e3779b9 }
-	order := slices.SortedFunc(maps.Keys(ports), func(a, b site) int {
-		return cmp.Or(ports[b].Len()-ports[a].Len(), cmp.Compare(turn(a), turn(b)), cmp.Compare(a.tier, b.tier))
+func (q *inquiry) ask(lines int) (known bool) {
+	turn := func(s site) uint32 { return (s.id + uint32(q.window)) * 0x9e3779b9 }
+	order := slices.SortedFunc(maps.Keys(q.ports), func(a, b site) int {
+		return cmp.Or(q.ports[b].Len()-q.ports[a].Len(), cmp.Compare(turn(a), turn(b)), cmp.Compare(a.tier, b.tier))
 	})
 	order = order[:min(len(order), lines)]
 	var asked lineset.Set
 	for _, port := range order {
-		asked = asked.Union(sampleOf(ports[port], max(1, lines/len(order))))
+		asked = asked.Union(sampleOf(q.ports[port], lines/len(order)))
 	}
 	asked = asked.Where(func(line uint32) bool {
-		_, answered := t.causes[line]
+		_, answered := q.answers[line]
 		return !answered
 	})
 	if len(asked) == 0 {
 		return false
 	}
-	answers := t.askCauses(t.source, asked)
+	answers := q.askCauses(q.source, asked)
 	for line := range asked.All() {
-		t.causes[line] = answers[line]
+		q.answers[line] = answers[line]
 	}
 	return len(answers) > 0
+}
+
+func (q *inquiry) waiting() lineset.Set {
+	asked, awaited := map[site]bool{}, map[site]bool{}
+	for line, cause := range q.answers {
+		port := q.topology.holding(line)
+		asked[port] = true
+		if slices.Contains(q.waitOn, cause) {
+			awaited[port] = true
+		}
+	}
+	if len(awaited) == 0 {
+		return nil
+	}
+	// The ports that there was no time to ask about go with the majority. Others are asked in the next window.
+	mostWait := 2*len(awaited) > len(asked)
+	return q.lines.Where(func(line uint32) bool {
+		port := q.topology.holding(line)
+		if cause, wasAsked := q.answers[line]; wasAsked && port.tier > tierPort { // So wide a place always has some line that waits.
+			return slices.Contains(q.waitOn, cause)
+		}
+		return awaited[port] || !asked[port] && mostWait
+	})
 }

@@ -1,6 +1,7 @@
 package incident_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -127,5 +128,49 @@ func TestPagesAndTicketsWaitForThePollThatCanBringTheCause(t *testing.T) {
 		s.answer(wire.SignalLost)
 		s.play(1, *after)
 		s.expect(want)
+	}
+}
+
+func TestLinesThatAreBlindWhileTheirPollersHearOfAPowerCutDoNotPage(t *testing.T) {
+	s, street := newScene(t, 10*node), span(0, 4*port)
+	s.answer(wire.PowerLost)
+	s.play(8, seen{blind: street})
+	s.play(1, seen{off: street})
+	s.expect("power open warning node region-0/node-0 192")
+}
+
+func TestAThirdOfACommitteeDelaysNoFaultAndHidesNoBlindLine(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.answer(wire.PowerLost)
+	if s.play(1, seen{clear: span(0, port)}); s.pages() != 1 {
+		t.Errorf("a fault: %q", s.titles())
+	}
+	if s.play(30, seen{clear: span(0, port), blind: span(node, port)}); s.pages() != 2 {
+		t.Errorf("blind lines: %q", s.titles())
+	}
+}
+
+// In each window 80 households go off, and as many come back, as on an evening.
+func BenchmarkAWindowWithLinesOff(b *testing.B) {
+	for _, off := range []int{0, 100_000} {
+		b.Run(fmt.Sprint(off), func(b *testing.B) {
+			s, households := newScene(b, 2_000_000), rand.New(rand.NewPCG(1, 1)).Perm(2_000_000)
+			next := func() incident.Window {
+				var lines []uint32
+				for n := range off {
+					lines = append(lines, uint32(households[(80*int(s.window)+n)%len(households)]))
+				}
+				return s.record(seen{off: lines, clear: span(7, 1)})
+			}
+			for range 2 * incident.Memory {
+				s.step(next())
+			}
+			for b.Loop() {
+				b.StopTimer()
+				w := next()
+				b.StartTimer()
+				s.step(w)
+			}
+		})
 	}
 }
