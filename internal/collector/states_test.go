@@ -35,7 +35,7 @@ func TestAStateAlertsHoweverItIsSent(t *testing.T) {
 		"a cable modem's":              {`cm,x=1 docsIf3CmStatusValue=%s`, "12", "13"},
 		"its word":                     {`cm,x=1 docsIf3CmStatusValue="%s"`, "operational", "registrationComplete"},
 		"its label":                    {`docsIfCmStatusValue_info,docsIfCmStatusValue=%s value=1`, "operational", "accessDenied"},
-		"an undeclared word":           {`onu,x=1 state="%s"`, "online", "dying-gasp"},
+		"an undeclared word":           {`onu,x=1 state="%s"`, "online", "ranging"},
 		"an undeclared label":          {`onu_status,status=%s value=1`, "online", "ranging"},
 		"GPON's words":                 {`gpon,x=1 onu_state="%s"`, "O5", "O6"},
 		"unknown words":                {`dsl,x=1 state="%s"`, "Synchronised", "Training"},
