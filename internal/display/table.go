@@ -177,7 +177,11 @@ func (t *textWriter) Flush() error {
 
 // Plain makes users' text safe for a terminal, by spelling out control characters.
 func Plain(text string) string {
-	if !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+	ascii := 0
+	for ascii < len(text) && ' ' <= text[ascii] && text[ascii] <= '~' {
+		ascii++
+	}
+	if ascii == len(text) || !strings.ContainsFunc(text[ascii:], func(r rune) bool { return !unicode.IsGraphic(r) }) {
 		return text
 	}
 	return strconv.QuoteToGraphic(text)

@@ -1,8 +1,6 @@
 package display
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -102,24 +100,19 @@ func (p *WindowPrinter) print(object any, heading string, notable bool, of clien
 	defer p.mu.Unlock()
 	switch p.format {
 	case JSON:
-		return Object(p.out, object)
+		return largeObject(p.out, object)
 	case CSV:
 		if notable || of.Status != client.Published {
 			fmt.Fprintln(p.notices, heading)
 		}
-		window, start := number(of.Number), when(of.Start)
+		row, values := []string{"", "", number(of.Number), when(of.Start), string(of.Status)}, new(eValues)
 		for _, alert := range alerts {
-			_ = p.rows.Write(alert.Line, unsigned(alert.E), window, start, string(of.Status)) // Flush reports the error.
+			row[0], row[1] = alert.Line, values.text(alert.E)
+			_ = p.rows.Write(row...) // Flush reports the error.
 		}
 		return p.rows.Flush()
 	}
-	out := bufio.NewWriter(p.out)
-	fmt.Fprintln(out, heading)
-	rows := newRowWriter(out, Text, []string{"  line", "e-value"})
-	for _, alert := range alerts {
-		_ = rows.Write("  "+alert.Line, unsigned(alert.E)) // out.Flush reports the error.
-	}
-	return errors.Join(rows.Flush(), out.Flush())
+	return printAlerts(p.out, heading, alerts)
 }
 
 func lateHeadline(l *client.Late) string {

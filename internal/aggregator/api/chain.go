@@ -129,7 +129,7 @@ func (s *server) walk(from, through int64, contents bool) (client.ChainSpan, err
 }
 
 func (s *server) recordMatches(head *state.Head, window int64) (bool, error) {
-	record, err := s.Store.Record(window)
+	record, err := s.Store.PackedRecord(window)
 	if err != nil {
 		return false, err
 	}

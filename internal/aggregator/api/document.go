@@ -16,12 +16,12 @@ import (
 const timeLayout = "2006-01-02T15:04:05.000Z"
 
 // alertDocument is the answer to GET /v1/windows/{number}.
-func alertDocument(record *wire.Record, head *state.Head) document {
+func alertDocument(record *state.PackedRecord, head *state.Head) document {
 	heading := fmt.Appendf(windowHeading(record.Window, head.Schedule), `"status":"%s","epoch":%d,"alert_count":%d,`+
 		`"blind_lines":%d,"degraded_lines":%d,"latency_ms":%d,"previous":"%s","digest":"%s",`,
 		record.Status, record.Epoch, record.AlertLines,
 		record.BlindLines, record.DegradedLines, record.LatencyMS, record.Previous, record.Digest)
-	return alertList(appendAnnexHeading(heading, head, record.Window, record.Link), len(record.Alerts), head.Current.Inventory, func(i int) wire.Alert { return record.Alerts[i] })
+	return alertList(appendAnnexHeading(heading, head, record.Window, record.Link), record.Alerts.Len(), head.Current.Inventory, record.Alerts.Indexed().At)
 }
 
 // lateDocument is the answer to GET /v1/windows/{number}/late.

@@ -82,8 +82,10 @@ func (s *server) alerts(c *call) (any, error) {
 		}
 		lines := s.Store.Head().Current.Inventory
 		found := client.Page[client.Alert]{Items: []client.Alert{}}
-		for i := from; i < int64(len(record.Alerts)); i++ {
-			name := lines.Name(record.Alerts[i].Line)
+		alerts := record.Alerts.Indexed()
+		for i := from; i < int64(record.Alerts.Len()); i++ {
+			alert := alerts.At(int(i))
+			name := lines.Name(alert.Line)
 			if !strings.Contains(strings.ToLower(name), search) {
 				continue
 			}
@@ -91,7 +93,7 @@ func (s *server) alerts(c *call) (any, error) {
 				found.Next = fmt.Sprint(i)
 				break
 			}
-			found.Items = append(found.Items, client.Alert{Line: name, E: record.Alerts[i].E.Value()})
+			found.Items = append(found.Items, client.Alert{Line: name, E: alert.E.Value()})
 		}
 		return found, nil
 	})

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 // lineGroup is the lines of a window that were in one state when its first page was read. No line is in two.
 type lineGroup struct {
 	state  string
-	alerts []wire.Alert
+	alerts iter.Seq[wire.Alert]
 }
 
 // linesCursor is a place in a window's lines.
@@ -55,7 +56,7 @@ func (s *server) windowLines(c *call) (any, error) {
 		inventory := head.Current.Inventory
 		matches := newLineSearch(inventory, head.Facts.Scanning(), search).matches
 		for i, group := range groups {
-			for _, alert := range group.alerts {
+			for alert := range group.alerts {
 				at, name := int64(i)<<32|int64(alert.Line), inventory.Name(alert.Line)
 				is := group.state
 				if alert.E != 0 && is == "undecided" {
@@ -78,7 +79,7 @@ func (s *server) windowLines(c *call) (any, error) {
 // lineGroups returns an empty page of a window's lines, and the lines. Without
 // the record, which is large in a storm, it has only the undecided ones.
 func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page client.WindowLines, groups []lineGroup, err error) {
-	record := new(wire.Record)
+	record := new(state.PackedRecord)
 	if withRecord {
 		if record, err = s.record(number); err != nil {
 			return page, nil, err
@@ -115,6 +116,7 @@ func (s *server) lineGroups(number int64, lateSeq uint64, withRecord bool) (page
 		open[i].E = since[open[i].Line]
 	}
 	return page, []lineGroup{
-		{"late", earlier}, {"alert", record.Alerts}, {"undecided", open}, {"blind", without(record.Blind, undecided)}, {"off", without(record.Off, nil)},
+		{"late", slices.Values(earlier)}, {"alert", record.Alerts.All()}, {"undecided", slices.Values(open)},
+		{"blind", slices.Values(without(record.Blind, undecided))}, {"off", slices.Values(without(record.Off, nil))},
 	}, nil
 }

@@ -24,7 +24,7 @@ func (s *server) window(c *call) (any, error) {
 		return nil, err
 	}
 	return s.windowBody(c, bodyKey{"record", number, negotiate(c.Request)}, func() (document, error) {
-		record, err := s.Store.Record(number)
+		record, err := s.Store.PackedRecord(number)
 		if err != nil {
 			return document{}, err
 		}
@@ -34,7 +34,7 @@ func (s *server) window(c *call) (any, error) {
 
 func (s *server) blind(c *call) (any, error) {
 	return s.windowDocument(c, "blind", (*state.Head).Absent, func(number int64) (document, error) {
-		record, err := s.Store.Record(number)
+		record, err := s.Store.PackedRecord(number)
 		if err != nil {
 			return document{}, err
 		}
@@ -162,8 +162,8 @@ func nextWith(head *state.Head, from int64, absent absence) int64 {
 	return from
 }
 
-func (s *server) record(number int64) (*wire.Record, error) {
-	record, err := s.Store.Record(number)
+func (s *server) record(number int64) (*state.PackedRecord, error) {
+	record, err := s.Store.PackedRecord(number)
 	return record, s.explain(number, err)
 }
 

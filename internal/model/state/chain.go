@@ -96,7 +96,7 @@ func (s *AppendRecord) append(c *change, expire func(window int64) error) ([]byt
 }
 
 // draft returns the record that s makes of the pending set, or a Refusal.
-func (s *AppendRecord) draft(h *Head, r raftlog.Reader) (*draft, error) {
+func (s *AppendRecord) draft(h *Head, r raftlog.Reader) (*PackedRecord, error) {
 	if !h.Pending || s.Window != h.Last+1 {
 		return nil, Refusal(fmt.Sprintf("window %d does not wait for its label", s.Window))
 	}
@@ -108,7 +108,7 @@ func (s *AppendRecord) draft(h *Head, r raftlog.Reader) (*draft, error) {
 		return nil, Refusal(fmt.Sprintf("window %d has its label", s.Window))
 	}
 	record := h.nextRecord(s.NowMS)
-	record.alerts, record.Blind = decided.alerts, decided.blind
+	record.Alerts, record.Blind = decided.alerts, decided.blind
 	record.AlertLines, record.BlindLines, record.DegradedLines = decided.AlertLines, decided.BlindLines, decided.DegradedLines
 	if record.BlindLines == h.Current.Inventory.Count() {
 		record.AllBlind, record.Blind = true, nil
@@ -162,7 +162,7 @@ func (h *Head) comeNext(through int64) bool {
 }
 
 // nextBlindRecord returns the next window's record, as deferred with every line blind.
-func (h *Head) nextBlindRecord(nowMS int64) *draft {
+func (h *Head) nextBlindRecord(nowMS int64) *PackedRecord {
 	record, lines := h.nextRecord(nowMS), h.Current.Inventory.Count()
 	record.AllBlind, record.BlindLines, record.DegradedLines = true, lines, lines
 	return record
@@ -199,23 +199,23 @@ func (c *change) lose(through int64) error {
 }
 
 // nextRecord starts the next window's record, as deferred and empty.
-func (h *Head) nextRecord(nowMS int64) *draft {
+func (h *Head) nextRecord(nowMS int64) *PackedRecord {
 	window := h.Last + 1
-	return &draft{alerts: noAlerts, Record: wire.Record{Summary: wire.Summary{
+	return &PackedRecord{Alerts: noAlerts, Record: wire.Record{Summary: wire.Summary{
 		Window: window, Epoch: h.Current.Number, Status: wire.Deferred, Previous: h.Digest,
 		LatencyMS: latencyMS(h.Schedule, window, nowMS),
 	}}}
 }
 
 // extend seals a record and adds it to the chain. expire is given the last window that is past the retention.
-func (c *change) extend(record *draft, expire func(window int64) error) error {
+func (c *change) extend(record *PackedRecord, expire func(window int64) error) error {
 	record.link(c.head)
 	record.hash(c.head)
 	return c.addToChain(record, expire)
 }
 
 // addToChain is extend for a record that has its digests.
-func (c *change) addToChain(record *draft, expire func(window int64) error) error {
+func (c *change) addToChain(record *PackedRecord, expire func(window int64) error) error {
 	h := c.head
 	if !record.Annex.Empty() {
 		h.Annexed, h.AnnexDigest = record.Window, record.Link.Digest

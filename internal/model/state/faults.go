@@ -260,8 +260,8 @@ func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines 
 }
 
 // after returns how the lines of an inventory stand after a window.
-func (f *ActiveFaults) after(record *draft, inventory *placement.Inventory) *ActiveFaults {
-	lines, dark := inventory.Len(), record.AllBlind && record.alerts.Len() == 0
+func (f *ActiveFaults) after(record *PackedRecord, inventory *placement.Inventory) *ActiveFaults {
+	lines, dark := inventory.Len(), record.AllBlind && record.Alerts.Len() == 0
 	if f == nil {
 		return nil
 	}
@@ -272,7 +272,7 @@ func (f *ActiveFaults) after(record *draft, inventory *placement.Inventory) *Act
 		return next
 	}
 	alerts, blind := lineset.NewBitmap(lines), lineset.NewBitmap(lines)
-	alerts.Include(record.alerts.Lines)
+	alerts.Include(record.Alerts.Lines)
 	if blind.Add(record.Blind...); record.AllBlind {
 		blind = slices.Repeat(lineset.Bitmap{math.MaxUint64}, len(blind))
 		blind[len(blind)-1] >>= -lines & 63
@@ -299,7 +299,7 @@ func (f *ActiveFaults) after(record *draft, inventory *placement.Inventory) *Act
 }
 
 // observe takes a window's record into the active faults.
-func (c *change) observe(record *draft) error {
+func (c *change) observe(record *PackedRecord) error {
 	h := c.head
 	next := h.Faults.after(record, h.Current.Inventory)
 	if next != h.Faults {

@@ -24,7 +24,7 @@ func Observer(epoch *placement.Epoch) func(*wire.Record) int {
 		tx := new(countingTx)
 		alerts, _, err := wire.CutAlertList(wire.AppendAlerts(nil, record.Alerts), epoch.Inventory.Len())
 		must.Do(err)
-		must.Do((&change{tx: tx, head: head}).observe(&draft{*record, alerts}))
+		must.Do((&change{tx: tx, head: head}).observe(&PackedRecord{*record, alerts}))
 		return tx.written
 	}
 }

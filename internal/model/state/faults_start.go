@@ -5,7 +5,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -59,11 +58,10 @@ func replayFaults(r raftlog.Reader, head *Head) (*ActiveFaults, error) {
 		if head.Absent(window) != nil {
 			continue
 		}
-		summary, lists, err := readLists(r, window, lines)
+		record, err := readRecord(r, window, lines)
 		if err != nil {
 			return nil, err
 		}
-		record := &draft{wire.Record{Summary: summary, Blind: lists.blind, Annex: lists.annex}, lists.alerts}
 		if faults = faults.after(record, head.Current.Inventory); unread {
 			members, err := faultIncidentLines(r, lines)
 			if err != nil {

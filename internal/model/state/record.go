@@ -13,7 +13,7 @@ import (
 // trimStep is how many windows expire before their records are deleted.
 const trimStep = 256
 
-func (c *change) appendRecord(r *draft) {
+func (c *change) appendRecord(r *PackedRecord) {
 	listed, base := c.bases.blind.differ(c.tx, streamBlind, &c.head.BlindSpent, r.Window, r.Blind)
 	stored := storedRecord{Summary: r.Summary, format: packedRecord, base: base}
 	if annex := r.Annex; !annex.Empty() {
@@ -23,7 +23,7 @@ func (c *change) appendRecord(r *draft) {
 	if c.head.Latest == r.Window-1 {
 		stored.format = linkedRecord
 	}
-	c.tx.Append(streamRecords, uint64(r.Window), slices.Concat(stored.encode(), r.alerts.Packed, lineset.Append(nil, listed)))
+	c.tx.Append(streamRecords, uint64(r.Window), slices.Concat(stored.encode(), r.Alerts.Packed, lineset.Append(nil, listed)))
 }
 
 func loadRecord(r raftlog.Reader, window int64) (storedRecord, error) {
@@ -43,12 +43,24 @@ func item(r raftlog.Reader, stream raftlog.Stream, window int64) ([]byte, error)
 	return data, err
 }
 
-func readRecord(r raftlog.Reader, window int64, limit int) (*wire.Record, error) {
+// PackedRecord is a record whose alerts stay encoded, which in a storm takes a twentieth of the memory.
+type PackedRecord struct {
+	wire.Record
+	// Alerts take the place of the Record's, which are nil.
+	Alerts wire.AlertList
+}
+
+// Sum computes the record's digest.
+func (r *PackedRecord) Sum(cluster string, name func(line uint32) string) wire.Digest {
+	return r.SumOf(r.Alerts.All(), cluster, name)
+}
+
+func readRecord(r raftlog.Reader, window int64, limit int) (*PackedRecord, error) {
 	summary, lists, err := readLists(r, window, limit)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Record{Summary: summary, Alerts: lists.alerts.Slice(), Blind: lists.blind, Annex: lists.annex}, nil
+	return &PackedRecord{wire.Record{Summary: summary, Blind: lists.blind, Annex: lists.annex}, lists.alerts}, nil
 }
 
 func readLists(r raftlog.Reader, window int64, limit int) (_ wire.Summary, lists recordLists, _ error) {

@@ -5,25 +5,19 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
-// draft is a record on its way into the chain. Its alerts stay encoded, and are not in Record.
-type draft struct {
-	wire.Record
-	alerts wire.AlertList
-}
-
 var noAlerts = wire.AlertList{Packed: wire.AppendAlerts(nil, nil)}
 
 // link fills in all of the annex's link but its digest.
-func (d *draft) link(h *Head) {
-	if !d.Annex.Empty() {
-		d.Link = wire.AnnexLink{OffLines: len(d.Off), PlaceAlerts: len(d.Places), Follows: h.Annexed, Previous: h.AnnexDigest}
+func (r *PackedRecord) link(h *Head) {
+	if !r.Annex.Empty() {
+		r.Link = wire.AnnexLink{OffLines: len(r.Off), PlaceAlerts: len(r.Places), Follows: h.Annexed, Previous: h.AnnexDigest}
 	}
 }
 
-func (d *draft) hash(h *Head) {
-	d.Digest = d.SumOf(d.alerts.All(), h.Cluster, h.Current.Inventory.Name)
-	if !d.Annex.Empty() {
-		d.Link.Digest = d.AnnexSum(h.Cluster, h.Current.Inventory.Name)
+func (r *PackedRecord) hash(h *Head) {
+	r.Digest = r.Sum(h.Cluster, h.Current.Inventory.Name)
+	if !r.Annex.Empty() {
+		r.Link.Digest = r.AnnexSum(h.Cluster, h.Current.Inventory.Name)
 	}
 }
 
@@ -63,7 +57,7 @@ func (s *Store) Seal(label *AppendRecord) Command {
 	if set := head.unlabelled; set == nil || set.AlertLines+set.BlindLines+set.OffLines < sealFrom {
 		return label
 	}
-	record, err := view(s, func(r raftlog.Reader) (*draft, error) { return label.draft(head, r) })
+	record, err := view(s, func(r raftlog.Reader) (*PackedRecord, error) { return label.draft(head, r) })
 	if err != nil { // Applying the label gives the same refusal, or needs no read here.
 		return label
 	}

@@ -173,19 +173,25 @@ func (h *Head) Absent(window int64) error {
 
 // Record returns a decided window, or the error of Head.Absent. Name its lines
 // by the inventory of a Head taken afterwards.
-func (s *Store) Record(window int64) (record *wire.Record, err error) {
+func (s *Store) Record(window int64) (*wire.Record, error) {
+	packed, err := s.PackedRecord(window)
+	if err != nil {
+		return nil, err
+	}
+	record := packed.Record
+	record.Alerts = packed.Alerts.Slice()
+	return &record, nil
+}
+
+// PackedRecord is Record, for a caller that needs no slice of the alerts.
+func (s *Store) PackedRecord(window int64) (*PackedRecord, error) {
 	head := s.Head()
 	if err := head.Absent(window); err != nil {
 		return nil, err
 	}
-	err = s.read(func(r raftlog.Reader) error {
-		record, err = readRecord(r, window, head.Current.Inventory.Len())
-		return err
+	return view(s, func(r raftlog.Reader) (*PackedRecord, error) {
+		return readRecord(r, window, head.Current.Inventory.Len())
 	})
-	if err != nil {
-		return nil, err
-	}
-	return record, nil
 }
 
 // Annex returns that of a decided window, or the error of Head.Absent. It leaves the record's other lists encoded.
