@@ -23,12 +23,12 @@
 //   - drift.go keeps a baseline from following a slow decay, or a small step. cycle.go and habit.go tell those from a daily cycle.
 //     await.go says what has no verdict until a day has shown which it is, and stray.go finds the decays that are left.
 //   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
-//   - verdicts.go joins a line's metrics, and stopped.go and due.go say which it cannot do without.
+//   - verdicts.go joins a line's metrics, and stopped.go and due.go say which it cannot do without. reason.go says why a line is blind.
 //   - causes.go finds the lines that are off, by their equipment's word.
 //
 // A line's p-value is the smallest of all its tests', multiplied by the number of tests.
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
-// forecast.go takes most of the work away from the moment of a close, and table.go keeps the series small.
+// forecast.go takes most of the work away from the moment of a close, rest.go spares the lines that had no sample, and table.go keeps the series small.
 //
 // # The stated law
 //

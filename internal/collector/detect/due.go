@@ -1,9 +1,6 @@
 package detect
 
-import (
-	"cmp"
-	"fmt"
-)
+import "cmp"
 
 // A declared gauge, or a level in decibels, is due on each line on which it has worked: it may be missing because the line has failed,
 // or a change to its poller may be hiding a fault. After stoppedPolls its line is blind until it is back, ignored, optional or accepted.
@@ -22,10 +19,6 @@ func (d *Detector) Expects(name string) (due, optional bool) {
 	}
 	meaning := d.meaning(name)
 	return meaning.Due(), meaning.Optional
-}
-
-func (m *metric) whyDue() string {
-	return fmt.Sprintf("it has stopped: bring it back, or accept the line. If that is meant, add this to the config's metrics: %q: {optional: true}", m.name)
 }
 
 // becomeDue is for a metric that was not due under its last terms. If no line was sending it by then, none misses it now.

@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Explain writes a table of the metrics: what each is taken for, and on whose word.
@@ -84,78 +82,4 @@ func (d *Detector) Guesses(yield func(metric, takenFor string) bool) {
 			}
 		}
 	}
-}
-
-// WhyBlind says why a line had no verdict in the last window.
-func (d *Detector) WhyBlind(line int) string {
-	d.Learn()
-	if d.Cause(line) == wire.PowerLost {
-		return "it is off: its equipment says that it has lost power"
-	}
-	end := (d.buffer.closed + 1) * d.buffer.length
-	if k := d.markOf(line, end); k != nil {
-		return printable(k.Metric) + ": " + whyDropped[k.Why]
-	}
-	why, best := "no sample has come, or only ignored ones", 0
-	for _, r := range d.index[line].refs {
-		m, s, o := d.at(r)
-		if reason, weight := s.whyBlind(m, o, end); weight > best {
-			why, best = printable(s.name(m))+": "+reason, weight
-		}
-	}
-	return why
-}
-
-// whyBlind returns what keeps a series from a verdict, with a weight. One that needs an operator outweighs one that passes.
-func (s *series) whyBlind(m *metric, o *binding, end int64) (reason string, weight int) {
-	current := s.current(o, end)
-	switch {
-	case o.rare().Rivalled && !s.Retired:
-		return "another state has come under other labels, and may be the same link: have its device send both again, or accept the line", 9
-	case o.unsure() && !s.Retired:
-		return "a change of it may have been lost: have its device send it again, or accept the line", 9
-	case o.leftZero() && !s.Retired:
-		return "it had only been 0, and is now dimmer: if it has only begun to measure, accept the line", 9
-	case o.rare().swapped:
-		return "it has changed rates with another ifIndex: if they were only numbered anew, accept the line, and send ifName", 9
-	case !current && s.HeldSince != 0:
-		return "it stopped while it was faulty: bring it back, or accept the line", 9
-	case !current && end <= o.rare().untestedUntil && o.Unlike >= unlikeFrom:
-		return "its poller has stopped, and the standby had given other values: bring it back, or accept the line", 8
-	case current && s.contradicted(m) != "":
-		return s.contradicted(m), 8
-	case !current && s.missed(m, o, end) && !o.sibling && m.due:
-		return m.whyDue(), 7
-	case !current && s.missed(m, o, end):
-		return "it has stopped, and no new series has taken its place: bring it back, or accept the line", 7
-	case current && s.Reach == unreached && m.role == linkState && !m.config.Declared():
-		return fmt.Sprintf("it is %g, and has never been 1, which was taken for up: state its healthy codes", s.Reader.LastValue), 6 - 4*int(oneIf(o.sibling))
-	case current && s.Reach == unreached:
-		return "it has never worked", 6 - 4*int(oneIf(o.sibling))
-	case current && s.sunk():
-		return "its traffic may have collapsed: if it is well, accept the line", 6
-	case current && s.addsUp():
-		return "it has begun to add up like a counter: if it is one, state its kind, or accept the line", 6
-	case current && s.errorsStayRisen():
-		return "its errors come more often than they did: if it is well, accept the line", 6
-	case current && s.unreadable():
-		return "it restarts too often to give a rate", 6
-	case current && s.unheard(m, end):
-		return "it has stopped answering, and the fault is not yet clear", 5
-	case current && s.Paced && s.Withheld && m.role == success:
-		return "it has lost some probes: either it was just repaired, or its modem limits pings and somebody else may be using them up", 5
-	case current && (s.Withheld || s.unwatched):
-		return "it may be faulty, and it is too early to say", 5
-	case current && (m.result && s.Reader.LastValue != 0 || m.setup && s.Reader.LastValue == 0):
-		return "the poller could not probe", 5
-	case s.Reader.LastTime == 0 && !s.Retired:
-		return "none of its samples has been tested yet", 1
-	case !current && !s.Retired:
-		return "it has stopped", 1 + 3*int(oneIf(m.liveness != showsNothing || s.vanished(m, o, end)))
-	case current && s.Baseline.Age >= seeds && s.neverLive(m):
-		return "it has only had the reading of a dead line", 3
-	case current && s.P == 0:
-		return "its baseline is being learnt", 3
-	}
-	return "it has only just begun to work", int(oneIf(current))
 }

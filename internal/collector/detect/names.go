@@ -77,20 +77,3 @@ func (d *Detector) noteScale(id MetricID, v float64) {
 		d.revise(id)
 	}
 }
-
-// contradicted says how a series' last sample contradicts the guess of what its metric is, or returns nothing.
-// No verdict of healthy can then be trusted.
-func (s *series) contradicted(m *metric) string {
-	switch r := &s.Reader; {
-	case m.status && r.LastValue == profile.Unhealthy:
-		return "it is not healthy, and no line's has been known to be: state its healthy codes"
-	case m.config.Declared():
-	case m.role == lossPercent && m.openScale && r.LastValue >= lightLoss:
-		return "it was taken for a percentage, but has never been over 1: state its scale"
-	case m.role == success && (r.LastValue < 0 || r.LastValue > 1):
-		return "it was taken for a probe's success, but is not between 0 and 1: say what it measures"
-	case r.Counter && r.Fell && r.RoseFrom-r.LastValue > m.tolerance(r.RoseFrom) && !m.counterName && !m.config.Events && !m.config.Settled():
-		return "it was taken for a counter, but has fallen and not risen since: state its kind"
-	}
-	return ""
-}

@@ -37,15 +37,6 @@ func (s *series) awaited(m *metric, end int64) bool {
 	return worked && !s.Retired && (m.due || end-m.latest <= int64(retiredAfter))
 }
 
-// noteLiveness takes one series into a line's verdict. current says that its samples are coming.
-func (v *verdict) noteLiveness(m *metric, s *series, current bool, end int64) {
-	if current {
-		v.shown, v.erred = max(v.shown, m.liveness), v.erred || m.result && s.Reader.LastValue != 0 || m.setup && s.Reader.LastValue == 0
-	} else if m.liveness > v.awaited && s.awaited(m, end) {
-		v.awaited = m.liveness
-	}
-}
-
 // vanished reports whether a line's only series of a metric, which has stopped, still comes for other lines. So it was not renamed or
 // switched off, and may be missing because the line has failed, as the light of a dark modem is. Errors may be sent only when there are any.
 func (s *series) vanished(m *metric, o *binding, end int64) bool {

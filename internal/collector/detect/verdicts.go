@@ -11,9 +11,9 @@ import (
 type verdict struct {
 	cause // the one with the least p-value
 	tests int32
-	// unknown says that a metric which may show a fault has no verdict: it was alerting and has stopped,
-	// has never worked, has only failed since a gap, is withheld, contradicts its guess, is missed, or comes only from a stream that is not tested.
-	unknown bool
+	// grievance explains the line if it is blind. objected says that some series has an objection, or that the line is marked.
+	grievance grievance
+	objected  bool
 	// silent says that the collector's probes have had no answer for too long. A p-value short of a clear fault could then let a dead line pass for healthy.
 	silent bool
 	// A line is dark if it has never had light, and flat if a signal has only been 0. Either may be an unused input.
@@ -81,6 +81,12 @@ func (v *verdicts) moveSeries(moved [][]int) {
 		}
 	}
 	for line := range v.lines {
+		if g := &v.lines[line].grievance; g.reason != noReason {
+			g.series.slot = int32(moved[g.series.metric][g.series.slot])
+			if g.series.slot < 0 {
+				*g = grievance{}
+			}
+		}
 		if v.lines[line].tests > 0 {
 			move(&v.lines[line].cause)
 		}
@@ -92,7 +98,7 @@ func (v *verdicts) moveSeries(moved [][]int) {
 
 func (v *verdicts) reset(line int, marked bool) {
 	v.forgetOthers(line)
-	v.lines[line] = verdict{cause: cause{p: 1}, unknown: marked}
+	v.lines[line] = verdict{cause: cause{p: 1}, objected: marked}
 	if !marked {
 		v.lines[line].restsUntil = unbounded
 	}
@@ -112,46 +118,103 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 	to.restsUntil = min(to.restsUntil, s.restsUntil(m, o, end))
 	if o.sibling && s.Reach == unreached {
 		to.unused = to.unused || current
+		to.grievance.note(s.whyUnused(m, current), id)
 		return
 	}
-	if o.unsure() || s.backAtZero(o) || o.Rare != nil && o.Rare.swapped {
-		to.unknown = to.unknown || !s.Retired
+	if disowned := s.disowned(o); disowned != noReason {
+		if !s.Retired {
+			to.object(disowned, id)
+		}
 		return
 	}
 	to.outage.note(m, s, current)
 	if m.config.Measures == profile.Cause {
 		return
 	}
-	to.unknown = to.unknown || o.leftZero() && !s.Retired
-	if to.noteLiveness(m, s, current, end); !current && s.vanished(m, o, end) {
-		to.awaited = max(to.awaited, implies)
+	if o.leftZero() && !s.Retired {
+		to.object(leftZero, id)
 	}
-	if s.late.end == end && current {
+	if !current {
+		to.noteStopped(id, m, s, end)
+		return
+	}
+	to.noteSent(id, m, s, end)
+	if s.late.end == end {
 		v.count(line, cause{s.late.p, id, s.late.value, s.late.expected})
 	}
-	if current {
-		if m.role != noRole {
-			to.answers = to.answers || s.Reach >= justReached
-		} else if s.Reach == unreached {
-			to.dark = true
-		} else if m.config.Bad == Low && s.Baseline.Age >= seeds {
-			flat := s.neverLive(m)
-			to.flat, to.signal = to.flat || flat, to.signal || !flat
-		}
-		to.unknown = to.unknown || m.role != noRole && s.Reach == unreached || s.unwatched || s.Withheld || s.contradicted(m) != ""
-		to.silent = to.silent || s.unheard(m, end)
-		first := s.Reach == justReached && !s.Told
-		to.waking, to.stirring = to.waking || first && !o.sibling, to.stirring || first
-		to.awake = to.awake || !first && o.sibling && (m.role != noRole || m.config.Bad == Low && !s.neverLive(m))
-	}
-	if !current || s.P == 0 {
-		to.unknown = to.unknown || s.HeldSince != 0 || !current && (end <= o.rare().untestedUntil || s.missed(m, o, end)) || current && s.unreadable()
+	if s.P == 0 {
 		return
 	}
 	p := s.tell()
 	// A weak alert may not be repeated between polls. A fault that an earlier poll found has not ended for that.
-	to.unknown = to.unknown || s.P <= alertAt && p > alertAt && s.HeldSince != 0 && float32(s.AlertedAt-s.HeldSince) >= s.Reader.Interval
+	unrepeated := s.P <= alertAt && p > alertAt
+	if foundEarlier := s.HeldSince != 0 && float32(s.AlertedAt-s.HeldSince) >= s.Reader.Interval; unrepeated && foundEarlier {
+		to.object(tooEarly, id)
+	}
 	v.count(line, cause{p, id, s.Value, s.Expected})
+}
+
+func (v *verdict) object(r reason, series ref) {
+	if r != noReason {
+		v.objected = true
+		v.grievance.note(r, series)
+	}
+}
+
+// noteSent takes a series whose samples are coming.
+func (v *verdict) noteSent(id ref, m *metric, s *series, end int64) {
+	sibling, signal := m.bindings[id.slot].sibling, m.role == noRole && m.config.Bad == Low
+	flat := signal && s.neverLive(m)
+	remark := justBegun
+	if s.P == 0 {
+		remark = learning
+	}
+	if s.Baseline.Age >= seeds && s.P == 0 && s.neverLive(m) {
+		remark = deadReading
+	}
+	switch {
+	case m.role != noRole:
+		v.answers = v.answers || s.Reach >= justReached
+	case s.Reach == unreached:
+		v.dark, remark = true, neverWorked
+	case signal && s.Baseline.Age >= seeds:
+		v.flat, v.signal = v.flat || flat, v.signal || !flat
+	}
+	v.shown = max(v.shown, m.liveness)
+	if failed := m.result && s.Reader.LastValue != 0 || m.setup && s.Reader.LastValue == 0; failed {
+		v.erred, remark = true, notProbed
+	}
+	if s.unheard(m, end) {
+		v.silent = true
+		v.grievance.note(unheard, id)
+	}
+	v.object(s.objectionWhileSent(m), id)
+	v.grievance.note(remark, id)
+	first := s.Reach == justReached && !s.Told
+	v.waking, v.stirring = v.waking || first && !sibling, v.stirring || first
+	v.awake = v.awake || !first && sibling && (m.role != noRole || signal && !flat)
+}
+
+// noteStopped takes a series whose samples are not.
+func (v *verdict) noteStopped(id ref, m *metric, s *series, end int64) {
+	o := &m.bindings[id.slot]
+	vanished := s.vanished(m, o, end)
+	if m.liveness > v.awaited && s.awaited(m, end) {
+		v.awaited = m.liveness
+	}
+	if vanished {
+		v.awaited = max(v.awaited, implies)
+	}
+	v.object(s.objectionOnceStopped(m, o, end), id)
+	switch {
+	case s.Retired:
+	case s.Reader.LastTime == 0:
+		v.grievance.note(untested, id)
+	case m.liveness != showsNothing || vanished:
+		v.grievance.note(stoppedNeeded, id)
+	default:
+		v.grievance.note(stopped, id)
+	}
 }
 
 // current reports whether a series' samples are coming, as of the end of a window.
@@ -178,12 +241,25 @@ func (v *verdicts) count(line int, other cause) {
 }
 
 // finish applies Bonferroni's bound, which holds however a line's metrics depend on each other.
-// A line with a metric that is unknown may alert, but is never called healthy.
 func (v *verdicts) finish(line int) {
 	of := &v.lines[line]
 	of.waking = of.waking || of.stirring && !of.awake
-	lifeless := !of.answers && (of.dark || of.flat && !of.signal) || of.unused && !of.awake
-	if v.p[line] = min(1, of.p*float64(of.tests)); of.tests == 0 || of.waking || of.silent && v.p[line] > certain || (of.unknown || lifeless || of.unproven()) && v.p[line] > alertAt {
+	v.p[line] = min(1, of.p*float64(of.tests))
+	if of.blind(v.p[line]) {
 		v.p[line] = math.NaN()
 	}
+}
+
+// blind reports whether a line with some p-value has no verdict. One that is in doubt may alert, but is never called healthy.
+func (v *verdict) blind(p float64) bool {
+	switch {
+	case v.tests == 0, v.waking:
+		return true
+	case v.silent:
+		return p > certain
+	}
+	unlit := v.dark || v.flat && !v.signal
+	lifeless := unlit && !v.answers || v.unused && !v.awake
+	inDoubt := v.objected || lifeless || v.unproven()
+	return inDoubt && p > alertAt
 }
