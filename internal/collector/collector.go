@@ -65,6 +65,7 @@ type Collector struct {
 	reasons   reasons
 	started   time.Time
 	onDisk    []byte                            // what the memory saved with the baselines; only save uses it
+	savedSize int                               // of the last baselines
 	unsaved   unsaved                           // only saveRegularly uses it
 	faults    func() (wire.ActiveFaults, int64) // the uplink's
 	ask       func(wire.Anchors)                // likewise

@@ -132,7 +132,9 @@ func (c *Collector) snapshot() (s snapshot, err error) {
 		write = c.detector.SaveLast
 	}
 	var baselines bytes.Buffer
+	baselines.Grow(c.savedSize + c.savedSize/16) // Each doubling would cost a collection of garbage.
 	saveErr := write(&baselines)
+	c.savedSize = baselines.Len()
 	s.baselines, s.sum = baselines.Bytes(), crc32.Checksum(baselines.Bytes(), castagnoli)
 	saved := c.memory.Save(s.sum)
 	var memoErr, doubtsErr, pairErr error

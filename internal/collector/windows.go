@@ -18,18 +18,20 @@ const clockCheck = 2 * time.Second
 type chore struct {
 	earliest, latest float64
 	do               func(c *Collector, window int64)
+	// needed, if set, says whether it is worth waking for.
+	needed func(c *Collector) bool
 }
 
 // chores leave as little as possible to the close, and keep clear of the second
 // after it, in which the cluster decides. Each forecast covers only the lines
 // with samples since the one before, so the later ones have less to do.
 var chores = []chore{
-	{0.9, 0.75, (*Collector).learn},
-	{0.75, 0.25, (*Collector).poll},
-	{0.2, 0.05, (*Collector).forecastEarly},
-	{0.04, 0.02, (*Collector).forecast},
-	{0.006, 0.003, (*Collector).forecast},
-	{0, 0, (*Collector).report},
+	{0.9, 0.75, (*Collector).learn, nil},
+	{0.75, 0.25, (*Collector).poll, (*Collector).polls},
+	{0.2, 0.05, (*Collector).forecast, (*Collector).forecastsEarly},
+	{0.04, 0.02, (*Collector).forecast, (*Collector).forecasts},
+	{0.006, 0.003, (*Collector).forecast, (*Collector).forecasts},
+	{0, 0, (*Collector).report, nil},
 }
 
 // reportWindows starts with the first window still open. An earlier one may
@@ -63,6 +65,9 @@ func (c *Collector) reportFrom(ctx context.Context, window int64) error {
 		schedule := c.schedule()
 		window = max(window, schedule.LastClosed(c.now())-schedule.Horizon()+1)
 		for _, next := range chores {
+			if next.needed != nil && !next.needed(c) {
+				continue
+			}
 			share := next.latest + rand.Float64()*(next.earliest-next.latest)
 			due := schedule.Close(window).Add(-time.Duration(share * float64(schedule.Window)))
 			if err := c.await(ctx, due); err != nil || ctx.Err() != nil {
@@ -142,36 +147,33 @@ func (c *Collector) learn(window int64) {
 	}
 }
 
+func (c *Collector) polls() bool { return c.config.Poll != nil }
+
 func (c *Collector) poll(window int64) {
-	if c.config.Poll == nil {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.config.Poll(window, c.lineTable.lines, c.detector)
 }
 
-// fedOften reports whether most lines are fed four times a window or more. The caller holds the lock.
-func (c *Collector) fedOften() bool { return c.detector.MostlyWithin(c.config.Window / 4) }
-
-// forecastEarly leaves it to the next forecast if lines are fed often, since most would be tested again.
-func (c *Collector) forecastEarly(window int64) {
-	c.mu.Lock()
-	often := c.fedOften()
-	c.mu.Unlock()
-	if !often {
-		c.forecast(window)
-	}
-}
-
 // It takes a few tens of milliseconds to test quickSeries.
 const quickSeries = 25_000
 
-// forecast leaves so few to the close if they are fed often. It would double their memory, and the next write would often void it.
+// forecasts leaves so few to the close, since a forecast doubles their memory.
+func (c *Collector) forecasts() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.detector.Size() > quickSeries
+}
+
+// forecastsEarly leaves it to the next forecast if most lines are fed four times a window or more, since they would be tested again.
+func (c *Collector) forecastsEarly() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.detector.Size() > quickSeries && !c.detector.MostlyWithin(c.config.Window/4)
+}
+
 func (c *Collector) forecast(window int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.detector.Size() > quickSeries || !c.fedOften() {
-		c.detector.Forecast(window)
-	}
+	c.detector.Forecast(window)
 }

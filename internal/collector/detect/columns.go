@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"sync"
 	"unsafe"
 )
@@ -117,16 +118,21 @@ type savedColumns struct {
 	Troubled  [][]int64
 }
 
-func encodeSeries(encoder *gob.Encoder, t *table) error {
-	var saved savedColumns
-	batch := make([]series, min(t.len(), saveBatch))
+// A columnWriter has the memory that all of a save's batches share.
+type columnWriter struct {
+	batch []series
+	saved savedColumns
+}
+
+func (w *columnWriter) encode(encoder *gob.Encoder, t *table) error {
 	for from := 0; from < t.len(); from += saveBatch {
-		batch = batch[:min(t.len()-from, saveBatch)]
-		for i := range batch {
-			t.read(from+i, &batch[i])
+		size := min(t.len()-from, saveBatch)
+		w.batch = slices.Grow(w.batch[:0], size)[:size]
+		for i := range w.batch {
+			t.read(from+i, &w.batch[i])
 		}
-		saved.fill(batch)
-		if err := encoder.Encode(&saved); err != nil {
+		w.saved.fill(w.batch)
+		if err := encoder.Encode(&w.saved); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,7 @@ func TestColumnsKeepAllThatGobDoes(t *testing.T) {
 	var file bytes.Buffer
 	encoder, decoder := gob.NewEncoder(&file), gob.NewDecoder(&file)
 	must.Do(encodeBatches(encoder, all))
-	must.Do(encodeSeries(encoder, &table))
+	must.Do(new(columnWriter).encode(encoder, &table))
 	must.Do(decodeBatches(decoder, len(all), func(s series) { want = append(want, s) }))
 	must.Do(must.Get(newColumnReader(savedFields())).decode(decoder, len(all), func(s series) { got = append(got, s) }))
 	for i := range all {

@@ -55,8 +55,6 @@ func (p *plant) run(windows int) (alerts int) {
 		for second := range 10 {
 			if p.poll(10*p.window + second); second == 1 {
 				p.chores()
-			} else if second >= 8 && !p.MostlyWithin(testWindow/4) {
-				p.Forecast(window)
 			}
 		}
 		alerts = 0

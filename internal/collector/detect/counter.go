@@ -86,7 +86,7 @@ func (m *metric) amongCounters() bool {
 // to settle the metric's kind, but a fair share have risen, and hardly any has fallen.
 func (s *series) mayBeSlowTotal(m *metric) bool {
 	k := m.kinds
-	unsettled := !m.config.Settled() && !m.physical && !m.likelyGauge && !s.Reader.Counter
+	unsettled := !m.settled && !m.physical && !m.likelyGauge && !s.Reader.Counter
 	manyRose := k.counters > 3*k.gauges && k.risers >= 3 && 20*k.risers > k.all
 	return unsettled && manyRose && s.Reader.onlyRose()
 }
@@ -108,7 +108,7 @@ func (m *metric) warnOfKind(warnings []string) []string {
 // A counter rises, and falls only when it wraps or restarts. A series that may be either is read
 // as a counter, which is the safe way: a step in it is then one rate, and not a lasting change.
 func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bool) {
-	if m.config.Settled() {
+	if m.settled {
 		return m.config.Kind == Counter
 	}
 	if m.config.Kind == Counter || m.counterName {

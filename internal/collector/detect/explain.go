@@ -61,7 +61,7 @@ func printable(text string) string {
 // describe gives a metric's meaning, and what its samples have added to that.
 func (m *metric) describe() string {
 	text := m.config.String()
-	if k := m.kinds; !m.config.Settled() && k.all > 0 {
+	if k := m.kinds; !m.settled && k.all > 0 {
 		text += fmt.Sprintf(" (%d of %d read as counters)", k.readAsCounters, k.all)
 	}
 	if m.converted && m.seen {

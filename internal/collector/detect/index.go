@@ -80,12 +80,11 @@ type rarities struct {
 	agedAt, agedGap int64
 }
 
-func (o *binding) rare() rarities {
-	if o.Rare == nil {
-		return rarities{}
-	}
-	return *o.Rare
-}
+// noRarities is never written.
+var noRarities rarities
+
+// rare is for reading only.
+func (o *binding) rare() *rarities { return cmp.Or(o.Rare, &noRarities) }
 
 func (o *binding) editRare() *rarities {
 	if o.Rare == nil {

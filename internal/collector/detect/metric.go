@@ -46,6 +46,7 @@ type metric struct {
 	physical            bool // its name is that of a measurement, and not of a count
 	quantity            quantity
 	liveness            liveness
+	declared, settled   bool // as its config says, which is too large to ask in every test
 	due                 bool // see due.go
 	revised             bool // see revise
 	worded              bool // it has come as words
@@ -104,6 +105,7 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 	default:
 		m.sides = []int{high, low}
 	}
+	m.declared, m.settled = m.config.Declared(), m.config.Settled()
 	m.advance()
 	return m
 }

@@ -121,7 +121,7 @@ func (d *Detector) takeState(line int, st *Stream, one stream.Sample, s Sample, 
 // One that is dated before the newest may have been overtaken on its way, or its device's clock may have gone back.
 func (d *Detector) changeState(st *Stream, one stream.Sample, s Sample, result Outcome) (_ Outcome, changed bool) {
 	_, o := d.bound(st.ref)
-	before, was := o.Source.Newest, o.rare()
+	before, was := o.Source.Newest, *o.rare()
 	if result == Taken {
 		result = d.deliver(st, one, s)
 	}

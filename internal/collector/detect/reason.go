@@ -126,7 +126,7 @@ func (s *series) whyUnused(m *metric, current bool) reason {
 	switch {
 	case !current:
 		return stopped
-	case m.role == linkState && !m.config.Declared():
+	case m.role == linkState && !m.declared:
 		return unusedNeverOne
 	}
 	return unusedSibling
@@ -138,7 +138,7 @@ func (s *series) objectionWhileSent(m *metric) reason {
 		return contradiction
 	}
 	switch unworked := m.role != noRole && s.Reach == unreached; {
-	case unworked && m.role == linkState && !m.config.Declared():
+	case unworked && m.role == linkState && !m.declared:
 		return neverOne
 	case unworked:
 		return neverWorked
@@ -194,10 +194,10 @@ func (s *series) contradicted(m *metric) reason {
 		guessed = notPercent
 	case m.role == success && (r.LastValue < 0 || r.LastValue > 1):
 		guessed = notSuccess
-	case r.Counter && r.Fell && r.RoseFrom-r.LastValue > m.tolerance(r.RoseFrom) && !m.counterName && !m.config.Events && !m.config.Settled():
+	case r.Counter && r.Fell && r.RoseFrom-r.LastValue > m.tolerance(r.RoseFrom) && !m.counterName && !m.config.Events && !m.settled:
 		guessed = notCounter
 	}
-	if guessed != noReason && m.config.Declared() {
+	if guessed != noReason && m.declared {
 		return noReason
 	}
 	return guessed

@@ -109,6 +109,7 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 	if err := encoder.Encode(h); err != nil {
 		return err
 	}
+	var columns columnWriter
 	for _, m := range metrics {
 		saved := savedMetric{
 			Name: m.name, Tails: m.tails, Revised: m.revised, OfLabels: d.ofLabels[m.name], Scaled: m.scaled,
@@ -117,7 +118,7 @@ func (d *Detector) encode(encoder *gob.Encoder, waiting bool) error {
 		if err := encoder.Encode(&saved); err != nil {
 			return err
 		}
-		if err := cmp.Or(encodeSeries(encoder, &m.series), encodeBatches(encoder, m.bindings)); err != nil {
+		if err := cmp.Or(columns.encode(encoder, &m.series), encodeBatches(encoder, m.bindings)); err != nil {
 			return err
 		}
 	}

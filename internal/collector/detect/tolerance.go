@@ -65,7 +65,7 @@ func (m *metric) tolerance(level float64) float64 {
 		return 0
 	case m.probeTime:
 		return max(level/2, probeSlack)
-	case m.quantity == delay && m.config.Declared() && m.config.Scale > 0:
+	case m.quantity == delay && m.declared && m.config.Scale > 0:
 		return max(defaultTolerance*level, leastDelay/m.config.Scale)
 	case m.quantity == decibels:
 		return m.decibels(level)
