@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -25,9 +26,11 @@ type cost struct {
 	Every    time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
 	Batch    int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
 	WarmUp   time.Duration `default:"11m" help:"Until then a collector learns and saves more than it does later."`
-	Measure  time.Duration `default:"5m" help:"The writes to disk are right only over 20m, which spans a save of the baselines."`
+	Measure  time.Duration `default:"5m" help:"Baselines are saved once in 5m."`
 	Floor    bool          `help:"Also measure a program that only moves the same packets or bytes."`
 	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
+
+	feed *poller // nil unless the source is one
 }
 
 const (
@@ -40,6 +43,9 @@ const (
 func (c *cost) Run(r *rig) error {
 	pids, fail := c.start(r)
 	time.Sleep(c.WarmUp)
+	if c.feed != nil && c.Every > quickPoll {
+		time.Sleep(slowingPolls * c.Every)
+	}
 	before := map[string]usage{}
 	for name, pid := range pids {
 		before[name] = usageOf(pid)
@@ -60,9 +66,29 @@ func (c *cost) Run(r *rig) error {
 		fmt.Printf("%s, %s: %.2f%% of a core, %.0f wake-ups a second, %.1f MiB private (at most %.1f), %.1f resident at its peak, writes %.2f GB a day\n", c.Source, name,
 			100*(now.cpu-was.cpu)/seconds, (now.wakes-was.wakes)/seconds, private[name][readings/2], private[name][readings-1], now.peak, (now.written-was.written)/seconds*86400/1e9)
 	}
+	fmt.Printf("from a close to its report: %s\n", timeToReport())
 	counts := regexp.MustCompile(`(?m)^quorvet_collector_(samples_total\S* [^0].*|(no_data|outlier)_lines .*)`)
 	fmt.Printf("%s\n", bytes.Join(counts.FindAll(get("http://"+local(collectorPort)+"/metrics"), -1), []byte("\n")))
-	return r.expectAlert(fail)
+	if err := r.expectAlert(fail); err != nil || c.feed == nil {
+		return err
+	}
+	c.feed.storm.Store(true)
+	time.Sleep(2*c.Every + quickPoll)
+	fmt.Printf("in a storm: %s\n", timeToReport())
+	return nil
+}
+
+// timeToReport follows five windows.
+func timeToReport() string {
+	pattern := regexp.MustCompile(`(?m)^quorvet_collector_test_seconds (.*)`)
+	var took []float64
+	for range 5 {
+		time.Sleep(quickPoll)
+		text := pattern.FindSubmatch(get("http://" + local(collectorPort) + "/metrics"))[1]
+		took = append(took, 1000*must.Get(strconv.ParseFloat(string(text), 64)))
+	}
+	slices.Sort(took)
+	return fmt.Sprintf("%.1f ms (at most %.1f)", took[len(took)/2], took[len(took)-1])
 }
 
 // start returns the processes to measure, and a function that makes brokenLine fail.
@@ -93,6 +119,7 @@ func (c *cost) start(r *rig) (pids map[string]int, fail func()) {
 	default:
 		r.cluster(c.Lines, 1, 0)
 		p := &poller{cost: c, ports: []int{collectorPort}}
+		c.feed = p
 		if c.Floor {
 			pids["floor"], p.ports = r.start("floor", self, "floor", "read"), append(p.ports, floorPort)
 		}

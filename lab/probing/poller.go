@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -31,21 +30,30 @@ type poll struct {
 // A poller sends the same made-up polls to some ports.
 type poller struct {
 	*cost
-	ports  []int
-	broken atomic.Bool
+	ports         []int
+	broken, storm atomic.Bool
 }
 
+// In the warm-up, lines are polled once a window at least, or it would take hours. A collector then needs slowingPolls to learn their pace.
+const quickPoll, slowingPolls = 10 * time.Second, 8
+
+// run writes, in each second, the lines whose turn it is.
 func (p *poller) run() {
-	round := func(value, steps float64) float64 { return math.Round(value*steps) / steps }
-	polls := make([]poll, p.Lines)
-	for now := range time.Tick(p.Every) {
-		for line := range polls {
-			polls[line] = poll{line, [...]float64{
-				round(30+rand.Float64(), 10), round(12+rand.Float64(), 10), round(9+rand.ExpFloat64(), 100), float64(rand.N(50) / 49), float64(now.UnixMilli()%1e9 + rand.N[int64](500)),
-			}}
+	lines, began := make([]noisyLine, p.Lines), time.Now()
+	for i := range lines {
+		lines[i] = newNoisyLine()
+	}
+	var polls []poll
+	tick := 0
+	for now := range time.Tick(min(p.Every, time.Second)) {
+		every := p.Every
+		if now.Sub(began) < p.WarmUp {
+			every = min(every, quickPoll)
 		}
-		if p.broken.Load() {
-			polls[brokenLine].values[0] -= 25
+		turns := max(int(every/time.Second), 1)
+		polls, tick = polls[:0], tick+1
+		for line := tick % turns; line < len(lines); line += turns {
+			polls = append(polls, poll{line, lines[line].poll(now, p.storm.Load() || line == brokenLine && p.broken.Load())})
 		}
 		if p.Source == "influx" {
 			p.post("/write", "text/plain", influxRows(polls, now))
