@@ -51,13 +51,14 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 		go func() { _ = server.Serve(ln) }() // It ends only by Close.
 		defer server.Close()
 	}
+	opening := awaitOpening(ctx, s.ready)
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
 		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering, KeysReplaced: s.renewed.grown, Instead: s.consoleTLS,
 		Routes: append([]listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
-			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Hold: s.ingest.Gathering, Resume: true, Serve: s.ingest.ServeLink},
+			{Protocol: wire.ReportProtocol, Role: identity.Collector, Open: s.ready, Soon: opening.soon, Hold: s.ingest.Gathering, Resume: true, Serve: opening.before(s.ingest.ServeLink)},
 			{Protocol: join.Protocol, Open: s.ready, Serve: func(conn net.Conn, _ identity.Identity) { s.serveJoin(ctx, conn) }},
 			{Protocol: revokedProtocol, Role: identity.Aggregator, Serve: s.serveSwap},
 			{Protocol: peerProtocol, Role: identity.Aggregator, Serve: s.fromPeer(func(conn net.Conn, _ uint64) {

@@ -1,6 +1,6 @@
 // Command stopping compares ways of deciding when a window has waited long
 // enough: the aggregators' own rule, which waits until the reports stop coming, a
-// multiple of the time that 80% took, and a fixed wait. Time is simulated, and the network and the
+// multiple of the time that 80% took, and a fixed wait. Time is simulated, and the
 // merges take none of it.
 //
 //	go run ./lab/stopping
@@ -22,13 +22,15 @@ import (
 )
 
 type options struct {
-	Lines      int       `default:"2000000" help:"Lines in the inventory."`
-	Collectors int       `default:"12000" help:"Collectors, of which a tenth lie."`
-	PerLine    int       `default:"21" help:"Collectors that test each line."`
-	Windows    int       `default:"200" help:"Windows in each cell."`
-	Seed       uint64    `default:"1" help:"Seed of everything."`
-	Stragglers []float64 `default:"0.001,0.01,0.05,0.1" help:"Shares of honest reports that are over 0.8 s late."`
-	Dead       []float64 `default:"0,0.3" help:"Shares of collectors that are dead."`
+	Lines      int           `default:"2000000" help:"Lines in the inventory."`
+	Collectors int           `default:"12000" help:"Collectors, of which a tenth lie."`
+	PerLine    int           `default:"21" help:"Collectors that test each line."`
+	Windows    int           `default:"200" help:"Windows in each cell."`
+	Seed       uint64        `default:"1" help:"Seed of everything."`
+	Stragglers []float64     `default:"0.001,0.01,0.05,0.1" help:"Shares of honest reports that are over 0.8 s late."`
+	Trip       time.Duration `default:"0" help:"How long a report takes to reach its owner."`
+	Rush       time.Duration `default:"0" help:"Each takes up to so much longer, as when an owner reads a rush, or reports take turns in a storm."`
+	Dead       []float64     `default:"0,0.3" help:"Shares of collectors that are dead."`
 }
 
 func main() {
@@ -85,7 +87,7 @@ func tabulate(out io.Writer, results []result) error {
 	for _, r := range results {
 		slices.Sort(r.waits)
 		prompt, _ := slices.BinarySearch(r.waits, (time.Second + 1).Seconds())
-		fmt.Fprintf(table, "%g%%\t%g%%\t%s\t%s\t%.2f\t%.2f\t%.1f%%\t%d\t%d\t%.1f%%\n", 100*r.stragglers, 100*r.dead, r.liars, r.rule,
+		fmt.Fprintf(table, "%g%%\t%g%%\t%s\t%s\t%.3f\t%.3f\t%.1f%%\t%d\t%d\t%.1f%%\n", 100*r.stragglers, 100*r.dead, r.liars, r.rule,
 			score.Percentile(r.waits, 0.5), score.Percentile(r.waits, 0.99), 100*float64(len(r.waits)-prompt)/float64(len(r.waits)),
 			r.found.clear-r.kept.clear, r.found.clear, 100*float64(r.kept.weak)/float64(max(1, r.found.weak)))
 	}

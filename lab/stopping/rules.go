@@ -14,7 +14,8 @@ type rule struct {
 }
 
 var rules = []rule{
-	{"quiet", untilQuiet},
+	{"quiet", untilQuiet(false)},
+	{"capped quiet", untilQuiet(true)},
 	{"2 x 80%", byCount(0.8, 2)},
 	{"3 x 80%", byCount(0.8, 3)},
 	{"count 80%", byCount(0.8, 1)},
@@ -32,20 +33,23 @@ func byCount(share float64, multiple time.Duration) func(*scene) time.Duration {
 	}
 }
 
-// untilQuiet is the aggregators' own rule, on one holder of every report.
-func untilQuiet(s *scene) time.Duration {
+// untilQuiet, if capped, is the aggregators' own rule on one holder of every report, when it knows of no earlier window.
+func untilQuiet(capped bool) func(*scene) time.Duration {
 	const tick = 4 * time.Millisecond
-	var arrivals window.Arrivals
-	closed, came := time.Unix(1e9, 0), 0
-	for wait := time.Duration(0); wait < wire.Cutoff; wait += tick {
-		for came < len(s.arrivals) && s.arrivals[came].at <= wait {
-			came++
+	return func(s *scene) time.Duration {
+		var arrivals window.Arrivals
+		closed, came := time.Unix(1e9, 0), 0
+		for wait := time.Duration(0); wait < wire.Cutoff; wait += tick {
+			for came < len(s.arrivals) && s.arrivals[came].at <= wait {
+				came++
+			}
+			arrivals.Observe(closed.Add(wait), came)
+			if arrivals.NearlyAll(s.seats()) || arrivals.Ripe(s.seats(), closed) || capped && arrivals.Outlasted(s.seats(), closed) {
+				return wait
+			}
 		}
-		if arrivals.Observe(closed.Add(wait), came); arrivals.NearlyAll(s.seats()) || arrivals.Ripe(s.seats(), closed) {
-			return wait
-		}
+		return wire.Cutoff
 	}
-	return wire.Cutoff
 }
 
 func (s *scene) seats() int { return len(s.reports) * s.activeEpoch.Rule.PerLine }

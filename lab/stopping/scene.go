@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,14 +22,23 @@ import (
 type timing struct {
 	name   string
 	attack liar.Attack
-	delay  time.Duration
+	// Each liar reports between these times, evenly on a log scale.
+	from, to time.Duration
 }
 
 var timings = []timing{
-	{"hide first", liar.Hide, 0},
-	{"flood first", liar.Flood, 0},
-	{"flood last", liar.Flood, wire.Cutoff - 100*time.Millisecond},
-	{"never", liar.Withhold, 0},
+	{"hide first", liar.Hide, 0, 0},
+	{"flood first", liar.Flood, 0, 0},
+	{"flood last", liar.Flood, wire.Cutoff - 100*time.Millisecond, wire.Cutoff - 100*time.Millisecond},
+	{"linger", liar.Flood, 50 * time.Millisecond, 350 * time.Millisecond},
+	{"never", liar.Withhold, 0, 0},
+}
+
+func (t timing) draw(random *rand.Rand) time.Duration {
+	if t.from == t.to {
+		return t.from
+	}
+	return time.Duration(float64(t.from) * math.Pow(float64(t.to)/float64(t.from), random.Float64()))
 }
 
 type lab struct {
@@ -36,6 +47,8 @@ type lab struct {
 	// worlds differ only in their share of stragglers.
 	worlds []*world.World
 	dead   []float64
+	// trip and rush are as in options.
+	trip, rush time.Duration
 }
 
 func newLab(o options) (*lab, error) {
@@ -50,7 +63,7 @@ func newLab(o options) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &lab{activeEpoch: &state.ActiveEpoch{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1), dead: o.Dead}
+	l := &lab{activeEpoch: &state.ActiveEpoch{Epoch: epoch, Merger: rule}, liars: liar.Random(o.Seed, o.Collectors, 0.1), dead: o.Dead, trip: o.Trip, rush: o.Rush}
 	for _, share := range o.Stragglers {
 		config := world.Default(o.Seed, o.Lines)
 		config.Stragglers = share
@@ -85,7 +98,7 @@ func (l *lab) play(number int64) (results []result) {
 		reports := l.reports(window, timing.attack)
 		for _, w := range l.worlds {
 			for _, dead := range l.dead {
-				s := &scene{activeEpoch: l.activeEpoch, reports: reports, arrivals: l.arrivals(w, number, reports, timing.delay, dead)}
+				s := &scene{activeEpoch: l.activeEpoch, reports: reports, arrivals: l.arrivals(w, number, reports, timing, dead)}
 				results = append(results, l.race(window, s, result{stragglers: w.Config().Stragglers, dead: dead, liars: timing.name})...)
 			}
 		}
@@ -125,14 +138,16 @@ func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*fdr.Report 
 	return reports
 }
 
-func (l *lab) arrivals(w *world.World, number int64, reports [][]*fdr.Report, liarDelay time.Duration, dead float64) (arrivals []arrival) {
+func (l *lab) arrivals(w *world.World, number int64, reports [][]*fdr.Report, liars timing, dead float64) (arrivals []arrival) {
 	gone := liar.Random(^uint64(number), len(l.activeEpoch.Collectors), dead)
+	random := rand.New(rand.NewPCG(uint64(number), 0))
 	for i, committee := range l.activeEpoch.Committees {
 		for seat, id := range committee.Members {
-			at := liarDelay
+			at := liars.draw(random)
 			if !l.liars.Has(id) {
 				at = w.Delay(number, id)
 			}
+			at += l.trip + time.Duration(random.Float64()*float64(l.rush))
 			if reports[i][seat] != nil && !gone.Has(id) {
 				arrivals = append(arrivals, arrival{i, seat, at})
 			}

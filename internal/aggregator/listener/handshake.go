@@ -148,7 +148,8 @@ func (d *server) queue(c *conn, protocols []string) error {
 	if route.Role == identity.Collector && !d.connections.roomForCollector(c) {
 		return refusal("out_of_files")
 	}
-	closed := func() bool { return route.Open != nil && !route.Open() }
+	early := func() bool { return route.Soon != nil && !c.spare && route.Soon() }
+	closed := func() bool { return route.Open != nil && !route.Open() && !early() }
 	if route.Role != identity.Aggregator && !d.connections.inCredit(c.debtor) { // That may be a neighbour's doing.
 		if c.collector = d.Credentials.PassHolder(protocols); c.collector == "" && route.Resume {
 			c.collector = d.Credentials.TicketHolder(offeredTicket(c.handshake.hello))
@@ -168,8 +169,8 @@ func (d *server) queue(c *conn, protocols []string) error {
 	}
 	switch {
 	case lane == d.slow && closed(): // It would hold up the other routes.
-	case c.spare:
-		entered = lane.enterLast(timeout, route.Hold)
+	case c.spare: // It must not keep a turn while the route is closed to it alone.
+		entered = lane.enterLast(timeout, func() bool { return closed() || route.Hold != nil && route.Hold() })
 	default:
 		entered = lane.enter(timeout)
 	}

@@ -22,6 +22,7 @@ type porch struct {
 	address   string
 	collector *identity.Credentials
 	refused   chan string
+	soon      atomic.Bool
 }
 
 func newPorch(t *testing.T, open, hold func() bool) *porch {
@@ -36,7 +37,7 @@ func newPorch(t *testing.T, open, hold func() bool) *porch {
 	}
 	go Serve(t.Context(), socket, Config{
 		Credentials: node(identity.Aggregator), Window: time.Second, Refused: func(reason string) { p.refused <- reason }, Logger: slog.New(slog.DiscardHandler),
-		Routes: []Route{{Protocol: "http/1.1", Serve: welcome}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Open: open, Hold: hold, Serve: welcome}},
+		Routes: []Route{{Protocol: "http/1.1", Serve: welcome}, {Protocol: wire.ReportProtocol, Role: identity.Collector, Open: open, Soon: p.soon.Load, Hold: hold, Serve: welcome}},
 	})
 	return p
 }
@@ -77,6 +78,19 @@ func TestAHeldSpareDelaysNobodyAndCostsNothingOnceAbandoned(t *testing.T) {
 	if reason := <-p.refused; reason != "abandoned" {
 		t.Errorf("refused as %q", reason)
 	}
+}
+
+func TestOnlyAFirstLinkShakesHandsOnARouteThatIsSoonToOpen(t *testing.T) {
+	var open atomic.Bool
+	p := newPorch(t, open.Load, nil)
+	p.soon.Store(true)
+	spare := make(chan error, 1)
+	go func() { spare <- p.visit(p.dial(), wire.ReportProtocol, wire.SpareHint) }()
+	if err := p.visit(p.dial(), wire.ReportProtocol); err != nil || len(spare) > 0 {
+		t.Errorf("the first link got %v, and %d spare ones were answered", err, len(spare))
+	}
+	open.Store(true)
+	must.Do(<-spare)
 }
 
 func TestACollectorWaitsForARouteToOpenAndReadersDoNot(t *testing.T) {

@@ -34,6 +34,8 @@ type Route struct {
 	// Open, if set, keeps handshakes waiting while it is false. Waiting costs
 	// nothing, whereas a fleet that is turned away comes back, again and again.
 	Open func() bool
+	// Soon, if set, lets all but spare links shake hands while it is true, although the route is not open. Serve then has to wait.
+	Soon func() bool
 	// Hold, if set, keeps the handshakes of spare links waiting while it is true.
 	Hold func() bool
 	// Greet, if set, is called just before a client's hello is answered. WithConn applies its result.

@@ -52,6 +52,9 @@ func (s *Store) Posters(members []uint32) (seats uint64) {
 // Grown yields a value when a report has been taken since it last did.
 func (s *Store) Grown() <-chan struct{} { return s.grown }
 
+// BacklogGrown is Grown for the reports on missed windows.
+func (s *Store) BacklogGrown() <-chan struct{} { return s.backlogGrown }
+
 // Fetch returns those of the picked reports that are here.
 func (s *Store) Fetch(key Key, pick Pick) Batch {
 	s.mu.Lock()

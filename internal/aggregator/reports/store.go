@@ -31,9 +31,9 @@ type Store struct {
 	// Names, if set, returns those of some lines. Set it before the first report.
 	Names func(lines []uint32) ([]string, error)
 
-	head  func() *state.Head
-	now   func() time.Time
-	grown chan struct{}
+	head                func() *state.Head
+	now                 func() time.Time
+	grown, backlogGrown chan struct{}
 	// These pace the old epochs that reports have unfolded. The second is kept for the committees that their windows wait for.
 	unfolds, neededUnfolds *rate.Limiter
 
@@ -101,7 +101,7 @@ type slot struct {
 // New returns an empty report store that follows a state and the cluster's time.
 func New(head func() *state.Head, now func() time.Time) *Store {
 	return &Store{
-		head: head, now: now, grown: make(chan struct{}, 1), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{},
+		head: head, now: now, grown: make(chan struct{}, 1), backlogGrown: make(chan struct{}, 1), windows: map[Key]*window{}, newlyMissed: map[Holding]bool{},
 		unfolds: rate.NewLimiter(unfoldsPerSecond, unfoldsPerSecond), neededUnfolds: rate.NewLimiter(neededUnfoldsPerSecond, neededUnfoldsPerSecond),
 	}
 }
@@ -282,7 +282,7 @@ func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, comm
 	case first != nil && bytes.Equal(first, findings):
 		if how != copied && slot.copies>>seat&1 == 1 { // Its first owner has failed it.
 			slot.copies, a.taken = slot.copies&^(1<<seat), a.taken+1
-			s.notify()
+			notify(s.grown)
 		}
 		return true, nil
 	case first != nil:
@@ -301,6 +301,7 @@ func (s *Store) offer(collector uint32, key Key, active *state.ActiveEpoch, comm
 	}
 	if _, missed := head.FindMissed(key.Window); missed {
 		s.newlyMissed[Holding{key, Pick{Committee: committee}}] = true
+		notify(s.backlogGrown)
 	}
 	a.taken, a.posts = a.taken+1, how == posted
 	return true, nil
@@ -397,12 +398,12 @@ func (s *Store) put(w *window, committee, seat int, findings wire.Findings) {
 	slot.findings[seat] = findings
 	slot.seats |= 1 << seat
 	w.bytes += size(findings)
-	s.notify()
+	notify(s.grown)
 }
 
-func (s *Store) notify() {
+func notify(grown chan<- struct{}) {
 	select {
-	case s.grown <- struct{}{}:
+	case grown <- struct{}{}:
 	default:
 	}
 }

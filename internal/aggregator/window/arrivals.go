@@ -16,8 +16,8 @@ const (
 // Arrivals records how a number of reports has grown. The zero value is ready.
 type Arrivals struct {
 	samples []sample
-	// last and previous are the times of the last two observations.
-	last, previous time.Time
+	// first is the time of the first observation, and last and previous those of the last two.
+	first, last, previous time.Time
 }
 
 type sample struct {
@@ -29,7 +29,7 @@ type sample struct {
 func (a *Arrivals) Observe(now time.Time, reports int) {
 	a.previous, a.last = a.last, now
 	if len(a.samples) == 0 {
-		a.samples, a.previous = []sample{{reports: reports}}, now // Nobody saw these come.
+		a.samples, a.first, a.previous = []sample{{reports: reports}}, now, now // Nobody saw these come.
 	} else if reports != a.total() {
 		a.samples = append(a.samples, sample{now, reports})
 	}
@@ -73,4 +73,15 @@ func (a *Arrivals) Ripe(expected int, start time.Time) bool {
 		least = patience
 	}
 	return a.previous.Sub(start) >= least && a.quiet(start)
+}
+
+// Outlasted reports whether the wait has lasted 1.75 times as long as four fifths of all seats took. Liars that trickle can put off
+// quiet until 2.5 times that. At 1.5, over 1% of the weak faults would go.
+func (a *Arrivals) Outlasted(seats int, start time.Time) bool {
+	at := slices.IndexFunc(a.samples, func(s sample) bool { return 5*s.reports >= 4*seats })
+	if at < 0 || seats == 0 {
+		return false
+	}
+	took := later(a.samples[at].at, a.first).Sub(start)
+	return a.previous.Sub(start) >= max(earliest, took*7/4)
 }

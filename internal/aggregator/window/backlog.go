@@ -70,19 +70,21 @@ func (b *backlog) listWaits(t *tally, now time.Time) bool {
 	return waited < listPatience && t.expectant
 }
 
-// stepBacklog steps the missed windows' tallies, and starts the next batch of turns once the last is over.
-func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, members, voters []uint64) {
-	if len(head.Missed)+len(head.Shelves) == 0 {
-		return
-	}
+// step steps the missed windows' tallies, and starts the next batch of turns once the last is over.
+func (all *missedTallies) step(head *state.Head) {
+	at, members, voters := all.moments(head, true), state.IDs(head.Aggregators), all.Voters()
+	all.word.backlog.resume(head, at(head.Schedule.LastClosed(all.Clock.Now())+1).resumed) // The word may be from before an outage.
 	m := at(head.Decided() + 1)
 	yielding := all.liveNeedsRoom(head, m)
 	var due []int64
 	var ordinary, extra batch
 	var weak, uncommitted int
 	for _, missed := range head.Missed {
-		t := all.windows[keyOf(head, missed.Window)]
-		if t != nil {
+		key := keyOf(head, missed.Window)
+		t := all.windows[key]
+		if t == nil && slices.Contains(all.word.held, key) {
+			continue
+		} else if t != nil {
 			t = all.tally(head, t.key)
 		}
 		if t == nil || t.phase < resting {
@@ -95,7 +97,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			continue
 		}
 		if t.phase == pulling {
-			if r := t.stepTurn(at(missed.Window), &all.backlog, members, voters); r != nil {
+			if r := t.stepTurn(at(missed.Window), &all.word.backlog, members, voters); r != nil {
 				all.broadcast(head, note{Request: r})
 			}
 		}
@@ -106,7 +108,7 @@ func (all *tallies) stepBacklog(head *state.Head, at func(window int64) moment, 
 			t.dropWeak()
 		}
 		t = all.conclude(head, t)
-		t.overstayed = t.thorough && !missed.Addendum && !all.backlog.listWaits(t, m.now)
+		t.overstayed = t.thorough && !missed.Addendum && !all.word.backlog.listWaits(t, m.now)
 		weak, uncommitted = weak+t.weakLines(), uncommitted+t.found()
 		switch {
 		case t.phase == resting && !t.over && (!t.dueAt.After(m.now) || all.unasked[missed.Window].ripe(m.now)):
@@ -140,14 +142,14 @@ type batch struct{ windows, lines int }
 func (b *batch) add(t *tally) { b.windows, b.lines = b.windows+1, b.lines+t.neededLines() }
 
 // hasReportsAtHand reports whether holders are known to have what makes a new view of a missed window.
-func (all *tallies) hasReportsAtHand(head *state.Head, window int64, now time.Time) bool {
+func (all *missedTallies) hasReportsAtHand(head *state.Head, window int64, now time.Time) bool {
 	t := all.windows[keyOf(head, window)]
 	return all.unasked[window].ripe(now) || t != nil && t.phase == resting && t.scattered
 }
 
 // park frees the tally of a window that is older than the horizon, once the log has all that it found.
 // So the longest backlog takes no more of the leader's memory than a horizon does.
-func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) {
+func (all *missedTallies) park(head *state.Head, t *tally, missed state.MissedWindow) {
 	if missed.Window >= head.Decided()-head.Schedule.Horizon() || t.phase != resting || t.ending || t.overstayed || !t.settled || t.found() > 0 {
 		return
 	}
@@ -158,8 +160,8 @@ func (all *tallies) park(head *state.Head, t *tally, missed state.MissedWindow) 
 }
 
 // parkedIsDue reports whether a window with no tally should have a turn. One that has had none should.
-func (all *tallies) parkedIsDue(head *state.Head, window int64, now time.Time) bool {
-	p, b := all.parked[window], &all.backlog
+func (all *missedTallies) parkedIsDue(head *state.Head, window int64, now time.Time) bool {
+	p, b := all.parked[window], &all.word.backlog
 	rest := min(max(parkedRest, now.Sub(p.missedAt)/40), max(longestRest, time.Duration(len(head.Missed))*idleTurn))
 	grewOld := window < firstYoung(head, head.Schedule.LastClosed(now)) && window >= firstYoung(head, head.Schedule.LastClosed(p.turnAt))
 	return !p.dueAt.After(now) && (b.returnedAt.After(p.turnAt) || now.Sub(p.turnAt) >= rest || b.pastHorizon(head, window, now) || grewOld)
@@ -167,7 +169,7 @@ func (all *tallies) parkedIsDue(head *state.Head, window int64, now time.Time) b
 
 // conclude ends a list that needs no more turns, once the log has all its alerts. One that has dropped its weak
 // lines starts afresh instead, for a last turn. It returns the window's tally.
-func (all *tallies) conclude(head *state.Head, t *tally) *tally {
+func (all *missedTallies) conclude(head *state.Head, t *tally) *tally {
 	switch {
 	case t.phase != resting || !t.settled || len(t.admitted) > 0 || !t.over && !t.complete():
 	case !t.lean:
@@ -181,14 +183,13 @@ func (all *tallies) conclude(head *state.Head, t *tally) *tally {
 }
 
 // liveNeedsRoom reports whether the next set is about to be gathered, is likely to be decided in a moment, or waits for a fleet that is linking again.
-func (all *tallies) liveNeedsRoom(head *state.Head, next moment) bool {
-	lull, t := head.Schedule.Lull(), all.windows[keyOf(head, head.Decided()+1)]
-	linking := next.now.Sub(next.resumed) < wire.Cutoff && t != nil && slices.ContainsFunc(t.committees, func(c committee) bool { return c.known != 0 })
+func (all *missedTallies) liveNeedsRoom(head *state.Head, next moment) bool {
+	lull, linking := head.Schedule.Lull(), next.now.Sub(next.resumed) < wire.Cutoff && all.word.linking
 	return linking || next.now.After(next.closed.Add(-lull/3)) && next.now.Before(next.start.Add(lull))
 }
 
 // sortByWait puts first the windows that are ending, then those that have waited longest, and of those the oldest.
-func (all *tallies) sortByWait(head *state.Head, due []int64) {
+func (all *missedTallies) sortByWait(head *state.Head, due []int64) {
 	place := func(window int64) int64 {
 		turns := all.parked[window]
 		if t := all.windows[keyOf(head, window)]; t != nil && t.ending {
@@ -202,7 +203,7 @@ func (all *tallies) sortByWait(head *state.Head, due []int64) {
 }
 
 // beginTurns adds to a batch the first windows that fit, and returns it. An empty one takes a window of any size.
-func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, extra bool, at func(window int64) moment) batch {
+func (all *missedTallies) beginTurns(head *state.Head, due []int64, turns batch, extra bool, at func(window int64) moment) batch {
 	for _, window := range due[:min(len(due), windowsPerBatch-turns.windows)] {
 		t := all.tally(head, keyOf(head, window))
 		if !all.inherit(head, t) {
@@ -214,14 +215,14 @@ func (all *tallies) beginTurns(head *state.Head, due []int64, turns batch, extra
 		turns.add(t)
 		t.extra = extra
 		delete(all.unasked, window)
-		all.broadcast(head, note{Request: t.beginTurn(at(window), &all.backlog)})
+		all.broadcast(head, note{Request: t.beginTurn(at(window), &all.word.backlog)})
 	}
 	return turns
 }
 
 // proposeMissedLists commits what the turns have found, and ends the lists that are done.
-func (all *tallies) proposeMissedLists(head *state.Head) {
-	if all.missedLists.busy {
+func (all *missedTallies) proposeMissedLists(head *state.Head) {
+	if all.lists.busy {
 		return
 	}
 	var commands []state.Command
@@ -251,5 +252,5 @@ func (all *tallies) proposeMissedLists(head *state.Head) {
 			lines += t.activeEpoch.Inventory.Len() / 4 // Its digest covers every undecided line.
 		}
 	}
-	all.commitLists(&all.missedLists, append(commands, all.shelving(head)...), proposed, func() {})
+	all.commitLists(&all.lists, append(commands, all.shelving(head)...), proposed, func() {})
 }

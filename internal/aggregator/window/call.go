@@ -133,7 +133,7 @@ func (t *tally) owner(m moment, committee int) *account {
 	return t.holders[id]
 }
 
-// notePace notes mostAt, halfAt and turnedOutAt. A committee is accounted for by a view, or by its owner's word that the rush is over.
+// notePace notes mostAt, halfAt, turnedOutAt and backAt. A committee is accounted for by a view, or by its owner's word that the rush is over.
 func (t *tally) notePace(m moment) {
 	var all, deserted, viewed, accounted, seats, merged, known int
 	for i := range t.committees {
@@ -158,6 +158,9 @@ func (t *tally) notePace(m moment) {
 	if t.turnedOutAt.Before(m.start) && 5*merged >= 4*seats {
 		t.turnedOutAt = later(m.now, m.start)
 	}
+	if t.backAt.Before(m.start) && mostlyBack(merged, seats) {
+		t.backAt = later(m.now, m.start)
+	}
 }
 
 // beyond returns a time a little after the given one, in proportion to the wait so far. If that has not come yet, it is the cutoff.
@@ -176,6 +179,9 @@ func (m moment) beyond(reached time.Time) time.Time {
 // That window waits for the turnout even if it is then deferred, which loses none.
 func (t *tally) recoveredAt(m moment) time.Time {
 	turnedOut := m.beyond(t.turnedOutAt)
+	if !t.backAt.Before(m.start) {
+		turnedOut = earlier(turnedOut, later(t.backAt, m.start.Add(earliest)))
+	}
 	// Every collector that is up has tried again within a longPatience. Only a whole committee is worth that wait, since liars cannot silence one.
 	if slices.ContainsFunc(t.committees, func(c committee) bool { return c.counted != 0 && c.merged == 0 }) {
 		turnedOut = later(turnedOut, m.resumed.Add(longPatience+soonestCall))

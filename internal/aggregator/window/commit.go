@@ -71,7 +71,7 @@ func (l *lane) prospect(closed, now time.Time) (overdue, unsure bool) {
 
 // proposeSets labels the set that is committed, if any, defers the windows that are past their deadlines, and adds the next set if it is gathered.
 // An earlier window that is still gathering is deferred too, up to overtaken.
-func (all *tallies) proposeSets(head *state.Head, overtaken int64) {
+func (all *liveTallies) proposeSets(head *state.Head, overtaken int64) {
 	if all.sets.busy {
 		return
 	}
@@ -122,7 +122,7 @@ func (all *tallies) proposeSets(head *state.Head, overtaken int64) {
 }
 
 // report notes that the proposed sets are readable, and tells of those that are now labelled.
-func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord) {
+func (all *liveTallies) report(schedule wire.Schedule, labels []*state.AppendRecord) {
 	for window, o := range all.outcomes {
 		o.Readable = cmp.Or(o.Readable, all.Clock.Now().Sub(schedule.Close(window)))
 	}
@@ -147,7 +147,7 @@ func (all *tallies) report(schedule wire.Schedule, labels []*state.AppendRecord)
 // proposeLateLists commits the late alerts that are new, and makes the finished lists of live windows final, in order.
 //
 // A proposal can commit long after it was made. So, like a set, a list that can still be on time is committed first and labelled after.
-func (all *tallies) proposeLateLists(head *state.Head) {
+func (all *liveTallies) proposeLateLists(head *state.Head) {
 	if all.lateLists.busy {
 		return
 	}

@@ -15,7 +15,7 @@ const trialLead = 2 * time.Second
 
 // tryLog makes an empty commit, unless another has just been made or a window's is about to be. It returns when to call it again.
 // Without those, a stall could pass unnoticed while an operator waits for its end.
-func (all *tallies) tryLog(head *state.Head, now time.Time) time.Duration {
+func (all *liveTallies) tryLog(head *state.Head, now time.Time) time.Duration {
 	if head.Facts.Empty() || head.Schedule.Window <= trialLead {
 		return time.Hour
 	}

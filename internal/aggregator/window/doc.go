@@ -23,11 +23,13 @@
 // It sends its views:
 //
 //   - At once, with all of a committee's reports, or 99% of all its reports.
+//   - From 80 ms after the close, with all of a committee's seats that were punctual in the last window, or 99.5% of all those.
+//   - From then too, 1.75 times as long after the close as 80% of all seats took. Just after an outage, at once with 95%.
 //   - When reports stop coming, and at least 80 ms after the close, with 80% or more.
 //   - The same but at least 0.35 s, with 40% or more.
 //   - The same but at least 2 s, with fewer.
 //
-// The shares below 99% are of the reports that an earlier window had by its cutoff. So dead collectors are soon not
+// The last three shares are of the reports that an earlier window had by its cutoff. So dead collectors are soon not
 // waited for, while slow ones are.
 //
 // Before that, an owner tells the leader which seats it has. If another aggregator has named seats that a view lacks, and
@@ -67,7 +69,7 @@
 //   - If four fifths of the usual reports are missing, the set waits, until the cutoff at most. What has come could be
 //     mostly liars'.
 //   - In the 10 s after most voters were down, the set waits if a fifth of all reports are missing, since collectors
-//     come back in waves.
+//     come back in waves. It waits a quarter longer, unless 95% are in.
 //
 // # When an aggregator may be cut off
 //
@@ -88,7 +90,8 @@
 // cutoff. Any other list ends at its cutoff, whoever is absent. If it still needs a report, its window is missed from then on,
 // and further alerts go into its addendum. So do those of a list that [backlog.listWaits] gives up on.
 //
-// Missed windows take turns, oldest first: one at a time, or a few if they have under 500,000 lines between them. No
+// Missed windows have goroutines of their own, on the leader and on each holder. They take turns, oldest first:
+// one at a time, or a few if they have under 500,000 lines between them. No
 // turn starts around a close, or while a live set waits for collectors that are linking again. In a turn:
 //
 //  1. The leader names the committees that it needs.

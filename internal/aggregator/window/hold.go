@@ -22,16 +22,11 @@ const viewsAtOnce = 32
 // batchesAtOnce is how many committees' reports go in one note. Each connection keeps a buffer as large as its largest note.
 const batchesAtOnce = 4
 
-// holders drives this aggregator's holder of each unfinished window. One goroutine owns it.
+// holders drives this aggregator's holder of each unfinished window that is not missed. One goroutine owns it.
 type holders struct {
 	*Node
 	windows map[reports.Key]*holder
-	pullers map[reports.Key]*puller
-	// rested says that a turn has ended since the backlog was last shed.
-	rested  bool
 	standby standby
-	// toldUnasked is when the leader was last told of reports on missed windows.
-	toldUnasked time.Time
 	// leader has been sent the deliveries of this term of the log.
 	leader, term uint64
 	// asker is who has last sent a request in this term, while no leader was known.
@@ -41,10 +36,13 @@ type holders struct {
 	// turnout is that of the last window that is finished and past its cutoff. uncounted has the finished ones that are not yet.
 	turnout   float64
 	uncounted map[reports.Key]*holder
+	// roll is the last that was taken, and rollCall the next or nil.
+	roll     roll
+	rollCall *rollCall
 }
 
 func (n *Node) hold(ctx context.Context) {
-	all := holders{Node: n, windows: map[reports.Key]*holder{}, pullers: map[reports.Key]*puller{}, uncounted: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
+	all := holders{Node: n, windows: map[reports.Key]*holder{}, uncounted: map[reports.Key]*holder{}, turnout: 1, standby: standby{silentAt: map[uint64]time.Time{}}}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -55,7 +53,7 @@ func (n *Node) hold(ctx context.Context) {
 		pause := all.step(head)
 		timer.Reset(pause)
 		var grown <-chan struct{}
-		if len(all.windows)+len(all.pullers)+len(head.Missed) > 0 && pause > 2*holderTick {
+		if len(all.windows) > 0 && pause > 2*holderTick {
 			grown = n.Reports.Grown()
 		}
 		select {
@@ -73,7 +71,7 @@ func (n *Node) hold(ctx context.Context) {
 
 func (all *holders) holder(head *state.Head, key reports.Key) *holder {
 	if all.windows[key] == nil {
-		all.windows[key] = newHolder(head, head.EpochFor(key.Window), all.self, all.turnout)
+		all.windows[key] = newHolder(head, head.EpochFor(key.Window), all.self, all.turnout, all.roll)
 		if all.standby.asked == key {
 			all.windows[key].expect(all.standby.committees)
 		}
@@ -87,11 +85,7 @@ func (all *holders) take(head *state.Head, d delivered) {
 		all.asker = d.from
 		all.follow()
 	}
-	switch {
-	case !unfinished(head, r.Key):
-	case r.Pull:
-		all.takePull(head, d.from, r)
-	default:
+	if unfinished(head, r.Key) {
 		all.holder(head, r.Key).take(r, all.Clock.Now())
 	}
 }
@@ -155,6 +149,7 @@ func (all *holders) step(head *state.Head) time.Duration {
 		todo.copies = h.nameCopies(copies)
 		all.do(head, key, h, m, todo)
 		if before == collecting && h.phase != collecting {
+			all.rollCall = newRollCall(key, h.activeEpoch, m)
 			ms := func(t time.Time) int64 { return max(0, t.Sub(m.start).Milliseconds()) }
 			all.Logger.Debug("reports in", "window", key.Window, "reports", h.arrivals.total(), "tenth_ms", ms(h.arrivals.reached(0.1)),
 				"half_ms", ms(h.arrivals.reached(0.5)), "most_ms", ms(h.arrivals.reached(0.9)), "stopped_ms", ms(now), "merged_ms", ms(all.Clock.Now()))
@@ -163,8 +158,7 @@ func (all *holders) step(head *state.Head) time.Duration {
 			pause = min(pause, max(holderTick, min(now.Sub(m.start)/100, answerTime/3)))
 		}
 	}
-	pause = min(pause, all.tellUnasked(head))
-	return min(pause, all.stepPullers(head, now))
+	return min(pause, all.callRoll(now))
 }
 
 func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, todo chores) {
@@ -184,7 +178,7 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, t
 	})
 }
 
-func (all *holders) ask(key reports.Key, active *state.ActiveEpoch, picks []reports.Pick) {
+func (n *Node) ask(key reports.Key, active *state.ActiveEpoch, picks []reports.Pick) {
 	var collectors []uint32
 	for _, pick := range picks {
 		for seat, collector := range active.Committees[pick.Committee].Members {
@@ -194,31 +188,31 @@ func (all *holders) ask(key reports.Key, active *state.ActiveEpoch, picks []repo
 		}
 	}
 	if len(collectors) > 0 {
-		all.Ask(key.Window, collectors)
+		n.Ask(key.Window, collectors)
 	}
 }
 
 // deliver does the chores that are for the leader. It fills in last, which follows all the views.
-func (all *holders) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) (packedView, error)) {
+func (n *Node) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) (packedView, error)) {
 	if leader == 0 || len(todo.arrived)+len(todo.copies)+len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {
-		all.send(head, leader, note{Delivery: &delivery{Key: last.Key, Views: all.mergeAll(last.Key, todo.merge[:viewsAtOnce], merge)}})
+		n.send(head, leader, note{Delivery: &delivery{Key: last.Key, Views: n.mergeAll(last.Key, todo.merge[:viewsAtOnce], merge)}})
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
-	last.Arrived, last.Held, last.Views, last.Answers = todo.arrived, todo.held, all.mergeAll(last.Key, todo.merge, merge), todo.answers
+	last.Arrived, last.Held, last.Views, last.Answers = todo.arrived, todo.held, n.mergeAll(last.Key, todo.merge, merge), todo.answers
 	for _, pick := range todo.fetch {
 		if len(last.Reports) == batchesAtOnce {
-			all.send(head, leader, note{Delivery: &delivery{Key: last.Key, Reports: last.Reports, Deserted: last.Deserted}})
+			n.send(head, leader, note{Delivery: &delivery{Key: last.Key, Reports: last.Reports, Deserted: last.Deserted}})
 			last.Reports = nil
 		}
-		last.Reports = append(last.Reports, all.Reports.Fetch(last.Key, pick))
+		last.Reports = append(last.Reports, n.Reports.Fetch(last.Key, pick))
 	}
-	all.send(head, leader, note{Delivery: last})
+	n.send(head, leader, note{Delivery: last})
 }
 
-func (all *holders) mergeAll(key reports.Key, picks []reports.Pick, merge func(reports.Pick) (packedView, error)) []packedView {
+func (n *Node) mergeAll(key reports.Key, picks []reports.Pick, merge func(reports.Pick) (packedView, error)) []packedView {
 	views := make([]packedView, len(picks))
 	var group errgroup.Group
 	group.SetLimit(cores.Count())
@@ -229,7 +223,7 @@ func (all *holders) mergeAll(key reports.Key, picks []reports.Pick, merge func(r
 		})
 	}
 	if err := group.Wait(); err != nil { // That view is empty.
-		all.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
+		n.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
 	}
 	return views
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // answerTime is the least that collectors have to answer a request.
@@ -16,9 +17,9 @@ const answerTime = 120 * time.Millisecond
 type holderPhase int
 
 const (
-	// collecting delivers those that have all their reports.
+	// collecting delivers those that have all their reports, or all the punctual ones.
 	collecting holderPhase = iota
-	// nearlyAllIn delivers those that lack at most a tenth.
+	// nearlyAllIn delivers those that await at most a tenth.
 	nearlyAllIn
 	// ripe delivers all, and again whenever a report comes.
 	ripe
@@ -58,6 +59,8 @@ type holding struct {
 	// before are those of its owners that it prefers to this aggregator.
 	owners, before []uint64
 	counted        uint64
+	// punctual are the seats that were in time in the last window, or all if that is not known.
+	punctual uint64
 	// expected says that its reports are due here, at its first owner or at one that asked for them ahead.
 	expected bool
 	// told are the seats that the leader knows to be here, and merged those of the best view that it is known to have.
@@ -92,6 +95,9 @@ type moment struct {
 // interrupted reports whether an outage has ended since the close.
 func (m moment) interrupted() bool { return m.resumed.After(m.closed) }
 
+// justResumed reports whether collectors may still be coming back from one.
+func (m moment) justResumed() bool { return m.start.Sub(m.resumed) < wire.Cutoff }
+
 // chores is what a holder's step leaves to be done.
 type chores struct {
 	ask, arrived, copies, held, merge, fetch []reports.Pick
@@ -99,11 +105,12 @@ type chores struct {
 	over, changed                            bool // changed is about toldDeserted
 }
 
-func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64) *holder {
+func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual float64, last roll) *holder {
 	h := &holder{self: self, usual: usual, activeEpoch: active, committees: make([]holding, len(active.Committees)), firstOwners: map[uint64][]int{}}
 	for i := range h.committees {
 		owners := head.Owners(i)
 		h.committees[i] = holding{owners: owners, before: ownersBefore(self, owners), counted: countedSeats(head, active, i), expected: len(owners) > 0 && owners[0] == self}
+		h.committees[i].punctual = last.of(active, i, h.committees[i].counted)
 		if h.committees[i].expected {
 			h.concern(i)
 		} else if len(owners) > 0 {
@@ -284,9 +291,9 @@ func (h *holder) advance(m moment, held []uint64) {
 	switch {
 	case m.decided:
 		h.phase = setDecided
-	case h.arrivals.Ripe(h.expected(), m.start):
+	case h.waitedEnough(m):
 		h.phase = max(h.phase, ripe)
-	case all > 0 && h.arrivals.NearlyAll(all):
+	case all > 0 && (h.arrivals.NearlyAll(all) || h.punctualAreIn(held, m)):
 		h.phase = max(h.phase, nearlyAllIn)
 	}
 }
@@ -294,8 +301,18 @@ func (h *holder) advance(m moment, held []uint64) {
 // rushIsOver reports whether the missing reports are not worth the leader's wait. A fifth of the usual is twice what liars can send.
 func (h *holder) rushIsOver(m moment) bool {
 	got := h.arrivals.total()
-	return h.phase == ripe && got > 0 && 5*got >= h.expected() && h.arrivals.Ripe(h.expected(), m.start)
+	return h.phase == ripe && got > 0 && 5*got >= h.expected() && h.waitedEnough(m)
 }
+
+// waitedEnough reports whether it is time to go on without the reports that are missing.
+func (h *holder) waitedEnough(m moment) bool {
+	back := m.justResumed() && m.now.Sub(m.start) >= earliest && mostlyBack(h.arrivals.total(), h.seats)
+	return back || h.arrivals.Ripe(h.expected(), m.start) || h.arrivals.Outlasted(h.seats, m.start)
+}
+
+// mostlyBack reports whether so many seats have reported since an outage that no set need wait for another wave.
+// The rest count as away, so the weak faults that they prove are late alerts.
+func mostlyBack(reports, seats int) bool { return seats > 0 && 20*reports >= 19*seats }
 
 // expected returns how many reports would come here at the usual turnout. If that was none, nothing is known of who is alive.
 func (h *holder) expected() int { return int(cmp.Or(h.usual, 1) * float64(h.seats)) }
@@ -312,20 +329,24 @@ func (h *holder) turnout(held []uint64) float64 {
 // received counts the reports and the seats of the committees that report here.
 func (h *holder) received(held []uint64) (got, all int) {
 	for _, i := range h.concerned {
-		if c := &h.committees[i]; !c.majorityAt.IsZero() || c.expected {
+		if c := &h.committees[i]; c.reportsHere() {
 			got, all = got+count(held[i]&c.counted), all+count(c.counted)
 		}
 	}
 	return got, all
 }
 
+func (c *holding) reportsHere() bool { return !c.majorityAt.IsZero() || c.expected }
+
 // due reports whether the leader should now have what is here of a committee.
 func (h *holder) due(c *holding, seats uint64, m moment) bool {
-	missing := count(c.counted &^ seats)
+	awaited := count(c.awaited(seats, m))
 	switch {
 	case h.phase == setDecided:
 		return c.wanted
-	case missing == 0, h.phase >= nearlyAllIn && 10*missing <= count(c.counted), c.wanted && h.answered:
+	case c.counted&^seats == 0, h.phase >= nearlyAllIn && 10*awaited <= count(c.counted), c.wanted && h.answered:
+		return true
+	case awaited == 0 && c.merged == 0: // Only once in the rush, or liars could have it merged for each of their reports.
 		return true
 	case h.phase < ripe && !c.wanted:
 		return false

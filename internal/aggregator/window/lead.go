@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,34 +17,41 @@ import (
 // tallyTick is the least time between steps that only time calls for. An old window is stepped less often.
 const tallyTick = 10 * time.Millisecond
 
-// tallies drives the tally of each unfinished window. It takes deliveries on every aggregator,
-// since holders can hear of an election before its winner may act. One goroutine owns it.
+// tallies is some windows' tallies, and the commits that they have proposed.
 type tallies struct {
 	*Node
 	windows map[reports.Key]*tally
-	backlog backlog
-	// parked has what is left of the missed windows' tallies that were freed.
-	parked map[int64]turns
-	// unasked is by missed window.
-	unasked map[int64]unasked
 	// leadership is nil or over on a follower.
 	leadership context.Context
 	// reign counts the times that this node has begun to lead.
-	reign int
-	// Each lane has one commit under way at most, so none holds up another.
-	sets, lateLists, missedLists, trials lane
-	commits                              sync.WaitGroup
-	// tried is the last time ahead of which the log was tried.
-	tried time.Time
+	reign   int
+	commits *sync.WaitGroup
 	// committed has what to do about each commit that has ended.
 	committed chan func()
+}
+
+func newTallies(n *Node) tallies {
+	return tallies{Node: n, windows: map[reports.Key]*tally{}, commits: new(sync.WaitGroup), committed: make(chan func(), 4)}
+}
+
+func (all *tallies) leading() bool { return all.leadership != nil && all.leadership.Err() == nil }
+
+// liveTallies drives the tally of each unfinished window, until that is missed. It takes deliveries on every
+// aggregator, since holders can hear of an election before its winner may act. One goroutine owns it.
+type liveTallies struct {
+	tallies
+	backlog backlog
+	// Each lane has one commit under way at most, so none holds up another.
+	sets, lateLists, trials lane
+	// tried is the last time ahead of which the log was tried.
+	tried time.Time
 	// outcomes are those of the windows whose sets this node has proposed, until they are labelled.
 	outcomes map[int64]*Outcome
 }
 
 func (n *Node) lead(ctx context.Context) {
-	all := tallies{Node: n, windows: map[reports.Key]*tally{}, parked: map[int64]turns{}, unasked: map[int64]unasked{}, committed: make(chan func(), 4), outcomes: map[int64]*Outcome{}}
-	defer unwind.Wait(&all.commits)
+	all := liveTallies{tallies: newTallies(n), outcomes: map[int64]*Outcome{}}
+	defer unwind.Wait(all.commits)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -51,20 +59,14 @@ func (n *Node) lead(ctx context.Context) {
 		for range len(n.deliveries) {
 			all.take(<-n.deliveries)
 		}
-		leading := all.leadership != nil && all.leadership.Err() == nil
-		for key, t := range all.windows {
-			// A missed window's tally lasts one reign. Another leader may have done its work since.
-			if !unfinished(head, key) || t.phase >= resting && (!leading || t.reign != all.reign) {
-				delete(all.windows, key)
-			}
-		}
-		maps.DeleteFunc(all.parked, func(window int64, _ turns) bool { return !leading || !takesReports(head, window) })
-		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || !takesReports(head, window) })
-		if timer.Stop(); leading {
+		maps.DeleteFunc(all.windows, func(key reports.Key, _ *tally) bool { return !unfinished(head, key) })
+		timer.Stop()
+		if all.leading() {
 			timer.Reset(all.step(head))
 		} else {
 			n.unanswered.Store(0)
 		}
+		all.handOver(head)
 		select {
 		case <-ctx.Done():
 			return
@@ -83,6 +85,27 @@ func (n *Node) lead(ctx context.Context) {
 	}
 }
 
+// handOver gives up the tallies of the windows that are missed, once no commit of theirs is under way.
+func (all *liveTallies) handOver(head *state.Head) {
+	word := liveWord{leadership: all.leadership, reign: all.reign, backlog: all.backlog}
+	var handed []*tally
+	for key, t := range all.windows {
+		if _, missed := head.FindMissed(key.Window); missed && !t.proposing {
+			handed = append(handed, t)
+			delete(all.windows, key)
+		} else {
+			word.held = append(word.held, key)
+		}
+	}
+	if next := all.windows[keyOf(head, head.Decided()+1)]; next != nil {
+		word.linking = slices.ContainsFunc(next.committees, func(c committee) bool { return c.known != 0 })
+	}
+	if len(head.Missed)+len(head.Shelves) == 0 {
+		word.backlog.away = nil // It is only for old windows, and would be copied at each step.
+	}
+	all.handover.tell(word, handed)
+}
+
 func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
 	if t := all.windows[key]; t == nil || !t.recount(head) {
 		all.windows[key] = newTally(head, key, all.self)
@@ -90,30 +113,30 @@ func (all *tallies) tally(head *state.Head, key reports.Key) *tally {
 	return all.windows[key]
 }
 
-func (all *tallies) take(d delivered) {
+func (all *liveTallies) take(d delivered) {
 	head, _ := all.Store.Watch()
-	for _, held := range d.Delivery.Unasked {
-		all.takeUnasked(head, held)
-	}
 	key := d.Delivery.Key
-	if len(d.Delivery.Unasked) > 0 || !unfinished(head, key) {
-		return
-	}
-	t := all.tally(head, key)
-	if _, missed := head.FindMissed(key.Window); missed {
-		for _, batch := range d.Delivery.Reports {
-			t.collect(batch)
+	_, missed := head.FindMissed(key.Window)
+	switch {
+	case len(d.Delivery.Unasked) > 0, missed && all.windows[key] == nil:
+		all.handover.forward(d)
+	case unfinished(head, key):
+		t := all.tally(head, key)
+		if !missed {
+			all.Reports.Adopt(key, t.activeEpoch, d.Delivery.Reports)
 		}
-	} else {
-		all.Reports.Adopt(key, t.activeEpoch, d.Delivery.Reports)
+		all.takeInto(t, d)
 	}
+}
+
+func (all *tallies) takeInto(t *tally, d delivered) {
 	if err := t.take(d.from, d.Started, d.Delivery); err != nil {
-		all.Logger.Error("cannot read a view", "aggregator", d.from-1, "window", key.Window, "error", err)
+		all.Logger.Error("cannot read a view", "aggregator", d.from-1, "window", t.key.Window, "error", err)
 	}
 }
 
 // step steps every window, proposes what is ready, and returns how long that holds if nothing happens.
-func (all *tallies) step(head *state.Head) time.Duration {
+func (all *liveTallies) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, true)
 	members, voters, pause := state.IDs(head.Aggregators), all.Voters(), untilNextClose(head.Schedule, now)
 	all.backlog.resume(head, at(head.Schedule.LastClosed(now)+1).resumed)
@@ -144,7 +167,7 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	}
 	all.proposeSets(head, overtaken)
 	for window := range head.LiveLists {
-		if t := all.tally(head, keyOf(head, window)); all.inherit(head, t) {
+		if t := all.tally(head, keyOf(head, window)); all.catchUp(t, false) {
 			advance(t)
 		}
 	}
@@ -154,9 +177,6 @@ func (all *tallies) step(head *state.Head) time.Duration {
 	all.unanswered.Store(int64(unanswered))
 	all.proposeLateLists(head)
 	pause = min(pause, all.tryLog(head, now))
-	if all.stepBacklog(head, at, members, voters); len(head.Missed)+len(head.Shelves) > 0 {
-		pause = min(pause, 10*tallyTick)
-	}
 	all.tellSilences(all.backlog.silences)
 	return pause
 }
@@ -181,28 +201,14 @@ func giveWay(interrupted []*tally, laterClose time.Time, at func(window int64) m
 	return deferred
 }
 
-// inherit brings the tally of an open window up to what is committed, perhaps by other leaders. It reports whether it could.
-func (all *tallies) inherit(head *state.Head, t *tally) bool {
-	entry, missed := head.FindMissed(t.key.Window)
-	if err := all.readLists(t, entry.Unranked); err != nil {
+// catchUp brings the tally of an open window up to what is committed, perhaps by other leaders. It reports whether it could.
+func (all *tallies) catchUp(t *tally, unranked bool) bool {
+	err := all.readLists(t, unranked)
+	if err != nil {
 		all.Logger.Warn("cannot read a window's undecided lines and alerts", "window", t.key.Window, "error", err)
 		t.settled = false
-		return false
 	}
-	if missed && t.phase < resting {
-		t.phase, t.missedAt = resting, all.Clock.Now()
-		if turns, parked := all.parked[t.key.Window]; parked {
-			t.turns = turns
-			delete(all.parked, t.key.Window)
-		}
-		for i := range t.committees {
-			if !entry.Awaits(i) {
-				t.giveUp(i)
-			}
-		}
-		t.partial = entry.Partial
-	}
-	return true
+	return err == nil
 }
 
 func (all *tallies) readLists(t *tally, unranked bool) error {

@@ -21,6 +21,8 @@ const (
 	quickBeat, idleBeat = 25 * time.Millisecond, time.Second
 	// silence is the least time without a heartbeat that counts. It allows for a lost packet.
 	silence = 110 * time.Millisecond
+	// queuedDeliveries is how many may wait to be taken.
+	queuedDeliveries = 4096
 )
 
 // Store is the replicated state.
@@ -58,9 +60,12 @@ type Config struct {
 // Node is one aggregator's part in every window. It is safe for concurrent use.
 type Node struct {
 	Config
-	self       uint64
-	notes      sender
-	requests   chan delivered
+	self     uint64
+	notes    sender
+	requests chan delivered
+	// pulls has the requests on missed windows.
+	pulls      chan delivered
+	handover   handover
 	deliveries chan delivered
 	leading    chan context.Context
 	// weakBudget is the constant of that name, but in tests.
@@ -114,9 +119,9 @@ type delivered struct {
 func New(config Config) *Node {
 	n := &Node{
 		Config: config, self: config.Mesh.Self(), peers: map[uint64]heartbeat{},
-		requests: make(chan delivered, 1024), deliveries: make(chan delivered, 4096), leading: make(chan context.Context),
+		requests: make(chan delivered, 1024), pulls: make(chan delivered, 1024), deliveries: make(chan delivered, queuedDeliveries), leading: make(chan context.Context),
 	}
-	n.Uptime.clock = n.Clock
+	n.Uptime.clock, n.handover.news = n.Clock, make(chan struct{}, 1)
 	n.weakBudget.Store(weakBudget)
 	n.notes = peer.NewStream(config.Mesh, "notes", n.receive)
 	return n
@@ -138,7 +143,9 @@ func (n *Node) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { n.beat(ctx) })
 	loops.Go(func() { n.hold(ctx) })
+	loops.Go(func() { n.pull(ctx) })
 	loops.Go(func() { n.lead(ctx) })
+	loops.Go(func() { n.leadMissed(ctx) })
 	loops.Wait()
 }
 
@@ -212,7 +219,9 @@ func (n *Node) receive(from uint64, note note) {
 		n.leaderless = 0
 		n.mu.Unlock()
 	}
-	if note.Request != nil {
+	if note.Request != nil && note.Request.Pull {
+		offer(n.pulls, delivered{from, note})
+	} else if note.Request != nil {
 		offer(n.requests, delivered{from, note})
 	}
 	if note.Delivery != nil {

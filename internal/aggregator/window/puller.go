@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // puller is one aggregator's part in one turn of a missed window. It has no I/O and no clock.
@@ -32,9 +34,9 @@ func (p *puller) step(now time.Time, held, reachable []uint64) (todo chores) {
 	for _, w := range p.wants {
 		i := w.Committee
 		// A merge needs all the reports again. That is worth their bytes only once there is a new one.
-		here, ask := held[i]&w.Counted, w.Counted&^w.Merged
+		here, ask := held[i]&w.Counted, w.Ask&^w.Merged
 		if here&^w.Merged != 0 || w.Fetch != 0 {
-			ask = w.Counted
+			ask = w.Ask
 		}
 		if w.Asker != 0 && w.Asker != p.self {
 			ask = 0
@@ -65,39 +67,76 @@ func (p *puller) step(now time.Time, held, reachable []uint64) (todo chores) {
 	return todo
 }
 
-// takePull accepts a request on a missed window.
-func (all *holders) takePull(head *state.Head, leader uint64, r *request) {
+// pullers drives this aggregator's part in the turns of missed windows. One goroutine owns it, so that no live window waits for their merges.
+type pullers struct {
+	*Node
+	windows map[reports.Key]*puller
+	// rested says that a turn has ended since the backlog was last shed.
+	rested bool
+	// toldUnasked is when the leader was last told of reports that came between turns.
+	toldUnasked time.Time
+}
+
+func (n *Node) pull(ctx context.Context) {
+	all := pullers{Node: n, windows: map[reports.Key]*puller{}}
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		head, changed := n.Store.Watch()
+		for range len(n.pulls) {
+			all.take(head, <-n.pulls)
+		}
+		timer.Reset(min(all.tellUnasked(head), all.step(head, n.Clock.Now())))
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-n.pulls:
+			all.take(head, r)
+		case <-n.Reports.BacklogGrown():
+			_ = clock.Sleep(ctx, holderTick) // Others may be right behind.
+		case <-changed:
+		case <-timer.C:
+		}
+	}
+}
+
+// take accepts a request on a missed window.
+func (all *pullers) take(head *state.Head, d delivered) {
+	leader, r := d.from, d.Request
+	if !unfinished(head, r.Key) {
+		return
+	}
 	if r.Call.IsZero() {
 		all.rest(r.Key, r.Wants)
 		return
 	}
-	now, p := all.Clock.Now(), all.pullers[r.Key]
+	now, p := all.Clock.Now(), all.windows[r.Key]
 	if p == nil || !p.call.Equal(r.Call) {
 		active := head.EpochFor(r.Window)
 		p = &puller{
 			self: all.self, leader: leader, activeEpoch: active, call: r.Call, began: now, askedAt: now,
 			asked: make([]uint64, len(active.Committees)), merged: make([]uint64, len(active.Committees)),
 		}
-		all.pullers[r.Key] = p
+		all.windows[r.Key] = p
 		all.Reports.Pull(r.Key, active)
 	}
 	p.wants, p.requestedAt, p.answered = r.Wants, now, false // The answer may have been lost.
 }
 
 // rest ends a turn, and lets go of the reports that the leader no longer needs.
-func (all *holders) rest(key reports.Key, wants []want) {
+func (all *pullers) rest(key reports.Key, wants []want) {
 	needed := map[int]bool{}
 	for _, w := range wants {
 		needed[w.Committee] = true
 	}
-	delete(all.pullers, key)
+	delete(all.windows, key)
 	all.Reports.Rest(key, func(committee int) bool { return needed[committee] })
 	all.rested = true
 }
 
-// stepPullers returns how long its work holds if nothing happens.
-func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
-	for key, p := range all.pullers {
+// step returns how long its work holds if nothing happens.
+func (all *pullers) step(head *state.Head, now time.Time) time.Duration {
+	for key, p := range all.windows {
 		switch {
 		case !unfinished(head, key): // The turn's result has come before the leader's word, and nothing more is wanted.
 			all.rest(key, nil)
@@ -111,9 +150,10 @@ func (all *holders) stepPullers(head *state.Head, now time.Time) time.Duration {
 	}
 	pause := time.Hour
 	// Oldest first, since a collector that sends a report again sends all later ones too.
-	for _, key := range slices.SortedFunc(maps.Keys(all.pullers), func(a, b reports.Key) int { return cmp.Compare(a.Window, b.Window) }) {
-		p := all.pullers[key]
+	for _, key := range slices.SortedFunc(maps.Keys(all.windows), func(a, b reports.Key) int { return cmp.Compare(a.Window, b.Window) }) {
+		p := all.windows[key]
 		if p.answered {
+			pause = min(pause, repeat)
 			continue
 		}
 		reachable, behind, none := all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch), all.Reports.None(key)

@@ -50,6 +50,8 @@ type rig struct {
 	ahead atomic.Int64
 	// hung, if set, is the last state that an aggregator's node has applied.
 	hung [6]atomic.Pointer[state.Head]
+	// slowList, if not 0, is a window whose late alerts take 5 s to read.
+	slowList atomic.Int64
 	// stale, if set, is the state that an aggregator's report store goes by.
 	stale [6]atomic.Pointer[state.Head]
 
@@ -114,7 +116,7 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 	now.Observe(1, time.Now(), time.Now(), 1)
 	head := func() *state.Head { return cmp.Or(r.stale[id].Load(), r.Head()) }
 	n := New(Config{
-		Mesh: peer.NewMesh(id, nil), Reports: reports.New(head, now.Now), Store: laggingStore{r.Store, &r.hung[id]}, Clock: now, Uptime: new(QuorumUptime),
+		Mesh: peer.NewMesh(id, nil), Reports: reports.New(head, now.Now), Store: laggingStore{r.Store, &r.hung[id], &r.slowList}, Clock: now, Uptime: new(QuorumUptime),
 		Leader:    func() (uint64, uint64) { return r.leaderOf(id), r.elections.Load() },
 		Ask:       func(window int64, collectors []uint32) { time.AfterFunc(hop, func() { r.ask(id, window, collectors) }) },
 		Commit:    r.commit,
@@ -147,7 +149,15 @@ func (r *rig) newNode(ctx context.Context, id uint64) *Node {
 
 type laggingStore struct {
 	Store
-	hung *atomic.Pointer[state.Head]
+	hung     *atomic.Pointer[state.Head]
+	slowList *atomic.Int64
+}
+
+func (s laggingStore) LateAlerts(window int64) (*wire.LateList, error) {
+	if window == s.slowList.Load() {
+		time.Sleep(5 * time.Second)
+	}
+	return s.Store.LateAlerts(window)
 }
 
 func (s laggingStore) Watch() (*state.Head, <-chan struct{}) {

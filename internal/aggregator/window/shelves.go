@@ -45,7 +45,7 @@ func (t *tally) giveUp(committee int) {
 }
 
 // shelving returns the commands that take windows off shelves, or put old ones there.
-func (all *tallies) shelving(head *state.Head) (commands []state.Command) {
+func (all *missedTallies) shelving(head *state.Head) (commands []state.Command) {
 	for _, shelf := range head.Shelves {
 		if waitingAhead(head, shelf) < leastAhead {
 			commands = append(commands, &state.Unshelve{Span: state.Span{From: shelf.From, Through: min(shelf.Through, shelf.From+unshelvedAtOnce-1)}})

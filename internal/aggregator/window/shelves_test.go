@@ -15,7 +15,7 @@ import (
 // shelfRig is a leader whose windows, from the first on, are old and have addenda that wait for committee 0.
 type shelfRig struct {
 	*statetest.Replica
-	all   *tallies
+	all   *missedTallies
 	first int64
 }
 
@@ -24,7 +24,7 @@ func newShelfRig(t *testing.T, windows int64) *shelfRig {
 	now.Observe(1, time.Now(), time.Now(), 1)
 	first := tenSeconds.LastClosed(now.Now()) - tenSeconds.ReportLife() - windows - 10
 	r := &shelfRig{Replica: statetest.New(t, tenSeconds, must.Get(placement.Synthetic(30, 9, 3, placement.Key{})), first), first: first}
-	r.all = &tallies{Node: &Node{Config: Config{Clock: now}}, parked: map[int64]turns{}}
+	r.all = &missedTallies{tallies: newTallies(&Node{Config: Config{Clock: now}}), parked: map[int64]turns{}}
 	r.Must(t, &state.Defer{Through: first + windows - 1, NowMS: now.Now().UnixMilli()})
 	for window := first; window < first+windows; window++ {
 		r.Must(t, state.NewConclude(&state.Extend{Late: *state.NewLate(window, nil, true, false)}, []uint32{0}))

@@ -120,7 +120,7 @@ func (f *field) besiege(p plan, seed uint64) outcome {
 	}
 	members, n := []uint64{1, 2, 3, 4, 5}, len(s.tally.committees)
 	for _, id := range members {
-		s.posts = append(s.posts, &post{newHolder(f.head, s.tally.activeEpoch, id, 1), make([]uint64, n), map[seat]*fdr.Report{}, map[cue][]sending{}})
+		s.posts = append(s.posts, &post{newHolder(f.head, s.tally.activeEpoch, id, 1, roll{}), make([]uint64, n), map[seat]*fdr.Report{}, map[cue][]sending{}})
 	}
 	prompt := s.muster()
 	for ; s.tally.phase == gathering; s.now += ms {

@@ -58,11 +58,12 @@ type backlog struct {
 	// returnedAt is when a seat that was away last reported.
 	returnedAt time.Time
 	// grewAt has, by committee, when a missed window last got an answer that its earlier turns had not.
+	// Only the missed windows' copy has any.
 	grewAt map[int]time.Time
 }
 
 func (b *backlog) begin(at time.Time, known silences) {
-	*b = backlog{silences: known, beganAt: at, returnedAt: at, unseen: absentees{seats: math.MaxUint64, until: known.AwayUntil, assumed: true}, grewAt: map[int]time.Time{}}
+	*b = backlog{silences: known, beganAt: at, returnedAt: at, unseen: absentees{seats: math.MaxUint64, until: known.AwayUntil, assumed: true}}
 }
 
 // resume takes the end of the last outage. A cluster's first start is none.

@@ -31,12 +31,16 @@ type turns struct {
 	expectant bool
 	// byOwners says that in this turn only its owner asks a committee that has no view. That takes a third of the memory.
 	byOwners bool
+	// insistent says that this turn also asks the seats that have said that they have no report.
+	insistent bool
 	// ending says that nothing more is waited for. Any further turn only tidies up, and comes first. over says that none is left.
 	ending, over bool
 }
 
 func (t *tally) beginTurn(m moment, b *backlog) *request {
 	t.phase, t.byOwners = pulling, !t.ending && !t.turnAt.After(b.returnedAt) && m.now.Sub(t.missedAt) < backlogPatience
+	// One that makes its report later sends it unasked. It is asked again only in case there was no room, before the window may end.
+	t.insistent = !m.now.Before(later(b.Resumed, m.closed).Add(backlogPatience))
 	t.turnAt, t.calledAt = m.now, m.now
 	for _, a := range t.holders {
 		clear(a.held)
@@ -63,7 +67,10 @@ func (t *tally) pullRequest(m moment) *request {
 		if !t.needs(i) || c.counted == 0 && t.phase == pulling {
 			continue
 		}
-		w := want{Committee: i, Counted: c.counted, Merged: c.merged}
+		w := want{Committee: i, Counted: c.counted, Merged: c.merged, Ask: c.counted}
+		if !t.insistent {
+			w.Ask &^= c.none &^ (c.known | c.merged)
+		}
 		if c.fetching {
 			w.Fetch = c.counted
 		} else if t.byOwners && c.merged == 0 && t.phase == pulling {
@@ -120,6 +127,9 @@ func (t *tally) endTurn(m moment, b *backlog) {
 func (b *backlog) comingBack(index int, c *committee, now time.Time) bool {
 	answered := c.known | c.merged | c.none
 	if c.turned && answered&^c.answered != 0 {
+		if b.grewAt == nil {
+			b.grewAt = map[int]time.Time{}
+		}
 		b.grewAt[index] = now
 	}
 	c.turned, c.answered = true, c.answered|answered

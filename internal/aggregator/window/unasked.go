@@ -14,18 +14,18 @@ import (
 const unaskedEvery = 100 * time.Millisecond
 
 // tellUnasked returns how long its work holds if nothing happens. It must precede the pullers' steps, which tell of the rest.
-func (all *holders) tellUnasked(head *state.Head) time.Duration {
+func (all *pullers) tellUnasked(head *state.Head) time.Duration {
 	if wait := unaskedEvery - time.Since(all.toldUnasked); wait > 0 {
 		return wait
 	}
 	var news []reports.Holding
 	for _, held := range all.Reports.NewlyMissed() {
-		if p := all.pullers[held.Key]; p == nil || p.answered {
+		if p := all.windows[held.Key]; p == nil || p.answered {
 			news = append(news, held)
 		}
 	}
-	if len(news) > 0 && all.leader != 0 {
-		all.send(head, all.leader, note{Delivery: &delivery{Unasked: news}})
+	if leader, _ := all.Leader(); len(news) > 0 && leader != 0 {
+		all.send(head, leader, note{Delivery: &delivery{Unasked: news}})
 		all.toldUnasked = time.Now()
 	}
 	return time.Hour
@@ -46,7 +46,7 @@ func (u unasked) ripe(now time.Time) bool {
 	return !u.usefulAt.IsZero() && (now.Sub(u.grewAt) >= patience || now.Sub(u.usefulAt) >= repeat)
 }
 
-func (all *tallies) takeUnasked(head *state.Head, held reports.Holding) {
+func (all *missedTallies) takeUnasked(head *state.Head, held reports.Holding) {
 	entry, missed := head.FindMissed(held.Window)
 	if !missed || !unfinished(head, held.Key) || !entry.Awaits(held.Committee) {
 		return

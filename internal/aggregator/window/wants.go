@@ -3,8 +3,6 @@ package window
 import (
 	"slices"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // This file says which committees the leader still lacks, and whose reports it fetches to merge them itself.
@@ -68,7 +66,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 			w.Ask &^= held // A view is no use for the next merge, once its holder is gone.
 			better = majority(held, c.counted) && !c.covers(held)
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
-		case split && m.start.Sub(m.resumed) < wire.Cutoff && t.calm():
+		case split && m.justResumed() && t.calm():
 			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
 		case c.merged != 0 && c.view.unsettled() && t.owner(m, i) == nil:
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
