@@ -60,10 +60,10 @@ func (in *Server) callBack() {
 		}
 		in.away.mu.Unlock()
 		if ready {
-			sendEach(links, func(l *link) { l.write(wire.Frame(wire.KindReopen, nil)) })
+			sendEach(links, statusBatch, func(l *link) { l.write(wire.Frame(wire.KindReopen, nil)) })
 		} else if time.Since(reminded) >= wire.LinkTimeout/2 {
 			reminded = time.Now()
-			sendEach(slices.Clone(links), (*link).turnAway)
+			sendEach(slices.Clone(links), statusBatch, (*link).turnAway)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (in *Server) PushComplete(ctx context.Context) {
 			continue
 		}
 		if until, known := in.complete(head); known {
-			sendEach(in.busyLinks(), func(l *link) { l.send(l.completeFrame(head, until)) })
+			sendEach(in.busyLinks(), statusBatch, func(l *link) { l.send(l.completeFrame(head, until)) })
 		}
 		pause = left
 	}

@@ -27,47 +27,47 @@ func (in *Server) PushFacts(ctx context.Context, store *state.Store) {
 		for active := range head.Epochs {
 			pushed = append(pushed, make([]uint64, max(0, len(active.Committees)-len(pushed)))...)
 		}
+		var due []*link
 		for committee := range pushed {
 			if revision := head.CommitteeRevisions(committee).Facts; revision != pushed[committee] {
 				pushed[committee] = revision
-				in.pushTo(head, committee)
+				due = append(due, in.dueLinks(head, committee)...)
 			}
 		}
+		go sendEach(due, statusBatch, (*link).sendDueFacts)
 	}
 }
 
-// pushTo uses the links that carry reports or their copies, so that a stalled aggregator delays no address.
-// Any other hears with its next Status.
-func (in *Server) pushTo(head *state.Head, committee int) {
+// dueLinks returns those of a committee's links that need sendDueFacts. They are the ones that carry reports or their
+// copies, so that a stalled aggregator delays no address. Any other hears with its next Status.
+func (in *Server) dueLinks(head *state.Head, committee int) (due []*link) {
 	for active := range head.Epochs {
 		if committee >= len(active.Committees) {
 			continue
 		}
 		for _, l := range in.directory.find(active.Committees[committee].Members) {
-			if l.inUse(head) {
-				l.pushFacts()
+			if l.inUse(head) && l.facts.fallDue() {
+				due = append(due, l)
 			}
 		}
 	}
+	return due
 }
 
-// pushFacts works in the background. A member that does not read has one push waiting at most, and holds up nobody.
-func (l *link) pushFacts() {
-	if l.facts.due.Add(1) > 1 {
-		return
+// fallDue reports whether the caller must see to sendDueFacts. So a member that does not read has one push waiting at most.
+func (f *toldFacts) fallDue() bool { return f.due.Add(1) == 1 }
+
+func (l *link) sendDueFacts() {
+	for asked := int64(1); asked > 0; asked = l.facts.due.Add(-asked) {
+		l.sendFacts()
 	}
-	go func() {
-		for asked := int64(1); asked > 0; asked = l.facts.due.Add(-asked) {
-			l.sendFacts()
-		}
-	}()
 }
 
 func (l *link) sendFacts() {
 	l.facts.mu.Lock()
 	news := l.untoldFacts(l.Head())
 	l.facts.mu.Unlock()
-	frame := l.factFrames.get(news)
+	frame := news.frame()
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
 	if l.facts.revision < news.to {
@@ -86,30 +86,27 @@ type toldFacts struct {
 	revision uint64
 	// withheld says that its last Status left out some large facts.
 	withheld bool
-	// due counts the calls of pushFacts that have yet to be served.
+	// due counts the calls of fallDue that have yet to be served.
 	due atomic.Int64
 }
 
-// untold is the facts that a link has yet to carry. It is zero if there are none.
+// untold is the facts that a link has yet to carry.
 type untold struct {
-	caller
 	from, to uint64
 	large    bool
+	frame    func() []byte
 }
+
+var nothingUntold = untold{frame: func() []byte { return nil }}
 
 // untoldFacts needs l.facts.mu.
 func (l *link) untoldFacts(head *state.Head) untold {
 	c := caller{id: l.id.Load(), head: head}
 	now := head.RevisionsOf(c.id)
 	if l.facts.revision == 0 || now.Facts <= l.facts.revision {
-		return untold{}
+		return nothingUntold
 	}
-	news := untold{caller: c, from: max(l.facts.revision, now.Duty), to: now.Latest()} // A collector that lacks its latest duty must fetch.
-	for active := range head.Epochs {
-		committee := c.committee(active)
-		news.large = news.large || committee >= 0 && head.RetargetedOver(wire.MostPlainFacts, active, committee, news.from)
-	}
-	return news
+	return l.factFrames.between(c, max(l.facts.revision, now.Duty), now.Latest()) // A collector that lacks its latest duty must fetch.
 }
 
 // factsForStatus returns the revision that a Status names, and any frame that must precede it. It needs l.facts.mu.
@@ -121,9 +118,9 @@ func (l *link) factsForStatus(head *state.Head) (frame []byte, revision uint64) 
 	l.facts.withheld = news.large && (l.inUse(head) || !again)
 	switch {
 	case !news.large:
-		frame = l.factFrames.get(news)
-	case l.inUse(head):
-		l.pushFacts()
+		frame = news.frame()
+	case l.inUse(head) && l.facts.fallDue():
+		go l.sendDueFacts()
 	}
 	if l.facts.withheld {
 		return nil, news.from
@@ -132,9 +129,9 @@ func (l *link) factsForStatus(head *state.Head) (frame []byte, revision uint64) 
 	return frame, head.RevisionsOf(l.id.Load()).Latest()
 }
 
-// factFrames shares each frame among a committee's links.
+// factFrames shares each frame among a committee's links, and the walk over its lines that finds the frame's size.
 type factFrames struct {
-	// recent has a func() []byte for each factsKey, for as long as any link may have yet to send its Status.
+	// recent has a func() untold for each factsKey, for as long as any link may have yet to send its Status.
 	recent sync.Map
 	// making is held to make a large frame, so that hundreds of them keep no heartbeat of the log waiting.
 	making chan struct{}
@@ -145,22 +142,33 @@ type factsKey struct {
 	epoch, from, to uint64
 }
 
-// get returns nil if there is nothing to tell.
-func (f *factFrames) get(news untold) []byte {
-	if news.to == 0 {
-		return nil
+// between returns the facts of a caller's committees that have changed between two revisions.
+func (f *factFrames) between(c caller, from, to uint64) untold {
+	key := factsKey{[2]int{c.committee(c.head.Current), c.committee(c.head.Next)}, c.head.Current.Number, from, to}
+	news, known := f.recent.Load(key)
+	if !known {
+		news, _ = f.recent.LoadOrStore(key, sync.OnceValue(func() untold {
+			time.AfterFunc(wire.LinkTimeout, func() { f.recent.Delete(key) })
+			return f.measure(c, from, to)
+		}))
 	}
-	head := news.head
-	key := factsKey{[2]int{news.committee(head.Current), news.committee(head.Next)}, head.Current.Number, news.from, news.to}
-	frame, _ := f.recent.LoadOrStore(key, sync.OnceValue(func() []byte {
-		if news.large {
+	return news.(func() untold)()
+}
+
+// measure leaves the frame to be made when it is first needed.
+func (f *factFrames) measure(c caller, from, to uint64) untold {
+	large := false
+	for active := range c.head.Epochs {
+		committee := c.committee(active)
+		large = large || committee >= 0 && c.head.RetargetedOver(wire.MostPlainFacts, active, committee, from)
+	}
+	return untold{from: from, to: to, large: large, frame: sync.OnceValue(func() []byte {
+		if large {
 			f.making <- struct{}{}
 			defer func() { <-f.making }()
 		}
-		time.AfterFunc(wire.LinkTimeout, func() { f.recent.Delete(key) })
-		return news.factsBetween(news.from, news.to).Frame()
-	}))
-	return frame.(func() []byte)()
+		return c.factsBetween(from, to).Frame()
+	})}
 }
 
 func (c caller) factsBetween(from, to uint64) wire.Facts {

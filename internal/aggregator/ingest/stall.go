@@ -23,7 +23,7 @@ func (in *Server) PushStalls(ctx context.Context, stalled func() time.Time) {
 
 // pushToAll never blocks.
 func (in *Server) pushToAll(frame []byte) {
-	go sendEach(in.busyLinks(), func(l *link) { l.send(frame) })
+	go sendEach(in.busyLinks(), statusBatch, func(l *link) { l.send(frame) })
 }
 
 // busyLinks returns all but the spare ones.

@@ -38,14 +38,14 @@ func (s *statuses) owe(l *link) {
 			for l.Isolated != nil && l.Isolated() && l.Ready() {
 				time.Sleep(statusBatch)
 			}
-			sendEach(links, (*link).sendStatus)
+			sendEach(links, statusBatch, (*link).sendStatus)
 		})
 	}
 	*s.batch = append(*s.batch, l)
 }
 
-// sendEach needs only one goroutine, unless a collector that does not read holds it up. The rest then get one each.
-func sendEach(links []*link, send func(*link)) {
+// sendEach needs only one goroutine, unless a collector that does not read holds it up beyond its patience. The rest then get one each.
+func sendEach(links []*link, patience time.Duration, send func(*link)) {
 	var taken atomic.Int64
 	next := func() *link {
 		if i := taken.Add(1) - 1; i < int64(len(links)) {
@@ -53,7 +53,7 @@ func sendEach(links []*link, send func(*link)) {
 		}
 		return nil
 	}
-	rescue := time.AfterFunc(statusBatch, func() {
+	rescue := time.AfterFunc(patience, func() {
 		for l := next(); l != nil; l = next() {
 			go send(l)
 		}

@@ -48,12 +48,12 @@ func (l *link) answerGraph(c caller, body []byte) error {
 
 // AskWhy sends a KindWhy frame to those of the collectors that are linked here, and returns them. It never blocks.
 func (in *Server) AskWhy(frame []byte, collectors []uint32) (asked []uint32) {
-	for _, l := range in.directory.find(collectors) {
-		if l.whys.ask() {
-			asked = append(asked, l.id.Load())
-			go l.send(frame)
-		}
+	const patience = 10 * time.Millisecond // A page may be waiting for the answers.
+	links := slices.DeleteFunc(in.directory.find(collectors), func(l *link) bool { return !l.whys.ask() })
+	for _, l := range links {
+		asked = append(asked, l.id.Load())
 	}
+	go sendEach(links, patience, func(l *link) { l.send(frame) })
 	return asked
 }
 

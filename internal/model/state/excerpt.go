@@ -163,8 +163,9 @@ func (h *Head) RetargetedOver(most int, active *ActiveEpoch, committee int, afte
 	if bulletin, which := h.bulletin(active, committee); bulletin != nil {
 		return len(bulletin.Retargeted[which]) > most
 	}
+	known := h.Facts.Scanning()
 	for some := range slices.Chunk(active.Committees[committee].Lines, most+1) {
-		if most -= len(h.Facts.RetargetedSince(after, some)); most < 0 {
+		if most -= len(known.RetargetedSince(after, some)); most < 0 {
 			return true
 		}
 	}
