@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorvet/quorvet/internal/aggregator/notify"
+	"github.com/quorvet/quorvet/internal/support/quiet"
 	"github.com/quorvet/quorvet/internal/support/volatile"
 )
 
@@ -30,7 +31,8 @@ type Host struct {
 
 func (h Host) connect(ctx context.Context, address string) (net.Conn, error) {
 	if h.Dial == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return quiet.Conn(conn), err
 	}
 	return h.Dial(ctx, "tcp", address)
 }

@@ -2,9 +2,10 @@ package raftlog
 
 import (
 	"io"
-	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/support/quiet"
 )
 
 // echo finds out whether this process is behind with its sockets. Go reads them
@@ -20,7 +21,7 @@ type echo struct {
 
 func newEcho(pipe func() (io.ReadCloser, io.WriteCloser, error)) (*echo, error) {
 	if pipe == nil {
-		pipe = func() (io.ReadCloser, io.WriteCloser, error) { return os.Pipe() }
+		pipe = quiet.Pipe
 	}
 	out, in, err := pipe()
 	return &echo{in: in, out: out}, err

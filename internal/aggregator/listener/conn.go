@@ -68,6 +68,15 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// replaceSocket must come before the connection is served. It does nothing to one that has been closed.
+func (c *conn) replaceSocket(replace func(net.Conn) net.Conn) {
+	c.connections.mu.Lock() // Whoever closes c has taken it first.
+	defer c.connections.mu.Unlock()
+	if _, open := c.connections.open[c]; open {
+		c.Conn = replace(c.Conn)
+	}
+}
+
 func (c *conn) idleBefore(limit time.Time) bool {
 	since := c.idleSince.Load()
 	return since != nil && since.Before(limit)

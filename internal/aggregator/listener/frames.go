@@ -90,13 +90,12 @@ func (d *server) frames(c *conn, secure net.Conn) *frames {
 	}
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		poller := d.poller()
-		d.connections.mu.Lock() // Whoever closes c has taken it first.
-		defer d.connections.mu.Unlock()
-		if _, open := d.connections.open[c]; open {
-			if f.socket = poller.adopt(socket); f.socket != nil {
-				c.Conn = f.socket
+		c.replaceSocket(func(net.Conn) net.Conn {
+			if f.socket = poller.adopt(socket); f.socket == nil {
+				return socket
 			}
-		}
+			return f.socket
+		})
 	}
 	return f
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/quiet"
 )
 
 // handshakeTimeout is allowed for the client's hello, and again once the handshake has had its turn.
@@ -112,6 +113,8 @@ func (d *server) greet(c *conn) {
 	var served net.Conn = secure
 	if d.Routes[c.route].Role == identity.Collector {
 		served = d.frames(c, secure)
+	} else {
+		c.replaceSocket(quiet.Conn)
 	}
 	c.owed.Store(0)
 	c.tariff.Store(d.tariffOf(who, d.Routes[c.route]))

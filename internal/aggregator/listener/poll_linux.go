@@ -25,6 +25,7 @@ const (
 type poller struct {
 	// epoll is -1 once the poller has stopped.
 	epoll int
+	gate  *gate
 	mu    sync.Mutex
 	// sockets is keyed by a serial number, since an event can outlive its file descriptor.
 	sockets map[int32]*socket
@@ -37,18 +38,23 @@ func startPoller(ctx context.Context) *poller {
 	if err != nil {
 		return nil
 	}
-	p := &poller{epoll: epoll, sockets: map[int32]*socket{}}
+	gate, err := newGate(epoll)
+	if err != nil {
+		unix.Close(epoll)
+		return nil
+	}
+	p := &poller{epoll: epoll, gate: gate, sockets: map[int32]*socket{}}
 	go p.run(ctx)
 	return p
 }
 
 func (p *poller) run(ctx context.Context) {
-	events, wait, swept := make([]unix.EpollEvent, pollBatch), 0, time.Now()
+	events, swept := make([]unix.EpollEvent, pollBatch), time.Now()
 	for ctx.Err() == nil {
-		n, _ := unix.EpollWait(p.epoll, events, wait) // It fails only when a signal interrupts it.
-		jobs := make([]func(), 0, max(n, 0))
+		n := readyEvents(p.epoll, events)
+		jobs := make([]func(), 0, n)
 		p.mu.Lock()
-		for _, event := range events[:max(n, 0)] {
+		for _, event := range events[:n] {
 			if s := p.sockets[event.Fd]; s != nil && s.signal(event.Events) {
 				jobs = s.unpark(jobs)
 			}
@@ -58,17 +64,18 @@ func (p *poller) run(ctx context.Context) {
 		if time.Since(swept) >= sweepEvery {
 			swept = p.sweep()
 		}
-		switch wait = 0; {
+		switch {
 		case n == pollBatch:
 			runtime.Gosched()
 		case n > 0:
 			time.Sleep(pollPause)
 		default:
-			wait = int(sweepEvery.Milliseconds())
+			p.gate.await(swept.Add(sweepEvery))
 		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.gate.close()
 	unix.Close(p.epoll)
 	p.epoll = -1
 }
