@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,6 +53,25 @@ func (t anchorTable) get(line uint32) (_ []anchor.Anchor, measurers uint16, _ er
 	if err != nil || data == nil {
 		return nil, 0, err
 	}
+	return t.decode(line, data)
+}
+
+// fill reads the anchors of some lines whose numbers are consecutive. One seek serves them all.
+func (t anchorTable) fill(run []anchor.Line) (err error) {
+	first, last := run[0].Number, run[len(run)-1].Number
+	if first == last {
+		run[0].Anchors, run[0].Measurers, err = t.get(first)
+		return err
+	}
+	scanErr := t.Scan(numberedKey(prefixAnchors, first), append(numberedKey(prefixAnchors, last), 0), false, func(key, value []byte) bool {
+		line := &run[binary.BigEndian.Uint32(key[len(prefixAnchors):])-first]
+		line.Anchors, line.Measurers, err = t.decode(line.Number, bytes.Clone(value))
+		return err == nil
+	})
+	return cmp.Or(scanErr, err)
+}
+
+func (t anchorTable) decode(line uint32, data []byte) (_ []anchor.Anchor, measurers uint16, _ error) {
 	if len(data) > 3 && data[0] == 0 {
 		measurers, data = binary.BigEndian.Uint16(data[1:]), data[3:]
 	}
@@ -135,9 +156,13 @@ func (s *Store) Anchors(head *Head, lines []uint32) ([]anchor.Line, error) {
 	return view(s, func(r raftlog.Reader) ([]anchor.Line, error) {
 		table, err := openAnchors(r)
 		found := make([]anchor.Line, len(lines))
-		for i := 0; i < len(lines) && err == nil; i++ {
+		for i, from := 0, 0; i < len(lines) && err == nil; i++ {
 			found[i].Number = lines[i]
-			found[i].Anchors, found[i].Measurers, err = table.get(lines[i])
+			if runEnds := i+1 == len(lines) || lines[i+1] != lines[i]+1; runEnds {
+				err, from = table.fill(found[from:i+1]), i+1
+			}
+		}
+		for i := range found {
 			found[i].Past = head.Faults.settleBlame(lines[i], found[i].Anchors)
 		}
 		return found, err
