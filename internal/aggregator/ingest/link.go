@@ -20,6 +20,8 @@ type link struct {
 	*Server
 	conn net.Conn
 	who  identity.Identity
+	// resume is serve, as a value that is made only once.
+	resume func()
 	// id and meter were looked up at this revision of the assignments.
 	id       atomic.Uint32
 	meter    *meter
@@ -56,6 +58,7 @@ type idler interface {
 // ServeLink speaks wire.ReportProtocol with a collector until the connection ends, and closes it. It may return sooner.
 func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
 	l := &link{Server: in, conn: conn, who: who}
+	l.resume = l.serve
 	c, refusal := l.caller()
 	if refusal != nil {
 		l.refuse(refusal)
@@ -79,7 +82,7 @@ func (l *link) expect() error { return l.conn.SetReadDeadline(time.Now().Add(wir
 
 // serve answers frames until the link ends or is idle.
 func (l *link) serve() {
-	for idler, parks := l.conn.(idler); !parks || !idler.Idle(l.serve); {
+	for idler, parks := l.conn.(idler); !parks || !idler.Idle(l.resume); {
 		// A connection that is closed takes no deadline, although its buffer may still hold frames.
 		if err := cmp.Or(l.serveFrame(), l.expect()); err != nil {
 			l.end(err)

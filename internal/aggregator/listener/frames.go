@@ -2,6 +2,7 @@ package listener
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"syscall"
@@ -44,7 +45,7 @@ func (f *frames) Prefaced() bool { return f.prefaced }
 func (f *frames) Validity() (from, until time.Time) { return f.validity[0], f.validity[1] }
 
 func (f *frames) Read(b []byte) (int, error) {
-	if err := f.meter.spend(frameReadCost); err != nil {
+	if err := f.meter.spendLittle(frameReadCost); err != nil {
 		return 0, err
 	}
 	if len(f.peeked) > 0 {
@@ -81,12 +82,24 @@ func (f *frames) Idle(resume func()) bool {
 	return false
 }
 
+// forgetCertificates empties the parsed certificates that a TLS connection would keep for as long as it lasts.
+// They are a third of a link's memory, and most of its pointers. Those of a resumed session may be shared with another.
+func forgetCertificates(state tls.ConnectionState) {
+	if state.DidResume {
+		return
+	}
+	for _, certificate := range state.PeerCertificates {
+		*certificate = x509.Certificate{}
+	}
+}
+
 // frames hands a collector's socket to the poller, if it is a real one, and returns its link.
 func (d *server) frames(c *conn, secure net.Conn) *frames {
 	f := &frames{Conn: secure, meter: &c.meter, prefaced: c.prefaced, background: d.background, account: d.connections.backgroundOf(c.who)}
 	if conn, ok := secure.(*tls.Conn); ok {
-		leaf := conn.ConnectionState().PeerCertificates[0]
-		f.validity = [2]time.Time{leaf.NotBefore, leaf.NotAfter}
+		state := conn.ConnectionState()
+		f.validity = [2]time.Time{state.PeerCertificates[0].NotBefore, state.PeerCertificates[0].NotAfter}
+		forgetCertificates(state)
 	}
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		poller := d.poller()

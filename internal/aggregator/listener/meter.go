@@ -31,6 +31,9 @@ const (
 	// mostOverrun is how many times its price work can be charged again. The time may have gone to others.
 	mostOverrun = 8
 
+	// mostOwed covers a Status, and the reading of the next few frames.
+	mostOwed = 20 * time.Microsecond
+
 	// largestRead keeps the price of any one read small.
 	largestRead = 17 << 10
 )
@@ -65,6 +68,14 @@ func (m *meter) spend(cost time.Duration) error {
 		return ErrOverBudget
 	}
 	return nil
+}
+
+// spendLittle is spend for work that costs less than charging for it does. It lets a little of that be owed.
+func (m *meter) spendLittle(cost time.Duration) error {
+	if time.Duration(m.owed.Add(int64(cost))) < mostOwed {
+		return nil
+	}
+	return m.spend(0)
 }
 
 // adjust corrects the price of work that is done, up or down.

@@ -28,7 +28,9 @@ type socket struct {
 	unread, ended atomic.Bool
 	// peeking makes Read fail with errIdle where it would wait.
 	peeking bool
-	parked  atomic.Pointer[func()]
+	// reader belongs to whoever clears parked.
+	parked atomic.Bool
+	reader func()
 }
 
 // origin puts deadlines on the monotonic clock.
@@ -85,8 +87,8 @@ func (s *socket) signal(events uint32) bool {
 
 // unpark adds the socket's reader to some jobs, if it is parked.
 func (s *socket) unpark(jobs []func()) []func() {
-	if parked := s.parked.Swap(nil); parked != nil {
-		return append(jobs, *parked)
+	if s.parked.Swap(false) {
+		return append(jobs, s.reader)
 	}
 	return jobs
 }
@@ -98,7 +100,9 @@ func (s *socket) peek(on bool) { s.peeking = on }
 
 // park implements parkable.
 func (s *socket) park(resume func()) {
-	if s.parked.Store(&resume); s.unread.Load() || s.ended.Load() {
+	s.reader = resume
+	s.parked.Store(true)
+	if s.unread.Load() || s.ended.Load() {
 		s.resume()
 	}
 }
