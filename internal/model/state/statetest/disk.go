@@ -8,13 +8,16 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
 
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // Disk is a raftlog.Tx in memory.
 type Disk struct {
-	keys    map[string][]byte
+	keys    *btreemap.BTreeMap[string, []byte]
 	streams map[raftlog.Stream][]item
 	trimmed [256]uint64
 	gaps    [256][]raftlog.Gap
@@ -27,16 +30,45 @@ type item struct {
 }
 
 // NewDisk returns an empty Disk.
-func NewDisk() *Disk { return &Disk{keys: map[string][]byte{}, streams: map[raftlog.Stream][]item{}} }
+func NewDisk() *Disk {
+	return &Disk{keys: btreemap.New[string, []byte](32, strings.Compare), streams: map[raftlog.Stream][]item{}}
+}
 
-func (d *Disk) Get(key []byte) ([]byte, error) { return bytes.Clone(d.keys[string(key)]), nil }
-func (d *Disk) Set(key, value []byte)          { d.keys[string(key)] = bytes.Clone(value) }
-func (d *Disk) Delete(key []byte)              { delete(d.keys, string(key)) }
+func (d *Disk) Get(key []byte) ([]byte, error) {
+	_, value, _ := d.keys.Get(string(key))
+	return bytes.Clone(value), nil
+}
+
+func (d *Disk) Set(key, value []byte) { d.keys.ReplaceOrInsert(string(key), bytes.Clone(value)) }
+func (d *Disk) Delete(key []byte)     { d.keys.Delete(string(key)) }
+
+type entry struct {
+	key   string
+	value []byte
+}
+
+// between returns the entries in [from, to). The disk may be changed while they are visited.
+func (d *Disk) between(from, to string) (entries []entry) {
+	for key, value := range d.keys.Ascend(btreemap.GE(from), btreemap.LT(to)) {
+		entries = append(entries, entry{key, value})
+	}
+	return entries
+}
+
+func (d *Disk) all() iter.Seq2[string, []byte] {
+	return d.keys.Ascend(btreemap.Min[string](), btreemap.Max[string]())
+}
+
+func (d *Disk) deleteKeys(unwanted func(key string) bool) {
+	for key := range maps.Collect(d.all()) {
+		if unwanted(key) {
+			d.keys.Delete(key)
+		}
+	}
+}
 
 func (d *Disk) Scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) error {
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(d.keys)), func(key string) bool { return key < string(from) || key >= string(to) })
-	slices.Sort(keys)
-	each(keys, reverse, func(key string) bool { return visit([]byte(key), d.keys[key]) })
+	each(d.between(string(from), string(to)), reverse, func(e entry) bool { return visit([]byte(e.key), e.value) })
 	return nil
 }
 
@@ -109,7 +141,7 @@ func (d *Disk) Stored(stream raftlog.Stream, seq uint64) []byte {
 }
 
 func (d *Disk) clone() *Disk {
-	twin := &Disk{keys: maps.Clone(d.keys), trimmed: d.trimmed, gaps: d.gaps, streams: map[raftlog.Stream][]item{}}
+	twin := &Disk{keys: d.keys.Clone(), trimmed: d.trimmed, gaps: d.gaps, streams: map[raftlog.Stream][]item{}}
 	for stream, items := range d.streams {
 		twin.streams[stream] = slices.Clone(items)
 	}
@@ -119,7 +151,7 @@ func (d *Disk) clone() *Disk {
 // size returns the bytes of all keys and values.
 func (d *Disk) size() (size int) {
 	const keyPrefix, itemPrefix = 1, 10
-	for key, value := range d.keys {
+	for key, value := range d.all() {
 		size += keyPrefix + len(key) + len(value)
 	}
 	for _, items := range d.streams {

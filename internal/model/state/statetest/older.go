@@ -1,7 +1,6 @@
 package statetest
 
 import (
-	"maps"
 	"strings"
 	"testing"
 )
@@ -11,6 +10,6 @@ import (
 func (r *Replica) Without(t testing.TB, prefix string) *Replica {
 	t.Helper()
 	older := r.Restarted(t)
-	maps.DeleteFunc(older.disk.keys, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
+	older.disk.deleteKeys(func(key string) bool { return strings.HasPrefix(key, prefix) })
 	return older.Restarted(t)
 }

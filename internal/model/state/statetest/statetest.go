@@ -3,7 +3,6 @@ package statetest
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"strings"
 	"sync"
@@ -77,7 +76,7 @@ func (r *Replica) RestoredWithout(t testing.TB, gap raftlog.Gap) *Replica {
 func (r *Replica) WithoutKeys(t testing.TB, lost raftlog.LostKeys) *Replica {
 	t.Helper()
 	backup := r.Restarted(t)
-	maps.DeleteFunc(backup.disk.keys, func(key string, _ []byte) bool { return string(lost.From) <= key && key < string(lost.To) })
+	backup.disk.deleteKeys(func(key string) bool { return string(lost.From) <= key && key < string(lost.To) })
 	return backup.Restarted(t)
 }
 
@@ -90,7 +89,9 @@ func (r *Replica) WithHeldKeys(t testing.TB) *Replica {
 		t.Fatal(err)
 	}
 	backup := r.WithoutKeys(t, raftlog.LostKeys{From: from, To: to})
-	maps.Copy(backup.disk.keys, held.keys)
+	for key, value := range held.all() {
+		backup.disk.Set([]byte(key), value)
+	}
 	return backup.Restarted(t)
 }
 
@@ -98,7 +99,8 @@ func (r *Replica) WithHeldKeys(t testing.TB) *Replica {
 func (r *Replica) AlterKey(key string, alter func([]byte) []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.disk.keys[key] = alter(r.disk.keys[key])
+	_, value, _ := r.disk.keys.Get(key)
+	r.disk.Set([]byte(key), alter(value))
 }
 
 // Rot makes a stream's items in [from, to) unreadable, as a corrupt block does.
