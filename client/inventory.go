@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // InventoryEdit adds, changes and retires lines: all of them, or none. It is safe to repeat.
@@ -66,45 +68,66 @@ type LinePut struct {
 
 // UnmarshalJSON takes null for an empty value, and any further member for a label, as a file's further column is.
 func (p *LinePut) UnmarshalJSON(text []byte) error {
-	var members map[string]json.RawMessage
-	if err := json.Unmarshal(text, &members); err != nil {
+	return p.UnmarshalJSONFrom(jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)))
+}
+
+// UnmarshalJSONFrom is UnmarshalJSON for the next value of a stream.
+func (p *LinePut) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	if first, err := in.ReadToken(); err != nil || first.Kind() != '{' {
 		return errors.New("it must be an object")
 	}
 	*p = LinePut{}
-	if err := p.take("line", members["line"]); err != nil && members["line"] != nil {
-		return fmt.Errorf("its line %w", err)
-	}
-	if p.Line == "" { // Refused at once, since millions of empty puts fit in a request.
-		return errors.New("it names no line")
-	}
-	for name, value := range members {
-		if err := p.take(name, value); err != nil {
-			return fmt.Errorf("line %.60q: %.60s %w", p.Line, name, err)
+	var wrong error
+	var wrongName string
+	err := eachMember(in, func(name string) {
+		if err := p.take(name, in); err != nil && wrong == nil { // The line may be named later.
+			wrong, wrongName = err, name
 		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case wrongName == "line":
+		return fmt.Errorf("its line %w", wrong)
+	case p.Line == "": // Refused at once, since millions of empty puts fit in a request.
+		return errors.New("it names no line")
+	case wrong != nil:
+		return fmt.Errorf("line %.60q: %.60s %w", p.Line, wrongName, wrong)
 	}
 	return nil
 }
 
-func (p *LinePut) take(name string, value json.RawMessage) error {
-	var labels map[string]cell
-	if name == "labels" && json.Unmarshal(value, &labels) == nil {
-		return p.label(labels)
+// eachMember reads the rest of an object that has been opened. visit reads a member's value.
+func eachMember(in *jsontext.Decoder, visit func(name string)) error {
+	for {
+		name, err := in.ReadToken()
+		if err != nil || name.Kind() == '}' {
+			return err
+		}
+		visit(name.String())
 	}
-	var c cell
-	if err := json.Unmarshal(value, &c); err != nil {
+}
+
+func (p *LinePut) take(name string, in *jsontext.Decoder) error {
+	if name == "labels" && in.PeekKind() == '{' {
+		return p.takeLabels(in)
+	}
+	noLabels := name == "labels" && in.PeekKind() == 'n'
+	text, err := readCell(in)
+	if err != nil || noLabels {
 		return err
 	}
-	switch text := string(c); name {
+	switch name {
 	case "line":
 		p.Line = text
 	case "region":
-		p.Region = &text
+		p.Region = new(text)
 	case "node":
-		p.Node = &text
+		p.Node = new(text)
 	case "port":
-		p.Port = &text
+		p.Port = new(text)
 	case "address":
-		p.Address = &text
+		p.Address = new(text)
 	case "address_since":
 		p.AddressSince = text
 	case "export_stamp":
@@ -115,35 +138,41 @@ func (p *LinePut) take(name string, value json.RawMessage) error {
 			return errors.New("must be a number")
 		}
 	default:
-		return p.label(map[string]cell{name: c})
+		return p.label(name, text)
 	}
 	return nil
 }
 
-func (p *LinePut) label(labels map[string]cell) error {
-	for name, value := range labels {
-		if _, twice := p.Labels[name]; twice {
-			return errors.New("gives a label twice")
-		} else if p.Labels == nil {
-			p.Labels = map[string]string{}
-		}
-		p.Labels[name] = string(value)
+func (p *LinePut) takeLabels(in *jsontext.Decoder) error {
+	_, wrong := in.ReadToken()
+	err := eachMember(in, func(name string) {
+		text, err := readCell(in)
+		wrong = cmp.Or(wrong, err, p.label(name, text))
+	})
+	return cmp.Or(err, wrong)
+}
+
+func (p *LinePut) label(name, value string) error {
+	if _, twice := p.Labels[name]; twice {
+		return errors.New("gives a label twice")
 	}
+	if p.Labels == nil {
+		p.Labels = map[string]string{}
+	}
+	p.Labels[name] = value
 	return nil
 }
 
-// A cell is a JSON string, number, boolean or null, as text.
-type cell string
-
-func (c *cell) UnmarshalJSON(value []byte) error {
-	switch value[0] {
-	case '{', '[':
-		return errors.New("must be text or a number")
-	case '"', 'n':
-		return json.Unmarshal(value, (*string)(c))
+// readCell returns a JSON string, number, boolean or null as text.
+func readCell(in *jsontext.Decoder) (string, error) {
+	if kind := in.PeekKind(); kind == '{' || kind == '[' {
+		return "", cmp.Or(in.SkipValue(), errors.New("must be text or a number"))
 	}
-	*c = cell(value)
-	return nil
+	token, err := in.ReadToken()
+	if err != nil || token.Kind() == 'n' {
+		return "", err
+	}
+	return token.String(), nil
 }
 
 // InventoryResult is what an edit did, or would do.
@@ -220,13 +249,31 @@ const inventoryPath = "/v1/inventory"
 // EditInventory needs an editor's token. An edit with a wrong row is refused whole, with an error that names the row.
 // One with risks that were not accepted fails with ErrConflict. After ErrUncertain, send it again.
 func (c *Client) EditInventory(ctx context.Context, edit InventoryEdit) (InventoryResult, error) {
+	r := request{method: http.MethodPatch, path: inventoryPath}
 	body, err := json.Marshal(edit)
+	if err == nil && len(edit.Put) >= manyPuts && !edit.DryRun {
+		r.firstPosition, err = c.markPosition(ctx, edit.Put[0].Line)
+	}
 	if err == nil {
 		// A small edit gives up on a silent replica soon, since a stale address reads as a dead line.
 		const patience, perByte = 5 * time.Second, 5 * time.Microsecond
-		body, err = c.change(ctx, request{method: http.MethodPatch, path: inventoryPath, body: body, wait: min(adminPatience, patience+time.Duration(len(body))*perByte)})
+		r.body, r.wait = body, min(adminPatience, patience+time.Duration(len(body))*perByte)
+		body, err = c.change(ctx, r)
 	}
 	return decode[InventoryResult](body, err)
+}
+
+// manyPuts take so long that a feed of addresses would overtake their first try, and they would be sent twice.
+const manyPuts = 50_000
+
+// markPosition makes an edit that changes nothing, and returns a position from before it. That stands for a large edit's first try.
+// Other edits that have seen a later position were then surely sent after it, and it can go before them.
+func (c *Client) markPosition(ctx context.Context, line string) (string, error) {
+	before, err := get[Position](ctx, c, "/v1/position")
+	if err == nil {
+		_, err = c.EditInventory(ctx, InventoryEdit{Put: LinePuts{{Line: line}}, KnownOnly: true})
+	}
+	return before.Position, err
 }
 
 // Inventory yields the lines that are not retired, as of the latest edit, in the order in which they were added.

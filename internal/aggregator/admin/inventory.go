@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,16 +24,18 @@ type Puts = iter.Seq2[client.LinePut, error]
 
 // A patch is an edit of the inventory.
 type patch struct {
-	put               Puts
-	retire            []string
-	knownOnly, dryRun bool
+	put                            Puts
+	retire                         []string
+	knownOnly, dryRun, acceptRisks bool
 	// plan fills in the rest.
 	numbers putNumbers
 	keys    state.LineKeys
+	// inSteps says that it is to be built beside the live table, where its risks to addresses then show.
+	inSteps bool
 }
 
 func newPatch(request client.InventoryEdit, rows Puts) *patch {
-	p := &patch{put: rows, knownOnly: request.KnownOnly, dryRun: request.DryRun}
+	p := &patch{put: rows, knownOnly: request.KnownOnly, dryRun: request.DryRun, acceptRisks: request.AcceptRisks}
 	for _, name := range request.Retire {
 		p.retire = append(p.retire, table.Tidy(name))
 	}
@@ -88,6 +89,15 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	switch {
 	case !lines.Empty():
 		done, err = o.commit(state.WithEdited(ctx, keys), head, intent{lines: lines})
+	case p.inSteps:
+		err = o.amendInSteps(ctx, lines.facts, keys, func(built *state.Head) error {
+			result.Risks = append(result.Risks, addressRisks(built, built.LargeEdit.Shadow())...)
+			if len(result.Risks) > 0 && !request.AcceptRisks {
+				return state.Refusal(strings.Join(result.Risks, "; "))
+			}
+			describePatch(ctx, result)
+			return nil
+		})
 	case len(lines.facts) > 0:
 		err = o.amend(ctx, lines, keys)
 	default: // Asking for things as they are overtakes an older request too.
@@ -130,7 +140,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	var puts, retirements []byte
 	var stamps paged.List[placement.Stamp]
 	var rows uint32
-	renamable := p.renamable(head)
+	renamable, live := p.renamable(head), head.Facts.Scanning()
 	p.numbers = putNumbers{lines: before, byName: map[string]uint32{}}
 	for put, err := range p.put {
 		if rows++; err != nil {
@@ -148,6 +158,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 			addName(&result.Unknown, row.Line)
 			p.keys = p.keys.Add(row.Line, state.LineClaim{Sets: aspectsOf(row)})
 			continue
+		case known && cmp.Or(row.Region, row.Node, row.Port) == nil: // It stays where it is, wherever that is.
 		case issued:
 			was = before.Place(id)
 		default: // Its id may have been that of a line which 0.4.0 staged, and which was cancelled.
@@ -164,10 +175,11 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		}
 		claim := state.WholeLine // Adding a line sets even what its put leaves out.
 		if known {
-			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(head.Facts.Differs(id, facts.Patch{Labels: row.Labels}), state.LabelsAspect)}
+			relabelled := row.Labels != nil && live.Differs(id, facts.Patch{Labels: row.Labels})
+			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(relabelled, state.LabelsAspect)}
 		}
 		p.keys = p.keys.Add(row.Line, claim)
-		differs := head.Facts.Differs(id, row.Patch)
+		differs := live.Differs(id, row.Patch)
 		edit := facts.Edit{Line: id, Patch: row.Patch}
 		if issued && !known {
 			edit = head.Facts.Returning(id, former, row.Patch)
@@ -178,7 +190,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 				edit = head.Facts.WithClaimOf(old, edit)
 			}
 		}
-		if differs || edit.Former != nil {
+		if differs || edit.Former != nil || head.LargeEdit != nil { // It may differ from that edit, which it must overrule.
 			puts = facts.AppendEdit(puts, edit)
 		}
 		if known && (differs || placed) {
@@ -204,7 +216,9 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	result.Added, result.Retired = names(lines.LinesAdded, lines.after.Name), names(lines.LinesRetired, before.Name)
 	result.Unchanged, result.NewLabels = int(rows)-result.Unknown.Count-result.Changed.Count-result.Added.Count, head.Facts.NewLabels(edits)
 	result.Risks = slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps))
-	if err = head.Facts.Admits(edits); err == nil && (p.dryRun || 100*edits.Len() > before.Count()) { // Trying them reads the whole table.
+	refusedAnyway := len(result.Risks) > 0 && !p.acceptRisks
+	p.inSteps = !p.dryRun && !refusedAnyway && lines.inSteps()
+	if err = head.Facts.Admits(edits); err == nil && !p.inSteps && (p.dryRun || 100*edits.Len() > before.Count()) { // Trying them reads the whole table.
 		var after *facts.Table
 		var risks []string
 		after, risks, err = tryFacts(head, edits)
@@ -225,6 +239,9 @@ func describePatch(ctx context.Context, r client.InventoryResult) {
 			done, detail = append(done, fmt.Sprint(lines.Count, " ", verb)), append(detail, verb+" "+strings.Join(lines.First, ", "))
 		}
 	}
+	if done == nil {
+		done = []string{"none changed"}
+	}
 	state.Describe(ctx, "edited lines ("+strings.Join(done, ", ")+")", strings.Join(slices.Concat(r.Risks, detail), "; "))
 	if r.Retired.Count+len(r.Risks) == 0 {
 		state.Routine(ctx, r.Added.Count+r.Changed.Count, slices.Concat(r.Added.First, r.Changed.First))
@@ -244,22 +261,23 @@ func readPut(put client.LinePut) (placement.Row, error) {
 			*limit = strconv.FormatFloat(*put.PingLimit, 'g', -1, 64)
 		}
 	}
-	cells := map[string]string{}
-	if maps.Copy(cells, put.Labels); put.ExportStamp != "" {
-		cells[placement.StampColumn] = put.ExportStamp
+	cells := make([]placement.Cell, 0, 8)
+	for name, value := range put.Labels {
+		cells = append(cells, placement.Cell{Column: name, Text: value})
+	}
+	if put.ExportStamp != "" {
+		cells = append(cells, placement.Cell{Column: placement.StampColumn, Text: put.ExportStamp})
 	}
 	if put.AddressSince != "" {
-		cells["address_since"] = put.AddressSince
+		cells = append(cells, placement.Cell{Column: "address_since", Text: put.AddressSince})
 	}
-	for i, cell := range []*string{put.Region, put.Node, put.Port, put.Address, limit} {
-		if column := placement.LineColumns[1+i].Name; cell != nil {
-			if _, twice := cells[column]; twice {
-				return placement.Row{}, fmt.Errorf("%s is given twice", column)
-			}
-			cells[column] = *cell
+	for i, cell := range [...]*string{put.Region, put.Node, put.Port, put.Address, limit} {
+		if cell != nil {
+			cells = append(cells, placement.Cell{Column: placement.LineColumns[1+i].Name, Text: *cell})
 		}
 	}
-	return placement.NewRow(put.Line, cells)
+	slices.SortFunc(cells, func(a, b placement.Cell) int { return strings.Compare(a.Column, b.Column) })
+	return placement.RowOf(put.Line, cells)
 }
 
 func aspectsOf(row placement.Row) state.Aspects {

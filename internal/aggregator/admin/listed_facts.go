@@ -1,9 +1,9 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -59,15 +59,24 @@ func tryFacts(head *state.Head, edits facts.Edits) (_ *facts.Table, risks []stri
 		return head.Facts, nil, err
 	}
 	amended, err := head.Facts.Amend(facts.NewIndex(head.Facts), head.NextRevision(), edits.All)
+	if err != nil {
+		return nil, nil, err
+	}
+	return amended.Table, addressRisks(head, amended.Table), nil
+}
+
+// addressRisks returns what an operator must accept of a table that has been amended from the head's.
+func addressRisks(head *state.Head, amended *facts.Table) (risks []string) {
 	lost, lines := 0, latest(head).Inventory
-	given := make([]facts.Address, 0, len(amended.Retargeted))
-	for _, line := range amended.Retargeted {
-		switch now := amended.Table.Target(line).Address; now {
-		case head.Facts.Target(line).Address:
+	given, before := []uint64(nil), head.Facts.Scanning()
+	seed := maphash.MakeSeed()
+	for line, target := range amended.TargetsOfLatest {
+		switch now := target.Address; now {
+		case before.Target(line).Address:
 		case facts.Address{}:
 			lost++
 		default:
-			given = append(given, now)
+			given = append(given, maphash.Comparable(seed, now))
 		}
 	}
 	if many(lost, lines) {
@@ -76,12 +85,12 @@ func tryFacts(head *state.Head, edits facts.Edits) (_ *facts.Table, risks []stri
 	if shared := repeated(given); many(shared, lines) {
 		risks = append(risks, fmt.Sprintf("it gives %d lines an address that another of them has, so one line's answers would count for the others", shared))
 	}
-	return amended.Table, risks, err
+	return risks
 }
 
-// repeated sorts some addresses, and counts those that are not the only one of their kind.
-func repeated(all []facts.Address) (count int) {
-	slices.SortFunc(all, func(a, b facts.Address) int { return bytes.Compare(a[:], b[:]) })
+// repeated sorts the hashes of some addresses, and counts those that are not the only one of their kind.
+func repeated(all []uint64) (count int) {
+	slices.Sort(all)
 	for i, a := range all {
 		if i > 0 && all[i-1] == a || i+1 < len(all) && all[i+1] == a {
 			count++

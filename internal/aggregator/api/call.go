@@ -32,6 +32,8 @@ type call struct {
 	// content is a POST's body, and received is when it was read, before its barrier.
 	content  []byte
 	received time.Time
+	// packed has the whole body of a large edit, of which content is then only the start.
+	packed *packedBody
 	// bodyRoom is what the body holds of server.largeChanges, and claim what the answer holds of server.room.
 	bodyRoom int64
 	claim    claim

@@ -50,8 +50,12 @@ func (s *server) receive(c *call) error {
 			return unavailable("this aggregator is busy with another large change: send this one again")
 		}
 		c.bodyRoom = size
-		content.Grow(max(0, int(c.ContentLength)-content.Len()) + bytes.MinRead)
-		_, err = content.ReadFrom(body)
+		if c.URL.Path == inventoryPath {
+			c.packed, err = pack(io.MultiReader(bytes.NewReader(content.Bytes()), body))
+		} else {
+			content.Grow(max(0, int(c.ContentLength)-content.Len()) + bytes.MinRead)
+			_, err = content.ReadFrom(body)
+		}
 	}
 	c.content = content.Bytes()
 	if _, large := errors.AsType[*http.MaxBytesError](err); large || c.ContentLength > limit {
@@ -68,12 +72,7 @@ func (s *server) receive(c *call) error {
 // An unknown member is refused: it may be a misspelt limit.
 func (c *call) decode(change any, required ...string) {
 	stated, err := statedMembers(c.content, required)
-	if err == nil {
-		err = json.Unmarshal(c.content, change, jsonv1.DefaultOptionsV1(), json.RejectUnknownMembers(true))
-	}
-	if err != nil {
-		c.reject("the body is not the JSON that this path takes: %v", err)
-	}
+	c.decodeText(c.content, change, err)
 	for _, name := range required {
 		if !stated[name] {
 			c.reject("the body needs %q", name)
@@ -81,24 +80,56 @@ func (c *call) decode(change any, required ...string) {
 	}
 }
 
-// statedMembers says, in one pass, which of some names an object has with a value other than null.
-// It refuses deep nesting, and a null in a list, which Go would read as zero.
+// statedMembers says which of some names an object has with a value other than null.
 func statedMembers(text []byte, names []string) (map[string]bool, error) {
-	decoder, stated := jsontext.NewDecoder(bytes.NewBuffer(text), jsonv1.DefaultOptionsV1()), map[string]bool{}
+	stated := map[string]bool{}
+	return stated, eachMember(bytes.NewBuffer(text), func(m member) {
+		if slices.Contains(names, m.name) {
+			stated[m.name] = m.kind != 'n'
+		}
+	})
+}
+
+// decodeText takes the outcome of eachMember on the same body.
+func (c *call) decodeText(text []byte, change any, err error) {
+	if err == nil {
+		err = json.Unmarshal(text, change, jsonv1.DefaultOptionsV1(), json.RejectUnknownMembers(true))
+	}
+	if err != nil {
+		c.reject("the body is not the JSON that this path takes: %v", err)
+	}
+}
+
+// A member is one of a body's own. If its value is a list, that lies between two offsets.
+type member struct {
+	name     string
+	kind     jsontext.Kind
+	from, to int64
+}
+
+// eachMember visits them in one pass. It refuses deep nesting, and a null in a list, which Go would read as zero.
+func eachMember(text io.Reader, visit func(member)) error {
+	decoder := jsontext.NewDecoder(text, jsonv1.DefaultOptionsV1())
+	var m member
 	for {
 		token, err := decoder.ReadToken()
 		depth := decoder.StackDepth()
 		switch within, position := decoder.StackIndex(depth); {
 		case err != nil || depth == 0:
-			return stated, err
+			return err
 		case depth > maxDepth:
-			return nil, fmt.Errorf("it is nested over %d deep", maxDepth)
+			return fmt.Errorf("it is nested over %d deep", maxDepth)
 		case within == '[' && token.Kind() == 'n':
-			return nil, errors.New("a list holds null")
-		case within == '{' && depth == 1 && position%2 == 1:
-			if name := token.String(); slices.Contains(names, name) {
-				stated[name] = decoder.PeekKind() != 'n'
-			}
+			return errors.New("a list holds null")
+		case depth == 2 && position == 0:
+			m.from = decoder.InputOffset() - 1
+		case within != '{' || depth > 1 || position == 0:
+		case position%2 == 1:
+			m.name = token.String()
+			m.kind = decoder.PeekKind()
+		default:
+			m.to = decoder.InputOffset()
+			visit(m)
 		}
 	}
 }

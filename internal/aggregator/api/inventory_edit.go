@@ -1,9 +1,9 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"errors"
+	"io"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -13,50 +13,47 @@ import (
 )
 
 func (s *server) editInventory(c *call) (any, error) {
-	var edit struct {
-		client.InventoryEdit
-		Put putList `json:"put"`
-	}
-	if c.decode(&edit); c.invalid != nil {
+	edit, rows := c.decodeEdit()
+	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	rows := readOnce(c.content[edit.Put.from:edit.Put.to])
 	if c.Header.Get(client.PositionHeader) != "" { // Only a change without one may be run again.
-		c.content = nil
+		c.content, c.packed = nil, nil
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
 	defer cancel()
-	result, err := s.Admin.Edit(ctx, edit.InventoryEdit, rows, s.mark(c, ""))
+	result, err := s.Admin.Edit(ctx, edit, rows, s.mark(c, ""))
 	return result, outcome(err)
 }
 
-// putList is where an edit's rows are in its body. Decoded, they would take ten times the room.
-type putList struct{ from, to int64 }
-
-func (l *putList) UnmarshalJSONFrom(in *jsontext.Decoder) error {
-	list, err := in.ReadValue()
-	if err != nil || list.Kind() == 'n' {
-		return err
+// decodeEdit leaves the rows in the body. Decoded, they would take ten times the room.
+func (c *call) decodeEdit() (edit client.InventoryEdit, _ admin.Puts) {
+	var put member
+	err := eachMember(c.text(0), func(m member) {
+		if strings.EqualFold(m.name, "put") {
+			put = m
+		}
+	})
+	rest, list := c.text(0), io.Reader(strings.NewReader("[]"))
+	if put.kind == '[' {
+		rest, list = io.MultiReader(io.LimitReader(rest, put.from), strings.NewReader("[]"), c.text(put.to)), c.text(put.from)
 	}
-	if list.Kind() != '[' {
-		return errors.New("put must be a list")
+	var others []byte
+	if err == nil {
+		others, err = io.ReadAll(rest)
 	}
-	*l = putList{in.InputOffset() - int64(len(list)), in.InputOffset()}
-	return nil
+	c.decodeText(others, &edit, err)
+	return edit, readOnce(list)
 }
 
-// readOnce yields the rows of a JSON list, and then lets go of it.
-func readOnce(list []byte) admin.Puts {
+// readOnce yields the rows of the JSON list with which some text begins, and then lets go of it.
+func readOnce(list io.Reader) admin.Puts {
 	return func(yield func(client.LinePut, error) bool) {
-		in := jsontext.NewDecoder(bytes.NewBuffer(list), jsonv1.DefaultOptionsV1())
+		in := jsontext.NewDecoder(list, jsonv1.DefaultOptionsV1())
 		list = nil
 		for _, err := in.ReadToken(); err == nil && in.PeekKind() != ']'; {
 			var row client.LinePut
-			var text jsontext.Value
-			if text, err = in.ReadValue(); err == nil {
-				err = row.UnmarshalJSON(text)
-			}
-			if !yield(row, err) {
+			if err = row.UnmarshalJSONFrom(in); !yield(row, err) {
 				return
 			}
 		}

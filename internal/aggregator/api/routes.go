@@ -123,7 +123,8 @@ func (s *server) handler(r route) http.Handler {
 		answer := c.answerWithRoom(func() sender {
 			defer func() { s.largeChanges.Release(c.bodyRoom) }()
 			answer, err := s.run(r, c)
-			if c.content = nil; err != nil {
+			c.content, c.packed = nil, nil
+			if err != nil {
 				answer = s.refusal(c, err)
 			}
 			return encodeAnswer(answer)

@@ -13,6 +13,8 @@ import (
 type Draft struct {
 	header Header
 	pages  paged.List[page]
+	// given is the revision at which lines get their addresses. But for a shadow, it is the header's.
+	given uint64
 	// written lists the pages that differ from the first table's.
 	written []uint32
 
@@ -101,7 +103,7 @@ func (d *Draft) set(line uint32, r row) {
 
 func (d *Draft) patched(r row, patch Patch) (_ row, err error) {
 	if r.retired, r.shelf = false, ""; patch.Address != nil && *patch.Address != r.address && !r.outdates(patch.Since) {
-		r.give(*patch.Address, d.header.Revision)
+		r.give(*patch.Address, d.given)
 	}
 	if r.redated(patch.Since) {
 		r.since = patch.Since

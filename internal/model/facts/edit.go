@@ -91,26 +91,38 @@ type Amendment struct {
 // unless it fails.
 func (t *Table) Amend(index *Index, revision uint64, edits iter.Seq[Edit]) (Amendment, error) {
 	d := newDraft(t)
-	d.header.Revision = revision
+	d.header.Revision, d.given = revision, revision
+	if err := d.editAll(t, index, edits); err != nil {
+		return Amendment{}, err
+	}
+	return d.amendment(), nil
+}
+
+// editAll brings the index of the draft's first table up to the result, unless it fails.
+func (d *Draft) editAll(first *Table, index *Index, edits iter.Seq[Edit]) error {
 	var moved []uint32
 	for edit := range edits {
 		before := d.row(edit.Line).claimed()
 		if err := d.edit(edit); err != nil {
-			return Amendment{}, err
+			return err
 		}
 		if edit.Since != 0 || d.row(edit.Line).claimed() != before {
 			moved = append(moved, edit.Line)
 		}
 	}
 	slices.Sort(moved)
-	index.follow(t, d, slices.Compact(moved))
-	return d.amendment(), nil
+	index.follow(first, d, slices.Compact(moved))
+	return nil
+}
+
+func (d *Draft) pagesWritten() Amendment {
+	table := d.Table()
+	slices.Sort(d.written)
+	return Amendment{Table: table, Pages: slices.Compact(d.written)}
 }
 
 func (d *Draft) amendment() Amendment {
-	a := Amendment{Table: d.Table()}
-	slices.Sort(d.written)
-	a.Pages = slices.Compact(d.written)
+	a := d.pagesWritten()
 	for _, number := range a.Pages {
 		for i, cell := range a.Table.page(number).cells {
 			if decodeRow(cell).retargeted == d.header.Revision {

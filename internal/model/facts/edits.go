@@ -1,7 +1,6 @@
 package facts
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -118,19 +117,21 @@ func (e Edits) Len() (count int) {
 
 // Sorted returns the edits by ascending line. In any other order, Amend may rewrite a page for each.
 func (e Edits) Sorted() Edits {
-	type start struct{ line, offset uint32 }
-	starts := make([]start, 0, e.Len())
+	starts := make([]uint64, 0, e.Len()) // Each is a line, and then an offset.
 	for in := (cursor{text: string(e)}); in.text != ""; {
 		offset := uint32(len(e) - len(in.text))
-		starts = append(starts, start{in.edit().Line, offset})
+		starts = append(starts, uint64(in.edit().Line)<<32|uint64(offset))
 	}
-	slices.SortFunc(starts, func(a, b start) int { return cmp.Or(cmp.Compare(a.line, b.line), cmp.Compare(a.offset, b.offset)) })
+	if slices.IsSorted(starts) {
+		return e
+	}
+	slices.Sort(starts)
 	var sorted strings.Builder
 	sorted.Grow(len(e))
 	for _, at := range starts {
-		in := cursor{text: string(e[at.offset:])}
+		in := cursor{text: string(e[uint32(at):])}
 		in.edit()
-		sorted.WriteString(string(e[at.offset : len(e)-len(in.text)]))
+		sorted.WriteString(string(e[uint32(at) : len(e)-len(in.text)]))
 	}
 	return Edits(sorted.String())
 }

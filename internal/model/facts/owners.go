@@ -3,7 +3,10 @@ package facts
 import (
 	"cmp"
 	"hash/maphash"
+	"iter"
+	"maps"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -46,10 +49,19 @@ func NewIndex(t *Table) *Index {
 	for range t.Pages() {
 		size += pageLines
 	}
-	x := &Index{seed: maphash.MakeSeed(), first: make([]uint32, 1<<bits.Len(uint(size/4)))}
+	x := emptyIndex(size)
+	x.addRows(t.rows)
+	return x
+}
+
+func emptyIndex(lines int) *Index {
+	return &Index{seed: maphash.MakeSeed(), first: make([]uint32, 1<<bits.Len(uint(lines/4)))}
+}
+
+func (x *Index) addRows(rows iter.Seq2[uint32, row]) {
 	// Each chain's head misses the processor's cache. In a tight loop, those misses overlap.
 	batch := make([]entry, 0, 1024)
-	for line, r := range t.rows {
+	for line, r := range rows {
 		if len(batch) == cap(batch) {
 			x.add(batch...)
 			batch = batch[:0]
@@ -59,7 +71,6 @@ func NewIndex(t *Table) *Index {
 		}
 	}
 	x.add(batch...)
-	return x
 }
 
 // A slot is where an IP address belongs.
@@ -106,16 +117,64 @@ func (x *Index) follow(before *Table, d *Draft, moved []uint32) {
 	} else {
 		x.relink(was, now, moved)
 	}
-	concerned := map[[16]byte]bool{}
-	for _, line := range moved {
-		for _, address := range [...]Address{was.row(line).claimed(), now.row(line).claimed()} {
-			if mayBeContested(address.ip()) {
-				concerned[address.ip()] = true
+	x.settle(d, func(yield func([16]byte) bool) {
+		for _, line := range moved {
+			for _, address := range [...]Address{was.row(line).claimed(), now.row(line).claimed()} {
+				if address != (Address{}) && mayBeContested(address.ip()) && !yield(address.ip()) {
+					return
+				}
 			}
 		}
+	})
+}
+
+// eachChain visits the slots of some IP addresses, in order. A visit returns true if a repeat of it would be costly, and then gets none.
+//
+// Nearly every link misses the processor's cache. So it first walks many chains side by side, where those misses overlap.
+func (x *Index) eachChain(ips iter.Seq[[16]byte], visit func(ip [16]byte, at slot) (costly bool)) {
+	batch, done := make([][16]byte, 0, chainsAtOnce), map[[16]byte]bool{}
+	var slots [chainsAtOnce]slot
+	var firsts [chainsAtOnce]uint32
+	flush := func() {
+		for i, ip := range batch {
+			slots[i] = x.slot(ip)
+		}
+		for i := range batch {
+			firsts[i] = *slots[i].chain
+		}
+		x.fetch(firsts[:len(batch)])
+		for i, ip := range batch {
+			if !done[ip] && visit(ip, slots[i]) {
+				done[ip] = true
+			}
+		}
+		batch = batch[:0]
 	}
-	delete(concerned, [16]byte{})
-	x.settle(d, concerned)
+	for ip := range ips {
+		if batch = append(batch, ip); len(batch) == chainsAtOnce {
+			flush()
+		}
+	}
+	flush()
+}
+
+// chainsAtOnce are walked side by side.
+const chainsAtOnce = 128
+
+// longChain is longer than chance makes nearly any.
+const longChain = 16
+
+// fetch reads the first links of some chains, one link of each at a time.
+func (x *Index) fetch(firsts []uint32) {
+	links := append(make([]uint32, 0, chainsAtOnce), firsts...)
+	var tags byte
+	for range longChain {
+		links = slices.DeleteFunc(links, func(link uint32) bool { return link == 0 })
+		for i, link := range links {
+			links[i], tags = *x.after(link - 1), tags^*x.tag(link - 1)
+		}
+	}
+	runtime.KeepAlive(tags)
 }
 
 // contested returns a test that every IP address passes for which settle could change a row, and few others.
@@ -151,7 +210,7 @@ func (t *Table) MarkSharing(x *Index, revision uint64) Amendment {
 			}
 		}
 	}
-	x.settle(d, concerned)
+	x.settle(d, maps.Keys(concerned))
 	t.markRetired(d)
 	return d.amendment()
 }
@@ -195,13 +254,13 @@ func (t *Table) markRetired(d *Draft) {
 }
 
 // settle works out who owns each of some IP addresses.
-func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
+func (x *Index) settle(d *Draft, concerned iter.Seq[[16]byte]) {
 	var claims []claim
 	var outcomes []outcome
-	for ip := range concerned {
-		at := x.slot(ip)
+	x.eachChain(concerned, func(ip [16]byte, at slot) bool {
+		links := 0
 		claims = claims[:0]
-		for link := *at.chain; link != 0; link = *x.after(link - 1) {
+		for link := *at.chain; link != 0; link, links = *x.after(link - 1), links+1 {
 			if *x.tag(link - 1) != at.tag {
 				continue
 			}
@@ -212,7 +271,8 @@ func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
 		if len(claims) > 1 || len(claims) == 1 && claims[0].standing != (standing{}) {
 			outcomes = d.judge(outcomes, claims)
 		}
-	}
+		return len(claims) > 1 || links > longChain
+	})
 	slices.SortFunc(outcomes, func(a, b outcome) int { return cmp.Compare(a.line, b.line) }) // So each page is written once.
 	for _, o := range outcomes {
 		r := d.row(o.line)
@@ -223,25 +283,39 @@ func (x *Index) settle(d *Draft, concerned map[[16]byte]bool) {
 
 // relink walks the chain of each address that was left once, however many of the lines behind one gateway move.
 func (x *Index) relink(was, now *Table, moved []uint32) {
-	left := map[[16]byte]bool{}
-	for _, line := range moved {
-		left[was.row(line).claimed().ip()] = true
+	left := func(yield func([16]byte) bool) {
+		for _, line := range moved {
+			if r := was.row(line); r.competes() && !yield(r.address.ip()) {
+				return
+			}
+		}
 	}
-	for ip := range left {
-		for link := x.slot(ip).chain; *link != 0; {
-			if _, leaves := slices.BinarySearch(moved, *link-1); leaves {
+	leaves := func(line uint32) bool {
+		if line < moved[0] || line > moved[len(moved)-1] {
+			return false
+		}
+		_, found := slices.BinarySearch(moved, line)
+		return found
+	}
+	x.eachChain(left, func(_ [16]byte, at slot) bool {
+		links := 0
+		for link := at.chain; *link != 0; links++ {
+			if leaves(*link - 1) {
 				*link = *x.after(*link - 1)
 				x.size--
 			} else {
 				link = x.after(*link - 1)
 			}
 		}
-	}
+		return links > longChain
+	})
+	entries := make([]entry, 0, len(moved))
 	for _, line := range moved {
 		if r := now.row(line); r.competes() {
-			x.add(entry{line, x.slot(r.address.ip())})
+			entries = append(entries, entry{line, x.slot(r.address.ip())})
 		}
 	}
+	x.add(entries...)
 }
 
 // An outcome is a line's new standing.

@@ -3,6 +3,7 @@ package facts
 import (
 	"bytes"
 	"encoding/binary"
+	"unsafe"
 )
 
 // pageLines is small because a change of one line stores its whole page again.
@@ -182,7 +183,7 @@ func (c *cursor) number() uint64 {
 		c.text = c.text[1:]
 		return uint64(number)
 	}
-	number, size := binary.Uvarint([]byte(c.text[:min(len(c.text), binary.MaxVarintLen64)]))
+	number, size := binary.Uvarint(unsafe.Slice(unsafe.StringData(c.text), len(c.text)))
 	if size <= 0 {
 		*c = cursor{short: true}
 		return 0

@@ -89,10 +89,19 @@ func (t *Table) row(line uint32) row {
 
 // rows yields every line that has a row, ascending.
 func (t *Table) rows(yield func(uint32, row) bool) {
-	for number, text := range t.Pages() {
-		for i, cell := range page(text).cells {
-			if cell != "" && !yield(number*pageLines+i, decodeRow(cell)) {
-				return
+	if t != nil {
+		t.rowsIn(0, uint32(t.pages.Len()*pageLines))(yield)
+	}
+}
+
+// rowsIn is rows for the pages of some lines.
+func (t *Table) rowsIn(from, to uint32) iter.Seq2[uint32, row] {
+	return func(yield func(uint32, row) bool) {
+		for number := from / pageLines; number < to/pageLines; number++ {
+			for i, cell := range t.page(number).cells {
+				if cell != "" && !yield(number*pageLines+i, decodeRow(cell)) {
+					return
+				}
 			}
 		}
 	}
@@ -216,4 +225,13 @@ func (t *Table) RetargetedSince(revision uint64, lines []uint32) (changed []uint
 		}
 	}
 	return changed
+}
+
+// TargetsOfLatest yields the lines that were retargeted at the table's own revision, ascending.
+func (t *Table) TargetsOfLatest(yield func(uint32, Target) bool) {
+	for line, r := range t.rows {
+		if r.retargeted == t.header.Revision && !yield(line, r.target()) {
+			return
+		}
+	}
 }

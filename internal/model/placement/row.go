@@ -84,17 +84,29 @@ func parsePingLimit(cell string, float func(string) (float64, error)) (facts.Pin
 
 // NewRow reads a row that came from no file, by the same rules. So it can be exported, and read again unchanged.
 func NewRow(line string, cells map[string]string) (Row, error) {
-	row, values, seen := Row{Line: table.Tidy(line)}, new(rowValues), []string{"line"}
+	var ordered []Cell
+	for _, column := range slices.Sorted(maps.Keys(cells)) {
+		ordered = append(ordered, Cell{column, cells[column]})
+	}
+	return RowOf(line, ordered)
+}
+
+// A Cell is a row's text in a column, however that is spelt.
+type Cell struct{ Column, Text string }
+
+// RowOf is NewRow for cells that are in the order of their columns' names.
+func RowOf(line string, cells []Cell) (Row, error) {
+	row, values, seen := Row{Line: table.Tidy(line)}, new(rowValues), append(make([]string, 0, 8), "line")
 	if err := checkName(row.Line); err != nil {
 		return row, err
 	}
-	for _, column := range slices.Sorted(maps.Keys(cells)) {
-		name, err := ColumnName(column)
+	for _, cell := range cells {
+		name, err := ColumnName(cell.Column)
 		if err == nil && slices.Contains(seen, name) {
 			err = fmt.Errorf("%s is given twice", name)
 		}
 		if seen = append(seen, name); err == nil {
-			err = row.set(values, name, table.Tidy(cells[column]), func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
+			err = row.set(values, name, table.Tidy(cell.Text), func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
 		}
 		if err != nil {
 			return row, err
@@ -105,11 +117,19 @@ func NewRow(line string, cells map[string]string) (Row, error) {
 
 // ColumnName returns the name of one of the LineColumns, or of a label, however it is spelt.
 func ColumnName(spelt string) (string, error) {
-	if at := slices.IndexFunc(LineColumns, func(c table.Column) bool { return table.Fold(c.Name) == table.Fold(spelt) }); at >= 0 {
-		return LineColumns[at].Name, nil
+	if name, known := foldedColumns[table.Fold(spelt)]; known {
+		return name, nil
 	}
 	return facts.LabelName(spelt)
 }
+
+var foldedColumns = func() map[string]string {
+	names := map[string]string{}
+	for _, column := range LineColumns {
+		names[table.Fold(column.Name)] = column.Name
+	}
+	return names
+}()
 
 // EachRow visits the lines of a CSV file, with the numbers of their rows. Any column beyond the LineColumns is a label.
 // A row that stops short leaves out the remaining columns. What a row points to is reused for the next, but its strings last.

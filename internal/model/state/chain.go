@@ -275,6 +275,7 @@ func (c *change) advance(last int64) error {
 		c.tx.Delete(keyPending)
 	}
 	h.Last, h.Pending, h.unlabelled = last, false, nil
+	c.dropStalledEdit()
 	if err := c.closeTallies(); err != nil {
 		return err
 	}

@@ -4,24 +4,21 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 var factCommands = []func() Command{
 	func() Command { return new(Amend) },
 	func() Command { return new(MarkSharing) },
+	func() Command { return new(BeginEdit) },
+	func() Command { return new(StepEdit) },
+	func() Command { return new(SwapEdit) },
+	func() Command { return new(DropEdit) },
 }
-
-// The table of facts is stored as its header, and its pages by number.
-var keyFacts = []byte("facts")
-
-const tableFacts table = "facts/"
 
 // Amend changes the facts of lines at once.
 type Amend struct {
@@ -78,7 +75,11 @@ func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit f
 }
 
 func (c *change) amend(edits iter.Seq[facts.Edit]) error {
-	amended, err := c.head.Facts.Amend(c.owners, c.head.NextRevision(), edits)
+	revision := c.head.NextRevision()
+	amended, err := c.head.Facts.Amend(c.owners, revision, edits)
+	if err == nil {
+		err = c.keepForLargeEdit(revision, edits)
+	}
 	if err != nil || len(amended.Pages) == 0 {
 		return err
 	}
@@ -87,9 +88,10 @@ func (c *change) amend(edits iter.Seq[facts.Edit]) error {
 
 func (c *change) storeAmendment(amended facts.Amendment) error {
 	h, revision := c.head, amended.Table.Header().Revision
+	c.sparePages(amended.Pages)
 	h.Facts = amended.Table
 	for _, number := range amended.Pages {
-		c.tx.Set(tableFacts.key(uint64(number)), []byte(h.Facts.Page(number)))
+		c.tx.Set(h.livePageKey(number), []byte(h.Facts.Page(number)))
 	}
 	committees := map[int]bool{}
 	for active := range h.Epochs {
@@ -104,9 +106,10 @@ func (c *change) storeAmendment(amended facts.Amendment) error {
 
 // adoptFacts replaces the whole table with one that came in an epoch: the cluster's first, or one of 0.4.0 or earlier.
 func (c *change) adoptFacts(listed *facts.Table, epoch *ActiveEpoch) error {
+	c.dropLargeEdit()
 	for number := range c.head.Facts.Pages() {
 		if listed.Page(number) == "" {
-			c.tx.Delete(tableFacts.key(uint64(number)))
+			c.tx.Delete(c.head.livePageKey(number))
 		}
 	}
 	c.head.Facts, *c.owners = listed, *indexFacts(listed, epoch)
@@ -126,37 +129,5 @@ func indexFacts(known *facts.Table, epoch *ActiveEpoch) *facts.Index {
 
 func (c *change) storeFacts() error {
 	c.head.factsUnstored = false
-	return writeFacts(c.tx.Set, c.head.Facts)
-}
-
-func writeFacts(set func(key, value []byte), known *facts.Table) error {
-	for number, page := range known.Pages() {
-		set(tableFacts.key(uint64(number)), []byte(page))
-	}
-	return saveWith(set, keyFacts, known.Header())
-}
-
-// loadFacts follows the loading of the epochs. Up to 0.4.0 those held the addresses, and no table was stored.
-func (h *Head) loadFacts(r raftlog.Reader) error {
-	var header *facts.Header
-	if err := load(r, keyFacts, &header); err != nil {
-		return err
-	}
-	for active := range h.Epochs {
-		h.Facts = active.Inventory.TakeListed()
-	}
-	if h.Current == nil && h.Next != nil {
-		h.Facts = h.Next.Inventory.TakeListed()
-	}
-	if header == nil {
-		h.factsUnstored = h.Facts != nil
-		return nil
-	}
-	loader := facts.NewLoader(*header)
-	err := tableFacts.scan(r, 0, math.MaxUint64, false, func(number uint64, page []byte) (bool, error) {
-		loader.Add(uint32(number), string(page))
-		return true, nil
-	})
-	h.Facts = loader.Table()
-	return err
+	return c.head.writeFacts(c.tx.Set)
 }

@@ -83,7 +83,7 @@ func topics(command Command) []Kind {
 		return []Kind{command.Topic}
 	case *Evacuate:
 		return []Kind{new(Stage).Kind(), command.Quarantine.Kind()}
-	case *StageWithFaults:
+	case *StageWithFaults, *BeginEdit, *SwapEdit:
 		return []Kind{new(Stage).Kind()}
 	case *ChangeEpoch:
 		if len(command.Evacuated.Collectors) > 0 {
@@ -121,8 +121,11 @@ func PositionFrom(ctx context.Context) (seen Position, ok bool) {
 // A request submits one such command, so that a refusal leaves nothing half done.
 func Guard(ctx context.Context, command Command) (Command, error) {
 	seen, ok := PositionFrom(ctx)
-	_, inert := command.(*Piece)
-	if _, guardedWithin := command.(*Assemble); inert || guardedWithin || !ok {
+	switch command.(type) {
+	case *Piece, *StepEdit, *DropEdit, *Assemble: // The last has its guard within, and the others change nothing that is read.
+		ok = false
+	}
+	if !ok {
 		return command, nil
 	}
 	encoded, err := Encode(command)
@@ -130,7 +133,8 @@ func Guard(ctx context.Context, command Command) (Command, error) {
 	if len(g.Lines) > 0 {
 		g.FirstTry = firstTryOf(ctx)
 	}
-	if _, idle := command.(*Touch); idle || err != nil {
+	_, idle := command.(*Touch)
+	if _, unfinished := command.(*BeginEdit); idle || unfinished || err != nil {
 		return g, err
 	}
 	return recorded(ctx, g)
@@ -171,7 +175,7 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 		return nil, ErrOvertaken
 	}
 	if len(g.Lines) > 0 {
-		if c.newer, err = c.orderEdit(g); err != nil {
+		if c.newer, err = g.order(c.tx, o.Count); err != nil {
 			return nil, err
 		}
 	}

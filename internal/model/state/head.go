@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -26,6 +27,10 @@ type Head struct {
 	// Facts has the lines' addresses, ping limits and labels. factsUnstored says that they came from an epoch, and the next command stores them.
 	Facts         *facts.Table
 	factsUnstored bool
+	// secondSlots has the pages of Facts that are stored in theirs.
+	secondSlots lineset.Bitmap
+	// LargeEdit is the one that is being built, if any.
+	LargeEdit *LargeEdit
 	// revised has each committee's own revisions, and lastRevised the greatest.
 	revised     paged.List[Revisions]
 	lastRevised uint64

@@ -7,13 +7,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
@@ -129,17 +129,17 @@ func editedBy(ctx context.Context) LineKeys {
 // newerEdits has, by line, the aspects that the command at hand must leave alone.
 type newerEdits map[lineHash]Aspects
 
-// orderEdit compares an edit with those that its sender had not seen. It fails with ErrOvertaken unless it can go before them.
+// order compares an edit with those, up to a count, that its sender had not seen. It fails with ErrOvertaken unless it can go before them.
 //
 // It can go before only those whose senders had seen more than its first try. Any other may be an older
 // request of the same sender that was held up, and must not win.
-func (c *change) orderEdit(g *guarded) (newerEdits, error) {
+func (g *guarded) order(r raftlog.Reader, through uint64) (newerEdits, error) {
 	from := g.Seen.Command
 	if g.FirstTry != nil {
 		from = min(from, *g.FirstTry)
 	}
 	claims, newer, overtaken := g.Lines.sorted(), newerEdits{}, false
-	err := c.tx.Items(streamEdited, from+1, math.MaxUint64, false, func(count uint64, edit []byte) bool {
+	err := r.Items(streamEdited, from+1, through+1, false, func(count uint64, edit []byte) bool {
 		yields, unseen := g.FirstTry != nil && binary.BigEndian.Uint64(edit) > from, count > g.Seen.Command
 		for line, other := range LineKeys(edit[8:]).all {
 			own := claims.of(line)
@@ -156,6 +156,30 @@ func (c *change) orderEdit(g *guarded) (newerEdits, error) {
 		err = cmp.Or(err, error(ErrOvertaken))
 	}
 	return newer, err
+}
+
+// OrderLargeEdit does for a request's large edit, which has begun at a position, what the guard does for a small one.
+// It returns a function that takes out of some of its edits what newer ones have set.
+func (s *Store) OrderLargeEdit(ctx context.Context, lines LineKeys, begun Position) (func(*placement.Inventory, facts.Edits) facts.Edits, error) {
+	var newer newerEdits
+	var err error
+	if seen, placed := PositionFrom(ctx); placed {
+		g := &guarded{Seen: seen, Lines: lines, FirstTry: firstTryOf(ctx)}
+		newer, err = view(s, func(r raftlog.Reader) (newerEdits, error) { return g.order(r, begun.Command) })
+	}
+	return newer.trimAll, err
+}
+
+func (n newerEdits) trimAll(lines *placement.Inventory, edits facts.Edits) facts.Edits {
+	if len(n) == 0 {
+		return edits
+	}
+	trimmed := make([]byte, 0, len(edits))
+	for edit := range edits.All {
+		n.trim(lines.Name(edit.Line), &edit.Patch)
+		trimmed = facts.AppendEdit(trimmed, edit)
+	}
+	return facts.EditsIn(trimmed)
 }
 
 // trim takes out of a line's patch what newer edits have set.

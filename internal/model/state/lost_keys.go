@@ -25,7 +25,7 @@ func (s *Store) HeldKeys(give func(key, value []byte)) (from, to []byte, err err
 		head.Faults.write(give, func([]byte) {}, nil, unchanged)
 	}
 	if head.Facts != nil {
-		err = writeFacts(give, head.Facts)
+		err = head.writeFacts(give)
 	}
 	return []byte(heldFrom), []byte(heldTo), err
 }

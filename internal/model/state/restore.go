@@ -37,6 +37,7 @@ func (r *Restore) apply(c *change) ([]byte, error) {
 	if err := errors.Join(c.mendIncidents(r.Lost), c.rebuildLateLists(r.Lost), c.bridgeLateGaps(), c.noteCutShort(), c.loseUnfinished()); err != nil {
 		return nil, err
 	}
+	c.dropLargeEdit()
 	c.dropSessions(c.head.Sessions.Of("")) // Any of them may have been ended since the backup.
 	h := c.head
 	h.Restored, h.Lineage, h.Retention, h.KeptRemovals = true, r.Lineage, 0, true

@@ -47,7 +47,7 @@ func (h *Head) RevisionsOf(collector uint32) Revisions {
 
 // NextRevision exceeds every revision so far.
 func (h *Head) NextRevision() uint64 {
-	return max(h.Revision, h.lastRevised, h.Facts.Header().Revision) + 1
+	return max(h.Revision, h.lastRevised, h.Facts.Header().Revision, h.reservedRevision()) + 1
 }
 
 // reviseAll has every collector fetch its assignment. The caller saves the setup.

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// stepLines need two steps with edits.
+const stepLines = state.StepRows + 100
+
+// A meddler guards commands as an aggregator does. After each step of a large edit it does something, whose error hides the step's outcome.
+type meddler struct {
+	guardedDesk
+	meddle func(step int) error
+}
+
+func (m meddler) Submit(ctx context.Context, command state.Command) ([]byte, error) {
+	result, err := m.guardedDesk.Submit(ctx, command)
+	if step, is := command.(*state.StepEdit); is && err == nil {
+		err = m.meddle(step.Step)
+	}
+	return result, err
+}
+
+func meddledDesk(t *testing.T, meddle func(d *desk, step int) error) *desk {
+	d := &desk{t: t, replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(stepLines, 21, 3, placement.Key{})), 1000)}
+	d.Planner = New(d.replica.Store, meddler{guardedDesk{d}, func(step int) error { return meddle(d, step) }}, slog.New(slog.DiscardHandler))
+	return d
+}
+
+func TestALargePutOutlastsElectionsAndLosesNoEditThatOvertakesIt(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		large, tried := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 2), map[int]bool{}
+		var later []client.LinePut
+		d := meddledDesk(t, func(d *desk, step int) error {
+			if tried[step] {
+				return nil
+			}
+			if len(d.differing(large[100:101])) == 0 {
+				t.Errorf("a part of the edit shows at step %d", step)
+			}
+			// The second asks for the line as it is, and must win all the same.
+			later = append(later, client.LinePut{Line: large[2*step].Line, Address: new(fmt.Sprint("192.0.2.", 1+step))}, client.LinePut{Line: large[2*step+1].Line, Address: new("")})
+			must.Do(d.putAt(d.now(), later[2*step]))
+			must.Do(d.putAt(d.now(), later[2*step+1]))
+			tried[step] = true
+			return errors.New("the leader is lost")
+		})
+		first, early := d.store.Position(), client.LinePut{Line: large[99].Line, Address: new("192.0.2.99")}
+		must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0"}))
+		ctx := state.WithFirstTry(d.now(), first)
+		must.Do(d.putAt(d.now(), early))
+		must.Do(d.putAt(ctx, large...))
+		large[99] = early
+		if copy(large, later); len(later) < 10 || len(d.differing(large)) > 0 {
+			t.Errorf("after %d later puts, these lines are wrong: %v", len(later), d.differing(large))
+		}
+	})
+}
+
+func TestALargePutThatIsRefusedChangesNothing(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	rows := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 1)
+	spoilt := make([]client.LinePut, len(rows))
+	for i, row := range rows {
+		spoilt[i] = client.LinePut{Line: row.Line, Address: rows[i/2].Address}
+	}
+	for why, c := range map[string]struct {
+		rows   []client.LinePut
+		meddle func(*desk, int) error
+	}{
+		"an address that another of them has": {spoilt, func(*desk, int) error { return nil }},
+		"a newer change has overtaken it": {rows, func(d *desk, _ int) error {
+			_, err := d.cluster.Submit(d.now(), &state.Touch{Topic: new(state.Stage).Kind()}) // As a file with every line would.
+			return err
+		}},
+	} {
+		d := meddledDesk(t, c.meddle)
+		err := d.putAt(d.now(), c.rows...)
+		if head := d.store.Head(); !strings.Contains(fmt.Sprint(err), why) || !head.Facts.Empty() || head.LargeEdit != nil {
+			t.Errorf("want %q, got %v", why, err)
+		}
+	}
+}
