@@ -42,3 +42,9 @@ Liars choose a moment between the last punctual honest report and the cap, as th
 
 Not built. In a storm of about a byte a line, turns spread an owner's reports and copies over about 100 ms at full size, by arithmetic, so it could gain 50 ms.
 It cannot do so unless some copies leave later than now. A collector that fails in between, along with its first owner, would then cost a report, where the table of failures promises nothing.
+
+## The last call after an owner has failed
+
+With the leader killed in a storm, its successor had most views at once, and then sat idle for 0.3 s. In a storm every view that lacks a seat could be bettered, and if its owner was silent the set made a last call for that seat.
+It was nearly always one that never reports. A view now says whether it has all the punctual seats. For weak lines alone, the call is made only if over 1% of the committees lack one.
+In `TestASetMakesNoLastCallForAFailedOwnersSeatsThatWereNotPunctual`, that set took 387 ms, and now takes under 230.

@@ -53,7 +53,7 @@
 //     A set waits under 3 s, if they failed in the last 10 s. For that, a third owner that restarted in the last minute
 //     counts as failed.
 //   - If an owner is silent while another's view lacks reports that matter, the set waits for the leader's request, since
-//     the other copies may be with a third.
+//     the other copies may be with a third. For weak lines alone, it waits only if many views lack seats that were punctual.
 //   - If an aggregator has not answered about late alerts 2 s after the cutoff, the others ask for the reports that it
 //     had. A new leader waits 0.4 s for it.
 //

@@ -172,6 +172,7 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, t
 		if view, err = mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted, c.counted); err == nil {
 			linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
 			view.Provisional = majority(linked&^view.Seats, linked)
+			view.Usual = c.punctual&c.counted&^view.Seats == 0
 			c.view = view
 		}
 		return view, err

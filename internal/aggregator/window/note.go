@@ -93,6 +93,8 @@ type packedView struct {
 	// Provisional says that it lacks most of the collectors that report on links. It then rests on
 	// JSON reports, which every owner gets, and the others are likely to be with another holder.
 	Provisional bool
+	// Usual says that it has every seat that was punctual at its holder in the last window.
+	Usual bool
 	// Curable is as in fdr.View.
 	Curable bool
 	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested, barely contested and off lines.
@@ -106,7 +108,7 @@ type packedView struct {
 type view struct {
 	seats                                    uint64
 	degraded                                 int
-	provisional, curable                     bool
+	provisional, usual, curable              bool
 	blind, undecided, contested, barely, off []uint32
 	places                                   []fdr.PlaceCandidate
 	candidates, possible                     levelled
@@ -164,7 +166,7 @@ func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, curable: p.Curable, places: p.Places}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, usual: p.Usual, curable: p.Curable, places: p.Places}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
 		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)

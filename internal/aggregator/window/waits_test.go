@@ -3,6 +3,11 @@ package window
 import (
 	"testing"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/must"
 )
 
 // rush has the seats report over some time, committee by committee as in a storm. late says when any other does, or 0.
@@ -123,4 +128,33 @@ func TestSeatsThatHaveNoReportAreAskedOnceMoreAndNotInEveryTurn(t *testing.T) {
 			t.Errorf("after %v it asks %03b", waited, got)
 		}
 	}
+}
+
+// Each committee lacks one seat for good, which could make a weak line a candidate. The second owner has all the others.
+func TestASetMakesNoLastCallForAFailedOwnersSeatsThatWereNotPunctual(t *testing.T) {
+	weak := fdr.Report{Lines: []uint32{9}, P: []fdr.P{must.Get(fdr.ParseP(1e-5))}}
+	scenario(t, func(t *testing.T, r *rig) {
+		failing := r.owners(0)[0]
+		r.elect(r.owners(0)[1])
+		for window := range 3 {
+			for i := range seats * committees {
+				committee, seat, report := i/seats, i%seats, map[bool]fdr.Report{true: weak}[i%seats < need]
+				if seat == 0 {
+					continue
+				}
+				r.send(committee, seat, 0, report)
+				key, collector := reports.Key{Window: r.window, Epoch: 1}, r.activeEpoch.Committees[committee].Members[seat]
+				r.at(hop, func() {
+					_ = r.nodes[r.owners(committee)[1]].Reports.TakeCopy(collector, key, wire.AppendFindings(nil, &report))
+				})
+			}
+			if window == 2 {
+				r.freeze(0, failing)
+			}
+			if got := r.passed(); got.BlindLines > 0 || got.took > soonestCall+2*hop {
+				t.Errorf("window %d: %v", window, got)
+			}
+			r.window++
+		}
+	})
 }

@@ -43,10 +43,29 @@ func (t *tally) awaitLastStrays() (found bool) {
 // atHand returns the seats whose reports some holder has told of.
 func (c *committee) atHand() uint64 { return (c.arrived | c.known) & c.counted }
 
+// orphaned reports whether a committee's view could be bettered, and its owner has not been heard from.
+func (t *tally) orphaned(m moment, committee int) bool {
+	v := t.committees[committee].view
+	return v != nil && v.unsettled() && t.owner(m, committee) == nil
+}
+
+// manyOrphans reports whether over one committee in a hundred is orphaned, and lacks a seat that is usually punctual.
+// Lost packets leave a few so after any failure, and their weak lines are not worth a last call.
+func (t *tally) manyOrphans(m moment) bool {
+	orphans := 0
+	for i := range t.committees {
+		if t.orphaned(m, i) && !t.committees[i].view.usual {
+			orphans++
+		}
+	}
+	return 100*orphans > len(t.committees)
+}
+
 // wants lists the committees to ask for. news are those that no request has asked for yet. lacking
 // says that the phase has reason to go on, and mendable that holders have what would make a better view.
 func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, news []want, lacking, mendable bool) {
 	overdue := !m.now.Before(lastCall) || m.now.Sub(m.start) >= longPatience
+	manyOrphans := t.manyOrphans(m)
 	for i := range t.committees {
 		c := &t.committees[i]
 		if c.merged == c.counted || t.phase == open && !t.needs(i) {
@@ -68,7 +87,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
 		case split && m.justResumed() && t.calm():
 			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
-		case c.merged != 0 && c.view.unsettled() && t.owner(m, i) == nil:
+		case t.orphaned(m, i) && (c.view.unsure() || manyOrphans && !c.view.usual):
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
 		case c.merged != 0 && c.view.unsure() && !m.now.Before(lastCall) && !hanging:
 			// The set does not wait for it, but a last call that is made anyway asks for the rest.
