@@ -32,11 +32,11 @@ func TestAGradedSetItsRecordAndItsDigestAgreeForEveryReader(t *testing.T) {
 		})
 	}})
 	var ids []uint32
-	var strengths []byte
+	var indexes []byte
 	for line := uint32(5); line < lines; line += 1 + line%3 {
-		ids, strengths = append(ids, line), append(strengths, byte(20+line%200))
+		ids, indexes = append(ids, line), append(indexes, byte(line%7%3))
 	}
-	packed := wire.AppendGraded(nil, lineset.AppendPacked(nil, ids), strengths, []wire.Strength{20, 90, 200})
+	packed := wire.AppendGraded(nil, lineset.AppendPacked(nil, ids), indexes, []wire.Strength{20, 90, 200})
 	alerts, _, err := wire.DecodeAlerts(packed, lines)
 	must.Do(err)
 	plain, compact := c.Client(identity.Reader), c.Client(identity.Reader)

@@ -1732,6 +1732,7 @@ components:
             window_ms: {type: integer, format: int64}
             lag_ms: {type: integer, format: int64}
             senders: {type: integer, format: int64, description: About how many collectors report to each aggregator.}
+            usual_lines: {type: integer, format: int64, description: About how many lines each of them has.}
             non_voters: {type: array, items: {type: string}, description: Those of the aggregators that have no vote.}
             removed: {type: array, items: {type: integer}, description: The indexes of removed aggregators. Refuse a certificate that has one as its common name.}
             proof: {type: string, description: "The signatures for removed and renewed, of two aggregators or the root key. Quorvet's own collector believes no more than they prove."}

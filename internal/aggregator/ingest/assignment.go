@@ -15,7 +15,8 @@ func (c caller) assignment() *wire.Assignment {
 	a := &wire.Assignment{
 		Duty: *c.duty(h.Current), Revision: h.RevisionsOf(c.id).Latest(), Removed: h.RemovedIndexes(), Renewed: h.RenewedAggregators(), Proof: h.Notices.Proof(),
 		WindowMS: h.Schedule.Window.Milliseconds(), LagMS: h.Schedule.Lag.Milliseconds(),
-		Senders: len(h.Current.Committees) * h.Current.Rule.PerLine / h.OwnerCount(),
+		Senders:    len(h.Current.Committees) * h.Current.Rule.PerLine / h.OwnerCount(),
+		UsualLines: h.Current.Rule.Lines / max(1, len(h.Current.Committees)) &^ 63, // It is rounded, so that a few new lines change nothing.
 	}
 	for _, member := range h.Aggregators {
 		if member.NonVoter {

@@ -187,6 +187,25 @@ func (l levelled) len() int { return len(l.levels) / 2 }
 // level returns that of the line with the given index.
 func (l levelled) level(i int) fdr.LogE { return fdr.LogE(binary.LittleEndian.Uint16(l.levels[2*i:])) }
 
+// countInto adds the levels to a histogram. A storm's dead lines all have the same, so it takes four at a time.
+func (l levelled) countInto(counts *fdr.Histogram) {
+	levels := l.levels
+	for ; len(levels) >= 8; levels = levels[8:] {
+		four := binary.LittleEndian.Uint64(levels)
+		if four == bits.RotateLeft64(four, 16) {
+			counts[uint16(four)] += 4
+			continue
+		}
+		counts[uint16(four)]++
+		counts[uint16(four>>16)]++
+		counts[uint16(four>>32)]++
+		counts[uint16(four>>48)]++
+	}
+	for ; len(levels) > 0; levels = levels[2:] {
+		counts[binary.LittleEndian.Uint16(levels)]++
+	}
+}
+
 func count(seats uint64) int { return bits.OnesCount64(seats) }
 
 // majority reports whether seats are most of the counted ones. Fewer make no useful view.

@@ -36,37 +36,39 @@ func (t *tally) rank() *rankedSet {
 	var counts fdr.Histogram
 	for i := range t.committees {
 		if v := t.committees[i].view; v != nil {
-			for j := range v.candidates.len() {
-				counts[v.candidates.level(j)]++
-			}
+			v.candidates.countInto(&counts)
 		}
 	}
 	least, alerts := t.activeEpoch.Merger.Threshold(&counts)
-	alerted, strength := lineset.NewBitmap(t.activeEpoch.Inventory.Len()), strengths()
-	t.eachView(func(v *view, lines, candidates []uint32) {
-		for j, position := range candidates {
-			if v.candidates.level(j) >= least {
-				alerted.Add(lines[position])
-			}
-		}
-	})
-	packedLines, places, values := alerted.AppendPacked(nil), alerted.Positions(), make([]byte, alerts)
-	t.eachView(func(v *view, lines, candidates []uint32) {
-		for j, position := range candidates {
-			if level := v.candidates.level(j); level >= least {
-				values[places.Of(lines[position])] = byte(strength[level])
-			}
-		}
-	})
 	set := &rankedSet{Alerts: alerts}
+	var alerted lineset.Bitmap
 	if alerts < gradedFrom {
-		set.Packed = append(packedLines, values...) // This is what wire.AppendAlerts would write.
+		set.Packed, alerted = t.exactSet(least, alerts)
 	} else {
-		set.Packed = wire.AppendGraded(nil, packedLines, values, t.grades(&counts, least, alerts))
+		set.Packed, alerted = t.gradedSet(least, t.grades(&counts, least, alerts))
 	}
 	t.nameTheRest(set, alerted)
 	set.Annex.Off = t.offLines()
 	return set
+}
+
+// exactSet encodes the candidates from a level on, of which there are so many. It also returns their lines.
+func (t *tally) exactSet(least fdr.LogE, count int) (packed []byte, alerted lineset.Bitmap) {
+	alerts, strength := make([]wire.Alert, 0, count), strengths()
+	alerted = lineset.NewBitmap(t.activeEpoch.Inventory.Len())
+	t.eachView(func(v *view, lines, candidates []uint32) {
+		for j, position := range candidates {
+			if level := v.candidates.level(j); level >= least {
+				alerts = append(alerts, wire.Alert{Line: lines[position], E: strength[level]})
+				alerted.Add(lines[position])
+			}
+		}
+	})
+	places, values := alerted.Positions(), make([]byte, count)
+	for _, alert := range alerts {
+		values[places.Of(alert.Line)] = byte(alert.E)
+	}
+	return append(alerted.AppendPacked(nil), values...), alerted // This is what wire.AppendAlerts would write.
 }
 
 // offLines returns the lines that the best views call off, ascending.

@@ -139,6 +139,16 @@ func TestOnlyAStormsReportsAreSpread(t *testing.T) {
 	}
 }
 
+func TestALargeCommitteeHasTheTurnOfAUsualOne(t *testing.T) {
+	turn := func(lines int) time.Duration {
+		a := wire.Assignment{Senders: 2400, UsualLines: 3500, Duty: wire.Duty{Lines: make([]string, lines)}}
+		return a.Turn(1, 2*lines)
+	}
+	if usual, large := turn(3500), turn(7000); usual == 0 || large != usual {
+		t.Errorf("a usual committee waits %v, and one of twice the size %v", usual, large)
+	}
+}
+
 func TestOwnersThatAreCutOffAreLeftAtOnce(t *testing.T) {
 	scenario(t, nil, func(_ *testing.T, c *cluster) {
 		c.send(7)

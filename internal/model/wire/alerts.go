@@ -34,32 +34,30 @@ func AppendAlerts(dst []byte, alerts []Alert) []byte {
 	return append(lineset.AppendPacked(dst, lines), strengths...)
 }
 
-// AppendGraded encodes alerts in the graded form, from a packed set of their lines and a byte of strength for each.
-// Each strength is rounded down to one of the grades. Those ascend, are under 256 in number, and begin with the weakest.
-func AppendGraded(dst, lines, strengths []byte, grades []Strength) []byte {
+// AppendGraded encodes alerts in the graded form, from a packed set of their lines and each one's index among under 256 grades.
+func AppendGraded(dst, lines, indexes []byte, grades []Strength) []byte {
 	width := gradeBits(len(grades))
-	size := (len(strengths)*width + 7) / 8
+	size := (len(indexes)*width + 7) / 8
 	dst = slices.Grow(dst, 2+len(lines)+len(grades)+size+16)
 	dst = append(append(append(dst, gradedTag), lines...), byte(len(grades)))
-	var gradeOf [256]uint64
-	for grade, least := range grades {
-		dst = append(dst, byte(least))
-		for s := int(least); s < len(gradeOf); s++ {
-			gradeOf[s] = uint64(grade)
-		}
-	}
-	if width == 0 {
-		return dst
+	for _, strength := range grades {
+		dst = append(dst, byte(strength))
 	}
 	end := len(dst) + size
-	for ; len(strengths) > 0; strengths = strengths[min(8, len(strengths)):] {
-		var word uint64
-		for i, s := range strengths[:min(8, len(strengths))] {
-			word |= gradeOf[s] << (i * width & 63)
-		}
-		dst = binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+width] // Eight fields fill so many bytes.
+	for ; len(indexes) >= 8; indexes = indexes[8:] {
+		dst = appendFields(dst, binary.LittleEndian.Uint64(indexes), width)
 	}
-	return dst[:end]
+	var last [8]byte
+	copy(last[:], indexes)
+	return appendFields(dst, binary.LittleEndian.Uint64(last[:]), width)[:end]
+}
+
+// appendFields appends the low bits of each of eight bytes. It closes the gaps between pairs of them, then fours, and then all.
+func appendFields(dst []byte, eight uint64, width int) []byte {
+	eight = eight&0x00ff00ff00ff00ff | eight&0xff00ff00ff00ff00>>((8-width)&63)
+	eight = eight&0x0000ffff0000ffff | eight&0xffff0000ffff0000>>((16-2*width)&63)
+	eight = eight&0x00000000ffffffff | eight&0xffffffff00000000>>((32-4*width)&63)
+	return binary.LittleEndian.AppendUint64(dst, eight)[:len(dst)+width]
 }
 
 // Graded reports whether encoded alerts have that form.

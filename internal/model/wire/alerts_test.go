@@ -17,13 +17,13 @@ func gradedSample(count, grades int) (packed []byte, want []Alert) {
 		levels = append(levels, Strength(3+12*grade))
 	}
 	var lines []uint32
-	var strengths []byte
+	var indexes []byte
 	for i := range count {
-		line, level := uint32(3*i+random.IntN(3)), levels[random.IntN(grades)]
-		lines, strengths = append(lines, line), append(strengths, byte(level)+byte(random.IntN(12)))
-		want = append(want, Alert{line, level})
+		line, grade := uint32(3*i+random.IntN(3)), random.IntN(grades)
+		lines, indexes = append(lines, line), append(indexes, byte(grade))
+		want = append(want, Alert{line, levels[grade]})
 	}
-	return AppendGraded(nil, lineset.AppendPacked(nil, lines), strengths, levels), want
+	return AppendGraded(nil, lineset.AppendPacked(nil, lines), indexes, levels), want
 }
 
 func TestGradedAlertsReadAlikeInEveryWay(t *testing.T) {

@@ -50,6 +50,8 @@ type Assignment struct {
 	LagMS    int64 `json:"lag_ms"`
 	// Senders is about how many collectors report to each aggregator.
 	Senders int `json:"senders,omitempty"`
+	// UsualLines is about how many lines each of them has.
+	UsualLines int `json:"usual_lines,omitempty"`
 	// NonVoters lists those of the aggregators that have no vote.
 	NonVoters []string `json:"non_voters,omitempty"`
 	// Removed has the indexes of the aggregators whose certificates must be refused.
@@ -80,8 +82,15 @@ const ByteTime = 8 * time.Nanosecond
 // again. So they are spread over the time that 1 Gbit/s needs, less a queue of 4 MiB. A committee's
 // members have the same turn, which lets the first committees be merged while the last report.
 func (a *Assignment) Turn(window int64, size int) time.Duration {
-	spread, lines := min(time.Duration(size*a.Senders-4<<20)*ByteTime, Cutoff/4), a.For(window).Lines
-	if spread <= 0 || len(lines) == 0 {
+	lines := a.For(window).Lines
+	if len(lines) == 0 {
+		return 0
+	}
+	if a.UsualLines > 0 { // A large committee's size overstates the load, and it would go on long after the rest.
+		size = min(size, size*a.UsualLines/len(lines))
+	}
+	spread := min(time.Duration(size*a.Senders-4<<20)*ByteTime, Cutoff/4)
+	if spread <= 0 {
 		return 0
 	}
 	sum := sha256.Sum256([]byte(lines[0]))
