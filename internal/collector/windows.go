@@ -155,21 +155,26 @@ func (c *Collector) poll(window int64) {
 	c.config.Poll(window, c.lineTable.lines, c.detector)
 }
 
-// It takes a few tens of milliseconds to test quickSeries.
+// It takes a few tens of milliseconds to test quickSeries, and twice as long if they are faulty.
 const quickSeries = 25_000
 
-// forecasts leaves so few to the close, since a forecast doubles their memory.
+// slowToTestLocked reports whether a forecast is worth doubling the series' memory.
+func (c *Collector) slowToTestLocked() bool {
+	inStorm := 4*c.stats.outliers > c.stats.lines
+	return c.detector.Size() > quickSeries || inStorm
+}
+
 func (c *Collector) forecasts() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.detector.Size() > quickSeries
+	return c.slowToTestLocked()
 }
 
 // forecastsEarly leaves it to the next forecast if most lines are fed four times a window or more, since they would be tested again.
 func (c *Collector) forecastsEarly() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.detector.Size() > quickSeries && !c.detector.MostlyWithin(c.config.Window/4)
+	return c.slowToTestLocked() && !c.detector.MostlyWithin(c.config.Window/4)
 }
 
 func (c *Collector) forecast(window int64) {
