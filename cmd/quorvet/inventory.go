@@ -108,12 +108,15 @@ func linePut(row placement.Row) client.LinePut {
 		}
 		return new(*cell)
 	}
-	put := client.LinePut{Line: row.Line, Region: kept(row.Region), Node: kept(row.Node), Port: kept(row.Port), Labels: map[string]string{}, ExportStamp: row.Stamp.String()}
+	put := client.LinePut{Line: row.Line, Region: kept(row.Region), Node: kept(row.Node), Port: kept(row.Port), ExportStamp: row.Stamp.String()}
 	if put.AddressSince = row.Since.String(); row.Address != nil {
 		put.Address = new(row.Address.String())
 	}
 	if row.PingLimit != nil {
 		put.PingLimit = new(row.PingLimit.PerSecond())
+	}
+	if len(row.Labels) > 0 {
+		put.Labels = make(map[string]string, len(row.Labels))
 	}
 	for _, label := range row.Labels {
 		put.Labels[label.Name] = label.Value

@@ -27,7 +27,7 @@ var (
 	working = headroom{32 << 20, 80}
 	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take
 	// outside the runtime, and what a storm allocates while a collection is under way.
-	allowed, allowedWithFacts = headroom{255 << 20, 120}, headroom{255 << 20, 200}
+	allowed, allowedWithFacts = headroom{255 << 20, 120}, headroom{255 << 20, 175}
 )
 
 // mostGarbage bounds any headroom. With tens of millions of lines, more would save next to no collections.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api"
+	"github.com/quorvet/quorvet/internal/aggregator/budget"
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -28,7 +29,9 @@ const (
 const dialTimeout = 3 * time.Second
 
 func (s *Server) serve(ctx context.Context) {
-	readers := api.New(api.Config{Store: s.store, Cluster: s, Admin: &s.admin, Tokens: &s.tokens, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger})
+	memory := budget.New(budget.Size)
+	go s.chargeImposed(ctx, memory)
+	readers := api.New(api.Config{Store: s.store, Memory: memory, Cluster: s, Admin: &s.admin, Tokens: &s.tokens, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }

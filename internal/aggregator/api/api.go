@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/budget"
 	"github.com/quorvet/quorvet/internal/aggregator/census"
 	"github.com/quorvet/quorvet/internal/aggregator/console"
 	"github.com/quorvet/quorvet/internal/aggregator/signon"
@@ -99,6 +100,8 @@ type Config struct {
 	Yield func(context.Context) error
 	// CheckMetricConfig says what is wrong with a config for the collectors.
 	CheckMetricConfig func(text []byte) error
+	// Memory is what reports, answers and large changes take theirs from. Without it they share one of their own.
+	Memory budget.Budget
 	// Started is when the aggregator did.
 	Started time.Time
 	Logger  *slog.Logger
@@ -136,7 +139,10 @@ func New(config Config) http.Handler {
 	}
 	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
 	s.graphs, s.signInFailures.Interval = newGraphQueue(), time.Minute
-	s.room, s.largeChanges = newRoom(answerRoom), semaphore.NewWeighted(largeChangeRoom)
+	if s.Memory.Weighted == nil {
+		s.Memory = budget.New(budget.Size)
+	}
+	s.room, s.largeChanges = roomIn(s.Memory), semaphore.NewWeighted(largeChangeRoom)
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, r := range s.routes() {

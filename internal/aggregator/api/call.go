@@ -34,9 +34,9 @@ type call struct {
 	received time.Time
 	// packed has the whole body of a large edit, of which content is then only the start.
 	packed *packedBody
-	// bodyRoom is what the body holds of server.largeChanges, and claim what the answer holds of server.room.
-	bodyRoom int64
-	claim    claim
+	// releaseBody gives back the room that a large body holds, and claim is what the answer holds of server.room.
+	releaseBody func()
+	claim       claim
 }
 
 // changes reports whether the request asks for a change.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"github.com/quorvet/quorvet/internal/aggregator/budget"
 )
 
 const (
@@ -49,7 +52,11 @@ func (s *server) receive(c *call) error {
 		if size = min(size, largeChangeRoom); !s.largeChanges.TryAcquire(size) {
 			return unavailable("this aggregator is busy with another large change: send this one again")
 		}
-		c.bodyRoom = size
+		charged := s.Memory.Charge(min(cmp.Or(max(c.ContentLength, 0), limit), budget.MostForEdit))
+		c.releaseBody = func() {
+			charged()
+			s.largeChanges.Release(size)
+		}
 		if c.URL.Path == inventoryPath {
 			c.packed, err = pack(io.MultiReader(bytes.NewReader(content.Bytes()), body))
 		} else {

@@ -32,7 +32,7 @@ func (s *server) inventory(c *call) (any, error) {
 	}
 	if asCSV {
 		found.from = max(found.from, uint32(min(c.number("cursor", 0), int64(found.to))))
-		return found, c.invalid
+		return export{found, func() error { return s.Yield(c.Context()) }}, c.invalid
 	}
 	if found.search != nil {
 		found.pass = exactMatches
@@ -181,10 +181,20 @@ func publicLabels(known facts.Line) map[string]string {
 	return labels
 }
 
-func (s selection) send(w http.ResponseWriter) {
+// An export sends a selection as CSV. It pauses while a window needs the processor.
+type export struct {
+	selection
+	pause func() error
+}
+
+func (s export) send(w http.ResponseWriter) {
 	sendCSV(w, func(out io.Writer) error {
 		return placement.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
+			const between = 1 << 10
 			for line := s.from; line < s.to && (!s.has(line) || yield(line)); line++ {
+				if line%between == between-1 && s.pause() != nil {
+					panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
+				}
 			}
 		})
 	})

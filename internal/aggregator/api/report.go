@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/aggregator/budget"
 	"github.com/quorvet/quorvet/internal/aggregator/spells"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/support/table"
@@ -20,8 +21,9 @@ func (s *server) report(c *call) (any, error) {
 	if c.invalid != nil {
 		return nil, c.invalid
 	}
-	// The count takes 50 bytes a line, so nothing of it outlasts the turn.
-	return inTurn(c.Context(), s.reporting, func() (any, error) {
+	// The count is large, so nothing of it outlasts the turn.
+	work, answer := reportBytes(q, asCSV, int64(s.Store.Head().Current.Inventory.Len()))
+	return c.withRoomToWork(s.reporting, work, answer, func() (any, error) {
 		counted, err := spells.Ledger{Store: s.Store, Yield: s.Yield}.Count(c.Context(),
 			spells.Query{From: q.From, To: q.To, By: spells.Level(q.Level()), Within: incident.Place(q.Within)})
 		switch {
@@ -34,6 +36,19 @@ func (s *server) report(c *call) (any, error) {
 		}
 		return topOfReport(q, counted, limit), nil
 	})
+}
+
+// reportBytes returns about what a report takes while it is counted, and then while it is sent.
+func reportBytes(q client.ReportQuery, asCSV bool, lines int64) (work, answer int64) {
+	const counted, inRow, packedRow = 20, 48, 8 // for each line
+	work = min(counted*lines, budget.MostForReport/3)
+	if everyLine := q.Level() == "line" && q.Within == (client.Place{}); everyLine {
+		work = min((counted+inRow)*lines, budget.MostForReport)
+		if asCSV {
+			answer = packedRow * lines
+		}
+	}
+	return work, answer
 }
 
 func topOfReport(q client.ReportQuery, counted *spells.Report, limit int) client.ReportTop {

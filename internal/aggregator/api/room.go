@@ -6,29 +6,26 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorvet/quorvet/internal/aggregator/budget"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
-const (
-	// answerRoom is the memory for the answers that readers are still taking.
-	answerRoom = 96 << 20
-	// smallAnswer needs none of it. A connection's own buffers are as large.
-	smallAnswer = 256 << 10
-)
+// smallAnswer needs no room. A connection's own buffers are as large.
+const smallAnswer = 256 << 10
 
-// room counts each large answer from when it is made until it has been sent. One name may take half, so
-// that its slow downloads keep no other waiting. An answer that is larger than that counts as the half.
+// room counts each large answer from when it is made until it has been sent. One name may take only a share, so
+// that its slow downloads keep no other waiting. An answer that is larger than that counts as the share.
 //
 // An answer's size is known only once it is made. One that does not fit is dropped, and made again when it has room.
 // So a request that waits holds nothing.
 type room struct {
-	all   *semaphore.Weighted
+	all   budget.Budget
 	share int64
 	// names has a semaphore for each identity.
 	names sync.Map
 }
 
-func newRoom(size int64) *room { return &room{all: semaphore.NewWeighted(size), share: size / 2} }
+func roomIn(memory budget.Budget) *room { return &room{all: memory, share: budget.MostForAnswers} }
 
 // claim is one request's part of the room.
 type claim struct {
@@ -40,13 +37,10 @@ type claim struct {
 // fits reports whether the claim covers an answer, and widens it if that needs no wait.
 func (c *claim) fits(who identity.Identity, size int) bool {
 	more := min(int64(size), c.share) - c.held
-	switch {
-	case size <= smallAnswer || more <= 0:
+	if size <= smallAnswer || more <= 0 {
 		return true
-	case c.own == nil:
-		own, _ := c.names.LoadOrStore(who, semaphore.NewWeighted(c.share))
-		c.own = own.(*semaphore.Weighted)
 	}
+	c.identify(who)
 	if !c.own.TryAcquire(more) {
 		return false
 	}
@@ -56,6 +50,37 @@ func (c *claim) fits(who identity.Identity, size int) bool {
 	}
 	c.held += more
 	return true
+}
+
+func (c *claim) identify(who identity.Identity) {
+	if c.own == nil {
+		own, _ := c.names.LoadOrStore(who, semaphore.NewWeighted(c.share))
+		c.own = own.(*semaphore.Weighted)
+	}
+}
+
+// withRoomToWork runs some work in its turn, once it has room for the work and for an answer of about some size.
+// It holds none of the budget while it waits for the turn, since whoever has the turn may be waiting for that.
+func (c *call) withRoomToWork(turn chan struct{}, work, answer int64, do func() (any, error)) (any, error) {
+	if work <= smallAnswer {
+		return inTurn(c.Context(), turn, do)
+	}
+	busy, claim := unavailable("this aggregator has no memory to spare for that now"), &c.claim
+	answer = min(max(answer, claim.held), claim.share) // It holds some if it is being made again.
+	claim.release()
+	claim.identify(c.who)
+	if answer > 0 && claim.own.Acquire(c.Context(), answer) != nil {
+		return nil, busy
+	}
+	defer func() { claim.own.Release(answer - claim.held) }()
+	return inTurn(c.Context(), turn, func() (any, error) {
+		if claim.all.Acquire(c.Context(), work+answer) != nil {
+			return nil, busy
+		}
+		defer claim.all.Release(work)
+		claim.held = answer
+		return do()
+	})
 }
 
 // await queues for the room of an answer that did not fit.

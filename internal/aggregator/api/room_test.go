@@ -15,8 +15,13 @@ import (
 	"time"
 	"weak"
 
+	"github.com/quorvet/quorvet/internal/aggregator/budget"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
+
+const answerRoom = 96 << 20
+
+func newRoom(size int64) *room { return &room{all: budget.New(size), share: size / 2} }
 
 // slowReader takes a while over each write.
 type slowReader struct {

@@ -121,7 +121,8 @@ func (s *server) handler(r route) http.Handler {
 		c := &call{Request: request, writer: w, query: request.URL.Query(), public: r.access == anyone, claim: claim{room: s.room}}
 		defer c.claim.release()
 		answer := c.answerWithRoom(func() sender {
-			defer func() { s.largeChanges.Release(c.bodyRoom) }()
+			c.releaseBody = func() {}
+			defer func() { c.releaseBody() }()
 			answer, err := s.run(r, c)
 			c.content, c.packed = nil, nil
 			if err != nil {
