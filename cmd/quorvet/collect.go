@@ -130,7 +130,7 @@ func saveMemory() {
 	}
 	if os.Getenv("GOGC") == "" {
 		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
-		debug.SetGCPercent(5)
+		debug.SetGCPercent(15)
 	}
 }
 

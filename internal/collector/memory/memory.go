@@ -79,8 +79,8 @@ type Memory struct {
 	// unmoved has, by position, the turn in which a line was last found not to have moved, or 0.
 	unmoved []int64
 	// offer reuses these, since a poll may ask it about every line.
-	survey  []detect.Series
-	anchors []anchor.Anchor
+	survey          []detect.Series
+	anchors, before []anchor.Anchor
 
 	started  time.Time // this run
 	accepted int64     // the serial of the last acceptance acted on

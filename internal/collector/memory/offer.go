@@ -97,8 +97,8 @@ func (m *Memory) Moved(window int64, position int) bool {
 		return false
 	}
 	anchors, ok := m.offer(position, name)
-	before, _ := m.names.Read(m.offered[name]) // There is none before the first offer.
-	moved := ok && (anchor.AnyMoved(before, anchors) || slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Unchecked) }))
+	m.before, _ = m.names.ReadInto(m.before, m.offered[name]) // There is none before the first offer.
+	moved := ok && (anchor.AnyMoved(m.before, anchors) || slices.ContainsFunc(anchors, func(a anchor.Anchor) bool { return a.Has(anchor.Unchecked) }))
 	m.unmoved[position] = 0
 	if own && !moved {
 		m.unmoved[position] = turn

@@ -127,8 +127,11 @@ func (n *Names) Append(data []byte, anchors []Anchor) []byte {
 }
 
 // Read is the inverse of Append.
-func (n *Names) Read(data []byte) ([]Anchor, error) {
-	r := reader{data: data}
+func (n *Names) Read(data []byte) ([]Anchor, error) { return n.ReadInto(nil, data) }
+
+// ReadInto is Read that reuses an earlier result's memory.
+func (n *Names) ReadInto(room []Anchor, data []byte) ([]Anchor, error) {
+	r := reader{data: data, read: room[:0]}
 	return r.anchors(n), r.end()
 }
 
