@@ -1,6 +1,7 @@
 package suspects
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -22,25 +23,46 @@ type Scorers struct {
 	newest  int64
 	alerted lineset.Bitmap // before that, once a Scorer has needed them
 
-	polls sync.Map // collector id to its windows between polls, once it has been heard
+	// polls has, by collector id, its windows between polls, or 0 until it has been heard.
+	polls   []uint16
+	pollsMu sync.Mutex
 }
 
 // SetPolling takes a collector's word for how many windows pass between its
 // polls, or 0 from one that does not say. It never waits for Observe.
 func (d *Scorers) SetPolling(collector uint32, windows int) {
-	d.polls.Store(collector, max(1, windows))
+	d.pollsMu.Lock()
+	defer d.pollsMu.Unlock()
+	d.polls = append(d.polls, make([]uint16, max(0, int(collector)+1-len(d.polls)))...)
+	d.polls[collector] = uint16(min(max(1, windows), math.MaxUint16))
+}
+
+// pollsOf returns Scorer.Polls for some members.
+func (d *Scorers) pollsOf(members []uint32) []int {
+	d.pollsMu.Lock()
+	defer d.pollsMu.Unlock()
+	polls := make([]int, len(members))
+	for seat, id := range members {
+		if int(id) < len(d.polls) {
+			polls[seat] = int(d.polls[id])
+		}
+	}
+	return polls
+}
+
+// sameLines seldom has to read the lists, since an epoch shares those that it has not changed.
+func sameLines(a, b []uint32) bool {
+	shared := len(a) == len(b) && len(a) > 0 && &a[0] == &b[0]
+	return shared || slices.Equal(a, b)
 }
 
 // Observe is Scorer.Observe for any committee. A committee whose members have
 // changed starts afresh.
 func (d *Scorers) Observe(window int64, epoch *placement.Epoch, committee int, reports []*fdr.Report, rule *fdr.Rule) {
-	names, polls := make([]string, len(reports)), make([]int, len(reports))
+	names, polls := make([]string, len(reports)), d.pollsOf(epoch.Committees[committee].Members)
 	for seat, id := range epoch.Committees[committee].Members {
 		if collector := epoch.Collectors[id]; !collector.Retired {
 			names[seat] = collector.Name
-		}
-		if windows, said := d.polls.Load(id); said {
-			polls[seat] = windows.(int)
 		}
 	}
 	d.mu.Lock()
@@ -63,7 +85,7 @@ func (d *Scorers) Observe(window int64, epoch *placement.Epoch, committee int, r
 		s = NewScorer(committee, names)
 		d.scorers[committee] = s
 		s.past.start(lines, len(reports), d.alerted)
-	} else if !slices.Equal(s.lines, lines) {
+	} else if !sameLines(s.lines, lines) {
 		s.relocate(lines)
 	}
 	s.lines, s.Polls = lines, polls

@@ -99,8 +99,11 @@ func (t *Teller) tellBulletins(head *Head, wanted []bool, news *News) {
 	// A notice is made of the faults, the last window and the epochs, which the setup locates.
 	faultsChanged := head.Faults != t.told.Faults || head.Last != t.told.Last || news.Setup != nil
 	for committee, wants := range wanted {
+		if !wants {
+			continue
+		}
 		told, has := t.bulletins[committee]
-		if _, revised := news.Revised[committee]; !wants || has && !revised && !faultsChanged {
+		if _, revised := news.Revised[committee]; has && !revised && !faultsChanged {
 			continue
 		}
 		if bulletin := t.bulletin(head, committee); !has || !reflect.DeepEqual(bulletin, told) {
