@@ -217,7 +217,7 @@ func (c *change) extend(record *PackedRecord, expire func(window int64) error) e
 // addToChain is extend for a record that has its digests.
 func (c *change) addToChain(record *PackedRecord, expire func(window int64) error) error {
 	h := c.head
-	if !record.Annex.Empty() {
+	if annex := record.Annex; !annex.Empty() {
 		h.Annexed, h.AnnexDigest = record.Window, record.Link.Digest
 	}
 	c.appendRecord(record)

@@ -9,14 +9,14 @@ var noAlerts = wire.AlertList{Packed: wire.AppendAlerts(nil, nil)}
 
 // link fills in all of the annex's link but its digest.
 func (r *PackedRecord) link(h *Head) {
-	if !r.Annex.Empty() {
+	if annex := r.Annex; !annex.Empty() {
 		r.Link = wire.AnnexLink{OffLines: len(r.Off), PlaceAlerts: len(r.Places), Follows: h.Annexed, Previous: h.AnnexDigest}
 	}
 }
 
 func (r *PackedRecord) hash(h *Head) {
 	r.Digest = r.Sum(h.Cluster, h.Current.Inventory.Name)
-	if !r.Annex.Empty() {
+	if annex := r.Annex; !annex.Empty() {
 		r.Link.Digest = r.AnnexSum(h.Cluster, h.Current.Inventory.Name)
 	}
 }

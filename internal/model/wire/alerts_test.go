@@ -47,7 +47,7 @@ func TestGradedAlertsReadAlikeInEveryWay(t *testing.T) {
 			if _, found, _, _ := FindAlert(packed, uint32(3*count)); found {
 				t.Error("a line that does not alert is found")
 			}
-			for size := range len(packed) {
+			for size := range packed {
 				if _, _, err := CutAlertList(packed[:size], 3*count); err == nil {
 					t.Fatalf("%d of %d bytes pass for %d alerts", size, len(packed), count)
 				}
