@@ -81,3 +81,7 @@ On a storm of 2 million alerts:
 | `alerts --csv` | 0.9 to 1.0 s, 265 MB | 0.8 s, 171 MB |
 
 The JSON set takes 0.14 s with Zstandard and 0.23 s with gzip for its first reader, and 0.02 s for the next. `verify` took 0.23 s for two windows. Those were left as they are, except that no page of a record, and no check of one, lists all its alerts any more.
+
+## Under failure
+
+A scattered half of 600,000 lines, with a tenth of the committees late and the leader killed in three of ten windows, had graded sets and 105,116 late alerts. It found every clear fault and 99.99% of the weak ones, with a mean FDP of 0.15%, and all replicas gave the same bytes.
