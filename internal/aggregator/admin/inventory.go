@@ -70,8 +70,8 @@ func (n *putNumbers) add(name string, number uint32) error {
 
 // Edit puts and retires lines, all or none. The rows take the place of the request's own.
 func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows Puts, mark state.Mark) (client.InventoryResult, error) {
-	p := newPatch(request, o.yielding(ctx, rows))
 	head := o.store.Head()
+	p := newPatch(request, o.readAhead(ctx, head, rows))
 	lines, result, err := p.plan(head)
 	switch {
 	case err != nil:
@@ -84,7 +84,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	describePatch(ctx, result)
 	lines.why.By = mark.By
 	keys, revision := p.keys, head.NextRevision()
-	p.keys = nil
+	p.keys, p.put = nil, nil
 	var done state.Plan
 	switch {
 	case !lines.Empty():
@@ -109,22 +109,6 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	now := o.store.Head()
 	result.Displaced = p.displaced(now.Facts, now.Newest().Inventory, revision)
 	return result, err
-}
-
-// yielding pauses a long list while a window needs the processor.
-func (o *Planner) yielding(ctx context.Context, rows Puts) Puts {
-	const between = 1 << 12
-	return func(yield func(client.LinePut, error) bool) {
-		count := 0
-		for row, err := range rows {
-			if count++; count%between == 0 {
-				o.yield(ctx)
-			}
-			if !yield(row, err) {
-				return
-			}
-		}
-	}
 }
 
 // displaced names the lines that the patch, made at a revision or later, has left without their addresses.

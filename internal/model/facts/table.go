@@ -4,6 +4,7 @@ package facts
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -234,4 +235,17 @@ func (t *Table) TargetsOfLatest(yield func(uint32, Target) bool) {
 			return
 		}
 	}
+}
+
+// Prefetch brings some lines' rows into the processor's cache. Read one by one, each would wait for memory many times in turn.
+func (t *Table) Prefetch(lines []uint32) {
+	const cacheLine = 64
+	var read byte
+	for _, line := range lines {
+		p := t.page(line / pageLines)
+		for at := 0; at < len(p)*int(line%pageLines+1)/pageLines; at += cacheLine {
+			read |= p[at]
+		}
+	}
+	runtime.KeepAlive(read)
 }
