@@ -87,7 +87,12 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 		}
 		state.Describe(ctx, done, strings.Join(append([]string{what}, plan.Risks...), "; "))
 	}
-	_, err = o.commit(ctx, head, wanted)
+	if wanted.move == nil && wanted.lines.inSteps() {
+		wanted.announce(state.Plan{})
+		err = o.amendInSteps(ctx, wanted.lines.facts, nil, func(*state.Head) error { return nil }) // Its risks are known already.
+	} else {
+		_, err = o.commit(ctx, head, wanted)
+	}
 	plan.Epoch = cmp.Or(plan.Epoch, head.Current.Number) // Facts change within the current epoch.
 	return plan, err
 }

@@ -100,3 +100,21 @@ func TestALargePutThatIsRefusedChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatChangesOnlyFactsIsBuiltInStepsToo(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	rows, file, steps := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 1), []byte("line,address\n"), 0
+	for _, row := range rows {
+		file = fmt.Appendf(file, "%s,%s\n", row.Line, *row.Address)
+	}
+	d := meddledDesk(t, func(d *desk, step int) error {
+		steps++
+		rows[step].Address = new(fmt.Sprint("192.0.2.", 1+step))
+		return d.putAt(d.now(), rows[step])
+	})
+	must.Get(d.Change(d.now(), client.ChangeRequest{Lines: file}, state.Mark{}))
+	if wrong := d.differing(rows); steps < 2 || len(wrong) > 0 {
+		t.Errorf("after %d steps, these lines are wrong: %v", steps, wrong)
+	}
+}
