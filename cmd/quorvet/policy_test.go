@@ -1,24 +1,14 @@
 package main
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/quorvet/quorvet/internal/support/must"
 )
-
-func savedAs(t *testing.T, content string) string {
-	path := filepath.Join(t.TempDir(), "file")
-	must.Do(os.WriteFile(path, []byte(content), 0o600))
-	return path
-}
 
 func TestABadPolicyIsRefusedByKeyAndChangesNothing(t *testing.T) {
 	c := newTerminal(t)
 	const good = "ticket_after: 5m\r\npage: [{label: Tier=hospital}]\r\n"
-	if got := c.run("policy set "+savedAs(t, "\ufeff"+good), ""); got != "The policy is set.\n" {
+	if got := c.run("policy set "+configFile(t, "\ufeff"+good), ""); got != "The policy is set.\n" {
 		t.Fatal(got)
 	}
 	for text, want := range map[string]string{
@@ -38,7 +28,7 @@ func TestABadPolicyIsRefusedByKeyAndChangesNothing(t *testing.T) {
 		"page: []\n---\nticket_after: 1m":    "second document",
 		strings.Repeat("# a remark\n", 7000): "over 65536 bytes",
 	} {
-		if got := c.run("policy set "+savedAs(t, text), ""); !strings.Contains(got, want) {
+		if got := c.run("policy set "+configFile(t, text), ""); !strings.Contains(got, want) {
 			t.Errorf("%.40q: %s", text, got)
 		}
 	}
@@ -60,7 +50,7 @@ func TestASilenceTakesAListHoweverItWasSaved(t *testing.T) {
 		"line-1\nlime-2\n":                       `there is no line "lime-2"`,
 		"line\n":                                 "lists no line",
 	} {
-		if got := c.run("silence --for 1h --every week --reason work --lines "+savedAs(t, text), ""); !strings.Contains(got, want) {
+		if got := c.run("silence --for 1h --every week --reason work --lines "+configFile(t, text), ""); !strings.Contains(got, want) {
 			t.Errorf("%q: %s", text, got)
 		}
 	}

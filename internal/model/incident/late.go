@@ -22,7 +22,8 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 		t.history.markClear(t.decisive)
 		return t.placeLate()
 	}
-	faults := t.faultsAmong(alerts)
+	// Old alerts have no cause. But pings stop a poll before a line is known to be off.
+	faults := t.faultsAmong(alerts).In(func(at int) uint64 { return ^t.history.off.lately.Word(at) })
 	var changes []Change
 	if standing := faults.In(t.history.unsettled); len(standing) > 0 {
 		t.history.clear.Include(standing)

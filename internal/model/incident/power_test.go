@@ -174,3 +174,12 @@ func BenchmarkAWindowWithLinesOff(b *testing.B) {
 		})
 	}
 }
+
+func TestAPowerCutThatBeganInAnOutageOfTheClusterIsNotFoundAfterwards(t *testing.T) {
+	s, street := newScene(t, 10*node), span(0, 4*port)
+	began := s.window + 1
+	s.play(12, seen{deferred: true})
+	s.play(1, powerCut(street, 1))
+	s.commit(s.tracker.Late(began, true, s.clearAlerts(street)))
+	s.expect("outage open critical network 0", "power open warning node region-0/node-0 192")
+}

@@ -1,0 +1,48 @@
+package collector
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
+
+func TestALineIsReportedOffThroughARestartWhateverItsProbesSay(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for name, c := range map[string]struct{ row, up, off, cut string }{
+		"a code":       {`onu,x=1 zxAnGponSrvOnuPhaseStatus=%s`, "4", "5", "2"},
+		"a word":       {`onu,x=1 state="%s"`, "online", "dying-gasp", "los"},
+		"a label":      {`onu_status,status=%s value=1`, "online", "dying-gasp", "los"},
+		"a last cause": {`onu,x=1 hwGponDeviceOntControlRunStatus=%s`, "1,hwGponDeviceOntControlLastDownCause=13", "2,hwGponDeviceOntControlLastDownCause=13", "2,hwGponDeviceOntControlLastDownCause=2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, data, assignment(0, names(0, 1)))
+				expect := func(state string, answers, alerting, off int) {
+					t.Helper()
+					rows := always(fmt.Sprintf(c.row, state), fmt.Sprint("ping,x=1 probe_success=", answers))
+					b.send(12, rows)
+					before := len(b.sent())
+					a, blind := b.send(10, rows)
+					offs := 0
+					for _, report := range b.sent()[before:] {
+						offs += len(report.Off)
+					}
+					if a != alerting || offs != off || blind != off {
+						t.Errorf("%s: %d windows alerted, %d had no verdict and %d were off", state, a, blind, offs)
+					}
+				}
+				b.send(25, always(fmt.Sprintf(c.row, c.up), "ping,x=1 probe_success=1"))
+				expect(c.off, 0, 0, 10)
+				b.stop()
+				b = newBench(t, data, assignment(0, names(0, 1)))
+				expect(c.off, 0, 0, 10)
+				expect(c.up, 1, 0, 0)
+				expect(c.cut, 0, 10, 0)
+			})
+		})
+	}
+}
