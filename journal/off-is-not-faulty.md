@@ -39,11 +39,23 @@ A line that alerts after it was off is never taken for a lost gasp. That is what
 - **A first run on real processes turned 1,365 healthy lines off.** A first poll stands for only one window, since its pace is unknown. A line with no current series looked down, so its stale last-down cause counted. My simulated stories had all begun after two hours of polls.
 - **A line with only levels stayed off for good.** A sample at the very start of a window counted as taken in the dark, and was left out, so nothing ever showed life.
 - **The first full day had 9,812 single tickets.** Many were reboots that fell between two polls, and showed only as ZTE's `logging`. A code that is listed as `starting` now waits one poll.
+- **Every first page came 35 to 250 ms later,** in simulation. The leader asked for the cause, and then asked again for the reason. One answer now serves both, and the first wait counts against the second.
 - I found no open source for Nokia's codes, so its profile has none. The words of Broadband Forum TR-385 are known in any state.
 
 ## Measured
 
-RESULTS
+A made-up day of 2 million ZTE lines, polled each minute, went through `backtest` with default settings. 3% of households switch off overnight, 3% reboot, and a tenth of dying gasps are lost. Neither seed had been used before. Only lines to which something happens had samples.
+
+| | first seed, before `starting` | second seed |
+| --- | --- | --- |
+| Pages for 18 power cuts | 0 | 0 |
+| Of 18 cut cables, dead ports and dead cards, those that paged at their first poll | 18 | 18 |
+| Other pages | 0 | 0 |
+| Broken fibres with a ticket of their own | 490 of 573 | 472 of 564 |
+| Tickets for single lines | 9,812 | 5,518 |
+
+On the second seed, 113,284 outages had a dying gasp. A fault opened on such a line, by its sample of eight, 8 times.
+The other tickets are lone lost gasps. While they come in the evening's numbers they are gathered in one warning, and the sixth of broken fibres with no ticket of their own is probably among them.
 
 On real processes: 4,096 lines of ZTE and of Huawei with a cause that lags, polled every 6 s, windows of 2 s, three aggregators and a real Alertmanager. Two of the five collectors were fed the opposite causes. Two power cuts of 300 lines made one warning. The leader was then killed, and in that second a port was cut inside the dark area, and another outside. They paged at the first and the second poll, which are the first that could bring their causes.
 

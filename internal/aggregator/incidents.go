@@ -32,8 +32,8 @@ func (s *Server) whyBlind(ctx context.Context, line uint32) wire.Reason {
 	return s.reasons.Ask(ctx, near, q)
 }
 
-// cause returns what a majority of a line's collectors give as that of its alert in one of the newest windows.
-func (s *Server) cause(ctx context.Context, window int64, line uint32) wire.Cause {
+// cause returns what a majority of a line's collectors give as the cause and the reason of its alert in one of the newest windows.
+func (s *Server) cause(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason) {
 	near, _ := s.holders(s.store.Head(), window, line)
 	return s.reasons.AskForCause(ctx, near, s.question(window, line, nil))
 }

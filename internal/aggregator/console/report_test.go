@@ -59,7 +59,7 @@ func TestAReportsNamesStayTextOnThePageAndInItsExport(t *testing.T) {
 	b.sees("<b>olt</b>", "(no node)")
 	b.choose("by", "line")
 	b.sees("=1+1")
-	if file := b.export("Export CSV"); !strings.HasSuffix(file, "silenced_seconds\n,<b>olt</b>,,'=1+1,0,10,86390,0\n,,,L2,10,0,86390,0\n") {
+	if file := b.export("Export CSV"); !strings.HasSuffix(file, "off_seconds\n,<b>olt</b>,,'=1+1,0,10,86390,0,0\n,,,L2,10,0,86390,0,0\n") {
 		t.Errorf("the export is %q", file)
 	}
 }

@@ -2,12 +2,37 @@ package incidents
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
+
+// heard is what has come of asking for one window's causes. A first page neither asks again, nor waits twice.
+type heard struct {
+	window  int64
+	reasons map[uint32]wire.Reason
+	took    time.Duration
+}
+
+// explain gives each fault that opens the reason of its strongest line that has one. It is then committed with the incident.
+func (h heard) explain(changes []incident.Change) {
+	for n := range changes {
+		change := &changes[n]
+		opens := slices.Contains(change.Events, incident.EventOpened) && change.Incident.Kind == incident.Fault
+		if !opens || change.Incident.Sampled() != h.window {
+			continue
+		}
+		for _, line := range change.Incident.Sample {
+			if !change.Reason.Valid() {
+				change.Reason = h.reasons[line.ID]
+			}
+		}
+	}
+}
 
 // askCauses asks collectors. A line whose answer does not come in time has no cause, and so waits for none.
 func (p *pass) askCauses(ctx context.Context) incident.AskCauses {
@@ -18,6 +43,10 @@ func (p *pass) askCauses(ctx context.Context) incident.AskCauses {
 		if p.Store.Head().Latest-window > incident.Memory { // A long backlog must not wait in each of its windows.
 			return nil
 		}
+		if p.heard.window != window {
+			p.heard = heard{window: window, reasons: map[uint32]wire.Reason{}}
+		}
+		began := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, longestHold)
 		defer cancel()
 		var mu sync.Mutex
@@ -25,14 +54,17 @@ func (p *pass) askCauses(ctx context.Context) incident.AskCauses {
 		causes := map[uint32]wire.Cause{}
 		for line := range lines.All() {
 			asking.Go(func() {
-				if cause := p.Cause(ctx, window, line); cause != "" {
-					mu.Lock()
-					defer mu.Unlock()
+				cause, reason := p.Cause(ctx, window, line)
+				mu.Lock()
+				defer mu.Unlock()
+				p.heard.reasons[line] = reason
+				if cause != "" {
 					causes[line] = cause
 				}
 			})
 		}
 		asking.Wait()
+		p.heard.took += time.Since(began)
 		return causes
 	}
 }

@@ -42,8 +42,8 @@ type Runner struct {
 	Why func(ctx context.Context, window int64, line uint32, said []wire.Testimony) wire.Reason
 	// Reasons, if set, returns all that a majority of them give for a window just decided.
 	Reasons func(ctx context.Context, window int64, line uint32) []wire.Reason
-	// Cause, if set, returns what a majority of them give as the cause of its alert in a window just decided.
-	Cause func(ctx context.Context, window int64, line uint32) wire.Cause
+	// Cause, if set, returns what a majority of them give as the cause and the reason of its alert in a window just decided.
+	Cause func(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason)
 	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
 	WhyBlind func(ctx context.Context, line uint32) wire.Reason
 	// Holds is told which pages should wait for their reasons.
@@ -102,7 +102,8 @@ type pass struct {
 	survey    chan answered    // nil unless one is under way
 	waits     map[string]wait  // by region
 	policy    string           // the text of the Tracker's rules
-	damaged   bool             // it has waited in vain for a sound voter to take over
+	heard     heard
+	damaged   bool // it has waited in vain for a sound voter to take over
 }
 
 func (p *pass) follow(ctx context.Context) error {
@@ -330,6 +331,7 @@ func (p *pass) checkpointDue(window int64) bool {
 // commit saves the changes since the last commit, which reach through the Tracker's last window and some late news.
 func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Change) error {
 	window := max(p.committed, p.tracker.Last())
+	p.heard.explain(changes)
 	command := state.NewTrack(p.committed, window, changes)
 	command.AfterLate, command.Late, command.Usual = p.lateSeq, lateSeq, new(p.tracker.Usual())
 	command.AfterMutes = p.mutes
@@ -348,13 +350,16 @@ func (p *pass) commit(ctx context.Context, lateSeq uint64, changes []incident.Ch
 	for _, change := range changes {
 		if slices.Contains(change.Events, incident.EventOpened) || slices.Contains(change.Events, incident.EventRelapsed) {
 			opened = append(opened, change.Incident)
-			p.hold(ctx, change.Incident, committed)
+			if !change.Reason.Valid() {
+				p.hold(ctx, change.Incident, committed)
+			}
 		}
 	}
 	if err := p.commitTrack(ctx, command); err != nil {
 		return err
 	}
 	close(committed)
+	p.heard = heard{}
 	p.committed, p.lateSeq, p.work = window, lateSeq, 0
 	p.fetches.Go(func() { p.keepEvidence(ctx, opened) })
 	return nil

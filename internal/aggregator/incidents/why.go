@@ -72,6 +72,7 @@ func (p *pass) hold(ctx context.Context, i incident.Incident, opened <-chan stru
 	if i.Kind != incident.Fault {
 		return
 	}
+	patience := longestHold - p.heard.took
 	defer p.fetches.Go(func() { p.explain(ctx, i, opened) })
 	if i.Sampled() != i.Window { // It has relapsed while its alert fired. Holding it back would end that.
 		return
@@ -81,7 +82,7 @@ func (p *pass) hold(ctx context.Context, i incident.Incident, opened <-chan stru
 		defer p.Holds.release(i.ID)
 		select {
 		case <-opened:
-			_ = clock.Sleep(ctx, longestHold) // Either way the hold ends.
+			_ = clock.Sleep(ctx, patience) // Either way the hold ends.
 		case <-ctx.Done():
 		}
 	})

@@ -15,7 +15,7 @@ func TestAFewCutLinesAmongManyWithoutPowerPageThoughThatIsAcknowledged(t *testin
 	synctest.Test(t, func(t *testing.T) {
 		street, cut := incidentstest.Lines(0, 192, 1), incidentstest.Lines(0, 16, 12)
 		s := onDuty(t, func(r *incidents.Runner) {
-			r.Cause = func(context.Context, int64, uint32) wire.Cause { return wire.SignalLost }
+			r.Cause = func(context.Context, int64, uint32) (wire.Cause, wire.Reason) { return wire.SignalLost, signalLost }
 		})
 		const powerCut, page = "QuorvetPower warning 1", "QuorvetFault critical 2"
 		s.PlayOff(9, street)

@@ -96,9 +96,10 @@ func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.
 	return agree(a.gather(ctx, aggregators, q), q.Majority)
 }
 
-// AskForCause is Ask for a line's cause.
-func (a *Asker) AskForCause(ctx context.Context, aggregators []uint64, q Question) wire.Cause {
-	return agreeOnCause(a.gather(ctx, aggregators, q), q.Majority)
+// AskForCause is Ask, and returns the line's cause too.
+func (a *Asker) AskForCause(ctx context.Context, aggregators []uint64, q Question) (wire.Cause, wire.Reason) {
+	answers := a.gather(ctx, aggregators, q)
+	return agreeOnCause(answers, q.Majority), agree(answers, q.Majority)
 }
 
 // AskForAll is Ask, and returns the other metrics on which a majority agree too.

@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"slices"
+
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -33,7 +35,7 @@ func (c *Change) Title() string {
 	if c.Incident.Lines == 0 {
 		return c.Incident.Title()
 	}
-	if c.Reason.Valid() {
+	if c.Reason.Valid() && !slices.Contains(c.Events, EventOpened) {
 		return c.Incident.Headline() + " (" + c.Reason.String() + ")"
 	}
 	return c.Incident.Headline()

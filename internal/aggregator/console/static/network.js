@@ -66,8 +66,8 @@ export function networkView(context) {
       "Share in trouble:wide": shares,
       "Faulty:number": (a) => cell(a.faulty_lines, "bad"),
       "Blind:number": (a) => cell(a.blind_lines, "blind"),
-      "Off:number:wide": (a) => cell(a.off_lines, "plain"),
       "Silenced:number": (a) => cell(a.silenced_lines, "plain"),
+      "Off:number:wide": (a) => cell(a.off_lines, "plain"),
       "Lines:number:wide": (a) => count(a.total_lines),
     }, "There are none.");
   }, { frozen: true });
