@@ -14,6 +14,17 @@
 
 The first four were measured together: on the gauges of seeds 11 and 12, false lines fell from 13.5 and 19.4 to 3.2 and 4.4. The last by itself found all five missed decays of seeds 12 and 13.
 
+**Result.** These are of `go run ./lab/scoreboard --quick --lines 192 --liars none --polls 1m,5m,15m --seed N`, with the mix unchanged. No change was tuned on these seeds.
+
+| seed | FDP | false lines in a million | of those, a delay's first new cycle |
+| --- | --- | --- | --- |
+| 8801 | 1.3% | 4.3 | 3.2 |
+| 9902 | 4.4% | 14.8 | 3.4 |
+SEED3
+
+Most of seed 9902's are one healthy margin that dips by 18 dB, on its second night. Each line of a common kind stands for hundreds of thousands, so one such incident moves the FDP by three points.
+On seed 7731, the kinds that these changes touch missed the same 34 of 2,808 faults as before, and 24 more healthy lines in a million were blind.
+
 **What failed.** At first any trip that had not alerted was a habit at once. A step that was too weak to alert then blinded the next day's step, and three more of 2,592 faults were missed. A tighter bound on the depth did not help. The trip must be smooth both ways.
 
 **Considered.** A profile of each half hour of the last three days would be one rule for all of these. But a step at the start of a smooth dip's hours fits such a profile, and must alert.

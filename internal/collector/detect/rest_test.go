@@ -11,7 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
-// Two detectors get the same slow polls, with faults, silences, acceptances and forecasts. One of them is never let rest.
+// Two detectors get the same slow polls, with faults, silences, forecasts and changes between polls. One of them is never let rest.
 func TestALineThatRestsHasTheVerdictThatItsTestWouldGive(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -48,6 +48,7 @@ func TestALineThatRestsHasTheVerdictThatItsTestWouldGive(t *testing.T) {
 			for _, b := range []*bench{resting, tested} {
 				for _, s := range b.seriesOf(line) {
 					s.forgetBaseline()
+					s.Withheld = true
 				}
 			}
 		}

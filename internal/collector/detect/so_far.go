@@ -7,5 +7,5 @@ func (d *Detector) SoFar(window int64) []float64 {
 	if b := d.buffer.oldest(window); b == nil || d.forecast.batch != b {
 		return nil
 	}
-	return d.forecast.verdicts.p
+	return d.forecast.p
 }

@@ -1,0 +1,37 @@
+# No work for a series that had no sample
+
+**Problem.** A collector of 3,500 lines cost nearly as much at a poll a minute as at one every 10 s. Profiles of real processes showed why. In every window each series was unpacked for its verdict, again for the pooled noise,
+copied to a new page, and looked into by four more passes. Every poll for anchors worked out every line's offer. The 7 MB of series are cold each time, so those passes wait for memory.
+
+## What each change gained
+
+The first four are of `go test ./internal/collector/detect -run '^$' -bench 'Plant$|Save' -cpu 1`, on a virtual machine whose load was 70 to 160. Each is one run, so a tenth is noise.
+
+| change | before | after | verdicts |
+| --- | --- | --- | --- |
+| Save series in columns, by field name | 193 ms, 154 bytes a series | 34 ms, 122 bytes | The same |
+| A line with no sample rests on its last verdict, and only series that change are written | 21.9 ms a window, at a poll a minute | 17.7 to 20.5 ms | The same |
+| Passes read a dense row, and 512 or more calm series are pooled once in six polls or 30 windows | 17.7 ms | 8.1 ms | See below |
+| A blind line's reason is found with its verdict | | Not timed | The same |
+| A calm line's anchors are reviewed every 60 windows | 15% of a process at a poll a minute | 10%, with series that were still young | Offers can be 10 minutes older |
+| No forecast for up to 25,000 series, but in a storm | 33 to 35 MiB, at polls of 10 s | 28 MiB | The same |
+| `GOGC` of 15, and not 5 | 2.12%, 1.14% and 1.10% of a core, at polls of 1, 10 and 60 s | 2.06%, 1.02% and 0.87%, for 1 MiB | The same |
+
+**The same** is by the scoreboard's digest of all p-values, in 63 rows of seed 8801. A test also runs two detectors through faults, silences and forecasts, and lets only one rest.
+
+The scoreboard's committees are too small to pool seldom. So a build that does so at any size was weighed on seed 8801. It missed the same 661 of 4,392 faults, and had the same 3.82 false lines in a million.
+It had one more false incident, 579 and not 578: the first step of a total with no telling name, which is a limit.
+
+## The whole process
+
+WHOLE
+
+## What failed, or was left
+
+- **Rests alone gained little.** The guess was that the verdict's unpacking was the cost. It was a quarter of it, and the passes that read one field of each series were more.
+- **`GOMAXPROCS=1`** saved 0.08 to 0.14 points. It was not kept, since the test would then delay a prober's own timings.
+- **Without a forecast, the report leaves later** at polls of 10 s. Collectors that share cores all test at the close: with 21 on four cores, it took 0.3 s.
+- **The test itself is flat.** At a poll a second, no function takes over 5% of it, and packing takes 10%. Only testing calm series less often can halve it. That was not built: baselines count time by the windows that they learn from,
+  so each of their memories would need the skipped time, and all the drills would need running again.
+- **A poller that slows down** from 10 to 60 s leaves two fifths of its lines blind for about eight polls, in the release too. The interval is learnt a quarter at a time.
+- **An upgrade that adds a key to the config** counts as a change of config. Every level is then noted for a day, which took 9 MiB.
