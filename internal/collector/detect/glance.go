@@ -50,7 +50,7 @@ func (d *Detector) Stirred(line int) (stirred bool) {
 		m, o := d.bound(r)
 		m.series.putBack()
 		row := &m.series.rows[r.slot]
-		stirred = stirred || row.stirred || row.now.stirring || row.now.until < end || o.Rare != nil
+		stirred = stirred || row.stirred || row.now.stirring || row.now.until < end || o.questioned()
 		row.stirred = row.now.stirring || row.now.until < end // Its return to calm is news too.
 	}
 	return stirred

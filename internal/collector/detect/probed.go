@@ -45,7 +45,7 @@ func (d *Detector) noteIgnored(line int, metric string) {
 
 func (d *Detector) hasMetric(line int, wanted func(*metric) bool) bool {
 	for _, r := range d.index[line].refs {
-		if m, _, _ := d.view(r); wanted(m) {
+		if wanted(d.metrics[r.metric]) {
 			return true
 		}
 	}

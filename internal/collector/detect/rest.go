@@ -18,12 +18,17 @@ func (d *Detector) basisAt(end int64) basis { return basis{end, d.generation, d.
 func (s *series) restsUntil(m *metric, o *binding, end int64) int64 {
 	b := &s.Baseline
 	repeats := s.P > suspectAt && (s.Told || s.P >= 1 && s.Reach != justReached) && s.late.end != end
-	agesByItself := s.Paced || o.Rare != nil || !s.current(o, end)
-	mayBeDead := m.config.Bad == Low && b.Noise == 0 && (b.Level == 0 || b.Level == noLight)
+	agesByItself := s.Paced || o.questioned() || !s.current(o, end)
+	mayBeDead := m.role == noRole && m.config.Bad == Low && b.Noise == 0 && (b.Level == 0 || b.Level == noLight)
 	if judgedByOtherLines := mayBeDead || s.Reader.Counter && s.Reader.Fell; !repeats || agesByItself || judgedByOtherLines {
 		return 0
 	}
 	return s.Until
+}
+
+// questioned reports whether a binding has a say in its series' verdict. That can begin and end with no sample.
+func (o *binding) questioned() bool {
+	return o.Rare != nil && (o.unsure() || o.Rare.swapped || o.Rare.UpAtZero)
 }
 
 // wake ends a line's rest.
@@ -54,7 +59,7 @@ func (d *Detector) letRest(last *verdicts, tested [][]sample, end int64) {
 			f.stale[m.bindings[s.slot].Line] = true
 		}
 		for slot := range m.bindings {
-			if o := &m.bindings[slot]; o.Rare != nil {
+			if o := &m.bindings[slot]; o.questioned() {
 				f.stale[o.Line] = true
 			}
 		}

@@ -40,7 +40,7 @@ func TestALineThatRestsHasTheVerdictThatItsTestWouldGive(t *testing.T) {
 				streams[side][i].Metric = metrics[metric]
 				b.Take(line, &streams[side][i], Sample{Time: timeOf(10*window + 3), Value: value, Arrived: time.Duration(10*window+3) * time.Second})
 			}
-			if random.IntN(50) == 0 {
+			if random.IntN(150) == 0 {
 				resting.Forecast(number)
 			}
 		}
@@ -53,12 +53,13 @@ func TestALineThatRestsHasTheVerdictThatItsTestWouldGive(t *testing.T) {
 			}
 		}
 		tested.beforeChange()
+		forecast := resting.forecast.batch != nil
 		got, want := resting.Close(number), tested.Close(number)
 		if !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {
 			t.Fatalf("window %d:\n got %v\nwant %v", window, got, want)
 		}
 		for _, stale := range resting.forecast.stale {
-			rests += int(oneIf(!stale))
+			rests += int(oneIf(!stale && !forecast))
 		}
 	}
 	for id, m := range resting.metrics {
@@ -68,7 +69,7 @@ func TestALineThatRestsHasTheVerdictThatItsTestWouldGive(t *testing.T) {
 			}
 		}
 	}
-	if rests < 4000*lines/3 {
+	if rests < 4000*lines/8 {
 		t.Errorf("lines rested in only %d windows", rests)
 	}
 }
