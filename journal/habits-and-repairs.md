@@ -20,7 +20,7 @@ The first four were measured together: on the gauges of seeds 11 and 12, false l
 | --- | --- | --- | --- |
 | 8801 | 1.3% | 4.3 | 3.2 |
 | 9902 | 4.4% | 14.8 | 3.4 |
-SEED3
+| 4403 | 1.5% | 5.0 | 3.4 |
 
 Most of seed 9902's are one healthy margin that dips by 18 dB, on its second night. Each line of a common kind stands for hundreds of thousands, so one such incident moves the FDP by three points.
 On seed 7731, the kinds that these changes touch missed the same 34 of 2,808 faults as before, and 24 more healthy lines in a million were blind.
