@@ -6,7 +6,7 @@ Suspected in a review of the collector's test, and reproduced by a developer.
 
 **Cause.** Most healthy polls of such a counter give a rate of zero, so its low side was not tested. Only a cache that was shorter than a window was handled.
 
-**Fix.** A counter learns the time between its leaps (`detect/beat.go`). After 16 on time, each missed one has a chance of at most 15%.
+**Fix.** A counter learns the time between its leaps (`detect/read_beat.go`). After 16 on time, each missed one has a chance of at most 15%.
 Leaps at random times give no beat. A stall that the next leap makes up for was a longer cache, and wears the beat down. Hand-overs and reserves carry the beat.
 
 **Test.** `TestACachedCounterThatStopsAlertsUntilItMovesAgain`, and the rest of `beat_test.go`.

@@ -8,7 +8,7 @@ It was a known issue for a delay after a move. The tester of the lines showed th
 | A line with steady errors was dead for 1,000 polls. Its usual errors then alerted. | The same, in its level and its rate. An heir also took the 0 for drift. | A warm baseline neither learns nor drifts to a dead line's 0. |
 | A line that had never answered alerted from its first answer. | That window was learnt before the line woke, so its baseline no longer looked like a dead line's. | Waking goes by the baseline's range, which does not have that window yet. |
 
-A line is dead in a window if all its probes are lost or, with no probe, all its links are down (`detect/dead.go`).
+A line is dead in a window if all its probes are lost or, with no probe, all its links are down (`detect/read_dead.go`).
 [An earlier fix](dead-line-returns-slower.md) went by the other lines' delays, and hid the faults of a near line whose delay rounds to 0. Such a line answers, so its 0 now counts.
 
 **Test.** `dead_test.go` in `detect`, `TestADeadLinesDelayOfZeroIsNotLearnt`, `TestADelayOfZeroCountsWhileAnyProbeAnswers` and `TestADeadLinesErrorsKeepTheirLevelThroughAMove`.

@@ -6,7 +6,7 @@ Found by the tester of the collector.
 
 **Cause.** A series skipped all that was not newer than its last sample, which was also how it ignored a write sent twice.
 
-**Fix.** Such samples are tested on a copy of the series, and add one test to the line's verdict (`detect/stragglers.go`). They can raise an alert, but end none.
+**Fix.** Such samples are tested on a copy of the series, and add one test to the line's verdict (`detect/read_stragglers.go`). They can raise an alert, but end none.
 
 **Test.** `TestADelayedSampleIsTestedOnceThoughNewerOnesCameFirst`, `TestALateSampleIsTestedOnceThoughAnotherOfItsSecondWas`.
 

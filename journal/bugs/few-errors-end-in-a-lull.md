@@ -7,7 +7,7 @@ Found by a developer, who ran a tester's upgrades from 341c992 again.
 **Cause.** Such a fault has clean polls by chance, and a few passed for its repair. It then waited to outlast a spell again, or the level rejoined it as drift.
 Its errors were also learnt as the line's steady rate while it waited for its first alert.
 
-**Fix.** After such an alert the line is blind until its lull is too long for the fault's own rate (`detect/trickle.go`), as already held for steady errors and for loss. No rate is learnt from a line that is blind for a spell.
+**Fix.** After such an alert the line is blind until its lull is too long for the fault's own rate (`detect/weigh_trickle.go`), as already held for steady errors and for loss. No rate is learnt from a line that is blind for a spell.
 
 **Test.** `TestAFewErrorsAPollAreNotRepairedByALull`.
 

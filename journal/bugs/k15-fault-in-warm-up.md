@@ -6,7 +6,7 @@ Found by the project's own trials.
 
 **Cause.** The warm-up learnt every window, since a line may settle after it is switched on.
 
-**Fix.** From the third window on, one is left out if it is worse by twice the tolerance, and leaves the line a tolerance worse than nine lines in ten (`detect/early.go`).
+**Fix.** From the third window on, one is left out if it is worse by twice the tolerance, and leaves the line a tolerance worse than nine lines in ten (`detect/learn_early.go`).
 That takes a known bad direction and ten lines. A `limit` already alerted during the warm-up.
 
 **Test.** `TestAFaultInTheWarmUpAlertsIfItsNeighboursShowIt`, `TestALineThatSettlesInItsWarmUpIsHealthy`.

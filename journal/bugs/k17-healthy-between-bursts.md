@@ -6,7 +6,7 @@ Found by the project's own trials.
 
 **Cause.** One threshold ended the alert and began health. It must be short, since every alert after a repair is a false one.
 
-**Fix.** There are now two. The alert ends as before. The line is then blind until a CUSUM has odds of e^10 for a repair against the fault's own pauses (`detect/lull.go`). No p-value changes.
+**Fix.** There are now two. The alert ends as before. The line is then blind until a CUSUM has odds of e^10 for a repair against the fault's own pauses (`detect/weigh_lull.go`). No p-value changes.
 
 These are of 50 lines, in 1,000 windows from each one's first alert, and then after a repair:
 

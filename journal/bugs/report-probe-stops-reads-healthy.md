@@ -6,7 +6,7 @@ Found by a tester of reported problems.
 
 **Cause.** A metric that stopped mattered only if it was alerting.
 
-**Fix.** The rule in `detect/stopped.go`: a line is healthy only while its best sign of life, or one as good, is sent. A result code other than 0 is no good news either.
+**Fix.** The rule in `detect/verdict_stopped.go`: a line is healthy only while its best sign of life, or one as good, is sent. A result code other than 0 is no good news either.
 
 **Test.** `TestALineIsNotHealthyOnceNothingShowsThatItIsUp`, `TestAProbeThatWasStoppedOnPurposeIsNotAwaitedForGood`.
 

@@ -6,7 +6,7 @@ Found by the tester of the connectors' specifications.
 
 **Cause.** The exporter answers `probe_success 0` for a ping that it never sent.
 
-**Fix.** Its setup phase is 0 only then. feed.yml now sends that as `probe_icmp_setup_seconds`, whose 0 voids the probe (`detect/timeouts.go`).
+**Fix.** Its setup phase is 0 only then. feed.yml now sends that as `probe_icmp_setup_seconds`, whose 0 voids the probe (`detect/read_timeouts.go`).
 
 **Test.** `TestAnExporterThatCannotPingMakesItsLinesBlind`, `TestTheShippedFeedPingsBareAddressesAndSaysWhetherItCould`.
 

@@ -6,7 +6,7 @@ Found by the review of weakened tests.
 
 **Cause.** A line's first bursts are measured by the finest step of any line. Those of coarse lines taught the tails that any size is usual.
 
-**Fix.** Lines whose step is known also teach a second set of tails, and are tested by it where steps differ 1,000 times (`detect/scale.go`). The other lines are tested as before.
+**Fix.** Lines whose step is known also teach a second set of tails, and are tested by it where steps differ 1,000 times (`detect/weigh_scale.go`). The other lines are tested as before.
 
 **Test.** `TestAFaultInBurstyCountsOfManyScalesIsClearAtOnce`. `TestHealthyPValuesAreValid` holds the same lines to valid p-values.
 

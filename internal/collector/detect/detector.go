@@ -3,32 +3,25 @@
 //
 // Healthy is stated, not learnt. A healthy line is outside its bound in at most
 // 1% of its samples, and in brief bursts. The bound is a limit, or the line's
-// baseline and a tolerance, which tolerance.go guesses if the config has none.
-// A sample passes through these steps:
+// baseline and a tolerance, which weigh_tolerance.go guesses if the config has none.
 //
-//   - intake.go finds its series, in the index that index.go keeps. state.go reads a state from a word or a label.
-//   - on_change.go holds a state that is sent only when it changes. dropped.go marks the line of a sample that cannot be tested.
-//   - sentinel.go knows the values that are no readings, and totals.go works out a prober's loss and delay from its totals.
-//   - buffer.go holds it until its window closes, then sorts it. slow_polls.go says how old it may be, and doubled.go takes two values for one time.
-//   - stragglers.go sets aside what is older than the last sample tested.
-//   - dead.go keeps a dead line's zeros from being learnt.
-//   - counter.go turns a counter's totals into rates, over the spans of span.go, which allow for stale polls.
-//   - limit.go compares it with its limit, and departure.go with its baseline.
-//   - count.go weighs the samples outside a bound against the stated law. common.go
-//     loosens that law where healthy lines are noisier, and never tightens it. bursts.go says what waits until that is known.
-//     paced.go takes the law of the collector's own probes from the prober. lull.go says when a line that had partial loss is healthy again.
-//   - size.go weighs how far out they are, so that a large fault needs few samples.
-//   - rate.go tests the rate of errors that come one by one, lasting.go finds a slight rise, and trickle.go says when a few have stopped.
-//     rise.go withholds the verdict on one that is too slight for either.
-//   - drift.go keeps a baseline from following a slow decay, or a small step. cycle.go and habit.go tell those from a daily cycle.
-//     await.go says what has no verdict until a day has shown which it is, and stray.go finds the decays that are left.
-//   - recovery.go follows a fault to its end, and has the rules for changing a baseline.
-//   - verdicts.go joins a line's metrics, and stopped.go and due.go say which it cannot do without. reason.go says why a line is blind.
-//   - causes.go finds the lines that are off, by their equipment's word.
+// # Stages
+//
+// A file's name begins with its stage. These are the ones to read first:
+//
+//   - series: which series a sample is of. series_intake.go finds it, in the index of series_index.go. The others follow labels that change.
+//   - read: what it reads. read_state.go takes a state from a word or a label, and read_sentinel.go knows the values that are no readings.
+//     read_buffer.go holds a sample until its window closes, and read_counter.go turns totals into rates. One that cannot be tested leaves a mark: see read_dropped.go.
+//   - weigh: the test of one series in one window, which weigh.go runs. weigh_limit.go compares it with its limit, and weigh_departure.go with its baseline.
+//     weigh_count.go weighs how many samples are outside a bound, weigh_size.go how far, and weigh_rate.go and weigh_lasting.go errors that are too few for either.
+//   - learn: what a healthy window teaches. learn_baseline.go follows a level, and learn_drift.go keeps it from following a decay. learn_cycle.go tells that from a daily cycle.
+//     learn_common.go pools a metric's noise, which only ever loosens the law. learn_recovery.go follows a fault to its end, and has the rules for changing a baseline.
+//   - verdict: verdict.go joins a line's series, and verdict_reason.go says why one is blind. verdict_causes.go finds the lines that are off.
+//     verdict_forecast.go runs a window, ahead of its close if need be, and verdict_rest.go spares the lines that had no sample.
+//   - store: store_table.go keeps the series small, and store_save.go saves them.
 //
 // A line's p-value is the smallest of all its tests', multiplied by the number of tests.
 // Nothing is learnt from an excursion that alerts, so faults do not become noise.
-// forecast.go takes most of the work away from the moment of a close, rest.go spares the lines that had no sample, and table.go keeps the series small.
 //
 // # The stated law
 //
@@ -97,7 +90,7 @@ type Detector struct {
 	claims        map[ref]*claim
 	labelMeanings map[string]*profile.Meaning // by a label's name; nil unless it is a state
 
-	marks       map[string][]mark // by line: see dropped.go
+	marks       map[string][]mark // by line: see read_dropped.go
 	watchStates func(*StateChange)
 	acceptedAt  map[string]time.Time // by line: see SetAcceptances
 
@@ -105,7 +98,7 @@ type Detector struct {
 	// relabelled has each series' key before and after a change of config.
 	relabelled map[[2]anchor.Key]bool
 
-	downtimes []*downtime // by line, as far as any has one: see causes.go
+	downtimes []*downtime // by line, as far as any has one: see verdict_causes.go
 
 	verdicts verdicts
 	forecast forecast
@@ -211,7 +204,7 @@ func (d *Detector) Observe(line int, metric MetricID, t time.Time, v float64) Ou
 		return refusal
 	}
 	result := d.buffer.add(slot, metric, at, v)
-	if m := d.metrics[metric]; result <= Delayed && m.mayWorkAtZero() && at >= m.bindings[slot].Source.Newest.Time { // See zero_light.go.
+	if m := d.metrics[metric]; result <= Delayed && m.mayWorkAtZero() && at >= m.bindings[slot].Source.Newest.Time { // See read_zero_light.go.
 		m.bindings[slot].Source.Newest = stream.Sample{Time: at, Value: v}
 	}
 	if d.metrics[metric].total >= 0 && result <= Delayed {

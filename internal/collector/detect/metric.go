@@ -47,7 +47,7 @@ type metric struct {
 	quantity            quantity
 	liveness            liveness
 	declared, settled   bool // as its config says, which is too large to ask in every test
-	due                 bool // see due.go
+	due                 bool // see verdict_due.go
 	revised             bool // see revise
 	worded              bool // it has come as words
 	openScale           bool // it is a loss, and nothing has settled whether it runs to 1 or to 100
@@ -59,7 +59,7 @@ type metric struct {
 
 	total int // which of a prober's totals it is, or -1
 
-	// By slot: see index.go.
+	// By slot: see series_index.go.
 	series   table
 	bindings []binding
 	rank     int  // only while baselines of version 6 are read: see joinRanks
@@ -70,9 +70,9 @@ type metric struct {
 	savedUnder *terms // only while baselines are read, from version 8 on
 
 	tails  [2]tails
-	scaled [2]tails // see scale.go
+	scaled [2]tails // see weigh_scale.go
 	common
-	doubled, warnedOfDoubles                  bool // see doubled.go
+	doubled, warnedOfDoubles                  bool // see read_doubled.go
 	warned, warnedOfKind, warnedOfStop, shown bool
 }
 

@@ -18,7 +18,7 @@ type Outcome uint8
 const (
 	// Taken samples count in their window.
 	Taken Outcome = iota
-	// Delayed samples missed their window by no more than slow_polls.go allows. They count in the oldest open one.
+	// Delayed samples missed their window by no more than read_slow_polls.go allows. They count in the oldest open one.
 	Delayed
 	// Late samples missed their window by more, and are dropped.
 	Late
@@ -36,7 +36,7 @@ const (
 	Untrusted
 	// Crowded means that there is no room for another metric, or another series of the line.
 	Crowded
-	// Doubled is only the reason for a mark: see doubled.go. The samples themselves are taken.
+	// Doubled is only the reason for a mark: see read_doubled.go. The samples themselves are taken.
 	Doubled
 )
 

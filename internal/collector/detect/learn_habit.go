@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Some gauges leave home at the same hours every day, but too suddenly or too slightly for the swings of cycle.go.
+// Some gauges leave home at the same hours every day, but too suddenly or too slightly for the swings of learn_cycle.go.
 // Such a habit loosens no baseline, since a fault that comes every night looks the same. It only withholds the alert.
 
 const (

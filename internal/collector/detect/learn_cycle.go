@@ -6,9 +6,9 @@ import (
 )
 
 // The way out of a daily cycle looks like a decay, or a slight step. Only the way back tells them apart: a repair is a jump.
-// So every window of a gauge is followed here, also while it alerts, and a swing that was slow both ways loosens the rules of drift.go.
-// A cycle turns within half a day, and is home within a whole one. Until then a first swing has no verdict: see await.go.
-// After that it is a fault, even in a gauge that drift.go lets go anywhere: see stray.go.
+// So every window of a gauge is followed here, also while it alerts, and a swing that was slow both ways loosens the rules of learn_drift.go.
+// A cycle turns within half a day, and is home within a whole one. Until then a first swing has no verdict: see learn_await.go.
+// After that it is a fault, even in a gauge that learn_drift.go lets go anywhere: see learn_stray.go.
 
 const (
 	oneDay = 24 * time.Hour

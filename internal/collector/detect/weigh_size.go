@@ -74,7 +74,7 @@ type lesson struct {
 	Peaks    peaks
 	Windows  uint8
 	Spoilt   bool // by an alert
-	Unscaled bool // see scale.go
+	Unscaled bool // see weigh_scale.go
 }
 
 func (l *lesson) hold(found peaks) {

@@ -32,7 +32,7 @@ type lineIndex struct {
 type binding struct {
 	Line    int32
 	sibling bool // its line has other series of its metric
-	// Claimed says that Source is known. It is not for a series that an earlier release saved: see claim.go.
+	// Claimed says that Source is known. It is not for a series that an earlier release saved: see series_claim.go.
 	Claimed bool
 	// Unlike counts the recent polls in which a replica's value was far from the source's.
 	Unlike  uint8
@@ -44,7 +44,7 @@ type binding struct {
 
 // rarities is what a binding needs only for a state, a sum of deltas, a rival or a sibling that has stopped.
 type rarities struct {
-	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see on_change.go.
+	// Repeats counts the recent samples of a state that had not changed, and Gap is the time before the last: see read_on_change.go.
 	Repeats uint8
 	Form    stream.Form
 	Gap     int64
@@ -57,26 +57,26 @@ type rarities struct {
 	Previous  stream.Sample
 	// Settled is the time up to which its samples no longer show that its link is in use: see noteWorked.
 	Settled int64
-	// Replaced says that the state goes on under other labels, and Rivalled that it may: see replaced.go.
+	// Replaced says that the state goes on under other labels, and Rivalled that it may: see series_replaced.go.
 	Replaced, Rivalled bool
 	// Summed says that the series has been added up from deltas.
 	Summed bool
-	// swapped says that it may have changed numbers with a sibling: see renumber.go.
+	// swapped says that it may have changed numbers with a sibling: see series_renumber.go.
 	swapped bool
-	// UpAtZero says that it is a light that has only been 0 while its links were up, as they have been since upSince: see zero_light.go.
+	// UpAtZero says that it is a light that has only been 0 while its links were up, as they have been since upSince: see read_zero_light.go.
 	UpAtZero bool
 	upSince  int64
-	// doubling is nil until it has had two values in one poll: see doubled.go.
+	// doubling is nil until it has had two values in one poll: see read_doubled.go.
 	doubling *doubling
 	// LostFault is when the fault began during which it stopped, or 0.
 	LostFault int64
-	// Heir is the selector of the series that was taken to go on from it: see rename.go.
+	// Heir is the selector of the series that was taken to go on from it: see series_rename.go.
 	Heir string
 	// Yielded says that it has stopped, and another channel has taken its place.
 	Yielded bool
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
-	// These are the time of its last sample that was over MaxDelay old, and the gap before that: see slow_polls.go.
+	// These are the time of its last sample that was over MaxDelay old, and the gap before that: see read_slow_polls.go.
 	agedAt, agedGap int64
 }
 

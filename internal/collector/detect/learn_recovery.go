@@ -17,7 +17,7 @@ import (
 //  4. A line that is back at its old good level is healthy: see former.
 //  5. A baseline is dropped only if it was a guess that later samples have disproved: it is that of a
 //     dead line (wake, neverLive), or of another kind of series (become, quickened, a counter's cache).
-//  6. A baseline follows a healthy line only so far: see drift.go.
+//  6. A baseline follows a healthy line only so far: see learn_drift.go.
 
 const (
 	// A probation ends after so many windows at the baseline. One that is near the fault again adds relapseCost.
@@ -49,7 +49,7 @@ type fault struct {
 	Under         bool    // its level is under the baseline
 	Unsteady      bool    // it has come back during its probation
 	Trickle       trickle
-	Waited        float32 // of its Seconds, those before it alerted: see await.go
+	Waited        float32 // of its Seconds, those before it alerted: see learn_await.go
 	WaitEnds      int64   // for traffic that is mostly back, or 0
 	// Stayed says that its last level was where it Stands. If not, LeftAt is the time of the last sample that was, or 0.
 	Stayed bool

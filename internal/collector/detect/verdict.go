@@ -30,7 +30,7 @@ type verdict struct {
 
 	outage outageSigns
 
-	restsUntil int64 // see rest.go
+	restsUntil int64 // see verdict_rest.go
 
 	// several says that the line is in verdicts.others.
 	several bool

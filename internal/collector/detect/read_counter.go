@@ -29,7 +29,7 @@ const (
 type reader struct {
 	LastTime     int64   // of the last sample, in Unix nanoseconds; 0 before the first
 	Zeros        seconds // those that had a sample of 0
-	Troubled     []int64 // see stragglers.go
+	Troubled     []int64 // see read_stragglers.go
 	TroubledFrom int64   // the time from which that list is whole
 	LastValue    float64
 	FirstValue   float64 // the least of its warm-up, or the last that a state had of several healthy codes

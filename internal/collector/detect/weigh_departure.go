@@ -213,7 +213,7 @@ type sideTest struct {
 	outage   bool // its zeros may be a dead line's, so its baseline learns nothing
 	decayed  bool // its level is beyond the furthest that its baseline may follow a decay
 	buffers  *scratch
-	stale    bool // its evidence is only of errors that have paused: see ebb.go
+	stale    bool // its evidence is only of errors that have paused: see weigh_ebb.go
 	afresh   bool // evidence that would alert has been dropped, since the level is back
 
 	// These are of the side in hand.

@@ -43,9 +43,9 @@ func (at moment) timeOf(s sample) int64 {
 }
 
 // A series is one metric of one line. Exported fields, here and in the types below it, are what is saved.
-// Only Selector and Reader.Troubled may hold pointers: see packed.go.
+// Only Selector and Reader.Troubled may hold pointers: see store_packed.go.
 type series struct {
-	Selector string // see index.go
+	Selector string // see series_index.go
 	Reader   reader
 	Baseline baseline
 	Counts   [checks]count
@@ -65,39 +65,39 @@ type series struct {
 	// HeldSince is when the series began to alert, or 0 if it is not alerting.
 	HeldSince int64
 	AlertedAt int64 // the time of its last sample while it was
-	WellAt    int64 // that of its last sample before its present trouble, or 0: see accept.go
+	WellAt    int64 // that of its last sample before its present trouble, or 0: see learn_accept.go
 	Departed  bool  // it is alerting because of its baseline
 	Fault     fault
 	Alerts    float32 // how often it has left its baseline lately
 	Longest   float32 // seconds of its longest departure that has ended
 	Shifts    float32 // share of its windows in which the level jumped by much of its tolerance
 	Inherited bool    // its baseline was learnt elsewhere, and it has not been healthy here
-	Recalled  bool    // it is traffic that has its baseline from before it was ignored, and no level since: see undo.go
+	Recalled  bool    // it is traffic that has its baseline from before it was ignored, and no level since: see learn_undo.go
 	Retried   bool    // its warm-up learns any fall: it is to show whether an improvement lasts, or its line has just come up
 	Own       bool    // its baseline is known not to have been learnt during a fault: see package memory
 	OnLoan    bool    // it has taken over from a series that stopped, and has not been healthy since
 	Retired   bool    // it had stopped when its line was accepted, or another has replaced it
 
-	// Paced says that its samples are of the collector's own probes: see paced.go. Answered is the time of the last that was.
+	// Paced says that its samples are of the collector's own probes: see weigh_paced.go. Answered is the time of the last that was.
 	Paced    bool
 	Answered int64
 
-	// See readdress.go. These are when its line last got an address, the time that this last made void, and when its present silence began, or 0.
+	// See read_readdress.go. These are when its line last got an address, the time that this last made void, and when its present silence began, or 0.
 	addressedAt, voidFrom, voidUntil, silentSince int64
 	// The probes from vacantFrom to vacantUntil went to an address that the line is known to have left.
 	vacantFrom, vacantUntil int64
 	// silenceBroken says that its last probe was answered.
 	silenceBroken bool
 
-	// numberedAt is the time before which its samples may be another interface's: see renumber.go.
+	// numberedAt is the time before which its samples may be another interface's: see series_renumber.go.
 	numberedAt int64
 
 	trace trace
 
-	// See bursts.go. These are when its last short burst and its last hint ended, and when its loss was last no cause for suspicion, or 0.
+	// See weigh_bursts.go. These are when its last short burst and its last hint ended, and when its loss was last no cause for suspicion, or 0.
 	burstAt, hintAt, calmAt int64
 
-	// shaken counts down the windows after a fault in the warm-up: see early.go.
+	// shaken counts down the windows after a fault in the warm-up: see learn_early.go.
 	shaken uint8
 
 	late lateVerdict
@@ -105,11 +105,11 @@ type series struct {
 	unwatched bool
 	// unplaced says that it has not been near its baseline since a long silence, in which it may have drifted: see drifted.
 	unplaced bool
-	// Shelved says that a copy of it is on the shelf, and that no acceptance has made it learn afresh since: see shelf.go.
+	// Shelved says that a copy of it is on the shelf, and that no acceptance has made it learn afresh since: see learn_shelf.go.
 	Shelved bool
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
-	// lostWindows is how much of the gap after its last sample was no silence: see unsaved.go.
+	// lostWindows is how much of the gap after its last sample was no silence: see store_unsaved.go.
 	lostWindows uint16
 }
 

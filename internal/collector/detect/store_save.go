@@ -23,9 +23,9 @@ import (
 // all that. The stream is a heading, and then each metric without its series,
 // followed by those and their bindings in batches, and last any waiting samples. gob buffers a
 // whole value, so batches keep a save from needing memory in proportion to the lines.
-// From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see reconfigure.go.
+// From version 7 on, the stream is deflated. From version 8 on, it has what a change of config needs: see learn_reconfigure.go.
 // Versions 9 and 10 only add fields, which start from zero. Version 10 may have waiting samples that are over MaxDelay old.
-// From version 11 on, series are in columns: see columns.go.
+// From version 11 on, series are in columns: see store_columns.go.
 const (
 	saveMagic   = "QVBASE"
 	saveVersion = 11

@@ -9,7 +9,7 @@ import (
 // Such a metric is no longer awaited after an acceptance, or once no line has had it for retiredAfter.
 const retiredAfter = 24 * time.Hour
 
-// Any other metric that is not due (see due.go) is no longer awaited once no line has had it for goneAfter and three polls.
+// Any other metric that is not due (see verdict_due.go) is no longer awaited once no line has had it for goneAfter and three polls.
 const goneAfter = 5 * time.Minute
 
 // A liveness is how directly a metric shows whether its line is up.
@@ -57,7 +57,7 @@ func (s *series) works(m *metric) bool {
 
 // missed reports whether a line cannot be called healthy without a series that has stopped.
 // An interface or a channel that fails may vanish from a poll, while the others go on.
-// So does a delta of zero, which for traffic would have been a fault. For a gauge that is due, see due.go.
+// So does a delta of zero, which for traffic would have been a fault. For a gauge that is due, see verdict_due.go.
 func (s *series) missed(m *metric, o *binding, end int64) bool {
 	if o.excused || m.config.Optional || !s.awaited(m, end) {
 		return false
