@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -128,16 +127,32 @@ func (b *bench) pollRows(windows int, metric string, apart time.Duration, values
 	return story(b.sent()[before:], 0)
 }
 
-func TestKnownIssueAFaultInOneOfSomeUntaggedRowsWithTimesOfTheirOwnIsMissed(t *testing.T) {
+func TestAFaultInOneOfSomeUntaggedRowsWithTimesOfTheirOwnIsNotLearnt(t *testing.T) {
 	type table struct {
 		metric string
 		apart  time.Duration
 	}
 	eachCase(t, map[string]table{"undeclared": {"level", 2 * time.Millisecond}, "a slow walk": {"snr_db", window / 20}}, func(t *testing.T, _ string, c table) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
-		b.pollRows(40, c.metric, c.apart, 38, 38, 38, 38, 38)
-		got := b.pollRows(30, c.metric, c.apart, 38, 20, 38, 38, 38)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line with a faulty row reads %s", got)
+		wantLetters(t, b.pollRows(40, c.metric, c.apart, 38, 38, 38, 38, 38), `\?*\.+`)
+		wantLetters(t, b.pollRows(30, c.metric, c.apart, 38, 20, 38, 38, 38), `.{0,7}[A?]+`)
+		wantLetters(t, b.pollRows(20, c.metric, c.apart, 38, 38, 38, 38, 38), `.{0,4}\.+`)
+	})
+}
+
+func TestTrainsOfNoisyReadingsAreNotTakenForRows(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]func(b *bench) float64{
+		"even noise": func(b *bench) float64 { return 50 + 5*b.random.NormFloat64() },
+		"long tails": func(b *bench) float64 { return 20 + 10*b.random.ExpFloat64() },
+	}, func(t *testing.T, _ string, read func(*bench) float64) {
+		b, got := newBench(t, "", assignment(0, names(0, 1))), ""
+		for range 400 {
+			got += b.pollRows(1, "level", 2*time.Millisecond, read(b), read(b), read(b), read(b), read(b))
+		}
+		if strings.Count(got[40:], "?") > 4 {
+			t.Errorf("a healthy line reads %s", got)
+		}
 	})
 }
 

@@ -5,10 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -107,18 +105,46 @@ func TestASteadyLevelStaysOneSeriesWhileItsLinkKeepsTrying(t *testing.T) {
 	})
 }
 
-// Each run ends before the other target can be seen beside it, so one series follows both.
-func TestKnownIssueAFaultInOneOfTwoTargetsThatArePolledInRunsIsMissed(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(1, 4))
-		for poll := range 300 {
-			target := poll / 2 % 2
-			b.write("port,line=L0,via=%d link_up=1,snr_db=%.1f", target, pick(poll >= 240 && target == 1, 26.0, 30)+0.2*random.NormFloat64())
-			time.Sleep(window)
+// pollTargets sends L0 one target's signal in each window, under some label. Target 1 falls from poll 240 on. It returns the line's story.
+func (b *bench) pollTargets(polls int, row string, fall float64, random *rand.Rand, targetOf func(poll int) int) string {
+	for poll := range polls {
+		target := targetOf(poll)
+		b.write(row+"snr_db=%.1f", target+1, 38-pick(poll >= 240 && target == 1, fall, 0)+0.3*random.NormFloat64())
+		time.Sleep(window)
+	}
+	return story(b.sent(), 0)
+}
+
+// Each run ends before another target can be seen beside it. The fall takes about 16 polls to find in any young series.
+func TestAFaultInOneOfSomeTargetsThatArePolledInRunsAlerts(t *testing.T) {
+	lengthy.Test(t)
+	type round struct{ targets, run int }
+	rounds := map[string]round{"2 by 2": {2, 2}, "2 by 3": {2, 3}, "2 by 5": {2, 5}, "2 by 10": {2, 10}, "3 by 2": {3, 2}, "3 by 4": {3, 4}}
+	eachCase(t, rounds, func(t *testing.T, _ string, c round) {
+		for _, fall := range []float64{4, 14} {
+			b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(1, 4))
+			got := b.pollTargets(360, "port,line=L0,via=%d link_up=1,", fall, random, func(poll int) int { return poll / c.run % c.targets })
+			wantLetters(t, got, `[.?]{240}.{70}A+`)
+			if strings.Count(got[140:240], "?") > 10 {
+				t.Errorf("the line is blind while it is well: %s", got)
+			}
 		}
-		got := story(b.sent(), 0)
-		knownbug.Shows(t, strings.Contains(got[len(got)-40:], "........"), "a line with a faulty target reads %s", got)
+	})
+}
+
+// The good channel may be away just as the other fails, and then seem to take its place.
+func TestAFaultInOneOfTwoChannelsThatAreReportedInRandomOrderIsNotLost(t *testing.T) {
+	lengthy.Test(t)
+	seeds := map[string]uint64{}
+	for _, seed := range []uint64{0, 1, 2, 5, 37, 67, 69, 87, 100, 106, 121, 141, 149} {
+		seeds[fmt.Sprint(seed)] = seed
+	}
+	eachCase(t, seeds, func(t *testing.T, _ string, seed uint64) {
+		b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(seed, 4))
+		got := b.pollTargets(400, "modem,line=L0,channel_id=%d ", 14, random, func(poll int) int {
+			return random.IntN(2) * pick(poll < 60*int(seed%2), 0, 1) // The second may be added later.
+		})
+		wantLetters(t, got, `[.?]{240}.{80}[A?]*A[A?]*`)
 	})
 }
 

@@ -37,6 +37,7 @@ type reader struct {
 	Interval     float32 // usual time between samples, in nanoseconds
 	Spacing      float32 // the same, in the last window alone
 	Batch        float32 // nanoseconds that its recent late writes have spanned
+	Round        float32 // nanoseconds for which it may pause while others have their runs, or 0: see series_runs.go
 	Unconfirmed  bool    // only one gap has shown Interval
 	opening      uint8   // how many of its openingGaps are left
 

@@ -24,6 +24,10 @@ const (
 	wobbles = 7
 	// wobbleMemory is how many polls a wobble is the mean of.
 	wobbleMemory = 32
+	// A train's least and greatest values stand still if each moves by under 1/stillWithin of the distance between them.
+	stillWithin = 4
+	// It is of rows once they have done so in stillPolls more polls than not.
+	stillPolls = 5
 )
 
 // An extent is the least and the greatest value of one poll.
@@ -41,6 +45,8 @@ type doubling struct {
 	// discord grows by the length of each poll whose values disagree, and shrinks by that of any other.
 	discord   time.Duration
 	disagreed bool // in this poll
+	// still counts the recent polls whose extent was that of the poll before, less those whose was not.
+	still int
 }
 
 // ofOnePoll reports whether two samples so far apart are rows of one poll, in a series with some mean interval. Some pollers stamp each
@@ -50,17 +56,28 @@ func (m *metric) ofOnePoll(gap int64, interval float32) bool {
 	return gap == 0 || mayBeStamped && rowsApart*math.Abs(float64(gap)) < float64(interval)
 }
 
+// ofOneTrain is a looser test than ofOnePoll: the samples may be rows, or repeated readings of one thing. Only their values can tell.
+// Delays are left out, since the first ping of every train may be slow on a healthy line.
+func (m *metric) ofOneTrain(gap int64, interval float32) bool {
+	mayHaveRows := m.role == noRole && m.quantity != delay
+	return mayHaveRows && gap > 0 && float32(gap) < m.trainGap(interval)
+}
+
 // mayBeDoubled is a quick test of a sample, which spares nearly all of them a look at their series. A mere repeat matters only once others have differed.
 func (o *binding) mayBeDoubled(m *metric, s stream.Sample) bool {
 	differs := s.Value != o.Source.Newest.Value
-	return m.ofOnePoll(s.Time-o.Source.Newest.Time, m.slowest) && (differs || o.Rare != nil && o.Rare.doubling != nil)
+	gap := s.Time - o.Source.Newest.Time
+	near := m.ofOnePoll(gap, m.slowest) || m.ofOneTrain(gap, m.slowest)
+	return near && (differs || o.rare().doubling != nil)
 }
 
 // noteDoubled takes a sample that may be of the same poll as its series' newest.
 func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 	m, s, o := d.view(r)
 	first := o.Source.Newest
-	if !m.ofOnePoll(second.Time-first.Time, s.Reader.Interval) {
+	gap := second.Time - first.Time
+	surelyRows := m.ofOnePoll(gap, s.Reader.Interval)
+	if !surelyRows && (s.Reader.Counter || !m.ofOneTrain(gap, s.Reader.Interval)) {
 		return
 	}
 	poll, window := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), time.Duration(d.buffer.length)
@@ -73,7 +90,7 @@ func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 		rows := own.doubling
 		rows.note(first, second, poll)
 		poll *= time.Duration(rows.stamps)
-		if !s.agrees(m, rows) {
+		if (surelyRows || rows.still >= stillPolls) && !s.agrees(m, rows) {
 			rows.disagree(poll, window)
 			blind = rows.discord >= window/2 || s.Baseline.Age < seeds
 		}
@@ -97,7 +114,13 @@ func (g *doubling) note(first, second stream.Sample, interval time.Duration) {
 }
 
 func (g *doubling) endPoll(length time.Duration) {
-	move := min(math.Abs(g.now.least-g.before.least), math.Abs(g.now.most-g.before.most))
+	below, above := math.Abs(g.now.least-g.before.least), math.Abs(g.now.most-g.before.most)
+	if stillWithin*max(below, above) < g.now.most-g.now.least {
+		g.still = min(g.still+1, 2*stillPolls)
+	} else {
+		g.still = max(g.still-1, 0)
+	}
+	move := min(below, above)
 	if g.polls > 1 && move < math.Inf(1) {
 		g.wobble += (move - g.wobble) / float64(min(g.polls-1, wobbleMemory))
 	}

@@ -36,6 +36,8 @@ func (s *series) noteTiming(m *metric, samples []sample, at moment) (elapsed tim
 	} else {
 		r.Batch *= 0.5
 	}
+	period = max(period, int64(r.Round))
+	r.fadeRound()
 	s.Until = max(at.start+at.length, max(last, at.start)+period+period/2)
 	r.LastTime, r.LastValue = last, samples[len(samples)-1].value
 	return elapsed
@@ -71,12 +73,15 @@ type trains struct {
 	shortest float32 // of their gaps, in nanoseconds
 }
 
+// trainGap returns the time within which a sample follows another of its train, in a series with some mean interval.
+func (m *metric) trainGap(interval float32) float32 { return min(interval/2, 4*float32(m.burst())) }
+
 // findTrains takes a window's samples, and the time of the one before them.
 func (buffers *scratch) findTrains(m *metric, r *reader, before int64, samples []sample, at moment) (t trains) {
 	if r.Counter {
 		return t
 	}
-	soon := min(r.Interval/2, 4*float32(m.burst()))
+	soon := m.trainGap(r.Interval)
 	for i, one := range samples {
 		now := at.timeOf(one)
 		if gap := float32(now - before); gap < soon {

@@ -74,6 +74,8 @@ type rarities struct {
 	Heir string
 	// Yielded says that it has stopped, and another channel has taken its place.
 	Yielded bool
+	// pausedAt is the time of its last sample, while its line goes on by another series in its place: see series_runs.go.
+	pausedAt int64
 	// Its verdict stands until standsUntil, since a replica is about to take over. Until untestedUntil, a rival's samples are coming.
 	standsUntil, untestedUntil int64
 	// These are the time of its last sample that was over MaxDelay old, and the gap before that: see read_slow_polls.go.

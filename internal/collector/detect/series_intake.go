@@ -49,6 +49,8 @@ type oddities struct {
 	own, source float64
 	compared    bool
 	hosts       hostTest
+	// tookOverAt is when it last replaced a stream with other labels, while all was well.
+	tookOverAt int64
 
 	// base is added to a total that the feed has summed, once it is based.
 	base  float64
@@ -371,6 +373,9 @@ func (d *Detector) contend(st *Stream, one stream.Sample, arrived time.Duration)
 		return d.feedHeld(st)
 	}
 	move := d.rowMove(st, one.Value, o.Source.Offer(*st.id, &odd.rival, one, arrived, interval))
+	if move == stream.TakeOver && !replica {
+		move = d.runMove(st, one)
+	}
 	own, source := one.Value, o.Source.Newest.Value
 	switch counter := s.Reader.Counter; {
 	case !replica:

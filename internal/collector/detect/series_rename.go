@@ -16,6 +16,9 @@ func (m *metric) continues(slot, as int32, siblings []ref, end int64) bool {
 	if its.Source.Respells(*o.Source.Identity) && heir.works(m) && (s.HeldSince == 0 || heir.AlertedAt >= s.HeldSince) {
 		return true // Another poller has had it all along.
 	}
+	if heir.works(m) && s.awaitsRun(heir, end) {
+		return false
+	}
 	if m.role == noRole && (heir.Baseline.Age == 0 || heir.Reader.Counter != s.Reader.Counter) {
 		return false
 	}

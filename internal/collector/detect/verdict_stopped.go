@@ -160,6 +160,7 @@ func (m *metric) review(slot int32, siblings []ref, end int64) {
 			o.editRare().Yielded = its.Source.Retunes(*o.Source.Identity)
 		}
 	}
+	s.noteRun(o, current, twin || o.rare().Yielded || o.rare().Heir != "")
 	o.excused = twin || !sent && !current && !o.hidesZero(m) && !m.due
 	if stale := end-s.Until > int64(retiredAfter); stale && sent && s.HeldSince == 0 && (twin || !s.works(m)) {
 		s.Retired = true
