@@ -50,6 +50,24 @@ In its first minute it took 6.2 and 4.5, since it pulled the windows from before
 
 With 5% of lines off, decoding, applying and reviewing them added about 3% to a profile.
 
+## Mergers
+
+Four cores held three voters and seven mergers at the full size, which is 5,100 links each. The large size was not run. This is one profile of 20 s in the fifth minute, during the first pass over the anchors.
+
+| cause | the mergers, of 5.3 core-seconds | the voters, of 1.8 |
+| --- | --- | --- |
+| Writing to links: Statuses, the word on addresses, and addresses | 13%, 8% and 5% | |
+| Reading links, with the poller | 25% | |
+| The scheduler and the monitor | 22% | 25% |
+| Collecting garbage | 7% | 5% |
+| The review for suspects | 5% | |
+| Anchors, with the feeds that carry them | 3% | 18% |
+| The log and the store | | 17% |
+| Heartbeats and views | 3% | 9% |
+| Merging | 3% | 2% |
+
+So a merger is its links. What mergers add falls on the voters: each answer about anchors is relayed by itself, and each feed's bulletins take 6% of the voters' time.
+
 ## What did not pay
 
 | option | outcome |
