@@ -77,18 +77,20 @@ type Collector struct {
 	probing   atomic.Pointer[detect.Probing]
 	pings     atomic.Bool // its own probes are pings
 
-	mu           sync.Mutex // guards what follows
-	detector     *detect.Detector
-	lineTable    lineTable
-	memory       *memory.Memory
-	running      time.Time // since when, by the cluster's time
-	readings     []reading
-	found        map[string]finding // by line
-	skew         skew
-	stamps       stamps
-	generation   int32 // grows whenever the lines or the metric config change
-	configured   int32 // the generation that began with this metric config
-	tookState    bool  // the samples in hand include a state that is sent on change
+	mu         sync.Mutex // guards what follows
+	detector   *detect.Detector
+	lineTable  lineTable
+	memory     *memory.Memory
+	running    time.Time // since when, by the cluster's time
+	readings   []reading
+	found      map[string]finding // by line
+	skew       skew
+	stamps     stamps
+	generation int32 // grows whenever the lines or the metric config change
+	configured int32 // the generation that began with this metric config
+	// logging has those of the samples in hand that go to the sample log.
+	logging      []loggedSample
+	tookState    bool // the samples in hand include a state that is sent on change
 	earlyStates  earlyStates
 	lack         stateLack
 	stats        stats

@@ -111,7 +111,7 @@ func (h *probeHost) logSuspectsLocked(now time.Time) {
 
 func (c *Collector) logFinding(window int64, at time.Time, line string, f finding) {
 	series := &feed.Series{Subject: &feed.Subject{Line: line}, Name: &foundName}
-	c.sampleLog.add(loggedSample{series, window, at.UnixNano(), f.p, f.address}, new(feed.Receipt))
+	c.sampleLog.add(new(feed.Receipt), loggedSample{series, window, at.UnixNano(), f.p, f.address})
 	c.sampleLog.wake()
 }
 

@@ -23,11 +23,13 @@ func (l *sampleLog) loggedWindows() map[int64][]string {
 	if l == nil {
 		return paths
 	}
-	entries, _ := os.ReadDir(l.dir) // A clean stop leaves no folder.
-	for _, entry := range entries {
-		number, _, _ := strings.Cut(entry.Name(), "-")
-		window, _ := strconv.ParseInt(number, 10, 64) // A stray file has no samples.
-		paths[window] = append(paths[window], filepath.Join(l.dir, entry.Name()))
+	for _, dir := range []string{l.firstFormatDir(), l.dir} {
+		entries, _ := os.ReadDir(dir) // A clean stop leaves no folder.
+		for _, entry := range entries {
+			number, _, _ := strings.Cut(entry.Name(), "-")
+			window, _ := strconv.ParseInt(number, 10, 64) // A file of names has no samples, nor has a stray one.
+			paths[window] = append(paths[window], filepath.Join(dir, entry.Name()))
+		}
 	}
 	return paths
 }

@@ -3,15 +3,12 @@ package collector
 import (
 	"cmp"
 	"context"
-	"encoding/gob"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -22,14 +19,12 @@ import (
 )
 
 const (
-	// samplesFolder, in the data folder, has a file for each open window. Its name has the number of their format.
-	samplesFolder = "samples-1"
-	// pageSamples is the most that one page has, which keeps the encoder's buffers small.
+	// pageSamples is how many wait for the disk in one piece of memory, which is reused.
 	pageSamples = 512
 	// mostUnwritten bounds the samples that wait for a disk that hangs.
 	mostUnwritten = 1 << 18
-	// mostReused is the most samples for which room is kept between writes.
-	mostReused = 1 << 15
+	// manyUnwritten are written without waiting for the end of their write, which may have more than mostUnwritten.
+	manyUnwritten = 1 << 15
 )
 
 // A sampleLog keeps what pollers have written for the windows that are still open, so that no crash or power cut loses it.
@@ -38,14 +33,10 @@ type sampleLog struct {
 	dir string
 	due chan struct{}
 
-	// Only write uses these. It reuses them, since a collector has so little room for garbage that any is costly.
-	spareSamples []loggedSample
-	spareFile    *sampleFile
-	// ended has the paths of the files that have failed, by window. What they had synced before is still needed.
-	ended map[int64][]string
-
-	mu        sync.Mutex
-	unwritten []loggedSample
+	mu sync.Mutex
+	// unwritten has so many samples, in pages of which all but the last are full. spare has empty ones.
+	unwritten, spare [][]loggedSample
+	count            int
 	// reported is the last window that needs its samples no more.
 	reported int64
 	// next is the round that will write the unwritten samples, and current the last that has begun. Either may be nil.
@@ -72,46 +63,26 @@ type loggedSample struct {
 	word       string
 }
 
-// A sampleFile is a gob stream of samplePages.
-type sampleFile struct {
-	*os.File
-	encoder *gob.Encoder
-	numbers map[*feed.Series]int
-	page    samplePage
-	dirty   bool // it has samples that are not synced
-	synced  bool // it has some that are
-	// failure ends the file. After a failed sync the system may have dropped some of it, though a later sync succeeds,
-	// and pages make no sense without those before.
-	failure error
-}
-
-// A samplePage has some samples, in columns. They refer to series by the order in which the file's pages have named them.
-type samplePage struct {
-	Subjects []feed.Subject
-	Names    []feed.Name
-	Series   []int
-	Times    []int64
-	Values   []float64
-	Words    []string
-}
-
 // loggingSink is the collector as pollers' writes see it. Kafka's samples can be read again, and of probes only the findings are logged.
 type loggingSink struct{ *Collector }
 
 // Take implements feed.Sink.
 func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
-	if c.sampleLog == nil {
-		c.Collector.Take(samples, local, receipt)
-		return
+	c.take(samples, local, receipt, c.sampleLog != nil)
+}
+
+// logLocked notes a sample that waits for its window's close. States that are sent on change have a log of their own, so they only give their window a file.
+func (c *Collector) logLocked(s *feed.Sample, at time.Time, onChange bool) {
+	logged := loggedSample{at: at.UnixNano()}
+	if n := len(c.logging); n > 0 && c.logging[n-1].at == logged.at {
+		logged.window = c.logging[n-1].window
+	} else {
+		logged.window = c.lineTable.assignment.Schedule().At(at)
 	}
-	l, schedule := c.sampleLog, c.schedule()
-	c.take(samples, local, receipt, func(s *feed.Sample, at time.Time) {
-		if s == nil {
-			l.add(loggedSample{window: schedule.At(at)}, receipt)
-			return
-		}
-		l.add(loggedSample{s.Series, schedule.At(at), at.UnixNano(), testedValue(s), s.Word}, receipt)
-	})
+	if !onChange {
+		logged.series, logged.value, logged.word = s.Series, testedValue(s), s.Word
+	}
+	c.logging = append(c.logging, logged)
 }
 
 // testedValue returns a taken sample's value. A sum of deltas is moved to go on from its series' last total, so the next run can take it as it is.
@@ -122,23 +93,39 @@ func testedValue(s *feed.Sample) float64 {
 	return s.Value + s.Route.(*route).stream.Base()
 }
 
-// add queues a sample for the disk, and has the receipt of its write wait for it.
-func (l *sampleLog) add(s loggedSample, receipt *feed.Receipt) {
+// add queues some samples for the disk, and has the receipt of their write wait for them.
+func (l *sampleLog) add(receipt *feed.Receipt, samples ...loggedSample) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if receipt.Synced == nil {
 		receipt.Synced, receipt.Reported = l.awaiterLocked(), l.hasReported
 	}
-	s.window = max(s.window, l.reported+1)
-	receipt.LastWindow = max(receipt.LastWindow, s.window)
-	if len(l.unwritten) == mostUnwritten {
-		l.losses, l.failure = l.losses+1, errBacklog
-		return
+	for i := range samples {
+		samples[i].window = max(samples[i].window, l.reported+1)
+		receipt.LastWindow = max(receipt.LastWindow, samples[i].window)
 	}
-	l.unwritten = append(l.unwritten, s)
-	if len(l.unwritten) == mostReused { // One write may have more than mostUnwritten.
+	if room := mostUnwritten - l.count; len(samples) > room {
+		l.losses, l.failure, samples = l.losses+1, errBacklog, samples[:room]
+	}
+	for len(samples) > 0 {
+		if l.count%pageSamples == 0 {
+			l.unwritten = append(l.unwritten, l.emptyPageLocked())
+		}
+		page := &l.unwritten[len(l.unwritten)-1]
+		taken := min(len(samples), pageSamples-len(*page))
+		*page, samples, l.count = append(*page, samples[:taken]...), samples[taken:], l.count+taken
+	}
+	if l.count >= manyUnwritten {
 		l.wake()
 	}
+}
+
+func (l *sampleLog) emptyPageLocked() (page []loggedSample) {
+	if len(l.spare) == 0 {
+		return make([]loggedSample, 0, pageSamples)
+	}
+	page, l.spare = l.spare[len(l.spare)-1], l.spare[:len(l.spare)-1]
+	return page
 }
 
 var errBacklog = errors.New("too many samples are waiting for the disk")
@@ -231,12 +218,15 @@ func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) er
 
 // keep writes the samples until ctx ends. The last run's files go once the samples that were taken from them are written again.
 func (l *sampleLog) keep(ctx context.Context, retaken []string, logger *slog.Logger) {
-	files, warning := map[int64]*sampleFile{}, rate.Sometimes{Interval: time.Minute}
-	err := errors.Join(l.makeFolder(), l.write(files))
+	files, warning := newSampleFiles(l.dir), rate.Sometimes{Interval: time.Minute}
+	err := errors.Join(files.makeFolder(), l.write(files))
 	for _, path := range retaken {
 		if err == nil {
 			err = os.RemoveAll(path)
 		}
+	}
+	if err == nil {
+		err = l.clearFirstFormat()
 	}
 	for err = errors.Join(err, durable.SyncDir(l.dir)); ctx.Err() == nil; err = l.write(files) {
 		if err != nil {
@@ -249,138 +239,48 @@ func (l *sampleLog) keep(ctx context.Context, retaken []string, logger *slog.Log
 		case <-l.due:
 		}
 	}
-	for _, f := range files {
-		f.Close()
-	}
+	files.close()
 }
 
-func (l *sampleLog) makeFolder() error {
-	return errors.Join(os.MkdirAll(l.dir, 0o777), durable.SyncDir(filepath.Dir(l.dir)))
+func (l *sampleLog) firstFormatDir() string {
+	return filepath.Join(filepath.Dir(l.dir), firstSamplesFolder)
 }
 
-func (l *sampleLog) clear() error { return os.RemoveAll(l.dir) }
+func (l *sampleLog) clearFirstFormat() error {
+	return errors.Join(os.RemoveAll(l.firstFormatDir()), durable.SyncDir(filepath.Dir(l.dir)))
+}
 
-func (l *sampleLog) write(files map[int64]*sampleFile) (err error) {
+func (l *sampleLog) clear() error {
+	return errors.Join(os.RemoveAll(l.dir), os.RemoveAll(l.firstFormatDir()))
+}
+
+// write plays one round.
+func (l *sampleLog) write(files *sampleFiles) (err error) {
 	l.mu.Lock()
-	samples, reported := l.unwritten, l.reported
-	l.unwritten, l.spareSamples = l.spareSamples, nil
+	pages, reported, syncFile := l.unwritten, l.reported, l.sync
+	l.unwritten, l.count = nil, 0
 	l.current, l.next = cmp.Or(l.next, &round{done: make(chan struct{})}), nil
 	l.current.began = time.Now()
-	syncFile, relisted := l.sync, false
 	l.mu.Unlock()
-	for _, s := range samples {
-		if files[s.window] == nil {
-			file, failed := l.create(s.window)
-			if failed != nil {
-				err = failed
-				break
-			}
-			files[s.window], relisted = file, true
+	for i, page := range pages {
+		if err == nil {
+			err = files.add(page)
 		}
-		if files[s.window].add(s); len(files[s.window].page.Series) == pageSamples {
-			files[s.window].flush()
-		}
-	}
-	for window, f := range files {
-		if f.dirty {
-			err = errors.Join(err, f.sync(syncFile))
-		}
-		if window <= reported || f.failure != nil {
-			l.end(window, f)
-			delete(files, window)
-		}
-	}
-	removed, untidy := l.removeEnded(reported)
-	if relisted || removed { // A file that came back would have its faults reported twice.
-		err = errors.Join(err, durable.SyncDir(l.dir))
-	}
-	if clear(samples); cap(samples) <= mostReused {
-		l.spareSamples = samples[:0]
+		clear(page)
+		pages[i] = page[:0]
 	}
 	l.mu.Lock()
+	l.spare = append(l.spare, pages[:min(len(pages), max(0, 3*manyUnwritten/pageSamples-len(l.spare)))]...)
+	l.mu.Unlock()
+	syncErr, untidy := files.sync(syncFile, reported)
+	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err != nil {
+	if err = errors.Join(err, syncErr); err != nil {
 		l.losses, l.failure = l.losses+1, err
 	}
 	l.current.began, l.current.losses, l.current.failure = time.Time{}, l.losses, l.failure
 	close(l.current.done)
 	return errors.Join(err, untidy)
-}
-
-// end closes a window's file. Any further samples go to another.
-func (l *sampleLog) end(window int64, f *sampleFile) {
-	f.Close() // What matters of it has been synced.
-	l.spareFile = f
-	if f.failure != nil && !f.synced && os.Remove(f.Name()) == nil { // A disk that keeps failing would get a file for each write.
-		return
-	}
-	if l.ended == nil {
-		l.ended = map[int64][]string{}
-	}
-	l.ended[window] = append(l.ended[window], f.Name())
-}
-
-func (l *sampleLog) removeEnded(reported int64) (removed bool, err error) {
-	for window, paths := range l.ended {
-		if window > reported {
-			continue
-		}
-		for _, path := range paths {
-			err = errors.Join(err, os.Remove(path))
-		}
-		delete(l.ended, window)
-		removed = true
-	}
-	return removed, err
-}
-
-func (l *sampleLog) create(window int64) (*sampleFile, error) {
-	file, err := os.CreateTemp(l.dir, strconv.FormatInt(window, 10)+"-") // The last run may have one for this window.
-	if errors.Is(err, fs.ErrNotExist) {                                  // The disk may have been full at the start.
-		err = errors.Join(err, l.makeFolder())
-	}
-	if err != nil {
-		return nil, err
-	}
-	old := cmp.Or(l.spareFile, &sampleFile{numbers: map[*feed.Series]int{}})
-	l.spareFile = nil
-	clear(old.numbers)
-	return &sampleFile{File: file, encoder: gob.NewEncoder(file), numbers: old.numbers, page: old.page.emptied()}, nil
-}
-
-func (p *samplePage) emptied() samplePage {
-	return samplePage{p.Subjects[:0], p.Names[:0], p.Series[:0], p.Times[:0], p.Values[:0], p.Words[:0]}
-}
-
-func (f *sampleFile) flush() {
-	if f.failure == nil && len(f.page.Series) > 0 {
-		f.failure = f.encoder.Encode(&f.page)
-	}
-	f.page = f.page.emptied()
-}
-
-func (f *sampleFile) sync(syncFile func(*os.File) error) error {
-	f.flush()
-	if f.failure == nil {
-		f.failure = syncFile(f.File)
-	}
-	f.dirty, f.synced = false, f.synced || f.failure == nil
-	return f.failure
-}
-
-func (f *sampleFile) add(s loggedSample) {
-	p := &f.page
-	if s.series == nil {
-		f.dirty = f.dirty || !f.synced
-		return
-	}
-	f.dirty = true
-	number, named := f.numbers[s.series]
-	if !named {
-		number, p.Subjects, p.Names = len(f.numbers), append(p.Subjects, *s.series.Subject), append(p.Names, *s.series.Name)
-		f.numbers[s.series] = number
-	}
-	p.Series, p.Times, p.Values, p.Words = append(p.Series, number), append(p.Times, s.at), append(p.Values, s.value), append(p.Words, s.word)
 }
 
 // retakeSamples passes to the test what the last run had taken when it crashed, and returns its files.
@@ -406,31 +306,4 @@ func (l *sampleLog) hasReported(window int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return window <= l.reported
-}
-
-// readSamples reads a file's pages up to the first that a crash has cut short.
-func readSamples(path string, take func([]feed.Sample)) {
-	file, err := os.Open(path)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	var series []*feed.Series
-	for decoder := gob.NewDecoder(file); ; {
-		var p samplePage
-		if decoder.Decode(&p) != nil {
-			return
-		}
-		for i := range min(len(p.Subjects), len(p.Names)) {
-			series = append(series, &feed.Series{Subject: &p.Subjects[i], Name: &p.Names[i]})
-		}
-		samples := make([]feed.Sample, min(len(p.Series), len(p.Times), len(p.Values), len(p.Words)))
-		for i := range samples {
-			if uint(p.Series[i]) >= uint(len(series)) {
-				return
-			}
-			samples[i] = feed.Sample{Series: series[p.Series[i]], Time: time.Unix(0, p.Times[i]), Value: p.Values[i], Word: p.Words[i]}
-		}
-		take(samples)
-	}
 }

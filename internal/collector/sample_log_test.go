@@ -1,6 +1,8 @@
 package collector
 
 import (
+	"encoding/gob"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -16,8 +18,9 @@ import (
 )
 
 func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
-	data, torn := t.TempDir(), filepath.Join(t.TempDir(), "torn")
-	files := func() []string { return must.Get(filepath.Glob(filepath.Join(data, samplesFolder, "*"))) }
+	data, copied := t.TempDir(), t.TempDir()
+	torn := filepath.Join(copied, "torn")
+	files := func() []string { return must.Get(filepath.Glob(filepath.Join(data, samplesFolder, "[0-9]*"))) }
 	synctest.Test(t, func(t *testing.T) {
 		a := assignment(0, names(0, 2))
 		b := newBench(t, data, a)
@@ -30,6 +33,7 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 		if len(files()) != 1 {
 			t.Fatalf("the files are %v", files())
 		}
+		must.Do(os.CopyFS(copied, os.DirFS(filepath.Join(data, samplesFolder))))
 		whole, want := must.Get(os.ReadFile(files()[0])), []float64{0, 1, 2}
 		for size := range len(whole) + 1 {
 			must.Do(os.WriteFile(torn, whole[:size], 0o666))
@@ -39,23 +43,24 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 				t.Fatalf("%d of %d bytes give %v", size, len(whole), got)
 			}
 		}
-		if b.stop(); len(files()) > 0 {
-			t.Errorf("a clean stop leaves %v", files())
+		b.stop()
+		if left, _ := filepath.Glob(filepath.Join(data, samplesFolder, "*")); len(left) > 0 {
+			t.Errorf("a clean stop leaves %v", left)
 		}
 	})
 }
 
 // The collector gathers its garbage at every 5%, so a buffer for each write cost four times as much as all its other work.
 func TestTheSampleLogReusesItsBuffers(t *testing.T) {
-	l, files := &sampleLog{dir: t.TempDir(), sync: (*os.File).Sync}, map[int64]*sampleFile{}
+	l := &sampleLog{dir: t.TempDir(), sync: (*os.File).Sync}
 	one := loggedSample{series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, window: 1}
-	buffers := map[*loggedSample]bool{}
+	files, buffers := newSampleFiles(l.dir), map[*loggedSample]bool{}
 	for range 10 {
-		l.unwritten = append(l.unwritten, one)
-		buffers[&l.unwritten[0]] = true
+		l.add(new(feed.Receipt), one)
+		buffers[&l.unwritten[0][0]] = true
 		must.Do(l.write(files))
 	}
-	if files[1].Close(); len(buffers) > 2 {
+	if files.close(); len(buffers) > 2 {
 		t.Errorf("ten writes took %d buffers", len(buffers))
 	}
 }
@@ -114,6 +119,64 @@ func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
 		}
 		if missing != 0 {
 			t.Errorf("%d samples are missing", missing)
+		}
+	})
+}
+
+func TestNamesAreRenewedAndOutlastEverySampleThatUsesThem(t *testing.T) {
+	l := &sampleLog{dir: t.TempDir(), sync: func(*os.File) error { return nil }}
+	files, series := newSampleFiles(l.dir), &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: new(feed.Name)}
+	defer files.close()
+	named := map[string]bool{}
+	for open := int64(2); open < 3*namesLast; open++ {
+		l.drop(open - 2)
+		l.add(new(feed.Receipt), loggedSample{series: series, window: open, value: 1}, loggedSample{series: series, window: open - 1, value: 10})
+		must.Do(l.write(files))
+		logged, sum := l.loggedWindows(), 0.0
+		for _, path := range slices.Concat(logged[open-1], logged[open]) {
+			readSamples(path, func(samples []feed.Sample) {
+				for _, s := range samples {
+					sum += s.Value
+				}
+			})
+		}
+		for _, path := range logged[0] {
+			named[path] = true
+		}
+		if open > 2 && (sum != 12 || len(logged) != 3 || len(logged[0]) > 2) {
+			t.Fatalf("in window %d, the samples of %v sum to %v", open, logged, sum)
+		}
+	}
+	if len(named) != 3 {
+		t.Errorf("there were %d files of names", len(named))
+	}
+}
+
+func TestTheSamplesThatACrashLeftInTheFirstFormatAreTakenAgain(t *testing.T) {
+	data := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		a, old := assignment(0, names(0, 2)), filepath.Join(data, firstSamplesFolder)
+		must.Do(os.Mkdir(old, 0o777))
+		file := must.Get(os.Create(filepath.Join(old, fmt.Sprint(a.Schedule().At(time.Now()), "-123"))))
+		must.Do(gob.NewEncoder(file).Encode(struct {
+			Subjects []struct{ Line string }
+			Names    []struct{ Metric string }
+			Series   []int
+			Times    []int64
+			Values   []float64
+			Words    []string
+		}{[]struct{ Line string }{{"L1"}}, []struct{ Metric string }{{"noise_db"}}, []int{0}, []int64{time.Now().UnixNano()}, []float64{31.5}, []string{""}}))
+		must.Do(file.Close())
+		newBench(t, data, a)
+		time.Sleep(time.Second)
+		var got []string
+		for _, path := range must.Get(filepath.Glob(filepath.Join(data, "samples-*", "*"))) {
+			readSamples(path, func(samples []feed.Sample) {
+				got = append(got, fmt.Sprint(filepath.Base(filepath.Dir(path)), " ", samples[0].Line, " ", samples[0].Value))
+			})
+		}
+		if _, err := os.Stat(old); err == nil || !slices.Equal(got, []string{samplesFolder + " L1 31.5"}) {
+			t.Errorf("the log has %q, and the old folder: %v", got, err)
 		}
 	})
 }

@@ -14,18 +14,18 @@ func (c *Collector) Ready() bool { return c.currentLineTable().assignment != nil
 
 // Take passes samples to the test. The collector must know its lines.
 func (c *Collector) Take(samples []feed.Sample, local bool, receipt *feed.Receipt) {
-	c.take(samples, local, receipt, nil)
+	c.take(samples, local, receipt, false)
 }
 
-// take gives log, if that is set, each sample that waits for its window's close. States that are sent on change have a log of their own, so it gets nil for those.
-func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receipt, log func(*feed.Sample, time.Time)) {
+// take also queues the samples for the sample log, if log is set.
+func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receipt, log bool) {
 	var counts [outcomeCount]int
 	var first [outcomeCount]*feed.Sample
 
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
 	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
-	lag, byPollers := c.lagLocked(), log != nil && c.stamps.followed && c.guessing()
+	lag, byPollers := c.lagLocked(), log && c.stamps.followed && c.guessing()
 	c.route(samples)
 	for i := range samples {
 		s := &samples[i]
@@ -42,13 +42,11 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		if onChange {
 			receipt.Keep, c.tookState = c.stateLog.keep, false
 			receipt.Again = !c.holdIfEarly(s, at, local, result) || receipt.Again
-			if log != nil && (result == taken || result == delayed) {
-				log(nil, at)
-			}
-		} else if log != nil && (result == taken || result == delayed) {
-			log(s, at)
 		}
-		if log != nil && !local && !onChange && !s.Time.IsZero() && i == len(samples)/2 {
+		if log && (result == taken || result == delayed) {
+			c.logLocked(s, at, onChange)
+		}
+		if log && !local && !onChange && !s.Time.IsZero() && i == len(samples)/2 {
 			c.stamps.note(at.Sub(now), result)
 		}
 		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
@@ -60,6 +58,10 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		if counts[result]++; first[result] == nil {
 			first[result] = s
 		}
+	}
+	if len(c.logging) > 0 {
+		c.sampleLog.add(receipt, c.logging...)
+		c.logging = c.logging[:0]
 	}
 	c.mu.Unlock()
 

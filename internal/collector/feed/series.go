@@ -20,6 +20,8 @@ type Series struct {
 	Sum *stream.Sum
 	// Route is for the sink, to remember where it puts the samples.
 	Route any
+	// Numbered is for the log of samples.
+	Numbered Numbered
 
 	key  uint64
 	next *Series // what followed it last time, and most likely will again
@@ -179,3 +181,6 @@ func (ls labels) describePoller() bool {
 	}
 	return bytes.HasPrefix(name, []byte(scrapePrefix)) || bytes.HasPrefix(field, []byte(scrapePrefix))
 }
+
+// Numbered says in which list a series has a number, or 0, and what that is.
+type Numbered struct{ In, As uint32 }

@@ -1,0 +1,227 @@
+package samplefile
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+)
+
+// A poller sends its series in the same order each time, a steady time apart, with decimal values that change little.
+// Such a sample is one even varint: the change of its value's digits. Any other begins with an odd one, whose bits say what follows.
+const (
+	unusual = 1 << iota
+	// otherSeries is how far its number is from the expected one.
+	otherSeries
+	// hasName is its series' name.
+	hasName
+	// otherTime is how far its time is from the expected one.
+	otherTime
+	// hasWord is a text.
+	hasWord
+	// otherScale is how many decimal places its series has from now on, or notDecimal.
+	otherScale
+	// The value comes last: the change of its digits, or its bits with their bytes reversed, which puts zeros first.
+)
+
+var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
+
+const notDecimal = uint8(len(powersOfTen))
+
+// last is a series' latest sample in a file.
+type last struct {
+	at, digits int64
+	scale      uint8
+	seen       bool
+}
+
+// expectation is what the writer and the reader both know from the samples so far.
+type expectation struct {
+	series []last
+	next   uint32
+	// at is the latest sample's time, and step how long that was after the one before of its series.
+	at, step int64
+}
+
+func (e *expectation) of(number uint32) *last {
+	if missing := int(number) + 1 - len(e.series); missing > 0 {
+		e.series = append(e.series, make([]last, missing)...)
+	}
+	return &e.series[number]
+}
+
+func (e *expectation) time(l *last) int64 {
+	if l.seen {
+		return l.at + e.step
+	}
+	return e.at
+}
+
+func (e *expectation) note(number uint32, l *last, at int64) {
+	if l.seen {
+		e.step = at - l.at
+	}
+	e.next, e.at, l.at, l.seen = number+1, at, at, true
+}
+
+// samplesMark begins a file of samples. No line has such a name.
+const samplesMark = "\nsamples"
+
+// Samples is a file of them.
+type Samples struct {
+	File
+	names *Names
+	expectation
+}
+
+// Begin starts an empty file. It reuses the memory of any that s was before.
+func (s *Samples) Begin(file *os.File, names *Names) {
+	s.open(file)
+	s.names, s.expectation = names, expectation{series: s.series[:0]}
+	s.frame = appendText(appendText(s.frame, samplesMark), filepath.Base(names.file.Name()))
+}
+
+// Add appends a sample, whose time is in Unix nanoseconds. It is read back exactly.
+func (s *Samples) Add(series *feed.Series, at int64, value float64, word string) {
+	number := s.names.number(series)
+	l := s.of(number)
+	scale, digits := decimal(value, l.scale)
+	written := zigzag(digits - l.digits)
+	if scale == notDecimal {
+		written = bits.ReverseBytes64(math.Float64bits(value))
+	}
+	d := departure{skipped: int64(number) - int64(s.next), later: at - s.time(l), word: word, rescaled: scale != l.scale}
+	if !l.seen && number >= s.names.lasting {
+		d.named = series
+	}
+	if d == (departure{}) && scale != notDecimal {
+		s.frame = binary.AppendUvarint(s.frame, written<<1)
+	} else {
+		s.frame = binary.AppendUvarint(d.append(s.frame, scale), written)
+	}
+	l.scale, l.digits = scale, digits
+	s.note(number, l, at)
+	s.added()
+}
+
+// A departure is how a sample differs from what was expected.
+type departure struct {
+	skipped, later int64
+	named          *feed.Series
+	word           string
+	rescaled       bool
+}
+
+func (d departure) append(dst []byte, scale uint8) []byte {
+	flags := len(dst)
+	dst = append(dst, unusual)
+	if d.skipped != 0 {
+		dst[flags] |= otherSeries
+		dst = binary.AppendVarint(dst, d.skipped)
+	}
+	if d.named != nil {
+		dst[flags] |= hasName
+		dst = appendName(dst, d.named)
+	}
+	if d.later != 0 {
+		dst[flags] |= otherTime
+		dst = binary.AppendVarint(dst, d.later)
+	}
+	if d.word != "" {
+		dst[flags] |= hasWord
+		dst = appendText(dst, d.word)
+	}
+	if d.rescaled {
+		dst[flags] |= otherScale
+		dst = append(dst, scale)
+	}
+	return dst
+}
+
+// decimal returns the fewest places, from some on, with which a value is written exactly.
+func decimal(value float64, scale uint8) (_ uint8, digits int64) {
+	for ; scale < notDecimal; scale++ {
+		scaled := math.RoundToEven(value * powersOfTen[scale])
+		if math.Abs(scaled) < 1<<53 && math.Float64bits(valueOf(int64(scaled), scale)) == math.Float64bits(value) {
+			return scale, int64(scaled)
+		}
+	}
+	return notDecimal, 0
+}
+
+func valueOf(digits int64, scale uint8) float64 { return float64(digits) / powersOfTen[scale] }
+
+// Read gives take a file's samples, some at a time, as far as a crash has left them whole.
+func Read(path string, take func([]feed.Sample)) {
+	var r *reader
+	for c := range frames(path) {
+		if r == nil {
+			if c.text() != samplesMark { // It may be a file of names.
+				return
+			}
+			r = &reader{names: readNames(filepath.Join(filepath.Dir(path), filepath.Base(c.text())))}
+		}
+		var samples []feed.Sample
+		whole := true
+		for whole && c.more() {
+			var sample feed.Sample
+			if sample, whole = r.read(c); whole {
+				samples = append(samples, sample)
+			}
+		}
+		if len(samples) > 0 {
+			take(samples)
+		}
+		if !whole {
+			return
+		}
+	}
+}
+
+type reader struct {
+	names map[uint32]*feed.Series
+	expectation
+}
+
+func (r *reader) read(c *cursor) (sample feed.Sample, whole bool) {
+	first := c.number()
+	flags, number := first*(first&unusual), int64(r.next)
+	if flags&otherSeries != 0 {
+		number += c.signed()
+	}
+	if flags&hasName != 0 {
+		r.names[uint32(number)] = c.name()
+	}
+	sample.Series = r.names[uint32(number)]
+	if sample.Series == nil || uint64(number) >= mostNames {
+		return sample, false
+	}
+	l := r.of(uint32(number))
+	at := r.time(l)
+	if flags&otherTime != 0 {
+		at += c.signed()
+	}
+	if flags&hasWord != 0 {
+		sample.Word = c.text()
+	}
+	if flags&otherScale != 0 {
+		l.scale = uint8(min(c.number(), uint64(notDecimal)))
+	}
+	written := first >> 1
+	if flags != 0 {
+		written = c.number()
+	}
+	if l.scale == notDecimal {
+		sample.Value, l.digits = math.Float64frombits(bits.ReverseBytes64(written)), 0
+	} else {
+		l.digits += unzigzag(written)
+		sample.Value = valueOf(l.digits, l.scale)
+	}
+	r.note(uint32(number), l, at)
+	sample.Time = time.Unix(0, at)
+	return sample, !c.malformed
+}
