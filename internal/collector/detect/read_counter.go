@@ -45,6 +45,7 @@ type reader struct {
 	Resets       uint8 // rises by resetCost with each fall of a counter, and drops by one with each poll
 	Streak       uint8 // rises since it last fell or restarted, up to mostMoves
 	Counter      bool
+	RoseEarly    bool  // in its warm-up
 	Rested       bool  // the last two samples were above zero, and did not fall
 	Fell         bool  // it has not risen since it last restarted
 	Looping      bool  // a settled counter has restarted, and has not risen for long since
@@ -59,13 +60,19 @@ type reader struct {
 }
 
 // kinds counts the series of a metric whose own moves suggest their kind.
-type kinds struct{ all, gauges, counters, sureCounters, readAsCounters, restarting, risers int }
+type kinds struct{ all, gauges, counters, sureCounters, readAsCounters, restarting, risers, earlyRisers, fallers int }
 
 func (k *kinds) add(r *reader) {
 	k.all++
 	k.restarting += int(oneIf(r.Counter && r.Resets >= 2*resetCost))
 	k.readAsCounters += int(oneIf(r.Counter))
 	k.risers += int(oneIf(r.onlyRose()))
+	if r.onlyRose() && r.RoseEarly {
+		k.earlyRisers++
+	}
+	if r.Falls > 0 {
+		k.fallers++
+	}
 	k.gauges += int(oneIf(r.wanders()))
 	k.counters += int(oneIf(r.climbs()))
 	k.sureCounters += int(oneIf(r.climbs() && r.Rises >= sureRises))
@@ -89,7 +96,9 @@ func (s *series) mayBeSlowTotal(m *metric) bool {
 	k := m.kinds
 	unsettled := !m.settled && !m.physical && !m.likelyGauge && !s.Reader.Counter
 	manyRose := k.counters > 3*k.gauges && k.risers >= 3 && 20*k.risers > k.all
-	return unsettled && manyRose && s.Reader.onlyRose()
+	// A few lines cannot show that. But a constant gauge seldom steps up in its very warm-up, and a count is whole.
+	someRoseEarly := k.fallers == 0 && 20*k.earlyRisers > k.all && s.Reader.LastValue == math.Trunc(s.Reader.LastValue)
+	return unsettled && (manyRose || someRoseEarly) && s.Reader.onlyRose()
 }
 
 // gaugesByName reports whether the metric's name suggests a gauge, and no more than a third of its lines have overruled that.
@@ -146,6 +155,7 @@ func (r *reader) classify(m *metric, samples []sample, warming bool) (counter bo
 			r.Falls++
 		case one.value > last:
 			r.Rises++
+			r.RoseEarly = r.RoseEarly || warming
 		}
 		r.Streak = min(r.Streak+uint8(oneIf(one.value > last)), mostMoves) * uint8(oneIf(one.value >= last && one.value >= 0))
 		if r.Rested, last = one.value >= last && last > 0, one.value; warming {
