@@ -16,11 +16,11 @@ func newAboutPace() *rate.Limiter { return rate.NewLimiter(rate.Every(time.Minut
 
 // describeSelf keeps the cluster's list of collectors up to date.
 func (c *Collector) describeSelf() {
-	behind := c.behind()
+	behind, sought := c.behind(), c.sought()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.aboutPace.Tokens() >= 1 {
-		if blind := c.blindReasons(behind); blind != c.about.Blind && c.aboutPace.Allow() {
+		if blind := c.blindReasons(behind, sought); blind != c.about.Blind && c.aboutPace.Allow() {
 			c.about.Blind = blind
 		}
 	}
@@ -28,7 +28,7 @@ func (c *Collector) describeSelf() {
 }
 
 // blindReasons returns the commonest in the last report. The caller holds the lock.
-func (c *Collector) blindReasons(behind lags) (commonest [wire.MaxBlindReasons]wire.BlindReason) {
+func (c *Collector) blindReasons(behind lags, sought map[string]bool) (commonest [wire.MaxBlindReasons]wire.BlindReason) {
 	if c.stats.noData == 0 || len(c.readings) == 0 {
 		return commonest
 	}
@@ -36,7 +36,7 @@ func (c *Collector) blindReasons(behind lags) (commonest [wire.MaxBlindReasons]w
 	for _, position := range last.report().NoData {
 		name := last.duty.Lines[position]
 		if line, stays := c.lineTable.index[name]; stays && !last.off[name] {
-			counts[c.whyBlind(name, line, behind)]++
+			counts[c.whyBlind(name, line, behind, sought)]++
 		}
 	}
 	reasons := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
@@ -46,7 +46,7 @@ func (c *Collector) blindReasons(behind lags) (commonest [wire.MaxBlindReasons]w
 	return commonest
 }
 
-func (c *Collector) whyBlind(name string, line int, behind lags) string {
+func (c *Collector) whyBlind(name string, line int, behind lags, sought map[string]bool) string {
 	switch withheld := c.memory.Why(name); {
 	case c.lineTable.displaced[name]:
 		return "its address was given to another line"
@@ -54,6 +54,8 @@ func (c *Collector) whyBlind(name string, line int, behind lags) string {
 		return "other lines have its address too"
 	case behind[name] > 0:
 		return "its samples from Kafka are behind"
+	case sought[name]:
+		return whySought
 	case withheld != "":
 		return withheld
 	}

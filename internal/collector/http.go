@@ -71,6 +71,9 @@ func (c *Collector) explain(w http.ResponseWriter, _ *http.Request) {
 	}
 	c.mu.Unlock()
 	c.behind().explain(&text)
+	for _, line := range slices.Sorted(maps.Keys(c.sought())) {
+		fmt.Fprintf(&text, "%s is blind: %s\n", line, whySought)
+	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	_, _ = text.WriteTo(w)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -64,6 +65,7 @@ func (c kafkaHost) Duty() kafka.Duty {
 	duty.Guessed = c.guessing()
 	duty.OnChange = append(c.detector.OnChangeMetrics(), c.lack.awaited...)
 	duty.LacksStates = c.lack.some || len(c.lack.awaited) > 0
+	duty.Inherited = c.lack.inherited
 	if a := c.lineTable.assignment; a != nil {
 		duty.Lag = a.Schedule().Lag
 	}
@@ -72,8 +74,9 @@ func (c kafkaHost) Duty() kafka.Duty {
 
 // A stateLack is what the topic's past could still tell of states that are sent on change.
 type stateLack struct {
-	some    bool     // such states are in use, and a line lacks one
-	awaited []string // those that lines' earlier collectors were sent, and this one has not been
+	some      bool            // such states are in use, and a line lacks one
+	awaited   []string        // those that lines' earlier collectors were sent, and this one has not been
+	inherited map[string]bool // lines whose anchors say whether they have any
 }
 
 // noteStateLack looks at every line, so it is done once a window. The caller holds the lock.
@@ -81,8 +84,11 @@ func (c *Collector) noteStateLack() {
 	if c.lack = (stateLack{}); c.kafka.Load() == nil {
 		return
 	}
-	c.lack.some = c.detector.LacksStates()
+	c.lack.some, c.lack.inherited = c.detector.LacksStates(), map[string]bool{}
 	for _, name := range c.lineTable.lines {
+		if c.memory.Inherited(name) {
+			c.lack.inherited[name] = true
+		}
 		doubt := c.memory.Doubt(name)
 		if doubt.Reason == memory.NoSamples && !slices.Contains(c.lack.awaited, doubt.Metric) && c.detector.OnChange(&detect.Stream{Metric: doubt.Metric}) {
 			c.lack.awaited = append(c.lack.awaited, doubt.Metric)
@@ -113,6 +119,16 @@ func (l lags) explain(w io.Writer) {
 	}
 }
 
+const whySought = "Kafka's past is being read for its link's state: have its device repeat that"
+
+// sought returns the lines that are blind for that reason.
+func (c *Collector) sought() map[string]bool {
+	if consumer := c.kafka.Load(); consumer != nil {
+		return consumer.Sought()
+	}
+	return nil
+}
+
 // withholdBehind lets a line whose stream is behind alert, as by a probe, but not read healthy. The caller holds the lock.
 func (c *Collector) withholdBehind(values []float64, behind lags) []float64 {
 	if len(behind) == 0 {
@@ -121,8 +137,13 @@ func (c *Collector) withholdBehind(values []float64, behind lags) []float64 {
 	c.lagWarning.Do(func() {
 		c.logger.Warn("lines are blind while their samples from Kafka are behind", "lines", len(behind), "lag", behind.longest().Round(time.Second))
 	})
+	return c.withholdHealthLocked(values, maps.Keys(behind))
+}
+
+// withholdHealthLocked returns the values with some lines blind, unless they show a clear fault.
+func (c *Collector) withholdHealthLocked(values []float64, lines iter.Seq[string]) []float64 {
 	values = slices.Clone(values)
-	for name := range behind {
+	for name := range lines {
 		if line, tested := c.lineTable.index[name]; tested && !memory.ClearFault(values[line]) {
 			values[line] = math.NaN()
 		}

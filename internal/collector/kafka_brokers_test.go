@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/collector/kafka"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -200,10 +199,40 @@ func (p *plant) wantLogged(level, text string) {
 	p.t.Errorf("the log has no %s with %q:\n%s", level, text, p.log.String())
 }
 
-func TestKnownIssueAStateDeepInAPartitionIsReadLate(t *testing.T) {
+func TestALineIsBlindWhileItsStateLiesDeepInAPartition(t *testing.T) {
 	lengthy.Test(t)
 	inPlant(t, fewNodes, func(p *plant) {
-		got := p.buried("", 80)
-		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
+		wantLetters(p.t, p.buried("", 80), `.?\?+`)
+		p.wantExplained("L1", whySought)
+		for range 20 {
+			p.say(0, "interface,line=L1 counters/in_errors=0")
+			p.stream(window)
+		}
+		wantLetters(p.t, story(p.sent(), 1), `.?\?+A+`)
+	})
+}
+
+func TestALineWithNoStateIsHealthyOnceThePastIsReadAndAfterARestart(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, fewNodes, func(p *plant) {
+		poll := func(windows int) string {
+			for range windows {
+				p.say(0, "interface,line=L1 counters/in_errors=0")
+				p.stream(window)
+			}
+			return story(p.sent(), 1)
+		}
+		p.stop()
+		for range 96 {
+			p.queued = append(p.queued, kgo.KeyStringRecord(nodeName(0), "#"+strings.Repeat("x", 1<<19)))
+		}
+		p.stream(time.Second)
+		time.Sleep(time.Hour)
+		p.data = p.t.TempDir()
+		p.restartAfter(0)
+		wantLetters(p.t, poll(20), `.?\?{3,}\.+`)
+		p.stop()
+		p.restartAfter(0)
+		wantLetters(p.t, poll(5), `.?\.+`)
 	})
 }

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -45,13 +46,16 @@ func (c *Collector) send(report wire.Report) {
 
 // test closes a window and returns its report, unless the collector had no lines in it.
 func (c *Collector) test(window int64) (_ wire.Report, due bool) {
-	behind := c.behind()
+	behind, sought := c.behind(), c.sought()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
 	values, news := c.detector.Seal(window), c.newsFor(window)
 	values = c.memory.Withhold(window, values, c.lineTable.index, c.lineTable.cut(), news)
 	values = c.withholdBehind(values, behind)
+	if len(sought) > 0 {
+		values = c.withholdHealthLocked(values, maps.Keys(sought))
+	}
 	values = c.withFindingsLocked(c.withholdShared(values))
 	duty := c.dutyFor(window)
 	off := c.offLines(values, behind)

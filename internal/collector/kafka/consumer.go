@@ -71,6 +71,8 @@ type Duty struct {
 	// OnChange has the metrics known so far for which [Host.OnChange] holds. LacksStates says that the past could tell more of those.
 	OnChange    []string
 	LacksStates bool
+	// Inherited has lines whose earlier collectors have said which series they have.
+	Inherited map[string]bool
 }
 
 func (d *Duty) hasLine(name string) bool {

@@ -88,6 +88,8 @@ type hearing struct {
 	Interval time.Duration `json:"interval,omitempty"`
 	// Behind is not 0 if its newest sample was too old to test, or may have been jumped over. It says by how much.
 	Behind time.Duration `json:"behind,omitempty"`
+	// Sought says that a line is new, and that the past may yet have a state of it: see [Consumer.Sought].
+	Sought bool `json:"sought,omitempty"`
 	delay
 
 	heardAt  time.Time
@@ -130,7 +132,7 @@ func (c *Consumer) pruneStreams(now time.Time) {
 func hearingOf(hearings map[string]*hearing, name string) *hearing {
 	h := hearings[name]
 	if h == nil {
-		h = new(hearing)
+		h = &hearing{Sought: true}
 		hearings[name] = h
 	}
 	return h

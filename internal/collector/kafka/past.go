@@ -49,7 +49,9 @@ func (p *past) stepBack() {
 func (r *round) readPast(ctx context.Context) error {
 	for number, p := range r.claimed {
 		if p.generation != r.duty.Generation && p.generation != 0 && len(r.duty.OnChange) > 0 { // It may have passed over the states of a line that is new to it.
+			r.mu.Lock()
 			p.past = pastBefore(p.at.Offset)
+			r.mu.Unlock()
 		}
 		p.generation = r.duty.Generation
 		if r.more || p.past.to == 0 || p.hasBacklog() || len(p.waiting) > 0 || p.lateBy(&r.duty, r.host.Now()) > 0 {
@@ -74,7 +76,9 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 		}
 		w.start = max(starts[number], w.at+1)
 		w.at = w.start
+		r.mu.Lock()
 		clear(w.states) // What followed them has expired.
+		r.mu.Unlock()
 	case !answered || got.err != nil:
 		return cmp.Or(err, got.err)
 	case len(got.batches) == 0: // A broker answers so if its older storage is slow. The records are asked for again.
@@ -92,4 +96,37 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 		w.stepBack()
 	}
 	return nil
+}
+
+// Sought returns the lines that have had no state, while the past of one of their partitions is being read for one.
+// Their links may have been down since before the first record that has been read, so they may not be called healthy.
+// A line is sought only once: until it has a state, or its anchors say whether it has any, or the past has been read.
+func (c *Consumer) Sought() map[string]bool {
+	duty, sought := c.host.Duty(), map[string]bool{}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unread := map[*hearing]bool{}
+	for _, p := range c.partitions {
+		waits := map[string]bool{} // until its stretch ends
+		for name := range p.past.states {
+			waits[name.line] = true
+		}
+		for line, here := range p.Lines {
+			if here.States && !waits[line] || duty.Inherited[line] {
+				here.line.Sought = false
+			}
+			if here.line.Sought {
+				unread[here.line] = unread[here.line] || p.past.to != 0
+			}
+		}
+	}
+	for line, h := range c.lines {
+		if left, carried := unread[h]; carried && !left {
+			h.Sought = false
+		}
+		if h.Sought && unread[h] && duty.LacksStates {
+			sought[line] = true
+		}
+	}
+	return sought
 }

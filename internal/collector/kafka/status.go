@@ -63,8 +63,8 @@ func (c *Consumer) Stats() Stats {
 }
 
 // Version is the format of Saved. Version 1 does not say which lines have states in a partition, so any may.
-// Versions 1 and 2 also have the keys that were found in each partition, which are not needed.
-const Version = 3
+// Versions 1 and 2 also have the keys that were found in each partition, which are not needed. Before version 4, no line is sought.
+const Version = 4
 
 // Saved is where a consumer stopped.
 type Saved struct {

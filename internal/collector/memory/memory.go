@@ -199,6 +199,12 @@ func (m *Memory) Take(window int64, name string, answer anchor.Line) {
 	}
 }
 
+// Inherited reports whether a line has lately come with anchors that others had learnt before this collector had samples of it.
+func (m *Memory) Inherited(name string) bool {
+	l := m.lines[name]
+	return l != nil && l.listed && !l.founder
+}
+
 // IgnoresAll reports whether a line has anchors, and only of metrics that the config ignores.
 func (m *Memory) IgnoresAll(name string) bool {
 	l := m.lines[name]
