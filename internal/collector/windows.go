@@ -158,23 +158,22 @@ func (c *Collector) poll(window int64) {
 // It takes a few tens of milliseconds to test quickSeries, and twice as long if they are faulty.
 const quickSeries = 25_000
 
-// slowToTestLocked reports whether a forecast is worth doubling the series' memory.
-func (c *Collector) slowToTestLocked() bool {
-	inStorm := 4*c.stats.outliers > c.stats.lines
-	return c.detector.Size() > quickSeries || inStorm
-}
-
-func (c *Collector) forecasts() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.slowToTestLocked()
-}
-
 // forecastsEarly leaves it to the next forecast if most lines are fed four times a window or more, since they would be tested again.
 func (c *Collector) forecastsEarly() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.slowToTestLocked() && !c.detector.MostlyWithin(c.config.Window/4)
+	return !c.detector.MostlyWithin(c.config.Window / 4)
+}
+
+// forecasts leaves few, calm series to the close if they are fed often. It would double their memory, and the next write would often void it.
+func (c *Collector) forecasts() bool {
+	if c.forecastsEarly() {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	inStorm := 4*c.stats.outliers > c.stats.lines
+	return c.detector.Size() > quickSeries || inStorm
 }
 
 func (c *Collector) forecast(window int64) {
