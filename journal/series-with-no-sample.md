@@ -14,7 +14,7 @@ The first four are of `go test ./internal/collector/detect -run '^$' -bench 'Pla
 | Passes read a dense row, and 512 or more calm series are pooled once in six polls or 30 windows | 17.7 ms | 8.1 ms | See below |
 | A blind line's reason is found with its verdict | | Not timed | The same |
 | A calm line's anchors are reviewed every 60 windows | 15% of a process at a poll a minute | 10%, with series that were still young | Offers can be 10 minutes older |
-| No forecast for up to 25,000 series, but in a storm | 33 to 35 MiB, at polls of 10 s | 28 MiB | The same |
+| A forecast in a storm, at a poll a second | 342 ms from the close to the report, on shared cores | 155 ms | The same |
 | `GOGC` of 15, and not 5 | 2.12%, 1.14% and 1.10% of a core, at polls of 1, 10 and 60 s | 2.06%, 1.02% and 0.87%, for 1 MiB | The same |
 
 **The same** is by the scoreboard's digest of all p-values, in 63 rows of seed 8801. A test also runs two detectors through faults, silences and forecasts, and lets only one rest.
@@ -24,13 +24,24 @@ It had one more false incident, 579 and not 578: the first step of a total with 
 
 ## The whole process
 
-WHOLE
+These are of `go run ./lab/probing --program BUILD cost influx --every POLL --victoria PROGRAM`, with 3,500 uneven lines. Builds ran side by side on four busy cores, which makes wake-ups dear. Each cell has every run.
+The new builds made no forecast at slow polls, which was later undone: see below.
+
+| poll | 0.6.0, % of a core | now | VictoriaMetrics 1.79 | target | MiB, 0.6.0 and now | GB written a day |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 s | 2.30, 2.28 | 2.11, 2.03 | 4.54 | 0.55 | 34 and 33 | 36 |
+| 10 s | 1.55, 1.57 | 1.16, 1.07 | 1.36 | 0.4 | 34 and 29 | 9.2 |
+| 60 s | 1.03 | 0.74 | 0.96 | 0.2 | 28 and 29 | 2.7 |
+
+**Every target is missed.** At a poll a second, a calm report leaves after 64 ms, as before. The sample log is unchanged, and makes nearly all the writes.
+At a poll a minute, the test is now 19% of the process, the scheduler and its monitor 22%, the sample log 12%, HTTP 11%, garbage 9%, and graphs and anchors 3% each. Another 9% unpacked every series to ask whether its line is probed, and has since gone.
 
 ## What failed, or was left
 
 - **Rests alone gained little.** The guess was that the verdict's unpacking was the cost. It was a quarter of it, and the passes that read one field of each series were more.
 - **`GOMAXPROCS=1`** saved 0.08 to 0.14 points. It was not kept, since the test would then delay a prober's own timings.
-- **Without a forecast, the report leaves later** at polls of 10 s. Collectors that share cores all test at the close: with 21 on four cores, it took 0.3 s.
+- **No forecast at slow polls** saved 5 MiB at polls of 10 s, where a forecast doubles the series. But the report then left after 53 ms and not 17, and after 0.3 s with 21 collectors on four cores. It was undone.
+- **The first test of rests saw none.** Its lines had a probe, which a slip kept from resting, and it counted a forecast's second pass as a rest. Breaking the code on purpose showed that.
 - **The test itself is flat.** At a poll a second, no function takes over 5% of it, and packing takes 10%. Only testing calm series less often can halve it. That was not built: baselines count time by the windows that they learn from,
   so each of their memories would need the skipped time, and all the drills would need running again.
 - **A poller that slows down** from 10 to 60 s leaves two fifths of its lines blind for about eight polls, in the release too. The interval is learnt a quarter at a time.
