@@ -6,6 +6,6 @@
 
 **Cause.** Trains, volleys and checks take a modem to earn its answers evenly. This kind answers a quick burst, and is then silent to the committee's fast probes.
 
-**Fix.** Open, and not yet tried.
+**Fix.** Narrower, and still open. Members [go quiet](../quiet-members.md) when silences keep coming, which ends most of the lasting alerts.
 
 **Test.** `TestKnownIssueAModemThatCountsItsAnswersOverALongPeriodAlerts`.

@@ -32,7 +32,7 @@ const (
 //   - once its delay has seemed raised for longer than one swell;
 //   - on credit, after a loss or a tip, while partial loss or a longer delay is suspected, or if only the others see a fault.
 //
-// Probes between turns are at least the budget's pace apart.
+// Probes between turns are at least the budget's pace apart. A [quiet] member sends them only in a silence.
 type line struct {
 	Target
 	address netip.AddrPort
@@ -42,6 +42,7 @@ type line struct {
 	modem   modem
 	spare   spare
 	trial   trial
+	quiet   quiet
 	escorts *escorts // or nil, until it has had some
 
 	wake  time.Duration // when it next needs attention
@@ -74,7 +75,7 @@ func newLine(name string) *line {
 	return &line{
 		hash: xxhash.Sum64String(name), credit: mostCredit, index: -1,
 		fastAt: never, overdueAt: never, restUntil: longAgo, sent: longAgo, heard: longAgo, lostAt: longAgo,
-		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never, periods: noPeriods()}, spare: spare{sendAt: never},
+		tips: tips{heard: longAgo, moved: longAgo}, modem: modem{trainAt: never, periods: noPeriods()}, spare: spare{sendAt: never}, quiet: notQuiet(),
 	}
 }
 
@@ -108,7 +109,7 @@ func (l *line) urgency() (urgent, costs bool) {
 		return l.sent < l.trial.until, false
 	case l.sent < l.restUntil && l.losses.Silent() < 2:
 		return false, false
-	case l.resting() && !silent:
+	case (l.resting() || l.keepsQuiet(l.sent)) && !silent:
 		return false, false
 	case silent && !l.losses.Found(), l.answering() && l.losses.Unsettled():
 		return true, false
@@ -187,6 +188,9 @@ func (l *line) judge(group []flight, law detect.Probing) (_ detect.Pace, tell bo
 	again := begins && !f.excused && l.losses.Suspect()
 	if begins {
 		l.recent.begin()
+	}
+	if !lost {
+		l.quiet.noteAnswer(f.sent, l.losses.Silent())
 	}
 	pace.Lately = l.recent.lately()
 	l.losses.Add(lost, pace, law)

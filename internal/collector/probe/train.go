@@ -199,16 +199,16 @@ func (p *Prober) checkSilence(l *line) {
 	}
 }
 
-// unfit reports whether a train would only measure the line's fault.
-func (l *line) unfit() bool {
-	return l.modem.Deaf || !l.checks() && l.losses.Silent() > afterLoss
+// unfit reports whether a train would only measure the line's fault, or bring on another silence.
+func (l *line) unfit(now time.Duration) bool {
+	return l.modem.Deaf || l.keepsQuiet(now) || !l.checks() && l.losses.Silent() > afterLoss
 }
 
 // runTrain begins a line's train, or sends its next ping.
 func (p *Prober) runTrain(l *line) {
 	m, late := &l.modem, p.now-l.modem.trainAt > stall
 	if m.train == nil {
-		if late || p.trains == mostTrains || l.heard == longAgo || l.spare.volley != nil || l.unfit() {
+		if late || p.trains == mostTrains || l.heard == longAgo || l.spare.volley != nil || l.unfit(p.now) {
 			p.bookTrain(l)
 			return
 		}

@@ -127,6 +127,9 @@ func (l *line) bookVolley(f *flight, now time.Duration) {
 	if due := s.owed || s.untried && f.turn; !due || now < s.nextAt || s.volley != nil || l.modem.train != nil {
 		return
 	}
+	if l.keepsQuiet(now) {
+		return
+	}
 	// A limit that explains the loss is as much under the believed one as the answers are under the probes.
 	answered, inRound := max(1-l.recent.lately(), 1.0/mostInRound), mostInRound
 	if s.worth == 0 || s.worth == passWorth { // Only one that follows a failure need be as large as can be.

@@ -143,6 +143,14 @@ func (l *Line) Ping(at time.Duration) (delay time.Duration, answered bool) {
 	return delay, true
 }
 
+// Drain takes every answer that a limited modem has at some time, and returns their number.
+func (l *Line) Drain(at time.Duration) (taken int) {
+	for l.Modem.Rate > 0 && l.mayAnswer(at) {
+		taken++
+	}
+	return taken
+}
+
 func (l *Line) mayAnswer(at time.Duration) bool {
 	if l.Modem.Rate == 0 {
 		return true

@@ -42,6 +42,8 @@ type Liars struct {
 	Tip, Timed bool
 	// Ping is how many pings a second one of them sends to each limited modem.
 	Ping float64
+	// Snatch has one of them ping each limited modem at the moment that it earns an answer, and at no other.
+	Snatch bool
 	// From is when they begin to tip and ping.
 	From time.Duration
 }
@@ -85,6 +87,8 @@ type Committee struct {
 	Now time.Duration
 	// Busiest is the most probes that one member has sent in a window.
 	Busiest int
+	// Snatched counts the pings of [Liars.Snatch].
+	Snatched int
 
 	names    []string
 	index    map[string]int
@@ -200,7 +204,7 @@ func (c *Committee) tip(seat, line int) {
 
 // lie has the liars tip and ping. They know how often a tip is heeded, and leave time for each to have its full effect.
 func (c *Committee) lie() {
-	if c.Now < c.Liars.From || !c.Liars.Tip && c.Liars.Ping == 0 {
+	if c.Now < c.Liars.From || !c.Liars.Tip && c.Liars.Ping == 0 && !c.Liars.Snatch {
 		return
 	}
 	for line := range c.Lines {
@@ -209,6 +213,9 @@ func (c *Committee) lie() {
 			l.Ping(max(*next, c.Now-step))
 			*next = max(*next, c.Now-step) + time.Duration(c.random.ExpFloat64()/c.Liars.Ping*float64(time.Second))
 			l.Pings--
+		}
+		if c.Liars.Snatch {
+			c.Snatched += l.Drain(c.Now)
 		}
 		began := l.Bursting(c.Now) && !c.bursting[line]
 		c.bursting[line] = l.Bursting(c.Now)

@@ -236,7 +236,7 @@ func TestEscortsDoNotKeepAPeriodicModemBlind(t *testing.T) {
 	}
 }
 
-// Trains and volleys take a modem to earn its answers evenly.
+// Trains and volleys take a modem to earn its answers evenly, and a member goes quiet only after two silences.
 func TestKnownIssueAModemThatCountsItsAnswersOverALongPeriodAlerts(t *testing.T) {
 	t.Parallel()
 	for rate, answers := range map[float64]float64{5: 25, 1: 60} {

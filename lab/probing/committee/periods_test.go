@@ -29,3 +29,17 @@ func TestAStrictModemThatCountsItsAnswersOverAMinuteSeldomAlertsALargeCommittee(
 		t.Errorf("%d healthy lines alert in the third hour", len(stuck))
 	}
 }
+
+// A minute of real loss brings fast probes, which use up such a modem's answers, and so bring more.
+func TestASmallCommitteeDoesNotKeepAPeriodicModemAlerting(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for rate, answers := range map[float64]float64{5: 25, 1: 60, 2: 120} {
+		run := periodicRun(3, rate, answers)
+		tally(run, 10*time.Minute)
+		verdicts := tally(run, 20*time.Minute)
+		if all := verdicts[Healthy] + verdicts[Blind] + verdicts[Alert]; 8*verdicts[Alert] > all {
+			t.Errorf("%g answers in each %g s: the verdicts that are healthy, blind and alerting are %v", answers, answers/rate, verdicts)
+		}
+	}
+}
