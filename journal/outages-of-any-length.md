@@ -52,3 +52,4 @@ None of this has run at full size.
 - Beside a dead committee, nothing expires and no period's report is final until that is replaced, or its windows pass the retention. That used to end after a day.
 - A cluster that was off for a month, or whose time has jumped as far, asks for each of those windows in the background.
 - The epochs of waiting windows are still in memory. So a cut of over a day is followed back through only 8,730 edits or 16 moves.
+- Live sets wait while an outage's windows are deferred. With 1.3 million of them and 100 lines, that went about a fifth slower than abandoning them, in one run of five voters on two cores.

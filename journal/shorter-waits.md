@@ -48,3 +48,15 @@ It cannot do so unless some copies leave later than now. A collector that fails 
 With the leader killed in a storm, its successor had most views at once, and then sat idle for 0.3 s. In a storm every view that lacks a seat could be bettered, and if its owner was silent the set made a last call for that seat.
 It was nearly always one that never reports. A view now says whether it has all the punctual seats. For weak lines alone, the call is made only if over 1% of the committees lack one.
 In `TestASetMakesNoLastCallForAFailedOwnersSeatsThatWereNotPunctual`, that set took 387 ms, and now takes under 230.
+
+## Together, on real processes
+
+Builds with and without this page's changes ran in turn, three times each, on one AMD EPYC over loopback. A network with delay could not be set up, so the p99 on the standard network is not measured.
+
+| | before | after |
+| --- | --- | --- |
+| A varied storm on 2,000,000 lines and 12,000 collectors, on 14 cores: the set after a failover's | 539 to 634 ms | 365 to 408 ms |
+| The same, with the leader killed 50 ms after the close, six times | 1,165 to 1,302 ms | 985 to 1,147 ms |
+| `linger` on 500,000 lines and 3,000 collectors, on 4 cores: the slowest of three windows at a reader | 240, 227, 280 ms | 178, 153, 181 ms |
+
+With the leader killed at full size, most of the time is still unaccounted for: the election is over after 0.3 s.

@@ -93,7 +93,7 @@ func (all *liveTallies) proposeSets(head *state.Head, overtaken int64) {
 		commands, next = append(commands, &state.Abandon{Through: through, NowMS: now.UnixMilli()}), through+1
 	}
 	old := firstYoung(head, last) - 1
-	if through := min(old, next-1+shelvedAtOnce); through >= next && next > gone {
+	if through := min(old, next-1+shelvedAtOnce(head)); through >= next && next > gone {
 		all.Logger.Warn("deferring the first windows of a long outage", "from", next, "through", through)
 		commands, next = append(commands, &state.Defer{Through: through, NowMS: now.UnixMilli(), Shelved: true}), through+1
 	}

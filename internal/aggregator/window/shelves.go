@@ -14,9 +14,13 @@ const (
 	// A shelf's next windows are taken down, unshelvedAtOnce of them, once fewer than leastAhead before it wait for its committees.
 	// One is put up only behind mostAhead, which is more than those together, so that none goes back and forth.
 	leastAhead, unshelvedAtOnce, mostAhead = 32, 128, 256
-	// shelvedAtOnce is how many of a long outage's windows one command defers.
-	shelvedAtOnce = 1024
 )
+
+// shelvedAtOnce returns how many of a long outage's windows one command defers. Each stores its undecided lines, which are all.
+func shelvedAtOnce(head *state.Head) int64 {
+	const fewest, lines = 1024, 1 << 31
+	return min(state.MaxAbandoned, max(fewest, lines/int64(head.Current.Inventory.Len()+1)))
+}
 
 // firstYoung returns the first window that is not old, when some window is the last to have closed.
 func firstYoung(head *state.Head, last int64) int64 { return last - head.Schedule.ReportLife() }
@@ -46,6 +50,9 @@ func (t *tally) giveUp(committee int) {
 
 // shelving returns the commands that take windows off shelves, or put old ones there.
 func (all *missedTallies) shelving(head *state.Head) (commands []state.Command) {
+	if head.Shelved(head.Last) { // More are being deferred, for which live sets wait. Each entry would slow that.
+		return nil
+	}
 	for _, shelf := range head.Shelves {
 		if waitingAhead(head, shelf) < leastAhead {
 			commands = append(commands, &state.Unshelve{Span: state.Span{From: shelf.From, Through: min(shelf.Through, shelf.From+unshelvedAtOnce-1)}})

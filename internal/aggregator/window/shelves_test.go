@@ -30,6 +30,7 @@ func newShelfRig(t *testing.T, windows int64) *shelfRig {
 		r.Must(t, state.NewConclude(&state.Extend{Late: *state.NewLate(window, nil, true, false)}, []uint32{0}))
 		r.all.parked[window] = turns{turnAt: now.Now()}
 	}
+	r.Must(t, &state.Abandon{Through: first + windows, NowMS: now.Now().UnixMilli()})
 	r.Must(t, r.all.shelving(r.Head())...)
 	return r
 }
@@ -48,7 +49,7 @@ func TestOldWindowsOfASilentCommitteeTakeNoRoomAndStayOpen(t *testing.T) {
 		if len(head.Missed) != mostAhead || len(head.Shelves) != 1 || head.LateFinal(last) || !head.ListFinal(last) {
 			t.Errorf("%s has %d entries and the shelves %+v", name, len(head.Missed), head.Shelves)
 		}
-		if head.FinalFor(silent) != r.first-1 || head.FinalFor(other) != last {
+		if head.FinalFor(silent) != r.first-1 || head.FinalFor(other) != last+1 {
 			t.Errorf("%s has collectors keep their reports after %d and %d", name, head.FinalFor(silent)-r.first, head.FinalFor(other)-r.first)
 		}
 	}
