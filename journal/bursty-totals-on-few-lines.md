@@ -13,3 +13,6 @@ Each line below takes a step in one poll of 100. A cell has the stories of 60 wi
 
 The two in the middle only turn a false alert into a lost one. The last uses what a constant gauge seldom does.
 What is left is a metric on which no line moves in its warm-up. Its first steps are then the very samples of a gauge that fails, and it stays a known issue.
+
+The chosen rule first blinded a faulty state that is sent as words: a change of config gave the words new codes, which was a rise in a warm-up. Words are now left out.
+With `--quick --seed 7412 'total|^counter|^gauge|flag|^errors|unnamed|undeclared'`, no p-value of the scoreboard's 64 rows differed. Its committees have 96 lines, so that only shows no harm to larger collectors.

@@ -96,8 +96,9 @@ func (s *series) mayBeSlowTotal(m *metric) bool {
 	k := m.kinds
 	unsettled := !m.settled && !m.physical && !m.likelyGauge && !s.Reader.Counter
 	manyRose := k.counters > 3*k.gauges && k.risers >= 3 && 20*k.risers > k.all
-	// A few lines cannot show that. But a constant gauge seldom steps up in its very warm-up, and a count is whole.
-	someRoseEarly := k.fallers == 0 && 20*k.earlyRisers > k.all && s.Reader.LastValue == math.Trunc(s.Reader.LastValue)
+	// A few lines cannot show that. But a constant gauge seldom steps up in its very warm-up. A word's code may, if the config changes.
+	mayBeCount := !m.worded && s.Reader.LastValue == math.Trunc(s.Reader.LastValue)
+	someRoseEarly := mayBeCount && k.fallers == 0 && 20*k.earlyRisers > k.all
 	return unsettled && (manyRose || someRoseEarly) && s.Reader.onlyRose()
 }
 
