@@ -33,7 +33,9 @@ The new builds made no forecast at slow polls, which was later undone: see below
 | 10 s | 1.55, 1.57 | 1.16, 1.07 | 1.36 | 0.4 | 34 and 29 | 9.2 |
 | 60 s | 1.03 | 0.74 | 0.96 | 0.2 | 28 and 29 | 2.7 |
 
-**Every target is missed.** At a poll a second, a calm report leaves after 64 ms, as before. The sample log is unchanged, and makes nearly all the writes.
+With the forecast back, there was time only for 45 s of young collectors. They took 1.70% and 1.25% at polls of 1 and 10 s, beside 1.98% and 2.32% for 0.6.0, and about 3 MiB more than it.
+
+**The targets for cost are all missed.** At a poll a second, a calm report leaves after 64 ms, as before. The sample log is unchanged, and makes nearly all the writes.
 At a poll a minute, the test is now 19% of the process, the scheduler and its monitor 22%, the sample log 12%, HTTP 11%, garbage 9%, and graphs and anchors 3% each. Another 9% unpacked every series to ask whether its line is probed, and has since gone.
 
 ## What failed, or was left
@@ -45,4 +47,4 @@ At a poll a minute, the test is now 19% of the process, the scheduler and its mo
 - **The test itself is flat.** At a poll a second, no function takes over 5% of it, and packing takes 10%. Only testing calm series less often can halve it. That was not built: baselines count time by the windows that they learn from,
   so each of their memories would need the skipped time, and all the drills would need running again.
 - **A poller that slows down** from 10 to 60 s leaves two fifths of its lines blind for about eight polls, in the release too. The interval is learnt a quarter at a time.
-- **An upgrade that adds a key to the config** counts as a change of config. Every level is then noted for a day, which took 9 MiB.
+- **An upgrade that adds a key to the config** counts as a change of config. Every level is then noted for a day, which took 9 MiB. In a storm the faulty series are copied too, and a collector took 69 MiB.
