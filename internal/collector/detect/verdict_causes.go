@@ -22,6 +22,8 @@ const (
 	// A cause is polled once it has come pollsSeen times while its line was up, each within slowestCause of the last.
 	pollsSeen    = 3
 	slowestCause = int64(20 * time.Minute)
+	// lingering is how long another link of a line, such as its session, may still be up once its modem has no power.
+	lingering = int64(3 * time.Minute)
 	// longestSaid is how long a cause holds that was sent only once.
 	longestSaid = int64(24 * time.Hour)
 )
@@ -34,6 +36,7 @@ type outageSigns struct {
 	// deadAt is the last sample of a probe that failed, or of a level with no reading.
 	deadAt           int64
 	linkDown, probed bool
+	unlit            bool  // a level has no reading
 	answers          bool  // a probe does
 	sentAt           int64 // the last sample of any series that is still coming
 	// unpolled says that a series has stopped which a dead line would still have, or whose pace is not known yet.
@@ -60,7 +63,7 @@ func (o *outageSigns) note(m *metric, s *series, current bool) {
 		o.unpolled = o.unpolled || m.role != noRole || s.Reader.Interval == 0
 		return
 	case m.role == noRole && noReading(value):
-		o.deadAt, o.upAt = max(o.deadAt, at), max(o.upAt, s.WellAt)
+		o.unlit, o.deadAt, o.upAt = true, max(o.deadAt, at), max(o.upAt, s.WellAt)
 	case m.role == noRole: // A dead line's counters are still polled, so this is no sign of life.
 	case m.role == linkState && m.failure(value) == 1:
 		o.linkDown, o.upAt = true, max(o.upAt, s.WellAt)
@@ -219,10 +222,25 @@ func (o *downtime) told(signs *outageSigns, end, window int64) wire.Cause {
 		return signs.said
 	case !coming:
 		return ""
-	case o.changedAt >= o.downAt-o.every/2, o.saidAt >= o.downAt+o.every/2: // It has changed with the state, or has been polled once more.
+	case o.changedAt >= o.downAt-o.every/2: // It has changed with the state.
 		return signs.said
 	}
-	return wire.CauseAwaited
+	return o.unchanged(signs, end)
+}
+
+// unchanged judges a polled cause that is the same as before the outage. It also stays so if the modem has not gone down at all,
+// as when the fault is upstream, or on another of its links.
+func (o *downtime) unchanged(signs *outageSigns, end int64) wire.Cause {
+	polledAgain := o.saidAt >= o.downAt+o.every/2
+	onlyProbes := signs.probed && !signs.linkDown && !signs.unlit
+	linkUp := signs.askedAt >= o.downAt
+	switch {
+	case !polledAgain, linkUp && end <= o.downAt+lingering:
+		return wire.CauseAwaited
+	case onlyProbes, linkUp:
+		return ""
+	}
+	return signs.said
 }
 
 // predates reports whether all that a level says is of a time at which its line had no power. The line is judged without it

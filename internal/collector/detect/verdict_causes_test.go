@@ -108,6 +108,26 @@ func TestALineIsOffForAsLongAsItsEquipmentSaysThatItHasNoPower(t *testing.T) {
 	}
 }
 
+// A last-down cause keeps its value for months, and most are of power.
+func TestAnOldLastCauseHidesNoFaultOfAModemThatHasPower(t *testing.T) {
+	oldWhy, modemUp := polledAs(huaweiWhy.metric, 6, "UxP", 13, 13, 13), polledAs(huaweiUp.metric, 6, "UxP", 1, 1, 2)
+	session := polledAs("ifOperStatus", 6, "Ux", 1, 2)
+	lingering := polledAs("ifOperStatus", 6, "UPp", 1, 1, 2)
+	for name, c := range map[string]struct {
+		pollers     []causePoller
+		story, want string
+	}{
+		"only pings fail":                 {[]causePoller{oldWhy, quickPings}, "Uxxxxx", `\.{6}w*A{18,}`},
+		"another link fails":              {[]causePoller{oldWhy, modemUp, session}, "Uxxxxxx", `\.{9}w+A{12,}`},
+		"another link outlasts the power": {[]causePoller{polledAs(huaweiWhy.metric, 6, "UPp", 13, 13, 13), polledAs(huaweiUp.metric, 6, "UPp", 1, 2, 2), lingering}, "UPPppp", `\.{9}w{12}o+`},
+		"pings and light fail":            {[]causePoller{oldWhy, quickPings, polledAs("hwGponOntOpticalDdmRxPower", 6, "UP", -2000, math.MaxInt32)}, "UPPP", `\.{6}w+o+`},
+	} {
+		if got := tellCauses(c.story, c.pollers...); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 // A first poll stands for only a window, since its pace is not known.
 func TestALastCauseDoesNotTurnALineOffBetweenItsFirstPolls(t *testing.T) {
 	for _, polled := range []causePoller{huaweiUp, polledAs("hwGponOntOpticalDdmRxPower", 6, "U", -2000)} {
