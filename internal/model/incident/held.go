@@ -14,8 +14,9 @@ import (
 
 // followOnsets notes when the lines that are down, and in no incident, went down.
 func (t *Tracker) followOnsets() {
-	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > s.UpTo })
-	t.spared, t.unticketed = nil, nil
+	briefs := slices.DeleteFunc(slices.Clone(t.muting.briefs), func(s Silence) bool { return t.now.Sub(s.End()) > t.youngFor(s) })
+	wereSpared := t.spared
+	t.spared, t.unticketed, t.overdue = nil, nil, nil
 	if t.policy.TicketAfter == 0 && len(briefs) == 0 {
 		t.onsets = nil
 		return
@@ -36,12 +37,16 @@ func (t *Tracker) followOnsets() {
 			t.onsets = append(t.onsets, Cohort{t.window - int64(age) + 1, lines})
 		}
 	}
-	t.spared, t.unticketed = known, lineset.NewBitmap(t.topology.Len())
+	t.spared, t.unticketed, t.overdue = known, lineset.NewBitmap(t.topology.Len()), lineset.NewBitmap(t.topology.Len())
 	clear(t.spared)
 	for _, c := range t.onsets {
 		t.hold(c, briefs)
 	}
+	t.unspared = t.unspared.Union(lineset.Select(t.topology.Len(), func(at int) uint64 { return wereSpared.Word(at) &^ t.spared.Word(at) }))
 }
+
+// youngFor returns for how long a line that goes down under a brief silence is young. That begins once it is no longer spared.
+func (t *Tracker) youngFor(s Silence) time.Duration { return s.UpTo + young*t.schedule.Window }
 
 // hold adds a cohort's lines to those that wait, if they still do.
 func (t *Tracker) hold(c Cohort, briefs []Silence) {
@@ -49,14 +54,42 @@ func (t *Tracker) hold(c Cohort, briefs []Silence) {
 	if downFor < t.policy.TicketAfter {
 		t.unticketed.Include(c.Lines)
 	}
+	if t.window-c.Onset > young {
+		t.overdue.Include(c.Lines)
+	}
 	for _, s := range briefs {
-		if _, began := s.at(t.schedule.End(c.Onset)); began && downFor < s.UpTo && (s.Lifted == nil || t.now.Before(s.Lifted.At)) {
-			t.spared.Include(c.Lines.Where(func(line uint32) bool { return s.HoldsLine(t.topology.Inventory, t.labels, line) }))
+		if _, began := s.at(t.schedule.End(c.Onset)); !began || downFor > t.youngFor(s) {
+			continue
+		}
+		covered := c.Lines.Where(func(line uint32) bool { return s.HoldsLine(t.topology.Inventory, t.labels, line) })
+		t.overdue.Exclude(covered)
+		if downFor < s.UpTo && (s.Lifted == nil || t.now.Before(s.Lifted.At)) {
+			t.spared.Include(covered)
 		}
 	}
 }
 
-// withoutHeld leaves out the lines whose tickets are held. One that keeps coming and going is no reboot.
+// notePassedOver runs once a window's faults have been placed.
+func (t *Tracker) notePassedOver() {
+	before := t.passedOver
+	t.passedOver = nil
+	if t.unticketed == nil {
+		return
+	}
+	t.passedOver = lineset.Select(t.topology.Len(), func(at int) uint64 {
+		return t.history.clear.Word(at) & t.free(at) & (before.Word(at) | ^t.waiting.Word(at))
+	}).Bitmap()
+}
+
+// newlyDark gives the lines that have just lost their verdicts, and those that are still without as their excuse ends.
+// The second kind would otherwise be found port by port, with a page for each.
+func (t *Tracker) newlyDark() lineset.Mask {
+	h := &t.history
+	lost, unexcused := h.lost(shortestDark, longestDark), t.unspared.Union(h.off.lapsed).Bitmap()
+	return func(at int) uint64 { return lost(at) | unexcused.Word(at)&h.gone(at) }
+}
+
+// withoutHeld leaves out the lines whose tickets are held. One that keeps coming and going is no reboot, and no page is held.
 func (s side) withoutHeld(parts []part) []part {
 	if s.unticketed == nil {
 		return parts
@@ -64,7 +97,8 @@ func (s side) withoutHeld(parts []part) []part {
 	parts = slices.Clone(parts)
 	for n, p := range parts {
 		if p.from == nil {
-			parts[n].Lines = p.Lines.In(func(at int) uint64 { return ^s.unticketed.Word(at) | s.history.alerts.fitful(at) })
+			held := p.Lines.In(func(at int) uint64 { return s.unticketed.Word(at) &^ s.history.alerts.fitful(at) })
+			parts[n].Lines = p.Lines.Without(held).Union(held.Where(s.pagesAlone))
 		}
 	}
 	return parts

@@ -47,7 +47,7 @@ func (t *Tracker) place(kind Kind) { t.sides(kind, side.place) }
 func (s side) place() {
 	showing, fresh := lineset.Mask(s.history.alerted), lineset.Mask(s.history.alerted)
 	if s.kind == Blind {
-		showing, fresh = s.history.dark, s.history.lost(shortestDark, longestDark)
+		showing, fresh = s.history.dark, s.newlyDark()
 	}
 	troubled := lineset.Select(s.topology.Len(), func(at int) uint64 { return s.has(at) & fresh(at) })
 	if repaired := s.repairedWork(); len(repaired) > 0 {

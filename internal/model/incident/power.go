@@ -18,12 +18,15 @@ type offLines struct {
 	planes
 	lately lineset.Bitmap // those that were within Memory
 	some   bool           // lately has any
+	lapsed lineset.Set    // those that have just left lately
 }
 
 func (o *offLines) add(lines []uint32, ids int) {
+	o.lapsed = nil
 	if len(lines) == 0 && !o.some {
 		return
 	}
+	oldest := lineset.Select(ids, o.windows[Memory-1].Word)
 	o.lately, o.some = reset(o.lately, ids), false
 	o.lately.Add(lines...)
 	o.push(o.lately)
@@ -31,6 +34,7 @@ func (o *offLines) add(lines []uint32, ids int) {
 		o.lately[at] = o.any(at, Memory)
 		o.some = o.some || o.lately[at] != 0
 	}
+	o.lapsed = oldest.In(func(at int) uint64 { return ^o.lately.Word(at) })
 }
 
 // now gives the lines that are off.
@@ -111,23 +115,42 @@ func (s side) housePowerCut(host *tracked, lines lineset.Set) {
 // takeLostGasps gives a power cut the lines that have failed in the same moment as its own, if they are few on their port.
 func (s side) takeLostGasps() {
 	h := &s.history
-	suspect := func(at int) uint64 { return h.clear.Word(at) & s.has(at) &^ h.off.lately.Word(at) }
+	gaspless := func(at int) uint64 { return h.clear.Word(at) & s.covers(at) &^ h.off.lately.Word(at) }
+	suspect := func(at int) uint64 { return gaspless(at) & s.free(at) &^ s.waiting.Word(at) }
 	for _, c := range s.cases {
 		if !s.admits(c) || c.Lines == 0 || c.cohorts[len(c.cohorts)-1].Onset <= s.window-2*young {
 			continue
 		}
-		suspects := lineset.Select(s.topology.Len(), suspect)
+		// Near the end of Memory all onsets look alike, so a line whose ticket is held is not judged again there.
+		suspects := lineset.Select(s.topology.Len(), suspect).Where(func(line uint32) bool {
+			return !s.passedOver.Has(line) || h.downFor(line) <= Memory-recent
+		})
 		if len(suspects) == 0 {
 			return
 		}
 		off := s.topology.byHolder(linesOfParts(c.parts(s.window-2*young, h.off.now)))
+		taken := s.topology.byHolder(linesOfParts(c.parts(s.window-2*young, gaspless)))
 		failed := s.topology.byHolder(suspects.Where(func(line uint32) bool { return off[s.topology.holding(line)] != nil }))
 		for port, lines := range failed {
-			began := h.downFor(lines.First())
-			together := off[port].Where(func(line uint32) bool { return max(h.downFor(line)-began, began-h.downFor(line)) < recent })
-			if couldBeLostGasps(lines.Len(), together.Len()) {
-				s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
-			}
+			s.judgeGasps(c, lines, taken[port], off[port])
+		}
+	}
+}
+
+// judgeGasps takes one port's lines: those that have failed, those that a cut has taken for lost gasps, and those that are off.
+// A port may be polled in pieces, so the ones that were taken count again, and leave if together they are too many.
+func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {
+	h := &s.history
+	for len(failed) > 0 {
+		began := h.downFor(failed.First())
+		together := func(line uint32) bool { return max(h.downFor(line)-began, began-h.downFor(line)) < recent }
+		lines, earlier, wentOff := failed.Where(together), taken.Where(together), off.Where(together).Len()
+		failed = failed.Without(lines)
+		switch {
+		case couldBeLostGasps(lines.Len()+earlier.Len(), wentOff):
+			s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
+		case wentOff > 0:
+			s.move(nil, c.parts(math.MinInt64, earlier.Word)...)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (s side) scatter(rest []part, g *grouping) {
 			newcomers = s.joinPorts(p.Lines.In(g.sure))
 			fitful = p.Lines.Without(p.Lines.In(g.sure)).Where(func(line uint32) bool { return g.comesAndGoes(s.history.alerts.past(line)) })
 			// A line whose ticket is held stays loose. It counts towards a surge while it is young, and towards the usual rate once.
-			overdue = newcomers.In(s.heldSince(s.window - young).Word)
+			overdue = newcomers.In(s.overdue.Word)
 			scattered = append(scattered, p.with(newcomers.Without(overdue)))
 			newcomers = newcomers.Without(s.heldSince(s.window))
 		case p.from == nil:

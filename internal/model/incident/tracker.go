@@ -85,6 +85,9 @@ type Tracker struct {
 	// See held.go. spared lines get no incident yet, and unticketed ones none of their own.
 	onsets             []Cohort
 	spared, unticketed lineset.Bitmap
+	unspared           lineset.Set    // they were spared until this window
+	overdue            lineset.Bitmap // they have been loose for too long to count towards a surge
+	passedOver         lineset.Bitmap // their causes have come, and they have been left loose
 	// See ruled.go.
 	members      map[facts.Label]lineset.Set
 	membersSince int64
@@ -128,6 +131,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.placePower()
 	t.place(Fault)
 	t.pageByRules()
+	t.notePassedOver()
 	t.resumeRested(w.AroundOutage)
 	if w.Status == wire.Published {
 		t.measureLone(w.Warming)
@@ -173,7 +177,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		t.resilence(before)
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
-	t.darkPorts, t.lost = nil, w.Lost
+	t.darkPorts, t.unspared, t.lost = nil, nil, w.Lost
 	t.askCauses = w.Causes
 	t.history.add(w, t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)

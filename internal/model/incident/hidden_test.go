@@ -1,0 +1,98 @@
+package incident_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
+)
+
+// These are real faults that a power cut, a held ticket or planned work could hide.
+
+func TestACutThatIsPolledInPiecesIsNotTakenForLostGasps(t *testing.T) {
+	s, off := newScene(t, 10*node), slices.Concat(span(0, 16), span(port, 3*port))
+	for piece := range 4 {
+		s.play(1, seen{off: off, clear: span(16, 8*(piece+1))})
+	}
+	if page := s.holder(16); s.pages() != 1 || page.Kind != incident.Fault || page.Lines != 32 {
+		t.Errorf("%d pages: %q", s.pages(), s.titles())
+	}
+}
+
+func TestAPowerCutThatIsPolledInPiecesPagesNobody(t *testing.T) {
+	for seed := range uint64(20) {
+		s, cut := newScene(t, 10*node), powerCut(span(0, node), seed)
+		for piece := range uint32(6) {
+			unpolled := func(line uint32) bool { return line%6 > piece }
+			s.play(1, seen{off: slices.DeleteFunc(slices.Clone(cut.off), unpolled), clear: slices.DeleteFunc(slices.Clone(cut.clear), unpolled)})
+		}
+		if s.play(40, cut); s.pages() > 0 {
+			t.Errorf("seed %d: %q", seed, s.titles())
+		}
+	}
+}
+
+func TestAHeldTicketComesThoughAPowerCutIsBesideIt(t *testing.T) {
+	broken, off := span(0, 1), span(1, 3*port)
+	for name, first := range map[string]seen{"it broke earlier": {clear: broken}, "it broke later": {off: off}} {
+		s := newCarrier(t, 10*node, "ticket_after: 10m")
+		s.play(12, first)
+		if s.play(61, seen{off: off, clear: broken}); s.holder(0).Kind != incident.Fault {
+			t.Errorf("%s: its incident is of the kind %q", name, s.holder(0).Kind)
+		}
+	}
+}
+
+func TestLostGaspsJoinTheirPowerCutUnderABriefSilence(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.plan(time.Hour, incident.Plan{UpTo: 10 * time.Minute})(100, powerCut(span(0, 6*port), 1))
+	s.expect("power open warning node region-0/node-0 288")
+}
+
+func TestTicketAfterHoldsNoPageForAWeakFault(t *testing.T) {
+	s := newCarrier(t, 10*node, carriersPolicy)
+	if s.play(6, seen{weak: span(hospital, 1)}); s.pages() != 1 {
+		t.Errorf("%q", s.titles())
+	}
+}
+
+func TestScatteredModemsThatAFirmwareWaveHasKilledPageOnceTheirTimeIsUp(t *testing.T) {
+	for _, length := range []time.Duration{time.Minute, 4 * time.Hour} {
+		s, killed := newCarrier(t, 40*node, "ticket_after: 1h"), seen{clear: every(52, 1, 700)}
+		play := s.plan(length, incident.Plan{Label: facts.Label{Name: "model", Value: "F1"}, UpTo: 10 * time.Minute})
+		play(60, killed)
+		s.expect()
+		if play(1, killed); len(s.heard()) != 1 {
+			t.Errorf("work of %v: %q", length, s.titles())
+		}
+	}
+}
+
+func TestANodeThatStaysBlindPagesOnceWhenItsExcuseEnds(t *testing.T) {
+	dark := seen{blind: span(0, node)}
+	for name, story := range map[string]func(*scene){
+		"a brief silence": func(s *scene) { s.plan(time.Hour, incident.Plan{UpTo: 10 * time.Minute})(200, dark) },
+		"a power cut": func(s *scene) {
+			s.play(20, seen{off: dark.blind})
+			s.play(200, dark)
+		},
+	} {
+		s := newScene(t, 10*node)
+		if story(s); !slices.Equal(s.heard(), []string{"node region-0/node-0"}) {
+			t.Errorf("after %s: %d pages", name, s.pages())
+		}
+	}
+}
+
+// Pings stop a poll before a line is known to be off, and the late lists of a missed window have only alerts.
+func TestKnownIssueAPowerCutWhollyInsideAnOutageOfTheClusterPagesAsFoundAfterwards(t *testing.T) {
+	s, street := newScene(t, 10*node), span(0, 4*port)
+	began := s.window + 5
+	s.play(60, seen{deferred: true})
+	s.play(1, seen{})
+	s.commit(s.tracker.Late(began, true, s.clearAlerts(street)))
+	knownbug.Shows(t, slices.ContainsFunc(s.saved, func(i saved) bool { return i.Past && i.Paging() }), "the incidents are %q", s.titles())
+}
