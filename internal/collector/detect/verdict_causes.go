@@ -218,7 +218,7 @@ func (o *downtime) told(signs *outageSigns, end, window int64) wire.Cause {
 		return ""
 	}
 	switch {
-	case !polled && o.saidAt >= o.upAt-window && end <= o.saidAt+longestSaid:
+	case !polled && !o.linkUp(signs) && o.saidAt >= o.upAt-window && end <= o.saidAt+longestSaid:
 		return signs.said
 	case !coming:
 		return ""
@@ -233,15 +233,17 @@ func (o *downtime) told(signs *outageSigns, end, window int64) wire.Cause {
 func (o *downtime) unchanged(signs *outageSigns, end int64) wire.Cause {
 	polledAgain := o.saidAt >= o.downAt+o.every/2
 	onlyProbes := signs.probed && !signs.linkDown && !signs.unlit
-	linkUp := signs.askedAt >= o.downAt
 	switch {
-	case !polledAgain, linkUp && end <= o.downAt+lingering:
+	case !polledAgain, o.linkUp(signs) && end <= o.downAt+lingering:
 		return wire.CauseAwaited
-	case onlyProbes, linkUp:
+	case onlyProbes, o.linkUp(signs):
 		return ""
 	}
 	return signs.said
 }
+
+// linkUp reports whether a line that is down has another link that has been polled as up since.
+func (o *downtime) linkUp(signs *outageSigns) bool { return signs.askedAt >= o.downAt }
 
 // predates reports whether all that a level says is of a time at which its line had no power. The line is judged without it
 // until its next poll, which may be far slower than that of its link. One that was faulty before that time still counts.

@@ -120,6 +120,7 @@ func TestAnOldLastCauseHidesNoFaultOfAModemThatHasPower(t *testing.T) {
 		"only pings fail":                 {[]causePoller{oldWhy, quickPings}, "Uxxxxx", `\.{6}w*A{18,}`},
 		"another link fails":              {[]causePoller{oldWhy, modemUp, session}, "Uxxxxxx", `\.{9}w+A{12,}`},
 		"another link outlasts the power": {[]causePoller{polledAs(huaweiWhy.metric, 6, "UPp", 13, 13, 13), polledAs(huaweiUp.metric, 6, "UPp", 1, 2, 2), lingering}, "UPPppp", `\.{9}w{12}o+`},
+		"it failed before the first poll": {[]causePoller{oldWhy, modemUp, session}, "xxx", `\?+`}, // That link has never worked.
 		"pings and light fail":            {[]causePoller{oldWhy, quickPings, polledAs("hwGponOntOpticalDdmRxPower", 6, "UP", -2000, math.MaxInt32)}, "UPPP", `\.{6}w+o+`},
 	} {
 		if got := tellCauses(c.story, c.pollers...); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
