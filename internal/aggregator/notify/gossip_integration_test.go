@@ -33,7 +33,7 @@ import (
 // no silence parts them. These are real Alertmanagers, given a silence at either side of that moment.
 //
 // Another alert of the group could end it under a silence. But a receiver that follows alerts, not groups, would never close the page.
-func TestLimitAGossipingAlertmanagerThatIsOutOfReachRingsAnEndedPageAgain(t *testing.T) {
+func TestASilenceDoesNotEndThePageOfAGossipingAlertmanagerThatIsOutOfReach(t *testing.T) {
 	t.Parallel()
 	const firing, resolved = "firing " + critical, "resolved " + critical
 	t.Run("a silence just after the end is too late", func(t *testing.T) {
