@@ -47,6 +47,36 @@ The cost is on lines that really flap. These have no limit, with 3 and with 7 me
 Loss of 30% that begins 20 minutes after flapping alerts after 70 and 80 s at the median, against 60 s on a line that never flapped. The slowest of 30 took 110 and 160 s, against 70 and 90.
 A dead line and a longer delay are found as soon, at the median.
 
+## Two more causes
+
+A train of 62 pings got 60 of a minute's answers, and passed for a rate of 22 a second, though its closing volley heard nothing. Such a train now shows no rate, and is tried again.
+And in a committee of three, a member that knew nothing of a modem followed its silence at full speed, with no check. The first trains cause just that silence, so this special case is gone.
+
+| false alerts, seed 161 | before the loss | until 10 minutes after it began | in the next 20 |
+| --- | --- | --- | --- |
+| Quiet members alone | 1,153 | 571 | 282 |
+| A train with a silent volley shows no rate | 1,097 | 527 | 273 |
+| **And no full speed before a measurement** | 557 | 243 | 56 |
+| And checks of 62 s while a modem is unmeasured or in doubt | 314 | 314 | 118 |
+| The last two without the first | 571 | 532 | 263 |
+
+The longer checks help only at first, and would delay real alerts. The rule for trains also took a fast flap for a limit, so it now needs steady answers before the silence.
+On the unused seed 7401, the three counts fell from 1,121, 603 and 271 with quiet members alone to 557, 214 and 84.
+A line that dies 5 s after three collectors start now alerts within 45 s, against 15. From 10 s on, none of 84 was later.
+
+## A modem that turns very strict
+
+Two more designs were built for this [known issue](probing-limited.md#three-that-stay-known-issues), and neither was kept.
+False alerts are for 60 lines and 21 members after 4 s of loss, on modems "1, 5", "1, 1" and "2, 5". The times are medians on 30 lines with no limit.
+
+| a member | false alerts | dead | flapping | 30% loss |
+| --- | --- | --- | --- | --- |
+| **As it is** | 151, 134, 64 | 18 s | 18 s | 61 s |
+| Keeps to its turns for one turn, after any answer to a fast probe | 92, 78, 19 | 19 s | 19 s | 102 s |
+| Also probes a silence at half the pace | 7, 2, 0 | 22 s | 72 s | 121 s |
+
+The last nearly cures a rare half minute of false alerts, but every flapping or lossy line would read healthy or blind for a minute longer.
+
 ## Floods
 
 `TestLimitWellTimedPingsMakeALimitedModemLookDead` shows why no check can end every false alert from a flood. Somebody who takes each answer as it is earned sends only as many pings as the limit,
