@@ -144,13 +144,14 @@ func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {
 	for len(failed) > 0 {
 		began := h.downFor(failed.First())
 		together := func(line uint32) bool { return max(h.downFor(line)-began, began-h.downFor(line)) < recent }
-		lines, earlier, wentOff := failed.Where(together), taken.Where(together), off.Where(together).Len()
+		lines, wentOff := failed.Where(together), off.Where(together).Len()
 		failed = failed.Without(lines)
 		switch {
-		case couldBeLostGasps(lines.Len()+earlier.Len(), wentOff):
+		case wentOff == 0:
+		case !couldBeLostGasps(lines.Len()+taken.Len(), off.Len()):
+			s.move(nil, c.parts(math.MinInt64, taken.Word)...)
+		case couldBeLostGasps(lines.Len(), wentOff):
 			s.move(c, part{nil, Cohort{s.window, lines.Where(func(line uint32) bool { return !s.pagesAlone(line) })}})
-		case wentOff > 0:
-			s.move(nil, c.parts(math.MinInt64, earlier.Word)...)
 		}
 	}
 }
