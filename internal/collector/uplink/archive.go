@@ -42,6 +42,7 @@ type bundle struct {
 	// file is its name on the disk. Until it has one, unwritten has its contents.
 	file      string
 	unwritten []byte
+	size      int
 }
 
 func (b *bundle) name() string {
@@ -66,6 +67,9 @@ func (u *Uplink) loadArchive() {
 		if b.name() != b.file { // A crash can leave a draft.
 			u.config.Logger.Warn("dropping a file that has no archived reports", "file", u.archivePath(b.file), "error", os.Remove(u.archivePath(b.file)))
 			continue
+		}
+		if info, err := file.Info(); err == nil {
+			b.size = int(info.Size())
 		}
 		u.archive, u.spool.bundles[b.file] = append(u.archive, b), true
 	}
@@ -94,6 +98,7 @@ func (u *Uplink) bundleOldestLocked(schedule wire.Schedule, newest int64, agedSi
 		b.last, b.unwritten, taken = p.window, appendRecord(b.unwritten, reportRecord, encodeSpooled(*p)), i+1
 	}
 	if taken > 0 {
+		b.size = len(b.unwritten)
 		u.archive, u.pending = append(u.archive, b), slices.Delete(u.pending, at, at+taken)
 	}
 }
@@ -113,6 +118,9 @@ func findArchived(file []byte, window int64) *pending {
 		if kind == listRecord {
 			list = data
 			continue
+		}
+		if kind != reportRecord { // It may have been a list, for which the one before must not stand.
+			list = nil
 		}
 		if p, err := decodeSpooled(slices.Clone(data)); err == nil && p.window == window {
 			p.lines = decodeList(list)
@@ -181,15 +189,16 @@ func (u *Uplink) redateArchiveLocked(confirmed bool, shift func(*bundle) int64) 
 	}
 }
 
-// mirrorArchive makes the files match the bundles. It drops the oldest while the disk is short of room.
+// mirrorArchive makes the files match the bundles. It drops the oldest while the disk is short of room,
+// but never the newest agedBytes: a disk that others have filled must not cost what memory alone could keep.
 func (u *Uplink) mirrorArchive() (failure error) {
 	u.archiveFiles.Lock()
 	defer u.archiveFiles.Unlock()
 	u.mu.Lock()
 	bundles, wanted := slices.Clone(u.archive), make([]bundle, len(u.archive))
-	kept := map[string]bool{}
+	kept, newer := map[string]bool{}, 0
 	for i, b := range bundles {
-		wanted[i], kept[b.file] = *b, true
+		wanted[i], kept[b.file], newer = *b, true, newer+b.size
 	}
 	u.mu.Unlock()
 	for file := range u.spool.bundles {
@@ -198,7 +207,8 @@ func (u *Uplink) mirrorArchive() (failure error) {
 		}
 	}
 	for i, b := range wanted {
-		if b.file != "" && u.diskIsShort() {
+		newer -= b.size
+		if b.file != "" && newer >= agedBytes && u.diskIsShort() {
 			u.config.Logger.Warn("the disk is nearly full: dropping the oldest reports, whose faults may then never be recorded", "from", b.first, "through", b.last)
 			failure = errors.Join(failure, u.removeBundle(b.file))
 			u.mu.Lock()

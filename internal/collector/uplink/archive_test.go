@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,21 +61,75 @@ func TestReportsOfManyDaysLeaveMemoryAndOutlastARestart(t *testing.T) {
 	})
 }
 
-func TestAStormFillsTheArchiveAndNotMemory(t *testing.T) {
-	u, schedule := New(Config{Spool: filepath.Join(t.TempDir(), "reports")}), wire.Schedule{Window: 10 * time.Second}
-	report := wire.Report{Epoch: 1}
+func stormFindings() []byte {
+	var report fdr.Report
 	for position := range uint32(100_000) {
 		report.Lines, report.P = append(report.Lines, position), append(report.P, fdr.Strong+fdr.P(position*position%9973))
 	}
-	findings := wire.AppendFindings(nil, &report.Report)
-	last := int64(100 + 2*agedBytes/len(findings))
-	for window := int64(1); window <= last; window++ {
-		header := (&wire.Report{Epoch: 1, Window: window}).Encode()
-		_, _, empty, _ := wire.SplitReport(header)
-		u.pending = append(u.pending, &pending{window: window, epoch: 1, frame: wire.Frame(wire.KindReport, append(header[:len(header)-len(empty)], findings...))})
-		u.trim(schedule, window)
-		must.Do(u.mirrorArchive())
+	return wire.AppendFindings(nil, &report)
+}
+
+// keepUnsent takes a window's report in an outage, and brings the archive up to date.
+func (u *Uplink) keepUnsent(window int64, findings []byte) {
+	header := (&wire.Report{Epoch: 1, Window: window}).Encode()
+	_, _, empty, _ := wire.SplitReport(header)
+	u.pending = append(u.pending, &pending{window: window, epoch: 1, frame: wire.Frame(wire.KindReport, append(header[:len(header)-len(empty)], findings...))})
+	u.trim(wire.Schedule{Window: 10 * time.Second}, window)
+	must.Do(u.mirrorArchive())
+}
+
+func (u *Uplink) archiveStorm(first, last int64) {
+	findings := stormFindings()
+	for window := first; window <= last; window++ {
+		u.keepUnsent(window, findings)
 	}
+}
+
+func onANearlyFullDisk(t *testing.T) *Uplink {
+	return New(Config{Spool: filepath.Join(t.TempDir(), "reports"), DiskRoom: func(string) (free, total uint64, _ error) { return 400 << 20, 100 << 30, nil }})
+}
+
+// A disk that others have filled must not cost the first hour of a day's outage, or half of a storm that memory could hold.
+func TestANearlyFullDiskStillKeepsADayOrAStorm(t *testing.T) {
+	day := wire.Schedule{Window: 10 * time.Second}.ReportLife()
+	for name, findings := range map[string][]byte{"day": wire.AppendFindings(nil, &fdr.Report{}), "storm": stormFindings()} {
+		u, last := onANearlyFullDisk(t), min(day+2, int64(90+agedBytes/len(findings)))
+		for window := range last {
+			u.keepUnsent(window+1, findings)
+		}
+		if u.thaw(3); u.find(3) == nil {
+			t.Errorf("the third report of a %s is lost", name)
+		}
+	}
+}
+
+// Whichever byte of a file has rotted, no report comes back changed, or on another's list.
+func TestADamagedArchiveGivesNoWrongReport(t *testing.T) {
+	var file []byte
+	frame := func(window int64) []byte {
+		return wire.Frame(wire.KindReport, (&wire.Report{Epoch: uint64(window), Window: window}).Encode())
+	}
+	lists := [][]string{1: {"a", "b"}, 2: {"b", "c"}}
+	for window := int64(1); window <= 2; window++ {
+		file = appendRecord(file, listRecord, encodeList(lists[window]))
+		file = appendRecord(file, reportRecord, encodeSpooled(pending{frame: frame(window)}))
+	}
+	for at := range file {
+		for _, damaged := range [][]byte{file[:at], slices.Concat(file[:at], []byte{file[at] ^ 1}, file[at+1:])} {
+			for window := int64(1); window <= 2; window++ {
+				if p := findArchived(damaged, window); p != nil && (!slices.Equal(p.frame, frame(window)) || p.lines != nil && !slices.Equal(p.lines, lists[window])) {
+					t.Errorf("with byte %d damaged, window %d is on %v", at, window, p.lines)
+				}
+			}
+		}
+	}
+}
+
+func TestAStormFillsTheArchiveAndNotMemory(t *testing.T) {
+	u := New(Config{Spool: filepath.Join(t.TempDir(), "reports")})
+	findings := stormFindings()
+	last := int64(100 + 2*agedBytes/len(findings))
+	u.archiveStorm(1, last)
 	if held := (len(u.pending) - 90) * len(findings); held > agedBytes/2 {
 		t.Errorf("%d bytes are in memory", held)
 	}
@@ -110,22 +165,19 @@ func TestArchivedReportsMoveWithAWrongGuessOfTheTime(t *testing.T) {
 // a fault, leave the same disk, and then send the same answers. Here they are a fault in the first window, and none.
 // The answer is that there is no report, so that window's late alerts are incomplete, and its lines stay undecided.
 func TestLimitAnOutageThatFillsTheCollectorsDisksLosesItsFirstFaults(t *testing.T) {
-	for _, first := range []fdr.Report{{}, {Lines: []uint32{3}, P: []fdr.P{fdr.Strong}}} {
-		spool := filepath.Join(t.TempDir(), "reports")
-		var windows []int64
-		scenario(t, func(c *cluster) { c.spool = spool }, func(_ *testing.T, c *cluster) {
-			c.kill(order...)
-			c.uplink.Send(wire.Report{Epoch: 1, Window: 1, Report: first})
-			c.diskFree.Store(1)
-			for _, window := range []int64{10_000, 10_001} {
-				c.send(window)
-				time.Sleep(2 * spoolDelay)
-			}
-			windows = []int64{1, 10_000, 10_001}
-		})
-		scenario(t, func(c *cluster) { c.spool = spool }, func(_ *testing.T, c *cluster) {
-			c.pullFromA(windows)
-			c.wantWindows("a", windows[1:]...)
-		})
+	var disks [2][][sha256.Size]byte
+	for world, first := range []fdr.Report{{}, {Lines: []uint32{3}, P: []fdr.P{fdr.Strong}}} {
+		u := onANearlyFullDisk(t)
+		u.keepUnsent(1, wire.AppendFindings(nil, &first))
+		u.archiveStorm(2, int64(100+2*agedBytes/len(stormFindings())))
+		for _, file := range must.Get(filepath.Glob(u.archivePath("*"))) {
+			disks[world] = append(disks[world], sha256.Sum256(must.Get(os.ReadFile(file))))
+		}
+		if u.thaw(1); u.find(1) != nil {
+			t.Error("the first report is still there")
+		}
+	}
+	if len(disks[0]) == 0 || !slices.Equal(disks[0], disks[1]) {
+		t.Errorf("the two worlds leave %d and %d files, which should be the same", len(disks[0]), len(disks[1]))
 	}
 }

@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -25,8 +24,6 @@ type cluster struct {
 	assignmentFile string
 	boot           func() (string, time.Duration)
 	owes           bool
-
-	diskFree atomic.Uint64 // if not 0, what is left of a disk of 1 GB
 
 	spool  string
 	t      *testing.T
@@ -93,7 +90,6 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 	c.uplink = New(Config{Credentials: c, Window: 10 * time.Second, Seeds: c.order, Dial: c.dial, Spool: c.spool, AssignmentFile: c.assignmentFile, Boot: c.boot, Owes: c.owes, OnAssignment: func(a *wire.Assignment) {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
-	c.uplink.config.DiskRoom = func(string) (uint64, uint64, error) { return cmp.Or(c.diskFree.Load(), 1e9), 1e9, nil }
 	c.uplink.clock.slept = func() time.Duration { return time.Duration(c.slept.Load()) }
 	var running sync.WaitGroup
 	running.Go(func() { c.uplink.Run(t.Context()) })
