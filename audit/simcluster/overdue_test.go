@@ -188,3 +188,32 @@ func TestALeaderWhoseLinkCrawlsDefersNoLateList(t *testing.T) {
 		})
 	}
 }
+
+// Every other voter has given up the lead lately. This leader's prompt sets have shown that they share no cause any more.
+func TestALeaderThatTurnsDeafGoesThoughAllHaveHadTheirTurn(t *testing.T) {
+	lengthy.Test(t)
+	simcluster.Run(t, simcluster.Config{Collectors: 21, Lines: 20_000, Log: io.Discard}, func(t *testing.T, c *simcluster.Cluster) {
+		c.StartCollectors(func(_ string, _ int64, lines []string) (report fdr.Report, _ bool) {
+			for position := 0; position < len(lines); position += 15 { // Large packets, but no storm.
+				report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, fdr.Strong-fdr.P(position))
+			}
+			return report, true
+		})
+		time.Sleep(25 * time.Second)
+		for turn := range c.Aggregators {
+			bad, first := c.Leader(), c.Schedule.LastClosed(time.Now())+1
+			heal := c.Network.DropLarge(to(bad), 500)
+			time.Sleep(40 * time.Second)
+			if c.Leader() == bad {
+				t.Errorf("leader %d still leads", turn)
+			}
+			heal()
+			time.Sleep(40 * time.Second)
+			for window := first; window < first+6; window++ {
+				if set := must.Get(c.Operator().Summary(t.Context(), window, time.Minute)); set.Status != "published" {
+					t.Errorf("window %d of leader %d is %s", window-first, turn, set.Status)
+				}
+			}
+		}
+	})
+}

@@ -59,6 +59,7 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 	// Only the time since excused counts against this leader. heard is when it last had most voters' notes.
 	excused, heard, decided := s.Now(), time.Now(), s.store.Head().Decided()
 	var count reportCount
+	var proven bool // It has made a prompt set.
 	for overdue, looked := false, excused; clock.Tick(leading, judgeEvery) == nil; {
 		head, now := s.store.Head(), s.Now()
 		// The others would have replaced this leader if it had been paused alone. So the whole cluster was, or its time has jumped.
@@ -78,13 +79,14 @@ func (s *Server) standAsideIfOverdue(leading context.Context) error {
 		if now.Before(closed) || head.Decided() > decided && !deferred {
 			excused = slices.MaxFunc([]time.Time{excused, closed}, time.Time.Compare)
 		}
+		proven = proven || head.Decided() > decided && now.Sub(head.Schedule.Close(head.Decided())) < pulse
 		decided, overdue = head.Decided(), false
 		waited, deaf, unanswered := now.Sub(excused), time.Since(heard), s.windows.Unanswered()
 		if max(waited, deaf, unanswered) < pulse {
 			continue
 		}
 		succession := s.raftLog.Succession(leading)
-		allowed, longest := allowance(head.Current.Rule.Lines, succession, s.stormLately(head))
+		allowed, longest := allowance(head.Current.Rule.Lines, succession, s.stormLately(head), proven)
 		switch {
 		case !succession.Workable || succession.Fresh+succession.Aside == 0:
 			excused, heard = now, time.Now()
@@ -112,13 +114,14 @@ func (s *Server) standAside(leading context.Context, reason string, waited time.
 
 // allowance says after how long a set is overdue, and how long its leader may still try to finish it. A successor would
 // have to send it all again. Once another voter has stood aside, the cause may be one that all share. So the
-// allowance grows, and a storm that is slow for every leader costs one election.
-func allowance(lines int, succession raftlog.Succession, storm bool) (allowed, longest time.Duration) {
+// allowance grows, and a storm that is slow for every leader costs one election. A leader that is proven by a prompt set
+// has shown that whatever made all the others stand aside is over.
+func allowance(lines int, succession raftlog.Succession, storm, proven bool) (allowed, longest time.Duration) {
 	usual := leastAllowance + time.Duration(lines)*allowancePerLine
 	switch {
 	case succession.Aside == 0:
 		return usual, 2 * usual
-	case storm || succession.Fresh == 0:
+	case storm || succession.Fresh == 0 && !proven:
 		return lastResort, lastResort
 	}
 	return 2 * usual, 2 * usual
