@@ -1,11 +1,15 @@
 package main
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/window"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
+
+// tick is how often a holder looks.
+const tick = 4 * time.Millisecond
 
 // A rule returns how long it waits in a scene.
 type rule struct {
@@ -16,6 +20,7 @@ type rule struct {
 var rules = []rule{
 	{"quiet", untilQuiet(false)},
 	{"capped quiet", untilQuiet(true)},
+	{"capped, punctual", untilPunctual},
 	{"2 x 80%", byCount(0.8, 2)},
 	{"3 x 80%", byCount(0.8, 3)},
 	{"count 80%", byCount(0.8, 1)},
@@ -35,7 +40,6 @@ func byCount(share float64, multiple time.Duration) func(*scene) time.Duration {
 
 // untilQuiet, if capped, is the aggregators' own rule on one holder of every report, when it knows of no earlier window.
 func untilQuiet(capped bool) func(*scene) time.Duration {
-	const tick = 4 * time.Millisecond
 	return func(s *scene) time.Duration {
 		var arrivals window.Arrivals
 		closed, came := time.Unix(1e9, 0), 0
@@ -50,6 +54,31 @@ func untilQuiet(capped bool) func(*scene) time.Duration {
 		}
 		return wire.Cutoff
 	}
+}
+
+// untilPunctual is the aggregators' whole rule: capped quiet, unless the seats that were punctual in the last window are in sooner.
+func untilPunctual(s *scene) time.Duration {
+	capped := untilQuiet(true)
+	awaited, count := s.last.held(window.RollCallAfter(capped(s.last))), 0
+	for i, seats := range awaited {
+		if 5*bits.OnesCount64(seats) < 4*s.activeEpoch.Rule.PerLine { // Such a roll says nothing.
+			awaited[i] = 1<<s.activeEpoch.Rule.PerLine - 1
+		}
+		count += bits.OnesCount64(awaited[i])
+	}
+	longest, came := capped(s), 0
+	if !window.FewEnoughToSkip(s.seats()-count, s.seats()) {
+		return longest
+	}
+	for wait := time.Duration(0); wait < longest; wait += tick {
+		for ; came < len(s.arrivals) && s.arrivals[came].at <= wait; came++ {
+			count -= int(awaited[s.arrivals[came].committee] >> s.arrivals[came].seat & 1)
+		}
+		if window.PunctualAreIn(count, s.seats(), wait) {
+			return wait
+		}
+	}
+	return longest
 }
 
 func (s *scene) seats() int { return len(s.reports) * s.activeEpoch.Rule.PerLine }

@@ -24,14 +24,32 @@ type timing struct {
 	attack liar.Attack
 	// Each liar reports between these times, evenly on a log scale.
 	from, to time.Duration
+	// lastAt, unless it is 0, is when they all reported in the window before.
+	lastAt time.Duration
 }
 
+const tardy = wire.Cutoff - 100*time.Millisecond
+
 var timings = []timing{
-	{"hide first", liar.Hide, 0, 0},
-	{"flood first", liar.Flood, 0, 0},
-	{"flood last", liar.Flood, wire.Cutoff - 100*time.Millisecond, wire.Cutoff - 100*time.Millisecond},
-	{"linger", liar.Flood, 50 * time.Millisecond, 350 * time.Millisecond},
-	{"never", liar.Withhold, 0, 0},
+	{name: "hide first", attack: liar.Hide},
+	{name: "flood first", attack: liar.Flood},
+	{name: "flood last", attack: liar.Flood, from: tardy, to: tardy},
+	{name: "hide last", attack: liar.Hide, from: tardy, to: tardy},
+	{name: "last, then first", attack: liar.Hide, lastAt: tardy},
+	{name: "linger", attack: liar.Flood, from: 50 * time.Millisecond, to: 350 * time.Millisecond},
+	{name: "first, then linger", attack: liar.Flood, from: 50 * time.Millisecond, to: 350 * time.Millisecond, lastAt: time.Millisecond},
+	{name: "last, then linger", attack: liar.Flood, from: 50 * time.Millisecond, to: 350 * time.Millisecond, lastAt: tardy},
+	{name: "last, then 0.1 s", attack: liar.Flood, from: 100 * time.Millisecond, to: 200 * time.Millisecond, lastAt: tardy},
+	{name: "last, then 0.15 s", attack: liar.Flood, from: 150 * time.Millisecond, to: 300 * time.Millisecond, lastAt: tardy},
+	{name: "never", attack: liar.Withhold},
+}
+
+// before returns their timing in the window before.
+func (t timing) before() timing {
+	if t.lastAt != 0 {
+		t.from, t.to = t.lastAt, t.lastAt
+	}
+	return t
 }
 
 func (t timing) draw(random *rand.Rand) time.Duration {
@@ -89,6 +107,8 @@ type scene struct {
 	reports [][]*fdr.Report
 	// arrivals are in order of time.
 	arrivals []arrival
+	// last is the window before, in which the same collectors were dead. Only its arrivals count.
+	last *scene
 }
 
 // play returns one window's result for each cell and rule.
@@ -98,7 +118,9 @@ func (l *lab) play(number int64) (results []result) {
 		reports := l.reports(window, timing.attack)
 		for _, w := range l.worlds {
 			for _, dead := range l.dead {
-				s := &scene{activeEpoch: l.activeEpoch, reports: reports, arrivals: l.arrivals(w, number, reports, timing, dead)}
+				gone := liar.Random(^uint64(number), len(l.activeEpoch.Collectors), dead)
+				last := &scene{activeEpoch: l.activeEpoch, reports: reports, arrivals: l.arrivals(w, number-1, reports, timing.before(), gone)}
+				s := &scene{activeEpoch: l.activeEpoch, reports: reports, arrivals: l.arrivals(w, number, reports, timing, gone), last: last}
 				results = append(results, l.race(window, s, result{stragglers: w.Config().Stragglers, dead: dead, liars: timing.name})...)
 			}
 		}
@@ -138,8 +160,7 @@ func (l *lab) reports(window *world.Window, attack liar.Attack) [][]*fdr.Report 
 	return reports
 }
 
-func (l *lab) arrivals(w *world.World, number int64, reports [][]*fdr.Report, liars timing, dead float64) (arrivals []arrival) {
-	gone := liar.Random(^uint64(number), len(l.activeEpoch.Collectors), dead)
+func (l *lab) arrivals(w *world.World, number int64, reports [][]*fdr.Report, liars timing, gone liar.Set) (arrivals []arrival) {
 	random := rand.New(rand.NewPCG(uint64(number), 0))
 	for i, committee := range l.activeEpoch.Committees {
 		for seat, id := range committee.Members {

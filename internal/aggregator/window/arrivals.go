@@ -75,13 +75,13 @@ func (a *Arrivals) Ripe(expected int, start time.Time) bool {
 	return a.previous.Sub(start) >= least && a.quiet(start)
 }
 
-// Outlasted reports whether the wait has lasted 1.75 times as long as four fifths of all seats took. Liars that trickle can put off
-// quiet until 2.5 times that. At 1.5, over 1% of the weak faults would go.
+// Outlasted reports whether the wait has lasted 2.25 times as long as four fifths of all seats took. Liars that trickle can put off
+// quiet for longer. At 2, liars that flood just after the stop would make over 1% of the weak faults go.
 func (a *Arrivals) Outlasted(seats int, start time.Time) bool {
 	at := slices.IndexFunc(a.samples, func(s sample) bool { return 5*s.reports >= 4*seats })
 	if at < 0 || seats == 0 {
 		return false
 	}
 	took := later(a.samples[at].at, a.first).Sub(start)
-	return a.previous.Sub(start) >= max(earliest, took*7/4)
+	return a.previous.Sub(start) >= max(earliest, took*9/4)
 }

@@ -24,7 +24,8 @@
 //
 //   - At once, with all of a committee's reports, or 99% of all its reports.
 //   - From 80 ms after the close, with all of a committee's seats that were punctual in the last window, or 99.5% of all those.
-//   - From then too, 1.75 times as long after the close as 80% of all seats took. Just after an outage, at once with 95%.
+//     That holds only if at most a fourteenth of the seats were not.
+//   - From then too, 2.25 times as long after the close as 80% of all seats took. Just after an outage, at once with 95%.
 //   - When reports stop coming, and at least 80 ms after the close, with 80% or more.
 //   - The same but at least 0.35 s, with 40% or more.
 //   - The same but at least 2 s, with fewer.

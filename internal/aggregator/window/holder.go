@@ -61,6 +61,8 @@ type holding struct {
 	counted        uint64
 	// punctual are the seats that were in time in the last window, or all if that is not known.
 	punctual uint64
+	// skipped are the others, if the holder does not wait for them.
+	skipped uint64
 	// expected says that its reports are due here, at its first owner or at one that asked for them ahead.
 	expected bool
 	// told are the seats that the leader knows to be here, and merged those of the best view that it is known to have.
@@ -117,6 +119,7 @@ func newHolder(head *state.Head, active *state.ActiveEpoch, self uint64, usual f
 			h.firstOwners[owners[0]] = append(h.firstOwners[owners[0]], i)
 		}
 	}
+	h.skipUnpunctual()
 	return h
 }
 

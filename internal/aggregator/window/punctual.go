@@ -33,10 +33,18 @@ type rollCall struct {
 	at     time.Time
 }
 
-// newRollCall is for a holder that has just stopped waiting. It leaves half as long again, which is more than quiet takes to show.
-// Otherwise each window would drop the slowest of the seats that the last had kept.
+// newRollCall is for a holder that has just stopped waiting.
 func newRollCall(key reports.Key, active *state.ActiveEpoch, m moment) *rollCall {
-	return &rollCall{key, active, m.start.Add(max(earliest, m.now.Sub(m.start)) * 3 / 2)}
+	return &rollCall{key, active, m.start.Add(RollCallAfter(m.now.Sub(m.start)))}
+}
+
+// RollCallAfter says how long after the close a seat is still punctual, if its holder waited so long.
+// That leaves more than quiet takes to show. Otherwise each window would drop the slowest of the seats that the last had kept.
+func RollCallAfter(waited time.Duration) time.Duration { return max(earliest, waited) * 3 / 2 }
+
+// PunctualAreIn reports whether a holder of so many seats may go on without those of the punctual that it still awaits.
+func PunctualAreIn(awaited, seats int, waited time.Duration) bool {
+	return waited >= earliest && 200*awaited <= seats
 }
 
 // callRoll takes a roll that is due, and returns how long that holds.
@@ -52,12 +60,31 @@ func (all *holders) callRoll(now time.Time) time.Duration {
 	return time.Hour
 }
 
+// FewEnoughToSkip reports whether a holder need not wait for the seats that were not punctual. They may be liars that now
+// come just after the rest, and with a tenth of the votes would go over 1% of the weak faults.
+func FewEnoughToSkip(unpunctual, seats int) bool { return 14*unpunctual <= seats }
+
+// skipUnpunctual goes by the committees that are expected here.
+func (h *holder) skipUnpunctual() {
+	unpunctual, seats := 0, 0
+	for _, i := range h.concerned {
+		c := &h.committees[i]
+		unpunctual, seats = unpunctual+count(c.counted&^c.punctual), seats+count(c.counted)
+	}
+	if seats == 0 || !FewEnoughToSkip(unpunctual, seats) {
+		return
+	}
+	for i := range h.committees {
+		h.committees[i].skipped = ^h.committees[i].punctual
+	}
+}
+
 // awaited returns the seats of a committee that are still worth a wait. Any collector has until earliest.
 func (c *holding) awaited(seats uint64, m moment) uint64 {
 	if m.now.Sub(m.start) < earliest {
 		return c.counted &^ seats
 	}
-	return c.counted & c.punctual &^ seats
+	return c.counted &^ c.skipped &^ seats
 }
 
 // punctualAreIn reports whether at most one in two hundred of the seats that report here is still awaited.
@@ -68,5 +95,5 @@ func (h *holder) punctualAreIn(held []uint64, m moment) bool {
 			awaited += count(c.awaited(held[i], m))
 		}
 	}
-	return 200*awaited <= h.seats
+	return PunctualAreIn(awaited, h.seats, m.now.Sub(m.start))
 }

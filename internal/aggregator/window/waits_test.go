@@ -68,13 +68,34 @@ func TestEarlyLiarsDoNotStandInForPunctualSeats(t *testing.T) {
 	})
 }
 
-func TestATrickleHoldsARushForUnderTwiceItsLength(t *testing.T) {
+// A liar in each committee is tardy, and then comes just after the rest. Waiting for quiet would count its vote.
+func TestManySeatsThatWereNotPunctualAreStillWaitedFor(t *testing.T) {
+	const spread = 600 * ms
+	scenario(t, func(t *testing.T, r *rig) {
+		r.rush(spread, func(_, seat int) time.Duration { return map[bool]time.Duration{true: 5 * time.Second}[seat == 0] })
+		r.result()
+		r.window++
+		for i := range seats * committees {
+			committee, seat := i/seats, i%seats
+			after := time.Duration(seat) * spread / seats
+			if seat == 0 {
+				after = spread
+			}
+			r.send(committee, seat, after, normal)
+		}
+		if got := r.result(); got.took < spread {
+			t.Error(got)
+		}
+	})
+}
+
+func TestATrickleHoldsARushForAboutTwiceItsLength(t *testing.T) {
 	var arrivals Arrivals
 	start := time.Unix(1e9, 0)
 	for wait := time.Duration(0); ; wait += ms {
 		honest, liars := min(900, int(wait/ms)*9), min(100, max(0, int(wait/ms)-100)/2)
 		if arrivals.Observe(start.Add(wait), honest+liars); arrivals.Outlasted(1000, start) {
-			if wait < 150*ms || wait > 160*ms || arrivals.Ripe(1000, start) {
+			if wait < 195*ms || wait > 205*ms || arrivals.Ripe(1000, start) {
 				t.Errorf("it stopped after %v", wait)
 			}
 			return
