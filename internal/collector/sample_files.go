@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -124,6 +125,18 @@ func (f *sampleFiles) sync(syncFile func(*os.File) error, reported int64) (err, 
 func (f *sampleFiles) end(neededUntil int64, file *samplefile.File) {
 	if path := file.End(); path != "" {
 		f.ended[neededUntil] = append(f.ended[neededUntil], path)
+	}
+}
+
+// inherit takes on another run's files, by window. Those of no window may have the names that any of the others use.
+func (f *sampleFiles) inherit(logged map[int64][]string) {
+	var last int64
+	for window := range logged {
+		last = max(last, window)
+	}
+	for window, paths := range logged {
+		neededUntil := cmp.Or(window, last)
+		f.ended[neededUntil] = append(f.ended[neededUntil], paths...)
 	}
 }
 

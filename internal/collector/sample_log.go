@@ -217,16 +217,17 @@ func (c *Collector) startSampleLog(ctx context.Context) (end func(saved bool) er
 }
 
 // keep writes the samples until ctx ends. The last run's files go once the samples that were taken from them are written again.
-func (l *sampleLog) keep(ctx context.Context, retaken []string, logger *slog.Logger) {
+// If some found no room, in memory or on the disk, the files stay until their windows are reported.
+func (l *sampleLog) keep(ctx context.Context, retaken map[int64][]string, logger *slog.Logger) {
 	files, warning := newSampleFiles(l.dir), rate.Sometimes{Interval: time.Minute}
 	err := errors.Join(files.makeFolder(), l.write(files))
-	for _, path := range retaken {
-		if err == nil {
-			err = os.RemoveAll(path)
+	if err != nil || l.hasLost() {
+		files.inherit(retaken)
+	} else {
+		for _, path := range slices.Concat(slices.Collect(maps.Values(retaken))...) {
+			err = errors.Join(err, os.RemoveAll(path))
 		}
-	}
-	if err == nil {
-		err = l.clearFirstFormat()
+		err = errors.Join(err, l.clearFirstFormat())
 	}
 	for err = errors.Join(err, durable.SyncDir(l.dir)); ctx.Err() == nil; err = l.write(files) {
 		if err != nil {
@@ -284,11 +285,10 @@ func (l *sampleLog) write(files *sampleFiles) (err error) {
 }
 
 // retakeSamples passes to the test what the last run had taken when it crashed, and returns its files.
-func (c *Collector) retakeSamples() (paths []string) {
+func (c *Collector) retakeSamples() map[int64][]string {
 	logged := c.sampleLog.loggedWindows()
 	for _, window := range slices.Sorted(maps.Keys(logged)) {
 		for _, path := range logged[window] {
-			paths = append(paths, path)
 			if !c.sampleLog.hasReported(window) {
 				readSamples(path, func(samples []feed.Sample) {
 					c.mu.Lock()
@@ -299,7 +299,13 @@ func (c *Collector) retakeSamples() (paths []string) {
 			}
 		}
 	}
-	return paths
+	return logged
+}
+
+func (l *sampleLog) hasLost() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.losses > 0
 }
 
 func (l *sampleLog) hasReported(window int64) bool {
