@@ -52,6 +52,14 @@ func TestEndToEnd(t *testing.T) {
 		}
 	})
 
+	t.Run("metrics that are delivered as they are measured", func(t *testing.T) {
+		config := small(binary)
+		config.Aggregators, config.Live, config.Windows = 1, true, 5
+		if result := run(t, config); !result.Passed || result.ClearFaults == 0 {
+			t.Errorf("%+v", result)
+		}
+	})
+
 	t.Run("metrics, with the largest minority lying", func(t *testing.T) {
 		config := small(binary)
 		config.Scenario.Faults = 20

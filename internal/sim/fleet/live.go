@@ -67,7 +67,9 @@ func (f *fleet) feedLive(ctx context.Context, c *collector.Collector, id uint32,
 		batch = batch[:0]
 		for _, d := range round {
 			own := &series[d.position] // These lines have one metric each.
-			own.Line, own.Metric = p.names[d.position], telemetry.Stories[d.metric].Name
+			if own.Subject == nil {
+				own.Subject, own.Name = &feed.Subject{Line: p.names[d.position]}, &feed.Name{Metric: telemetry.Stories[d.metric].Name}
+			}
 			batch = append(batch, feed.Sample{Series: own, Time: time.Unix(0, d.at), Value: d.value})
 		}
 		c.Take(batch, false, new(feed.Receipt))
