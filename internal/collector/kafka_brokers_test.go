@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -234,5 +236,38 @@ func TestALineWithNoStateIsHealthyOnceThePastIsReadAndAfterARestart(t *testing.T
 		p.stop()
 		p.restartAfter(0)
 		wantLetters(p.t, poll(5), `.?\.+`)
+	})
+}
+
+// storyOverEndlessPast starts a new collector on a partition whose past it never gets through, and sends only a counter of L1 for over an hour.
+func (p *plant) storyOverEndlessPast(states ...string) string {
+	p.stop()
+	for _, state := range states {
+		p.setState(1, "", state)
+	}
+	p.queued = append(p.queued, kgo.KeyStringRecord(nodeName(0), "#"))
+	p.stream(time.Second)
+	time.Sleep(time.Hour)
+	end := p.brokers.PartitionInfo(topic, 0).HighWatermark
+	p.answerEmpty(math.MaxInt32, func(offset int64) bool { return offset < end }, func() int64 { return end })
+	p.data = p.t.TempDir()
+	p.restartAfter(0)
+	for range 380 {
+		p.say(0, "interface,line=L1 counters/in_errors=0")
+		p.stream(window)
+	}
+	return story(p.sent(), 1)
+}
+
+func TestALineWithNoStateIsBlindForAnHourAtMostOnADeepTopic(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, onePartition, func(p *plant) { wantLetters(p.t, p.storyOverEndlessPast(), `\?{355,365}\.+`) })
+}
+
+func TestKnownIssueAStateThatIsOverAnHourOfReadingDeepIsReadLate(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, onePartition, func(p *plant) {
+		got := p.storyOverEndlessPast("UP", "DOWN")
+		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
 	})
 }

@@ -123,6 +123,7 @@ type Consumer struct {
 	keys        keySample
 	suffixes    map[string]bool // of all the keys that have been read: see noteKey
 	foundOwnKey bool
+	soughtAt    time.Time // when Sought was last called
 }
 
 // New returns a consumer that goes on from what an earlier one saved, which may be nothing.

@@ -90,6 +90,8 @@ type hearing struct {
 	Behind time.Duration `json:"behind,omitempty"`
 	// Sought says that a line is new, and that the past may yet have a state of it: see [Consumer.Sought].
 	Sought bool `json:"sought,omitempty"`
+	// SoughtFor is how long it has been blind for that.
+	SoughtFor time.Duration `json:"sought_for,omitempty"`
 	delay
 
 	heardAt  time.Time

@@ -98,9 +98,13 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 	return nil
 }
 
+// longestSought bounds a line's blindness while its state is sought. Many lines have none, and a busy topic's past takes days to read.
+const longestSought = time.Hour
+
 // Sought returns the lines that have had no state, while the past of one of their partitions is being read for one.
 // Their links may have been down since before the first record that has been read, so they may not be called healthy.
-// A line is sought only once: until it has a state, or its anchors say whether it has any, or the past has been read.
+// A line is sought only once: until it has a state, or its anchors say whether it has any, or the past has been read,
+// or longestSought has passed. The reading goes on after that.
 func (c *Consumer) Sought() map[string]bool {
 	duty, sought := c.host.Duty(), map[string]bool{}
 	c.mu.Lock()
@@ -120,12 +124,15 @@ func (c *Consumer) Sought() map[string]bool {
 			}
 		}
 	}
+	now := time.Now()
+	elapsed := now.Sub(cmp.Or(c.soughtAt, now))
+	c.soughtAt = now
 	for line, h := range c.lines {
-		if left, carried := unread[h]; carried && !left {
+		if left, carried := unread[h]; carried && !left || h.SoughtFor >= longestSought {
 			h.Sought = false
 		}
 		if h.Sought && unread[h] && duty.LacksStates {
-			sought[line] = true
+			sought[line], h.SoughtFor = true, h.SoughtFor+elapsed
 		}
 	}
 	return sought
