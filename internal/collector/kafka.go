@@ -129,6 +129,14 @@ func (c *Collector) sought() map[string]bool {
 	return nil
 }
 
+// soughtAtClose is sought for a window's report. A line's first samples may be what suggests that it has a state, so they are looked at first.
+func (c *Collector) soughtAtClose() map[string]bool {
+	c.mu.Lock()
+	c.lack.some = c.lack.some || c.kafka.Load() != nil && c.detector.LacksStates()
+	c.mu.Unlock()
+	return c.sought()
+}
+
 // withholdBehind lets a line whose stream is behind alert, as by a probe, but not read healthy. The caller holds the lock.
 func (c *Collector) withholdBehind(values []float64, behind lags) []float64 {
 	if len(behind) == 0 {

@@ -204,13 +204,13 @@ func (p *plant) wantLogged(level, text string) {
 func TestALineIsBlindWhileItsStateLiesDeepInAPartition(t *testing.T) {
 	lengthy.Test(t)
 	inPlant(t, fewNodes, func(p *plant) {
-		wantLetters(p.t, p.buried("", 80), `.?\?+`)
+		wantLetters(p.t, p.buried("", 80), `\?+`)
 		p.wantExplained("L1", whySought)
 		for range 20 {
 			p.say(0, "interface,line=L1 counters/in_errors=0")
 			p.stream(window)
 		}
-		wantLetters(p.t, story(p.sent(), 1), `.?\?+A+`)
+		wantLetters(p.t, story(p.sent(), 1), `\?+A+`)
 	})
 }
 
@@ -232,7 +232,7 @@ func TestALineWithNoStateIsHealthyOnceThePastIsReadAndAfterARestart(t *testing.T
 		time.Sleep(time.Hour)
 		p.data = p.t.TempDir()
 		p.restartAfter(0)
-		wantLetters(p.t, poll(20), `.?\?{3,}\.+`)
+		wantLetters(p.t, poll(20), `\?{3,}\.+`)
 		p.stop()
 		p.restartAfter(0)
 		wantLetters(p.t, poll(5), `.?\.+`)
