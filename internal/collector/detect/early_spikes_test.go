@@ -30,3 +30,25 @@ func TestShortSpikesOfYoungDelaysOrUnnamedGaugesHideNoLikeFault(t *testing.T) {
 		}
 	}
 }
+
+// Between polls a verdict counts only as far as the one before it agrees, and that one was excused.
+func TestAFarOffGaugeIsNotHealthyBetweenSlowPolls(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	b := newBench(t, 100, Config{})
+	b.metric, b.random = "rtt_ms", rand.New(rand.NewPCG(7, 9))
+	healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
+	b.alertsOf(WarmUp+patience+40, polled(func(line, second int) float64 {
+		return healthy(line, second) + 60*oneIf(second/10 >= WarmUp+2 && line%10 == 1 && (second/10+line/10)/2%2 == 0)
+	}))
+	fault := with(every(60, plus(healthy, 60)), polled(healthy))
+	b.alertsOf(12, fault) // It takes two polls to be far off.
+	for window := range 200 {
+		if p := b.next(fault)[0]; p > suspectAt {
+			t.Errorf("window %d of a delay of four times its level has a p-value of %g", window, p)
+		}
+	}
+	if p := b.next(fault)[0]; !(p <= alertAt) {
+		t.Errorf("its p-value ends at %g, which is no alert", p)
+	}
+}

@@ -151,6 +151,10 @@ func (v *verdicts) add(id ref, m *metric, s *series, end int64) {
 	if foundEarlier := s.HeldSince != 0 && float32(s.AlertedAt-s.HeldSince) >= s.Reader.Interval; unrepeated && foundEarlier {
 		to.object(tooEarly, id)
 	}
+	// A far-off gauge's first suspect poll is repeated as the poll before it, which was excused.
+	if s.P <= suspectAt && p > suspectAt && s.staysFarOff(m) {
+		to.object(tooEarly, id)
+	}
 	v.count(line, cause{p, id, s.Value, s.Expected})
 }
 
