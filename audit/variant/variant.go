@@ -72,7 +72,7 @@ var Mutants = map[string][]Patch{
 		}
 		t.steppedAt = m.now`}},
 	// Overdue windows wait for half a minute after an outage.
-	"waits-for-backlog": {{"internal/aggregator/window/commit.go", "through >= next && next > gone", "through >= next && next > gone && now.Sub(all.backlog.Resumed) > 3*wire.Cutoff"}},
+	"waits-for-backlog": {{"internal/aggregator/window/commit.go", "through >= next && next > old", "through >= next && next > old && now.Sub(all.backlog.Resumed) > 3*wire.Cutoff"}},
 	// A missed window's list ends without its reports.
 	"no-backlog": {{"internal/aggregator/window/turn.go", "t.phase, t.byOwners = pulling,", "t.phase, t.byOwners = ended,"}},
 	// A missed window's list gets only its clear faults.
