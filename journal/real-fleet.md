@@ -33,4 +33,4 @@ Both were on a shared machine, before any work on the collector's cost, with com
 | Its threads' wait for a core, each window | 2.0 s | 7.9 s |
 
 The second needs about half as much again as its core has, and shares that core with its aggregators and feeders. Its collectors logged that they need more processor time, and none blamed its disk.
-Four of them blamed their feed for two values at one time. The six false alerts were not traced.
+Four of them blamed their feed for two values at one time. [A later run](sample-log-and-intake-tested.md#a-starved-fleet) looked into that, and into the false alerts.
