@@ -47,7 +47,7 @@ func (s *series) maySwing(m *metric) bool {
 	if m.strict() {
 		return false
 	}
-	if s.keepsHabit(m) && !t.Told && !noReading(s.Reader.LastValue) {
+	if s.keepsHabit(m) && !t.Told {
 		return true
 	}
 	if t.Peak == 0 {

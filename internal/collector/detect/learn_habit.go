@@ -47,8 +47,13 @@ func (all *dailyHabits) note(t *trip, now int64, smooth bool) {
 		return
 	}
 	switch last := &all.Marked; {
-	case last.remembered(now) && next.repeats(last): // It keeps its first depth, or a fault that deepens day by day would never alert.
-		*last = habit{From: t.From, Until: now, Peak: last.Peak, Days: habitDays, Sudden: last.Sudden || next.Sudden}
+	case last.remembered(now) && next.repeats(last):
+		// It keeps its first depth, and the length with which it became a habit. A fault that grows day by day would otherwise never alert.
+		length := last.Until - last.From
+		if last.Days < habitDays {
+			length = max(length, now-t.From)
+		}
+		*last = habit{From: t.From, Until: t.From + length, Peak: last.Peak, Days: habitDays, Sudden: last.Sudden || next.Sudden}
 	case !last.remembered(now) || last.Days < habitDays: // One fault ends no habit.
 		*last = next
 	}
@@ -77,7 +82,11 @@ func (h *habit) due(side int, now int64) float64 {
 }
 
 // keepsHabit reports whether a gauge has gone no further, and no more suddenly, than it usually does at this hour.
+// A lost signal is an outage, however often it comes.
 func (s *series) keepsHabit(m *metric) bool {
+	if last := s.Reader.LastValue; noReading(last) || m.isSignal() && m.readsDead(last) {
+		return false
+	}
 	c := &s.Baseline.Home.Cycle
 	side := c.side()
 	away := signs[side] * s.Baseline.fromHome(m)

@@ -125,3 +125,45 @@ func TestASpikeAtTheHeightOfADelaysDailySwingIsNoStep(t *testing.T) {
 		}
 	}
 }
+
+// missedAtLast counts the windows with no alert in the last hour of a daily fault, which leaves so much of a margin. It comes on six days.
+func missedAtLast(t *testing.T, left float64, hoursOn func(day int) float64) (missed int) {
+	const poll, firstDay, lastDay = 300, 2, 7
+	b := newBench(t, taleLines, Config{})
+	b.metric = dslMargin.metric
+	faultyFor := func(second int) (hours float64, faulty bool) {
+		day := second / (24 * 3600)
+		hours = float64(second)/3600 - float64(24*day+8)
+		return hours, day >= firstDay && hours >= 0 && hours < hoursOn(day)
+	}
+	s := every(poll, func(line, second int) float64 {
+		if _, faulty := faultyFor(second); faulty && line == 0 {
+			return left
+		}
+		return math.Round(200 + b.random.NormFloat64())
+	})
+	b.alertsOf(lastDay*24*360, s)
+	for range 24 * 360 {
+		hours, faulty := faultyFor(10 * b.window)
+		if p := b.next(s)[0]; faulty && hours > hoursOn(lastDay)-1 && !(p <= alertAt) {
+			missed++
+		}
+	}
+	return missed
+}
+
+func TestADailyLossOfAllSignalIsNoHabit(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	if missed := missedAtLast(t, 0, func(int) float64 { return 2 }); missed > 0 {
+		t.Errorf("%d windows of its last hour do not alert", missed)
+	}
+}
+
+func TestAFaultThatLastsLongerEachDayIsNoHabit(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	if missed := missedAtLast(t, 110, func(day int) float64 { return 1.2 * float64(day) }); missed > 0 {
+		t.Errorf("%d windows of its last hour do not alert", missed)
+	}
+}

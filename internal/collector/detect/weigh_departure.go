@@ -187,8 +187,13 @@ func (t *sideTest) misleads() bool {
 // neverLive reports whether a series has only ever had the reading of a dead line: zero, or no light. Its first signs of life are no fault.
 func (s *series) neverLive(m *metric) bool {
 	b := &s.Baseline
-	zero := b.Level == 0 && (m.belowZero || !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live))
-	return b.Noise == 0 && !s.Departed && (zero || m.unlit(b.Level))
+	return b.Noise == 0 && !s.Departed && m.readsDead(b.Level)
+}
+
+// readsDead reports whether a level is what a dead line gives.
+func (m *metric) readsDead(level float64) bool {
+	zero := level == 0 && (m.belowZero || !m.signed && (m.config.Bad == Low || m.config.Bad != High && m.live))
+	return zero || m.unlit(level)
 }
 
 // endExcursions drops what was counted against a level that has moved.
