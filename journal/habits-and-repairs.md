@@ -36,11 +36,11 @@ On seed 7731, the kinds that these changes touch missed the same 34 of 2,808 fau
 An alert for bursts stood through one usual pause, so the last pause was a false alert. No window of a pause can tell a repair from the next burst's delay, so each is now blind. Three tests can hold such an alert: of bad polls, of the rate and of spans. Each now needs a window with over an eighth of the recent bursts' errors, if those had five or more.
 
 Two wider rules were built and dropped. Asking for errors in every window made a rise of single errors blind in over half of its windows. And bursts on an exact beat are taken for a cache:
-ending that verdict between refreshes left a flood on a counter that is cached for two minutes alerting in one window of twelve. The two send the same samples, so that is a limit.
+ending that verdict between refreshes left a flood on a counter that is cached for two minutes alerting in one window of twelve. The two send the same samples. Both could be blind, so it stays a known issue.
 
 
 ## Loss beside hiders
 
 With ten hiders, a lossy line read healthy for 56% of its fault. One honest member with a p-value of 1e-9 counted as passing it, while the others had no verdict.
 To withhold such p-values at the collector makes the alert half as late again. So the rule changed instead: a line is blind if members with no data and members under the cut are a majority.
-That needs no new count and delays no alert. It gives liars nothing: ten of them and one member with no data could already blind a line.
+That needs no new count and delays no alert. Liars alone still blind nothing, but ten of them now need only one weak honest p-value: [the test of these changes](detection-tested.md) measures that.

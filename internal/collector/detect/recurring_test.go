@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -31,8 +32,9 @@ func TestAnAlertForSparseErrorsEndsWithItsLastBurst(t *testing.T) {
 }
 
 // One line has a burst in exactly every fourth poll, and is repaired just after one. The other has a steady flood, which goes on,
-// and its device refreshes the total every 40 s. That is a clear fault in every window, so it must alert until a refresh shows otherwise.
-func TestLimitBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
+// and its device refreshes the total every 40 s. Both send the same samples until the next refresh, and both alert.
+// Both could be blind between refreshes, as uneven bursts are. That would end the false alert, at the price of most of the flood's alerts.
+func TestKnownIssueBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
 	t.Parallel()
 	const begins, repaired = 4000, 8000
 	bursts := func(second int) float64 { return float64(30 * ((min(max(second, begins), repaired) - begins) / 40)) }
@@ -40,20 +42,26 @@ func TestLimitBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
 	var sent [2][]float64
 	var benches [2]*bench
 	var signals [2]signal
+	var alerts [2]int
 	for i, total := range []func(int) float64{bursts, cachedFlood} {
 		b := newBench(t, 8, Config{})
 		b.metric, b.alert = "ifInErrors", alertAt
 		benches[i], signals[i] = b, every(10, func(line, second int) float64 { return total(second/10*10) * oneIf(line == 0) })
 		s := recorded(signals[i], &sent[i])
 		b.alertsOf(repaired/10, s)
-		b.alerting(4, s)
+		b.alerting(1, s)
+		alerts[i] = b.alertsOf(3, s)
 	}
 	if !slices.Equal(sent[0], sent[1]) {
 		t.Fatal("the worlds differ before the next refresh")
 	}
+	if alerts[1] < 3 {
+		t.Errorf("the flood alerts in %d of 3 windows between refreshes", alerts[1])
+	}
 	benches[1].alerting(100, signals[1])
 	benches[0].alertsOf(1, signals[0])
 	benches[0].quiet(100, signals[0])
+	knownbug.Shows(t, alerts[0] > 0, "%d windows alert after the repair", alerts[0])
 }
 
 // suddenNights falls by so much within some minutes, and is back as quickly two hours later. It comes up to 40 minutes late.
