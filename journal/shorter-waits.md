@@ -20,8 +20,10 @@ Each cell is the p99 wait, and the weak faults kept of those that the cutoff fin
 | 0.01%, linger | 156 ms, 98.7% | 122 ms, 98.2% | 107 ms, 98.0% | 92 ms, 97.6% |
 | 0.1%, linger | 196 ms, 98.9% | 168 ms, 98.5% | 147 ms, 98.3% | 126 ms, 97.8% |
 
-We chose 1.75, which cost at most 0.7% in all 15 cells. At 1.5 it was 1.1%. Much of that under `linger` is faults that only the liars' floods had pushed over the line.
+We first chose 1.75, which cost at most 0.7% in all 15 cells. At 1.5 it was 1.1%. Much of that under `linger` is faults that only the liars' floods had pushed over the line.
 The four fifths are of all seats and not of the usual turnout. Otherwise liars that are usually silent could come first, and stand in for a ninth of the honest.
+
+Floods that are timed for the cap cost more, so it is [now 2.25](outages-and-waits-tested.md). The timings on this page are from before that.
 
 ## The seats that were punctual
 
