@@ -91,6 +91,8 @@ func (r *replica) remind() {
 		r.log.Warn(core.ErrOutnumbered.Error(), "members", indexes(status.WaitingFor))
 	case r.node.Status().Lacking:
 		r.log.Warn("too few voters are left with their data: restore a backup, which `quorvet backup --stale` can take from a survivor")
+	case r.node.Status().Vouched:
+		r.log.Info("the vouch takes effect once each voter has run for a while: restart none of them", "run_for", core.VouchWait)
 	case !status.Serving && len(status.WaitingFor) > 0:
 		r.log.Warn("recovery waits for voters: start them, or vouch for the surviving disks if they are gone for good",
 			"members", indexes(status.WaitingFor))

@@ -89,10 +89,19 @@ func TestALinesSecondOutageIsANewFaultToReport(t *testing.T) {
 	}
 }
 
-// A liar that hides its committee's only three faults sends the same reports, and must be named.
+// All but seat 0 find three lines dead. In one world seat 0 can reach them and says so. In the other it cannot, and hides that.
 func TestLimitACollectorThatAloneReachesItsCommitteesOnlyFaultsIsNamedAHider(t *testing.T) {
-	named := newBench(t, 0).hear(2*suspects.Span, func(_, seat int) *fdr.Report { return listing(0, 3*min(1, seat), certain) })
-	if _, is := named["0"]; !is {
-		t.Errorf("named %v", named)
+	type world struct{ reaches, lies bool }
+	report := func(w world, seat int) *fdr.Report {
+		if seat == 0 && (w.reaches || w.lies) {
+			return listing(0, 0, certain)
+		}
+		return listing(0, 3, certain)
+	}
+	for w, want := range map[world]bool{{}: false, {reaches: true}: true, {lies: true}: true} {
+		named := newBench(t, 0).hear(2*suspects.Span, func(_, seat int) *fdr.Report { return report(w, seat) })
+		if _, is := named["0"]; is != want {
+			t.Errorf("in the world %+v, named %v", w, named)
+		}
 	}
 }

@@ -355,7 +355,7 @@ func (n *Node) Status() Status {
 	if n.guard != nil {
 		status.Polling, status.WaitingFor = n.guard.floor == nil, n.guard.waitingFor()
 		status.Superseded, status.Lacking = n.guard.superseded(), n.guard.hopeless()
-		status.Succeeded = n.guard.succeeded()
+		status.Succeeded, status.Vouched = n.guard.succeeded(), n.guard.vouchPending()
 		status.Contested = status.Superseded && n.guard.contested
 		status.Outnumbered = n.guard.outnumberedBy(n.guard.best()) != nil
 		return status

@@ -47,12 +47,21 @@ func (g *guard) quorate() bool {
 	switch {
 	case !proved && (t.last.Term > BootstrapTerm || g.justRestored(t.last)) && g.n.now < callTicks, g.outnumberedBy(t.last) != nil:
 		return false
-	case !g.tooYoungToVouchFor(t) && slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) }):
+	case !g.tooYoungToVouchFor(t) && g.vouchedFor(t):
 		return true
 	case g.justRestored(t.last):
 		return t.answered >= majority && len(g.silent(g.membership.Voters())) == 0 || t.answered-t.empty >= majority && g.outnumbersSuspects(t)
 	}
 	return (proved || len(g.unheard()) == 0) && t.answered-t.empty >= majority && g.outnumbersSuspects(t)
+}
+
+func (g *guard) vouchedFor(t tally) bool {
+	return slices.ContainsFunc(g.vouchers, func(v Voucher) bool { return g.covers(v, t.last) })
+}
+
+func (g *guard) vouchPending() bool {
+	t := g.tally()
+	return g.vouchedFor(t) && g.tooYoungToVouchFor(t)
 }
 
 func (g *guard) outnumbersSuspects(t tally) bool {

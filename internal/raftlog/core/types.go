@@ -160,6 +160,8 @@ type Status struct {
 	Outnumbered bool
 	// Lacking says that all the voters that remain have answered, and that too few have their data to recover.
 	Lacking bool
+	// Vouched says that an operator's word covers the voters that answer, and takes effect once this run has lasted VouchWait.
+	Vouched bool
 	// Current says that the node has applied all that was committed before it started.
 	Current    bool
 	WaitingFor []uint64

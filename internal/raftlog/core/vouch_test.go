@@ -1,6 +1,7 @@
 package core
 
 import (
+	"reflect"
 	"testing"
 	"time"
 )
@@ -82,28 +83,36 @@ func (s story) cutOff(ids ...uint64) {
 	}
 }
 
-// While 2 and 3 are away, 1 and 4 move, and are vouched for with 5. At their first commit they go back, and 5 stops.
+// vouchElsewhere starts the stopped voters 1 and 4 on other machines, and vouches for them with 5.
+// Just after their first commit, they go back and 5 stops.
+func (s story) vouchElsewhere(t *testing.T) {
+	goBack := s.move(1, 4)
+	s.start(5)
+	s.run(2 * time.Second)
+	if err := s.hosts[4].node.Vouch(); err != nil {
+		t.Fatal(err)
+	}
+	for began := s.now; !s.run(time.Second); {
+		if timeOf(s.now).Sub(timeOf(began)) > VouchWait+2*time.Second {
+			t.Fatal("the vouch has no effect")
+		}
+	}
+	s.run(time.Second)
+	s.stop(5)
+	goBack()
+}
+
+// heal ends all cuts, and loses what was on its way.
+func (s story) heal() { s.flights, s.blocked = map[int][]Message{}, map[[2]uint64]int{} }
+
 func TestTwoVotersThatGoBackToBeforeAVouchKeepItsWindows(t *testing.T) {
 	for name, away := range map[string]func(story, ...uint64){"cut off": story.cutOff, "suspended": story.pause} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(5)
 			away(s, 2, 3)
 			s.stop(1, 4, 5)
-			goBack := s.move(1, 4)
-			s.start(5)
-			s.run(2 * time.Second)
-			if err := s.hosts[4].node.Vouch(); err != nil {
-				t.Fatal(err)
-			}
-			for began := s.now; !s.run(time.Second); {
-				if timeOf(s.now).Sub(timeOf(began)) > VouchWait+2*time.Second {
-					t.Fatal("the vouch has no effect")
-				}
-			}
-			s.run(time.Second)
-			s.stop(5)
-			goBack()
-			s.flights, s.blocked = map[int][]Message{}, map[[2]uint64]int{}
+			s.vouchElsewhere(t)
+			s.heal()
 			s.start(2, 3)
 			if s.run(10 * time.Second) {
 				t.Fatal("they go on without the only voter that has the commit")
@@ -138,17 +147,64 @@ func TestOneBriefStopIsEnoughForTwoRestartsBesideADeadVoter(t *testing.T) {
 	}
 }
 
-// The witnesses see the same as in the story of two voters that go back, where the answer must be to wait.
+// In one world 1 and 4 were only stopped, and could go on. In the other they made commits elsewhere, which only 5 holds.
 func TestLimitTwoLongStopsBesideADeadVoterNeedAVouch(t *testing.T) {
-	s := newStory(5)
-	s.stop(1, 4, 5)
-	s.run(VouchWait + 5*time.Second)
-	if s.start(1, 4); s.run(5 * time.Second) {
-		t.Fatal("they take part")
+	idle, moved := newStory(5), newStory(5)
+	for _, s := range []story{idle, moved} {
+		s.cutOff(2, 3)
+		s.stop(1, 4, 5)
 	}
-	if err := s.hosts[0].node.Vouch(); err != nil || !s.run(3*time.Second) {
+	moved.vouchElsewhere(t)
+	idle.run(timeOf(moved.now).Sub(timeOf(idle.now)))
+	idle.start(1, 4)
+	for _, s := range []story{idle, moved} {
+		if s.heal(); s.run(5 * time.Second) {
+			t.Fatal("they take part")
+		}
+	}
+	if moved.lastApplied <= idle.lastApplied {
+		t.Fatal("the worlds have the same commits")
+	}
+	for _, id := range []uint64{1, 4} {
+		if a, b := idle.heardBy(id), moved.heardBy(id); len(a) != 4 || !reflect.DeepEqual(a, b) {
+			t.Fatalf("%d can tell the worlds apart:\n%+v\n%+v", id, a, b)
+		}
+	}
+	if err := idle.hosts[0].node.Vouch(); err != nil || !idle.run(3*time.Second) {
 		t.Errorf("a vouch for four voters does not work at once: %v", err)
 	}
+}
+
+// heardBy returns the answers that a waiting voter has, without the numbers that each run draws at random.
+func (s story) heardBy(id uint64) map[uint64]Answer {
+	heard := map[uint64]Answer{}
+	for from, a := range s.hosts[id-1].node.guard.answers {
+		a.Nonce, a.Start = 0, 0
+		heard[from] = a
+	}
+	return heard
+}
+
+func TestAVouchThatWaitsIsShownUntilAVoterRestarts(t *testing.T) {
+	s := newStory(5)
+	s.stop(1, 2, 3, 4, 5)
+	s.start(1, 2, 3)
+	want := func(when string, vouched bool) {
+		s.run(2 * time.Second)
+		for _, h := range s.hosts[:3] {
+			if h.node.Status().Vouched != vouched {
+				t.Errorf("%s, %d says %v", when, h.id, !vouched)
+			}
+		}
+	}
+	want("before the vouch", false)
+	if err := s.hosts[0].node.Vouch(); err != nil {
+		t.Fatal(err)
+	}
+	want("after the vouch", true)
+	s.stop(3)
+	s.start(3)
+	want("after a restart", false)
 }
 
 func TestLongStopsAreWitnessedOnceAllAreBack(t *testing.T) {
