@@ -15,6 +15,7 @@ const separateFaults = 3
 type misses struct {
 	lines, counted lineset.Bitmap // all, and those that are among the separate
 	reported       lineset.Bitmap // the faults that it has reported itself, until they are long over
+	answered       lineset.Bitmap // those that it passed as it reported a new one, until they are long over
 	lately         lineset.Bitmap // the lines that were faulty in the last age windows
 	age            int
 	separate       int
@@ -32,14 +33,15 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 		return
 	}
 	if len(m.lines) != len(past.faulty) {
-		empty(p.lines, &m.lines, &m.counted, &m.reported, &m.lately)
+		empty(p.lines, m.sets()...)
 	}
 	standing, fresh := m.noteReported(past.faulty, past.lists[seat])
-	if fresh { // That answers for the faults which stand now, so they never count again.
+	if fresh { // That answers for the faults which stand now, so they do not count while they last.
 		for i := range m.lines {
 			m.lines[i] = past.faulty[i] &^ past.lists[seat][i]
 		}
 		copy(m.counted, m.lines)
+		copy(m.answered, m.lines)
 		m.separate, m.untilSeparate = 0, 0
 		return
 	}
@@ -59,18 +61,21 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 	}
 }
 
+func (m *misses) sets() []*lineset.Bitmap {
+	return []*lineset.Bitmap{&m.lines, &m.counted, &m.reported, &m.answered, &m.lately}
+}
+
 // relocate takes another list of lines.
 func (m *misses) relocate(from, to []uint32) {
 	if m.lines == nil {
 		return
 	}
-	before := []lineset.Bitmap{m.lines, m.counted, m.reported, m.lately}
-	m.lines, m.counted, m.reported, m.lately = nil, nil, nil, nil
-	empty(len(to), &m.lines, &m.counted, &m.reported, &m.lately)
-	for i, after := range []lineset.Bitmap{m.lines, m.counted, m.reported, m.lately} {
-		for _, was := range before[i].IDs() {
+	for _, set := range m.sets() {
+		before := set.IDs()
+		empty(len(to), set)
+		for _, was := range before {
 			if position, stays := slices.BinarySearch(to, from[was]); stays {
-				after.Add(uint32(position))
+				set.Add(uint32(position))
 			}
 		}
 	}
@@ -83,6 +88,10 @@ func (m *misses) forgetRepaired(every int) {
 	}
 	for i := range m.reported {
 		m.reported[i] &= m.lately[i]
+		over := m.answered[i] &^ m.lately[i]
+		m.lines[i] &^= over
+		m.counted[i] &^= over
+		m.answered[i] &^= over
 	}
 	clear(m.lately)
 	m.age = 0

@@ -67,3 +67,24 @@ func TestStandingFaultsDoNotCountAgainAfterANewOneIsReported(t *testing.T) {
 		}
 	}
 }
+
+// In an outage of 100 lines, seat 0 reports only the first. Long after the repair three of the others fail in turn, and it hides them.
+func TestAReportAnswersForOtherFaultsOnlyUntilTheirRepair(t *testing.T) {
+	b := newBench(t, 0)
+	named := b.hear(4*suspects.Span, func(window, seat int) *fdr.Report {
+		if window >= 3 {
+			return listing(0, 0, certain)
+		}
+		return listing(0, 1+99*min(1, seat), certain)
+	})
+	if len(named) > 0 {
+		t.Fatalf("named %v for the outage", named)
+	}
+	named = b.hear(4*suspects.Span, func(window, seat int) *fdr.Report {
+		line := 10 + window/suspects.Span
+		return listing(line, line+min(1, seat), certain)
+	})
+	if _, is := named["0"]; !is || len(named) > 1 {
+		t.Errorf("named %v, want only the hider", named)
+	}
+}
