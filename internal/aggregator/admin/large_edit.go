@@ -58,7 +58,7 @@ func (o *Planner) amendInSteps(ctx context.Context, edits facts.Edits, keys stat
 	if err != nil {
 		return err
 	}
-	return e.swap(state.WithPosition(ctx, begun))
+	return e.swap(ctx, begun, keys)
 }
 
 // begin waits for any other large edit to end.
@@ -126,10 +126,11 @@ func (e *largeEdit) settle(ctx context.Context) (*state.Head, error) {
 	}
 }
 
-func (e *largeEdit) swap(ctx context.Context) error {
+func (e *largeEdit) swap(ctx context.Context, begun state.Position, keys state.LineKeys) error {
+	seen, _ := state.PositionFrom(ctx)
+	ctx = state.WithPosition(ctx, begun)
 	for {
-		e.yield(ctx)
-		if _, err := e.cluster.Submit(ctx, &state.SwapEdit{ID: e.id, Steps: e.steps}); !errors.Is(err, state.ErrReplan) {
+		if err := e.submit(ctx, &state.SwapEdit{ID: e.id, Steps: e.steps, Seen: seen.Command, Lines: keys}, true); !errors.Is(err, state.ErrReplan) {
 			return err
 		}
 		if err := e.step(ctx, ""); err != nil { // Many later edits have just come.

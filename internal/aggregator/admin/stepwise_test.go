@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -116,5 +117,36 @@ func TestAFileThatChangesOnlyFactsIsBuiltInStepsToo(t *testing.T) {
 	must.Get(d.Change(d.now(), client.ChangeRequest{Lines: file}, state.Mark{}))
 	if wrong := d.differing(rows); steps < 2 || len(wrong) > 0 {
 		t.Errorf("after %d steps, these lines are wrong: %v", steps, wrong)
+	}
+}
+
+func TestARepeatOfAHeldUpEditUndoesNoNewerLargePut(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	large := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 1)
+	var meanwhile state.Position
+	d := meddledDesk(t, func(d *desk, _ int) error {
+		meanwhile = d.store.Position()
+		return nil
+	})
+	before := d.store.Position()
+	must.Do(d.putAt(d.now(), large[0])) // So the large put asks for that line as it is.
+	rows := slices.Clone(large)
+	for i := range 100_000 { // Its keys need several pieces.
+		rows = append(rows, client.LinePut{Line: fmt.Sprint("unknown-", i)})
+	}
+	between := d.store.Position()
+	must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0"}))
+	must.Get(d.Patch(d.now(), client.InventoryEdit{Put: rows, KnownOnly: true}, state.Mark{}))
+
+	for i, first := range []state.Position{between, before, meanwhile} {
+		small := client.LinePut{Line: large[i].Line, Address: new(fmt.Sprint("192.0.2.", 1+i))}
+		must.Do(d.putAt(state.WithFirstTry(d.now(), first), small))
+		if first == meanwhile { // It was sent after the large put, and wins.
+			large[i] = small
+		}
+	}
+	if wrong := d.differing(large); len(wrong) > 0 {
+		t.Errorf("these lines are wrong: %v", wrong)
 	}
 }

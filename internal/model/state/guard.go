@@ -190,8 +190,12 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.Count++; len(g.Lines) > 0 {
-		c.noteEdited(&o, g)
+	seen, lines := g.Seen.Command, g.Lines
+	if swap, ok := command.(*SwapEdit); ok {
+		seen, lines = swap.Seen, swap.Lines
+	}
+	if o.Count++; len(lines) > 0 {
+		c.noteEdited(&o, seen, lines)
 	}
 	for _, topic := range takes {
 		o.Latest[topic] = o.Count

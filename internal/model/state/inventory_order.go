@@ -141,6 +141,9 @@ func (g *guarded) order(r raftlog.Reader, through uint64) (newerEdits, error) {
 	claims, newer, overtaken := g.Lines.sorted(), newerEdits{}, false
 	err := r.Items(streamEdited, from+1, through+1, false, func(count uint64, edit []byte) bool {
 		yields, unseen := g.FirstTry != nil && binary.BigEndian.Uint64(edit) > from, count > g.Seen.Command
+		if !yields && !unseen { // It may have millions of lines.
+			return true
+		}
 		for line, other := range LineKeys(edit[8:]).all {
 			own := claims.of(line)
 			both := own.Sets & other.Sets
@@ -197,8 +200,8 @@ func (n newerEdits) trim(line string, patch *facts.Patch) {
 }
 
 // noteEdited keeps the lines of the latest command, and drops those that no position in use can precede.
-func (c *change) noteEdited(o *order, g *guarded) {
-	c.tx.Append(streamEdited, o.Count, append(binary.BigEndian.AppendUint64(nil, g.Seen.Command), g.Lines...))
+func (c *change) noteEdited(o *order, seen uint64, lines LineKeys) {
+	c.tx.Append(streamEdited, o.Count, append(binary.BigEndian.AppendUint64(nil, seen), lines...))
 	if c.head.outlived(o.Edited) {
 		c.tx.Trim(streamEdited, o.Edited.Command)
 		o.Edited = Position{Command: o.Count, Window: c.head.Last}

@@ -147,10 +147,16 @@ func (s *StepEdit) apply(c *change) (_ []byte, err error) {
 type SwapEdit struct {
 	ID    uint64 `json:"id"`
 	Steps int    `json:"steps"`
+	// Seen is the Command of the position that a put was sent with, and Lines are its LineKeys.
+	// The guard keeps them as it does a small edit's, so that a repeat of an older edit leaves those lines alone.
+	Seen  uint64 `json:"seen,omitempty"`
+	Lines []byte `json:"-"`
 }
 
 // Kind implements Command.
 func (*SwapEdit) Kind() Kind { return 2903 }
+
+func (s *SwapEdit) bulk() *[]byte { return &s.Lines }
 
 func (s *SwapEdit) apply(c *change) ([]byte, error) {
 	h := c.head
