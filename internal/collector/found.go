@@ -135,17 +135,26 @@ func (c *Collector) takeFindingsLocked(samples []feed.Sample, again bool) []feed
 
 // withFindingsLocked adds them to a window's p-values, but for lines that have been given other addresses since.
 func (c *Collector) withFindingsLocked(values []float64) []float64 {
+	c.refound = nil
 	if len(c.found) == 0 {
 		return values
 	}
-	values = slices.Clone(values)
+	values, c.refound = slices.Clone(values), map[int]bool{}
 	for line, address := range c.lineTable.addresses() {
 		if f, found := c.found[c.lineTable.lines[line]]; found && f.address == address && !memory.ClearFault(values[line]) {
-			values[line] = f.p
+			values[line], c.refound[line] = f.p, true
 		}
 	}
 	c.found = nil
 	return values
+}
+
+// unansweredLocked is the test's Unanswered, but knows that a finding rests on probes too. So a new address that is told late can still void it.
+func (c *Collector) unansweredLocked(line int) (since time.Time, alone bool) {
+	if c.refound[line] {
+		return time.Time{}, true
+	}
+	return c.detector.Unanswered(line)
 }
 
 // owesFindings reports whether the sample log has any that no save can stand in for.

@@ -67,3 +67,38 @@ func TestACrashLosesNoFaultThatItsOwnProbesHadJustFound(t *testing.T) {
 		}
 	})
 }
+
+// If edits were held up, the line may be well at a new address. The uplink can wait for that news, and take the alert back, only if it is told that this rests on probes.
+func TestAFindingThatOutlivesACrashStillRestsOnProbes(t *testing.T) {
+	lengthy.Test(t)
+	type story struct {
+		crash bool
+		down  time.Duration
+	}
+	eachCase(t, map[string]story{
+		"a clean stop":           {},
+		"a crash":                {crash: true},
+		"a crash past the close": {crash: true, down: 5 * time.Second},
+		"a crash for a minute":   {crash: true, down: time.Minute},
+	}, func(t *testing.T, data string, c story) {
+		a := assignment(0, names(0, 1)).Amended(wire.Facts{To: 1, Lines: []wire.LineFacts{{Line: "L0", Address: "192.0.2.1"}}})
+		b := newBench(t, data, a)
+		b.probeFor(395, false)
+		b.probeFor(14, true)
+		if synctest.Wait(); c.crash {
+			data = copyOf(t, data)
+		}
+		b.stop()
+		time.Sleep(c.down)
+		b = newBench(t, data, a)
+		time.Sleep(15 * time.Second)
+		sent := b.sent()
+		at := slices.IndexFunc(sent, func(r wire.Report) bool { return len(r.P) > 0 && r.P[0] >= fdr.Strong })
+		if at < 0 {
+			t.Fatal("the fault is lost")
+		}
+		if silences := b.probed(sent[at].Window); silences.Newest.IsZero() || silences.Began["L0"].IsZero() {
+			t.Errorf("the report rests on %+v", silences)
+		}
+	})
+}

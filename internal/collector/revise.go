@@ -44,7 +44,7 @@ func (c *Collector) keep(window int64, duty *wire.Duty, values []float64, off ma
 			r.probed = a.Schedule().Start(window)
 		}
 		if p <= cut || math.IsNaN(p) {
-			since, unanswered := c.detector.Unanswered(line)
+			since, unanswered := c.unansweredLocked(line)
 			if since = cmp.Or(since, a.Schedule().End(window)); unanswered && len(a.Addresses) > 0 && since.After(r.probed) {
 				r.probed = since
 			}
