@@ -17,6 +17,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -149,4 +150,70 @@ func TestARepeatOfAHeldUpEditUndoesNoNewerLargePut(t *testing.T) {
 	if wrong := d.differing(large); len(wrong) > 0 {
 		t.Errorf("these lines are wrong: %v", wrong)
 	}
+}
+
+// comeAndGo retires, adds and rewires lines at each step of a large put, and brings one back with a put like returning.
+// It describes the lines that end otherwise than if all that had followed the large put.
+func comeAndGo(t *testing.T, returning client.LinePut) (wrong []string) {
+	old := readdressed(rand.New(rand.NewPCG(3, 4)).Perm(stepLines), 1)
+	large := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 2)
+	for i := range large {
+		old[i].Labels, large[i].Labels = map[string]string{"cable": "old"}, map[string]string{"cable": "new"}
+		large[i].PingLimit = new(5.0)
+	}
+	var later []client.InventoryEdit
+	armed := false
+	d := meddledDesk(t, func(d *desk, step int) error {
+		if !armed {
+			return nil
+		}
+		gone, back, added := large[4*step], large[4*step+2], fmt.Sprint("added-", step)
+		returning.Line = back.Line
+		for _, edit := range []client.InventoryEdit{
+			{Retire: []string{gone.Line, back.Line}},
+			{Put: []client.LinePut{{Line: added, Address: gone.Address}, {Line: large[1000+step].Line, Port: new("elsewhere")}}},
+			{Put: []client.LinePut{returning}},
+		} {
+			later = append(later, edit)
+			must.Get(d.Patch(d.now(), edit, state.Mark{}))
+		}
+		return nil
+	})
+	inTurn := meddledDesk(t, func(*desk, int) error { return nil })
+	for _, each := range []*desk{d, inTurn} {
+		must.Do(each.putAt(each.now(), old...))
+		armed = true
+		must.Do(each.putAt(each.now(), large...))
+	}
+	for _, edit := range later {
+		must.Get(inTurn.Patch(inTurn.now(), edit, state.Mark{}))
+	}
+	describe := func(head *state.Head, line uint32) string {
+		owner, _ := head.Facts.TakenBy(line)
+		return fmt.Sprintf("%s %+v %+v %d", head.Newest().Inventory.Name(line), head.Facts.Of(line), head.Facts.Target(line), owner)
+	}
+	for _, head := range []*state.Head{d.store.Head(), d.replica.Restarted(t).Head()} {
+		for _, line := range inTurn.store.Head().Newest().Inventory.ActiveIDs() {
+			if got, want := describe(head, line), describe(inTurn.store.Head(), line); got != want {
+				wrong = append(wrong, fmt.Sprintf("got %s, want %s", got, want))
+			}
+		}
+	}
+	return wrong
+}
+
+func TestLinesThatComeAndGoDuringALargePutEndAsIfTheyHadFollowedIt(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for _, wrong := range comeAndGo(t, client.LinePut{PingLimit: new(2.0), Labels: map[string]string{"cable": "own"}}) {
+		t.Error(wrong)
+	}
+}
+
+// Its put copies what it leaves out from the live table. Only the address is looked up again on the shadow.
+func TestKnownIssueALineRetiredAndPutBackDuringALargePutMissesItsLabels(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	wrong := comeAndGo(t, client.LinePut{})
+	knownbug.Shows(t, len(wrong) > 0, "%v", wrong[:min(1, len(wrong))])
 }
