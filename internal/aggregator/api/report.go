@@ -43,10 +43,10 @@ func reportBytes(q client.ReportQuery, asCSV bool, lines int64) (work, answer in
 	const counted, inRow, packedRow = 20, 48, 8 // for each line
 	work = min(counted*lines, budget.MostForReport/3)
 	if everyLine := q.Level() == "line" && q.Within == (client.Place{}); everyLine {
-		work = min((counted+inRow)*lines, budget.MostForReport)
 		if asCSV {
-			answer = packedRow * lines
+			answer = min(packedRow*lines, budget.MostForAnswers)
 		}
+		work = min((counted+inRow)*lines, budget.MostForReport-answer) // Or one name's slow downloads would stop it, and all who queue behind it.
 	}
 	return work, answer
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/budget"
 )
 
@@ -32,6 +33,26 @@ func TestAReportWaitsForALargeEditsMemoryAndKeepsRoomForItsAnswer(t *testing.T) 
 		c.claim.release()
 		if time.Sleep(2 * time.Minute); !memory.TryAcquire(budget.Size) {
 			t.Error("some memory was never given back")
+		}
+	})
+}
+
+// Every large answer would queue behind the report, for as long as those downloads take.
+func TestTheLargestReportDoesNotWaitForOneNamesSlowDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, began := roomIn(budget.New(budget.Size)), time.Now()
+		slow := callBy(t, "slow", shared, httptest.NewRecorder())
+		if !slow.claim.fits(slow.who, budget.MostForAnswers) {
+			t.Fatal("the first download has no room")
+		}
+		time.AfterFunc(time.Hour, slow.claim.release)
+		for _, lines := range []int64{2_000_000, 20_000_000} {
+			c := callBy(t, "reader", shared, httptest.NewRecorder())
+			work, answer := reportBytes(client.ReportQuery{By: "line"}, true, lines)
+			_, err := c.withRoomToWork(make(chan struct{}, 1), work, answer, func() (any, error) { return nil, nil })
+			if c.claim.release(); err != nil || time.Since(began) > 0 {
+				t.Errorf("a report on %d lines has waited %v: %v", lines, time.Since(began), err)
+			}
 		}
 	})
 }

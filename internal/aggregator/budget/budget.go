@@ -14,7 +14,7 @@ import (
 const (
 	// Size holds the largest report beside one name's answers.
 	Size = MostForReport + MostForAnswers
-	// MostForReport is for counting one by line.
+	// MostForReport is for counting one by line, and for its answer.
 	MostForReport = 120 << 20
 	// MostForAnswers is for those that the tokens of one name are still taking.
 	MostForAnswers = 48 << 20
