@@ -68,7 +68,7 @@ No confirmed small put was lost, and the three exports were the same each time.
 ## What it costs, and what is left
 
 - If the aggregator that took a large put dies, the next large put waits about 30 s for the log to drop it.
-- The start and the swap each overtake the small edits in flight, which clients send again. Such a repeat does not give way to the large put, just as it does not to an `apply`.
+- The start and the swap each overtake the small edits in flight, which clients send again. [Testing](large-edits-tested.md) found that such a repeat could undo the large put, which is now fixed.
 - A put or an `apply` that also adds, retires or rewires lines is still one command. An `apply` still holds its file, and a trial table.
 - One step of a settlement judges all the lines on one IP address, however many they are.
 
