@@ -27,3 +27,16 @@ The number is kept in the series itself, so there is no map. Samples wait in pag
 | --- | --- | --- | --- |
 | GB written a day | 37.2 | 5.2 | 5.2 |
 | % of a core | 2.13 | 1.85 | 1.83 |
+
+## The whole collector, against 0.6.0
+
+This has the [savings of the test](series-with-no-sample.md) too. The builds ran in turn, three times each, on a quiet machine of 32 cores, with `--warm-up 100s --measure 50s`. The four feeds ran side by side. Such a young collector still learns and saves more than a settled one, and the runs ended before they had timed a report.
+
+| feed | % of a core: 0.6.0 | now | GB a day: 0.6.0 | now | private MiB: 0.6.0 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| Influx, every second | 2.91, 2.97, 3.03 | 1.89, 1.76, 1.91 | 38 to 39 | 5.5 | 30 to 31 | 33 |
+| Remote write, every second | 3.04, 3.14, 3.29 | 2.12, 2.14, 2.16 | 41 to 43 | 6.0 | 31 to 32 | 34 |
+| Influx, every 10 s | 2.27, 2.01, 2.35 | 1.31, 1.18, 1.21 | 11 to 12 | 3.2 to 3.6 | 29 to 31 | 32 to 34 |
+| 35,000 lines in one write, every second | 62, 56, 63 | 16.7, 15.5, 15.8 | 361 to 368 | 28.6 | 220 to 229 | 281 to 314 |
+
+Ten times the lines now cost under ten times as much. Memory has grown, by a tenth and by a third, and where it went was not traced. The targets of 0.55% of a core, 20 MiB and 4 GB a day are all missed.

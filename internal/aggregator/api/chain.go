@@ -134,7 +134,7 @@ func (s *server) recordMatches(head *state.Head, window int64) (bool, error) {
 		return false, err
 	}
 	name := head.Current.Inventory.Name
-	noAnnex := record.Link == wire.AnnexLink{} && record.Annex.Empty()
+	noAnnex := record.Link == wire.AnnexLink{} && record.Empty()
 	return record.Sum(head.Cluster, name) == record.Digest && (noAnnex || record.AnnexSum(head.Cluster, name) == record.Link.Digest), nil
 }
 

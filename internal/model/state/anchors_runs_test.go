@@ -17,7 +17,7 @@ func TestLinesThatAreReadTogetherHaveTheAnchorsThatEachHasAlone(t *testing.T) {
 		r.Must(t, statetest.Keep(r.Head(), line, own))
 	}
 	lines := []uint32{4, 5, 6, 7, 8, 20, 255, 256, 3, 3, 4, 299}
-	for i, got := range must.Get(r.Store.Anchors(r.Head(), lines)) {
+	for i, got := range must.Get(r.Anchors(r.Head(), lines)) {
 		if want := stored(r, lines[i]); !reflect.DeepEqual(got, want) {
 			t.Errorf("line %d has %+v, and alone %+v", lines[i], got, want)
 		}

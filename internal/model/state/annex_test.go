@@ -48,7 +48,7 @@ func TestAnnexesOutlastRestartsAndExpiryInOneChain(t *testing.T) {
 		if !slices.Equal(record.Off, want[window].Off) || !slices.Equal(record.Places, want[window].Places) {
 			t.Fatalf("window %d has %+v, and not %+v", window, record.Annex, want[window])
 		}
-		if record.Annex.Empty() {
+		if record.Empty() {
 			continue
 		}
 		if before != nil && (record.Link.Follows != before.Window || record.Link.Previous != before.Link.Digest) {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -22,7 +24,8 @@ func Observer(epoch *placement.Epoch) func(*wire.Record) int {
 	head := &Head{Setup: Setup{Schedule: wire.Schedule{Window: 10 * time.Second}}, Current: &ActiveEpoch{Epoch: epoch}, Faults: new(ActiveFaults)}
 	return func(record *wire.Record) int {
 		tx := new(countingTx)
-		alerts, _, err := wire.CutAlertList(wire.AppendAlerts(nil, record.Alerts), epoch.Inventory.Len())
+		ascending := slices.Compact(slices.SortedFunc(slices.Values(record.Alerts), func(a, b wire.Alert) int { return cmp.Compare(a.Line, b.Line) }))
+		alerts, _, err := wire.CutAlertList(wire.AppendAlerts(nil, ascending), epoch.Inventory.Len())
 		must.Do(err)
 		must.Do((&change{tx: tx, head: head}).observe(&PackedRecord{*record, alerts}))
 		return tx.written
