@@ -85,3 +85,8 @@ The JSON set takes 0.14 s with Zstandard and 0.23 s with gzip for its first read
 ## Under failure
 
 A scattered half of 600,000 lines, with a tenth of the committees late and the leader killed in three of ten windows, had graded sets and 105,116 late alerts. It found every clear fault and 99.99% of the weak ones, with a mean FDP of 0.15%, and all replicas gave the same bytes.
+
+## After the testers' fixes
+
+The same command with the unused seed 8817, in turn with 66aeeab5, at 40616e4c. The storms' p99 was 1,159, 835 and 782 ms before, and 201, 203 and 214 ms now. Every run passed, with every clear fault and no election.
+The aggregators took 5.1 to 6.2 core-seconds a window before, and 4.2 to 4.7 now. Their peak memory hardly moved: 544 to 549 MiB, and now 533 to 538.
