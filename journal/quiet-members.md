@@ -64,6 +64,9 @@ The longer checks help only at first, and would delay real alerts. The rule for 
 On the unused seed 7401, the three counts fell from 1,121, 603 and 271 with quiet members alone to 557, 214 and 84.
 A line that dies 5 s after three collectors start now alerts within 45 s, against 15. From 10 s on, none of 84 was later.
 
+**Both were taken back.** They had been timed on single lines. On real collectors with 2,000 of 3,500 lines dying just after the start, only 400 had alerted after a minute, and the rest were blind: unmeasured modems' checks share a few trains at a time.
+Before, all alerted within 30 s. A mass outage matters more than a rare modem, so the figures for quiet members alone are the ones that hold. The code is in commit 11a0061d.
+
 ## A modem that turns very strict
 
 Two more designs were built for this [known issue](probing-limited.md#three-that-stay-known-issues), and neither was kept.

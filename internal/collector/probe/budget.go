@@ -22,6 +22,8 @@ const (
 	// That takes a member who lies, which a committee of under fewestWithLiars is not meant to have.
 	fewPings        = trainRate / 2.0
 	fewestWithLiars = 3
+	// The probes of up to fewSeats members, who each stop at their first answer, cannot keep any modem silent.
+	fewSeats = 3
 )
 
 // A budget says when one member may probe a line.
@@ -34,6 +36,8 @@ type budget struct {
 	rate float64
 	// slowed says that it would go faster if the modem were known to answer more.
 	slowed bool
+	// eager says that it may follow a silence at full speed, though it knows nothing of the modem yet.
+	eager bool
 	// measured says that it goes by trains, and not by a stated limit.
 	measured bool
 }

@@ -135,7 +135,7 @@ func (l *line) book(c clock) {
 
 // step is the time between its fast probes. A modem that has ignored a whole train has no limit to keep to.
 func (l *line) step() time.Duration {
-	if l.modem.ignoring() {
+	if l.modem.ignoring() || l.eager && l.losses.Silent() > 0 && !l.answering() {
 		return min(l.pace, fastest)
 	}
 	return l.pace

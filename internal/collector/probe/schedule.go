@@ -113,6 +113,7 @@ func (p *Prober) replan(l *line) {
 		l.budget = statedBudget(l.Seats, known)
 	default:
 		l.budget = budgetFor(l.Seats, known)
+		l.eager = l.Seats <= fewSeats && (l.modem.At == 0 || l.modem.spoilt)
 		l.measured = l.Seats > 1 // A lone member never goes faster than its turn.
 	}
 	// The line's present members use most of what a strict modem answers.
@@ -199,7 +200,7 @@ func (p *Prober) attend(l *line) {
 
 // excused reports whether a train may be using up a line's answers now.
 func (p *Prober) excused(l *line) bool {
-	return l.measured && l.modem.drainable() && !l.modem.ignoring() && p.inSlot(l)
+	return l.measured && l.modem.drainable() && !l.modem.ignoring() && !l.eager && p.inSlot(l)
 }
 
 func (p *Prober) inSlot(l *line) bool { return l.calendar().busy(p.now + p.offset) }

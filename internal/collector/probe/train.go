@@ -86,6 +86,7 @@ type modem struct {
 	tries   int           // trains in a row that were sent on a doubt
 	rushed  bool          // it has had its train that waits for no slot
 	lossy   bool          // that train gave up, though the modem had answers to spare
+	spoilt  bool          // by a burst of loss, so the modem may answer more
 	fell    bool          // this member has turned out to have been too fast
 	trainAt time.Duration // when a train is to begin or send its next ping, or never
 	train   *train
@@ -125,7 +126,6 @@ type train struct {
 	check    bool // it looks for any answer, and ends at the first
 	heard    bool // the line has answered something since it began
 	spare    bool // the volley at its end passed, so whatever it lost was not lost to a limit
-	deaf     bool // that volley had no answer at all
 	void     bool // the collector's own trouble may have cost it pings
 }
 
@@ -140,22 +140,6 @@ func (t *train) measure() (rate float64, spoilt bool) {
 		longest = max(longest, run)
 	}
 	return trainRate * float64(max(answers-1, 0)) / float64(len(counted)), longest >= 3 && 2*longest > len(counted)-answers && 2*answers >= len(counted)-longest
-}
-
-// ranOut reports whether the modem answered steadily and then not at all, as one does that counts its answers over a period.
-func (t *train) ranOut() bool {
-	lost := 0
-	for _, answered := range t.answered {
-		switch {
-		case !answered:
-			lost++
-		case lost >= outageLosses:
-			return false
-		default:
-			lost = 0
-		}
-	}
-	return t.deaf
 }
 
 // disbelieve has a modem count as the strictest kind until its next train.
@@ -193,7 +177,7 @@ func (p *Prober) bookTrain(l *line) {
 }
 
 // checks reports whether a line's silence needs a check.
-func (l *line) checks() bool { return l.limited && l.measured }
+func (l *line) checks() bool { return l.limited && l.measured && !l.eager }
 
 // mayBeFlooded reports whether somebody else's pings may still explain the line's silence. In a trial they are the other members'.
 func (l *line) mayBeFlooded() bool {
@@ -297,8 +281,6 @@ func (p *Prober) learn(l *line, t *train) {
 	rate, spoilt := t.measure()
 	if t.spare {
 		rate = trainRate
-	} else if rate >= fewPings && t.ranOut() { // Its rate is that of the answers that were left, so it must be tried again.
-		rate, spoilt = before, true
 	} else if spoilt || l.recent.share > doubtfulShare { // If the modem answers fewer than before, volleys will show it.
 		rate = max(rate, before)
 	}
@@ -306,9 +288,7 @@ func (p *Prober) learn(l *line, t *train) {
 		m.tries = 0
 	}
 	m.Learnt = Learnt{Rate: rate, At: int64(now / time.Second), Stated: p.stated(l)}
-	m.fell = rate < min(fewPings, before/2)
+	m.spoilt, m.fell = spoilt && m.drainable(), rate < min(fewPings, before/2)
 	// A burst in a train's first half lets a limited modem save up again, so a middling rate needs a second train.
-	middling := rate >= fewPings && m.drainable() && m.tries == 0
-	lossyMeanwhile := rate < fewPings && l.recent.share > doubtfulShare
-	m.doubted = spoilt && m.drainable() || lossyMeanwhile || middling
+	m.doubted = m.spoilt || rate < fewPings && l.recent.share > doubtfulShare || rate >= fewPings && m.drainable() && m.tries == 0
 }

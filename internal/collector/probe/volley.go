@@ -186,7 +186,7 @@ func (p *Prober) finishVolley(l *line) {
 	}
 	switch s.volley = nil; {
 	case v.ends != nil:
-		v.ends.spare, v.ends.deaf = v.passed(), v.heard == 0 && !v.void
+		v.ends.spare = v.passed()
 		p.finishTrain(l, v.ends)
 	case v.void || v.passed():
 	case v.earnedFast():

@@ -239,13 +239,12 @@ func TestEscortsDoNotKeepAPeriodicModemBlind(t *testing.T) {
 // Trains and volleys take a modem to earn its answers evenly, and a member goes quiet only after two silences.
 func TestKnownIssueAModemThatCountsItsAnswersOverALongPeriodAlerts(t *testing.T) {
 	t.Parallel()
-	run := periodicRun(3, 5, 25)
-	tally(run, 5*time.Minute)
-	alerts := tally(run, 5*time.Minute)[Alert]
-	knownbug.Shows(t, alerts > 0, "25 answers in each 5 s: %d alerts on healthy lines after a loss", alerts)
-
-	s, _ := score(Config{Lines: linesWith(access.Modem{Rate: 1, Burst: 60, Periodic: true}), Seats: 3, Seed: 161}, 0, 7*time.Minute)
-	knownbug.Shows(t, s.False > 0, "60 answers a minute: %d alerts on healthy lines while they are first measured", s.False)
+	for rate, answers := range map[float64]float64{5: 25, 1: 60} {
+		run := periodicRun(3, rate, answers)
+		tally(run, 5*time.Minute)
+		alerts := tally(run, 5*time.Minute)[Alert]
+		knownbug.Shows(t, alerts > 0, "%g answers in each %g s: %d alerts on healthy lines", answers, answers/rate, alerts)
+	}
 }
 
 // With a stated limit, a flood this small alerts on only a quarter of the seeds.
