@@ -49,3 +49,8 @@ It is a model of its own, and takes the other voters' starts to be safe. The sto
 - A poll and its answer between each two voters every 5 s.
 
 A minute was the first choice for the brief stop. But the vouch's wait is an outage, and a service manager restarts a process within seconds.
+
+## A cost that was found later
+
+A witness first renewed its watch with an ordinary poll. Such a poll is answered only from what is synced, and holds up the log until then. With four of them every 5 s, a follower whose syncs took 1.5 s served each set 3 to 4 s late, where it had not been late at all.
+A renewal needs only to know that the same run is there, so it is now answered at once. If another run or membership answers, the watch begins again with a whole poll.

@@ -185,6 +185,10 @@ func (n *Node) Idle() int {
 
 // Receive takes a message from a peer.
 func (n *Node) Receive(m Message) {
+	if m.Poll != nil && m.Poll.Renews || m.Answer != nil && m.Answer.Renews {
+		n.receiveRenewal(m)
+		return
+	}
 	if n.guard != nil {
 		n.guard.meet(m)
 	}

@@ -10,6 +10,8 @@ type Poll struct {
 	Raise uint64 `json:"raise,omitempty"`
 	// After, if not 0, asks for the entries that follow that index.
 	After uint64 `json:"after,omitempty"`
+	// Renews asks only whether the run that last answered is still there. That needs no word from its disk.
+	Renews bool `json:"renews,omitempty"`
 	// Damaged says that the sender asks in order to give up its disk.
 	Damaged bool `json:"damaged,omitempty"`
 	// Voucher passes on an operator's word.
@@ -27,7 +29,9 @@ type Answer struct {
 	Nonce uint64 `json:"nonce"`
 	// Start tells this run of the replica from every other.
 	Start uint64 `json:"start"`
-	Term  uint64 `json:"term"`
+	// Renews says that it answers such a poll. It then has only Nonce, Start, Suspect and the index of the Membership.
+	Renews bool   `json:"renews,omitempty"`
+	Term   uint64 `json:"term"`
 	// Previous, if not 0, is the Start of the run that came straight before the one that polled.
 	Previous uint64 `json:"previous,omitempty"`
 	// Brief says that under briefStop passed between those two runs.
@@ -70,6 +74,8 @@ func (n *Node) receivePoll(m Message) {
 	n.out.Writes = append(n.out.Writes, Write{polls: []Message{m}})
 }
 
+func (n *Node) suspect() bool { return n.guard != nil || n.survey != nil && n.survey.givenUp }
+
 func (n *Node) answer(poll Message) {
 	a := &Answer{
 		Nonce:      poll.Poll.Nonce,
@@ -80,7 +86,7 @@ func (n *Node) answer(poll Message) {
 		Last:       n.log.last(),
 		Membership: n.log.committedMembership(),
 		Origin:     n.log.head.Origin,
-		Suspect:    n.guard != nil || n.survey != nil && n.survey.givenUp,
+		Suspect:    n.suspect(),
 		Damaged:    n.survey != nil,
 		Busy:       n.busy && n.leads(),
 	}

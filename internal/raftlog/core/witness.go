@@ -64,7 +64,7 @@ func (n *Node) tickWatches() {
 			w.nonce, w.drawn = n.nonce(), n.cfg.Now()
 			n.watches[id] = w
 		}
-		n.send(Message{To: id, Poll: &Poll{Nonce: w.nonce}})
+		n.send(Message{To: id, Poll: &Poll{Nonce: w.nonce, Renews: known}})
 	}
 }
 
@@ -75,6 +75,26 @@ func (n *Node) notePoll(from, start uint64) {
 		n.watches[from] = watch{heir: start}
 	case w.heir == 0 && start != w.run:
 		n.watches[from] = watch{run: w.run, membership: w.membership, heir: start, brief: n.since(w.alive) < briefStop}
+	}
+}
+
+// receiveRenewal takes such a poll, or its answer. Any other poll holds up the log until the disk
+// has synced, so one every few seconds would keep a slow disk's readers waiting for good.
+func (n *Node) receiveRenewal(m Message) {
+	if m.Poll != nil {
+		n.notePoll(m.From, m.Poll.Start)
+		n.send(Message{To: m.From, Answer: &Answer{
+			Nonce: m.Poll.Nonce, Start: n.start, Renews: true, Suspect: n.suspect(), Membership: Membership{Index: n.log.committedMembership().Index},
+		}})
+		return
+	}
+	w, a := n.watches[m.From], m.Answer
+	switch {
+	case m.Lineage != n.log.head.Lineage || w.nonce == 0 || a.Nonce != w.nonce || a.Suspect:
+	case a.Start == w.run && a.Membership.Index == w.membership:
+		n.noteAnswer(m.From, a)
+	default: // A whole poll follows.
+		n.watches[m.From] = watch{}
 	}
 }
 
