@@ -26,3 +26,8 @@ P-values from 1e-4 to 1e-7 mostly alert in a large network, so a grown series ke
 The same samples come from a fault that stayed, so either verdict is wrong in one world. The guess now only serves to recognise a repair: the line is blind at that level, and healthy once it falls by the fault's size. Its incident stays open, as for any blind line. This replaces the narrower exception for lines that all share the fault's size.
 
 **A first try** never alerted on the guess. That lost the alert of a new member whose committee still finds the fault, so the guess may alert while the cluster does. The scoreboard has no moves, and cannot weigh this.
+
+## A test that this outdated
+
+`TestSuccessorsThatOnlyProbeWaitForTheirPollers` wanted a falling margin to read healthy until it alerts, within three windows. In about one run of ten it is now blind for two of them, and just as often with no move at all.
+With this rule off, that showed in none of 37 runs, which makes it the likely cause and no more. The test keeps its deadline, and still refuses a line that is blind from the start. A second reader chose the pattern.

@@ -64,7 +64,8 @@ func TestSuccessorsThatOnlyProbeWaitForTheirPollers(t *testing.T) {
 		c.begin(c.replacing(c.members(0)))
 		c.skip(170)
 		snr.Store("line-7", 8.5)
-		c.wantStories(10, map[string]string{"line-7": `\.{0,3}A+`})
+		// It alerts by its fourth window. Once the fall shows, it may be blind until then, as it may with no move.
+		c.wantStories(10, map[string]string{"line-7": `(\.{0,3}|\.\?{1,2}|\.\.\?)A+`})
 		started.Store(true)
 		c.wantStories(200, map[string]string{"line-7": `A+`, "line-8": `\.+`})
 		if progress := must.Get(c.operator.Progress(c.t.Context())); !progress.Done {
