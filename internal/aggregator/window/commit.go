@@ -26,6 +26,8 @@ type Outcome struct {
 	Label                       wire.Label
 	Reports, Alerts, Undecided  int
 	MostViews, Ranked, Readable time.Duration
+	// Proposed is later than Ranked by the time that the rank and its encoding took.
+	Proposed time.Duration
 }
 
 // lane is a sequence of commits.
@@ -109,7 +111,7 @@ func (all *liveTallies) proposeSets(head *state.Head, overtaken int64) {
 		commands = append(commands, state.NewPackedDecide(next, t.key.Epoch, set.Packed, set.Blind, set.Undecided, set.Degraded).With(set.Annex))
 		all.outcomes[next] = &Outcome{
 			Window: next, Reports: set.Reports, Alerts: set.Alerts, Undecided: len(set.Undecided),
-			MostViews: max(0, t.mostAt.Sub(closed)), Ranked: now.Sub(closed),
+			MostViews: max(0, t.mostAt.Sub(closed)), Ranked: now.Sub(closed), Proposed: all.Clock.Now().Sub(closed),
 		}
 	}
 	all.commit(&all.sets, commands, func(ok bool) {
@@ -140,7 +142,7 @@ func (all *liveTallies) report(schedule wire.Schedule, labels []*state.AppendRec
 		}
 		all.Published(*o)
 		all.Logger.Log(context.Background(), level, "window readable", "window", o.Window, "reports", o.Reports, "alerts", o.Alerts, "undecided", o.Undecided,
-			"most_views_ms", o.MostViews.Milliseconds(), "ranked_ms", o.Ranked.Milliseconds(), "readable_ms", o.Readable.Milliseconds())
+			"most_views_ms", o.MostViews.Milliseconds(), "ranked_ms", o.Ranked.Milliseconds(), "proposed_ms", o.Proposed.Milliseconds(), "readable_ms", o.Readable.Milliseconds())
 	}
 }
 

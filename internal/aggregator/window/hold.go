@@ -39,6 +39,8 @@ type holders struct {
 	// roll is the last that was taken, and rollCall the next or nil.
 	roll     roll
 	rollCall *rollCall
+	// applied is the last window whose set was seen here.
+	applied int64
 }
 
 func (n *Node) hold(ctx context.Context) {
@@ -131,6 +133,10 @@ func (all *holders) countTurnout(head *state.Head, now time.Time) {
 // step steps every window, and returns how long that holds if nothing happens.
 func (all *holders) step(head *state.Head) time.Duration {
 	now, at := all.Clock.Now(), all.moments(head, all.follow())
+	if window := head.Decided(); window > all.applied {
+		all.applied = window
+		all.Logger.Debug("set applied", "window", window, "applied_ms", now.Sub(head.Schedule.Close(window)).Milliseconds())
+	}
 	all.countTurnout(head, now)
 	for window, last := liveWindows(head, now); window <= last; window++ {
 		all.holder(head, keyOf(head, window))
