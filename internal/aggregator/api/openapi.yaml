@@ -1710,6 +1710,17 @@ components:
         addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
         displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines have too. Report them under no_data, unless they have a clear fault. One that still has its address shares it, and counts only if you probe it."}
         nodes: {type: array, items: {type: string}, description: "The devices that the lines are on, each once."}
+        wiring:
+          type: array
+          description: The ports and nodes that the lines hang on.
+          items:
+            type: object
+            required: [runs]
+            properties:
+              region: {type: string}
+              node: {type: string}
+              port: {type: string}
+              runs: {type: array, items: {type: array, items: {type: integer}}, description: "Stretches of lines: each is a first position and a count."}
         shared_ip: {type: array, items: {type: string}, description: "The lines that differ from others only in their ports. If you ping them, report them under no_data, unless they have a clear fault."}
         addresses_since_ms: {type: array, items: {type: integer, format: int64}, description: "When each line got its address, in Unix milliseconds, or 0 if that is not known. Absent if none is."}
         ping_limits: {type: array, items: {type: number}, description: "The pings a second that each line's modem answers, or 0 if that is not known. Absent if none is."}

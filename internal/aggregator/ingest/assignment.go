@@ -39,7 +39,7 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 			duty.Lines[position] = active.Inventory.Name(line)
 			duty.SetFacts(position, c.head.LineFacts(duty.Lines[position], line))
 		}
-		duty.Accepted = c.head.Acceptances(lines)
+		duty.Accepted, duty.Wiring = c.head.Acceptances(lines), wiring(active.Inventory, lines)
 	}
 	for _, id := range c.head.Owners(c.group(active)) {
 		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))

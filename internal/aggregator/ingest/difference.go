@@ -55,14 +55,14 @@ func (c caller) difference(held wire.Held) *wire.Difference {
 	d := &wire.Difference{Rest: *c.assignment()}
 	for i, active := range []*state.ActiveEpoch{c.head.Current, c.head.Next} {
 		if was, found := c.origin(active, held); found {
-			d.Changes[i] = c.abridge(d.Rest.Duties()[i], active, was, held.Revision)
+			d.Changes[i] = c.abridge(d.Rest.Duties()[i], active, was, held)
 		}
 	}
 	return d
 }
 
-// abridge takes the lists out of a duty, and returns how to make them from those held at a revision.
-func (c caller) abridge(duty *wire.Duty, active *state.ActiveEpoch, was wire.HeldDuty, revision uint64) *wire.ListChange {
+// abridge takes the lists out of a duty, and returns how to make them from those that are held.
+func (c caller) abridge(duty *wire.Duty, active *state.ActiveEpoch, was wire.HeldDuty, held wire.Held) *wire.ListChange {
 	change := &wire.ListChange{Was: was.Epoch, Amended: map[int]wire.LineFacts{}, Names: duty.NamesDigest(), Facts: duty.FactsDigest()}
 	committee := c.committee(active)
 	lines, kept := active.Committees[committee].Lines, 0
@@ -74,7 +74,7 @@ func (c caller) abridge(duty *wire.Duty, active *state.ActiveEpoch, was wire.Hel
 			change.Retired = append(change.Retired, position)
 		}
 	}
-	for _, line := range c.head.Facts.RetargetedSince(revision, lines[:kept]) {
+	for _, line := range c.head.Facts.RetargetedSince(held.Revision, lines[:kept]) {
 		position, _ := slices.BinarySearch(lines, line)
 		change.Amended[position] = c.head.LineFacts(duty.Lines[position], line)
 	}
@@ -86,6 +86,12 @@ func (c caller) abridge(duty *wire.Duty, active *state.ActiveEpoch, was wire.Hel
 		change.KeepsNodes, duty.Nodes = true, nil
 	case wire.NodesDigest(active.Inventory.Nodes(lines[:kept])):
 		change.KeepsNodes, duty.Nodes = true, active.Inventory.Nodes(lines[kept:])
+	}
+	switch held.Wirings[slices.Index(held.Duties[:], was)] {
+	case 0:
+		duty.Wiring = nil
+	case wire.WiringDigest(wiring(active.Inventory, old)):
+		change.KeepsWiring, duty.Wiring = true, wiring(active.Inventory, lines[kept:])
 	}
 	duty.Lines, duty.Addresses, duty.AddressesSinceMS, duty.PingLimits = nil, nil, nil, nil
 	return change

@@ -35,6 +35,8 @@ type Duty struct {
 	PingLimits []float64 `json:"ping_limits,omitempty"`
 	// Nodes names the devices that the lines are on, each once.
 	Nodes []string `json:"nodes,omitempty"`
+	// Wiring has the ports and nodes of the lines that have one.
+	Wiring []Wiring `json:"wiring,omitempty"`
 	// Aggregators lists every aggregator's address, in order of preference.
 	Aggregators []string `json:"aggregators"`
 	// Accepted holds the recent acceptances of these lines, oldest first.

@@ -17,6 +17,8 @@ type Held struct {
 	Revision uint64
 	// Duties are the present one and the coming one. One that is absent is zero.
 	Duties [2]HeldDuty
+	// Wirings has the WiringDigest of each. A collector that leaves them out gets no wiring in a difference.
+	Wirings [2]uint64
 }
 
 // HeldDuty names a duty by its epoch, and has the NodesDigest of its nodes.
@@ -27,6 +29,7 @@ func (a *Assignment) Held() Held {
 	held := Held{Revision: a.Revision}
 	for i, d := range a.Duties() {
 		held.Duties[i] = HeldDuty{d.Epoch, NodesDigest(d.Nodes)}
+		held.Wirings[i] = WiringDigest(d.Wiring)
 	}
 	return held
 }
@@ -39,6 +42,9 @@ func (h Held) Frame() []byte {
 
 // DecodeHeld reads the body of a KindFetch frame. Later versions may append fields.
 func DecodeHeld(body []byte) (h Held, err error) {
+	if wirings := binary.Size(h.Wirings); len(body) == binary.Size(h)-wirings {
+		body = slices.Concat(body, make([]byte, wirings))
+	}
 	_, err = binary.Decode(body, binary.BigEndian, &h)
 	return h, err
 }
@@ -63,6 +69,8 @@ type ListChange struct {
 	Added []LineFacts `json:"added,omitempty"`
 	// KeepsNodes says that the held duty's nodes join those that the new one names.
 	KeepsNodes bool `json:"keeps_nodes,omitempty"`
+	// KeepsWiring says that the lines that stay are wired as before, so the new duty has only the wiring of those Added.
+	KeepsWiring bool `json:"keeps_wiring,omitempty"`
 	// Names and Facts are the result's NamesDigest and FactsDigest.
 	Names uint64 `json:"names"`
 	Facts uint64 `json:"facts"`
@@ -123,6 +131,9 @@ func (c *ListChange) fill(duty, old *Duty) {
 	}
 	duty.Addresses, duty.PingLimits = resized(duty.Addresses, len(duty.Lines)), resized(duty.PingLimits, len(duty.Lines))
 	duty.AddressesSinceMS = resized(duty.AddressesSinceMS, len(duty.Lines))
+	if c.KeepsWiring {
+		duty.Wiring = c.rewire(old, duty.Wiring, len(duty.Lines))
+	}
 	if c.KeepsNodes {
 		duty.Nodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Nodes, duty.Nodes))))
 	}
