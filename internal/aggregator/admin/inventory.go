@@ -179,18 +179,20 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(relabelled, state.LabelsAspect)}
 		}
 		p.keys = p.keys.Add(row.Line, claim)
+		if known {
+			p.keys = p.keys.AddLabels(row.Line, row.Labels)
+		}
 		differs := live.Differs(id, row.Patch)
 		edit := facts.Edit{Line: id, Patch: row.Patch}
 		if issued && !known {
-			edit = head.Facts.Returning(id, former, row.Patch)
+			edit.Returns = new(former)
 		}
 		for _, label := range row.Labels {
 			if old, leaves := renamable[label.Value]; leaves && !known && label.Name == facts.FormerNameLabel {
-				edit.Address = stated
-				edit = head.Facts.WithClaimOf(old, edit)
+				edit.Address, edit.Renames = stated, new(old)
 			}
 		}
-		if differs || edit.Former != nil || head.LargeEdit != nil { // It may differ from that edit, which it must overrule.
+		if differs || cmp.Or(edit.Returns, edit.Renames) != nil || head.LargeEdit != nil { // It may differ from that edit, which it must overrule.
 			puts = facts.AppendEdit(puts, edit)
 		}
 		if known && (differs || placed) {

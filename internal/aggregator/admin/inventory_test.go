@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -133,6 +134,21 @@ func TestAPutOfAWholeExportGoesThroughWhileAddressesChange(t *testing.T) {
 	}
 }
 
+func TestARepeatOfOneLabelGoesBeforeANewerEditOfAnother(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 14, 7)
+	d.cluster = guardedDesk{d}
+	first := d.store.Position()
+	must.Do(d.putAt(d.now(), client.LinePut{Line: "line-1"}))
+	repeat := state.WithFirstTry(d.now(), first)
+	must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0", Labels: map[string]string{"card": "newer"}}))
+	must.Do(d.putAt(repeat, client.LinePut{Line: "line-0", Labels: map[string]string{"cable": "older", "card": "older"}}))
+	line, _ := d.store.Head().Newest().Inventory.Lookup("line-0")
+	if known := d.store.Head().Facts; known.Differs(line, facts.Patch{Labels: []facts.Label{{Name: "cable", Value: "older"}, {Name: "card", Value: "newer"}}}) {
+		t.Errorf("got %+v", known.Of(line))
+	}
+}
+
 func TestARepeatGivesWayOnlyToANewerEditThatReplacesIt(t *testing.T) {
 	t.Parallel()
 	label := func(name string) client.LinePut {
@@ -143,9 +159,9 @@ func TestARepeatGivesWayOnlyToANewerEditThatReplacesIt(t *testing.T) {
 		repeat, other client.LinePut
 		heldUp        bool
 	}{
-		"an older edit that was held up": {address("192.0.2.1"), address("192.0.2.2"), true},
-		"another label":                  {label("cable"), label("card"), false},
-		"another part of the place":      {client.LinePut{Line: "line-0", Node: new("n")}, client.LinePut{Line: "line-0", Port: new("p")}, false},
+		"an older edit that was held up":  {address("192.0.2.1"), address("192.0.2.2"), true},
+		"an older label that was held up": {label("cable"), label("cable"), true},
+		"another part of the place":       {client.LinePut{Line: "line-0", Node: new("n")}, client.LinePut{Line: "line-0", Port: new("p")}, false},
 	} {
 		d := newDesk(t, 14, 7)
 		d.cluster = guardedDesk{d}

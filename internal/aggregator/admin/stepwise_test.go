@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -210,10 +210,36 @@ func TestLinesThatComeAndGoDuringALargePutEndAsIfTheyHadFollowedIt(t *testing.T)
 	}
 }
 
-// Its put copies what it leaves out from the live table. Only the address is looked up again on the shadow.
-func TestKnownIssueALineRetiredAndPutBackDuringALargePutMissesItsLabels(t *testing.T) {
+func TestALineRetiredAndPutBackDuringALargePutHasItsLabels(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	wrong := comeAndGo(t, client.LinePut{})
-	knownbug.Shows(t, len(wrong) > 0, "%v", wrong[:min(1, len(wrong))])
+	for _, wrong := range comeAndGo(t, client.LinePut{}) {
+		t.Error(wrong)
+	}
+}
+
+func TestARepeatOfALargePutOfLabelsLeavesOutJustThoseThatNewerEditsHaveSet(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	large := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 1)
+	for i := range large {
+		large[i].Labels = map[string]string{"cable": "large", "duct": "large"}
+	}
+	d := meddledDesk(t, func(*desk, int) error { return nil })
+	first := d.store.Position()
+	must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0"}))
+	relabel := func(i int) {
+		must.Do(d.putAt(d.now(), client.LinePut{Line: large[i].Line, Labels: map[string]string{"cable": "small"}}))
+	}
+	relabel(1)
+	repeat := state.WithFirstTry(d.now(), first)
+	relabel(2) // The repeat has not seen this one.
+	must.Do(d.putAt(repeat, large...))
+	head := d.store.Head()
+	for i, cable := range []string{"large", "small", "small"} {
+		line, _ := head.Newest().Inventory.Lookup(large[i].Line)
+		if head.Facts.Differs(line, facts.Patch{Labels: []facts.Label{{Name: "cable", Value: cable}, {Name: "duct", Value: "large"}}}) {
+			t.Errorf("put %d: want the cable %q, got %+v", i, cable, head.Facts.Of(line))
+		}
+	}
 }

@@ -22,7 +22,11 @@ type Edit struct {
 	Retire bool
 	// Shelve has a retirement keep the labels. Those that 0.5.0 logged drop them.
 	Shelve bool
-	// Former is the id with which a returning or renamed line was retired.
+	// Returns is the id with which the line was retired. It gets back the facts that the patch does not name.
+	Returns *uint32
+	// Renames is the id that the line had under its former name. It carries on that one's claim to its address.
+	Renames *uint32
+	// Former is either of those, in an edit whose patch has been spelled out. Command levels 8 to 10 logged them so.
 	Former *uint32
 }
 
@@ -63,6 +67,9 @@ func (t *Table) NewLabels(edits Edits) []string {
 	names := t.LabelNames()
 	used := len(names)
 	for edit := range edits.All {
+		if edit.Returns != nil {
+			edit = edit.spelledOut(t.row)
+		}
 		for _, label := range edit.Labels {
 			if label.Value != "" && len(names) <= MaxLabelNames && !slices.Contains(names, label.Name) {
 				names = append(names, strings.Clone(label.Name)) // Or it would keep all the edits in memory.
@@ -134,6 +141,9 @@ func (d *Draft) amendment() Amendment {
 }
 
 func (d *Draft) edit(e Edit) error {
+	if e.Returns != nil || e.Renames != nil {
+		e = e.spelledOut(d.row)
+	}
 	switch {
 	case e.Shelve:
 		d.shelve(e.Line)

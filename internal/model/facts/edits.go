@@ -28,6 +28,9 @@ const (
 	shelves   = 1 << 33
 	hasFormer = 1 << 34
 	hasSince  = 1 << 35
+	// These need command level 11.
+	returns = 1 << 36
+	renames = 1 << 37
 )
 
 // AppendEdit adds one to the bytes of Edits.
@@ -41,6 +44,12 @@ func AppendEdit(data []byte, edit Edit) []byte {
 	}
 	if edit.Former != nil {
 		flags, facts = flags|hasFormer, binary.AppendUvarint(facts, uint64(*edit.Former))
+	}
+	if edit.Returns != nil {
+		flags, facts = flags|returns, binary.AppendUvarint(facts, uint64(*edit.Returns))
+	}
+	if edit.Renames != nil {
+		flags, facts = flags|renames, binary.AppendUvarint(facts, uint64(*edit.Renames))
 	}
 	if edit.Address != nil {
 		flags, facts = flags|hasAddress, edit.Address.appendTo(facts)
@@ -70,6 +79,12 @@ func (c *cursor) edit() Edit {
 	edit := Edit{Line: uint32(line), Retire: flags&retires != 0, Shelve: flags&shelves != 0}
 	if flags&hasFormer != 0 {
 		edit.Former = new(uint32(c.number()))
+	}
+	if flags&returns != 0 {
+		edit.Returns = new(uint32(c.number()))
+	}
+	if flags&renames != 0 {
+		edit.Renames = new(uint32(c.number()))
 	}
 	if flags&hasAddress != 0 {
 		edit.Address = new(c.address())

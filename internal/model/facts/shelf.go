@@ -37,34 +37,45 @@ func (d *Draft) succeed(line, former uint32, keepsAddress bool) {
 	d.set(former, was)
 }
 
-// Returning returns the edit that brings a retired line back under a new id. It is as it was, but for what a patch names.
-// It is no longer its sync's, which would retire it again.
-func (t *Table) Returning(line, former uint32, patch Patch) Edit {
-	was := t.row(former)
-	if patch.PingLimit == nil {
-		patch.PingLimit = &was.limit
+// spelledOut returns an edit that Returns or Renames as a plain one, by the rows that it finds.
+// That waits until the edit is made, since it may be made again on a shadow, where the former line has other facts.
+func (e Edit) spelledOut(rowOf func(uint32) row) Edit {
+	stated := e.Address
+	if e.Returns != nil {
+		e = e.returning(*e.Returns, rowOf(*e.Returns))
 	}
-	named := patch.Labels
-	patch.Labels = slices.Clip(named)
-	for _, old := range was.shelved() {
-		if old.Name != SourceLabel && !slices.ContainsFunc(named, func(l Label) bool { return l.Name == old.Name }) {
-			patch.Labels = append(patch.Labels, old)
-		}
+	if e.Renames != nil {
+		e.Address = stated
+		e = e.withClaimOf(*e.Renames, rowOf(*e.Renames))
 	}
-	edit := Edit{Line: line, Patch: patch, Former: &former}
-	if was.shared || was.sharedIP || was.takenBy != 0 {
-		return t.WithClaimOf(former, edit)
-	}
-	return edit
+	return e
 }
 
-// WithClaimOf has a new id carry on a former one's claim to its address, unless the edit gives another address.
-// A fresh claim would displace the other lines there, and take their answers for its own.
-func (t *Table) WithClaimOf(former uint32, edit Edit) Edit {
-	if edit.Address == nil || *edit.Address == t.row(former).address {
-		edit.Address, edit.Former = nil, &former
+// returning leaves a line as it was, but for what the patch names. It is no longer its sync's, which would retire it again.
+func (e Edit) returning(former uint32, was row) Edit {
+	if e.PingLimit == nil {
+		e.PingLimit = new(was.limit)
 	}
-	return edit
+	named := e.Labels
+	e.Labels, e.Former = slices.Clip(named), &former
+	for _, old := range was.shelved() {
+		if old.Name != SourceLabel && !slices.ContainsFunc(named, func(l Label) bool { return l.Name == old.Name }) {
+			e.Labels = append(e.Labels, old)
+		}
+	}
+	if was.shared || was.sharedIP || was.takenBy != 0 {
+		return e.withClaimOf(former, was)
+	}
+	return e
+}
+
+// withClaimOf has a new id carry on a former one's claim to its address, unless the edit gives another address.
+// A fresh claim would displace the other lines there, and take their answers for its own.
+func (e Edit) withClaimOf(former uint32, was row) Edit {
+	if e.Address == nil || *e.Address == was.address {
+		e.Address, e.Former = nil, &former
+	}
+	return e
 }
 
 // Retiring returns the edit that retires a line, and keeps its facts for its return.

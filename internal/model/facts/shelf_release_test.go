@@ -23,7 +23,7 @@ func TestALineThatWasRetiredUnmarkedReturnsAsItWouldNow(t *testing.T) {
 				if i == markAfter {
 					table = table.MarkSharing(index, uint64(2*i+1)).Table
 				}
-				edits := []Edit{table.Returning(2, 0, changes[0][0].Patch)}
+				edits := []Edit{{Line: 2, Returns: new(uint32(0)), Patch: changes[0][0].Patch}}
 				if i < len(changes) {
 					edits = changes[i]
 				}

@@ -45,6 +45,7 @@ const (
 
 // LineKeys has lineKeySize bytes for each line of an edit: two sets of Aspects in the first, and then the hash of its name.
 // The hash is long because a repeat would leave out the change of a line that shared it with a newer edit's.
+// A line's key may be followed by keys with no aspects, one for each of its labels that the edit sets.
 type LineKeys []byte
 
 const lineKeySize = 8
@@ -59,7 +60,7 @@ func hashLine(name string) lineHash {
 // A LineClaim is what an edit asks of a line.
 type LineClaim struct {
 	Sets Aspects
-	// Firm are those of them that it cannot leave out. A newer edit of one label, say, does not replace a change of another.
+	// Firm are those of them that it cannot leave out. A newer edit of some labels, say, need not replace a change of others.
 	Firm Aspects
 }
 
@@ -71,11 +72,40 @@ func (k LineKeys) Add(name string, claim LineClaim) LineKeys {
 	return binary.LittleEndian.AppendUint64(k, uint64(hashLine(name))<<8|uint64(claim.Firm<<4|claim.Sets))
 }
 
-func (k LineKeys) all(yield func(lineHash, LineClaim) bool) {
-	for ; len(k) >= lineKeySize; k = k[lineKeySize:] {
-		if !yield(lineHash(binary.LittleEndian.Uint64(k)>>8), claimIn(k[0])) {
+// AddLabels follows a line's Add. An older edit can then leave out just those labels, and need not start again.
+// A long list of keys gets no more of them, since they would make a large put several times larger.
+func (k LineKeys) AddLabels(line string, labels []facts.Label) LineKeys {
+	const longList = 64 << 10
+	if len(k) > longList {
+		return k
+	}
+	for _, label := range labels {
+		k = k.Add(labelKey(line, label.Name), LineClaim{})
+	}
+	return k
+}
+
+func labelKey(line, label string) string { return line + "\x00" + label }
+
+// A keyedLine is one line of LineKeys.
+type keyedLine struct {
+	hash lineHash
+	LineClaim
+	labels LineKeys
+}
+
+func (k LineKeys) first() lineHash { return lineHash(binary.LittleEndian.Uint64(k) >> 8) }
+
+func (k LineKeys) all(yield func(keyedLine) bool) {
+	for len(k) >= lineKeySize {
+		end := lineKeySize
+		for end+lineKeySize <= len(k) && k[end] == 0 {
+			end += lineKeySize
+		}
+		if !yield(keyedLine{k.first(), claimIn(k[0]), k[lineKeySize:end]}) {
 			return
 		}
+		k = k[end:]
 	}
 }
 
@@ -129,6 +159,16 @@ func editedBy(ctx context.Context) LineKeys {
 // newerEdits has, by line, the aspects that the command at hand must leave alone.
 type newerEdits map[lineHash]Aspects
 
+// someLabels marks a line of newerEdits whose labels are there one by one.
+const someLabels = AllAspects + 1
+
+func (n newerEdits) addLabels(line keyedLine) {
+	n[line.hash] |= someLabels
+	for key := range slices.Chunk(line.labels, lineKeySize) {
+		n[key.first()] = LabelsAspect
+	}
+}
+
 // order compares an edit with those, up to a count, that its sender had not seen. It fails with ErrOvertaken unless it can go before them.
 //
 // It can go before only those whose senders had seen more than its first try. Any other may be an older
@@ -144,11 +184,15 @@ func (g *guarded) order(r raftlog.Reader, through uint64) (newerEdits, error) {
 		if !yields && !unseen { // It may have millions of lines.
 			return true
 		}
-		for line, other := range LineKeys(edit[8:]).all {
-			own := claims.of(line)
+		for other := range LineKeys(edit[8:]).all {
+			own := claims.of(other.hash)
 			both := own.Sets & other.Sets
+			if yields && both&LabelsAspect != 0 && len(other.labels) > 0 && own != WholeLine {
+				newer.addLabels(other)
+				both &^= LabelsAspect
+			}
 			if yields && both&^own.Firm != 0 {
-				newer[line] |= both &^ own.Firm
+				newer[other.hash] |= both &^ own.Firm
 				both &= own.Firm
 			}
 			overtaken = overtaken || unseen && both != 0
@@ -196,6 +240,9 @@ func (n newerEdits) trim(line string, patch *facts.Patch) {
 	}
 	if set&LabelsAspect != 0 {
 		patch.Labels = nil
+	}
+	if set&someLabels != 0 {
+		patch.Labels = slices.DeleteFunc(patch.Labels, func(l facts.Label) bool { return n[hashLine(labelKey(line, l.Name))] != 0 })
 	}
 }
 
