@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,7 @@ type alertsCommand struct {
 	Late      bool         `xor:"list" help:"Print only late alerts: faults that late reports showed, and all those of a window that an outage deferred."`
 	Blind     bool         `xor:"mode,list" help:"List the window's blind lines instead."`
 	Off       bool         `xor:"mode,list" help:"List the lines that were switched off, or had lost power."`
+	Places    bool         `xor:"mode,list" help:"List the ports and nodes that are dead, or whose lines are all slightly worse."`
 	Undecided bool         `xor:"mode,list" help:"List the lines that were left undecided for want of reports."`
 	Output    formatFlags  `embed:""`
 }
@@ -54,7 +56,7 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return printEach(r, cluster.FollowLateAlerts(ctx, number), r.printer.PrintLate)
 	case c.Follow:
 		return r.follow(ctx, number)
-	case !c.Late && !c.Blind && !c.Off && !c.Undecided:
+	case !c.wantsList():
 		return r.printWindow(ctx, number)
 	case number == client.FromLatest:
 		latest, err := cluster.Latest(ctx)
@@ -66,7 +68,25 @@ func (c alertsCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return c.printList(ctx, r, number)
 }
 
+func (c alertsCommand) wantsList() bool {
+	return slices.Contains([]bool{c.Late, c.Blind, c.Off, c.Places, c.Undecided}, true)
+}
+
+func (c alertsCommand) printPlaces(ctx context.Context, r alertReader, number int64) error {
+	list, err := r.cluster.Places(ctx, number)
+	if err != nil {
+		return err
+	}
+	if c.Output.JSON {
+		return display.Object(os.Stdout, list)
+	}
+	return display.PlaceAlerts.Print(os.Stdout, c.Output.format(), display.Each(list.Places))
+}
+
 func (c alertsCommand) printList(ctx context.Context, r alertReader, number int64) error {
+	if c.Places {
+		return c.printPlaces(ctx, r, number)
+	}
 	if c.Late {
 		late, err := r.cluster.LateOrKept(ctx, number, wire.Deadline)
 		if errors.Is(err, client.ErrNotFound) { // It still fails, so that no script takes a part for the whole.

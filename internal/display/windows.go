@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/quorvet/quorvet/client"
@@ -21,6 +22,15 @@ var Summaries = Table[client.Summary]{
 
 // Lines is a table of names.
 var Lines = Table[string]{Columns: []string{"line"}, Row: func(line string) []string { return []string{line} }, Empty: "No lines."}
+
+// PlaceAlerts shows a window's alerts on ports and nodes.
+var PlaceAlerts = Table[client.PlaceAlert]{
+	Columns: []string{"level", "region", "node", "port", "trouble", "e"},
+	Row: func(p client.PlaceAlert) []string {
+		return []string{p.Level, p.Region, p.Node, p.Port, p.Trouble, strconv.FormatUint(p.E, 10)}
+	},
+	Empty: "No port or node alerts.",
+}
 
 // WindowPrinter prints alert sets and late lists, one after another. It is safe for concurrent use.
 type WindowPrinter struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -134,8 +135,11 @@ func (s *server) recordMatches(head *state.Head, window int64) (bool, error) {
 		return false, err
 	}
 	name := head.Current.Inventory.Name
+	if record.Sum(head.Cluster, name) != record.Digest || !pooled.Known(head.Current.Inventory, record.Places) {
+		return false, nil
+	}
 	noAnnex := record.Link == wire.AnnexLink{} && record.Empty()
-	return record.Sum(head.Cluster, name) == record.Digest && (noAnnex || record.AnnexSum(head.Cluster, name) == record.Link.Digest), nil
+	return noAnnex || record.AnnexSum(head.Cluster, name, pooled.Namer(head.Current.Inventory)) == record.Link.Digest, nil
 }
 
 // checkContents recomputes each window's digest from its stored lists.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -63,6 +64,20 @@ func lineList(window int64, all bool, ids []uint32, lines *placement.Inventory) 
 	head := fmt.Appendf(nil, `{"window":%d,"all":%t,"lines":[`, window, all)
 	return document{head: head, items: len(ids), appendItem: func(dst []byte, i int) []byte {
 		return appendString(dst, lines.Name(ids[i]))
+	}}
+}
+
+// placeList is the answer to GET /v1/windows/{number}/places.
+func placeList(window int64, alerts []wire.PlaceAlert, inventory *placement.Inventory) document {
+	head, name := fmt.Appendf(nil, `{"window":%d,"places":[`, window), pooled.Namer(inventory)
+	return document{head: head, items: len(alerts), appendItem: func(dst []byte, i int) []byte {
+		claim := alerts[i].Place
+		place := pooled.Place(inventory, claim)
+		dst = appendString(fmt.Appendf(dst, `{"level":"%s","name":`, claim.Level()), name(claim))
+		dst = appendString(append(dst, `,"region":`...), place.Region)
+		dst = appendString(append(dst, `,"node":`...), place.Node)
+		dst = appendString(append(dst, `,"port":`...), place.Port)
+		return append(fmt.Appendf(dst, `,"trouble":"%s"`, claim.Trouble()), alertEndings[alerts[i].E]...)
 	}}
 }
 

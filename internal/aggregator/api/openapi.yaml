@@ -181,6 +181,21 @@ paths:
         '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/windows/{number}/places:
+    get:
+      operationId: placeAlerts
+      tags: [reader]
+      summary: The window's alerts on whole ports and nodes.
+      parameters:
+        - {$ref: '#/components/parameters/number'}
+        - {$ref: '#/components/parameters/wait'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/PlaceAlerts'}}}
+        '404': {description: "Not decided yet, on any replica.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        '410': {description: "Before the first window, expired, or lost in a restore.", content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/windows/{number}/alerts:
     get:
       operationId: searchAlerts
@@ -1150,6 +1165,23 @@ components:
         window: {type: integer, format: int64}
         all: {type: boolean, description: "The lines are the whole inventory."}
         lines: {type: array, items: {type: string}}
+    PlaceAlerts:
+      type: object
+      required: [window, places]
+      properties:
+        window: {type: integer, format: int64}
+        places: {type: array, items: {$ref: '#/components/schemas/PlaceAlert'}}
+    PlaceAlert:
+      type: object
+      required: [level, name, region, node, port, trouble, e]
+      properties:
+        level: {type: string, enum: [port, node]}
+        name: {type: string, description: "Those of region, node and port that are not empty, joined by slashes."}
+        region: {type: string}
+        node: {type: string}
+        port: {type: string}
+        trouble: {type: string, enum: [degraded, dead]}
+        e: {type: integer, format: int64, description: "The strength of the evidence."}
     ChainSpan:
       type: object
       required: [from, through, windows]

@@ -24,7 +24,7 @@ var doors = map[string][]string{
 	"nobody reader responder editor operator": {"GET /v1/openapi.yaml", "GET /v1/sign-on", "POST /v1/sign-on"},
 	"reader responder editor operator": {
 		"GET /v1/windows", "GET /v1/windows/latest", "GET /v1/windows/{number}", "GET /v1/windows/{number}/set", "GET /v1/windows/{number}/summary",
-		"GET /v1/windows/{number}/undecided", "GET /v1/windows/{number}/late", "GET /v1/windows/{number}/late/so-far", "GET /v1/windows/{number}/late/addendum", "GET /v1/windows/{number}/blind", "GET /v1/windows/{number}/off",
+		"GET /v1/windows/{number}/undecided", "GET /v1/windows/{number}/late", "GET /v1/windows/{number}/late/so-far", "GET /v1/windows/{number}/late/addendum", "GET /v1/windows/{number}/blind", "GET /v1/windows/{number}/off", "GET /v1/windows/{number}/places",
 		"GET /v1/windows/{number}/alerts", "GET /v1/windows/{number}/lines", "GET /v1/names/{page}", "GET /v1/chain",
 		"GET /v1/network", "GET /v1/report", "GET /v1/incidents", "GET /v1/incidents/{id}", "GET /v1/incidents/{id}/lines", "GET /v1/incidents/{id}/places", "GET /v1/incidents/{id}/events", "GET /v1/incidents/{id}/evidence",
 		"GET /v1/events", "GET /v1/activity", "GET /v1/silences", "GET /v1/policy", "GET /v1/inventory", "GET /v1/history", "GET /v1/history/moves", "GET /v1/graph", "GET /v1/evidence", "GET /v1/status", "GET /v1/me",

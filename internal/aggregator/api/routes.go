@@ -63,6 +63,7 @@ func (s *server) routes() []route {
 		{get, "/v1/names/{page}", readers, recovered, s.names},
 		{get, "/v1/windows/{number}/blind", readers, recovered, s.blind},
 		{get, "/v1/windows/{number}/off", readers, recovered, s.off},
+		{get, "/v1/windows/{number}/places", readers, recovered, s.places},
 		{get, "/v1/windows/{number}/alerts", readers, recovered, s.alerts},
 		{get, "/v1/windows/{number}/lines", readers, recovered, s.windowLines},
 		{get, "/v1/windows", readers, fresh, s.summaries},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -49,6 +50,7 @@ func (t *tally) rank() *rankedSet {
 	}
 	t.nameTheRest(set, alerted)
 	set.Annex.Off = t.offLines()
+	set.Annex.Places = pooled.Rank(t.activeEpoch.Epoch, t.activeEpoch.Merger, t.placesOf)
 	return set
 }
 
@@ -69,6 +71,14 @@ func (t *tally) exactSet(least fdr.LogE, count int) (packed []byte, alerted line
 		values[places.Of(alert.Line)] = byte(alert.E)
 	}
 	return append(alerted.AppendPacked(nil), values...), alerted // This is what wire.AppendAlerts would write.
+}
+
+// placesOf returns the places that a committee's best view backs.
+func (t *tally) placesOf(committee int) []fdr.PlaceCandidate {
+	if v := t.committees[committee].view; v != nil {
+		return v.places
+	}
+	return nil
 }
 
 // offLines returns the lines that the best views call off, ascending.

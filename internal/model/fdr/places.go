@@ -8,6 +8,14 @@ import (
 // PlaceKey stands for a port or a node, in every committee and epoch.
 type PlaceKey uint64
 
+// Dead returns the key under which a report says that none of the place's lines answers.
+// The place's own key says that they are slightly worse.
+func (k PlaceKey) Dead() PlaceKey { return ^k }
+
+// FewestInPlace is the fewest lines of a place that can alert. A line is in one port and one node, and each can be dead or degraded.
+// So there are never more claims about places than there are lines.
+const FewestInPlace = 4
+
 // PlaceP is one collector's p-value for its lines of a place, taken together.
 type PlaceP struct {
 	Key PlaceKey

@@ -21,3 +21,12 @@ func (v *Inventory) PlaceCount() int { return v.places.Len() }
 
 // PlaceAt returns one of the Places, by its position.
 func (v *Inventory) PlaceAt(index uint32) Place { return v.places.At(index) }
+
+// GroupCount returns how many groups a level has ever had.
+func (v *Inventory) GroupCount(level Level) int { return v.sizes[level].Len() }
+
+// GroupPlace returns the names of a group, and of those above it. They never change.
+func (v *Inventory) GroupPlace(level Level, id GroupID) Place {
+	place, _ := v.places.At(v.firstPlace[level].At(uint32(id))).upTo(level)
+	return place
+}

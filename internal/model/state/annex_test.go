@@ -36,7 +36,7 @@ func TestAnnexesOutlastRestartsAndExpiryInOneChain(t *testing.T) {
 			}
 		}
 		if i%5 == 0 {
-			annex.Places = []wire.PlaceAlert{{Level: "port", Name: fmt.Sprint("olt 1/", i), E: 200}}
+			annex.Places = []wire.PlaceAlert{{Place: wire.DegradedNode(0), E: 9}, {Place: wire.DegradedPort(uint32(1 + i%9)).Dead(), E: 200}}
 		}
 		if want[publishAnnex(t, r, annex)] = annex; i%90 == 0 {
 			r = r.Restarted(t)
@@ -60,9 +60,9 @@ func TestAnnexesOutlastRestartsAndExpiryInOneChain(t *testing.T) {
 
 func TestAnAnnexsDigestIsAsDocumented(t *testing.T) {
 	r := newChain(t, 10)
-	window := publishAnnex(t, r, wire.Annex{Off: []uint32{3}, Places: []wire.PlaceAlert{{Level: "node", Name: "olt 1", E: 8}}})
+	window := publishAnnex(t, r, wire.Annex{Off: []uint32{3}, Places: []wire.PlaceAlert{{Place: wire.DegradedNode(0), E: 8}}})
 	name := r.Head().Current.Inventory.Name(3)
-	text := fmt.Sprintf("quorvet-annex/1 %s %064d\n%d 1 1\nnode 5 olt 1 32\n%d %s\n", r.Head().Cluster, 0, window, len(name), name)
+	text := fmt.Sprintf("quorvet-annex/1 %s %064d\n%d 1 1\nnode 15 region-0/node-0 32 degraded\n%d %s\n", r.Head().Cluster, 0, window, len(name), name)
 	if got := recordOf(t, r, window).Link.Digest; got != sha256.Sum256([]byte(text)) {
 		t.Errorf("got %s", got)
 	}
@@ -86,5 +86,12 @@ func TestBeingOffEndsNoFaultAndBeginsNone(t *testing.T) {
 	}
 	if unwell := r.Head().Faults.Unwell().IDs(); !slices.Equal(unwell, []uint32{3}) {
 		t.Errorf("the faults are %v", unwell)
+	}
+}
+
+func TestOnlyAPlaceOfTheInventoryCanAlert(t *testing.T) {
+	annex := wire.Annex{Places: []wire.PlaceAlert{{Place: wire.DegradedPort(1), E: 8}}}
+	if _, err := newChain(t, 10).Commit(state.NewDecide(firstWindow, 1, nil, nil, nil, 0).With(annex)); err == nil {
+		t.Error("it was taken")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -103,6 +104,9 @@ func (d *Decide) check(h *Head) (got decision, err error) {
 	}
 	if err == nil && (!lineset.Disjoint(got.annex.Off, got.blind) || got.alertsAny(got.annex.Off)) {
 		err = errors.New("an off line alerts, or is blind")
+	}
+	if err == nil && !pooled.Known(h.Current.Inventory, got.annex.Places) {
+		err = errors.New("a place that alerts is not in the inventory")
 	}
 	if err != nil {
 		_, err = refuse("window %d: %v", d.Window, err)

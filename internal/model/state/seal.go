@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
@@ -17,7 +18,7 @@ func (r *PackedRecord) link(h *Head) {
 func (r *PackedRecord) hash(h *Head) {
 	r.Digest = r.Sum(h.Cluster, h.Current.Inventory.Name)
 	if annex := r.Annex; !annex.Empty() {
-		r.Link.Digest = r.AnnexSum(h.Cluster, h.Current.Inventory.Name)
+		r.Link.Digest = r.AnnexSum(h.Cluster, h.Current.Inventory.Name, pooled.Namer(h.Current.Inventory))
 	}
 }
 
@@ -54,7 +55,7 @@ const sealFrom = 1 << 16
 // It takes as long as hashing the record does.
 func (s *Store) Seal(label *AppendRecord) Command {
 	head := s.Head()
-	if set := head.unlabelled; set == nil || set.AlertLines+set.BlindLines+set.OffLines < sealFrom {
+	if set := head.unlabelled; set == nil || set.AlertLines+set.BlindLines+set.OffLines+set.PlaceAlerts < sealFrom {
 		return label
 	}
 	record, err := view(s, func(r raftlog.Reader) (*PackedRecord, error) { return label.draft(head, r) })
