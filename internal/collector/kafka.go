@@ -65,7 +65,7 @@ func (c kafkaHost) Duty() kafka.Duty {
 	duty.Guessed = c.guessing()
 	duty.OnChange = append(c.detector.OnChangeMetrics(), c.lack.awaited...)
 	duty.LacksStates = c.lack.some || len(c.lack.awaited) > 0
-	duty.Inherited = c.lack.inherited
+	duty.Inherited, duty.Alive = c.lack.inherited, c.lack.alive
 	if a := c.lineTable.assignment; a != nil {
 		duty.Lag = a.Schedule().Lag
 	}
@@ -77,6 +77,7 @@ type stateLack struct {
 	some      bool            // such states are in use, and a line lacks one
 	awaited   []string        // those that lines' earlier collectors were sent, and this one has not been
 	inherited map[string]bool // lines whose anchors say whether they have any
+	alive     map[string]bool // lines whose other samples show that they work
 }
 
 // noteStateLack looks at every line, so it is done once a window. The caller holds the lock.
@@ -84,8 +85,11 @@ func (c *Collector) noteStateLack() {
 	if c.lack = (stateLack{}); c.kafka.Load() == nil {
 		return
 	}
-	c.lack.some, c.lack.inherited = c.detector.LacksStates(), map[string]bool{}
-	for _, name := range c.lineTable.lines {
+	c.lack.some, c.lack.inherited, c.lack.alive = c.detector.LacksStates(), map[string]bool{}, map[string]bool{}
+	for line, name := range c.lineTable.lines {
+		if c.lack.some && c.detector.ShowsLife(line) {
+			c.lack.alive[name] = true
+		}
 		if c.memory.Inherited(name) {
 			c.lack.inherited[name] = true
 		}

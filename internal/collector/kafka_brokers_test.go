@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
@@ -239,8 +240,8 @@ func TestALineWithNoStateIsHealthyOnceThePastIsReadAndAfterARestart(t *testing.T
 	})
 }
 
-// storyOverEndlessPast starts a new collector on a partition whose past it never gets through, and sends only a counter of L1 for over an hour.
-func (p *plant) storyOverEndlessPast(states ...string) string {
+// storyOverEndlessPast starts a new collector on a partition whose past it never gets through, and sends some fields of L1 for over an hour.
+func (p *plant) storyOverEndlessPast(fields string, states ...string) string {
 	p.stop()
 	for _, state := range states {
 		p.setState(1, "", state)
@@ -253,21 +254,58 @@ func (p *plant) storyOverEndlessPast(states ...string) string {
 	p.data = p.t.TempDir()
 	p.restartAfter(0)
 	for range 380 {
-		p.say(0, "interface,line=L1 counters/in_errors=0")
+		p.say(0, "interface,line=L1 %s", fields)
 		p.stream(window)
 	}
 	return story(p.sent(), 1)
 }
 
-func TestALineWithNoStateIsBlindForAnHourAtMostOnADeepTopic(t *testing.T) {
+const noErrors = "counters/in_errors=0"
+
+func TestALineThatShowsNoLifeIsBlindUntilItsStateIsFound(t *testing.T) {
 	lengthy.Test(t)
-	inPlant(t, onePartition, func(p *plant) { wantLetters(p.t, p.storyOverEndlessPast(), `\?{355,365}\.+`) })
+	for name, fields := range map[string]string{"errors alone": noErrors, "lit and idle": "counters/in_octets=5000,rx_power_dbm=-20"} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, onePartition, func(p *plant) {
+				p.dead[0] = true
+				wantLetters(p.t, p.storyOverEndlessPast(fields, "UP", "DOWN"), `\?+`)
+				p.wantExplained("L1", whySought)
+			})
+		})
+	}
 }
 
+// Its earlier collectors had not found the state yet, so its anchors are only of its errors.
+func TestALineThatMovesWhileItsStateIsSoughtIsSoughtAgain(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, fewNodes, func(p *plant) {
+		p.dead[0] = true
+		p.buried("", 80)
+		counted := gauge("interface_counters/in_errors", 0, 0)
+		counted.Kind = anchor.Counter
+		p.stop()
+		p.data = p.t.TempDir()
+		p.restartAfter(0)
+		p.store([]uint32{1}, []anchor.Anchor{counted})
+		p.tell(troubleOf(nil, nil))
+		for range 30 {
+			p.say(0, "interface,line=L1 %s", noErrors)
+			p.stream(window)
+		}
+		wantLetters(p.t, story(p.sent(), 1), `\?+A+`)
+	})
+}
+
+func TestALineWithNoStateIsBlindForAnHourAtMostOnADeepTopic(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, onePartition, func(p *plant) { wantLetters(p.t, p.storyOverEndlessPast(noErrors), `\?{355,365}\.+`) })
+}
+
+// The plant also polls the line, whose modem says that it is up.
 func TestKnownIssueAStateThatIsOverAnHourOfReadingDeepIsReadLate(t *testing.T) {
 	lengthy.Test(t)
 	inPlant(t, onePartition, func(p *plant) {
-		got := p.storyOverEndlessPast("UP", "DOWN")
+		got := p.storyOverEndlessPast(noErrors, "UP", "DOWN")
 		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
 	})
 }

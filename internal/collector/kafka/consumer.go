@@ -73,6 +73,8 @@ type Duty struct {
 	LacksStates bool
 	// Inherited has lines whose earlier collectors have said which series they have.
 	Inherited map[string]bool
+	// Alive has lines whose other samples show that they work, if LacksStates is set.
+	Alive map[string]bool
 }
 
 func (d *Duty) hasLine(name string) bool {

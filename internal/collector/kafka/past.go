@@ -98,13 +98,14 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 	return nil
 }
 
-// longestSought bounds a line's blindness while its state is sought. Many lines have none, and a busy topic's past takes days to read.
+// longestSought bounds the blindness of a line that shows life, while its state is sought. Many lines have none, and a busy topic's past takes days to read.
 const longestSought = time.Hour
 
 // Sought returns the lines that have had no state, while the past of one of their partitions is being read for one.
 // Their links may have been down since before the first record that has been read, so they may not be called healthy.
-// A line is sought only once: until it has a state, or its anchors say whether it has any, or the past has been read,
-// or longestSought has passed. The reading goes on after that.
+// A line is sought only once: until it has a state, or the past has been read. One that shows life is also let go once
+// its anchors say whether it has any state, or longestSought has passed. The reading goes on after that.
+// Any other sends just what a dead link would, and its earlier collectors may have left it before they found its state.
 func (c *Consumer) Sought() map[string]bool {
 	duty, sought := c.host.Duty(), map[string]bool{}
 	c.mu.Lock()
@@ -116,7 +117,7 @@ func (c *Consumer) Sought() map[string]bool {
 			waits[name.line] = true
 		}
 		for line, here := range p.Lines {
-			if here.States && !waits[line] || duty.Inherited[line] {
+			if here.States && !waits[line] || duty.Inherited[line] && (duty.Alive[line] || !duty.LacksStates) {
 				here.line.Sought = false
 			}
 			if here.line.Sought {
@@ -128,7 +129,7 @@ func (c *Consumer) Sought() map[string]bool {
 	elapsed := now.Sub(cmp.Or(c.soughtAt, now))
 	c.soughtAt = now
 	for line, h := range c.lines {
-		if left, carried := unread[h]; carried && !left || h.SoughtFor >= longestSought {
+		if left, carried := unread[h]; carried && !left || h.SoughtFor >= longestSought && duty.Alive[line] {
 			h.Sought = false
 		}
 		if h.Sought && unread[h] && duty.LacksStates {
