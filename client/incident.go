@@ -13,7 +13,7 @@ import (
 type Incident struct {
 	ID    uint64 `json:"id"`
 	Title string `json:"title"`
-	// Kind is what opened it: "fault", "blind", "power" or "outage".
+	// Kind is what opened it: "fault", "blind", "power", "degraded" or "outage".
 	Kind string `json:"kind"`
 	// Cause is "power" or "signal", if its lines' equipment said why they went down.
 	Cause string `json:"cause,omitempty"`

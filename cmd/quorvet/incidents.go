@@ -14,7 +14,7 @@ import (
 type incidentsCommand struct {
 	Cluster  clusterFlags `embed:""`
 	State    []string     `default:"live" enum:"live,open,recovering,resolved,merged,all" help:"Which to list: ${enum}."`
-	Kind     string       `default:"" enum:",fault,blind,power,outage" placeholder:"KIND" help:"Only fault, blind, power or outage incidents."`
+	Kind     string       `default:"" enum:",fault,blind,power,degraded,outage" placeholder:"KIND" help:"Only fault, blind, power, degraded or outage incidents."`
 	Cause    string       `default:"" enum:",power,signal" placeholder:"CAUSE" help:"Only those whose lines have lost their power, or their signal."`
 	Severity string       `default:"" enum:",warning,critical" placeholder:"SEVERITY" help:"Only warning or critical ones."`
 	Search   string       `placeholder:"TEXT" help:"An id, or part of a title, metric, note or operator's name, or of the name, place, address or labels of a line."`

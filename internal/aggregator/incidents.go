@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/aggregator/incidents"
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
@@ -16,7 +18,7 @@ func (s *Server) wireIncidents() {
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
 		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
-		Reasons: s.allReasons, Cause: s.cause, Now: s.Now, Policy: policy, Logger: s.Logger,
+		Reasons: s.allReasons, WhyPlace: s.whyPlace, Cause: s.cause, Now: s.Now, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
@@ -29,6 +31,23 @@ func (s *Server) whyBlind(ctx context.Context, line uint32) wire.Reason {
 	near, _ := s.holders(head, head.Latest, line)
 	q := s.question(head.Latest, line, nil)
 	q.Window = wire.Now
+	return s.reasons.Ask(ctx, near, q)
+}
+
+// whyPlace returns why a majority of a line's collectors found its port or node worse, in one of the newest windows.
+func (s *Server) whyPlace(ctx context.Context, window int64, line uint32, level placement.Level) wire.Reason {
+	head := s.store.Head()
+	inventory := head.EpochFor(window).Inventory
+	if int(line) >= inventory.Len() {
+		return wire.Reason{}
+	}
+	group, named := inventory.Group(line, level)
+	if !named {
+		return wire.Reason{}
+	}
+	near, _ := s.holders(head, window, line)
+	q, place := s.question(window, line, nil), inventory.GroupPlace(level, group)
+	q.Line = wire.PlaceSubject(fdr.KeyOf(place.Region, place.Node, place.Port))
 	return s.reasons.Ask(ctx, near, q)
 }
 

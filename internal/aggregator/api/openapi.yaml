@@ -310,7 +310,7 @@ paths:
       summary: Incidents, newest first. With `from` or `to`, those that were live in that time.
       parameters:
         - {name: state, in: query, schema: {type: string}, description: "A list, with commas, of live, open, recovering, resolved and merged. By default, all."}
-        - {name: kind, in: query, schema: {type: string, enum: [fault, blind, power, outage]}, description: "What opened it."}
+        - {name: kind, in: query, schema: {type: string, enum: [fault, blind, power, degraded, outage]}, description: "What opened it."}
         - {name: cause, in: query, schema: {type: string, enum: [power, signal]}, description: "What its lines have lost."}
         - {name: severity, in: query, schema: {type: string, enum: [warning, critical]}, description: "Its severity."}
         - {name: search, in: query, schema: {type: string}, description: "An id, a line's whole name, or else part of a title, metric, note or operator's name, or of the name, place, address or labels of a line that it has affected."}
@@ -1221,7 +1221,7 @@ components:
       properties:
         id: {type: integer, format: int64}
         title: {type: string}
-        kind: {type: string, enum: [fault, blind, power, outage]}
+        kind: {type: string, enum: [fault, blind, power, degraded, outage]}
         paged_for: {type: string, description: "The label for which the policy made it critical, as NAME=VALUE."}
         labels: {type: object, additionalProperties: {type: string}, description: "Those of the policy's alert_labels that it has."}
         cause: {type: string, enum: [power, signal], description: "What its lines had lost as it opened, if their equipment said so."}

@@ -44,6 +44,8 @@ type Runner struct {
 	Reasons func(ctx context.Context, window int64, line uint32) []wire.Reason
 	// Cause, if set, returns what a majority of them give as the cause and the reason of its alert in a window just decided.
 	Cause func(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason)
+	// WhyPlace, if set, returns what a majority of them give as the reason why its port or node alerted as a whole.
+	WhyPlace func(ctx context.Context, window int64, line uint32, level placement.Level) wire.Reason
 	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
 	WhyBlind func(ctx context.Context, line uint32) wire.Reason
 	// Holds is told which pages should wait for their reasons.

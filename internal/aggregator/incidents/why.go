@@ -69,7 +69,7 @@ func (h *Holds) release(id incident.ID) {
 // hold keeps a new incident's page back from before anybody can see it, until its reason is committed. The reason
 // is looked for meanwhile. opened is closed if the incident's own commit succeeds, and ctx ends if not.
 func (p *pass) hold(ctx context.Context, i incident.Incident, opened <-chan struct{}) {
-	if i.Kind != incident.Fault {
+	if !hasReason(i) {
 		return
 	}
 	patience := longestHold - p.heard.took
@@ -96,10 +96,16 @@ func (r *Runner) explain(ctx context.Context, i incident.Incident, opened <-chan
 			break
 		}
 	}
+	if !reason.Valid() && len(i.Sample) > 0 { // A dead port pages before its lines alert.
+		reason = r.placeReason(ctx, i, i.Sampled(), i.Sample[0].ID)
+	}
 	select {
 	case <-opened:
 	case <-ctx.Done():
 		return
+	}
+	if i.Kind == incident.Degraded {
+		reason = r.ticketReason(ctx, i)
 	}
 	if reason.Valid() {
 		_, _ = r.Commit(ctx, &state.Explain{Incident: i.ID, Reason: reason, Window: i.Sampled()}) // keepEvidence may yet find it.
@@ -113,8 +119,16 @@ func (p *pass) explainAgain(ctx context.Context, recent []incident.Incident) {
 	opened := make(chan struct{})
 	close(opened)
 	for _, i := range recent {
-		if i.Kind == incident.Fault && !i.Reason.Valid() && ctx.Err() == nil {
+		switch {
+		case !hasReason(i) || i.Reason.Valid() || ctx.Err() != nil:
+		case i.Kind == incident.Degraded: // It may take some windows.
+			p.fetches.Go(func() { p.explain(ctx, i, opened) })
+		default:
 			p.explain(ctx, i, opened)
 		}
 	}
+}
+
+func hasReason(i incident.Incident) bool {
+	return i.Kind == incident.Fault || i.Kind == incident.Degraded
 }

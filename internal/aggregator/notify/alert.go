@@ -29,14 +29,17 @@ const (
 
 // The alerts' names.
 const (
-	faultName  = "QuorvetFault"
-	blindName  = "QuorvetBlind"
-	powerName  = "QuorvetPower"
-	outageName = "QuorvetCannotPublish"
-	stuckName  = "QuorvetNotTracking"
+	faultName    = "QuorvetFault"
+	blindName    = "QuorvetBlind"
+	powerName    = "QuorvetPower"
+	degradedName = "QuorvetDegraded"
+	outageName   = "QuorvetCannotPublish"
+	stuckName    = "QuorvetNotTracking"
 )
 
-var names = map[incident.Kind]string{incident.Fault: faultName, incident.Blind: blindName, incident.Power: powerName, incident.Outage: outageName}
+var names = map[incident.Kind]string{
+	incident.Fault: faultName, incident.Blind: blindName, incident.Power: powerName, incident.Degraded: degradedName, incident.Outage: outageName,
+}
 
 // alert is one element of the body of POST /api/v2/alerts.
 type alert struct {

@@ -28,7 +28,7 @@ func (a shownAlert) fromLeader() bool {
 		return a.EndsAt.Sub(a.UpdatedAt) > 10*outageLifetime
 	}
 	name, _, _ := strings.Cut(a.Labels.Name, "_")
-	return slices.Contains([]string{faultName, blindName, powerName, outageName}, name)
+	return slices.Contains([]string{faultName, blindName, powerName, degradedName, outageName}, name)
 }
 
 // shown returns the cluster's alerts that fire.

@@ -43,6 +43,11 @@
 // power is back once under a quarter of the lines that it lost have been off within 5 minutes. In each window the collectors
 // of up to 128 newly alerting lines are asked for their causes, and of 4 while no line is off.
 //
+// # Places that alert as a whole (place_alerts.go, degraded.go)
+//
+// A degraded place gets no ticket while most of its lines have alerted within 4 minutes, or been off within 5. A node gets none
+// if that is so of one of its ports. A ticket joins a fault that has ten of its lines, or half, and whose place holds its own.
+//
 // # Silences and causes (mute.go, survey.go)
 //
 // Only the Tracker mutes an incident or releases it. If a released incident has weak alerts, all its lines count as down.

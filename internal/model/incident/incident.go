@@ -16,10 +16,11 @@ type ID uint64
 type Kind string
 
 const (
-	Fault  Kind = "fault"  // lines alerted
-	Blind  Kind = "blind"  // lines that had verdicts stopped having them
-	Power  Kind = "power"  // many lines of a place went off together
-	Outage Kind = "outage" // the cluster missed a window's deadline
+	Fault    Kind = "fault"    // lines alerted
+	Blind    Kind = "blind"    // lines that had verdicts stopped having them
+	Power    Kind = "power"    // many lines of a place went off together
+	Degraded Kind = "degraded" // the lines of a place are all slightly worse
+	Outage   Kind = "outage"   // the cluster missed a window's deadline
 )
 
 // State is where an incident is in its life.

@@ -70,7 +70,8 @@ func (t *Tracker) reopen(c *tracked) {
 // changes brings every incident up to date, and returns what has changed.
 func (t *Tracker) changes() (changes []Change) {
 	t.reviewMutes()
-	for _, c := range t.cases {
+	t.reviewTicketMutes()
+	for _, c := range t.everyIncident() {
 		if !c.State.Live() && c.before == nil {
 			continue
 		}
@@ -98,7 +99,9 @@ func (t *Tracker) finish(c *tracked) (Change, bool) {
 			c.Quiet += p.Lines.CountIn(t.history.quiet)
 		}
 	}
-	if c.isNew || c.back {
+	if c.Kind == Degraded { // No line of it has evidence of its own.
+		c.Blind = 0
+	} else if c.isNew || c.back {
 		c.Sample, c.Cause = t.sample(gained), t.causeOf(c, gained)
 	}
 	if c.State != Merged {
@@ -196,7 +199,7 @@ func (t *Tracker) page(c *tracked, news int) {
 func (t *Tracker) pagesBySize(c *tracked) bool {
 	other := t.sibling(c)
 	switch {
-	case c.Kind == Power:
+	case c.Kind == Power, c.Kind == Degraded:
 		return false
 	case c.ruled.Name != "":
 		return true
@@ -221,7 +224,7 @@ func (t *Tracker) pagesWithSibling(c *tracked, lines int) bool {
 // sibling returns the incident that has the other kind of trouble in the same place, or nil.
 func (t *Tracker) sibling(c *tracked) *tracked {
 	return t.find(c.site, func(o *tracked) bool {
-		return o.Kind != c.Kind && o.Kind != Power && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
+		return o.Kind != c.Kind && (o.Kind == Fault || o.Kind == Blind) && o.Lines > 0 && !o.Scattered && o.silenced == c.silenced
 	})
 }
 

@@ -88,7 +88,7 @@ func (t *Tracker) cover(c *tracked, inForce []Silence) Mute {
 }
 
 func (t *Tracker) muteCovered() {
-	for _, c := range t.cases {
+	for _, c := range t.everyIncident() {
 		if c.State.Live() && c.muted.By == 0 {
 			t.mark(c, t.cover(c, t.muting.inForce))
 		}

@@ -19,7 +19,7 @@ func (t *Tracker) struck(c *tracked) int64 {
 	if c.Kind == Outage {
 		return c.Sampled()
 	}
-	if c.Lines < t.policy.PageLines {
+	if c.Lines < t.policy.PageLines || c.Kind == Degraded {
 		return c.Struck
 	}
 	missing, firmIn, steadyIn := t.outageLines(c), map[site]int{}, map[site]int{}

@@ -43,10 +43,12 @@ func (t *Tracker) Restore(next ID, saved []Saved, usual *Usual, inventory *place
 	t.makeRoom(inventory.Len())
 	for _, s := range saved {
 		c := &tracked{Incident: s.Incident, cohorts: s.Members, ever: s.Ever, muted: s.Muted}
-		c.Handling, t.cases = Handling{}, append(t.cases, c)
+		c.Handling = Handling{}
 		c.Height, c.Nightly = cmp.Or(c.Height, c.Peak), false
-		t.file(c)
-		t.held.Include(LinesOf(s.Members))
+		t.keep(c)
+		if c.Kind != Degraded {
+			t.held.Include(LinesOf(s.Members))
+		}
 		if c.Size == 0 {
 			t.adopt(c, inventory.Count())
 		}

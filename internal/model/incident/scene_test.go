@@ -36,6 +36,8 @@ func epochOf(t testing.TB, inventory *placement.Inventory) *placement.Epoch {
 type seen struct {
 	clear, weak, blind, undecided, off []uint32
 	deferred                           bool
+	// places alert clearly, and faintPlaces only just.
+	places, faintPlaces []wire.PlaceClaim
 }
 
 func span(first, count int) (lines []uint32) {
@@ -120,6 +122,12 @@ func (s *scene) record(w seen) incident.Window {
 		record.Status, record.AllBlind = wire.Deferred, len(w.clear) == 0
 	}
 	record.Off = slices.Sorted(slices.Values(w.off))
+	for _, claim := range w.places {
+		record.Places = append(record.Places, wire.PlaceAlert{Place: claim, E: s.clear})
+	}
+	for _, claim := range w.faintPlaces {
+		record.Places = append(record.Places, wire.PlaceAlert{Place: claim, E: wire.StrengthOf(25 * float64(s.epoch.Rule.Lines))})
+	}
 	alerts := map[uint32]wire.Strength{}
 	for _, line := range w.weak {
 		alerts[line] = wire.StrengthOf(float64(s.epoch.Rule.Lines))

@@ -9,7 +9,7 @@ import (
 // Headline describes an open incident as it is now, and any other at its peak.
 func (i *Incident) Headline() string {
 	now, peak, blind := i.Faulty(), i.Peak-i.PeakOthers, i.Blind
-	if i.Kind == Blind || i.Kind == Power {
+	if i.Kind != Fault {
 		now, blind = i.Lines, 0
 	}
 	switch {
@@ -35,6 +35,8 @@ func (i *Incident) describe(lines, blind int) (title string) {
 		what = "without data"
 	case Power:
 		what = "without power"
+	case Degraded:
+		what = "slightly worse"
 	}
 	if lines == 1 {
 		noun = "line"

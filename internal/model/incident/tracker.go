@@ -54,7 +54,8 @@ func Missed(w wire.Summary) bool { return w.Status == wire.Deferred && w.AllBlin
 //  3. Each such place's lines go to its incident (place.go).
 //  4. The others are scattered. They page only if they far exceed the usual rate (scatter.go).
 //  5. Old lines and young ones together page for a place that has far more down than its neighbours (slow.go).
-//  6. Incidents that have outlasted their silences are released (mute.go).
+//  6. Places that are only slightly worse get tickets (degraded.go). Dead ones count as alerts of their lines (place_alerts.go).
+//  7. Incidents that have outlasted their silences are released (mute.go).
 //
 // Its decisions depend only on the changes made so far, on Usual, on its sightings, on which lines have ever had a verdict, and on the last Memory published
 // windows with their late alerts. So one that is given those (restore.go) goes on as the one that made the changes would have.
@@ -70,6 +71,8 @@ type Tracker struct {
 	muting  muting
 	next    ID
 	cases   []*tracked // the live incidents and those that can reopen, by id
+	tickets []*tracked // the same for those of the kind Degraded, which are no cases
+	places  placeAlerts
 	at      map[site][]*tracked
 	held    lineset.Bitmap // the lines that are in an incident
 
@@ -142,6 +145,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 		t.placeSlow()
 		t.noteStrays()
 		t.placeUnmeasured(w.Warming)
+		t.placeDegraded()
 		t.usual.fade()
 	} else {
 		t.raiseOutage()
@@ -163,7 +167,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 		if err != nil {
 			return err
 		}
-		t.rewired = true
+		t.rewired, t.places.lines = true, nil
 		t.epoch, t.topology, t.decisive = epoch, topology{epoch.Inventory}, t.policy.decisive(rule, t.schedule.Window)
 		t.active = t.topology.ActiveLines()
 		t.makeRoom(t.topology.Len())
@@ -179,7 +183,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.unspared, t.lost = nil, nil, w.Lost
 	t.askCauses = w.Causes
-	t.history.add(w, t.topology.Len(), t.decisive)
+	t.history.add(t.readPlaces(w), t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
 	return nil
 }
@@ -200,13 +204,32 @@ func (t *Tracker) free(at int) uint64 { return t.active.Word(at) &^ t.held.Word(
 
 // forget drops the incidents that can no longer come back.
 func (t *Tracker) forget() {
-	t.cases = slices.DeleteFunc(t.cases, func(c *tracked) bool {
+	unfileIfGone := func(c *tracked) bool {
 		gone := !c.State.Live() && !c.CanReopen(t.now, t.schedule.Window)
 		if gone {
 			t.unfile(c)
 		}
 		return gone
-	})
+	}
+	t.cases, t.tickets = slices.DeleteFunc(t.cases, unfileIfGone), slices.DeleteFunc(t.tickets, unfileIfGone)
+}
+
+// keep adds an incident whose id is the highest so far.
+func (t *Tracker) keep(c *tracked) {
+	if c.Kind == Degraded {
+		t.tickets = append(t.tickets, c)
+	} else {
+		t.cases = append(t.cases, c)
+	}
+	t.file(c)
+}
+
+// everyIncident returns the cases and the tickets, by id.
+func (t *Tracker) everyIncident() []*tracked {
+	if len(t.tickets) == 0 {
+		return t.cases
+	}
+	return slices.SortedFunc(slices.Values(slices.Concat(t.cases, t.tickets)), byID)
 }
 
 // file indexes an incident by its place.
@@ -237,8 +260,8 @@ func (t *Tracker) open(kind Kind, scope Scope) *tracked {
 		ID: t.next, Kind: kind, State: Open, Severity: Warning, Scope: scope, Origin: scope,
 		Window: t.source, Opened: t.schedule.End(t.source).UTC(), Since: t.window,
 	}}
-	t.next, t.cases = t.next+1, append(t.cases, c)
-	t.file(c)
+	t.next++
+	t.keep(c)
 	return c
 }
 

@@ -83,7 +83,7 @@ export function incidentsView(context) {
     searchBox("Search a line, place, metric, note or id"),
     select("state", { live: "Live", resolved: "Resolved", all: "All" }),
     select("severity", { "": "Severity", critical: "Critical", warning: "Warning" }),
-    select("kind", { "": "Kind", fault: "Faults", blind: "No data", power: "Power cuts", outage: "Cluster outages" }),
+    select("kind", { "": "Kind", fault: "Faults", blind: "No data", power: "Power cuts", degraded: "Degraded places", outage: "Cluster outages" }),
     select("order", { worst: "Worst first", newest: "Newest first" }),
     button("Export CSV", save, { class: "wide" }));
   return {

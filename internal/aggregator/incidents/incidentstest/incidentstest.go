@@ -82,20 +82,27 @@ func (c *Cluster) Undecided(lines ...uint32) int64 { return c.Decide(nil, nil, l
 
 // Decide decides the next window as it closes, and returns its number.
 func (c *Cluster) Decide(faulty, blind, undecided []uint32) int64 {
-	return c.decide(faulty, blind, undecided, nil)
+	return c.decide(faulty, blind, undecided, wire.Annex{})
 }
 
 // PlayOff is Play while some other lines are off.
 func (c *Cluster) PlayOff(windows int, off []uint32, faulty ...uint32) {
 	for range windows {
-		c.decide(faulty, nil, nil, off)
+		c.decide(faulty, nil, nil, wire.Annex{Off: off})
 	}
 }
 
-func (c *Cluster) decide(faulty, blind, undecided, off []uint32) int64 {
+// PlayPlace decides the next windows with a clear alert on one place.
+func (c *Cluster) PlayPlace(windows int, claim wire.PlaceClaim) {
+	for range windows {
+		c.decide(nil, nil, nil, wire.Annex{Places: []wire.PlaceAlert{{Place: claim, E: wire.StrengthOf(1e10)}}})
+	}
+}
+
+func (c *Cluster) decide(faulty, blind, undecided []uint32, annex wire.Annex) int64 {
 	window := c.Head().Last + 1
 	time.Sleep(time.Until(c.Head().Schedule.Close(window)))
-	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0).With(wire.Annex{Off: off}),
+	c.Must(c.t, state.NewDecide(window, c.Head().Current.Number, clearFaults(faulty), blind, undecided, 0).With(annex),
 		&state.AppendRecord{Window: window, NowMS: time.Now().UnixMilli()})
 	synctest.Wait()
 	return window
