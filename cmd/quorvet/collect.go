@@ -9,13 +9,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/detect"
@@ -81,12 +78,10 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer unlock()
 	saveMemory()
 	c.Kafka.makeRoom()
-	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too, and delays no report.
-	seldom := rate.Sometimes{Interval: 100 * time.Second}
 	running, err := collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), First: self.First, Boot: clock.Boot, Logger: logger.With("collector", self.Name)},
 		Window: self.Schedule.Window, Test: test, LocalTest: c.Config != "", Version: version(), Data: data,
-		OnIdle: func() { seldom.Do(debug.FreeOSMemory) },
+		OnIdle: newThrift().review,
 	})
 	if err != nil {
 		return err
@@ -119,19 +114,6 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return nil
 	})
 	return group.Wait()
-}
-
-// saveMemory sets the runtime up for a collector, apart from what the environment sets.
-func saveMemory() {
-	runtime.MemProfileRate = 0 // Nothing reads the profile.
-	if os.Getenv("GOMAXPROCS") == "" {
-		// The test runs on one core, and the runtime holds memory for each that it may use.
-		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
-	}
-	if os.Getenv("GOGC") == "" {
-		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
-		debug.SetGCPercent(15)
-	}
 }
 
 func (c collectorCommand) feeds() (collector.Feeds, error) {

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// clockCheck bounds a wait within a window, since the cluster's time may be corrected meanwhile.
+// clockCheck bounds a wait within a window, since the cluster's time may be corrected meanwhile. It shares a wake-up with the uplink's saves.
 const clockCheck = 2 * time.Second
 
 // A chore is work that each window needs, in the time from earliest to latest
@@ -98,7 +99,7 @@ func (c *Collector) await(ctx context.Context, due time.Time) error {
 			return errSetBack
 		}
 		if wait > 0 {
-			elapsed = time.After(min(wait, clockCheck))
+			elapsed = time.After(min(wait, clock.UntilTick(clockCheck)))
 		} else if len(c.assigned) == 0 {
 			return nil
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
+	machine "github.com/quorvet/quorvet/internal/support/clock"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
 
@@ -235,16 +236,11 @@ func (u *Uplink) Misdated() bool { return u.misdated.Swap(false) }
 
 // keepAssignment saves once more when ctx ends.
 func (u *Uplink) keepAssignment(ctx context.Context) {
-	warning, ticker := rate.Sometimes{Interval: time.Minute}, time.NewTicker(saveEvery)
-	defer ticker.Stop()
+	warning := rate.Sometimes{Interval: time.Minute}
 	var written savedAssignment
 	var clock savedClock
 	for stopping := false; !stopping; {
-		select {
-		case <-ctx.Done():
-			stopping = true
-		case <-ticker.C:
-		}
+		stopping = machine.Tick(ctx, saveEvery) != nil
 		if err := errors.Join(u.saveAssignment(&written), u.saveClock(&clock)); err != nil {
 			warning.Do(func() { u.config.Logger.Error("cannot save the assignment for a restart in an outage", "error", err) })
 		}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// With two threads, each goroutine that wakes has the runtime wake the other thread to look for work, and that is a tenth of an
+// idle collector's cost. So a collector has one, until it uses busyShare of a core. It then has two until it is under idleShare.
+const (
+	busyShare = 0.10
+	idleShare = 0.05
+)
+
+// mostThreads is how many a collector may run goroutines on, or 0 if the environment says.
+// The test runs on one core, and the runtime holds memory for each that it may use.
+var mostThreads = sync.OnceValue(func() int {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return 0
+	}
+	return min(2, runtime.GOMAXPROCS(0))
+})
+
+// saveMemory sets the runtime up for a collector, apart from what the environment sets.
+func saveMemory() {
+	runtime.MemProfileRate = 0 // Nothing reads the profile.
+	runtime.GOMAXPROCS(mostThreads())
+	if os.Getenv("GOGC") == "" {
+		// The heap is long-lived arrays with few pointers, so collecting it often is cheap.
+		debug.SetGCPercent(15)
+	}
+}
+
+// thrift fits the runtime to a collector's load.
+type thrift struct {
+	// used is the process's time on a processor, as of reviewed.
+	used     time.Duration
+	reviewed time.Time
+	seldom   rate.Sometimes
+}
+
+func newThrift() *thrift {
+	return &thrift{reviewed: time.Now(), seldom: rate.Sometimes{Interval: 100 * time.Second}}
+}
+
+// review is called once a window, when it delays no report.
+func (t *thrift) review() {
+	// The runtime collects every two minutes in any case. Doing so just before returns the free pages too.
+	t.seldom.Do(debug.FreeOSMemory)
+
+	used, known := processorTime()
+	if mostThreads() < 2 || !known {
+		return
+	}
+	share := float64(used-t.used) / float64(time.Since(t.reviewed))
+	t.used, t.reviewed = used, time.Now()
+	switch {
+	case share > busyShare:
+		runtime.GOMAXPROCS(mostThreads())
+	case share < idleShare:
+		runtime.GOMAXPROCS(1)
+	}
+}
