@@ -4,31 +4,35 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-type cost struct {
-	Source   string        `arg:"" enum:"icmp,tcp,prometheus,influx,remote-write,otlp,otlp-json" help:"icmp, tcp, prometheus, influx, remote-write, otlp or otlp-json. The last four send 5 metrics of each line."`
-	Lines    int           `default:"3500"`
-	Seats    int           `default:"21" help:"With icmp or tcp, the collectors that share a line's probes. All run, and the first is measured."`
-	Trains   bool          `help:"With icmp or tcp, measure every modem first, as on a first start. That takes 6 to 17 minutes."`
-	Every    time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
-	Batch    int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
+// costFlags are those that one run shares with a table of them.
+type costFlags struct {
 	WarmUp   time.Duration `default:"11m" help:"Until then a collector learns and saves more than it does later."`
 	Measure  time.Duration `default:"5m" help:"Baselines are saved once in 5m."`
-	Floor    bool          `help:"Also measure a program that only moves the same packets or bytes."`
+	Beside   []string      `type:"existingfile" placeholder:"PROGRAM" help:"Also measure this build, such as the release, on the same feed."`
 	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
+}
+
+type cost struct {
+	Source string        `arg:"" enum:"icmp,tcp,prometheus,influx,remote-write,otlp,otlp-json,kafka" help:"icmp, tcp, prometheus, influx, remote-write, otlp, otlp-json or kafka. The last five send 5 metrics of each line."`
+	Lines  int           `default:"3500"`
+	Seats  int           `default:"21" help:"With icmp or tcp, the collectors that share a line's probes. All run, and the first is measured."`
+	Trains bool          `help:"With icmp or tcp, measure every modem first, as on a first start. That takes 6 to 17 minutes."`
+	Every  time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
+	Batch  int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
+	Floor  bool          `help:"Also measure a program that only moves the same packets or bytes."`
+	Topic  topicFlags    `embed:""`
+	Shared costFlags     `embed:""`
 
 	feed *poller // nil unless the source is one
 }
@@ -38,98 +42,172 @@ const (
 	victoriaPort = 8428
 	// brokenLine fails once the measurement is over, to show that the collector was doing its job.
 	brokenLine = 7
+	// costHeading begins a table of subjects' rows.
+	costHeading = "| feed | program | % of a core | wake-ups a second | private MiB (at most) | GB written a day | ms from a close to its report (at most) | in a storm |\n" +
+		"| --- | --- | --- | --- | --- | --- | --- | --- |"
 )
 
+// A subject is a process that is measured.
+type subject struct {
+	name string
+	pid  int
+	rig  *rig // nil unless it is a collector
+
+	before, after usage
+	private       []float64
+	calm, storm   string
+}
+
 func (c *cost) Run(r *rig) error {
-	pids, fail := c.start(r)
-	time.Sleep(c.WarmUp)
+	subjects, fail := c.start(r)
+	time.Sleep(c.Shared.WarmUp)
 	if c.feed != nil && c.Every > quickPoll {
 		time.Sleep(slowingPolls * c.Every)
 	}
-	before := map[string]usage{}
-	for name, pid := range pids {
-		before[name] = usageOf(pid)
+	measure(subjects, c.Shared.Measure)
+	for _, s := range subjects {
+		fmt.Printf("%s: %s\n", s.name, s.costs())
 	}
-	// Memory rises and falls with garbage, so it is read all along.
-	const readings = 101
-	private := map[string][]float64{}
-	for range readings {
-		time.Sleep(c.Measure / readings)
-		for name, pid := range pids {
-			private[name] = append(private[name], usageOf(pid).private)
+	collectors := slices.DeleteFunc(slices.Clone(subjects), func(s *subject) bool { return s.rig == nil })
+	if c.feed != nil {
+		took := timeReports()
+		for _, s := range collectors {
+			s.calm = s.among(took)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(pids)) {
-		was, now := before[name], usageOf(pids[name])
-		seconds := now.at.Sub(was.at).Seconds()
-		slices.Sort(private[name])
-		fmt.Printf("%s, %s: %.2f%% of a core, %.0f wake-ups a second, %.1f MiB private (at most %.1f), %.1f resident at its peak, writes %.2f GB a day\n", c.Source, name,
-			100*(now.cpu-was.cpu)/seconds, (now.wakes-was.wakes)/seconds, private[name][readings/2], private[name][readings-1], now.peak, (now.written-was.written)/seconds*86400/1e9)
-	}
-	fmt.Printf("from a close to its report: %s\n", timeToReport())
-	counts := regexp.MustCompile(`(?m)^quorvet_collector_(samples_total\S* [^0].*|(no_data|outlier)_lines .*)`)
-	fmt.Printf("%s\n", bytes.Join(counts.FindAll(get("http://"+local(collectorPort)+"/metrics"), -1), []byte("\n")))
-	if err := r.expectAlert(fail); err != nil || c.feed == nil {
+	if err := c.expectAlert(collectors, fail); err != nil {
 		return err
 	}
-	c.feed.storm.Store(true)
-	time.Sleep(2*c.Every + quickPoll)
-	fmt.Printf("in a storm: %s\n", timeToReport())
+	if c.feed != nil {
+		c.feed.storm.Store(true)
+		time.Sleep(2*c.Every + quickPoll)
+		took := timeReports()
+		for _, s := range collectors {
+			s.storm = s.among(took)
+		}
+	}
+	fmt.Println(costHeading)
+	for _, s := range subjects {
+		fmt.Printf("| %s | %s | %s | %s | %s |\n", c.title(), s.name, s.costs(), s.calm, s.storm)
+	}
 	return nil
 }
 
-// timeToReport follows five windows.
-func timeToReport() string {
-	pattern := regexp.MustCompile(`(?m)^quorvet_collector_test_seconds (.*)`)
-	var took []float64
-	for range 5 {
-		time.Sleep(quickPoll)
-		text := pattern.FindSubmatch(get("http://" + local(collectorPort) + "/metrics"))[1]
-		took = append(took, 1000*must.Get(strconv.ParseFloat(string(text), 64)))
+func (c *cost) title() string {
+	if c.feed == nil {
+		return fmt.Sprintf("%s, %d lines", c.Source, c.Lines)
 	}
-	slices.Sort(took)
-	return fmt.Sprintf("%.1f ms (at most %.1f)", took[len(took)/2], took[len(took)-1])
+	return fmt.Sprintf("%s, %d lines, every %.0f s", c.Source, c.Lines, c.Every.Seconds())
+}
+
+// measure reads memory all along, since it rises and falls with garbage.
+func measure(subjects []*subject, length time.Duration) {
+	const readings = 101
+	for _, s := range subjects {
+		s.before = usageOf(s.pid)
+	}
+	for range readings {
+		time.Sleep(length / readings)
+		for _, s := range subjects {
+			s.after = usageOf(s.pid)
+			s.private = append(s.private, s.after.private)
+		}
+	}
+}
+
+func (s *subject) costs() string {
+	was, now, private := s.before, s.after, slices.Sorted(slices.Values(s.private))
+	seconds := now.at.Sub(was.at).Seconds()
+	return fmt.Sprintf("%.3f | %.0f | %.1f (%.1f) | %.2f",
+		100*(now.cpu-was.cpu)/seconds, (now.wakes-was.wakes)/seconds, private[len(private)/2], slices.Max(private), (now.written-was.written)/seconds*86400/1e9)
+}
+
+// among describes the times of a collector's own reports.
+func (s *subject) among(took map[int][]time.Duration) string {
+	own := took[aggregatorPort+s.rig.shift]
+	if len(own) == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d (%d)", own[len(own)/2].Milliseconds(), slices.Max(own).Milliseconds())
 }
 
 // start returns the processes to measure, and a function that makes brokenLine fail.
-func (c *cost) start(r *rig) (pids map[string]int, fail func()) {
-	pids, fail = map[string]int{}, func() {
+func (c *cost) start(r *rig) (subjects []*subject, fail func()) {
+	r.wire()
+	builds := []*subject{{name: "this build", rig: r}}
+	for i, program := range c.Shared.Beside {
+		builds = append(builds, &subject{name: filepath.Base(program), rig: r.beside(i+1, program)})
+	}
+	dropPackets := func() {
 		r.nft("table ip faults { chain input { type filter hook input priority 0; }; }")
 		r.breakLine(brokenLine, "dead")
 	}
-	self := must.Get(os.Executable())
 	switch c.Source {
 	case "icmp", "tcp":
-		r.wire()
-		r.found(inventoryOf(c.Lines, map[string]string{"tcp": ":80"}[c.Source]), c.Seats, 1, 0)
-		r.start("server", "ip", "netns", "exec", "lines", self, "floor", "accept")
+		return c.startProbers(r, builds), dropPackets
+	case "prometheus":
+		r.found(inventoryOf(c.Lines, ""), 1, 1, 0)
+		builds[0].pid = r.collector(0)
+		prometheus, exporter := r.poller(0, c.Every, "")
+		return []*subject{builds[0], {name: "Prometheus", pid: prometheus}, {name: "its exporter", pid: exporter}}, dropPackets
+	}
+	return c.startFeed(r, builds), func() { c.feed.broken.Store(true) }
+}
+
+func (c *cost) startProbers(r *rig, builds []*subject) []*subject {
+	self := must.Get(os.Executable())
+	r.start("server", "ip", "netns", "exec", "lines", self, "floor", "accept")
+	for _, b := range builds {
+		b.rig.found(inventoryOf(c.Lines, map[string]string{"tcp": ":80"}[c.Source]), c.Seats, 1, 0)
 		for i := c.Seats - 1; i >= 0; i-- {
 			if !c.Trains {
-				r.knowModems(i, c.Lines)
+				b.rig.knowModems(i, c.Lines)
 			}
-			pids["collector"] = r.collector(i, "--probe", c.Source)
+			b.pid = b.rig.collector(i, "--probe", c.Source)
 		}
-		if c.Floor && c.Source == "icmp" {
-			pids["floor"] = r.start("floor", self, "floor", "ping", fmt.Sprint(c.Lines), (time.Duration(c.Seats) * time.Second).String())
-		}
-	case "prometheus":
-		r.cluster(c.Lines, 1, 0)
-		pids["collector"] = r.collector(0)
-		pids["prometheus"], pids["exporter"] = r.poller(0, c.Every, "")
-	default:
-		r.cluster(c.Lines, 1, 0)
-		p := &poller{cost: c, ports: []int{collectorPort}}
-		c.feed = p
-		if c.Floor {
-			pids["floor"], p.ports = r.start("floor", self, "floor", "read"), append(p.ports, floorPort)
-		}
-		if c.Victoria != "" {
-			pids["VictoriaMetrics"], p.ports = r.start("victoria", c.Victoria, "-httpListenAddr", local(victoriaPort)), append(p.ports, victoriaPort)
-		}
-		pids["collector"], fail = r.collector(0), func() { p.broken.Store(true) }
-		time.AfterFunc(5*time.Second, p.run) // By then the others listen too.
 	}
-	return pids, fail
+	if !c.Floor || c.Source != "icmp" {
+		return builds
+	}
+	return append(builds, &subject{name: "the floor", pid: r.start("floor", self, "floor", "ping", fmt.Sprint(c.Lines), (time.Duration(c.Seats) * time.Second).String())})
+}
+
+func (c *cost) startFeed(r *rig, subjects []*subject) []*subject {
+	p := &poller{cost: c}
+	c.feed = p
+	var flags []string
+	if c.Source == "kafka" {
+		p.topic = newTopic(c.Topic, c.Lines)
+		flags = p.topic.flags()
+	}
+	for _, b := range subjects {
+		b.rig.found(inventoryOnNodes(c.Lines), 1, 1, 0)
+		b.pid, p.ports = b.rig.collector(0, flags...), append(p.ports, collectorPort+b.rig.shift)
+	}
+	if c.Floor {
+		subjects = append(subjects, &subject{name: "the floor", pid: r.start("floor", must.Get(os.Executable()), "floor", "read")})
+		p.ports = append(p.ports, floorPort)
+	}
+	if c.Shared.Victoria != "" && (c.Source == "influx" || c.Source == "remote-write") {
+		subjects = append(subjects, &subject{name: "VictoriaMetrics", pid: r.start("victoria", c.Shared.Victoria, "-httpListenAddr", local(victoriaPort))})
+		p.ports = append(p.ports, victoriaPort)
+	}
+	time.AfterFunc(5*time.Second, p.run) // By then the others listen too.
+	return subjects
+}
+
+// linesOnANode are those of a fed collector's inventory.
+const linesOnANode = 875
+
+func nodeName(node int) string { return fmt.Sprint("olt-", node) }
+
+func inventoryOnNodes(lines int) string {
+	var inventory strings.Builder
+	inventory.WriteString("line,node\n")
+	for line := range lines {
+		fmt.Fprintf(&inventory, "L%d,%s\n", line, nodeName(line/linesOnANode))
+	}
+	return inventory.String()
 }
 
 // knowModems gives a collector the file that its first trains would leave, since every target here answers all their pings.
@@ -143,36 +221,25 @@ func (r *rig) knowModems(collector, lines int) {
 	must.Do(os.WriteFile(filepath.Join(data, "ping_limits.json"), must.Get(json.Marshal(map[string]any{"version": 1, "lines": learnt})), 0o600))
 }
 
-// expectAlert makes a line fail, and waits until it alerts.
-func (r *rig) expectAlert(fail func()) error {
-	alerts := func() []string {
+// expectAlert makes a line fail, and waits until it alerts in each collector's cluster.
+func (c *cost) expectAlert(collectors []*subject, fail func()) error {
+	alerts := func(r *rig) []string {
 		return lineName.FindAllString(string(r.output(r.program, "alerts", "fleet")), -1)
 	}
-	fmt.Println("false alerts:", len(alerts()))
+	counts := regexp.MustCompile(`(?m)(samples_total\S* [^0].*|(no_data|outlier)_lines \d+)$`)
+	for _, s := range collectors {
+		metrics := get("http://" + local(collectorPort+s.rig.shift) + "/metrics")
+		fmt.Printf("%s, %s: %d false alerts, %s\n", c.title(), s.name, len(alerts(s.rig)), bytes.Join(counts.FindAll(metrics, -1), []byte(", ")))
+	}
 	fail()
-	for began := time.Now(); time.Since(began) < 3*time.Minute; time.Sleep(2 * time.Second) {
-		if slices.Contains(alerts(), fmt.Sprint("L", brokenLine)) {
-			fmt.Printf("a planted fault alerted after %.0f s\n", time.Since(began).Seconds())
-			return nil
+	began := time.Now()
+	for _, s := range collectors {
+		for ; !slices.Contains(alerts(s.rig), fmt.Sprint("L", brokenLine)); time.Sleep(2 * time.Second) {
+			if time.Since(began) > 3*time.Minute+2*c.Every {
+				return fmt.Errorf("a fault on L%d did not alert with %s, so this run does not count", brokenLine, s.name)
+			}
 		}
+		fmt.Printf("%s, %s: a planted fault alerted within %.0f s\n", c.title(), s.name, time.Since(began).Seconds())
 	}
-	return fmt.Errorf("a fault on L%d did not alert, so this run does not count", brokenLine)
-}
-
-// A usage is what a process has consumed by some time. Its memory is in MiB.
-type usage struct {
-	at                                 time.Time
-	cpu, wakes, written, private, peak float64
-}
-
-func usageOf(pid int) usage {
-	process := must.Get(procfs.NewProc(pid))
-	status := must.Get(process.NewStatus())
-	u := usage{at: time.Now(), written: float64(must.Get(process.IO()).WriteBytes), private: float64(status.RssAnon) / (1 << 20), peak: float64(status.VmHWM) / (1 << 20)}
-	for _, thread := range must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) { // These are finer than the process's ticks.
-		var ran, waited, wakes float64
-		must.Get(fmt.Sscan(string(must.Get(os.ReadFile(thread))), &ran, &waited, &wakes))
-		u.cpu, u.wakes = u.cpu+ran/1e9, u.wakes+wakes
-	}
-	return u
+	return nil
 }

@@ -5,6 +5,7 @@
 //	go run ./lab/probing live
 //	go run ./lab/probing onset probes dead
 //	go run ./lab/probing cost icmp
+//	go run ./lab/probing costs --beside RELEASE --victoria /usr/bin/victoria-metrics
 //	go run ./lab/probing crash
 //
 // It runs in namespaces of its own, so it needs no privilege and sends nothing
@@ -18,6 +19,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 )
@@ -33,6 +35,7 @@ type options struct {
 	Live     live     `cmd:"" help:"Run real collectors on that network, through a TUN device."`
 	Onset    onset    `cmd:"" help:"Time faults from their onset to Alertmanager."`
 	Cost     cost     `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
+	Costs    costs    `cmd:"" help:"Measure each usual way at once, and print one table."`
 	Crash    crash    `cmd:"" help:"Kill every collector during faults, and show what each line then reads as."`
 	Floor    floor    `cmd:"" hidden:""`
 	Program  string   `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
@@ -42,8 +45,8 @@ type options struct {
 func main() {
 	var o options
 	parsed := kong.Parse(&o, kong.Name("probing"))
-	if slices.Contains([]string{"simulate", "tails", "young", "modems"}, parsed.Command()) {
-		parsed.FatalIfErrorf(parsed.Run())
+	if slices.Contains([]string{"simulate", "tails", "young", "modems", "costs"}, parsed.Command()) {
+		parsed.FatalIfErrorf(parsed.Run(&o))
 		return
 	}
 	if work := os.Getenv(workVariable); work != "" {
@@ -66,7 +69,7 @@ func isolate(o options) error {
 	}
 	run := func(name string, args ...string) error {
 		command := exec.Command(name, args...)
-		command.Env = append(os.Environ(), workVariable+"="+work, "CGO_ENABLED=0")
+		command.Env = append(withDefaultRuntime(os.Environ()), workVariable+"="+work, "CGO_ENABLED=0")
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
 		return command.Run()
 	}
@@ -76,4 +79,11 @@ func isolate(o options) error {
 		}
 	}
 	return run("unshare", append([]string{"--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"}, os.Args...)...)
+}
+
+// withDefaultRuntime leaves out what would keep a measured program from setting up its own runtime.
+func withDefaultRuntime(environment []string) []string {
+	return slices.DeleteFunc(environment, func(setting string) bool {
+		return strings.HasPrefix(setting, "GOMAXPROCS=") || strings.HasPrefix(setting, "GOGC=")
+	})
 }

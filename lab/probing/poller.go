@@ -31,6 +31,7 @@ type poll struct {
 type poller struct {
 	*cost
 	ports         []int
+	topic         *topic // if set, it gets the polls instead
 	broken, storm atomic.Bool
 }
 
@@ -47,13 +48,17 @@ func (p *poller) run() {
 	tick := 0
 	for now := range time.Tick(min(p.Every, time.Second)) {
 		every := p.Every
-		if now.Sub(began) < p.WarmUp {
+		if now.Sub(began) < p.Shared.WarmUp {
 			every = min(every, quickPoll)
 		}
 		turns := max(int(every/time.Second), 1)
 		polls, tick = polls[:0], tick+1
 		for line := tick % turns; line < len(lines); line += turns {
 			polls = append(polls, poll{line, lines[line].poll(now, p.storm.Load() || line == brokenLine && p.broken.Load())})
+		}
+		if p.topic != nil {
+			p.topic.produce(polls, now)
+			continue
 		}
 		if p.Source == "influx" {
 			p.post("/write", "text/plain", influxRows(polls, now))

@@ -37,7 +37,18 @@ const (
 )
 
 // A rig starts programs in the lab's namespace. It panics if anything fails.
-type rig struct{ work, program string }
+type rig struct {
+	work, program string
+	// shift is added to the ports of its aggregators and collectors.
+	shift int
+}
+
+// beside returns a rig for the nth other build, which has a cluster of its own in the same namespace.
+func (r *rig) beside(n int, program string) *rig {
+	other := &rig{work: filepath.Join(r.work, fmt.Sprint("beside", n)), program: program, shift: 100 * n}
+	must.Do(os.Mkdir(other.work, 0o700))
+	return other
+}
 
 func local(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
@@ -88,7 +99,7 @@ func inventoryOf(lines int, port string) string {
 func (r *rig) found(inventory string, seats, size int, lag time.Duration) {
 	var aggregators []string
 	for i := range size {
-		aggregators = append(aggregators, local(aggregatorPort+i))
+		aggregators = append(aggregators, local(aggregatorPort+r.shift+i))
 	}
 	r.output(r.program, "init", "fleet", "--lines", r.write("lines.csv", inventory), "--lag", lag.String(),
 		"--collectors", fmt.Sprint(seats), "--per-line", fmt.Sprint(seats), "--aggregators", strings.Join(aggregators, ","))
@@ -103,9 +114,9 @@ func (r *rig) folder(collector int) string {
 
 func (r *rig) collector(i int, flags ...string) int {
 	pid := r.start(fmt.Sprint("collector", i), r.program,
-		append([]string{"collector", r.folder(i), "--listen", local(collectorPort + i)}, flags...)...)
+		append([]string{"collector", r.folder(i), "--listen", local(collectorPort + r.shift + i)}, flags...)...)
 	for patience := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		if response, err := http.Get("http://" + local(collectorPort+i) + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+		if response, err := http.Get("http://" + local(collectorPort+r.shift+i) + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return pid
 		}
 		if time.Now().After(patience) {
