@@ -3,11 +3,9 @@ package collector
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/samplefile"
@@ -19,19 +17,11 @@ const (
 	samplesFolder = "samples-2"
 	// firstSamplesFolder is where a crash of 0.6.0 has left its own.
 	firstSamplesFolder = "samples-1"
-	// namesLast is for how many windows one file of names is used. Series come and go, so it would grow for ever.
-	namesLast = 60
 )
 
 // sampleFiles is the sample log's side of the disk. Only one goroutine uses it.
 type sampleFiles struct {
-	dir  string
-	open map[int64]*samplefile.Samples // by window
-	// spare has ended, and its memory is reused. A collector has so little room for garbage that any is costly.
-	spare *samplefile.Samples
-	// names is nil, or is used by all that are open, and by no window outside a span.
-	names                  *samplefile.Names
-	namesFrom, namesNeeded int64
+	dir string
 	// ended has the paths of the files that take no more, by the window until whose report they are needed.
 	ended map[int64][]string
 	// relisted says that the folder needs a sync.
@@ -39,82 +29,34 @@ type sampleFiles struct {
 }
 
 func newSampleFiles(dir string) *sampleFiles {
-	return &sampleFiles{dir: dir, open: map[int64]*samplefile.Samples{}, ended: map[int64][]string{}}
+	return &sampleFiles{dir: dir, ended: map[int64][]string{}}
 }
 
 func (f *sampleFiles) makeFolder() error {
 	return errors.Join(os.MkdirAll(f.dir, 0o777), durable.SyncDir(filepath.Dir(f.dir)))
 }
 
-func (f *sampleFiles) add(samples []loggedSample) (err error) {
-	var file *samplefile.Samples
-	for i := range samples {
-		s := &samples[i]
-		if i == 0 || s.window != samples[i-1].window {
-			if file, err = f.of(s.window); err != nil {
-				return err
-			}
-		}
-		if s.series != nil {
-			file.Add(s.series, s.at, s.value, s.word)
+// write makes a cut's samples last, and deletes the files of windows that are reported. untidy is a failure that loses nothing.
+func (f *sampleFiles) write(c cut, syncFile func(*os.File) error) (err, untidy error) {
+	for _, p := range c.samples {
+		err = errors.Join(err, f.writePiece(p, syncFile))
+		if p.last || p.file.Failed() {
+			f.end(p)
 		}
 	}
-	return nil
-}
-
-// of returns a window's open file, and begins one if need be.
-func (f *sampleFiles) of(window int64) (*samplefile.Samples, error) {
-	if file := f.open[window]; file != nil {
-		return file, nil
-	}
-	if f.names == nil {
-		file, err := f.create("names")
-		if err != nil {
-			return nil, err
-		}
-		f.names, f.namesFrom, f.namesNeeded = samplefile.NewNames(file), window, window
-	}
-	file, err := f.create(window)
-	if err != nil {
-		return nil, err
-	}
-	if f.spare == nil {
-		f.spare = new(samplefile.Samples)
-	}
-	f.spare.Begin(file, f.names)
-	f.open[window], f.spare, f.namesNeeded = f.spare, nil, max(f.namesNeeded, window)
-	return f.open[window], nil
-}
-
-// create names a file so that those of one window are listed in their order. The last run may have one for it too.
-func (f *sampleFiles) create(prefix any) (*os.File, error) {
-	file, err := os.CreateTemp(f.dir, fmt.Sprintf("%v-%d-", prefix, time.Now().UnixNano()))
 	if errors.Is(err, fs.ErrNotExist) { // The disk may have been full at the start.
 		err = errors.Join(err, f.makeFolder())
 	}
-	f.relisted = f.relisted || err == nil
-	return file, err
-}
-
-// sync makes all that was added last, and deletes the files of windows that are reported. untidy is a failure that loses nothing.
-func (f *sampleFiles) sync(syncFile func(*os.File) error, reported int64) (err, untidy error) {
-	renew, anyReported := f.names != nil && f.namesNeeded-f.namesFrom >= namesLast, false
-	for window, file := range f.open {
-		err = errors.Join(err, file.Sync(syncFile))
-		anyReported = anyReported || window <= reported
-		if window <= reported || file.Failed() || renew {
-			f.end(window, &file.File)
-			f.spare = file
-			delete(f.open, window)
-		}
+	switch {
+	case c.names.file == nil:
+	case c.names.last:
+		f.end(c.names)
+	case c.syncsNames:
+		untidy = f.writePiece(c.names, syncFile)
+	default:
+		f.relisted = c.names.file.Write(c.names.frames) || f.relisted
 	}
-	if renew {
-		f.end(f.namesNeeded, &f.names.File)
-		f.names = nil
-	} else if anyReported {
-		untidy = f.names.Sync(syncFile)
-	}
-	untidy = errors.Join(untidy, f.removeEnded(reported))
+	untidy = errors.Join(untidy, f.removeEnded(c.reported))
 	if f.relisted { // A file that came back would have its faults reported twice.
 		listErr := durable.SyncDir(f.dir)
 		err, f.relisted = errors.Join(err, listErr), listErr != nil
@@ -122,9 +64,14 @@ func (f *sampleFiles) sync(syncFile func(*os.File) error, reported int64) (err, 
 	return err, untidy
 }
 
-func (f *sampleFiles) end(neededUntil int64, file *samplefile.File) {
-	if path := file.End(); path != "" {
-		f.ended[neededUntil] = append(f.ended[neededUntil], path)
+func (f *sampleFiles) writePiece(p piece, syncFile func(*os.File) error) error {
+	f.relisted = p.file.Write(p.frames) || f.relisted
+	return p.file.Sync(syncFile)
+}
+
+func (f *sampleFiles) end(p piece) {
+	if p.file.End() {
+		f.ended[p.neededUntil] = append(f.ended[p.neededUntil], p.file.Path)
 	}
 }
 
@@ -152,15 +99,6 @@ func (f *sampleFiles) removeEnded(reported int64) (err error) {
 		f.relisted = true
 	}
 	return err
-}
-
-func (f *sampleFiles) close() {
-	for _, file := range f.open {
-		file.End()
-	}
-	if f.names != nil {
-		f.names.End()
-	}
 }
 
 // readSamples reads a file of either format, as far as a crash has left it whole.

@@ -19,12 +19,10 @@ import (
 )
 
 const (
-	// pageSamples is how many wait for the disk in one piece of memory, which is reused.
-	pageSamples = 512
-	// mostUnwritten bounds the samples that wait for a disk that hangs.
-	mostUnwritten = 1 << 18
+	// mostUnwritten bounds the bytes that wait for a disk that hangs.
+	mostUnwritten = 8 << 20
 	// manyUnwritten are written without waiting for the end of their write, which may have more than mostUnwritten.
-	manyUnwritten = 1 << 15
+	manyUnwritten = 1 << 20
 )
 
 // A sampleLog keeps what pollers have written for the windows that are still open, so that no crash or power cut loses it.
@@ -33,10 +31,10 @@ type sampleLog struct {
 	dir string
 	due chan struct{}
 
-	mu sync.Mutex
-	// unwritten has so many samples, in pages of which all but the last are full. spare has empty ones.
-	unwritten, spare [][]loggedSample
-	count            int
+	mu    sync.Mutex
+	queue sampleQueue
+	// added says that samples have come since the last round began.
+	added bool
 	// reported is the last window that needs its samples no more.
 	reported int64
 	// next is the round that will write the unwritten samples, and current the last that has begun. Either may be nil.
@@ -56,13 +54,6 @@ type round struct {
 	failure error
 }
 
-type loggedSample struct {
-	series     *feed.Series // nil for a change of state, which only gives its window a file
-	window, at int64
-	value      float64
-	word       string
-}
-
 // loggingSink is the collector as pollers' writes see it. Kafka's samples can be read again, and of probes only the findings are logged.
 type loggingSink struct{ *Collector }
 
@@ -72,17 +63,13 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 }
 
 // logLocked notes a sample that waits for its window's close. States that are sent on change have a log of their own, so they only give their window a file.
-func (c *Collector) logLocked(s *feed.Sample, at time.Time, onChange bool) {
-	logged := loggedSample{at: at.UnixNano()}
-	if n := len(c.logging); n > 0 && c.logging[n-1].at == logged.at {
-		logged.window = c.logging[n-1].window
-	} else {
-		logged.window = c.lineTable.assignment.Schedule().At(at)
-	}
+func (c *Collector) logLocked(s *feed.Sample, at *sampleTime, onChange bool) {
+	c.logging = append(c.logging, loggedSample{})
+	logged := &c.logging[len(c.logging)-1] // Filling it in place saves a copy that would stall the processor.
+	logged.window, logged.at = at.window, at.nanos
 	if !onChange {
 		logged.series, logged.value, logged.word = s.Series, testedValue(s), s.Word
 	}
-	c.logging = append(c.logging, logged)
 }
 
 // testedValue returns a taken sample's value. A sum of deltas is moved to go on from its series' last total, so the next run can take it as it is.
@@ -100,32 +87,22 @@ func (l *sampleLog) add(receipt *feed.Receipt, samples ...loggedSample) {
 	if receipt.Synced == nil {
 		receipt.Synced, receipt.Reported = l.awaiterLocked(), l.hasReported
 	}
-	for i := range samples {
-		samples[i].window = max(samples[i].window, l.reported+1)
-		receipt.LastWindow = max(receipt.LastWindow, samples[i].window)
-	}
-	if room := mostUnwritten - l.count; len(samples) > room {
-		l.losses, l.failure, samples = l.losses+1, errBacklog, samples[:room]
-	}
+	l.added = true
 	for len(samples) > 0 {
-		if l.count%pageSamples == 0 {
-			l.unwritten = append(l.unwritten, l.emptyPageLocked())
+		run := 1
+		for run < len(samples) && samples[run].window == samples[0].window {
+			run++
 		}
-		page := &l.unwritten[len(l.unwritten)-1]
-		taken := min(len(samples), pageSamples-len(*page))
-		*page, samples, l.count = append(*page, samples[:taken]...), samples[taken:], l.count+taken
+		window := max(samples[0].window, l.reported+1)
+		receipt.LastWindow = max(receipt.LastWindow, window)
+		if !l.queue.add(window, samples[:run]) {
+			l.losses, l.failure = l.losses+1, errBacklog
+		}
+		samples = samples[run:]
 	}
-	if l.count >= manyUnwritten {
+	if l.queue.unwritten() >= manyUnwritten {
 		l.wake()
 	}
-}
-
-func (l *sampleLog) emptyPageLocked() (page []loggedSample) {
-	if len(l.spare) == 0 {
-		return make([]loggedSample, 0, pageSamples)
-	}
-	page, l.spare = l.spare[len(l.spare)-1], l.spare[:len(l.spare)-1]
-	return page
 }
 
 var errBacklog = errors.New("too many samples are waiting for the disk")
@@ -156,7 +133,7 @@ func (l *sampleLog) awaiterLocked() func() error {
 func (l *sampleLog) lastRound() *round {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.unwritten) == 0 && l.current != nil {
+	if !l.added && l.current != nil {
 		return l.current
 	}
 	if l.next == nil {
@@ -180,7 +157,8 @@ func newSampleLog(d disk) *sampleLog {
 	if d == "" {
 		return nil
 	}
-	return &sampleLog{dir: d.path(samplesFolder), due: make(chan struct{}, 1), sync: (*os.File).Sync}
+	dir := d.path(samplesFolder)
+	return &sampleLog{dir: dir, queue: sampleQueue{dir: dir, open: map[int64]*windowQueue{}}, due: make(chan struct{}, 1), sync: (*os.File).Sync}
 }
 
 // drop lets go of the windows up to one.
@@ -240,7 +218,16 @@ func (l *sampleLog) keep(ctx context.Context, retaken map[int64][]string, logger
 		case <-l.due:
 		}
 	}
-	files.close()
+	l.close()
+}
+
+func (l *sampleLog) close() {
+	l.mu.Lock()
+	open := l.queue.files()
+	l.mu.Unlock()
+	for _, file := range open {
+		file.End()
+	}
 }
 
 func (l *sampleLog) firstFormatDir() string {
@@ -256,27 +243,18 @@ func (l *sampleLog) clear() error {
 }
 
 // write plays one round.
-func (l *sampleLog) write(files *sampleFiles) (err error) {
+func (l *sampleLog) write(files *sampleFiles) error {
 	l.mu.Lock()
-	pages, reported, syncFile := l.unwritten, l.reported, l.sync
-	l.unwritten, l.count = nil, 0
+	taken, syncFile := l.queue.cut(l.reported), l.sync
+	l.added = false
 	l.current, l.next = cmp.Or(l.next, &round{done: make(chan struct{})}), nil
 	l.current.began = time.Now()
 	l.mu.Unlock()
-	for i, page := range pages {
-		if err == nil {
-			err = files.add(page)
-		}
-		clear(page)
-		pages[i] = page[:0]
-	}
-	l.mu.Lock()
-	l.spare = append(l.spare, pages[:min(len(pages), max(0, 3*manyUnwritten/pageSamples-len(l.spare)))]...)
-	l.mu.Unlock()
-	syncErr, untidy := files.sync(syncFile, reported)
+	err, untidy := files.write(taken, syncFile)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err = errors.Join(err, syncErr); err != nil {
+	l.queue.settle(taken, err == nil)
+	if err != nil { // That also refuses the writes that have come meanwhile.
 		l.losses, l.failure = l.losses+1, err
 	}
 	l.current.began, l.current.losses, l.current.failure = time.Time{}, l.losses, l.failure

@@ -3,6 +3,7 @@ package collector
 import (
 	"encoding/gob"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -50,19 +51,32 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 	})
 }
 
-// The collector gathers its garbage at every 5%, so a buffer for each write cost four times as much as all its other work.
+// The collector gathers its garbage early, so a buffer for each write cost four times as much as all its other work.
 func TestTheSampleLogReusesItsBuffers(t *testing.T) {
-	l := &sampleLog{dir: t.TempDir(), sync: (*os.File).Sync}
-	one := loggedSample{series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, window: 1}
-	files, buffers := newSampleFiles(l.dir), map[*loggedSample]bool{}
-	for range 10 {
-		l.add(new(feed.Receipt), one)
-		buffers[&l.unwritten[0][0]] = true
-		must.Do(l.write(files))
+	l, files := newBareLog(t.TempDir())
+	defer l.close()
+	poll := make([]loggedSample, 20_000)
+	for i := range poll {
+		poll[i] = loggedSample{series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, window: 1, value: float64(i)}
 	}
-	if files.close(); len(buffers) > 2 {
-		t.Errorf("ten writes took %d buffers", len(buffers))
+	cost := testing.Benchmark(func(b *testing.B) {
+		for b.Loop() {
+			l.add(new(feed.Receipt), poll...)
+			must.Do(l.write(files))
+		}
+	})
+	if bytes := cost.AllocedBytesPerOp(); bytes > int64(len(poll)) { // The race detector has a pool drop a quarter of its buffers.
+		t.Errorf("a write of %d samples leaves %d bytes of garbage", len(poll), bytes)
 	}
+}
+
+// newBareLog returns a sample log that syncs nothing, and whose rounds the caller plays.
+func newBareLog(data string) (*sampleLog, *sampleFiles) {
+	l := newSampleLog(disk(data))
+	l.sync = func(*os.File) error { return nil }
+	files := newSampleFiles(l.dir)
+	must.Do(files.makeFolder())
+	return l, files
 }
 
 func (b *bench) onSync(do func(*os.File) error) {
@@ -107,9 +121,10 @@ func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, data, assignment(0, names(0, 1)))
 		synctest.Wait()
-		part := slices.Repeat([]feed.Sample{{Series: &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: &feed.Name{Metric: "noise_db"}}}}, pageSamples)
+		const leastBytes = 8 // of a value that is no short decimal
+		part := slices.Repeat([]feed.Sample{{Series: &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: &feed.Name{Metric: "noise_db"}}, Value: math.Pi}}, 512)
 		missing, receipt := 0, new(feed.Receipt)
-		for ; missing <= mostUnwritten; missing += len(part) {
+		for ; missing <= mostUnwritten/leastBytes; missing += len(part) {
 			loggingSink{b.Collector}.Take(part, false, receipt)
 			synctest.Wait()
 		}
@@ -124,9 +139,9 @@ func TestAllOfAVeryLargeWriteIsLogged(t *testing.T) {
 }
 
 func TestNamesAreRenewedAndOutlastEverySampleThatUsesThem(t *testing.T) {
-	l := &sampleLog{dir: t.TempDir(), sync: func(*os.File) error { return nil }}
-	files, series := newSampleFiles(l.dir), &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: new(feed.Name)}
-	defer files.close()
+	l, files := newBareLog(t.TempDir())
+	series := &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: new(feed.Name)}
+	defer l.close()
 	named := map[string]bool{}
 	for open := int64(2); open < 3*namesLast; open++ {
 		l.drop(open - 2)

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,16 +16,16 @@ import (
 func TestACrashedRunsFilesStayUntilTheirReportIfTheyCannotAllBeWrittenAgain(t *testing.T) {
 	data := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		a, crashed := assignment(0, names(0, 1)), newSampleFiles(disk(data).path(samplesFolder))
+		const leastBytes = 8 // of a value that is no short decimal
+		a, confirmed := assignment(0, names(0, 1)), mostUnwritten/leastBytes+1
+		crashed, itsFiles := newBareLog(data)
 		series := &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: &feed.Name{Metric: "noise_db"}}
-		confirmed := make([]loggedSample, mostUnwritten+pageSamples)
 		for i := range confirmed {
-			confirmed[i] = loggedSample{series: series, window: a.Schedule().At(time.Now()), at: time.Now().UnixNano(), value: float64(i)}
+			crashed.add(new(feed.Receipt), loggedSample{series: series, window: a.Schedule().At(time.Now()), at: time.Now().UnixNano(), value: math.Pi + float64(i)})
+			if i%100_000 == 0 || i == confirmed-1 {
+				must.Do(crashed.write(itsFiles))
+			}
 		}
-		must.Do(crashed.makeFolder())
-		must.Do(crashed.add(confirmed))
-		failure, _ := crashed.sync((*os.File).Sync, 0)
-		must.Do(failure)
 		crashed.close()
 
 		files := func() []string { return must.Get(filepath.Glob(filepath.Join(crashed.dir, "*"))) }
@@ -38,8 +39,8 @@ func TestACrashedRunsFilesStayUntilTheirReportIfTheyCannotAllBeWrittenAgain(t *t
 				}
 			})
 		}
-		if len(logged) != len(confirmed) {
-			t.Errorf("the log has %d of %d samples", len(logged), len(confirmed))
+		if len(logged) != confirmed {
+			t.Errorf("the log has %d of %d samples", len(logged), confirmed)
 		}
 		time.Sleep(2 * window)
 		for _, path := range left {

@@ -7,6 +7,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/stream"
+	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // Ready reports whether the collector knows its lines, and will test or save the samples that it has taken.
@@ -24,19 +25,16 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 
 	c.mu.Lock()
 	now, uptime := c.now(), c.uptime()
-	skew := c.skew.follow(measureSkew(now), stepsSince(c.started))
-	lag, byPollers := c.lagLocked(), log && c.stamps.followed && c.guessing()
+	dating := dating{now: now, local: local, schedule: wire.Schedule{Window: c.config.Window}, skew: c.skew.follow(measureSkew(now), stepsSince(c.started))}
+	dating.lag, dating.byPollers = c.lagLocked(), log && c.stamps.followed && c.guessing()
 	c.route(samples)
+	var when sampleTime
 	for i := range samples {
 		s := &samples[i]
-		at := clusterTime(s.Time, now, skew, local || byPollers && leftBehind(s.Time, now, skew))
-		if s.Time.IsZero() && !receipt.Dated.IsZero() {
-			at = receipt.Dated
-		} else if s.Time.IsZero() {
-			receipt.Dated = at
-		} else if lag > 0 && !local && now.Sub(at) > lag/2 {
-			at = at.Add(lag)
+		if i == 0 || s.Time != samples[i-1].Time { // Most have the time of the one before.
+			when = dating.date(s.Time, receipt)
 		}
+		at := when.Time
 		result := c.observe(s, at, uptime)
 		onChange := c.tookState
 		if onChange {
@@ -44,7 +42,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 			receipt.Again = !c.holdIfEarly(s, at, local, result) || receipt.Again
 		}
 		if log && (result == taken || result == delayed) {
-			c.logLocked(s, at, onChange)
+			c.logLocked(s, &when, onChange)
 		}
 		if log && !local && !onChange && !s.Time.IsZero() && i == len(samples)/2 {
 			c.stamps.note(at.Sub(now), result)
@@ -81,6 +79,35 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 			receipt.Lost += counts[i]
 		}
 	}
+}
+
+// dating moves the stamps of one batch of samples to the cluster's time.
+type dating struct {
+	now       time.Time
+	schedule  wire.Schedule
+	skew, lag time.Duration
+	// local says that the sender shares this machine's clock, and byPollers that the time is a guess which has followed stamps.
+	local, byPollers bool
+}
+
+// A sampleTime is when a sample counts.
+type sampleTime struct {
+	time.Time
+	nanos, window int64
+}
+
+// date gives a write's samples that have no stamp one time, which its receipt keeps.
+func (d *dating) date(stamp time.Time, receipt *feed.Receipt) sampleTime {
+	at := clusterTime(stamp, d.now, d.skew, d.local || d.byPollers && leftBehind(stamp, d.now, d.skew))
+	switch {
+	case stamp.IsZero() && !receipt.Dated.IsZero():
+		at = receipt.Dated
+	case stamp.IsZero():
+		receipt.Dated = at
+	case d.lag > 0 && !d.local && d.now.Sub(at) > d.lag/2:
+		at = at.Add(d.lag)
+	}
+	return sampleTime{at, at.UnixNano(), d.schedule.At(at)}
 }
 
 // uptime is never 0.

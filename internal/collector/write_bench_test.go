@@ -1,9 +1,13 @@
 package collector
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -37,4 +41,45 @@ func BenchmarkAFedWindow(b *testing.B) {
 	}
 	stop()
 	saving.Wait()
+}
+
+// BenchmarkANoisyWrite times a write of five metrics of 3,500 lines, as far as its bytes in the sample log.
+// A real collector gets one a second, and by then other programs have had the processor's caches. So those are emptied first.
+func BenchmarkANoisyWrite(b *testing.B) {
+	c, a := must.Get(New(Config{Window: window, Data: b.TempDir()})), assignment(0, names(0, 3500))
+	c.now, c.sampleLog.sync = time.Now, func(*os.File) error { return nil }
+	must.Do(c.adopt(a))
+	ctx, stop := context.WithCancel(b.Context())
+	end := c.startSampleLog(ctx)
+	handler, at := c.Handler(Feeds{Naming: feed.DefaultNaming()}), a.Schedule().Start(a.Schedule().At(time.Now()))
+	others, rows := make([]byte, 64<<20), []byte(nil)
+	write := func() {
+		b.StopTimer()
+		if at = at.Add(window / 10); a.Schedule().At(at) > a.Schedule().At(at.Add(-window/10)) {
+			c.report(a.Schedule().At(at) - 1)
+			c.learn(a.Schedule().At(at))
+		}
+		rows = rows[:0]
+		for i, line := range a.Lines {
+			rows = fmt.Appendf(rows, "dsl,host=poller,line=%s snr=%.1f,loss_db=%.1f,rtt=%.2f,errors=%di,bytes=%di %d\n",
+				line, 20+rand.Float64(), float64(i*i%41)+rand.Float64()/5, float64(i*i%23)+rand.ExpFloat64(), i*i%13, at.UnixMilli()%1e7*int64(i*i%997), at.UnixNano())
+		}
+		for i := 0; i < len(others); i += 64 {
+			others[i]++
+		}
+		answer, sent := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/write", bytes.NewReader(rows))
+		b.StartTimer()
+		if handler.ServeHTTP(answer, sent); answer.Code != http.StatusNoContent {
+			b.Fatal(answer.Body)
+		}
+	}
+	for range 100 {
+		write()
+	}
+	for b.Loop() {
+		write()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*5*len(a.Lines)), "ns/sample")
+	stop()
+	must.Do(end(true))
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // batchSize bounds how long one write holds the sink at a time.
@@ -19,7 +21,8 @@ type batch struct {
 	undated time.Time
 	offset  int64 // of the record being read
 
-	samples []Sample
+	samples *[batchSize]Sample
+	count   uint // of those
 	dropped [Ignored + 1]tally
 	receipt Receipt
 	spent   int      // of writeBudget
@@ -42,11 +45,15 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 	if t.IsZero() {
 		t = b.undated
 	}
+	if b.samples == nil {
+		b.samples = new([batchSize]Sample)
+	}
 	// Filling it in place saves a copy that would stall the processor.
-	b.samples = append(b.samples, Sample{})
-	added := &b.samples[len(b.samples)-1]
+	added := &b.samples[b.count%batchSize]
 	added.Series, added.Time, added.Value, added.Word, added.Offset = s, t, value, word, b.offset
-	if len(b.samples) == batchSize {
+	added.Freshness, added.Follows = stream.Fresh, 0
+	b.count++
+	if b.count == batchSize {
 		b.deliver()
 	}
 }
@@ -59,9 +66,9 @@ func (b *batch) spoil(s *Series) {
 }
 
 func (b *batch) deliver() {
-	if len(b.samples) > 0 {
-		b.sink.Take(b.samples, b.local, &b.receipt)
-		b.samples = b.samples[:0]
+	if b.count > 0 {
+		b.sink.Take(b.samples[:b.count], b.local, &b.receipt)
+		b.count = 0
 	}
 }
 

@@ -16,8 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
@@ -124,7 +122,7 @@ func (ls labels) get(name string) []byte {
 func (ls labels) fingerprint() uint64 {
 	var sum uint64
 	for _, l := range ls {
-		sum += (xxhash.Sum64(l.name) | 1) * xxhash.Sum64(l.value)
+		sum += (hashOf(l.name) | 1) * hashOf(l.value)
 	}
 	return sum
 }

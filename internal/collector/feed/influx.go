@@ -50,6 +50,7 @@ type influxParser struct {
 	*batch
 	unit  time.Duration
 	row   row
+	known []*Series // of the row's fields
 	point point
 	// Most rows have the time of the row before.
 	digits []byte
@@ -65,7 +66,7 @@ func (p *influxParser) parse(body []byte) {
 		if size == 0 {
 			size = len(body)
 		}
-		plain := p.row.scan(bytes.TrimSuffix(bytes.TrimSuffix(body[:size], []byte("\n")), []byte("\r")))
+		plain := p.row.scan(withoutLast(withoutLast(body[:size], '\n'), '\r')) && p.readTime()
 		switch {
 		case plain && p.addKnown():
 		case !plain && bytes.IndexByte(body[:size], '"') >= 0: // Quoted text may run on into the next row.
@@ -88,24 +89,48 @@ func newInfluxParser(unit time.Duration, b *batch) *influxParser {
 	}}}
 }
 
-// addKnown adds the scanned row's samples, if all its series are known and its time is good.
-func (p *influxParser) addKnown() bool {
-	for i := range p.row.fields {
-		f := &p.row.fields[i]
-		if f.series = p.find(f.hash); f.series == nil {
-			return false
-		}
+func withoutLast(text []byte, c byte) []byte {
+	if len(text) > 0 && text[len(text)-1] == c {
+		return text[:len(text)-1]
 	}
-	if !bytes.Equal(p.row.time, p.digits) {
-		t, err := parseTime(p.row.time, p.unit)
-		if err != nil {
-			return false
-		}
+	return text
+}
+
+// readTime reports whether the scanned row has a plain time, or none.
+func (p *influxParser) readTime() bool {
+	if bytes.Equal(p.row.time, p.digits) {
+		return true
+	}
+	n, digits := scanDigits(p.row.time, 0, 0)
+	t, plain := time.Time{}, digits == len(p.row.time)
+	if plain && digits > 0 {
+		const longest = 19 // Such a number may overflow, but only into the sign.
+		t, plain = timeOf(n, p.unit)
+		plain = plain && digits <= longest && n >= 0
+	}
+	if plain {
 		p.digits, p.time = append(p.digits[:0], p.row.time...), t
 	}
+	return plain
+}
+
+// addKnown adds the scanned row's samples, if all its series are known.
+func (p *influxParser) addKnown() bool {
+	p.known = p.known[:0]
 	for i := range p.row.fields {
+		s := p.find(p.row.fields[i].hash)
+		if s == nil {
+			return false
+		}
+		p.known = append(p.known, s)
+	}
+	for i, s := range p.known {
 		f := &p.row.fields[i]
-		p.addField(f.series, p.time, &f.field)
+		if word, quoted := p.row.word(f); quoted {
+			p.addField(s, p.time, &field{key: p.row.key(f), word: word})
+		} else {
+			p.add(s, p.time, f.value, "")
+		}
 	}
 	return true
 }
@@ -160,7 +185,7 @@ func (p *influxParser) decode(text []byte, above int, scanned []rowField) {
 			p.spoilFields(text)
 			continue
 		}
-		same := slices.EqualFunc(p.point.fields, scanned, func(a field, b rowField) bool { return bytes.Equal(a.key, b.key) })
+		same := slices.EqualFunc(p.point.fields, scanned, func(a field, b rowField) bool { return bytes.Equal(a.key, p.row.key(&b)) })
 		for i := range p.point.fields {
 			f := &p.point.fields[i]
 			ls := p.point.labelsOf(f)
@@ -291,11 +316,16 @@ func parseTime(digits []byte, unit time.Duration) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	n, err := strconv.ParseInt(string(digits), 10, 64)
-	nanos := n * int64(unit)
-	if err != nil || nanos/int64(unit) != n {
+	t, inRange := timeOf(n, unit)
+	if err != nil || !inRange {
 		return time.Time{}, fmt.Errorf("timestamp %.30s is out of range in units of %v: check the precision parameter", digits, unit)
 	}
-	return time.Unix(0, nanos), nil
+	return t, nil
+}
+
+func timeOf(n int64, unit time.Duration) (_ time.Time, inRange bool) {
+	nanos := n * int64(unit)
+	return time.Unix(0, nanos), nanos/int64(unit) == n
 }
 
 // cost is that of each field's labels, apart from its own key. Its name repeats the measurement.

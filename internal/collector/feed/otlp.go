@@ -10,7 +10,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	metricspb "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -95,6 +94,12 @@ func (p *otlpParser) parse(body []byte) (rejected tally, err error) {
 
 // each visits the length-delimited fields that have some number.
 func each(message []byte, id protowire.Number, visit func([]byte) error) error {
+	for field, rest := cutField(message, id); field != nil; field, rest = cutField(message, id) {
+		if err := visit(field); err != nil {
+			return err
+		}
+		message = rest
+	}
 	return walk(message, func(f protoField) error {
 		if f.is(id, protowire.BytesType) {
 			return visit(f.bytes)
@@ -106,7 +111,7 @@ func each(message []byte, id protowire.Number, visit func([]byte) error) error {
 // extend adds some text to a series' key.
 func extend(key uint64, text []byte) uint64 {
 	const odd = 0x9e3779b97f4a7c15
-	return bits.RotateLeft64(key*odd, 31) + xxhash.Sum64(text)
+	return bits.RotateLeft64(key*odd, 31) + hashOf(text)
 }
 
 func (p *otlpParser) resource(message []byte) error {
@@ -235,7 +240,7 @@ func (p *otlpParser) point(message []byte, m *otlpMetric) error {
 	}
 	s, err := p.series(message, pt.key)
 	switch {
-	case errors.Is(err, errTooManyLabels):
+	case err != nil && errors.Is(err, errTooManyLabels):
 		p.reject(Malformed, m, err.Error())
 	case err != nil:
 		return err

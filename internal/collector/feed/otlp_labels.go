@@ -34,6 +34,10 @@ func (p *otlpParser) series(point []byte, key uint64) (*Series, error) {
 	if s := p.find(key); s != nil {
 		return s, nil
 	}
+	return p.newSeries(point, key)
+}
+
+func (p *otlpParser) newSeries(point []byte, key uint64) (*Series, error) {
 	shared := len(p.labels)
 	defer func() { p.labels = p.labels[:shared] }()
 	add := p.addAttribute

@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -67,6 +66,21 @@ func walk(message []byte, visit func(protoField) error) error {
 	return nil
 }
 
+// cutField is a short cut through a repeated field, whose number is under 16. It returns nil unless the message begins with one of under 16 KiB.
+func cutField(message []byte, id protowire.Number) (field, rest []byte) {
+	if len(message) < 3 || message[0] != byte(id)<<3|byte(protowire.BytesType) {
+		return nil, nil
+	}
+	start, size := 2, int(message[1])
+	if size >= 0x80 {
+		start, size = 3, size-0x80+int(message[2])<<7
+	}
+	if size >= 1<<14 || start+size > len(message) {
+		return nil, nil
+	}
+	return message[start : start+size], message[start+size:]
+}
+
 // A timeSeries is read whole before any of it is used, so that a malformed one yields nothing.
 type timeSeries struct {
 	labels   labels
@@ -75,7 +89,11 @@ type timeSeries struct {
 	histograms, exemplars int
 }
 
-func (t *timeSeries) reset() { *t = timeSeries{labels: t.labels[:0], readings: t.readings[:0]} }
+func (t *timeSeries) reset() {
+	t.labels = t.labels[:0]
+	t.readings = t.readings[:0]
+	t.histograms, t.exemplars = 0, 0
+}
 
 // written counts the parts of a write that were well formed: the samples that name a line, and all else.
 type written struct{ samples, unwritten int }
@@ -90,17 +108,23 @@ func parseRemoteWrite(body []byte, b *batch) (count written) {
 		b.drop(Malformed, 1, func() string { return "not a remote write 1.0 message: " + err.Error() })
 	}
 	var series timeSeries
+	take := func(message []byte) {
+		if s, err := series.identify(message, b); err != nil {
+			malformed(err)
+		} else {
+			series.emit(s, b, &count)
+		}
+	}
+	for message, rest := cutField(body, requestSeries); message != nil; message, rest = cutField(body, requestSeries) {
+		take(message)
+		body = rest
+	}
 	err := walk(body, func(f protoField) error {
 		if f.is(request2Series, protowire.BytesType) {
 			return errors.New("it has the series of 2.0, which its content type must name")
 		}
-		if !f.is(requestSeries, protowire.BytesType) {
-			return nil
-		}
-		if s, err := series.identify(f.bytes, b); err != nil {
-			malformed(err)
-		} else {
-			series.emit(s, b, &count)
+		if f.is(requestSeries, protowire.BytesType) {
+			take(f.bytes)
 		}
 		return nil
 	})
@@ -121,7 +145,7 @@ func (t *timeSeries) identify(message []byte, b *batch) (*Series, error) {
 	if err := t.readRest(message[end:]); err != nil {
 		return nil, err
 	}
-	key, labelsFirst := xxhash.Sum64(message[:end]), len(t.labels) == 0
+	key, labelsFirst := hashOf(message[:end]), len(t.labels) == 0
 	if labelsFirst {
 		if s := b.find(key); s != nil {
 			return s, nil

@@ -2,10 +2,9 @@ package feed
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"strconv"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // This file reads the plain rows of line protocol that pollers send, several
@@ -14,19 +13,33 @@ import (
 
 // A row is one line of text, split into a point's parts.
 type row struct {
+	text   []byte
 	fields []rowField
-	time   []byte
+	// time is all that follows the space after the fields. It may be no number.
+	time []byte
 }
 
+// A rowField has no pointers, and says where its parts are in its row, so that it takes few instructions to fill.
 type rowField struct {
-	field
-	hash   uint64 // of the measurement, the tags and the field's key, as they are written
-	series *Series
+	hash uint64 // of the measurement, the tags and the field's key, as they are written
+	// value is 0 for quoted text.
+	value            float64
+	key, equals, end int32
 }
 
-// scan reports whether text is a plain row.
+func (r *row) key(f *rowField) []byte { return r.text[f.key:f.equals] }
+
+// word returns what is between a field's quotes, if it has any.
+func (r *row) word(f *rowField) (word []byte, quoted bool) {
+	if r.text[f.equals+1] != '"' {
+		return nil, false
+	}
+	return r.text[f.equals+2 : f.end-1], true
+}
+
+// scan reports whether text is a plain row, as far as its time.
 func (r *row) scan(text []byte) bool {
-	r.fields, r.time = r.fields[:0], nil
+	r.text, r.fields, r.time = text, r.fields[:0], nil
 	end := bytes.IndexByte(text, ' ')
 	for end > 1 && text[end-1] == '\\' && text[end-2] != '\\' {
 		next := bytes.IndexByte(text[end+1:], ' ')
@@ -38,87 +51,105 @@ func (r *row) scan(text []byte) bool {
 	if end < 1 || text[end-1] == '\\' {
 		return false
 	}
-	prefix := xxhash.Sum64(text[:end])
-	for text = text[end:]; ; {
-		hash, equals := prefix, 1
-		for ; equals < len(text) && text[equals] != '='; equals++ {
-			high, low := bits.Mul64(hash^uint64(text[equals]), 0x9e3779b97f4a7c15)
-			hash = high ^ low
-		}
-		if equals+1 >= len(text) || len(r.fields) == maxFields {
+	prefix := hashOf(text[:end])
+	for len(r.fields) < maxFields {
+		key := end + 1
+		hash, equals := scanKey(text, key, prefix)
+		if equals+1 >= len(text) {
 			return false
 		}
+		var value float64
+		value, end = scanValue(text, equals+1)
 		r.fields = append(r.fields, rowField{})
 		f := &r.fields[len(r.fields)-1]
-		f.hash, f.key = hash, text[1:equals]
-		size := f.scanValue(text[equals+1:])
-		text = text[equals+1+size:]
+		f.hash, f.value, f.key, f.equals, f.end = hash, value, int32(key), int32(equals), int32(end)
 		switch {
-		case size == 0:
+		case end == 0:
 			return false
-		case len(text) == 0:
+		case end == len(text):
 			return true
-		case text[0] == ' ':
-			r.time = text[1:]
-			_, digits := scanDigits(r.time, 0, 0)
-			return digits > 0 && digits == len(r.time)
-		case text[0] != ',':
+		case text[end] == ',':
+		case text[end] == ' ':
+			r.time = text[end+1:]
+			return len(r.time) > 0
+		default:
 			return false
 		}
 	}
+	return false
 }
 
-// scanValue returns the size of the value that begins text, or 0 if it is not plain.
-func (f *field) scanValue(text []byte) int {
-	f.numeric = text[0] != '"'
-	switch {
-	case text[0] <= '9' && f.numeric:
-		return f.scanNumber(text)
-	case bytes.HasPrefix(text, []byte("true")):
-		f.value = 1
-		return len("true")
-	case bytes.HasPrefix(text, []byte("false")):
-		return len("false")
-	case !f.numeric:
-		if end := 1 + bytes.IndexAny(text[1:], `"\`); end > 0 && text[end] == '"' {
-			f.word = text[1:end]
-			return end + 1
+// scanKey adds to a hash the text up to an equals sign, eight bytes at a time. It returns where the sign is, or the text's length or more.
+func scanKey(text []byte, at int, hash uint64) (_ uint64, equals int) {
+	const ones, odd = 0x0101010101010101, 0x9e3779b97f4a7c15
+	for ; at < len(text); at += 8 {
+		var word uint64
+		if at+8 <= len(text) {
+			word = binary.LittleEndian.Uint64(text[at:])
+		} else {
+			var padded [8]byte
+			copy(padded[:], text[at:])
+			word = binary.LittleEndian.Uint64(padded[:])
+		}
+		others := word ^ ones*'='
+		signs := (others - ones) &^ others & (ones << 7) // Its lowest bit is the top one of the first sign.
+		high, low := bits.Mul64(hash^word&(signs^(signs-1)), odd)
+		hash = high ^ low
+		if signs != 0 {
+			return hash, at + bits.TrailingZeros64(signs)/8
 		}
 	}
-	return 0
+	return hash, at
 }
 
 // exactPowers are those that divide a number of up to 15 digits with a single rounding.
 var exactPowers = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
 
-func (f *field) scanNumber(text []byte) int {
-	start, sign := 0, int64(1)
-	if text[0] == '-' {
-		start, sign = 1, -1
+// scanValue returns the value at text[at] and where it ends, or an end of 0 if it is not plain.
+func scanValue(text []byte, at int) (value float64, end int) {
+	start, sign := at, int64(1)
+	if text[at] == '-' {
+		start, sign = at+1, -1
 	}
 	n, point := scanDigits(text, start, 0)
-	end := point
+	end, places := point, 0
 	switch {
-	case point == start || point-start > 18:
-		return 0
+	case point == start:
+		return scanOther(text, at)
+	case point-start > 18:
+		return 0, 0
 	case point == len(text):
-	case text[point] == 'i' || text[point] == 'u' && sign > 0:
-		f.value = float64(sign * n)
-		return point + 1
 	case text[point] == '.':
 		n, end = scanDigits(text, point+1, n)
+		places = end - point - 1
+	case text[point] == 'i' || text[point] == 'u' && sign > 0:
+		return float64(sign * n), point + 1
 	}
 	if end-start < len(exactPowers) {
-		f.value = float64(sign) * float64(n) / exactPowers[max(0, end-point-1)]
-	} else {
-		f.value, _ = strconv.ParseFloat(string(text[:end]), 64) // Its syntax and size are checked.
+		return float64(sign) * float64(n) / exactPowers[places], end
 	}
-	return end
+	value, _ = strconv.ParseFloat(string(text[at:end]), 64) // Its syntax and size are checked.
+	return value, end
+}
+
+// scanOther is scanValue for what is no number.
+func scanOther(text []byte, at int) (value float64, end int) {
+	switch rest := text[at:]; {
+	case bytes.HasPrefix(rest, []byte("true")):
+		return 1, at + len("true")
+	case bytes.HasPrefix(rest, []byte("false")):
+		return 0, at + len("false")
+	case rest[0] == '"':
+		if last := 1 + bytes.IndexAny(rest[1:], `"\`); last > 0 && rest[last] == '"' {
+			return 0, at + last + 1
+		}
+	}
+	return 0, 0
 }
 
 // scanDigits appends to n the digits from text[at] on, and returns where they end.
 func scanDigits(text []byte, at int, n int64) (_ int64, end int) {
-	for ; at < len(text) && text[at]-'0' <= 9; at++ {
+	for ; uint(at) < uint(len(text)) && text[at]-'0' <= 9; at++ {
 		n = 10*n + int64(text[at]-'0')
 	}
 	return n, at

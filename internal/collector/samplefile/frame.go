@@ -2,7 +2,7 @@
 //
 // A file of [Names] numbers some series. A file of [Samples] begins with the name of such a file in the
 // same folder, and refers to series by those numbers. So a name is written once for many windows.
-// Both are runs of frames: a length and a CRC-32C in four bytes each, and that many bytes.
+// Both are runs of frames: a length and a CRC-32C in four bytes each, and that many bytes. Both are encoded in memory, and a [File] takes their frames to the disk.
 package samplefile
 
 import (
@@ -12,70 +12,67 @@ import (
 	"io"
 	"iter"
 	"os"
+	"sync"
 )
 
 const (
 	frameHeader = 8
-	// fullFrame is the size at which a frame is written. No record is near mostFrame, so a longer frame is damaged.
+	// fullFrame is the size at which a frame ends. No record is near mostFrame, so a longer frame is damaged.
 	fullFrame = 32 << 10
 	mostFrame = 64 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A File is written in frames. Its first failure ends it: after a failed sync the
-// system may have dropped some of it though a later sync succeeds, and frames make no sense without those before.
-type File struct {
-	file *os.File
-	// frame has room for a header, and then the records that are not written yet.
-	frame   []byte
-	dirty   bool // it has records that are not synced
-	synced  bool // it has some that are
-	failure error
+// spareFrames has the memory of those that have been written. A collector has so little room for garbage that any is costly.
+var spareFrames = sync.Pool{New: func() any { return new(make([]byte, 0, fullFrame+fullFrame/4)) }}
+
+// Frames are a part of a file that is ready to be written.
+type Frames []*[]byte
+
+// A buffer gathers records in memory, so that whoever adds them never waits for the disk.
+type buffer struct {
+	// frame has room for a header, and then the latest records. It is in room, or is nil.
+	frame []byte
+	room  *[]byte
+	full  Frames
+	size  int // of those
 }
 
-func (f *File) open(file *os.File) {
-	*f = File{file: file, frame: append(f.frame[:0], make([]byte, frameHeader)...), dirty: true}
-}
-
-// added follows each record.
-func (f *File) added() {
-	if f.dirty = true; len(f.frame) >= fullFrame {
-		f.flush()
+// makeRoom comes before each record.
+func (b *buffer) makeRoom() {
+	if b.frame == nil || len(b.frame) >= fullFrame {
+		b.turn()
 	}
 }
 
-func (f *File) flush() {
-	if records := f.frame[frameHeader:]; f.failure == nil && len(records) > 0 {
-		binary.LittleEndian.PutUint32(f.frame, uint32(len(records)))
-		binary.LittleEndian.PutUint32(f.frame[4:], crc32.Checksum(records, castagnoli))
-		_, f.failure = f.file.Write(f.frame)
-	}
-	f.frame = f.frame[:frameHeader]
+func (b *buffer) turn() {
+	b.seal()
+	b.room = spareFrames.Get().(*[]byte)
+	b.frame = (*b.room)[:frameHeader]
 }
 
-// Sync writes what has been added, if anything has, and gives the file to sync.
-func (f *File) Sync(sync func(*os.File) error) error {
-	if !f.dirty {
-		return nil
+func (b *buffer) seal() {
+	if b.frame == nil {
+		return
 	}
-	if f.flush(); f.failure == nil {
-		f.failure = sync(f.file)
-	}
-	f.dirty, f.synced = false, f.synced || f.failure == nil
-	return f.failure
+	records := b.frame[frameHeader:]
+	binary.LittleEndian.PutUint32(b.frame, uint32(len(records)))
+	binary.LittleEndian.PutUint32(b.frame[4:], crc32.Checksum(records, castagnoli))
+	*b.room = b.frame
+	b.full, b.size = append(b.full, b.room), b.size+len(b.frame)
+	b.frame, b.room = nil, nil
 }
 
-// Failed reports whether the file can take no more.
-func (f *File) Failed() bool { return f.failure != nil }
+// Unwritten returns how many bytes Cut would.
+func (b *buffer) Unwritten() int { return b.size + len(b.frame) }
 
-// End closes the file, and returns its path. It deletes one of which nothing was synced, and then returns "".
-func (f *File) End() (path string) {
-	f.file.Close()                                    // What matters of it has been synced.
-	if !f.synced && os.Remove(f.file.Name()) == nil { // A disk that keeps failing would get a file for each write.
-		return ""
-	}
-	return f.file.Name()
+// Cut returns what has been added since the last call.
+func (b *buffer) Cut() Frames {
+	b.seal()
+	cut := b.full
+	b.full, b.size = nil, 0
+	return cut
 }
 
 // frames yields a file's frames, up to the first that is cut short or damaged. A file that cannot be read has none.

@@ -2,7 +2,7 @@ package samplefile
 
 import (
 	"encoding/binary"
-	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
@@ -12,7 +12,8 @@ import (
 // Names is a file that numbers series from 0, in the order in which it lists them.
 // Until it has synced a name, files of samples have that themselves. So no write needs two syncs.
 type Names struct {
-	File
+	buffer
+	file string // its name
 	// id tells it from the others of this process, in feed.Series.Numbered.
 	id uint32
 	// lasting counts those of the listed names that are synced.
@@ -24,31 +25,28 @@ const mostNames = 1 << 26
 
 var lastNames atomic.Uint32
 
-// NewNames begins an empty file.
-func NewNames(file *os.File) *Names {
-	n := &Names{id: lastNames.Add(1)}
-	n.open(file)
-	return n
-}
+// NewNames begins an empty list, for the file at some path.
+func NewNames(path string) *Names { return &Names{file: filepath.Base(path), id: lastNames.Add(1)} }
 
-// Sync lets later samples rely on the names so far. If it fails, they go on without any that are new.
-func (n *Names) Sync(sync func(*os.File) error) error {
-	err := n.File.Sync(sync)
-	if !n.Failed() {
-		n.lasting = n.listed
-	}
-	return err
-}
+// Listed returns how many names there are.
+func (n *Names) Listed() uint32 { return n.listed }
+
+// Rely lets later samples rely on so many names, which are synced.
+func (n *Names) Rely(lasting uint32) { n.lasting = lasting }
 
 // number returns a series' number, and lists it if it is new.
 func (n *Names) number(s *feed.Series) uint32 {
 	if s.Numbered.In != n.id {
-		s.Numbered = feed.Numbered{In: n.id, As: n.listed}
-		n.listed++
-		n.frame = appendName(n.frame, s)
-		n.added()
+		n.list(s)
 	}
 	return s.Numbered.As
+}
+
+func (n *Names) list(s *feed.Series) {
+	s.Numbered = feed.Numbered{In: n.id, As: n.listed}
+	n.listed++
+	n.makeRoom()
+	n.frame = appendName(n.frame, s)
 }
 
 func appendName(dst []byte, s *feed.Series) []byte {

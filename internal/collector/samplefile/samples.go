@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
@@ -34,10 +34,16 @@ const notDecimal = uint8(len(powersOfTen))
 
 // last is a series' latest sample in a file.
 type last struct {
-	at, digits int64
-	scale      uint8
-	seen       bool
+	at int64
+	// value has the digits, which take 54 bits, above a bit that says there has been a sample, and four of the scale.
+	value int64
 }
+
+const seenBit, digitsShift = 1 << 4, 5
+
+func (l *last) seen() bool    { return l.value&seenBit != 0 }
+func (l *last) scale() uint8  { return uint8(l.value) % seenBit }
+func (l *last) digits() int64 { return l.value >> digitsShift }
 
 // expectation is what the writer and the reader both know from the samples so far.
 type expectation struct {
@@ -48,64 +54,66 @@ type expectation struct {
 }
 
 func (e *expectation) of(number uint32) *last {
-	if missing := int(number) + 1 - len(e.series); missing > 0 {
-		e.series = append(e.series, make([]last, missing)...)
+	for int(number) >= len(e.series) {
+		e.series = append(e.series, last{})
 	}
 	return &e.series[number]
 }
 
 func (e *expectation) time(l *last) int64 {
-	if l.seen {
+	if l.seen() {
 		return l.at + e.step
 	}
 	return e.at
 }
 
-func (e *expectation) note(number uint32, l *last, at int64) {
-	if l.seen {
+func (e *expectation) note(number uint32, l *last, at int64, scale uint8, digits int64) {
+	if l.seen() {
 		e.step = at - l.at
 	}
-	e.next, e.at, l.at, l.seen = number+1, at, at, true
+	e.next, e.at = number+1, at
+	l.at, l.value = at, digits<<digitsShift|seenBit|int64(scale)
 }
 
 // samplesMark begins a file of samples. No line has such a name.
 const samplesMark = "\nsamples"
 
-// Samples is a file of them.
+// Samples encodes a file of them.
 type Samples struct {
-	File
+	buffer
 	names *Names
 	expectation
 }
 
 // Begin starts an empty file. It reuses the memory of any that s was before.
-func (s *Samples) Begin(file *os.File, names *Names) {
-	s.open(file)
-	s.names, s.expectation = names, expectation{series: s.series[:0]}
-	s.frame = appendText(appendText(s.frame, samplesMark), filepath.Base(names.file.Name()))
+func (s *Samples) Begin(names *Names) {
+	*s = Samples{names: names, expectation: expectation{series: slices.Grow(s.series[:0], int(names.listed))}}
+	s.makeRoom()
+	s.frame = appendText(appendText(s.frame, samplesMark), names.file)
 }
 
 // Add appends a sample, whose time is in Unix nanoseconds. It is read back exactly.
 func (s *Samples) Add(series *feed.Series, at int64, value float64, word string) {
 	number := s.names.number(series)
 	l := s.of(number)
-	scale, digits := decimal(value, l.scale)
-	written := zigzag(digits - l.digits)
+	s.makeRoom()
+	scale, digits := decimal(value, l.scale())
+	written := zigzag(digits - l.digits())
+	unnamed := !l.seen() && number >= s.names.lasting
+	if number == s.next && at == s.time(l) && scale == l.scale() && scale != notDecimal && word == "" && !unnamed {
+		written <<= 1
+	} else {
+		d := departure{skipped: int64(number) - int64(s.next), later: at - s.time(l), word: word, rescaled: scale != l.scale()}
+		if unnamed {
+			d.named = series
+		}
+		s.frame = d.append(s.frame, scale)
+	}
 	if scale == notDecimal {
 		written = bits.ReverseBytes64(math.Float64bits(value))
 	}
-	d := departure{skipped: int64(number) - int64(s.next), later: at - s.time(l), word: word, rescaled: scale != l.scale}
-	if !l.seen && number >= s.names.lasting {
-		d.named = series
-	}
-	if d == (departure{}) && scale != notDecimal {
-		s.frame = binary.AppendUvarint(s.frame, written<<1)
-	} else {
-		s.frame = binary.AppendUvarint(d.append(s.frame, scale), written)
-	}
-	l.scale, l.digits = scale, digits
-	s.note(number, l, at)
-	s.added()
+	s.frame = binary.AppendUvarint(s.frame, written)
+	s.note(number, l, at, scale, digits)
 }
 
 // A departure is how a sample differs from what was expected.
@@ -208,20 +216,21 @@ func (r *reader) read(c *cursor) (sample feed.Sample, whole bool) {
 	if flags&hasWord != 0 {
 		sample.Word = c.text()
 	}
+	scale, digits := l.scale(), int64(0)
 	if flags&otherScale != 0 {
-		l.scale = uint8(min(c.number(), uint64(notDecimal)))
+		scale = uint8(min(c.number(), uint64(notDecimal)))
 	}
 	written := first >> 1
 	if flags != 0 {
 		written = c.number()
 	}
-	if l.scale == notDecimal {
-		sample.Value, l.digits = math.Float64frombits(bits.ReverseBytes64(written)), 0
+	if scale == notDecimal {
+		sample.Value = math.Float64frombits(bits.ReverseBytes64(written))
 	} else {
-		l.digits += unzigzag(written)
-		sample.Value = valueOf(l.digits, l.scale)
+		digits = l.digits() + unzigzag(written)
+		sample.Value = valueOf(digits, scale)
 	}
-	r.note(uint32(number), l, at)
+	r.note(uint32(number), l, at, scale, digits)
 	sample.Time = time.Unix(0, at)
 	return sample, !c.malformed
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,13 +16,34 @@ import (
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
-func begin(dir string) (*Names, *Samples) {
-	names, samples := NewNames(must.Get(os.CreateTemp(dir, "names"))), new(Samples)
-	samples.Begin(must.Get(os.CreateTemp(dir, "")), names)
-	return names, samples
+// A pair is a file of names and one of samples.
+type pair struct {
+	*Samples
+	namesFile, samplesFile File
 }
 
-func noSync(*os.File) error { return nil }
+func begin(dir string) *pair {
+	dir = must.Get(os.MkdirTemp(dir, ""))
+	p := &pair{Samples: new(Samples), namesFile: File{Path: filepath.Join(dir, "names")}, samplesFile: File{Path: filepath.Join(dir, "samples")}}
+	p.Begin(NewNames(p.namesFile.Path))
+	return p
+}
+
+func (p *pair) sync() {
+	noSync := func(*os.File) error { return nil }
+	p.samplesFile.Write(p.Cut())
+	p.namesFile.Write(p.names.Cut())
+	must.Do(errors.Join(p.samplesFile.Sync(noSync), p.namesFile.Sync(noSync)))
+	p.names.Rely(p.names.Listed())
+}
+
+// end returns the paths of the samples and the names.
+func (p *pair) end() []string {
+	p.sync()
+	p.samplesFile.End()
+	p.namesFile.End()
+	return []string{p.samplesFile.Path, p.namesFile.Path}
+}
 
 func someSeries(count int) (all []*feed.Series) {
 	for i := range count {
@@ -50,7 +72,7 @@ func TestSamplesComeBackExactlyOrNotAtAll(t *testing.T) {
 	values := rapid.OneOf(rapid.Float64(), rapid.Map(rapid.Int32(), func(n int32) float64 { return float64(n) / 100 }),
 		rapid.SampledFrom([]float64{0, math.Copysign(0, -1), 1, 0.1 + 0.2, math.NaN(), math.Inf(-1), 1<<53 - 1, 1 - 1<<53, 1 << 63, 1e-9}))
 	rapid.Check(t, func(t *rapid.T) {
-		names, samples := begin(dir)
+		samples := begin(dir)
 		series, next := someSeries(4), 0
 		var want []string
 		for range rapid.IntRange(1, 60).Draw(t, "samples") {
@@ -59,12 +81,10 @@ func TestSamplesComeBackExactlyOrNotAtAll(t *testing.T) {
 			word := rapid.SampledFrom([]string{"", "", "", "down"}).Draw(t, "word")
 			samples.Add(series[next], at, value, word)
 			if want = append(want, spell(series[next], at, value, word)); rapid.Bool().Draw(t, "sync") {
-				must.Do(errors.Join(samples.Sync(noSync), names.Sync(noSync)))
+				samples.sync()
 			}
 		}
-		must.Do(names.Sync(noSync))
-		must.Do(samples.Sync(noSync))
-		paths := []string{samples.End(), names.End()}
+		paths := samples.end()
 		if got := readAll(paths[0]); !slices.Equal(got, want) || readAll(paths[1]) != nil {
 			t.Fatalf("%q came back as %q", want, got)
 		}
@@ -79,20 +99,18 @@ func TestSamplesComeBackExactlyOrNotAtAll(t *testing.T) {
 }
 
 func TestAPollersNoisySamplesTakeUnderTwoBytesEach(t *testing.T) {
-	names, samples := begin(t.TempDir())
+	samples := begin(t.TempDir())
 	series, random := someSeries(1000), rand.New(rand.NewPCG(1, 2))
 	for _, s := range series {
-		names.number(s)
+		samples.names.number(s)
 	}
-	must.Do(names.Sync(noSync))
+	samples.sync()
 	for poll := range int64(10) {
 		for i, s := range series {
 			samples.Add(s, 1.8e18+poll*1e9, float64(2000+i+random.IntN(20))/100, "")
 		}
 	}
-	must.Do(samples.Sync(noSync))
-	names.End()
-	if size := must.Get(os.Stat(samples.End())).Size(); size > 2*10*1000 {
+	if size := must.Get(os.Stat(samples.end()[0])).Size(); size > 2*10*1000 {
 		t.Errorf("they take %d bytes", size)
 	}
 }
