@@ -48,8 +48,8 @@ func (s *node) wireScorers() {
 // alertedBefore implements suspects.Scorers' Alerted.
 func (s *Server) alertedBefore(window int64) lineset.Bitmap {
 	alerted := lineset.NewBitmap(s.store.Head().Current.Inventory.Len())
-	err := s.store.AlertedLines(window-suspects.Span, window, func(alerts int) bool { return alerts > 0 }, func(_ int64, lines []uint32) bool {
-		alerted.Add(lines...)
+	err := s.store.AlertedLines(window-suspects.Span, window, func(alerts int) bool { return alerts > 0 }, func(_ int64, lines lineset.Set) bool {
+		alerted.Include(lines)
 		return true
 	})
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 
 // The cache holds a storm in every compressed form, or the last few ordinary windows.
 const (
-	maxCachedBytes  = 64 << 20
+	maxCachedBytes  = 32 << 20
 	maxCachedBodies = 128
 )
 

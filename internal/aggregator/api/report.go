@@ -40,7 +40,7 @@ func (s *server) report(c *call) (any, error) {
 
 // reportBytes returns about what a report takes while it is counted, and then while it is sent.
 func reportBytes(q client.ReportQuery, asCSV bool, lines int64) (work, answer int64) {
-	const counted, inRow, packedRow = 20, 48, 8 // for each line
+	const counted, inRow, packedRow = 10, 20, 8 // for each line
 	work = min(counted*lines, budget.MostForReport/3)
 	if everyLine := q.Level() == "line" && q.Within == (client.Place{}); everyLine {
 		if asCSV {

@@ -39,7 +39,7 @@ type Keeper struct {
 // A cursor has the last window that it has read, and that window's faulty lines.
 type cursor struct {
 	read   int64
-	faulty []uint32
+	faulty lineset.Set
 }
 
 // A backlog has the lines that are yet to be asked about.
@@ -134,15 +134,12 @@ func (k Keeper) read(ctx context.Context, b *backlog, head *state.Head) error {
 }
 
 // add takes the faulty lines of a cursor's next window. It notes no more of them than can ever be asked about.
-func (b *backlog) add(c *cursor, faulty []uint32, most int) {
+func (b *backlog) add(c *cursor, faulty lineset.Set, most int) {
 	c.read++
-	next, before := unasked{window: c.read}, c.faulty
-	for _, line := range faulty {
-		for len(before) > 0 && before[0] < line {
-			before = before[1:]
-		}
-		due := len(before) == 0 || before[0] != line || state.RenewsReason(c.read, line)
-		if due && len(next.lines) < most && !b.kept[state.KeptReason{Window: c.read, Line: line}] {
+	next := unasked{window: c.read}
+	renewed := faulty.Where(func(line uint32) bool { return state.RenewsReason(c.read, line) })
+	for line := range faulty.Without(c.faulty).Union(renewed).All() {
+		if len(next.lines) < most && !b.kept[state.KeptReason{Window: c.read, Line: line}] {
 			next.lines = append(next.lines, line)
 		}
 	}

@@ -77,7 +77,7 @@ func decodeChapter(data []byte) (chapter, error) {
 // A decoder is empty after its first error.
 type decoder struct {
 	rest []byte
-	ids  []uint32
+	set  lineset.Set
 	err  error
 }
 
@@ -92,9 +92,10 @@ func (d *decoder) number() int64 {
 }
 
 // lines returns a set that lasts until the next call.
-func (d *decoder) lines() []uint32 {
-	if d.ids, d.rest, d.err = lineset.DecodePacked(d.ids, d.rest, placement.MaxLines); d.err != nil {
-		d.ids, d.rest = nil, nil
+func (d *decoder) lines() lineset.Set {
+	d.set, d.rest, d.err = d.set[:0].AppendDecoded(d.rest, placement.MaxLines)
+	if d.err != nil {
+		d.set, d.rest = nil, nil
 	}
-	return d.ids
+	return d.set
 }

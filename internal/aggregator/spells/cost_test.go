@@ -29,14 +29,14 @@ func TestAReportOfLinesThatHaveAllMovedTakesLittleMoreThanItsRows(t *testing.T) 
 	counted.finish()
 	rows := counted.report(q).Len()
 	runtime.ReadMemStats(&after)
-	if each := int(after.TotalAlloc-before.TotalAlloc) / rows; rows != 2*lines || each > 78 {
+	if each := int(after.TotalAlloc-before.TotalAlloc) / rows; rows != 2*lines || each > 48 {
 		t.Errorf("each of %d rows takes %d bytes", rows, each)
 	}
 }
 
 // The heap is weighed between windows, so the result does not depend on when the garbage collector runs.
 func TestAReportTakesNoMoreMemoryForEachStorm(t *testing.T) {
-	const lines, budget = 50_000, 70
+	const lines, budget = 50_000, 24
 	inventory, random := placement.SyntheticInventory(lines), rand.New(rand.NewPCG(1, 2))
 	r := found(t, inventory, 3)
 	for range 16 {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/incident"
@@ -121,48 +120,44 @@ func (s *chapters) covering(ctx context.Context, window, end int64) (c chapter, 
 type Report struct {
 	// Whole is the sum of the rows.
 	Whole Times
-	rows  []row
-	name  func(row) incident.Place
-}
-
-// A row's place is the first port in it. Its line counts only in a report by line.
-type row struct {
-	Times
-	line, place uint32
+	order []uint32
+	times func(row uint32) Times
+	name  func(row uint32) incident.Place
 }
 
 // Len returns the number of rows.
-func (r *Report) Len() int { return len(r.rows) }
+func (r *Report) Len() int { return len(r.order) }
 
 // Row returns one of them. A line has one for each place that it had in the period.
-func (r *Report) Row(i int) (incident.Place, Times) { return r.name(r.rows[i]), r.rows[i].Times }
+func (r *Report) Row(i int) (incident.Place, Times) { return r.name(r.order[i]), r.times(r.order[i]) }
 
 func (t *tally) report(q Query) *Report {
 	var r *Report
+	unmeasured, faulty := func(row uint32) int64 { return t.places[row].Unmeasured }, func(row uint32) int64 { return t.places[row].Faulty }
 	if q.By == ByLine {
-		r = t.lineRows()
+		r, unmeasured, faulty = t.lineRows(), t.rows.unmeasuredIn, t.rows.faultyIn
 	} else {
 		r = t.placeRows(q.By)
 	}
-	for _, row := range r.rows {
-		r.Whole.add(row.Times)
+	for _, row := range r.order {
+		r.Whole.add(r.times(row))
 	}
-	slices.SortFunc(r.rows, func(a, b row) int {
-		return cmp.Or(cmp.Compare(b.Faulty, a.Faulty), cmp.Compare(b.Unmeasured, a.Unmeasured), cmp.Compare(a.line, b.line), cmp.Compare(a.place, b.place))
-	})
+	order, spare := sortDescending(r.order, nil, unmeasured)
+	r.order, _ = sortDescending(order, spare, faulty)
 	return r
 }
 
 func (t *tally) lineRows() *Report {
-	return &Report{
-		rows: slices.DeleteFunc(t.rows, func(r row) bool { return r.Times == Times{} }),
-		name: func(r row) incident.Place { return t.name(r.place, t.names.Name(r.line)) },
-	}
+	return &Report{order: t.rows.inOrder(), times: t.rows.times, name: func(row uint32) incident.Place {
+		at := t.rows.subject(row)
+		return t.name(at.place, t.names.Name(at.line))
+	}}
 }
 
+// placeRows numbers each row by the first port in it, and sums it there.
 func (t *tally) placeRows(by Level) *Report {
-	r := &Report{name: func(r row) incident.Place {
-		place := t.name(r.place, "")
+	r := &Report{times: func(row uint32) Times { return t.places[row].Times }, name: func(row uint32) incident.Place {
+		place := t.name(row, "")
 		if by != ByPort {
 			place.Port = ""
 		}
@@ -171,20 +166,20 @@ func (t *tally) placeRows(by Level) *Report {
 		}
 		return place
 	}}
-	rowOf := map[incident.Place]int{}
+	rowOf := map[incident.Place]uint32{}
 	for id, at := range t.places {
 		if !at.wanted || at.Times == (Times{}) {
 			continue
 		}
-		if by == ByPort {
-			r.rows = append(r.rows, row{Times: at.Times, place: uint32(id)})
+		place := r.name(uint32(id))
+		if row, found := rowOf[place]; found {
+			t.places[row].add(at.Times)
 			continue
 		}
-		place := r.name(row{place: uint32(id)})
-		if _, found := rowOf[place]; !found {
-			rowOf[place], r.rows = len(r.rows), append(r.rows, row{place: uint32(id)})
+		r.order = append(r.order, uint32(id))
+		if by != ByPort {
+			rowOf[place] = uint32(id)
 		}
-		r.rows[rowOf[place]].add(at.Times)
 	}
 	return r
 }

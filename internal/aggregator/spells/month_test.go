@@ -22,7 +22,7 @@ const (
 // A carrier has 2,000 faulty and 10,000 blind lines, anywhere. In each window 100 of either are replaced.
 type carrier struct {
 	*rand.Rand
-	state.Trouble
+	faulty, blind []uint32
 }
 
 func (c *carrier) next() state.Trouble {
@@ -37,8 +37,8 @@ func (c *carrier) next() state.Trouble {
 		slices.Sort(flips)
 		return lineset.Xor(lines, slices.Compact(flips))
 	}
-	c.Faulty, c.Blind = churn(c.Faulty, 2000), churn(c.Blind, 10_000)
-	return c.Trouble
+	c.faulty, c.blind = churn(c.faulty, 2000), churn(c.blind, 10_000)
+	return state.Trouble{Faulty: lineset.SetOf(c.faulty...), Blind: lineset.SetOf(c.blind...)}
 }
 
 // aMonth also has 1,000 lines moved a day, and 3,000 silences. To be quick to make, it repeats a few
@@ -65,7 +65,7 @@ func aMonth(b *testing.B) (_ *statetest.Replica, bytes int) {
 	}
 	for r.Head().Last < first+month-1 {
 		trouble := c.next()
-		decide(b, r, trouble.Faulty, trouble.Blind, nil)
+		decide(b, r, trouble.Faulty.IDs(), trouble.Blind.IDs(), nil)
 	}
 	for i := range 3000 {
 		line, from := c.Uint32N(carrierLines), schedule.Start(first+c.Int64N(month))
@@ -98,4 +98,21 @@ func BenchmarkAMonthOfTwoMillionLines(b *testing.B) {
 			must.Do(w.read())
 		}
 	})
+}
+
+func BenchmarkAReportOfStorms(b *testing.B) {
+	lines := placement.SyntheticInventory(carrierLines)
+	r, random := found(b, lines, 1700), rand.New(rand.NewPCG(1, 2))
+	for range 5 {
+		decide(b, r, lines.ActiveIDs()[random.IntN(carrierLines/2):], nil, nil)
+		decide(b, r, nil, nil, nil)
+	}
+	for _, by := range []Level{ByRegion, ByLine} {
+		b.Run("by "+string(by), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				must.Get(ledger(r).Count(b.Context(), Query{From: schedule.Start(first), To: schedule.End(r.Head().Last), By: by}))
+			}
+		})
+	}
 }

@@ -50,12 +50,11 @@ func indexSilences(all []incident.Silence, period span, names *placement.Invento
 
 // pickedLines has retired lines too, and those that have left the silence's place.
 func pickedLines(s incident.Silence, names *placement.Inventory, labels *facts.Table) lineset.Set {
-	lines := lineset.Select(names.Len(), func(at int) uint64 { return ^uint64(0) >> max(0, 64*at+64-names.Len()) })
-	if s.Place.Line != "" {
-		lines = nil
-		if id, known := names.Lookup(s.Place.Line); known {
-			lines = lineset.SetOf(slices.Sorted(slices.Values(names.Namesakes(id)))...)
-		}
+	var lines lineset.Set
+	if s.Place.Line == "" {
+		lines = lineset.Select(names.Len(), func(at int) uint64 { return ^uint64(0) >> max(0, 64*at+64-names.Len()) })
+	} else if id, known := names.Lookup(s.Place.Line); known {
+		lines = lineset.SetOf(slices.Sorted(slices.Values(names.Namesakes(id)))...)
 	}
 	labels = labels.Scanning()
 	return lines.Where(func(id uint32) bool { return s.Picks(labels, id) })
@@ -78,13 +77,22 @@ func (index silenceIndex) of(place incident.Place) timeline {
 
 // silencedLine returns when a line was silenced, had it been at a place throughout.
 func (t *tally) silencedLine(id, place uint32) timeline {
+	const mostKept = 1 << 14
+	if known, found := t.ofNamed[lineAt{id, place}]; found {
+		return known
+	}
+	if len(t.ofNamed) == mostKept {
+		clear(t.ofNamed)
+	}
 	spans := slices.Clone(t.places[place].silenced)
 	for _, s := range t.picked {
 		if s.lines.Has(id) && s.place.Holds(t.name(place, s.place.Line)) {
 			spans = append(spans, s.spans...)
 		}
 	}
-	return timelineOf(spans)
+	silenced := timelineOf(spans)
+	t.ofNamed[lineAt{id, place}] = silenced
+	return silenced
 }
 
 func timelineOf(spans []span) (all timeline) {

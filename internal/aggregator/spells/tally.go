@@ -2,6 +2,7 @@ package spells
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -18,6 +19,8 @@ func (t *Times) add(more Times) {
 	*t = Times{t.Healthy + more.Healthy, t.Faulty + more.Faulty, t.Unmeasured + more.Unmeasured, t.Silenced + more.Silenced, t.Off + more.Off}
 }
 
+func (t Times) total() int64 { return t.Healthy + t.Faulty + t.Unmeasured + t.Silenced + t.Off }
+
 // A tally adds up a period's chapters, in order.
 //
 // A line's period is cut into stays: at one place, and in the inventory or not. Each stay is counted as if
@@ -28,14 +31,17 @@ type tally struct {
 	names    *placement.Inventory // has every line and place of the period
 	silences silenceIndex
 	picked   []pickedSilence
+	// ofNamed has what silencedLine has returned of late.
+	ofNamed map[lineAt]timeline
+	// partBits is the logarithm of the length of a part of the period.
+	partBits int
 	// dark is when no line was seen to be healthy, so far.
-	dark   timeline
-	places []site
-	lines  []line
-	// rows is nil unless the report is by line. A line gets one for each place, when some of its time there is first wanted.
-	rows []row
-	// nextRow chains a line's rows. It has, by position, that of the next plus one.
-	nextRow paged.List[uint32]
+	dark    timeline
+	places  []site
+	lines   []line
+	placeOf placeColumn
+	// rows is nil unless the report is by line.
+	rows *lineRows
 	// only is the name of the one line that is wanted, or empty.
 	only string
 	// left has the stays that have ended, and lastLeft the position of each line's last plus one. Every line may have moved.
@@ -52,18 +58,25 @@ type tally struct {
 type site struct {
 	Times
 	silenced timeline
-	wanted   bool
+	// silencedIn has the parts of the period that meet it.
+	silencedIn parts
+	wanted     bool
 }
 
-type line struct {
-	place uint32
-	// row is the position of its first in tally.rows plus one, or 0.
-	row uint32
+// A line is a set of these marks.
+type line byte
+
+const (
 	// A line is counted once it has been in the inventory during the period, and until it has an heir.
-	counted, watched bool
+	counted line = 1 << iota
+	watched
 	// named says that some silence picks it out.
-	named bool
-}
+	named
+	// restless says that it has a past stay.
+	restless
+)
+
+func (l line) is(mark line) bool { return l&mark != 0 }
 
 type stay struct {
 	span
@@ -81,34 +94,32 @@ type pastStay struct {
 func newTally(q Query, schedule wire.Schedule, first, names *placement.Inventory, silences []incident.Silence, labels *facts.Table) *tally {
 	t := &tally{
 		period: q.period(), schedule: schedule, names: names, only: q.Within.Line, lines: make([]line, names.Len()),
-		queues: make([][]spell, names.Len()/neighbours+1), retired: map[string]uint32{},
+		queues: make([][]spell, names.Len()/neighbours+1), retired: map[string]uint32{}, placeOf: placeColumn{now: names},
+		places: make([]site, 0, names.PlaceCount()),
 	}
+	t.ofNamed, t.partBits = map[lineAt]timeline{}, bits.Len64(uint64(t.period.length()/64))
 	t.silences, t.picked = indexSilences(silences, t.period, names, labels)
 	for at := range uint32(names.PlaceCount()) {
 		silenced := t.silences.of(t.name(at, ""))
 		if at > 0 && slices.Equal(silenced, t.places[at-1].silenced) { // A node's ports can mostly share one.
 			silenced = t.places[at-1].silenced
 		}
-		t.places = append(t.places, site{silenced: silenced, wanted: q.Within.Holds(t.name(at, q.Within.Line))})
+		t.places = append(t.places, site{silenced: silenced, silencedIn: t.partsOf(silenced...), wanted: q.Within.Holds(t.name(at, q.Within.Line))})
 	}
-	rows := max(0, names.Len()-first.Len())
 	for id := range uint32(names.Len()) {
 		if first.Active(id) {
-			if t.lines[id] = (line{place: first.PlaceIndex(id), counted: true, watched: true}); t.follow(id) {
-				rows++
-			}
-			if now := names.PlaceIndex(id); now != first.PlaceIndex(id) && t.wants(id, now) {
-				rows++
-			}
+			t.lines[id] = counted | watched
+			t.placeOf.set(id, first.PlaceIndex(id))
+			t.follow(id)
 		}
 	}
 	for _, s := range t.picked {
 		for id := range s.lines.All() {
-			t.lines[id].named = true
+			t.lines[id] |= named
 		}
 	}
 	if q.By == ByLine {
-		t.rows = make([]row, 0, rows)
+		t.rows = newLineRows(names)
 	}
 	return t
 }
@@ -119,12 +130,10 @@ func (t *tally) wants(id, place uint32) bool {
 }
 
 // follow has a line's spells counted from now on, if it is wanted where it is.
-func (t *tally) follow(id uint32) bool {
-	wanted := t.wants(id, t.lines[id].place)
-	if queue := &t.queues[id/neighbours]; wanted && *queue == nil {
+func (t *tally) follow(id uint32) {
+	if queue := &t.queues[id/neighbours]; *queue == nil && t.wants(id, t.placeOf.at(id)) {
 		*queue = []spell{}
 	}
-	return wanted
 }
 
 func (t *tally) name(place uint32, line string) incident.Place {
@@ -137,6 +146,17 @@ func (t *tally) start(window int64) int64 { return window * t.schedule.Window.Mi
 // during returns the part of the period that the windows [from, to) cover.
 func (t *tally) during(from, to int64) span { return span{t.start(from), t.start(to)}.within(t.period) }
 
+// parts is a set of the 64 or fewer equal parts of the period.
+type parts uint64
+
+// partsOf returns those that some spans of the period meet.
+func (t *tally) partsOf(spans ...span) (met parts) {
+	for _, s := range spans {
+		met |= 2<<((s.to-1-t.period.from)>>t.partBits) - 1<<((s.from-t.period.from)>>t.partBits)
+	}
+	return met
+}
+
 // add counts a chapter from one of its windows on.
 func (t *tally) add(c chapter, from int64) error {
 	wanted := func(first, n int64) (int64, int64) { return max(c.from+first, from), min(c.from+first+n, c.to) }
@@ -147,10 +167,13 @@ func (t *tally) add(c chapter, from int64) error {
 	for len(spells.rest) > 0 {
 		was := condition(spells.number())
 		first, end := wanted(spells.number(), spells.number())
-		for _, id := range spells.lines() {
-			if first < end {
-				t.queue(spell{first, id, uint16(end - first), was})
-			}
+		lines, during := spells.lines(), t.during(first, end)
+		if during.length() == 0 {
+			continue
+		}
+		s := spell{first: first, windows: uint16(end - first), was: was, lit: t.dark.outside(during) == t.start(end-first)}
+		for s.line = range lines.All() {
+			t.queue(s)
 		}
 	}
 	return cmp.Or(events.err, spells.err)
@@ -172,25 +195,28 @@ func (t *tally) event(window span, d *decoder) {
 		t.dark.add(window)
 	case kind == placed:
 		t.put(id, place, window.from)
-	case t.lines[id].counted:
+	case t.lines[id].is(counted):
 		t.leave(id, window.from)
-		t.lines[id].watched, t.retired[t.names.Name(id)] = false, id
+		t.lines[id] &^= watched
+		t.retired[t.names.Name(id)] = id
 	}
 }
 
 // put has a line watched at a place from some time on. The time before a new line counts at its first place.
 func (t *tally) put(id, place uint32, at int64) {
-	l := &t.lines[id]
-	if !l.counted {
-		l.counted, l.place = true, place
+	if !t.lines[id].is(counted) {
+		t.lines[id] |= counted
+		t.placeOf.set(id, place)
 		if former, found := t.retired[t.names.Name(id)]; found {
 			t.leave(former, at)
-			t.lines[former].counted, t.heirs = false, append(t.heirs, [2]uint32{former, id})
+			t.lines[former] &^= counted
+			t.heirs = append(t.heirs, [2]uint32{former, id})
 			t.endStay(id, at) // The time before is counted, and this id has no spell in it.
 		}
 	}
 	t.leave(id, at)
-	l.place, l.watched = place, true
+	t.lines[id] |= watched
+	t.placeOf.set(id, place)
 	t.follow(id)
 }
 
@@ -201,7 +227,8 @@ func (t *tally) leave(id uint32, at int64) {
 }
 
 func (t *tally) endStay(id uint32, at int64) {
-	t.lastLeft.Set(id, 1+t.left.Add(pastStay{at, t.lines[id].place, t.lastLeft.At(id)}))
+	t.lines[id] |= restless
+	t.lastLeft.Set(id, 1+t.left.Add(pastStay{at, t.placeOf.at(id), t.lastLeft.At(id)}))
 }
 
 // stayOf gives a stay its start.
@@ -214,21 +241,24 @@ func (t *tally) stayOf(s pastStay) stay {
 }
 
 func (t *tally) presentStay(id uint32, until int64) pastStay {
-	return pastStay{until, t.lines[id].place, t.lastLeft.At(id)}
+	return pastStay{until, t.placeOf.at(id), t.lastLeft.At(id)}
 }
 
 func (t *tally) countStay(id uint32, until int64) {
 	s := t.stayOf(t.presentStay(id, until))
 	times := t.calm(id, s)
-	if !t.lines[id].watched {
+	if !t.lines[id].is(watched) {
 		times.add(blind.correction(times))
 	}
-	t.account(id, s.place).add(times)
+	t.account(id, s.place, times)
 }
+
+// plain reports whether a line has been watched at one place so far, and no silence picks it out.
+func (t *tally) plain(id uint32) bool { return t.lines[id] == counted|watched }
 
 // calm divides a stay of a line that is watched and has no spell.
 func (t *tally) calm(id uint32, s stay) Times {
-	if t.lines[id].named {
+	if t.lines[id].is(named) {
 		return t.divide(s.span, t.silencedLine(id, s.place))
 	}
 	return t.divide(s.span, t.places[s.place].silenced)
@@ -264,26 +294,37 @@ type spell struct {
 	line    uint32
 	windows uint16
 	was     condition
+	// lit says that all of it is in the period, and none is dark.
+	lit bool
 }
 
 // neighbours is how many consecutive lines have their spells queued together. Counted as they come, spells
 // are all over the inventory, and a report spends most of its time waiting for memory.
-const neighbours = 4096
+const neighbours, queueLength = 4096, 1024
 
 func (t *tally) queue(s spell) {
 	queue := &t.queues[s.line/neighbours]
 	if *queue == nil {
 		return
 	}
-	if *queue = append(*queue, s); len(*queue) == neighbours/4 {
+	if *queue = append(*queue, s); len(*queue) == queueLength {
 		t.countSpells(*queue)
 		*queue = (*queue)[:0]
 	}
 }
 
 func (t *tally) countSpells(spells []spell) {
-	for _, s := range spells {
+	// Each spell's line misses the processor's cache. In a tight loop, those misses overlap.
+	var places [queueLength]uint32
+	for i, s := range spells {
+		places[i] = t.placeOf.at(s.line)
+	}
+	for i, s := range spells {
 		during := t.during(s.first, s.first+int64(s.windows))
+		if s.lit && t.plain(s.line) && t.places[places[i]].silencedIn&t.partsOf(during) == 0 {
+			t.account(s.line, places[i], s.was.correction(Times{Healthy: during.length()}))
+			continue
+		}
 		for past := t.presentStay(s.line, during.to); ; past = t.left.At(past.before - 1) {
 			at := t.stayOf(past)
 			if t.countSpell(s, stay{at.within(during), at.place}); past.before == 0 || at.from <= during.from {
@@ -294,28 +335,16 @@ func (t *tally) countSpells(spells []spell) {
 }
 
 func (t *tally) countSpell(s spell, part stay) {
-	t.account(s.line, part.place).add(s.was.correction(t.calm(s.line, part)))
+	t.account(s.line, part.place, s.was.correction(t.calm(s.line, part)))
 }
 
-// account returns where a line's time at a place is summed.
-func (t *tally) account(id, place uint32) *Times {
+// account adds to a line's time at a place.
+func (t *tally) account(id, place uint32, times Times) {
 	if t.rows != nil && t.wants(id, place) {
-		return t.rowOf(id, place)
+		t.rows.add(t.rows.find(lineAt{id, place}), times)
+	} else {
+		t.places[place].add(times)
 	}
-	return &t.places[place].Times
-}
-
-func (t *tally) rowOf(id, place uint32) *Times {
-	l := &t.lines[id]
-	for link := l.row; link != 0; link = t.nextRow.At(link - 1) {
-		if t.rows[link-1].place == place {
-			return &t.rows[link-1].Times
-		}
-	}
-	at := uint32(len(t.rows))
-	t.nextRow.Set(at, l.row)
-	t.rows, l.row = append(t.rows, row{line: id, place: place}), at+1
-	return &t.rows[at].Times
 }
 
 // finish counts the last spells, and ends every stay.
@@ -324,17 +353,32 @@ func (t *tally) finish() {
 		t.countSpells(queue)
 	}
 	t.queues = nil
-	for id, l := range t.lines {
-		if l.counted {
-			t.countStay(uint32(id), t.period.to)
+	usual := t.divide(t.period, nil)
+	if t.rows != nil {
+		t.rows.usual = usual
+	}
+	// Most places have no silence, or the same as their neighbours.
+	var silenced timeline
+	whole := usual
+	for id := range uint32(len(t.lines)) {
+		if !t.plain(id) {
+			if t.lines[id].is(counted) {
+				t.countStay(id, t.period.to)
+			}
+			continue
+		}
+		place := t.placeOf.at(id)
+		if own := t.places[place].silenced; !slices.Equal(own, silenced) {
+			silenced, whole = own, t.divide(t.period, own)
+		}
+		if whole == usual && t.rows != nil && t.wants(id, place) {
+			t.rows.addUsual(t.rows.find(lineAt{id, place}))
+		} else {
+			t.account(id, place, whole)
 		}
 	}
-	for _, pair := range t.heirs {
-		for link := t.lines[pair[0]].row; link != 0; link = t.nextRow.At(link - 1) {
-			former := t.rows[link-1]
-			t.rows[link-1].Times = Times{}
-			t.rowOf(pair[1], former.place).add(former.Times)
-		}
+	for i := 0; t.rows != nil && i < len(t.heirs); i++ {
+		t.rows.bequeath(t.heirs[i][0], t.heirs[i][1])
 	}
 	*t = tally{names: t.names, places: t.places, rows: t.rows} // The rest need not last while the rows are sorted and written.
 }

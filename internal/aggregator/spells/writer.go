@@ -24,14 +24,22 @@ type writer struct {
 	chapter
 	listed int
 	open   [conditions]openSpells
+	// marks is empty between turns.
+	marks lineset.Bitmap
 	// epoch is that of the last window that could be read.
 	epoch *placement.Epoch
 }
 
 // openSpells have lasted from some windows of the chapter up to the last one read.
 type openSpells struct {
-	lines []uint32 // ascending
-	since []uint16
+	lines lineset.Set
+	// starts divides them by their first window, earliest first.
+	starts []start
+}
+
+type start struct {
+	window int64
+	lines  lineset.Set
 }
 
 func newWriter(store *state.Store, from int64) (*writer, error) {
@@ -127,41 +135,26 @@ func (w *writer) add(trouble state.Trouble) {
 	w.turn(blind, trouble.Blind)
 	w.turn(off, trouble.Off)
 	w.to++
-	w.listed += len(trouble.Faulty) + len(trouble.Blind) + len(trouble.Off)
+	w.listed += trouble.Faulty.Len() + trouble.Blind.Len() + trouble.Off.Len()
 }
 
 // turn makes some lines those that have a condition in the next window, and writes the spells that end with that.
-// It keeps the lines, and no room for later: a storm's would last as long as the chapter.
-func (w *writer) turn(c condition, lines []uint32) {
-	now, before, after := uint16(w.to-w.from), w.open[c], openSpells{lines, make([]uint16, len(lines))}
-	old := 0
-	for i, line := range lines {
-		for old < len(before.lines) && before.lines[old] < line {
-			old++
-		}
-		if after.since[i] = now; old < len(before.lines) && before.lines[old] == line {
-			after.since[i], before.since[old] = before.since[old], now // So only those that end are left with an earlier window.
-		}
+func (w *writer) turn(c condition, lines lineset.Set) {
+	now, open := w.to-w.from, &w.open[c]
+	ended, begun := open.lines.Without(lines), lines.Without(open.lines)
+	if len(w.marks) < ended.Words() {
+		w.marks = make(lineset.Bitmap, ended.Words()*9/8)
 	}
-	w.open[c] = after
-	sizes, ended := make([]int, now+1), make([][]uint32, now)
-	for _, since := range before.since {
-		sizes[since]++
-	}
-	room := make([]uint32, len(before.lines)-sizes[now])
-	for since := range ended {
-		ended[since], room = room[:0], room[sizes[since]:]
-	}
-	for i, since := range before.since {
-		if since < now {
-			ended[since] = append(ended[since], before.lines[i])
+	w.marks.Include(ended)
+	for i, s := range open.starts {
+		if over := s.lines.In(w.marks.Word); len(over) > 0 {
+			w.spells = over.AppendPacked(appendNumbers(w.spells, int64(c), s.window, now-s.window))
+			open.starts[i].lines = s.lines.Without(over)
 		}
 	}
-	for since, lines := range ended {
-		if len(lines) > 0 {
-			w.spells = lineset.AppendPacked(appendNumbers(w.spells, int64(c), int64(since), int64(now)-int64(since)), lines)
-		}
-	}
+	w.marks.Exclude(ended)
+	open.lines = lines
+	open.starts = slices.DeleteFunc(append(open.starts, start{now, begun}), func(s start) bool { return len(s.lines) == 0 })
 }
 
 func (w *writer) full() bool {

@@ -3,23 +3,52 @@ package lineset
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // DecodePackedSet is DecodePacked for a Set. It never lists the ids of a storm.
 func DecodePackedSet(data []byte, limit int) (s Set, rest []byte, err error) {
+	return s.AppendDecoded(data, limit)
+}
+
+// AppendDecoded is DecodePackedSet into the room of an empty set.
+func (s Set) AppendDecoded(data []byte, limit int) (_ Set, rest []byte, err error) {
 	switch {
 	case len(data) > 0 && data[0] == 0:
-		return DecodeSet(data[1:], limit)
+		return s.appendPlain(data[1:], limit)
 	case len(data) > 0 && data[0] == denseTag:
 		bitmap, _, rest, err := cutDense(data, limit)
-		s = make(Set, 0, len(bitmap)/8)
+		s = slices.Grow(s, len(bitmap)/8)
 		for at := range len(bitmap) / 8 {
 			s.pushWord(uint32(at), binary.LittleEndian.Uint64(bitmap[8*at:]))
 		}
 		return s, rest, err
 	}
-	ids, rest, err := DecodePacked(nil, data, limit)
-	return SetOf(ids...), rest, err
+	r, rest, err := cutRice(data)
+	if err != nil || r.size > uint64(limit) {
+		return nil, nil, ErrMalformed
+	}
+	s = slices.Grow(s, min(int(r.size), limit/64+1))
+	left := r.size
+	for _, id := range r.all() {
+		if id >= uint64(limit) {
+			break
+		}
+		s.Push(uint32(id))
+		left--
+	}
+	if left > 0 {
+		return nil, nil, ErrMalformed
+	}
+	return s, rest, nil
+}
+
+// AppendPacked encodes the set as the function of that name does. A storm's is encoded without being listed.
+func (s Set) AppendPacked(dst []byte) []byte {
+	if s.Len() > 2*s.Words() {
+		return s.Bitmap().AppendPacked(dst)
+	}
+	return AppendPacked(dst, s.IDs())
 }
 
 // Indexed is a Set in which the id at any position is found at once.

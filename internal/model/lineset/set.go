@@ -169,6 +169,7 @@ func (s Set) Without(other Set) (rest Set) {
 	if len(other) > 16*len(s) { // A small set need not walk through a storm's.
 		return s.In(func(at int) uint64 { return ^other.Word(at) })
 	}
+	rest = slices.Grow(rest, max(0, len(s)-len(other)))
 	for _, b := range s {
 		for len(other) > 0 && other[0].at < b.at {
 			other = other[1:]
@@ -181,12 +182,20 @@ func (s Set) Without(other Set) (rest Set) {
 	return rest
 }
 
+// Words returns the length of a bitmap with room for its last id.
+func (s Set) Words() int {
+	if len(s) == 0 {
+		return 0
+	}
+	return int(s[len(s)-1].at) + 1
+}
+
 // Bitmap returns the set as a bitmap with room for its last id.
 func (s Set) Bitmap() Bitmap {
 	if len(s) == 0 {
 		return nil
 	}
-	b := make(Bitmap, s[len(s)-1].at+1)
+	b := make(Bitmap, s.Words())
 	b.Include(s)
 	return b
 }
@@ -232,11 +241,15 @@ func (s Set) Append(dst []byte) []byte {
 
 // DecodeSet is Decode for a Set.
 func DecodeSet(data []byte, limit int) (s Set, rest []byte, err error) {
+	return s.appendPlain(data, limit)
+}
+
+func (s Set) appendPlain(data []byte, limit int) (_ Set, rest []byte, err error) {
 	size, n := binary.Uvarint(data)
 	if n <= 0 || size > uint64(limit) {
 		return nil, nil, ErrMalformed
 	}
-	rest = data[n:]
+	s, rest = slices.Grow(s, int(size+63)/64), data[n:]
 	for next := uint64(0); size > 0; {
 		gap, run, n := readRun(rest, uint64(limit))
 		if next += gap; n <= 0 || run > size || next+run > uint64(limit) {

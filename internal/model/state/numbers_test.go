@@ -107,7 +107,7 @@ func TestTheAlertsOfAListThatWasCutShortExpire(t *testing.T) {
 	window := leaveOpen(t, r, 1)
 	r.Must(t, state.NewLate(window, []wire.Alert{{Line: 1, E: 200}}, false, false))
 	r = restoredAt(t, r, window)
-	if got := must.Get(r.Trouble(window)).Faulty; !slices.Equal(got, []uint32{1}) {
+	if got := must.Get(r.Trouble(window)).Faulty.IDs(); !slices.Equal(got, []uint32{1}) {
 		t.Errorf("the faulty lines are %v", got)
 	}
 	r.Must(t, &state.Retain{Windows: 1})

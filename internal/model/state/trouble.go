@@ -8,15 +8,15 @@ import (
 	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
-// Trouble is the lines that were not healthy in a window. The lists ascend, and no line is on two.
+// Trouble is the lines that were not healthy in a window. No line is in two of its sets.
 type Trouble struct {
 	// Epoch is 0 if the window was lost or has expired.
 	Epoch uint64
 	// Faulty lines have an alert, or a late alert.
-	Faulty, Blind []uint32
+	Faulty, Blind lineset.Set
 	// AllBlind stands for a Blind of every line that is not faulty.
 	AllBlind bool
-	Off      []uint32
+	Off      lineset.Set
 }
 
 // Trouble returns what a decided window and its late alerts so far say. In one that is gone, every line was blind.
@@ -33,14 +33,12 @@ func (s *Store) Trouble(window int64) (Trouble, error) {
 	} else if err != nil {
 		return Trouble{}, err
 	}
-	if len(late.Alerts) > 0 {
-		lines := make([]uint32, len(late.Alerts))
-		for i, alert := range late.Alerts {
-			lines[i] = alert.Line
-		}
-		trouble.Faulty = lineset.Xor(trouble.Faulty, lineset.Without(lines, trouble.Faulty))
+	var lines lineset.Set
+	for _, alert := range late.Alerts {
+		lines.Push(alert.Line)
 	}
-	trouble.Blind = lineset.Without(trouble.Blind, trouble.Faulty)
+	trouble.Faulty = trouble.Faulty.Union(lines)
+	trouble.Blind = trouble.Blind.Without(trouble.Faulty)
 	return trouble, nil
 }
 
@@ -52,7 +50,7 @@ func (s *Store) promptTrouble(window int64) (trouble Trouble, _ error) {
 	}
 	err := s.read(func(r raftlog.Reader) error {
 		summary, lists, err := readLists(r, window, head.Current.Inventory.Len())
-		trouble = Trouble{summary.Epoch, lists.alerts.Lines.IDs(), lists.blind, summary.AllBlind, lists.annex.Off}
+		trouble = Trouble{summary.Epoch, lists.alerts.Lines, lineset.SetOf(lists.blind...), summary.AllBlind, lineset.SetOf(lists.annex.Off...)}
 		return err
 	})
 	return trouble, err
