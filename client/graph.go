@@ -9,9 +9,11 @@ import (
 
 // Graph is what a line's collectors measured in the last day.
 type Graph struct {
-	Line string    `json:"line"`
-	From time.Time `json:"from"`
-	To   time.Time `json:"to"`
+	Line string `json:"line"`
+	// Place is set, and Line empty, if it is the mean of a port's or a node's lines. It then has no healthy bounds and no spells.
+	Place *Place    `json:"place,omitempty"`
+	From  time.Time `json:"from"`
+	To    time.Time `json:"to"`
 	// Seats is the size of the line's committee, and Answered how many of them had anything to show.
 	Seats    int `json:"seats"`
 	Answered int `json:"answered"`
@@ -67,7 +69,15 @@ type Range struct {
 
 // Graph fetches a line's last day from its collectors. It gives the metrics whose names contain metric, which may be empty.
 func (c *Client) Graph(ctx context.Context, line, metric string) (Graph, error) {
-	query := url.Values{"line": {line}}
+	return c.graph(ctx, url.Values{"line": {line}}, metric)
+}
+
+// PlaceGraph is Graph for the mean of a port's or a node's lines. The place needs only the names that tell it from all others.
+func (c *Client) PlaceGraph(ctx context.Context, place Place, metric string) (Graph, error) {
+	return c.graph(ctx, url.Values{"region": {place.Region}, "node": {place.Node}, "port": {place.Port}}, metric)
+}
+
+func (c *Client) graph(ctx context.Context, query url.Values, metric string) (Graph, error) {
 	if metric != "" {
 		query.Set("metric", metric)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"time"
@@ -81,7 +82,10 @@ func (c historyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 type graphCommand struct {
-	Line    string        `arg:"" help:"The line's name."`
+	Line    string        `arg:"" optional:"" help:"The line's name. Leave it out with --node or --port."`
+	Region  string        `placeholder:"NAME" help:"The region of the node or port, if others have one of that name."`
+	Node    string        `placeholder:"NAME" help:"Show the mean of this node's lines."`
+	Port    string        `placeholder:"NAME" help:"Show the mean of this port's lines."`
 	Cluster clusterFlags  `embed:""`
 	Metric  string        `placeholder:"TEXT" help:"Only the metrics whose names contain this."`
 	Since   time.Duration `placeholder:"DURATION" help:"Only the last so long, such as 1h. A day is kept."`
@@ -92,20 +96,35 @@ func (graphCommand) Help() string {
 	return `Examples:
 
 	quorvet graph L7 fleet --since 1h
-	quorvet graph L7 fleet --metric rx_power --csv`
+	quorvet graph L7 fleet --metric rx_power --csv
+	quorvet graph fleet --node OLT-1 --port 1/2`
+}
+
+func (c graphCommand) fetch(ctx context.Context, logger *slog.Logger) (client.Graph, error) {
+	ofPlace := c.Node != "" || c.Port != ""
+	switch {
+	case !ofPlace && c.Line == "":
+		return client.Graph{}, errors.New("name a line, or give --node or --port")
+	case ofPlace && c.Line != "": // With no line, the first argument is the folder.
+		c.Cluster.Dir = c.Line
+	}
+	cluster, err := c.Cluster.connect(identity.Reader, logger)
+	if err != nil {
+		return client.Graph{}, err
+	}
+	if ofPlace {
+		return cluster.PlaceGraph(ctx, client.Place{Region: c.Region, Node: c.Node, Port: c.Port}, c.Metric)
+	}
+	return cluster.Graph(ctx, c.Line, c.Metric)
 }
 
 func (c graphCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cluster, err := c.Cluster.connect(identity.Reader, logger)
-	if err != nil {
-		return err
-	}
-	graph, err := cluster.Graph(ctx, c.Line, c.Metric)
+	graph, err := c.fetch(ctx, logger)
 	if err != nil {
 		return err
 	}
 	if graph.More {
-		logger.Warn("the line has more metrics than are shown: choose some with --metric")
+		logger.Warn("it has more metrics than are shown: choose some with --metric")
 	}
 	if c.Since != 0 {
 		graph = graph.Last(c.Since.Abs())

@@ -15,7 +15,7 @@ type readerCommands struct {
 	Events    eventsCommand    `cmd:"" help:"Print what happened to incidents, silences and the cluster, or follow it."`
 	Activity  activityCommand  `cmd:"" help:"List what people have done, newest first."`
 	Silences  silencesCommand  `cmd:"" help:"List silences."`
-	Graph     graphCommand     `cmd:"" help:"Show a line's metrics over the last day."`
+	Graph     graphCommand     `cmd:"" help:"Show the metrics of a line, a port or a node over the last day."`
 	History   historyCommand   `cmd:"" help:"Show when a line was alerting, blind or off; by default, over a day."`
 	Report    reportCommand    `cmd:"" help:"Sum the healthy, faulty, unmeasured, silenced and off time of places or lines; by default, over a day."`
 	Evidence  evidenceCommand  `cmd:"" help:"Show what each of a line's collectors said."`

@@ -148,7 +148,7 @@ func New(config Config) (*Collector, error) {
 	config.Uplink.OnAnchors, config.Uplink.Window = c.onAnchors, config.Window
 	config.Uplink.Why, config.Uplink.WarmsUp = c.reasons.find, true
 	if c.disk != "" {
-		config.Uplink.Graph, config.Uplink.Owes = c.disk.graphs().Read, true
+		config.Uplink.Graph, config.Uplink.Owes = c.drawGraph, true
 	}
 	c.uplink = uplink.New(config.Uplink)
 	c.probing.Store(new(detect.ProbingOf(config.Test)))

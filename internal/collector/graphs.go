@@ -12,6 +12,16 @@ import (
 
 func (d disk) graphs() graph.Folder { return graph.Folder(d.path(graphsFolder)) }
 
+// drawGraph answers a question about a line, or about a place.
+func (c *Collector) drawGraph(subject string, query wire.GraphQuery) wire.Graph {
+	if a := c.currentLineTable().assignment; a != nil {
+		if lines := a.LinesOfSubject(subject); lines != nil {
+			return c.disk.graphs().ReadMean(lines, query)
+		}
+	}
+	return c.disk.graphs().Read(subject, query)
+}
+
 // noteMinute wakes keepGraphs if the window before this one, which has just been learnt from, ended a minute.
 func (c *Collector) noteMinute(window int64) {
 	schedule := c.schedule()

@@ -30,7 +30,11 @@ func Graph(w io.Writer, format Format, g client.Graph) error {
 		return graphCSV(w, g)
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s, from %s to %s. %d of its %d collectors had a graph.\n", Plain(g.Line), when(g.From), when(g.To), g.Answered, g.Seats)
+	subject := g.Line
+	if g.Place != nil {
+		subject = "The mean of the lines of " + g.Place.String()
+	}
+	fmt.Fprintf(&text, "%s, from %s to %s. %d of its %d collectors had a graph.\n", Plain(subject), when(g.From), when(g.To), g.Answered, g.Seats)
 	for _, s := range g.Series {
 		last := s.Points[len(s.Points)-1]
 		fmt.Fprintf(&text, "\n%s: %s at %s", Plain(s.Metric), between(last.Value), last.Start.UTC().Format("15:04"))

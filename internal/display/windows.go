@@ -142,7 +142,8 @@ func lateHeadline(l *client.Late) string {
 
 func headline(s client.Summary) string {
 	return fmt.Sprintf("window %d (%s) %s after %d ms: %s, %d blind, %d degraded%s",
-		s.Number, when(s.Start), s.Status, s.LatencyMS, Count(s.AlertCount, "alert"), s.BlindLines, s.DegradedLines, onlyIf(s.OffLines > 0, ", "+number(s.OffLines)+" off"))
+		s.Number, when(s.Start), s.Status, s.LatencyMS, Count(s.AlertCount, "alert"), s.BlindLines, s.DegradedLines,
+		onlyIf(s.OffLines > 0, ", "+number(s.OffLines)+" off")+onlyIf(s.PlaceAlerts > 0, ", "+Count(s.PlaceAlerts, "alert")+" on places"))
 }
 
 // Count gives a number with its noun, as in "1 line" and "2 lines".

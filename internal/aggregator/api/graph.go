@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -20,6 +21,8 @@ const (
 	// graphPatience is how long one may queue. Its reader would soon take the aggregator for dead.
 	graphPatience = 4 * time.Second
 )
+
+var errTooManyGraphs = refuse(http.StatusTooManyRequests, "too many graphs are being read")
 
 // A graphQueue has one place for each token's holder, so a program that asks for thousands of graphs delays nobody else.
 type graphQueue struct {
@@ -44,16 +47,35 @@ func (s *server) graph(c *call) (any, error) {
 	if len(metric) > wire.MaxMetricName {
 		c.reject("metric must be at most %d bytes", wire.MaxMetricName)
 	}
-	line, err := s.line(c)
-	if err != nil {
-		return nil, err
-	}
-	if !s.graphs.admits(c.Context(), c.who) {
-		return nil, refuse(http.StatusTooManyRequests, "too many graphs are being read")
-	}
 	head := s.Store.Head()
 	// Collectors write a minute early in the window after it, so all have by the time that window is decided.
 	query := wire.GraphQuery{End: wire.MinuteOf(head.Schedule.Start(head.Last)), Metric: metric}
+	place := incident.Place{Region: c.query.Get("region"), Node: c.query.Get("node"), Port: c.query.Get("port")}
+	var graph client.Graph
+	var err error
+	switch {
+	case c.invalid != nil:
+		err = c.invalid
+	case c.query.Get("line") == "" && place.Node+place.Port != "":
+		graph, err = s.placeGraph(c, place, query)
+	default:
+		graph, err = s.lineGraph(c, query)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return graph.Last(time.Duration(minutes) * time.Minute), nil
+}
+
+func (s *server) lineGraph(c *call, query wire.GraphQuery) (client.Graph, error) {
+	line, err := s.line(c)
+	if err != nil {
+		return client.Graph{}, err
+	}
+	if !s.graphs.admits(c.Context(), c.who) {
+		return client.Graph{}, errTooManyGraphs
+	}
+	head := s.Store.Head()
 	name, ids := head.Current.Inventory.Name(line), head.Current.Inventory.Namesakes(line)
 	from, oldest, spells := head.Schedule.At(query.Spans()[0].From.Start()), head.Last+1, []client.Spell{}
 	watchers, err := readingHistory(c.Context(), s, func() ([][]uint32, error) {
@@ -66,12 +88,12 @@ func (s *server) graph(c *call) (any, error) {
 		return s.Store.WatchersSince(ids, from)
 	})
 	if err != nil {
-		return nil, err
+		return client.Graph{}, err
 	}
 	graph, err := s.Cluster.Graph(c.Context(), name, query, watchers)
 	if err != nil {
-		return nil, unavailable("the line's collectors could not be asked in time")
+		return client.Graph{}, unavailable("the line's collectors could not be asked in time")
 	}
 	graph.Line, graph.Spells = name, addUnrecorded(spells, head, from, head.Last+1, oldest)
-	return graph.Last(time.Duration(minutes) * time.Minute), nil
+	return graph, nil
 }

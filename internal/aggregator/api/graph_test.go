@@ -30,3 +30,16 @@ func TestAGraphHasTheChosenMetricsAndTheLinesSpells(t *testing.T) {
 		t.Errorf("a long metric gives %v", err)
 	}
 }
+
+func TestAPlacesGraphNeedsOnlyTheNamesThatTellItApart(t *testing.T) {
+	reader := threeFaultyLines(t).Client(identity.Reader)
+	for asked, want := range map[client.Place]string{
+		{Node: "OLT-1"}: "north/OLT-1", {Node: "OLT-2", Port: "1/2"}: "north/OLT-2/1/2",
+		{Port: "1/2"}: "several places", {Node: "OLT-3"}: "no port or node", {Node: "-"}: "no port or node", {Region: "north"}: "line must be given",
+	} {
+		g, err := reader.PlaceGraph(t.Context(), asked, "rtt")
+		if err == nil && (g.Place.String() != want || len(g.Series) != 1) || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%v gives %v, %v", asked, g.Place, err)
+		}
+	}
+}

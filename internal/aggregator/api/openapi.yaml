@@ -581,9 +581,12 @@ paths:
     get:
       operationId: graph
       tags: [reader]
-      summary: A line's metrics over the last day, as the median of its collectors, who are asked now.
+      summary: A line's metrics over the last day, or the mean of a port's or a node's, as the median of its collectors, who are asked now.
       parameters:
-        - {$ref: '#/components/parameters/line'}
+        - {name: line, in: query, schema: {type: string}, description: "The line's name. Give this, or a node or a port."}
+        - {name: region, in: query, schema: {type: string}}
+        - {name: node, in: query, schema: {type: string}}
+        - {name: port, in: query, schema: {type: string}}
         - {$ref: '#/components/parameters/stale'}
         - {name: metric, in: query, schema: {type: string}, description: "Only the metrics whose names contain this. At most 200 bytes."}
         - {name: minutes, in: query, schema: {type: integer, format: int64}, description: "Only the last so many. By default, the whole day."}
@@ -1458,7 +1461,8 @@ components:
       type: object
       required: [line, from, to, seats, answered, series, spells]
       properties:
-        line: {type: string}
+        line: {type: string, description: "Empty for a place."}
+        place: {$ref: '#/components/schemas/Place'}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         seats: {type: integer, format: int64, description: "The size of the line's committee."}

@@ -9,6 +9,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quorvet/quorvet/internal/aggregator/api/apitest"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
 
@@ -39,5 +41,32 @@ func TestALinesGraphShowsItsFaultAndNoLieAtAnyWidth(t *testing.T) {
 		b.choose("search", "nobody")
 		b.sees("There is no line")
 		b.misses("Metrics in")
+	}
+}
+
+func TestADegradedPortsTicketAndItsRowShowItsGraph(t *testing.T) {
+	c := apitest.New(t, apitest.Options{})
+	annex := wire.Annex{Places: []wire.PlaceAlert{{Place: wire.DegradedPort(2), E: apitest.Clear}}}
+	for range 15 {
+		window := c.Head().Last + 1
+		c.Commit(state.NewDecide(window, 1, nil, nil, nil, 0).With(annex), &state.AppendRecord{Window: window})
+	}
+	c.Track()
+	b := newBrowser(t)
+	b.open(c.Replicas[0].Address, c.Token(identity.Reader))
+	for _, width := range []int64{1280, 360} {
+		b.do(chromedp.EmulateViewport(width, 1000))
+		b.visit("incident?id=1")
+		b.sees("48 lines slightly worse", "Metrics of port port-2 in the last hour", "mean of its lines", "this incident")
+		b.misses("a_lie")
+		b.until(fitsTheScreen)
+		b.picture(fmt.Sprint("degraded-", width))
+		b.visit(fmt.Sprint("window?number=", c.Head().Last))
+		b.sees("Ports and nodes", "port-2", "degraded")
+		b.picture(fmt.Sprint("places-", width))
+		b.visit("network?region=region-0&node=node-0&port=port-3&graph=true")
+		b.sees("Metrics of port port-3 in the last day")
+		b.until(fitsTheScreen)
+		b.picture(fmt.Sprint("port-", width))
 	}
 }

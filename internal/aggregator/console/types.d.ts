@@ -5,12 +5,13 @@ interface Me { name: string; role: "reader" | "responder" | "operator"; expires?
 interface Stamp { by: string; at: string }
 interface Place { region?: string; node?: string; port?: string; line?: string }
 interface Alert { line: string; e: number }
+interface PlaceAlert { name: string; region: string; node: string; port: string; trouble: "dead" | "degraded"; e: number }
 interface WindowLine { line: string; state: "alert" | "late" | "undecided" | "blind" | "off"; e?: number }
 interface LateCounts { undecided_lines: number; late_alerts: number; late_final: boolean; late_complete: boolean }
 
 interface Summary {
   window: number; start: string; end: string; status: "published" | "deferred"; epoch: number;
-  alert_count: number; blind_lines: number; off_lines?: number; degraded_lines: number; latency_ms: number; digest: string;
+  alert_count: number; blind_lines: number; off_lines?: number; place_alerts?: number; degraded_lines: number; latency_ms: number; digest: string;
   late_alerts?: number;
 }
 
@@ -40,7 +41,7 @@ interface Move { window: number; at: string; from: Place; to: Place }
 interface Between { min: number; max: number }
 interface GraphPoint { start: string; seconds: number; collectors: number; value: Between; healthy_from?: Between; healthy_to?: Between }
 interface GraphSeries { metric: string; points: GraphPoint[] }
-interface Graph { line: string; from: string; to: string; seats: number; answered: number; series: GraphSeries[]; more?: boolean; spells: Spell[] }
+interface Graph { line: string; place?: Place; from: string; to: string; seats: number; answered: number; series: GraphSeries[]; more?: boolean; spells: Spell[] }
 interface Testimony { collector?: string; verdict: string; p?: number }
 interface Evidence extends Reason { line: string; window: number; reason_window?: number; testimonies: Testimony[] }
 interface Quarantined extends Stamp { collector: string; reason?: string }

@@ -22,6 +22,7 @@ func TestADegradedPortsTicketSaysWhatChangedAndADeadPortPages(t *testing.T) {
 				return wire.Reason{Metric: wire.LossMetric, Value: map[uint32]float64{2: 0.05, 7: 1}[line/48]}
 			}
 		})
+		s.notifier.Holds = s.Runner.Holds // As in an aggregator, a first page waits for its reason.
 		const ticket, page = "QuorvetDegraded warning 1", "QuorvetFault critical 2"
 		s.PlayPlace(2, wire.DegradedPort(2))
 		answers.Store(true) // Its collectors were out of reach at first.

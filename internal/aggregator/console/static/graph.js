@@ -1,5 +1,5 @@
 // @ts-check
-// A line's metrics, each with its healthy band and the line's alerts.
+// A line's metrics, each with its healthy band and the line's alerts. For a port or a node, the means of its lines'.
 import { get } from "./api.js";
 import { draw, h, svg } from "./dom.js";
 import { clock, moment, sentence } from "./format.js";
@@ -7,6 +7,7 @@ import { card, quiet } from "./widgets.js";
 
 // Each fetch has every collector of the line read its disk, and there is a new point only once a minute.
 const freshMS = 30000;
+const lineMarks = { median: "median", healthy: "healthy", alert: "alerting", blind: "blind", unwatched: "off, not watched, or no record" };
 const width = 1000, height = 100, margin = 10;
 
 /** @param {number} n */
@@ -93,7 +94,7 @@ function charts(graph) {
   if (!series.length) return h("p", { class: "empty" }, `No majority measured anything in that time, or too few are within reach. ${answered}`);
   return [h("div", { class: "graphs" }, series.map((s) => chart(s, graph.spells, from, to))),
     h("div", { class: "graph-notes quiet" },
-      Object.entries({ median: "median", healthy: "healthy", alert: "alerting", blind: "blind", unwatched: "off, not watched, or no record" }).map(([mark, word]) => h("span", {}, h("i", { class: `mark-${mark}` }), word)),
+      Object.entries(graph.place ? { median: "mean of its lines", ...(graph.spells.length > 0 && { alert: "this incident" }) } : lineMarks).map(([mark, word]) => h("span", {}, h("i", { class: `mark-${mark}` }), word)),
       h("p", {}, answered,
         series.some((s) => s.points.some((p) => p.value.min < p.value.max)) && " Where the median is a band, it lies in there whatever the silent ones would say.",
         graph.more && " It has more metrics than are shown: see quorvet graph --metric."))];
@@ -102,23 +103,30 @@ function charts(graph) {
 /** The rest of the page does not wait for it, since a slow collector may take seconds. */
 export function graphCard() {
   const element = h("div", { class: "stack" });
-  /** @type {{line: string, hours: number, at: number, graph?: Graph, failure?: string}} */
-  let held = { line: "", hours: 0, at: 0 };
+  /** @type {{key: string, hours: number, at: number, graph?: Graph, failure?: string}} */
+  let held = { key: "", hours: 0, at: 0 };
+  /** @type {Spell[]} */
+  let marked = [];
 
   function redraw() {
-    draw(element, held.line && card(held.hours > 1 ? "Metrics in the last day" : "Metrics in the last hour",
-      held.graph ? charts(held.graph) : h("p", { class: "empty" }, held.failure ?? "Asking its collectors…")));
+    const graph = held.graph?.place ? { ...held.graph, spells: marked } : held.graph;
+    const of = graph?.place ? ` of ${graph.place.port ? `port ${graph.place.port}` : `node ${graph.place.node}`}` : "";
+    draw(element, held.key && card(`Metrics${of} in the last ${held.hours > 1 ? "day" : "hour"}`,
+      graph ? charts(graph) : h("p", { class: "empty" }, held.failure ?? "Asking its collectors…")));
   }
 
   /**
-   * @param {string} line is empty for none
+   * @param {Place | undefined} subject is a line, a port, a node or nothing
    * @param {number} hours
+   * @param {Spell[]} spells are shaded on a place's graph, which has none of its own
    */
-  function show(line, hours) {
-    if (line !== held.line || hours !== held.hours) held = { line, hours, at: -Infinity };
-    if (line && performance.now() - held.at > freshMS) {
+  function show(subject, hours, spells = []) {
+    const key = subject ? JSON.stringify(subject) : "";
+    marked = spells;
+    if (key !== held.key || hours !== held.hours) held = { key, hours, at: -Infinity };
+    if (key && performance.now() - held.at > freshMS) {
       const asked = Object.assign(held, { at: performance.now() });
-      get("graph", { line, minutes: 60 * hours }).then((graph) => { asked.graph = graph; }, (error) => Object.assign(asked, { at: -Infinity, graph: undefined, failure: sentence(error) })).then(redraw);
+      get("graph", { ...subject, minutes: 60 * hours }).then((graph) => { asked.graph = graph; }, (error) => Object.assign(asked, { at: -Infinity, graph: undefined, failure: sentence(error) })).then(redraw);
     }
     redraw();
   }

@@ -4,6 +4,7 @@ import { get, getAll, post } from "./api.js";
 import { saveCSV } from "./csv.js";
 import { draw, h } from "./dom.js";
 import { between, count, moment, path } from "./format.js";
+import { graphCard } from "./graph.js";
 import { evidenceStrip } from "./line.js";
 import { overview } from "./timeline.js";
 import { address, ask, button, card, figure, filters, form, lineLink, link, pagedList, quiet, searchBox, select, table, tag, when } from "./widgets.js";
@@ -176,12 +177,24 @@ function noteForm(context, id) {
 }
 
 /**
+ * A degraded place's lines each look well, so only their mean shows the trouble. Collectors keep a day of it.
+ * @param {{show: (subject: Place | undefined, hours: number, spells?: Spell[]) => void}} charts
+ * @param {Incident} i
+ * @param {string} now
+ */
+function showPlace(charts, i, now) {
+  const hoursSince = (/** @type {string} */ time) => (Date.parse(now) - Date.parse(time)) / 3600000, end = i.ended ?? now;
+  if (i.kind !== "degraded" || !["port", "node"].includes(i.level) || hoursSince(end) > 24) return charts.show(undefined, 0);
+  charts.show(ownPlace(i.place), hoursSince(i.opened) < 0.75 ? 1 : 24, [/** @type {Spell} */ ({ state: "alert", start: i.opened, end })]);
+}
+
+/**
  * @param {Context} context
  * @returns {View}
  */
 export function incidentView(context) {
   const id = Number(context.params.get("id")), base = `incidents/${id}`;
-  const head = h("div", { class: "stack" });
+  const head = h("div", { class: "stack" }), graph = graphCard();
   const events = pagedList(context, `${base}/events`, 15, eventTable);
   const lines = pagedList(context, `${base}/lines`, 15, (/** @type {IncidentLine[]} */ items) => table(items, {
     "Line:main": (l) => [lineLink(l.line), h("div", {}, quiet(above(l.place)))],
@@ -202,12 +215,13 @@ export function incidentView(context) {
   }, "No evidence is kept."));
   return {
     title: `Incident ${id}`,
-    element: h("div", {}, head, h("div", { class: "columns" },
+    element: h("div", {}, head, graph.element, h("div", { class: "columns" },
       h("div", { class: "stack" }, card("Where", by.element, places.element), card("History", context.me.role !== "reader" && noteForm(context, id), events.element), card("Evidence as it opened", evidence.element)),
       card("Lines", which.element, lines.element))),
     async refresh(status) {
       const [incident] = await Promise.all([get(base), events.refresh(), lines.refresh(which.values()), places.refresh(by.values()), evidence.refresh()]);
       draw(head, heading(context, incident, status.time));
+      showPlace(graph, incident, status.time);
     },
   };
 }

@@ -148,7 +148,7 @@ export function lineView(context) {
   const instead = (what) => {
     draw(heading);
     times.show("", 0, 0);
-    graph.show("", 0);
+    graph.show(undefined, 0);
     movesCard.hidden = true;
     draw(body, what);
   };
@@ -176,7 +176,7 @@ export function lineView(context) {
       !context.params.has("window") && lastAlertCard(past), evidenceCard(line, context.params.get("window") ?? undefined),
       get("incidents", { line, limit: 10 }), get("inventory", { line: name, retired: true }), moves.refresh({ line: name })]);
     draw(heading, h("div", {}, h("h1", {}, name), h("p", {}, past.retired && tag("retired"), quiet(path({ ...past.place, line: "" }))), own && facts(own)));
-    graph.show(name, parseInt(span));
+    graph.show({ line: name }, parseInt(span));
     draw(body,
       h("div", { class: "columns" }, historyCard(past, status, span), h("div", { class: "stack" }, why, evidence)),
       card("Its latest incidents", incidentTable(incidents.items, status.time, "It has been in no incident.")));

@@ -2,6 +2,7 @@
 // The network at a glance: its regions, then a region's nodes, then a node's ports.
 import { draw, h, svg } from "./dom.js";
 import { count, moment, percent, plural } from "./format.js";
+import { graphCard } from "./graph.js";
 import { address, card, figure, link, pagedList, quiet, table, tag } from "./widgets.js";
 
 const levels = /** @type {const} */ (["region", "node", "port"]);
@@ -55,6 +56,8 @@ function heading(context, { whole, window, end }) {
  * @returns {View}
  */
 export function networkView(context) {
+  // A graph has a whole committee read its disks, so it is shown only when asked for.
+  const graph = graphCard(), graphed = context.params.get("graph"), port = context.params.get("port") ?? "";
   const within = { region: context.params.get("region") ?? "", node: context.params.get("node") ?? "" };
   const depth = within.node ? 2 : within.region ? 1 : 0, level = levels[depth], head = h("div", { class: "stack" });
   const list = pagedList(context, "network", 100, (/** @type {Area[]} */ items, page) => {
@@ -69,7 +72,12 @@ export function networkView(context) {
       "Silenced:number": (a) => cell(a.silenced_lines, "plain"),
       "Off:number:wide": (a) => cell(a.off_lines, "plain"),
       "Lines:number:wide": (a) => count(a.total_lines),
+      ...(level !== "region" && { "Metrics:wide": (/** @type {Area} */ a) => a.place[level] !== "-" && link("network", { ...a.place, graph: true }, "graph") }),
     }, "There are none.");
   }, { frozen: true });
-  return { title: "Network", element: h("div", { class: "network" }, head, card("", list.element)), refresh: () => list.refresh(within) };
+  const refresh = () => {
+    graph.show(graphed ? { ...within, port } : undefined, 24);
+    return list.refresh(within);
+  };
+  return { title: "Network", element: h("div", { class: "network" }, head, graph.element, card("", list.element)), refresh };
 }

@@ -36,13 +36,24 @@ export function windowsView(context) {
   };
 }
 
+const mostPlaces = 50;
+
+/** @param {PlaceAlert[]} alerts */
+const placesCard = (alerts) => card("Ports and nodes",
+  table(alerts.slice(0, mostPlaces), {
+    "Place:main": (p) => link("network", { region: p.region || "-", node: p.node || "-", port: p.port, graph: true }, p.name),
+    "Was": (p) => tag(p.trouble, p.trouble === "dead" ? "bad" : "warn"),
+    "e-value:number": (p) => magnitude(p.e),
+  }, ""),
+  alerts.length > mostPlaces && h("p", { class: "empty" }, `These are ${mostPlaces} of ${alerts.length}: quorvet alerts --places lists them all.`));
+
 /**
  * @param {Context} context
  * @returns {View}
  */
 export function windowView(context) {
   const number = Number(context.params.get("number")), base = `windows/${number}`;
-  const head = h("div", { class: "stack" });
+  const head = h("div", { class: "stack" }), places = h("div", { class: "stack" });
   const list = pagedList(context, `${base}/lines`, 50, (/** @type {WindowLine[]} */ items) => table(items, {
     "Line:main": (l) => lineLink(l.line, { window: number }),
     "Was": (l) => stateTag(l.state),
@@ -71,6 +82,7 @@ export function windowView(context) {
       h("div", { class: "heading" }, h("h1", {}, `Window of ${moment(w.start)}`),
         h("div", { class: "actions" }, link("window", { number: number - 1 }, "Earlier"), link("window", { number: number + 1 }, "Later"))),
       h("div", { class: "figures" }, windowFigures(w, late), figure("Digest", h("code", { title: w.digest }, w.digest.slice(0, 8)), `epoch ${w.epoch}`)));
+    if (w.place_alerts && !places.hasChildNodes()) draw(places, placesCard((await get(`${base}/places`)).places));
   }
-  return { title: `Window ${number}`, element: h("div", {}, head, card("", narrow.element, list.element)), refresh };
+  return { title: `Window ${number}`, element: h("div", {}, head, places, card("", narrow.element, list.element)), refresh };
 }
