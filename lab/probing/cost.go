@@ -226,7 +226,7 @@ func (c *cost) expectAlert(collectors []*subject, fail func()) error {
 	alerts := func(r *rig) []string {
 		return lineName.FindAllString(string(r.output(r.program, "alerts", "fleet")), -1)
 	}
-	counts := regexp.MustCompile(`(?m)(samples_total\S* [^0].*|(no_data|outlier)_lines \d+)$`)
+	counts := regexp.MustCompile(`(?m)(samples_total{\S* [^0].*|(no_data|outlier)_lines \d+)$`)
 	for _, s := range collectors {
 		metrics := get("http://" + local(collectorPort+s.rig.shift) + "/metrics")
 		fmt.Printf("%s, %s: %d false alerts, %s\n", c.title(), s.name, len(alerts(s.rig)), bytes.Join(counts.FindAll(metrics, -1), []byte(", ")))
