@@ -21,7 +21,7 @@ type Series struct {
 	Sum *stream.Sum
 	// Route is for the sink, to remember where it puts the samples.
 	Route any
-	// Numbered is for the log of samples.
+	// Numbered is for the log of samples, or for the reader of a stream, which has no log.
 	Numbered Numbered
 
 	key  uint64

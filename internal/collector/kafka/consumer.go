@@ -119,6 +119,7 @@ type Consumer struct {
 	topicID     [16]byte   // of the topic that the offsets are in
 	partitions  map[int32]*partition
 	lines       map[string]*hearing
+	streams     streamTable
 	knownStates knownStates
 	chosen      map[int32]bool // the partitions to follow. Others are left once the lines have gone from them.
 	prunedFor   int32          // the generation of the duty whose lines are kept
@@ -141,7 +142,7 @@ func New(config Config, saved Saved, host Host, logger *slog.Logger) (*Consumer,
 	c := &Consumer{
 		config: config, host: host, logger: logger.With("topic", config.Topic), partitions: map[int32]*partition{}, lines: map[string]*hearing{},
 		chooser: chooser, brokers: &brokers{options: options, topic: config.Topic, host: host}, keys: keySample{},
-		pastPace: rate.NewLimiter(pastRate, fetchBytes), suffixes: map[string]bool{},
+		pastPace: rate.NewLimiter(pastRate, fetchBytes), suffixes: map[string]bool{}, streams: streamTable{edition: 1},
 	}
 	for _, log := range []*rate.Sometimes{&c.failureLog, &c.badLog, &c.keyLog, &c.lossLog, &c.silenceLog} {
 		log.Interval = time.Minute
@@ -202,7 +203,7 @@ func (c *Consumer) askForLayout(ctx context.Context) {
 func (c *Consumer) adopt(l *layout) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pruneStreams(c.host.Now())
+	c.streams.prune(c.lines, c.host.Now())
 	known := 0
 	if before := c.layout.Load(); before != nil {
 		known = len(before.leaders)

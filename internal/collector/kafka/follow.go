@@ -115,7 +115,7 @@ func (r *round) jump(ctx context.Context) error {
 		default:
 			first = append(first, number)
 			for _, here := range p.Lines {
-				slowest = max(slowest, here.line.slowest())
+				slowest = max(slowest, r.streams.slowest(here.line))
 			}
 		}
 	}

@@ -16,27 +16,6 @@ func (d *Duty) freshFor(interval time.Duration) time.Duration {
 	return d.Lag + max(batching, d.Window, min(interval-tick, time.Minute))
 }
 
-// A delay is how late the samples of a line or a series come. A pipeline that is always late has nothing newer to give, unlike one that is catching up.
-type delay struct {
-	Usual time.Duration `json:"usual_delay,omitempty"`
-
-	// These are the ages on arrival of the newest sample, and of the one that came at checkedAt.
-	last, checked time.Duration
-	checkedAt     time.Time
-}
-
-// arrive takes the age of the newest sample. A backlog cannot raise the usual delay, since its ages fall as it is read.
-func (d *delay) arrive(age time.Duration, now time.Time) {
-	if since := now.Sub(d.checkedAt).Abs(); since >= batching/2 {
-		catchingUp := d.checked-age > since/4
-		if steady := min(age, d.last); !d.checkedAt.IsZero() && (steady < d.Usual || !catchingUp) {
-			d.Usual = steady
-		}
-		d.checked, d.checkedAt = age, now
-	}
-	d.last = age
-}
-
 // stale reports whether a sample is too old to test. Its series' usual delay is allowed for, as far as the test takes late samples.
 func (d *Duty) stale(age, interval, usual time.Duration) bool {
 	return age > min(d.freshFor(interval)+max(0, usual-d.Lag), d.freshFor(longestPoll))
@@ -72,59 +51,78 @@ func (f *freshFilter) Take(samples []feed.Sample, _ bool, receipt *feed.Receipt)
 	}
 }
 
-// sift gives each sample its freshness, and returns those that the host should have now, in the same memory.
-func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
-	var line string
-	var t time.Time
-	var h *carried
-	var newest bool
-	due := samples[:0]
-	f.all, f.superseded = f.all+int64(len(samples)), 0
-	for i := range samples {
-		s := &samples[i]
-		if s.Time = f.duty.date(s.Time, now); s.Line != line || !s.Time.Equal(t) { // The fields of a point share the answer.
-			line, t = s.Line, s.Time
-			h, newest = f.hear(line, t, now)
-		}
-		if h == nil {
-			continue
-		}
-		if f.duty.Guessed && s.Time.Sub(now) > farAhead {
-			h.line.misdated = true
-		}
-		if f.own++; f.part == thePresent && f.siftPresent(s, h, newest, now) || f.part != thePresent && f.siftOld(s, h, now) {
-			due = append(due, *s)
-		}
-	}
-	return due
+// A point is what its fields' samples share.
+type point struct {
+	line string
+	// stamp is the producer's time, and time the cluster's.
+	stamp, time time.Time
+	arrival
+	// here is nil for another collector's line. newest says that the line has had no later sample.
+	here   *carried
+	newest bool
 }
 
-// hear notes that a line has a sample of some time, and reports whether that is its newest. It returns nil for another collector's line.
-func (f *freshFilter) hear(line string, t, now time.Time) (here *carried, newest bool) {
-	switch here = f.partition.Lines[line]; {
-	case here == nil && !f.duty.hasLine(line):
-		return nil, false
-	case here == nil && f.part != thePresent:
-		return &carried{line: hearingOf(f.lines, line)}, false
-	case f.part != thePresent:
-		return here, false
-	case here == nil:
-		here = f.carry(f.partition, line, now)
+// sift gives each sample its freshness, and returns those that the host should have now, in the same memory.
+func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
+	var at point
+	due := 0
+	f.all, f.superseded = f.all+int64(len(samples)), 0
+	f.knownStates.follow(f.duty)
+	if f.streams.unlisted > len(f.streams.rows)/2 {
+		f.streams.prune(f.lines, now)
 	}
-	here.lastAt = now
-	if newest = here.line.note(t, now, f.duty.Window); newest {
-		here.line.arrive(now.Sub(t), now)
+	for i := range samples {
+		s := &samples[i]
+		otherTime := i == 0 || s.Time != at.stamp
+		if otherTime {
+			at.stamp, at.time = s.Time, f.duty.date(s.Time, now)
+			at.arrival = arrivalOf(at.time, now)
+		}
+		if otherTime || s.Line != at.line {
+			at.line = s.Line
+			f.hear(&at, now)
+		}
+		if at.here == nil {
+			continue
+		}
+		s.Time = at.time
+		f.own++
+		if f.part == thePresent && f.siftPresent(s, &at, now) || f.part != thePresent && f.siftOld(s, at.here, now) {
+			if due < i {
+				samples[due] = *s
+			}
+			due++
+		}
 	}
-	return here, newest
+	return samples[:due]
+}
+
+// hear finds a point's line, and notes that it has come.
+func (f *freshFilter) hear(at *point, now time.Time) {
+	at.here, at.newest = f.partition.Lines[at.line], false
+	switch {
+	case at.here != nil:
+	case !f.duty.hasLine(at.line):
+		return
+	case f.part == thePresent:
+		at.here = f.carry(f.partition, at.line, now)
+	default:
+		at.here = &carried{line: hearingOf(f.lines, at.line)}
+	}
+	if f.duty.Guessed && at.age < -farAhead {
+		at.here.line.misdated = true
+	}
+	if f.part == thePresent {
+		at.here.lastAt, at.newest = now, at.here.line.note(at.arrival, f.duty.Window)
+	}
 }
 
 // siftPresent reports whether a sample is for the host now. Each series has a pace and a delay of its own, since each may have its own pipeline.
-func (f *freshFilter) siftPresent(s *feed.Sample, here *carried, newest bool, now time.Time) (due bool) {
-	line := here.line
-	own, age, isState := line.streamOf(s.Series), now.Sub(s.Time), f.isState(s.Series, f.duty)
-	if own.note(s.Time, now, f.duty.Window) {
-		own.arrive(age, now)
-	}
+func (f *freshFilter) siftPresent(s *feed.Sample, at *point, now time.Time) (due bool) {
+	here, line, age, newest := at.here, at.here.line, at.age, at.newest
+	own := f.streams.enter(line, s.Series)
+	isState := f.isState(s.Series, own)
+	own.note(at.arrival, f.duty.Window)
 	interval, usual := own.Interval, own.Usual
 	if here.Mixed = here.Mixed || !isState; isState { // The time between its changes is no pace.
 		if interval, usual = line.Interval, max(usual, line.Usual); !f.noteState(s, now) {
@@ -145,10 +143,10 @@ func (f *freshFilter) siftPresent(s *feed.Sample, here *carried, newest bool, no
 
 // siftOld is siftPresent for the backlog and the past. Of other metrics than states, the host needs only to know that it has missed the latest.
 func (f *freshFilter) siftOld(s *feed.Sample, here *carried, now time.Time) (due bool) {
-	if s.Freshness = stream.ReadBack; !f.isState(s.Series, f.duty) {
+	own := f.streams.find(here.line, s.Series)
+	if s.Freshness = stream.ReadBack; !f.isState(s.Series, own) {
 		here.Mixed = true
-		own := here.line.streams[streamName{s.Metric, s.Labels}]
-		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest))
+		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest.time()))
 	}
 	if !f.noteState(s, now) {
 		return false

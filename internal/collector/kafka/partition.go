@@ -1,11 +1,8 @@
 package kafka
 
 import (
-	"cmp"
 	"maps"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/collector/feed"
 )
 
 const (
@@ -82,53 +79,19 @@ func (c *Consumer) carry(p *partition, line string, now time.Time) *carried {
 	return here
 }
 
-// A hearing is what has come of one line or series.
+// A hearing is what has come of one line.
 type hearing struct {
-	// Interval is the time between its polls, in whole windows, or 0 if that is not known yet.
-	Interval time.Duration `json:"interval,omitempty"`
+	pace
 	// Behind is not 0 if its newest sample was too old to test, or may have been jumped over. It says by how much.
 	Behind time.Duration `json:"behind,omitempty"`
 	// Sought says that a line is new, and that the past may yet have a state of it: see [Consumer.Sought].
 	Sought bool `json:"sought,omitempty"`
 	// SoughtFor is how long it has been blind for that.
 	SoughtFor time.Duration `json:"sought_for,omitempty"`
-	delay
 
-	heardAt  time.Time
-	newest   time.Time               // of its samples
-	gap      time.Duration           // before that sample's window
-	streams  map[streamName]*hearing // of a line
-	misdated bool                    // a line has had a sample that was farAhead, or the time has gone back
-}
-
-// streamOf returns the hearing of one of a line's series. It starts with the line's pace and delay, which outlast a restart.
-func (h *hearing) streamOf(s *feed.Series) *hearing {
-	name := streamName{s.Metric, s.Labels}
-	own := h.streams[name]
-	if own == nil {
-		if h.streams == nil || len(h.streams) >= mostStreams {
-			h.streams = map[streamName]*hearing{}
-		}
-		own = &hearing{Interval: h.Interval, delay: delay{Usual: h.Usual}}
-		h.streams[name] = own
-	}
-	return own
-}
-
-// slowest returns the longest time between the polls of any of a line's series.
-func (h *hearing) slowest() time.Duration {
-	interval := h.Interval
-	for _, own := range h.streams {
-		interval = max(interval, own.Interval)
-	}
-	return interval
-}
-
-// pruneStreams forgets the series that have stopped. The caller holds the lock.
-func (c *Consumer) pruneStreams(now time.Time) {
-	for _, line := range c.lines {
-		maps.DeleteFunc(line.streams, func(_ streamName, own *hearing) bool { return now.Sub(own.heardAt) > 2*longestPoll })
-	}
+	streams  []uint32 // its series' numbers in some edition of the streamTable
+	edition  uint32
+	misdated bool // it has had a sample that was farAhead, or the time has gone back
 }
 
 func hearingOf(hearings map[string]*hearing, name string) *hearing {
@@ -140,30 +103,15 @@ func hearingOf(hearings map[string]*hearing, name string) *hearing {
 	return h
 }
 
-// note takes the time of a sample, and reports whether it is newer than all before. Only then is it news.
-func (h *hearing) note(t, now time.Time, window time.Duration) (newest bool) {
-	if t.After(now) {
-		t = now
-	}
-	if setBack := h.newest.Sub(now) > time.Second; !t.After(h.newest) && !setBack {
-		return false
-	}
-	if gap := time.Duration(t.UnixNano()/int64(window)-h.newest.UnixNano()/int64(window)) * window; gap > 0 && !h.newest.IsZero() {
-		h.Interval, h.gap = min(gap, cmp.Or(h.gap, h.Interval, gap), longestPoll), gap // One long gap is an outage.
-	}
-	h.newest, h.heardAt = t, now
-	return true
-}
-
 // silent reports whether two polls are missing. Nothing is missing from the part of a partition that has not been read.
 func (p *partition) silent(h *hearing, window time.Duration) bool {
-	return p.at.ReadAt.Sub(h.heardAt) > max(h.Interval, window, time.Second)*5/2
+	return p.at.ReadAt.Sub(h.heardAt.time()) > max(h.Interval, window, time.Second)*5/2
 }
 
 // hearAll gives everything that the partition carried time to come again.
 func (p *partition) hearAll(now time.Time) {
 	for _, here := range p.Lines {
-		here.line.heardAt = now
+		here.line.heardAt = momentOf(now)
 	}
 }
 
@@ -187,12 +135,13 @@ func (c *Consumer) pruneLines(duty *Duty) {
 	for _, p := range c.partitions {
 		maps.DeleteFunc(p.Lines, func(line string, _ *carried) bool { return !duty.hasLine(line) })
 	}
+	c.streams.prune(c.lines, c.host.Now())
 }
 
 // deserted reports whether all of a partition's lines have long since moved to others.
 func (p *partition) deserted() bool {
 	for _, here := range p.Lines {
-		if p.at.ReadAt.Sub(here.lastAt) <= 2*longestPoll || here.line.newest.Sub(here.lastAt) <= longestPoll {
+		if p.at.ReadAt.Sub(here.lastAt) <= 2*longestPoll || here.line.newest.time().Sub(here.lastAt) <= longestPoll {
 			return false
 		}
 	}

@@ -84,21 +84,37 @@ func (c *Consumer) deliverStates(p *partition, duty *Duty) (done bool) {
 
 // knownStates has the host's answers to OnChange, which are slow to get.
 type knownStates struct {
+	// edition grows whenever the answers may have changed, and is never 0 once there are any.
+	edition    uint32
 	generation int32
 	metrics    int
 	answers    map[streamName]bool
 }
 
-// isState reports whether a series gives a state that may be sent only on change. The caller holds the lock.
-func (c *Consumer) isState(s *feed.Series, duty *Duty) bool {
-	k, name := &c.knownStates, streamName{s.Metric, s.Labels}
-	if k.answers == nil || k.generation != duty.Generation || k.metrics != len(duty.OnChange) || len(k.answers) >= mostStates {
-		*k = knownStates{duty.Generation, len(duty.OnChange), map[streamName]bool{}}
+// follow forgets the answers that were given under another duty.
+func (k *knownStates) follow(duty *Duty) {
+	if k.answers == nil || k.generation != duty.Generation || k.metrics != len(duty.OnChange) {
+		*k = knownStates{k.edition + 1, duty.Generation, len(duty.OnChange), map[streamName]bool{}}
 	}
+}
+
+// isState reports whether a series gives a state that may be sent only on change. Its row may be nil. The caller holds the lock.
+func (c *Consumer) isState(s *feed.Series, row *streamRow) bool {
+	k := &c.knownStates
+	if row != nil && row.askedIn == k.edition {
+		return row.isState
+	}
+	name := streamName{s.Metric, s.Labels}
 	answer, known := k.answers[name]
 	if !known {
+		if len(k.answers) >= mostStates {
+			clear(k.answers)
+		}
 		answer = c.host.OnChange(s)
 		k.answers[name] = answer
+	}
+	if row != nil {
+		row.isState, row.askedIn = answer, k.edition
 	}
 	return answer
 }

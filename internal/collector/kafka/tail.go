@@ -3,8 +3,6 @@ package kafka
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/stream"
 )
@@ -18,7 +16,7 @@ type tail struct {
 }
 
 func (c *carried) tailOf(name streamName) *tail {
-	key := xxhash.Sum64String(name.metric + "{" + string(name.labels))
+	key := name.key()
 	if c.Tails[key] == nil {
 		if c.Tails == nil || len(c.Tails) >= mostStreams {
 			c.Tails = map[uint64]*tail{}

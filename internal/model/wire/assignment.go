@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"time"
+	"weak"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -115,11 +117,25 @@ func (a *Assignment) For(window int64) *Duty {
 	return &a.Duty
 }
 
-// The constructors fail only on a bad option.
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<16))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(1<<30))
-)
+// The constructor fails only on a bad option.
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(1<<30))
+
+// compressor takes 1.3 MB, and a collector seldom needs it. So it lasts only until garbage is next collected.
+var compressor struct {
+	sync.Mutex
+	weak.Pointer[zstd.Encoder]
+}
+
+func compress(text []byte) []byte {
+	compressor.Lock()
+	defer compressor.Unlock()
+	encoder := compressor.Value()
+	if encoder == nil {
+		encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<16)) // The options are valid.
+		compressor.Pointer = weak.Make(encoder)
+	}
+	return encoder.EncodeAll(text, nil)
+}
 
 // EncodeAssignment returns the body of a KindAssignment frame: compressed JSON.
 func EncodeAssignment(a *Assignment) ([]byte, error) { return compressJSON(a) }
@@ -129,7 +145,7 @@ func compressJSON(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return compressor.EncodeAll(text, nil), nil
+	return compress(text), nil
 }
 
 // DecodeAssignment reads the body of a KindAssignment frame. All members of a

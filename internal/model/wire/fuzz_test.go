@@ -50,7 +50,7 @@ func FuzzDifference(f *testing.F) {
 	f.Add([]byte(`{"changes":[{"was":1,"retired":[0],"added":[{"line":"c"}],"amended":{"0":{"address":"y"},"-1":{},"9":{}}}]}`))
 	f.Add([]byte(`{"rest":{"next":{}},"changes":[null,{"was":1,"retired":[5,-1],"keeps_nodes":true}]}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		d, err := DecodeDifference(compressor.EncodeAll(text, nil))
+		d, err := DecodeDifference(compress(text))
 		if err != nil {
 			return
 		}
