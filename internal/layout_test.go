@@ -21,6 +21,7 @@ var mayImport = map[string][]string{
 	"model":      {"support", "pki", "raftlog"},
 	"collector":  {"support", "pki", "model"},
 	"aggregator": {"support", "pki", "model", "raftlog"},
+	"relay":      {"support", "pki", "model", "collector"},
 	"netbox":     {"model"},
 	"offline":    {"support", "model", "display", "collector"},
 	"sim":        {"support", "pki", "model", "collector"},

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/aggregator/relaying"
+	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/folder"
 	"github.com/quorvet/quorvet/internal/pki/identity"
@@ -73,7 +75,8 @@ func (s *node) certify(ctx context.Context, request identity.Request, on tls.Con
 // judge returns why an application gets no certificate. That is sure only after a barrier.
 func (s *node) judge(a application) error {
 	const again = "make another with `quorvet admin join-token`"
-	enrolled := false
+	relay, isRelay := relays.HeldBy(a.Collector)
+	enrolled := s.store.Head().ListsRelay(a.Collector)
 	for active := range s.store.Head().Epochs {
 		_, listed := active.CollectorID(a.Collector)
 		enrolled = enrolled || listed
@@ -82,6 +85,8 @@ func (s *node) judge(a application) error {
 	switch {
 	case s.isRevoked(identity.Identity{Role: identity.Collector, Name: a.Collector}):
 		return state.Refusal(fmt.Sprintf("collector %q is revoked", a.Collector))
+	case !enrolled && isRelay:
+		return relaying.NotListed(relay)
 	case !enrolled:
 		return state.Refusal(fmt.Sprintf("there is no collector %q: check the name, or enrol it first", a.Collector))
 	case pin == a.Pin():

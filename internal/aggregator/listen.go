@@ -75,6 +75,7 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 func (s *node) publicHandler(readers http.Handler) http.Handler {
 	collectors, others := http.NewServeMux(), listener.Screen(s.holderOf, s.metrics.connection, s.tellDistrust(s.readersHandler(readers)))
 	s.ingest.Routes(collectors)
+	collectors.Handle("POST "+wire.RelayDutyPath, s.relayDuties())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only an exact match: a mux's own redirects and refusals are metered by nobody.
 		if _, pattern := collectors.Handler(r); pattern == r.Method+" "+r.URL.Path {

@@ -60,7 +60,7 @@ func (s *Server) wirePins() {
 			return ctx.Err()
 		}
 	}
-	s.chores = append(s.chores, func(ctx context.Context) { s.pinInBatches(ctx, waiting) })
+	s.chores = append(s.chores, func(ctx context.Context) { s.pinInBatches(ctx, waiting) }, s.announceRelayKeys)
 }
 
 func (s *Server) pinInBatches(ctx context.Context, waiting <-chan waitingApplication) {

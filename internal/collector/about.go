@@ -16,7 +16,7 @@ func newAboutPace() *rate.Limiter { return rate.NewLimiter(rate.Every(time.Minut
 
 // describeSelf keeps the cluster's list of collectors up to date.
 func (c *Collector) describeSelf() {
-	behind, sought := c.behind(), c.sought()
+	behind, sought := c.lateness(), c.sought()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.aboutPace.Tokens() >= 1 {
@@ -28,7 +28,7 @@ func (c *Collector) describeSelf() {
 }
 
 // blindReasons returns the commonest in the last report. The caller holds the lock.
-func (c *Collector) blindReasons(behind lags, sought map[string]bool) (commonest [wire.MaxBlindReasons]wire.BlindReason) {
+func (c *Collector) blindReasons(behind lateness, sought map[string]bool) (commonest [wire.MaxBlindReasons]wire.BlindReason) {
 	if c.stats.noData == 0 || len(c.readings) == 0 {
 		return commonest
 	}
@@ -46,14 +46,14 @@ func (c *Collector) blindReasons(behind lags, sought map[string]bool) (commonest
 	return commonest
 }
 
-func (c *Collector) whyBlind(name string, line int, behind lags, sought map[string]bool) string {
+func (c *Collector) whyBlind(name string, line int, behind lateness, sought map[string]bool) string {
 	switch withheld := c.memory.Why(name); {
 	case c.lineTable.displaced[name]:
 		return "its address was given to another line"
 	case c.answeredByOthers(line):
 		return "other lines have its address too"
-	case behind[name] > 0:
-		return "its samples from Kafka are behind"
+	case behind.why(name) != "":
+		return behind.why(name)
 	case sought[name]:
 		return whySought
 	case withheld != "":

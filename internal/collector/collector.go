@@ -55,6 +55,7 @@ type Collector struct {
 	logger    *slog.Logger
 	uplink    *uplink.Uplink
 	distrust  *distrustKeeper
+	relays    *relayFeed
 	disk      disk
 	stateLog  *stateLog
 	sampleLog *sampleLog     // or nil
@@ -136,6 +137,9 @@ func New(config Config) (*Collector, error) {
 	if c.distrust, err = loadDistrust(c.disk, config.Uplink.Credentials, logger); err != nil {
 		return nil, err
 	}
+	if c.relays, err = c.newRelayFeed(); err != nil {
+		return nil, err
+	}
 	c.unsavedAggregators = make(chan []string, 1)
 	config.Uplink.OnAssignment = func(*wire.Assignment) {
 		c.noteAggregators(c.uplink.Addresses())
@@ -174,8 +178,10 @@ func (c *Collector) Run(ctx context.Context) error {
 	if err := c.adoptNext(ctx, nil); err != nil || ctx.Err() != nil {
 		return err
 	}
+	background.Go(func() { c.relays.Run(ctx) })
 	if c.disk != "" {
 		background.Go(func() { c.saveRegularly(ctx) })
+		background.Go(func() { c.keepSeats(ctx) })
 		background.Go(func() { c.keepLinesFile(ctx) })
 		background.Go(func() { c.keepGraphs(ctx) })
 	}

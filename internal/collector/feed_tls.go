@@ -30,13 +30,13 @@ const feedServerName = "quorvet-collector"
 type secureListener struct{ net.Listener }
 
 // secure encrypts a listener's connections, unless they cannot leave this machine and no certificate is given.
-func (c *Collector) secure(listener net.Listener, address string, feeds Feeds) (net.Listener, error) {
+func (f Front) secure(listener net.Listener, address string, feeds Feeds) (net.Listener, error) {
 	if feeds.Plain || feeds.CertFile == "" && listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return listener, nil
 	}
 	if feeds.CertFile == "" {
-		feeds.CertFile, feeds.KeyFile = c.disk.path(feedCertFile), c.disk.path(feedKeyFile)
-		if err := cmp.Or(c.setAsideCertificate(), makeFeedCertificate(feeds, address)); err != nil {
+		feeds.CertFile, feeds.KeyFile = f.disk.path(feedCertFile), f.disk.path(feedKeyFile)
+		if err := cmp.Or(f.setAsideCertificate(), makeFeedCertificate(feeds, address)); err != nil {
 			return nil, fmt.Errorf("make a certificate for the feeds: %w", err)
 		}
 	}
@@ -51,15 +51,15 @@ func (c *Collector) secure(listener net.Listener, address string, feeds Feeds) (
 }
 
 // setAsideCertificate moves the collector's own certificate and key out of the way, if they are damaged.
-func (c *Collector) setAsideCertificate() error {
-	cert, certErr := c.disk.read(feedCertFile)
-	key, keyErr := c.disk.read(feedKeyFile)
+func (f Front) setAsideCertificate() error {
+	cert, certErr := f.disk.read(feedCertFile)
+	key, keyErr := f.disk.read(feedKeyFile)
 	if _, damage := tls.X509KeyPair(cert, key); damage == nil || cert == nil || keyErr != nil {
 		return cmp.Or(certErr, keyErr)
 	}
-	path := c.disk.path(feedCertFile)
-	c.logger.Error("the feeds' certificate or its key is damaged, so both are made anew: copy the new certificate to the pollers", "file", path, "kept_as", path+damagedSuffix)
-	_ = os.Rename(c.disk.path(feedKeyFile), c.disk.path(feedKeyFile+damagedSuffix)) // It may be missing.
+	path := f.disk.path(feedCertFile)
+	f.logger.Error("the feeds' certificate or its key is damaged, so both are made anew: copy the new certificate to the pollers", "file", path, "kept_as", path+damagedSuffix)
+	_ = os.Rename(f.disk.path(feedKeyFile), f.disk.path(feedKeyFile+damagedSuffix)) // It may be missing.
 	return os.Rename(path, path+damagedSuffix)
 }
 

@@ -20,7 +20,7 @@ import (
 func serveAsIfRemote(t *testing.T, c *Collector, feeds Feeds) (ask func(scheme, caFile, serverName string) int) {
 	feeds.Naming, feeds.Token = feed.DefaultNaming(), "secret"
 	socket := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	listener := must.Get(c.secure(remote{socket}, "edge.example:9480", feeds))
+	listener := must.Get(c.front().secure(remote{socket}, "edge.example:9480", feeds))
 	ctx, stop := context.WithCancel(t.Context())
 	t.Cleanup(stop)
 	go func() { _ = c.Serve(ctx, listener, feeds) }()

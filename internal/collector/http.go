@@ -45,18 +45,23 @@ func (c *Collector) Handler(feeds Feeds) http.Handler {
 	})
 	guarded.HandleFunc("GET /explain", c.explain)
 
-	mux := http.NewServeMux()
-	mux.Handle("/", requireToken(feeds.Token, admitting(guarded)))
-	feed.RegisterProbes(mux)
-	mux.Handle("GET /metrics", c.metricsHandler())
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", c.withRoster(func(w http.ResponseWriter, _ lineTable) {
+	return feeds.Guard(guarded, c.metricsHandler(), c.withRoster(func(w http.ResponseWriter, _ lineTable) {
 		if c.uplink.Linked() == 0 {
 			http.Error(w, "no link to any aggregator", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ok")
 	}))
+}
+
+// Guard puts the token before some routes, and adds those that need none.
+func (feeds Feeds) Guard(guarded, metrics, ready http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", requireToken(feeds.Token, admitting(guarded)))
+	feed.RegisterProbes(mux)
+	mux.Handle("GET /metrics", metrics)
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.Handle("GET /readyz", ready)
 	// Loopback alone does not keep out a web page that is open on this machine.
 	return http.NewCrossOriginProtection().Handler(mux)
 }
@@ -70,7 +75,7 @@ func (c *Collector) explain(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(&text, "%s is blind: its address was given to another line\n", line)
 	}
 	c.mu.Unlock()
-	c.behind().explain(&text)
+	c.lateness().explain(&text)
 	for _, line := range slices.Sorted(maps.Keys(c.sought())) {
 		fmt.Fprintf(&text, "%s is blind: %s\n", line, whySought)
 	}
@@ -113,9 +118,14 @@ func requireToken(token string, next http.Handler) http.Handler {
 
 // Serve serves Handler until ctx ends, and closes the listener.
 func (c *Collector) Serve(ctx context.Context, listener net.Listener, feeds Feeds) error {
+	return c.front().Serve(ctx, listener, c.Handler(feeds))
+}
+
+// Serve serves a handler from Feeds.Guard until ctx ends, and closes the listener.
+func (f Front) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	var open connections
 	server := &http.Server{
-		Handler:           c.Handler(feeds),
+		Handler:           handler,
 		ConnContext:       open.add,
 		ConnState:         open.follow,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -123,14 +133,14 @@ func (c *Collector) Serve(ctx context.Context, listener net.Listener, feeds Feed
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          log.New(&seldomWarner{logger: c.logger, pace: rate.Sometimes{Interval: 10 * time.Second}}, "", 0),
+		ErrorLog:          log.New(&seldomWarner{logger: f.logger, pace: rate.Sometimes{Interval: 10 * time.Second}}, "", 0),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	scheme := "http://"
 	if _, secure := listener.(secureListener); secure {
 		scheme = "https://"
 	}
-	c.logger.Info("taking samples", "url", scheme+listener.Addr().String())
+	f.logger.Info("taking samples", "url", scheme+listener.Addr().String())
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

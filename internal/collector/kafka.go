@@ -147,7 +147,7 @@ func (c *Collector) withholdBehind(values []float64, behind lags) []float64 {
 		return values
 	}
 	c.lagWarning.Do(func() {
-		c.logger.Warn("lines are blind while their samples from Kafka are behind", "lines", len(behind), "lag", behind.longest().Round(time.Second))
+		c.logger.Warn("lines are blind while their samples from Kafka or a relay are behind", "lines", len(behind), "lag", behind.longest().Round(time.Second))
 	})
 	return c.withholdHealthLocked(values, maps.Keys(behind))
 }

@@ -116,6 +116,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	c.askForAnchors(last+1, c.news())
 	revised := c.revise()
 	c.mu.Unlock()
+	c.followRelays(a)
 	if starting {
 		c.sendOwed(owed)
 	}

@@ -3,6 +3,7 @@ package collector
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"strconv"
@@ -16,13 +17,29 @@ const (
 	portCount = 4000
 )
 
-// Listen opens the collector's HTTP address, and records it in the data folder.
+// A Front is the side that pollers see: a socket, its certificate and its token. A relay has the same one as a collector.
+type Front struct {
+	disk   disk
+	logger *slog.Logger
+}
+
+// NewFront returns one that keeps its address and its certificate in a data folder.
+func NewFront(data string, logger *slog.Logger) Front { return Front{disk(data), logger} }
+
+func (c *Collector) front() Front { return Front{c.disk, c.logger} }
+
+// Listen is that of the collector's Front.
+func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
+	return c.front().Listen(address, feeds)
+}
+
+// Listen opens the HTTP address, and records it in the data folder.
 //
 // With no address it reuses the recorded one if that is on loopback, and
 // otherwise takes a free loopback port. So collectors can share a host with no
 // configuration, and each keeps its port whatever order they restart in.
-func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
-	recorded, err := c.disk.read(addressFile)
+func (f Front) Listen(address string, feeds Feeds) (net.Listener, error) {
+	recorded, err := f.disk.read(addressFile)
 	if err != nil {
 		return nil, err
 	}
@@ -36,11 +53,11 @@ func (c *Collector) Listen(address string, feeds Feeds) (net.Listener, error) {
 	}
 	listener, err := listen(address)
 	if err != nil {
-		return nil, fmt.Errorf("%w (if this collector is not running already, give it another address with --listen)", err)
+		return nil, fmt.Errorf("%w (if this program is not running already, give it another address with --listen)", err)
 	}
-	secured, err := c.secure(listener, address, feeds)
+	secured, err := f.secure(listener, address, feeds)
 	if taken := listener.Addr().String() + "\n"; err == nil && taken != string(recorded) { // A restart must work on a full disk.
-		err = c.disk.write(addressFile, []byte(taken))
+		err = f.disk.write(addressFile, []byte(taken))
 	}
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

@@ -64,6 +64,7 @@ func (c *Collector) metricsHandler() http.Handler {
 		gauge("certificate_expiry_timestamp_seconds", "When the collector's certificate expires.", func() float64 { return float64(expiring.Expires().Unix()) })
 	}
 	c.addKafkaMetrics(add)
+	c.addRelayMetrics(add)
 	var gathering sync.Mutex // Anyone may ask, so all of them together get one core at most.
 	inTurn := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		gathering.Lock()

@@ -46,7 +46,7 @@ func (c *Collector) send(report wire.Report) {
 
 // test closes a window and returns its report, unless the collector had no lines in it.
 func (c *Collector) test(window int64) (_ wire.Report, due bool) {
-	behind, sought := c.behind(), c.soughtAtClose()
+	behind, sought := c.lateness().all(), c.soughtAtClose()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()

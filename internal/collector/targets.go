@@ -13,18 +13,14 @@ import (
 
 // serveTargets tells a poller what to poll: each line, or each node.
 func (r lineTable) serveTargets(w http.ResponseWriter, by string, lineLabels []string) {
-	var groups []targetGroup
 	switch by {
 	case "", "line":
-		groups = r.targets(lineLabels)
-	case "node":
-		groups = r.nodeTargets()
+		serveGroups(w, r.targets(lineLabels))
+	case "node": // Those of coming lines are included, since they must warm up.
+		ServeNodes(w, slices.Sorted(maps.Keys(r.nodes)))
 	default:
 		http.Error(w, "by must be line or node", http.StatusBadRequest)
-		return
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(groups)
 }
 
 // A targetGroup is one entry of Prometheus's HTTP service discovery.
@@ -60,11 +56,16 @@ func hasAddresses(a *wire.Assignment) bool {
 	return false
 }
 
-// nodeTargets gives each node once, for a poller that walks whole devices. It includes those of coming lines, which must warm up.
-func (r lineTable) nodeTargets() []targetGroup {
+// ServeNodes gives each node as a target, for a poller that walks whole devices.
+func ServeNodes(w http.ResponseWriter, nodes []string) {
 	groups := []targetGroup{}
-	for _, node := range slices.Sorted(maps.Keys(r.nodes)) {
+	for _, node := range nodes {
 		groups = append(groups, targetGroup{Targets: []string{node}, Labels: map[string]string{"node": node}})
 	}
-	return groups
+	serveGroups(w, groups)
+}
+
+func serveGroups(w http.ResponseWriter, groups []targetGroup) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(groups)
 }

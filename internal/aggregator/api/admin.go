@@ -187,7 +187,7 @@ func (s *server) mayRevoke(request client.Revocation) error {
 			known, blinded = true, max(blinded, blindedBy(head, active, []uint32{id}, nil))
 		}
 	}
-	if !known {
+	if !known && !head.ListsRelay(request.Name) {
 		return refuse(http.StatusNotFound, "there is no collector %q, or it has retired", request.Name)
 	}
 	if blinded > request.AcceptBlindLines {

@@ -682,6 +682,30 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /v1/relays:
+    get:
+      operationId: relays
+      tags: [reader]
+      summary: The relays, and the nodes that they feed.
+      parameters:
+        - {$ref: '#/components/parameters/stale'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Relays'}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: setRelays
+      tags: [operator]
+      summary: Replace them. A node may have one relay, or three.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RelaysRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Relays'}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /v1/suspects:
     get:
       operationId: suspects
@@ -1587,6 +1611,38 @@ components:
         text: {type: string, description: "YAML, or empty if there is none."}
         set: {$ref: '#/components/schemas/Stamp'}
         unknown_labels: {type: array, items: {type: string}, description: "Those that it names, and no line has."}
+    Relays:
+      type: object
+      required: [items]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [name, address, nodes, state, lines]
+            properties:
+              name: {type: string}
+              address: {type: string}
+              poller: {type: string}
+              nodes: {type: array, items: {type: string}}
+              state: {type: string, enum: [not_joined, joined, revoked]}
+              lines: {type: integer}
+        set: {$ref: '#/components/schemas/Stamp'}
+        unknown_nodes: {type: array, items: {type: string}, description: "Those that it names, and no line is on."}
+    RelaysRequest:
+      type: object
+      required: [relays]
+      properties:
+        relays:
+          type: array
+          items:
+            type: object
+            required: [name, address, nodes]
+            properties:
+              name: {type: string}
+              address: {type: string, description: "HOST:PORT, where collectors reach it."}
+              poller: {type: string, description: "What writes to it. Relays that name none count as one source."}
+              nodes: {type: array, items: {type: string}}
     PolicyRequest:
       type: object
       required: [text]
@@ -1746,6 +1802,7 @@ components:
         addresses: {type: array, items: {type: string}, description: "Where to probe each line: IP, IP:PORT or empty. Absent if no line has an address."}
         displaced: {type: array, items: {type: string}, description: "The lines whose addresses other lines have too. Report them under no_data, unless they have a clear fault. One that still has its address shares it, and counts only if you probe it."}
         nodes: {type: array, items: {type: string}, description: "The devices that the lines are on, each once."}
+        relayed: {type: array, items: {type: object, additionalProperties: true}, description: "The nodes that relays feed. Only `quorvet collector` reads from relays."}
         wiring:
           type: array
           description: The ports and nodes that the lines hang on.

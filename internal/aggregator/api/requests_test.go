@@ -28,6 +28,7 @@ func TestARequiredFieldHasNoDefault(t *testing.T) {
 		"/v1/aggregators":          `{"action": "remove", "index": 4, "address": "a:1"}`,
 		"/v1/metric-configs":       `{"text": ""}`,
 		"/v1/policy":               `{"text": "ticket_after: 5m"}`,
+		"/v1/relays":               `{"relays": []}`,
 		"/v1/retention":            `{"windows": 1000}`,
 		"/v1/accept":               `{"lines": ["line-1"]}`,
 	}

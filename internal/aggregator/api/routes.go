@@ -94,6 +94,8 @@ func (s *server) routes() []route {
 		{get, "/v1/collectors", operators, fresh, s.collectors},
 		{get, "/v1/policy", readers, fresh, s.policy},
 		{post, "/v1/policy", operators, fresh, s.setPolicy},
+		{get, "/v1/relays", readers, fresh, s.relays},
+		{post, "/v1/relays", operators, fresh, s.setRelays},
 		{get, "/v1/metric-configs", operators, fresh, s.metricConfigs},
 		{post, "/v1/metric-configs", operators, fresh, s.setMetricConfig},
 		{get, "/v1/suspects", operators, fresh, s.suspects},

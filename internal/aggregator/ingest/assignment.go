@@ -40,6 +40,7 @@ func (c caller) duty(active *state.ActiveEpoch) *wire.Duty {
 			duty.SetFacts(position, c.head.LineFacts(duty.Lines[position], line))
 		}
 		duty.Accepted, duty.Wiring = c.head.Acceptances(lines), wiring(active.Inventory, lines)
+		duty.Relayed = c.head.Relayed(committee, duty.Nodes)
 	}
 	for _, id := range c.head.Owners(c.group(active)) {
 		duty.Aggregators = append(duty.Aggregators, c.head.Address(id))

@@ -83,6 +83,12 @@ type Sink interface {
 	Drop(problem Problem, n int, detail string)
 }
 
+// A Large sink takes more series than a collector has.
+type Large interface {
+	// CatalogueBytes is the memory in which the parsers may remember them.
+	CatalogueBytes() int
+}
+
 // Labels that every Influx point has, besides its tags.
 const (
 	// NameLabel is a Prometheus series' name. For an Influx field it is

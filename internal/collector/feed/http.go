@@ -44,6 +44,9 @@ type receiver struct {
 func Register(mux *http.ServeMux, naming Naming, sink Sink) {
 	rc := &receiver{sink: sink, turns: turns{senders: map[netip.Addr]*sender{}}}
 	rc.batch = batch{sink: sink, catalogue: catalogue{naming: naming}}
+	if large, ok := sink.(Large); ok {
+		rc.batch.room = large.CatalogueBytes()
+	}
 
 	mux.HandleFunc("POST /write", answer(rc.influx))
 	mux.HandleFunc("POST /api/v2/write", answer(rc.influx))

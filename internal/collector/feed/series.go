@@ -66,6 +66,7 @@ type catalogue struct {
 	subjects map[string]*Subject // by line
 	names    map[Name]*Name
 	bytes    int
+	room     int // of a [Large] sink
 	sorted   int // labels of the series that are new in this write
 	last     *Series
 }
@@ -93,8 +94,8 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 	if s := c.find(key); s != nil {
 		return s
 	}
-	if c.byKey == nil || c.bytes > catalogueBytes {
-		*c = catalogue{naming: c.naming, sorted: c.sorted, byKey: map[uint64]*Series{}, subjects: map[string]*Subject{}, names: map[Name]*Name{}, last: new(Series)}
+	if c.byKey == nil || c.bytes > max(catalogueBytes, c.room) {
+		*c = catalogue{naming: c.naming, room: c.room, sorted: c.sorted, byKey: map[uint64]*Series{}, subjects: map[string]*Subject{}, names: map[Name]*Name{}, last: new(Series)}
 	}
 	s := &Series{key: key}
 	if refusal := c.name(s, ls); refusal != nil {

@@ -65,6 +65,7 @@ var commands = byKind(
 	factCommands,
 	metricConfigCommands,
 	policyCommands,
+	relayCommands,
 	historyCommands,
 	retiredCommands,
 )

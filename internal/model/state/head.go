@@ -39,6 +39,7 @@ type Head struct {
 	// MetricConfigs has those that operators have set.
 	MetricConfigs MetricConfigs
 	Policy        Policy
+	Relays        Relays
 	// tallies is by operator.
 	tallies map[string]tally
 	// Renewals has the nodes whose renewal was finished.

@@ -80,7 +80,7 @@ func NewStore(read func(func(raftlog.Reader) error) error) *Store {
 func (s *Store) Load(r raftlog.Reader) error {
 	var head Head
 	missed, err := head.loadChain(r)
-	if err := errors.Join(err, load(r, keySetup, &head.Setup), load(r, keyMetricConfigs, &head.MetricConfigs), load(r, keyPolicy, &head.Policy)); err != nil {
+	if err := errors.Join(err, load(r, keySetup, &head.Setup), load(r, keyMetricConfigs, &head.MetricConfigs), load(r, keyPolicy, &head.Policy), load(r, keyRelays, &head.Relays)); err != nil {
 		return err
 	}
 	if err := head.recoverLateChain(r); err != nil {

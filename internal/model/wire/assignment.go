@@ -39,6 +39,8 @@ type Duty struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Wiring has the ports and nodes of the lines that have one.
 	Wiring []Wiring `json:"wiring,omitempty"`
+	// Relayed has the nodes that relays feed.
+	Relayed []Relayed `json:"relayed,omitempty"`
 	// Aggregators lists every aggregator's address, in order of preference.
 	Aggregators []string `json:"aggregators"`
 	// Accepted holds the recent acceptances of these lines, oldest first.

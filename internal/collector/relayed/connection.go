@@ -1,0 +1,105 @@
+package relayed
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+const (
+	// silentFor is how long a relay may send nothing, from the dial on. A connection that has been cut off is then replaced,
+	// which is quicker than TCP's own retries once the network is back.
+	silentFor = 6 * time.Second
+	// After a connection has failed, the pause doubles from the first of these to the second.
+	shortestPause, longestPause = 50 * time.Millisecond, 2 * time.Second
+)
+
+var errHungUp = errors.New("the collector's lines have changed")
+
+func (s *Subscriber) keepReading(ctx context.Context, sub *subscription) {
+	warning, pace := rate.Sometimes{Interval: time.Minute}, newPace()
+	for pause := shortestPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
+		connection, hangUp := context.WithCancelCause(ctx)
+		s.mu.Lock()
+		sub.hangUp = func() { hangUp(errHungUp) }
+		in := newIntake(s.Host, sub, sub.lines, pace)
+		s.mu.Unlock()
+		began := time.Now()
+		err := s.read(connection, in)
+		wanted := connection.Err() != nil
+		hangUp(nil)
+		if wanted || in.current && time.Since(began) > longestPause {
+			pause = shortestPause
+		} else if pause >= longestPause { // A relay may hear of an edit a little later than its members.
+			warning.Do(func() {
+				s.Logger.Warn("cannot read from a relay, so its lines are blind", "relay", sub.Name, "address", sub.Address, "error", err)
+			})
+		}
+		_ = clock.Sleep(ctx, pause/2+rand.N(pause)) // The loop ends with ctx.
+	}
+}
+
+// read takes one connection's frames.
+func (s *Subscriber) read(ctx context.Context, in *intake) error {
+	sub := in.subscription
+	dialling, stop := context.WithTimeout(ctx, silentFor/2)
+	defer stop()
+	socket, err := s.Dial(dialling, "tcp", sub.Address)
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	context.AfterFunc(ctx, func() { socket.Close() })
+	conn := tls.Client(socket, s.Credentials.ToRelayTLS(Protocol, relays.Identity(sub.Name).Name, sub.Key))
+	_ = conn.SetReadDeadline(time.Now().Add(silentFor))
+	if _, err := conn.Write(Subscription{sub.StreamID, sub.after}.Frame()); err != nil {
+		return err
+	}
+	go s.ping(ctx, conn)
+	for {
+		kind, body, err := wire.ReadFrame(conn, LargestFrame)
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case KindHeld:
+			err = in.hold(ctx, body)
+		case KindSamples:
+			err = in.take(ctx, body)
+		case KindHeldEnd:
+			in.restoreStates()
+		case KindPing:
+			if len(body) == 8 && in.current {
+				sub.caughtUp.Store(int64(min(time.Duration(binary.BigEndian.Uint64(body)), s.uptime())))
+			}
+		default:
+			err = fmt.Errorf("a frame of unknown kind %d", kind)
+		}
+		if err != nil {
+			return err
+		}
+		_ = conn.SetReadDeadline(time.Now().Add(silentFor))
+	}
+}
+
+func (s *Subscriber) ping(ctx context.Context, conn *tls.Conn) {
+	for {
+		if _, err := conn.Write(wire.Frame(KindPing, binary.BigEndian.AppendUint64(nil, uint64(s.uptime())))); err != nil {
+			return
+		}
+		if clock.Sleep(ctx, s.pingEvery()) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package relayed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/stream"
+)
+
+// HeldValues is how many of a series' last values a relay holds. The earlier ones show whether a link has ever worked.
+const HeldValues = 3
+
+// A relay may lie, so these bound what it can cost the collector's other lines.
+const (
+	// mostDefined is for one connection's series, each of which takes definitionBytes besides its texts.
+	mostDefined, definitionBytes = 64 << 20, 200
+	// bytesASecond is some 400,000 samples, and bytesAtOnce a full queue with the series that come before it.
+	bytesASecond, bytesAtOnce = 2 << 20, 64 << 20
+	// batchSize bounds how long the host is held at a time.
+	batchSize = 512
+)
+
+var errTooManySeries = errors.New("too many series")
+
+func newPace() *rate.Limiter { return rate.NewLimiter(bytesASecond, bytesAtOnce) }
+
+// An intake turns one connection's chunks into samples.
+type intake struct {
+	*subscription
+	host  Host
+	lines map[string]bool
+	pace  *rate.Limiter
+	// resumed says that nothing will come twice. current says that the states have been restored.
+	resumed, current bool
+
+	series map[uint64]*feed.Series
+	// subject and names let series share their parts.
+	subject *feed.Subject
+	names   map[feed.Name]*feed.Name
+	defined int
+	// states has the held values of the series that may be sent only on change, oldest first.
+	states   map[*feed.Series][]feed.Sample
+	onChange map[seriesName]bool
+	batch    []feed.Sample
+}
+
+type seriesName struct {
+	*feed.Name
+	stream.Labels
+}
+
+func newIntake(host Host, sub *subscription, lines map[string]bool, pace *rate.Limiter) *intake {
+	return &intake{
+		subscription: sub, host: host, lines: lines, pace: pace, resumed: sub.after != 0,
+		series: map[uint64]*feed.Series{}, subject: new(feed.Subject), names: map[feed.Name]*feed.Name{},
+		states: map[*feed.Series][]feed.Sample{}, onChange: map[seriesName]bool{},
+	}
+}
+
+// each visits a chunk's samples, less those of lines that this relay may not feed.
+func (in *intake) each(ctx context.Context, chunk []byte, visit func(feed.Sample)) error {
+	if err := in.pace.WaitN(ctx, len(chunk)); err != nil {
+		return err
+	}
+	err := ReadChunk(chunk, func(e *Entry) {
+		series := in.series[e.Series]
+		if series == nil && e.Definition != nil && in.lines[e.Definition.Line] {
+			series = in.define(e.Series, e.Definition)
+		}
+		if series != nil {
+			visit(feed.Sample{Series: series, Time: time.Unix(0, e.At), Value: e.Value, Word: e.Word})
+		}
+	})
+	if in.defined > mostDefined { // The next connection has only those that the relay still holds.
+		return errTooManySeries
+	}
+	return err
+}
+
+func (in *intake) define(number uint64, d *Definition) *feed.Series {
+	in.defined += definitionBytes + len(d.Line) + len(d.Labels) + len(d.Metric)
+	if *d.Subject != *in.subject {
+		in.subject = d.Subject
+	}
+	if in.names[*d.Name] == nil {
+		in.names[*d.Name] = d.Name
+	}
+	series := &feed.Series{Subject: in.subject, Name: in.names[*d.Name]}
+	if d.Summed {
+		series.Sum = new(stream.Sum)
+	}
+	in.series[number] = series
+	return series
+}
+
+// take passes on a KindSamples.
+func (in *intake) take(ctx context.Context, body []byte) error {
+	place, chunk, err := SplitSamples(body)
+	if err != nil {
+		return err
+	}
+	err = in.each(ctx, chunk, func(s feed.Sample) {
+		if s.Sum != nil && !in.resumed && !in.current { // An earlier run may have counted it.
+			return
+		}
+		if in.batch = append(in.batch, s); len(in.batch) == batchSize {
+			in.deliver()
+		}
+	})
+	in.deliver()
+	if err == nil {
+		in.after = place
+	}
+	return err
+}
+
+func (in *intake) deliver() {
+	if len(in.batch) > 0 {
+		in.host.Take(in.batch, false, new(feed.Receipt))
+		in.batch = in.batch[:0]
+	}
+}
+
+// hold takes a KindHeld.
+func (in *intake) hold(ctx context.Context, chunk []byte) error {
+	if in.current {
+		return ErrMalformed
+	}
+	return in.each(ctx, chunk, func(s feed.Sample) {
+		name := seriesName{s.Name, s.Labels}
+		onChange, known := in.onChange[name]
+		if !known {
+			onChange = in.host.OnChange(s.Series)
+			in.onChange[name] = onChange
+		}
+		if onChange && len(in.states[s.Series]) < HeldValues {
+			in.states[s.Series] = append(in.states[s.Series], s)
+			in.defined += len(s.Word)
+		}
+	})
+}
+
+// restoreStates makes the lines' states those that the relay holds. One that it has lost stays unknown.
+func (in *intake) restoreStates() {
+	if in.current {
+		return
+	}
+	now := in.host.Now()
+	// Several series may give one state, so they go by their dates.
+	all := slices.SortedFunc(maps.Values(in.states), func(a, b []feed.Sample) int { return a[len(a)-1].Time.Compare(b[len(b)-1].Time) })
+	in.host.ForgetStates(slices.Collect(maps.Keys(in.lines)))
+	for _, held := range all {
+		if in.batch = append(in.batch, recalled(held, now)...); len(in.batch) >= batchSize {
+			in.deliver()
+		}
+	}
+	in.deliver()
+	in.current, in.states, in.onChange = true, nil, nil
+}
+
+// recalled returns a state's held values as the test wants them. Only the newest counts as news, since the others would page for faults that are over.
+// If the last to arrive was dated before it, the test is told so, and doubts the state.
+func recalled(held []feed.Sample, now time.Time) []feed.Sample {
+	last := held[len(held)-1]
+	// One that was dated in the future was refused, and the next has ended the doubt about it.
+	held = append(slices.DeleteFunc(held[:len(held)-1], func(s feed.Sample) bool { return s.Time.Sub(now) > time.Minute }), last)
+	slices.Reverse(held)
+	slices.SortStableFunc(held, func(a, b feed.Sample) int { return cmp.Compare(b.Time.UnixNano(), a.Time.UnixNano()) })
+	for i := range held {
+		held[i].Freshness = stream.ReadBack
+	}
+	held[0].Freshness = stream.Stale
+	if last.Time.Before(held[0].Time) {
+		last.Freshness, last.Follows = stream.ReadBack, held[0].Time.UnixNano()
+		held = append(held, last)
+	}
+	return held
+}

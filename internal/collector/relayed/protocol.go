@@ -1,0 +1,83 @@
+// Package relayed is the stream from a relay to a collector: its format, and the collector's end.
+//
+// A collector dials the relays that its assignment names, since only relays have known addresses. It sends a KindSubscribe, and gets:
+//
+//	KindHeld...      every series of the stream, with the last values that the relay holds
+//	KindSamples...   what the relay's queue has after the collector's place, up to the time of those values
+//	KindHeldEnd
+//	KindSamples...   all that comes later
+//
+// So every connection begins by stating the present, and no state that is sent on change depends on what an earlier one carried.
+// The collector also sends a KindPing now and then. The relay returns it behind all that it had taken by then, which shows how far behind the collector is.
+package relayed
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// Protocol is the stream's ALPN name.
+const Protocol = "quorvet-relay/1"
+
+// The kinds of frames.
+const (
+	// KindSubscribe has a Subscription.
+	KindSubscribe wire.Kind = 101
+	// KindPing has 8 bytes, which mean something only to the collector.
+	KindPing wire.Kind = 102
+	// KindHeld has a chunk, in which each series' values are oldest first.
+	KindHeld wire.Kind = 103
+	// KindHeldEnd is empty.
+	KindHeldEnd wire.Kind = 104
+	// KindSamples has its place in the stream in 8 bytes, and then a chunk.
+	KindSamples wire.Kind = 105
+)
+
+const (
+	// FullChunk is the size at which a chunk is ended.
+	FullChunk = 64 << 10
+	// LargestFrame leaves room for the series that made it full.
+	LargestFrame = 4 * FullChunk
+	// LargestRequest bounds a collector's frames.
+	LargestRequest = 64
+)
+
+// A Subscription asks for a stream.
+type Subscription struct {
+	wire.StreamID
+	// After is the place of the last samples that the collector has, or 0.
+	After uint64
+}
+
+// Frame returns s as a whole frame.
+func (s Subscription) Frame() []byte {
+	body := binary.BigEndian.AppendUint32(nil, uint32(s.Committee))
+	return wire.Frame(KindSubscribe, binary.BigEndian.AppendUint64(append(body, byte(s.Share)), s.After))
+}
+
+// DecodeSubscription reads the body of a KindSubscribe. Later versions may append fields.
+func DecodeSubscription(body []byte) (Subscription, error) {
+	if len(body) < 13 {
+		return Subscription{}, errors.New("malformed subscription")
+	}
+	id := wire.StreamID{Committee: int(binary.BigEndian.Uint32(body)), Share: relays.Share(body[4])}
+	return Subscription{id, binary.BigEndian.Uint64(body[5:])}, nil
+}
+
+// SamplesFrame returns a whole KindSamples.
+func SamplesFrame(place uint64, chunk []byte) []byte {
+	frame := append(make([]byte, 0, wire.HeaderSize+8+len(chunk)), byte(KindSamples))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(8+len(chunk)))
+	return append(binary.BigEndian.AppendUint64(frame, place), chunk...)
+}
+
+// SplitSamples reads the body of a KindSamples.
+func SplitSamples(body []byte) (place uint64, chunk []byte, _ error) {
+	if len(body) < 8 {
+		return 0, nil, ErrMalformed
+	}
+	return binary.BigEndian.Uint64(body), body[8:], nil
+}

@@ -1,0 +1,192 @@
+package relayed
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+)
+
+// A Host is the collector.
+type Host interface {
+	Take(samples []feed.Sample, local bool, receipt *feed.Receipt)
+	// OnChange reports whether a series gives a state that may be sent only when it changes.
+	OnChange(*feed.Series) bool
+	// ForgetStates says that changes of some lines' states may have been lost.
+	ForgetStates(lines []string)
+	Now() time.Time
+}
+
+// Config describes a subscriber.
+type Config struct {
+	Host        Host
+	Credentials *identity.Credentials
+	Window      time.Duration
+	Logger      *slog.Logger
+	// Dial is a [net.Dialer]'s DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Subscriber reads a collector's streams. It is safe for concurrent use.
+type Subscriber struct {
+	Config
+	began   time.Time
+	changed chan struct{}
+
+	mu            sync.Mutex
+	subscriptions map[source]*subscription
+}
+
+// A source is one relay's stream. A relay that joins again, or moves, is another source.
+type source struct {
+	wire.RelayContact
+	wire.StreamID
+}
+
+// A subscription lasts for as long as its source has lines of the collector's.
+type subscription struct {
+	source
+	// caughtUp is the time, since the subscriber began, up to which it has all that the relay had taken. It is 0 until then.
+	caughtUp atomic.Int64
+	since    time.Duration
+	// after is its place in the stream. Only the connection that is open uses it.
+	after uint64
+
+	// These need the subscriber's lock. lines is replaced, and never changed.
+	lines map[string]bool
+	// hangUp ends the present connection, and stop all.
+	hangUp, stop context.CancelFunc
+}
+
+// New returns a subscriber with no streams.
+func New(config Config) *Subscriber {
+	return &Subscriber{Config: config, began: time.Now(), changed: make(chan struct{}, 1), subscriptions: map[source]*subscription{}}
+}
+
+func (s *Subscriber) uptime() time.Duration { return time.Since(s.began) + 1 }
+
+// noShare is that of a collector that does not know its seat yet. It has no relay to dial.
+const noShare relays.Share = -1
+
+// sources returns the lines that each source may feed. This is all that a relay is trusted with.
+func sources(a *wire.Assignment, seatIn func(epoch uint64) (seat int, known bool)) map[source]map[string]bool {
+	all := map[source]map[string]bool{}
+	for _, duty := range a.Duties() {
+		byNode := map[string]source{}
+		for _, relayed := range duty.Relayed {
+			seat, known := seatIn(duty.Epoch)
+			for index, relay := range relayed.Relays {
+				from := source{relay, wire.StreamID{Committee: relayed.Committee, Share: relays.ShareOf(index, len(relayed.Relays))}}
+				if !known && from.Share != relays.Whole {
+					from.Share = noShare
+				} else if !from.Share.Has(seat) {
+					continue
+				}
+				for _, node := range relayed.Nodes {
+					byNode[node] = from
+				}
+			}
+		}
+		for _, wiring := range duty.Wiring {
+			from := byNode[wiring.Node]
+			if from.Key.Serial == 0 { // Until a relay joins, its lines may still have their earlier pollers.
+				continue
+			}
+			if all[from] == nil {
+				all[from] = map[string]bool{}
+			}
+			for position := range wiring.Positions(len(duty.Lines)) {
+				all[from][duty.Lines[position]] = true
+			}
+		}
+	}
+	return all
+}
+
+// Follow makes the streams those of an assignment, whose lines the host must have taken in. It never waits for the network.
+func (s *Subscriber) Follow(a *wire.Assignment, seatIn func(epoch uint64) (seat int, known bool)) {
+	wanted := sources(a, seatIn)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for from, sub := range s.subscriptions {
+		switch lines := wanted[from]; {
+		case lines == nil:
+			sub.stop()
+			delete(s.subscriptions, from)
+		case !maps.Equal(lines, sub.lines): // The next connection brings the states of new lines.
+			sub.lines = lines
+			sub.hangUp()
+		}
+	}
+	for from, lines := range wanted {
+		if s.subscriptions[from] == nil {
+			s.subscriptions[from] = &subscription{source: from, lines: lines, since: s.uptime(), hangUp: func() {}, stop: func() {}}
+			select {
+			case s.changed <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// Run reads the streams until ctx ends.
+func (s *Subscriber) Run(ctx context.Context) {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	for started := map[*subscription]bool{}; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.changed:
+		}
+		s.mu.Lock()
+		maps.DeleteFunc(started, func(sub *subscription, _ bool) bool { return s.subscriptions[sub.source] != sub })
+		for _, sub := range s.subscriptions {
+			if !started[sub] && sub.Share != noShare {
+				var own context.Context
+				own, sub.stop = context.WithCancel(ctx)
+				started[sub] = true
+				reading.Go(func() { s.keepReading(own, sub) })
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+// pingEvery is often enough that a window is reported healthy only if nearly all that was taken in it has come.
+func (s *Subscriber) pingEvery() time.Duration { return min(2*time.Second, s.Window/4) }
+
+// A Lag says by how much a line's samples may be behind those that its relay has taken.
+type Lag struct {
+	Relay string
+	By    time.Duration
+}
+
+// Behind returns the lines whose relays have missed two pings. A line that has two streams during a move needs both.
+func (s *Subscriber) Behind() (lags map[string]Lag) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.uptime()
+	for _, sub := range s.subscriptions {
+		caughtUp := time.Duration(sub.caughtUp.Load())
+		by := now - max(caughtUp, sub.since) + 1
+		if caughtUp != 0 && by <= 5*s.pingEvery()/2 {
+			continue
+		}
+		if lags == nil {
+			lags = map[string]Lag{}
+		}
+		for line := range sub.lines {
+			lags[line] = Lag{sub.Name, by}
+		}
+	}
+	return lags
+}
