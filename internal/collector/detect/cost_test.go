@@ -14,34 +14,86 @@ import (
 type plant struct {
 	*bench
 	streams []Stream
-	noise   []float64
+	states  []plantLine
+	polled  [][len(plantMetrics)]float64
 	faulty  bool
 	every   int
 	unsaved Unsaved
+	// sweep, if set, is read between the steps, since a real collector finds its caches cold when it wakes.
+	sweep                       []byte
+	taking, closing, doingOther time.Duration
 }
 
 var plantMetrics = [...]string{"dsl_snr", "dsl_loss_db", "dsl_rtt", "dsl_errors", "dsl_bytes"}
 
+// Lines are uneven: a few have most of the traffic, and most of the errors.
+type plantLine struct {
+	margin, hiss, wander, loss, delay, jitter  float32
+	errorsASecond, bytesASecond, errors, bytes float64
+}
+
 func newPlant(t testing.TB, lines int) *plant {
-	p := &plant{bench: newBench(t, lines, Config{}), every: 1, streams: make([]Stream, lines*len(plantMetrics)), noise: make([]float64, 1<<12)}
+	p := &plant{bench: newBench(t, lines, Config{}), every: 1, streams: make([]Stream, lines*len(plantMetrics))}
 	for i := range p.streams {
 		p.streams[i] = Stream{Metric: plantMetrics[i%len(plantMetrics)]}
 	}
-	for i := range p.noise {
-		p.noise[i] = math.Round(100*p.random.ExpFloat64()) / 100
+	for range lines {
+		p.states = append(p.states, plantLine{
+			margin: 14 + 20*p.random.Float32(), hiss: float32(min(p.logNormal(0.15, 0.6), 0.6)), loss: 5 + 40*p.random.Float32(),
+			delay: float32(p.logNormal(12, 0.5)), jitter: float32(p.logNormal(0.5, 0.5)),
+			errorsASecond: min(p.logNormal(0.002, 1.5), 0.5), bytesASecond: p.logNormal(2e4, 2),
+		})
 	}
 	return p
 }
 
+func (p *plant) logNormal(median, sigma float64) float64 {
+	return median * math.Exp(sigma*p.random.NormFloat64())
+}
+
+func (p *plant) measure(l *plantLine) [len(plantMetrics)]float64 {
+	const wanderLasts, spikes = 300, 0.002
+	r, seconds := p.random, float64(p.every)
+	kept := math.Exp(-seconds / wanderLasts)
+	l.wander = float32(kept*float64(l.wander) + math.Sqrt(1-kept*kept)*float64(l.hiss)*r.NormFloat64())
+	l.bytes += seconds * p.logNormal(l.bytesASecond, 0.3)
+	margin, delay := float64(l.margin+l.wander)+float64(l.hiss)*r.NormFloat64(), float64(l.delay)+float64(l.jitter)*r.ExpFloat64()
+	if r.Float64() < spikes {
+		delay += 40 * r.ExpFloat64()
+	}
+	for waited := r.ExpFloat64(); waited < seconds*l.errorsASecond; waited += r.ExpFloat64() {
+		l.errors++
+	}
+	if p.faulty {
+		margin, delay, l.errors = margin-12, 4*delay+50, l.errors+200*seconds
+	}
+	round := func(value, steps float64) float64 { return math.Round(value*steps) / steps }
+	return [...]float64{round(margin, 10), round(float64(l.loss)+0.05*r.NormFloat64(), 10), round(delay, 100), l.errors, round(l.bytes, 1)}
+}
+
+// timed adds what a step takes to some total.
+func (p *plant) timed(total *time.Duration, step func()) {
+	for at := 0; at < len(p.sweep); at += 64 {
+		p.sweep[at]++
+	}
+	began := time.Now()
+	step()
+	*total += time.Since(began)
+}
+
 // poll sends one second's samples.
 func (p *plant) poll(second int) {
-	now := timeOf(second)
+	p.polled = p.polled[:0]
 	for line := second % p.every; line < len(p.lines); line += p.every {
-		r := p.random.Uint64()
-		values := [...]float64{30 + float64(r&0xff%11)/10, 12 + float64(r>>8&0xff%11)/10, 9 + p.noise[r>>16&0xfff], oneIf(r>>28&0xff < 5), float64(1000*second) + float64(r>>36&0xff)}
-		if p.faulty {
-			values = [...]float64{values[0] - 15, values[1] + 15, values[2] + 200, values[3] + 500, 0}
-		}
+		p.polled = append(p.polled, p.measure(&p.states[line]))
+	}
+	p.timed(&p.taking, func() { p.send(second) })
+}
+
+func (p *plant) send(second int) {
+	now := timeOf(second)
+	for turn, values := range p.polled {
+		line := second%p.every + turn*p.every
 		for i, v := range values {
 			p.Take(line, &p.streams[line*len(values)+i], Sample{Time: now, Value: v, Arrived: time.Duration(second) * time.Second})
 		}
@@ -51,15 +103,16 @@ func (p *plant) poll(second int) {
 // run does what a collector does in each of some windows, and returns how many lines alert in the last.
 func (p *plant) run(windows int) (alerts int) {
 	for range windows {
-		window := int64(firstTest + p.window)
 		for second := range 10 {
 			if p.poll(10*p.window + second); second == 1 {
-				p.chores()
+				p.timed(&p.doingOther, p.chores)
 			}
 		}
+		var values []float64
+		p.timed(&p.closing, func() { values = p.Seal(int64(firstTest + p.window)) })
 		alerts = 0
-		for _, value := range p.Seal(window) {
-			alerts += int(oneIf(value <= alertAt))
+		for _, value := range values {
+			alerts += int(oneIf(value <= clearAt))
 		}
 		p.window++
 	}
@@ -109,12 +162,18 @@ func BenchmarkPlant(b *testing.B) {
 			p.run(400)
 			p.faulty = storm
 			p.run(8)
+			p.sweep, p.taking, p.closing, p.doingOther = make([]byte, 64<<20), 0, 0, 0
 			b.ReportAllocs()
 			for b.Loop() {
-				if alerts := p.run(1); alerts != lines*int(oneIf(storm)) {
+				if alerts := p.run(1); storm && alerts != lines || !storm && alerts > 1 {
 					b.Fatalf("%d lines alert", alerts)
 				}
 			}
+			for name, spent := range map[string]time.Duration{"take-ms": p.taking, "close-ms": p.closing, "other-ms": p.doingOther} {
+				b.ReportMetric(1000*spent.Seconds()/float64(b.N), name)
+			}
+			b.ReportMetric(float64(p.taking+p.closing+p.doingOther)/float64(b.N), "ns/op")
+			p.sweep, p.states, p.polled = nil, nil, nil
 			var saved byteCount
 			must.Do(p.Save(&saved))
 			b.ReportMetric((liveHeap()-before)/float64(p.total), "B/series")
