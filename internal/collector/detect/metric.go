@@ -47,6 +47,7 @@ type metric struct {
 	quantity            quantity
 	liveness            liveness
 	declared, settled   bool // as its config says, which is too large to ask in every test
+	plain               bool // see series_plain.go
 	due                 bool // see verdict_due.go
 	revised             bool // see revise
 	worded              bool // it has come as words
@@ -106,6 +107,7 @@ func (d *Detector) defineMetric(fullName string, revised bool) *metric {
 		m.sides = []int{high, low}
 	}
 	m.declared, m.settled = m.config.Declared(), m.config.Settled()
+	m.plain = m.takesPlain()
 	m.advance()
 	return m
 }

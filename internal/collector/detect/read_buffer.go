@@ -116,7 +116,7 @@ func (b *buffer) add(slot uint32, metric MetricID, at int64, v float64) Outcome 
 		return Full
 	}
 	outcome := Taken
-	if b.latest == nil || uint64(at-b.latest.start) >= uint64(b.length) {
+	if !b.fills(at) {
 		window := at / b.length
 		if window <= b.closed && at >= (b.closed+1)*b.length-int64(MaxDelay) {
 			window, outcome = b.closed+1, Delayed
@@ -125,8 +125,18 @@ func (b *buffer) add(slot uint32, metric MetricID, at int64, v float64) Outcome 
 			return refusal
 		}
 	}
-	b.put(metric, sample{slot, uint32(at>>b.shift - b.latest.origin), v})
+	b.put(metric, b.sampleAt(slot, at, v))
 	return outcome
+}
+
+// fills reports whether a time is in the latest batch, and there is room.
+func (b *buffer) fills(at int64) bool {
+	return b.latest != nil && uint64(at-b.latest.start) < uint64(b.length) && b.waiting < MaxWaiting
+}
+
+// sampleAt returns one for the latest batch.
+func (b *buffer) sampleAt(slot uint32, at int64, v float64) sample {
+	return sample{slot, uint32(at>>(b.shift%64) - b.latest.origin), v}
 }
 
 // addAged adds a sample that is over MaxDelay old, and under profile.LongestAge, to the oldest open window.

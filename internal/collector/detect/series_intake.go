@@ -12,26 +12,27 @@ import (
 
 // A Stream is one set of labels that a poller sends for a line's metric. The caller keeps it from one sample to the next.
 type Stream struct {
-	Metric string
-	// OfLabels is how many bytes at the end of Metric come from labels.
-	OfLabels int
-	Labels   stream.Labels
-	Targeted bool // see stream.Identify
-	// Sum is set if its values are a total that the feed has added up.
-	Sum *stream.Sum
-
 	// These hold for one generation of the detector's lines and series, and a refusal for one window.
+	// They come first, with the rest of what a plain sample reads.
 	ref        ref
 	generation int32
 	refusal    Outcome
 
-	// fedAt is the time of its last sample that was tested, in this run.
-	fedAt int64
-
 	begun               bool
 	identified, revised bool // it has been, with its metric as it then was
-	id                  *stream.Identity
-	odd                 *oddities // nil for most
+
+	// fedAt is the time of its last sample that was tested, in this run.
+	fedAt int64
+	id    *stream.Identity
+	odd   *oddities // nil for most
+	// Sum is set if its values are a total that the feed has added up.
+	Sum *stream.Sum
+
+	Metric string
+	Labels stream.Labels
+	// OfLabels is how many bytes at the end of Metric come from labels.
+	OfLabels int
+	Targeted bool // see stream.Identify
 }
 
 // oddities is what a stream needs only if it is more than a number, or is not its series' source.
@@ -97,6 +98,10 @@ type Sample struct {
 func (d *Detector) Take(line int, st *Stream, s Sample) Outcome {
 	if uint(line) >= uint(len(d.lines)) {
 		return Invalid
+	}
+	at, refusal := nanoseconds(s.Time)
+	if number := s.Word == "" && s.Freshness == stream.Fresh; number && refusal == Taken && d.TakePlain(st, at, s.Value) {
+		return Taken
 	}
 	if !st.begun {
 		d.begin(st)

@@ -41,15 +41,15 @@ type declaration struct {
 
 // An index holds all the shipped profiles.
 type index struct {
-	byName           map[string]declaration // by the folded name
+	byName           map[string]*declaration // by the folded name
 	patterns         []declaration          // longest first
-	numbered         map[string]declaration // by the folded name, less the numbers of instances
-	endings          map[string]declaration // by the folded words that end a name
+	numbered         map[string]*declaration // by the folded name, less the numbers of instances
+	endings          map[string]*declaration // by the folded words that end a name
 	labels, replicas []string
 }
 
 var shipped = sync.OnceValue(func() *index {
-	all := &index{byName: map[string]declaration{}, numbered: map[string]declaration{}, endings: map[string]declaration{}}
+	all := &index{byName: map[string]*declaration{}, numbered: map[string]*declaration{}, endings: map[string]*declaration{}}
 	for _, name := range Names() {
 		if err := all.load(name); err != nil {
 			panic(fmt.Errorf("the shipped profile %s: %w", name, err))
@@ -78,10 +78,10 @@ func (all *index) load(profile string) error {
 		} else if d.name = Fold(name); strings.Contains(name, "#") {
 			names = all.numbered
 		}
-		if other := names[Fold(name)].profile; other != "" {
-			return fmt.Errorf("%s is in %s too", name, other)
+		if other := names[Fold(name)]; other != nil {
+			return fmt.Errorf("%s is in %s too", name, other.profile)
 		}
-		names[Fold(name)] = d
+		names[Fold(name)] = new(d)
 	}
 	return err
 }
@@ -116,8 +116,8 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 				continue
 			}
 			if after := words[min(to+1, ownWords):ownWords]; d.mayEndIn(after) {
-				d.Metric = d.rescaled(unitOf(after, d.Measures))
-				best, found, longest = d, true, len(run)
+				best, found, longest = *d, true, len(run)
+				best.Metric = d.rescaled(unitOf(after, d.Measures))
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func (all *index) findEnding(name string) (declaration, bool) {
 	}
 	for from := range words {
 		if d, declared := all.endings[strings.Join(words[from:], "")]; declared {
-			return d, !d.Ignore || !endsAsAReading(strings.Join(words[:from], "_"))
+			return *d, !d.Ignore || !endsAsAReading(strings.Join(words[:from], "_"))
 		}
 	}
 	return declaration{}, false
