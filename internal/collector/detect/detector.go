@@ -223,8 +223,8 @@ func (d *Detector) first(line int, metric MetricID) ref {
 	return d.addSeries(line, metric, binding{Claimed: true})
 }
 
-func (d *Detector) moment(b *batch) moment {
-	return moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+func (d *Detector) moment(b *batch) *moment {
+	return &moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
 }
 
 // beforeChange finishes what depends on the lines and baselines as they are.

@@ -253,7 +253,7 @@ func (m *metric) improves(move float64) bool {
 }
 
 // overdue reports whether accept_after makes a series' level its baseline now.
-func (s *series) overdue(m *metric, at moment) bool {
+func (s *series) overdue(m *metric, at *moment) bool {
 	lasted := time.Duration((s.Fault.Seconds-s.Fault.Waited)*1e3)*time.Millisecond + max(time.Duration(at.length), time.Duration(s.Reader.Interval))
 	if at.acceptAfter == 0 || !s.Departed || s.Fault.Within > 0 || lasted < at.acceptAfter {
 		return false
@@ -275,7 +275,7 @@ func (s *series) accept(m *metric) {
 }
 
 // acceptOverdue applies accept_after. Nobody has said that the change is harmless, so its repair is no fault either.
-func (s *series) acceptOverdue(m *metric, at moment) {
+func (s *series) acceptOverdue(m *metric, at *moment) {
 	if old := s.Baseline.Anchor; s.overdue(m, at) {
 		own := s.Own || s.Inherited // Only then were its alerts reported. Its anchor must not bring them back.
 		s.forgetBaseline()

@@ -118,7 +118,7 @@ func (d *Detector) Why(line int) (levels []Baseline) {
 		if math.IsNaN(now) {
 			now = MaxValue
 		}
-		levels = append(levels, Baseline{Metric: m.name + m.series.rows[c.series.slot].selector, TwoSided: m.twoSided(), Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
+		levels = append(levels, Baseline{Metric: m.name + m.series.selector(c.series.slot), TwoSided: m.twoSided(), Now: now, Usual: c.expected, Alerting: c.p*float64(of.tests) <= alertAt})
 	}
 	return levels
 }

@@ -251,7 +251,7 @@ type yield struct {
 }
 
 // read appends a window's values.
-func (r *reader) read(m *metric, values []float64, samples []sample, at moment, p pace) yield {
+func (r *reader) read(m *metric, values []float64, samples []sample, at *moment, p pace) yield {
 	y := yield{values: values}
 	if !r.Counter {
 		for _, one := range samples {

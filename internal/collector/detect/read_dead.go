@@ -22,7 +22,7 @@ const mostZeroWindows = 32
 //
 // The line may only ignore its probes, so any other level is learnt. Leaving out every
 // zero of a series that has many anyway would then raise its level, so it learns the first of each run.
-func (s *series) followOutage(m *metric, at moment) bool {
+func (s *series) followOutage(m *metric, at *moment) bool {
 	b := &s.Baseline
 	quiet := b.Last == 0
 	if m.errors() {

@@ -102,7 +102,7 @@ func (d *Detector) Unanswered(line int) (since time.Time, alone bool) {
 
 // unvoided follows the line's silences, and returns the samples but for those that were lost at an old address.
 // An answer ends a silence, unless that has become a fault which is not yet over.
-func (s *series) unvoided(m *metric, samples []sample, at moment) []sample {
+func (s *series) unvoided(m *metric, samples []sample, at *moment) []sample {
 	if m.liveness != proves {
 		return samples
 	}

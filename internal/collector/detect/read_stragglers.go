@@ -31,7 +31,7 @@ type lateVerdict struct {
 }
 
 // step tests one window's samples, which are in time order, and learns from them.
-func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) {
+func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch) {
 	r := &s.Reader
 	s.late = lateVerdict{}
 	if r.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
@@ -66,7 +66,7 @@ func (s *series) step(m *metric, samples []sample, at moment, buffers *scratch) 
 
 // testBeforeSilence tests by themselves the samples that came before a long silence, and returns the rest.
 // Tested together, they would use up the one window in which the baseline may catch up with a drift.
-func (s *series) testBeforeSilence(m *metric, samples []sample, at moment, buffers *scratch) []sample {
+func (s *series) testBeforeSilence(m *metric, samples []sample, at *moment, buffers *scratch) []sample {
 	if at.timeOf(samples[0]) >= at.start || s.Reader.Interval == 0 {
 		return samples
 	}
@@ -87,12 +87,12 @@ func (s *series) testBeforeSilence(m *metric, samples []sample, at moment, buffe
 }
 
 // silence reports whether a series was without samples for so long that its level may have drifted.
-func (s *series) silence(gap time.Duration, at moment) bool {
+func (s *series) silence(gap time.Duration, at *moment) bool {
 	return float64(gap) > levelMemory*max(float64(at.length), float64(s.Reader.Interval))
 }
 
 // noteTroubled takes samples that a series has just tested. Its list is then in the buffers, until it is packed.
-func (r *reader) noteTroubled(s *series, samples []sample, at moment, buffers *scratch) {
+func (r *reader) noteTroubled(s *series, samples []sample, at *moment, buffers *scratch) {
 	expired, _ := slices.BinarySearch(r.Troubled, at.start-int64(MaxDelay))
 	if r.Troubled = r.Troubled[expired:]; len(r.Troubled) == 0 {
 		r.Troubled = nil
@@ -113,7 +113,7 @@ func (r *reader) noteTroubled(s *series, samples []sample, at moment, buffers *s
 }
 
 // testStragglers takes samples that are no newer than the series' last.
-func (s *series) testStragglers(m *metric, old []sample, at moment, buffers *scratch) {
+func (s *series) testStragglers(m *metric, old []sample, at *moment, buffers *scratch) {
 	r := &s.Reader
 	if r.Counter {
 		return
@@ -127,9 +127,9 @@ func (s *series) testStragglers(m *metric, old []sample, at moment, buffers *scr
 	if len(stragglers) == 0 {
 		return
 	}
-	trial, aside := *s, at
+	trial, aside := *s, *at
 	trial.Reader.LastTime, aside.trial = at.timeOf(stragglers[0])-int64(r.Interval)-1, true
-	if trial.test(m, stragglers, aside, buffers); trial.P > 0 && !trial.Reader.Counter {
+	if trial.test(m, stragglers, &aside, buffers); trial.P > 0 && !trial.Reader.Counter {
 		s.late = lateVerdict{at.start + at.length, float64(trial.P), trial.Value, trial.Expected}
 	}
 	if !at.trial {

@@ -18,7 +18,7 @@ const (
 //
 // A line that is polled, or delivered, less often than once a window keeps its verdict, as Repeated allows,
 // until the next is overdue by half. One gap may be an outage, and one late write a backlog, so it takes two to show a habit.
-func (s *series) noteTiming(m *metric, samples []sample, at moment) (elapsed time.Duration) {
+func (s *series) noteTiming(m *metric, samples []sample, at *moment) (elapsed time.Duration) {
 	r, first, last := &s.Reader, at.timeOf(samples[0]), at.timeOf(samples[len(samples)-1])
 	if r.LastTime != 0 {
 		elapsed = time.Duration(last - r.LastTime)
@@ -77,7 +77,7 @@ type trains struct {
 func (m *metric) trainGap(interval float32) float32 { return min(interval/2, 4*float32(m.burst())) }
 
 // findTrains takes a window's samples, and the time of the one before them.
-func (buffers *scratch) findTrains(m *metric, r *reader, before int64, samples []sample, at moment) (t trains) {
+func (buffers *scratch) findTrains(m *metric, r *reader, before int64, samples []sample, at *moment) (t trains) {
 	if r.Counter {
 		return t
 	}

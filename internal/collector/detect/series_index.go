@@ -190,22 +190,15 @@ func (d *Detector) regroup(lineOf func(*metric, *series, *binding) int) {
 	slots := make([][]int, len(d.metrics))
 	for id, m := range d.metrics {
 		moved, kept := make([]int, m.series.len()), 0
-		rows := m.series.rows
 		for slot, s := range m.series.all {
-			line := lineOf(m, s, &m.bindings[slot])
-			if moved[slot] = -1; line >= 0 {
-				rows[kept], m.bindings[kept], moved[slot] = rows[slot], m.bindings[slot], kept
-				m.bindings[kept].Line = int32(line)
+			moved[slot] = -1
+			if line := lineOf(m, s, &m.bindings[slot]); line >= 0 {
+				moved[slot], m.bindings[slot].Line = kept, int32(line)
 				kept++
 			}
 		}
-		if m.series.rows, m.bindings = slices.Delete(rows, kept, len(rows)), m.bindings[:kept]; kept < cap(rows)/2 {
-			m.series.rows, m.bindings = slices.Clone(m.series.rows), slices.Clone(m.bindings)
-		}
-		m.series.changed = nil // Every line is tested afresh, since the generation changes.
-		if kept < len(rows) {
-			m.series.compact()
-		}
+		m.series.keep(moved)
+		m.bindings = keepSlots(m.bindings, moved)
 		d.buffer.move(MetricID(id), moved)
 		slots[id] = moved
 	}

@@ -13,6 +13,7 @@ type glance struct {
 	settled  bool // its warm-up is long over, and its pace is known
 	// stirring says that it is young, troubled or on the move. The pooled noise and the anchors must then keep up with it.
 	stirring bool
+	stirred  bool // since Stirred last asked
 }
 
 // warmSpare is for how many polls after its warm-up a series is still said to be in it, since the line's other collectors may be behind.
@@ -50,8 +51,8 @@ func (d *Detector) Stirred(line int) (stirred bool) {
 		m, o := d.bound(r)
 		m.series.putBack()
 		row := &m.series.rows[r.slot]
-		stirred = stirred || row.stirred || row.now.stirring || row.now.until < end || o.questioned()
-		row.stirred = row.now.stirring || row.now.until < end // Its return to calm is news too.
+		stirred = stirred || row.stirred || row.stirring || row.until < end || o.questioned()
+		row.stirred = row.stirring || row.until < end // Its return to calm is news too.
 	}
 	return stirred
 }

@@ -1,8 +1,8 @@
 package detect
 
 import (
+	"math"
 	"math/bits"
-	"slices"
 	"unsafe"
 )
 
@@ -13,10 +13,8 @@ import (
 const (
 	seriesWords = unsafe.Sizeof(series{}) / 8
 	maskWords   = (seriesWords + 63) / 64
-	// mostWords lets a byte be an index that needs no check.
-	mostWords = 256
-	// These compile only if a series is whole words, and not too many.
-	_, _ = -(unsafe.Sizeof(series{}) % 8), mostWords - 1 - maskWords - seriesWords
+	// This compiles only if a series is whole words.
+	_ = -(unsafe.Sizeof(series{}) % 8)
 )
 
 // A packed series lacks only its selector. The nil one is a new series.
@@ -25,48 +23,82 @@ type packed []int64
 // words gives a series' memory. The words of its two pointers must be neither kept nor written.
 func (s *series) words() *[seriesWords]int64 { return (*[seriesWords]int64)(unsafe.Pointer(s)) }
 
-// pack packs a series into a buffer, and leaves the series without its selector and its troubled times.
-func (s *series) pack(buffer packed) packed {
-	troubled := s.Reader.Troubled[max(len(s.Reader.Troubled)-mostTroubled, 0):]
+// A shape says which of a series' words are not zero.
+type shape [maskWords]uint64
+
+// strip takes a series' pointers away, so that its words can be packed. It returns its troubled times.
+func (s *series) strip() (troubled []int64) {
+	troubled = s.Reader.Troubled[max(len(s.Reader.Troubled)-mostTroubled, 0):]
 	s.Selector, s.Reader.Troubled = "", nil
-	buffer = slices.Grow(buffer[:0], mostWords)
-	to, n := (*[mostWords]int64)(buffer[:mostWords]), uint8(maskWords)
-	for part := range maskWords {
-		var mask uint64
-		take := func(word int64) {
-			used := uint64(word|-word) & (1 << 63) // A branch would often be mispredicted.
-			to[n], n, mask = word, n+uint8(used>>63), mask>>1|used
-		}
-		all := s.words()[64*part : min(64*part+64, seriesWords)]
-		words := all
-		for ; len(words) >= 4; words = words[4:] {
-			if words[0]|words[1]|words[2]|words[3] == 0 {
-				mask >>= 4
-				continue
-			}
-			take(words[0])
-			take(words[1])
-			take(words[2])
-			take(words[3])
-		}
-		for _, word := range words {
-			take(word)
-		}
-		to[part] = int64(mask >> (64 - len(all)))
-	}
-	return append(buffer[:n], troubled...)
+	return troubled
 }
+
+// find makes this the shape of a series that has been stripped, and returns how long that is when it is packed.
+func (used *shape) find(s *series) (size int) {
+	for part := range used {
+		words, mask := s.words()[64*part:min(64*part+64, int(seriesWords))], uint64(0)
+		for len(words)%8 != 0 {
+			words, mask = words[:len(words)-1], shiftIn(mask, words[len(words)-1])
+		}
+		for at := len(words) - 8; at >= 0; at -= 8 {
+			w := (*[8]int64)(words[at:])
+			mask = shiftIn(shiftIn(shiftIn(shiftIn(mask, w[7]), w[6]), w[5]), w[4])
+			mask = shiftIn(shiftIn(shiftIn(shiftIn(mask, w[3]), w[2]), w[1]), w[0])
+		}
+		used[part], size = mask, size+1+bits.OnesCount64(mask)
+	}
+	return size
+}
+
+// shiftIn appends a bit to a mask, which says whether a word is used. It does so by the carry, since a branch would often be mispredicted.
+func shiftIn(mask uint64, word int64) uint64 {
+	_, used := bits.Add64(uint64(word), math.MaxUint64, 0)
+	mask, _ = bits.Add64(mask, mask, used)
+	return mask
+}
+
+// fill makes p a series that has been stripped. It must have just the room for that.
+func (p packed) fill(s *series, used *shape, troubled []int64) {
+	n := int(maskWords)
+	for part, mask := range used {
+		p[part] = int64(mask)
+		n += gather(p[n:n+bits.OnesCount64(mask)], s.words()[64*part:], mask)
+	}
+	if len(troubled) > 0 {
+		copy(p[n:], troubled)
+	}
+}
+
+// gather fills a list with the words that a mask picks, and returns how many those are.
+func gather(list, words []int64, mask uint64) int {
+	for i := range list {
+		list[i], mask = words[lowest(mask)], mask&(mask-1)
+	}
+	return len(list)
+}
+
+// scatter is the inverse of gather.
+func scatter(list, words []int64, mask uint64) int {
+	for _, word := range list {
+		words[lowest(mask)], mask = word, mask&(mask-1)
+	}
+	return len(list)
+}
+
+// lowest returns the place of a mask's lowest bit. The top one spares the compiler a test for an empty mask.
+func lowest(mask uint64) int { return bits.TrailingZeros64(mask | 1<<63) }
 
 // unpack overwrites a series, whose troubled times are then valid until p changes.
 func (p packed) unpack(s *series) {
-	if *s = (series{}); len(p) == 0 {
+	s.strip()
+	words := s.words()[:]
+	clear(words)
+	if len(p) == 0 {
 		return
 	}
-	words, n := s.words(), int(maskWords)
+	n := int(maskWords)
 	for part, mask := range p[:maskWords] {
-		for ; mask != 0; mask, n = mask&(mask-1), n+1 {
-			words[64*part+bits.TrailingZeros64(uint64(mask))] = p[n]
-		}
+		n += scatter(p[n:n+bits.OnesCount64(uint64(mask))], words[64*part:], uint64(mask))
 	}
 	if n < len(p) {
 		s.Reader.Troubled = p[n:len(p):len(p)]

@@ -56,10 +56,7 @@ func TestPackingLosesNothing(t *testing.T) {
 				table.write(slot, &s)
 			} else if slot%3 != 0 {
 				want[slot] = s
-				table.propose(slot, &s, false)
-			}
-			if round == 3 {
-				table.confirm(slot)
+				map[int]func(int, *series, bool){1: table.propose, 3: table.advance}[round](slot, &s, false)
 			}
 		}
 		table.commit()

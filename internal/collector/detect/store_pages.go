@@ -34,17 +34,36 @@ func (ps *pages) get(at spot) packed {
 }
 
 func (ps *pages) add(p packed) spot {
-	if len(p) == 0 {
+	at := ps.reserve(len(p))
+	copy(ps.get(at), p)
+	return at
+}
+
+// pack adds a series, and spoils s.
+func (ps *pages) pack(s *series) spot {
+	var used shape
+	troubled := s.strip()
+	at := ps.reserve(used.find(s) + len(troubled))
+	ps.get(at).fill(s, &used, troubled)
+	return at
+}
+
+// reserve makes room for a series of so many words.
+func (ps *pages) reserve(words int) spot {
+	if words == 0 {
 		return spot{}
 	}
-	if len(ps.all) == 0 || len(p) > cap(ps.all[ps.last].words)-len(ps.all[ps.last].words) {
+	if len(ps.all) == 0 || words > cap(ps.all[ps.last].words)-len(ps.all[ps.last].words) {
 		ps.turn()
 	}
 	to := &ps.all[ps.last]
 	from := len(to.words)
-	to.words, to.series = append(to.words, p...), to.series+1
-	ps.words += len(p)
-	return spot{ps.last, uint16(from), uint16(len(p))}
+	if words > cap(to.words) {
+		to.words = make([]int64, 0, words)
+	}
+	to.words, to.series = to.words[:from+words], to.series+1
+	ps.words += words
+	return spot{ps.last, uint16(from), uint16(words)}
 }
 
 // turn begins a page.

@@ -6,17 +6,19 @@ import "slices"
 //
 //   - read and all give a copy, whose changes are lost. So does packed, for peek.
 //   - metric.at and edit give one whose changes are kept. The first leaves it in hand until it is put back.
-//   - propose takes what a window would make of it. That changes nothing until commit.
+//   - propose takes what a window would make of it. That changes nothing until commit. advance does both, for a closed window.
 type table struct {
-	rows  []row
-	pages pages
+	rows      []row
+	selectors []string // by slot, as far as any has one
+	pages     pages
 
 	// hand has the slots that are in hand, which are all of one line, and held their series. It may have spare ones.
 	hand []int32
 	held []*series
 	// changed lists the slots that have been written since the last window was tested. What was found of them is void.
-	changed   []int32
-	proposing bool
+	changed []int32
+	// proposals is by slot, as far as any has one. It is empty unless there is a forecast.
+	proposals []row
 
 	// news is what has been written since the metric's series were last pooled.
 	news news
@@ -24,14 +26,8 @@ type table struct {
 	buffer packed
 }
 
+// A row is a series as it is, or as a window would leave it.
 type row struct {
-	now, proposal version
-	selector      string
-	stirred       bool // since Stirred last asked
-}
-
-// A version is a series as it is, or as a window would leave it.
-type version struct {
 	spot
 	glance
 }
@@ -44,9 +40,28 @@ func (t *table) add(s series) {
 	t.write(len(t.rows)-1, &s)
 }
 
+func (t *table) selector(slot int32) string {
+	if int(slot) >= len(t.selectors) {
+		return ""
+	}
+	return t.selectors[slot]
+}
+
+func (t *table) setSelector(slot int32, selector string) {
+	if selector != t.selector(slot) {
+		t.selectors = extended(t.selectors, int(slot)+1)
+		t.selectors[slot] = selector
+	}
+}
+
+// extended returns a list with at least so many items. The new ones are zero.
+func extended[T any](list []T, size int) []T {
+	return append(list, make([]T, max(size-len(list), 0))...)
+}
+
 func (t *table) packed(slot int) packed {
 	t.putBack()
-	return t.pages.get(t.rows[slot].now.spot)
+	return t.pages.get(t.rows[slot].spot)
 }
 
 // read copies a series into s, and returns that. It is valid until the series changes.
@@ -54,28 +69,30 @@ func (t *table) read(slot int, s *series) *series {
 	if i := slices.Index(t.hand, int32(slot)); i >= 0 {
 		*s = *t.held[i]
 	} else {
-		t.pages.get(t.rows[slot].now.spot).unpack(s)
-		s.Selector = t.rows[slot].selector
+		t.pages.get(t.rows[slot].spot).unpack(s)
+		s.Selector = t.selector(int32(slot))
 	}
 	return s
 }
 
 // write replaces a series, and spoils s.
 func (t *table) write(slot int, s *series) {
+	t.setSelector(int32(slot), s.Selector)
+	var used shape
 	r := &t.rows[slot]
-	r.selector = s.Selector
-	seen := s.glance(r.now.stirring)
-	t.buffer = s.pack(t.buffer)
-	switch old := t.pages.get(r.now.spot); {
+	seen, troubled := s.glance(r.stirring), s.strip()
+	t.buffer = extended(t.buffer[:0], used.find(s)+len(troubled))
+	t.buffer.fill(s, &used, troubled)
+	switch old := t.pages.get(r.spot); {
 	case slices.Equal(old, t.buffer):
 		return
 	case len(t.buffer) == len(old):
 		copy(old, t.buffer)
 	default:
-		t.pages.remove(r.now.spot)
-		r.now.spot = t.pages.add(t.buffer)
+		t.pages.remove(r.spot)
+		r.spot = t.pages.add(t.buffer)
 	}
-	r.now.glance, r.stirred = seen, true
+	r.glance, r.stirred = seen, true
 	t.news.stirring++
 	t.withdraw(slot)
 	t.changed = append(t.changed, int32(slot))
@@ -83,7 +100,7 @@ func (t *table) write(slot int, s *series) {
 
 // rename gives a series a selector, which leaves its proposal good.
 func (t *table) rename(slot int32, selector string) {
-	t.rows[slot].selector = selector
+	t.setSelector(slot, selector)
 	if i := slices.Index(t.hand, slot); i >= 0 {
 		t.held[i].Selector = selector
 	}
@@ -134,7 +151,7 @@ func (t *table) all(yield func(int, *series) bool) {
 func (t *table) allPacked(yield func(int, packed) bool) {
 	t.putBack()
 	for slot := range t.rows {
-		if !yield(slot, t.pages.get(t.rows[slot].now.spot)) {
+		if !yield(slot, t.pages.get(t.rows[slot].spot)) {
 			return
 		}
 	}
@@ -144,7 +161,7 @@ func (t *table) allPacked(yield func(int, packed) bool) {
 func (t *table) glances(yield func(int, glance) bool) {
 	t.putBack()
 	for slot := range t.rows {
-		if !yield(slot, t.rows[slot].now.glance) {
+		if !yield(slot, t.rows[slot].glance) {
 			return
 		}
 	}
@@ -172,42 +189,54 @@ func (t *table) edit(yield func(int, *series) bool) {
 
 // propose takes a series as a window would leave it. It replaces any earlier proposal, and spoils s.
 func (t *table) propose(slot int, s *series, stirring bool) {
+	proposal := row{t.pages.pack(s), s.glance(stirring)}
 	t.withdraw(slot)
-	t.buffer = s.pack(t.buffer)
-	t.rows[slot].proposal, t.proposing = version{t.pages.add(t.buffer), s.glance(stirring)}, true
+	t.proposals = extended(t.proposals, len(t.rows))
+	t.proposals[slot] = proposal
 }
+
+// proposing reports whether there is a forecast.
+func (t *table) proposing() bool { return len(t.proposals) > 0 }
 
 // withdraw drops a series' proposal, if it has one.
 func (t *table) withdraw(slot int) {
-	r := &t.rows[slot]
-	t.pages.remove(r.proposal.spot)
-	r.proposal = version{}
+	if slot < len(t.proposals) {
+		t.pages.remove(t.proposals[slot].spot)
+		t.proposals[slot] = row{}
+	}
 }
 
 func (t *table) withdrawAll() {
-	for slot := 0; t.proposing && slot < len(t.rows); slot++ {
+	for slot := range t.proposals {
 		t.withdraw(slot)
 	}
+	t.proposals = t.proposals[:0]
 }
 
-// confirm makes a series what was last proposed, which frees its room for the next.
-func (t *table) confirm(slot int) {
-	if r := &t.rows[slot]; r.proposal.words > 0 {
-		t.pages.remove(r.now.spot)
-		r.now, r.proposal, r.stirred = r.proposal, version{}, r.stirred || r.proposal.stirring
-		t.news.add(peek(t.pages.get(r.now.spot), &layout.Reader.LastTime), r.now.stirring)
-	}
+// advance takes a series as a closed window has left it, and spoils s.
+func (t *table) advance(slot int, s *series, stirring bool) {
+	t.replace(slot, row{t.pages.pack(s), s.glance(stirring)}, s.Reader.LastTime)
+	t.withdraw(slot)
 }
 
-// commit confirms every series.
+// replace makes a series what a window has left of it, whose last sample was at some time. That frees its room for the next.
+func (t *table) replace(slot int, next row, last int64) {
+	r := &t.rows[slot]
+	t.pages.remove(r.spot)
+	next.stirred = r.stirred || next.stirring
+	*r = next
+	t.news.add(last, next.stirring)
+}
+
+// commit makes every series what was last proposed.
 func (t *table) commit() {
-	if t.putBack(); !t.proposing {
-		return
+	t.putBack()
+	for slot, proposal := range t.proposals {
+		if proposal.words > 0 {
+			t.replace(slot, proposal, peek(t.pages.get(proposal.spot), &layout.Reader.LastTime))
+		}
 	}
-	for slot := range t.rows {
-		t.confirm(slot)
-	}
-	t.proposing = false
+	t.proposals = t.proposals[:0]
 	if t.pages.sparse() {
 		t.compact()
 	}
@@ -217,20 +246,47 @@ func (t *table) commit() {
 func (t *table) compact() {
 	old := t.pages
 	t.pages = pages{}
-	for slot := range t.rows {
-		for _, at := range [...]*spot{&t.rows[slot].now.spot, &t.rows[slot].proposal.spot} {
-			was := *at
-			*at = t.pages.add(old.get(was))
+	for _, rows := range [...][]row{t.rows, t.proposals} {
+		for slot := range rows {
+			was := rows[slot].spot
+			rows[slot].spot = t.pages.add(old.get(was))
 			old.remove(was)
 		}
 	}
+}
+
+// keep gives each series a new slot, which is no later than its own. It drops those for which that is -1.
+func (t *table) keep(moved []int) {
+	t.rows, t.selectors, t.proposals = keepSlots(t.rows, moved), keepSlots(t.selectors, moved), keepSlots(t.proposals, moved)
+	t.changed = nil // Every line is tested afresh, since the generation changes.
+	if len(t.rows) < len(moved) {
+		t.compact()
+	}
+}
+
+// keepSlots is keep for any list by slot, which may be short.
+func keepSlots[T any](list []T, moved []int) []T {
+	kept := 0
+	for slot := range list {
+		if moved[slot] >= 0 {
+			list[kept] = list[slot]
+			kept++
+		}
+	}
+	list = slices.Delete(list, kept, len(list))
+	if kept < cap(list)/2 {
+		return slices.Clone(list)
+	}
+	return list
 }
 
 // clone returns a table with the same series, and no proposals.
 func (t *table) clone() table {
 	twin := table{rows: make([]row, len(t.rows)), news: t.news}
 	for slot, p := range t.allPacked {
-		twin.rows[slot] = row{now: version{twin.pages.add(p), t.rows[slot].now.glance}, selector: t.rows[slot].selector, stirred: true}
+		twin.rows[slot] = row{twin.pages.add(p), t.rows[slot].glance}
+		twin.rows[slot].stirred = true
 	}
+	twin.selectors = slices.Clone(t.selectors)
 	return twin
 }

@@ -39,7 +39,7 @@ func (d *Detector) NoteStops(u *Unsaved) {
 			s := m.series.read(slot, &d.scratch.series)
 			if key := d.hashOf(m, slot, s); kept[key] == 0 {
 				// Its next sample can be no sooner than the next window.
-				long := s.silence(time.Duration(newest+d.buffer.length-s.Reader.LastTime), moment{length: d.buffer.length})
+				long := s.silence(time.Duration(newest+d.buffer.length-s.Reader.LastTime), &moment{length: d.buffer.length})
 				u.Stops = append(u.Stops, Stop{key, s.Reader.LastTime, long})
 			}
 		}

@@ -149,13 +149,13 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 		if told && !d.downtimeOf(int(m.bindings[slot].Line)).predates(m, s, at.start+at.length) {
 			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
 		}
-		if polled || s.Told != wasTold {
-			m.series.propose(slot, s, s.stirs(m))
-		} else {
+		switch {
+		case !polled && s.Told == wasTold:
 			m.series.withdraw(slot)
-		}
-		if final {
-			m.series.confirm(slot)
+		case final:
+			m.series.advance(slot, s, s.stirs(m))
+		default:
+			m.series.propose(slot, s, s.stirs(m))
 		}
 	}
 	if own.teachings = d.scratch.teachings; final {

@@ -37,7 +37,7 @@ func (d *Detector) MostlyWithin(gap time.Duration) bool {
 	for _, m := range d.metrics {
 		m.series.putBack()
 		for slot := 0; slot < m.series.len(); slot += stride {
-			if own := m.series.rows[slot].now.interval; own > float32(gap) {
+			if own := m.series.rows[slot].interval; own > float32(gap) {
 				lead--
 			} else if own > 0 {
 				lead++

@@ -216,7 +216,7 @@ func (d *Detector) WhyBlind(line int) string {
 	if line < len(d.verdicts.lines) {
 		g = d.verdicts.lines[line].grievance
 	}
-	if refs := d.index[line].refs; g.reason == noReason && len(refs) > 0 && d.metrics[refs[0].metric].series.rows[refs[0].slot].now.until == 0 {
+	if refs := d.index[line].refs; g.reason == noReason && len(refs) > 0 && d.metrics[refs[0].metric].series.rows[refs[0].slot].until == 0 {
 		g = grievance{untested, refs[0]} // It has come since.
 	}
 	if g.reason == noReason {
@@ -228,5 +228,5 @@ func (d *Detector) WhyBlind(line int) string {
 	} else if text == neverOneText {
 		text = fmt.Sprintf(text, peek(m.series.packed(int(g.series.slot)), &layout.Reader.LastValue))
 	}
-	return printable(m.name+m.series.rows[g.series.slot].selector) + ": " + text
+	return printable(m.name+m.series.selector(g.series.slot)) + ": " + text
 }

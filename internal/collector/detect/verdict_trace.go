@@ -92,7 +92,7 @@ func (s *series) healthy(m *metric) (least, usual, most float64) {
 
 // restartTrace begins a series' next mean. No verdict depends on that, so it is written in place, and ends no rest.
 func (t *table) restartTrace(slot int32) {
-	if t.proposing { // A forecast has added to the old mean.
+	if t.proposing() { // A forecast has added to the old mean.
 		var s series
 		t.putBack()
 		t.read(int(slot), &s).trace.windows = 0

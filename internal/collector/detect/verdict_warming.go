@@ -13,7 +13,7 @@ func (d *Detector) WarmingUp(line int) (interval time.Duration) {
 	}
 	for _, r := range d.index[line].refs {
 		t := &d.metrics[r.metric].series
-		if t.putBack(); t.rows[r.slot].now.settled {
+		if t.putBack(); t.rows[r.slot].settled {
 			continue
 		}
 		m, s, _ := d.view(r)

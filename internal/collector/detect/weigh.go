@@ -35,7 +35,7 @@ type moment struct {
 	paces paces
 }
 
-func (at moment) timeOf(s sample) int64 {
+func (at *moment) timeOf(s sample) int64 {
 	if s.offset < fineOffsets {
 		return at.start - int64(MaxDelay) - (fineOffsets-int64(s.offset))*int64(time.Millisecond)
 	}
@@ -114,7 +114,7 @@ type series struct {
 }
 
 // test tests samples that are newer than the series' last, and learns from them.
-func (s *series) test(m *metric, samples []sample, at moment, buffers *scratch) {
+func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch) {
 	if samples = s.unvoided(m, samples, at); len(samples) == 0 {
 		return
 	}
@@ -241,7 +241,7 @@ func (s *series) unreadable() bool { return s.Skipped > mostSkipped && s.Baselin
 
 // quickened reports whether a healthy counter's last poll came far sooner than those that its baseline was learnt from.
 // Its rate over so short a time has a noise that is unknown: a cache that was hidden may show.
-func (s *series) quickened(m *metric, samples []sample, at moment) bool {
+func (s *series) quickened(m *metric, samples []sample, at *moment) bool {
 	r, b, last := &s.Reader, &s.Baseline, len(samples)-1
 	if !r.Counter || r.LastTime == 0 || m.stated() || s.HeldSince != 0 || s.faulty() {
 		return false

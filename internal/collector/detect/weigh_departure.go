@@ -43,7 +43,7 @@ type excursion struct {
 
 // testBaseline tests a window on each side and, if it is healthy, learns from it. It returns 0 during the warm-up.
 // Doubtful says that the series may still be faulty, whatever the p-value.
-func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at moment, buffers *scratch) (_ float64, doubtful bool) {
+func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration, at *moment, buffers *scratch) (_ float64, doubtful bool) {
 	b, sorted := &s.Baseline, buffers.sorted[:0]
 	for _, v := range values {
 		if s.Reader.Counter || !noReading(v) {

@@ -134,7 +134,7 @@ func (d *Detector) expirePaces(window int64) {
 }
 
 // paceOf returns a sample's pace, or the zero Pace if it is not of the collector's own probes.
-func (at moment) paceOf(m *metric, s sample) Pace {
+func (at *moment) paceOf(m *metric, s sample) Pace {
 	if len(at.paces) == 0 || m.name != probeSuccess && m.name != probeDuration {
 		return Pace{}
 	}
@@ -146,7 +146,7 @@ func (at moment) paceOf(m *metric, s sample) Pace {
 }
 
 // notePace takes the place of a learnt polling interval. The verdict stands only until the next probe is overdue.
-func (s *series) notePace(m *metric, p Pace, at moment) {
+func (s *series) notePace(m *metric, p Pace, at *moment) {
 	r := &s.Reader
 	r.Interval, r.Spacing, r.Unconfirmed, r.opening = float32(p.Every), 0, false, 0
 	if b := &s.Baseline; m.role == noRole && !p.Young && b.Age >= seeds { // The least delay of many probes has no noise left to learn.
@@ -161,7 +161,7 @@ func (s *series) unheard(m *metric, end int64) bool {
 }
 
 // testProbes is the count's test of a window of the collector's own probes. Those at the end of samples were so bad.
-func (s *series) testProbes(m *metric, badness []float64, samples []sample, at moment) (p float64, doubtful bool) {
+func (s *series) testProbes(m *metric, badness []float64, samples []sample, at *moment) (p float64, doubtful bool) {
 	var outage, loss, pooled float32
 	var pace Pace
 	c := &s.Counts[limit]
