@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -59,49 +60,50 @@ func shiftIn(mask uint64, word int64) uint64 {
 
 // fill makes p a series that has been stripped. It must have just the room for that.
 func (p packed) fill(s *series, used *shape, troubled []int64) {
-	n := int(maskWords)
+	rest := p[maskWords:]
 	for part, mask := range used {
-		p[part] = int64(mask)
-		n += gather(p[n:n+bits.OnesCount64(mask)], s.words()[64*part:], mask)
+		p[part], rest = int64(mask), gather(rest, s.words()[64*part:], mask)
 	}
 	if len(troubled) > 0 {
-		copy(p[n:], troubled)
+		copy(rest, troubled)
 	}
 }
 
-// gather fills a list with the words that a mask picks, and returns how many those are.
-func gather(list, words []int64, mask uint64) int {
-	for i := range list {
-		list[i], mask = words[lowest(mask)], mask&(mask-1)
+// gather begins a list with the words that a mask picks, and returns the rest of it. Inlined, its loop would run out of registers.
+//
+//go:noinline
+func gather(list, words []int64, mask uint64) (rest []int64) {
+	n := 0
+	for ; mask != 0; mask, n = mask&(mask-1), n+1 {
+		list[n] = words[bits.TrailingZeros64(mask)]
 	}
-	return len(list)
+	return list[n:]
 }
 
 // scatter is the inverse of gather.
-func scatter(list, words []int64, mask uint64) int {
-	for _, word := range list {
-		words[lowest(mask)], mask = word, mask&(mask-1)
+//
+//go:noinline
+func scatter(list, words []int64, mask uint64) (rest []int64) {
+	n := 0
+	for ; mask != 0; mask, n = mask&(mask-1), n+1 {
+		words[bits.TrailingZeros64(mask)] = list[n]
 	}
-	return len(list)
+	return list[n:]
 }
-
-// lowest returns the place of a mask's lowest bit. The top one spares the compiler a test for an empty mask.
-func lowest(mask uint64) int { return bits.TrailingZeros64(mask | 1<<63) }
 
 // unpack overwrites a series, whose troubled times are then valid until p changes.
 func (p packed) unpack(s *series) {
 	s.strip()
-	words := s.words()[:]
-	clear(words)
+	clear(s.words()[:])
 	if len(p) == 0 {
 		return
 	}
-	n := int(maskWords)
+	rest := p[maskWords:]
 	for part, mask := range p[:maskWords] {
-		n += scatter(p[n:n+bits.OnesCount64(uint64(mask))], words[64*part:], uint64(mask))
+		rest = scatter(rest, s.words()[64*part:], uint64(mask))
 	}
-	if n < len(p) {
-		s.Reader.Troubled = p[n:len(p):len(p)]
+	if len(rest) > 0 {
+		s.Reader.Troubled = slices.Clip(rest)
 	}
 }
 
