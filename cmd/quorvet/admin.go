@@ -19,6 +19,7 @@ type changingCommands struct {
 	Inventory inventoryCommand `cmd:"" help:"Put, retire, list or export lines, or sync them from NetBox. An editor's token will do."`
 	Config    configCommand    `cmd:"" help:"Set or show the metric config of the fleet, or of a region."`
 	Policy    policyCommand    `cmd:"" help:"Set or show the rules for pages and tickets."`
+	Relays    relaysCommand    `cmd:"" help:"Set or show which relays feed which nodes, or make a relay's token."`
 	Changes   changesCommand   `cmd:"" help:"Show, await, force or cancel the changes under way."`
 	Admin     adminCommand     `cmd:"" help:"Manage collectors, committees, aggregators, credentials and retention."`
 	Backup    backupCommand    `cmd:"" help:"Save the cluster's whole state to a file while it runs."`

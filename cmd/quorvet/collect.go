@@ -9,14 +9,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/detect"
-	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/pki/folder"
@@ -25,20 +23,14 @@ import (
 )
 
 type collectorCommand struct {
-	Dir         string        `arg:"" help:"The collector's folder: DIR/collectors/NAME, a copy of it, or a new one to join in."`
-	Probe       string        `placeholder:"icmp|tcp" help:"Ping the lines, or connect to them, at the inventory's addresses."`
-	ProbeEvery  time.Duration `placeholder:"TIME" help:"Probe each line this often, whatever its other collectors do. By default they share about one probe a second."`
-	Listen      string        `placeholder:"HOST:PORT" help:"Where to take samples. Default: the loopback address it had last, else the first free port from 127.0.0.1:9480."`
-	Config      string        `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
-	LineLabel   []string      `placeholder:"LABEL" help:"The labels or tags that name a sample's line, joined with /. Default: line."`
-	MetricLabel []string      `placeholder:"LABEL" help:"The labels or tags that name its metric, joined with _. Default: __name__, which for Influx is measurement_field."`
-	TokenFile   string        `placeholder:"FILE" help:"A file with a token that feeds must send. Required unless listening on loopback."`
-	TLSCert     string        `name:"tls-cert" placeholder:"FILE" and:"pair" xor:"tls" help:"The feeds' certificate. Default: none on loopback, and else data/feed.pem, which the collector makes."`
-	TLSKey      string        `name:"tls-key" placeholder:"FILE" and:"pair" help:"Its private key."`
-	NoTLS       bool          `name:"no-tls" xor:"tls" help:"Take feeds unencrypted beyond loopback too, as behind a proxy that ends TLS."`
-	Data        string        `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
-	Joining     joinFlags     `embed:""`
-	Kafka       kafkaFlags    `embed:""`
+	Dir        string        `arg:"" help:"The collector's folder: DIR/collectors/NAME, a copy of it, or a new one to join in."`
+	Probe      string        `placeholder:"icmp|tcp" help:"Ping the lines, or connect to them, at the inventory's addresses."`
+	ProbeEvery time.Duration `placeholder:"TIME" help:"Probe each line this often, whatever its other collectors do. By default they share about one probe a second."`
+	Config     string        `placeholder:"FILE" help:"Each metric's kind and bad direction, in YAML."`
+	Feeds      feedFlags     `embed:""`
+	Data       string        `placeholder:"PATH" help:"Where to keep baselines and the list of lines. Default: data/ in the collector's folder."`
+	Joining    joinFlags     `embed:""`
+	Kafka      kafkaFlags    `embed:""`
 }
 
 func (collectorCommand) Help() string {
@@ -63,7 +55,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	feeds, err := c.feeds()
+	feeds, err := c.Feeds.feeds()
 	if err != nil {
 		return err
 	}
@@ -90,7 +82,7 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	listener, err := running.Listen(c.Listen, feeds)
+	listener, err := running.Listen(c.Feeds.Listen, feeds)
 	if err != nil {
 		return err
 	}
@@ -114,25 +106,6 @@ func (c collectorCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return nil
 	})
 	return group.Wait()
-}
-
-func (c collectorCommand) feeds() (collector.Feeds, error) {
-	feeds := collector.Feeds{Naming: feed.DefaultNaming(), CertFile: c.TLSCert, KeyFile: c.TLSKey, Plain: c.NoTLS}
-	if c.LineLabel != nil {
-		feeds.Naming.Line = c.LineLabel
-	}
-	if c.MetricLabel != nil {
-		feeds.Naming.Metric = c.MetricLabel
-	}
-	if len(feeds.Naming.Line) == 0 || len(feeds.Naming.Metric) == 0 || slices.Contains(slices.Concat(c.LineLabel, c.MetricLabel), "") {
-		return feeds, errors.New("--line-label and --metric-label take the names of labels, and none may be empty")
-	}
-	if c.TokenFile == "" {
-		return feeds, nil
-	}
-	var err error
-	feeds.Token, err = folder.ReadToken(c.TokenFile)
-	return feeds, err
 }
 
 // readTestConfig returns the default config if there is no path.

@@ -20,7 +20,7 @@ func TestASecondCollectorLeavesTheFolderOfARunningOneAlone(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	fleet := filepath.Join(t.TempDir(), "fleet")
 	terminal{t: t}.expect("init "+fleet+" --lines 2 --collectors 3 --aggregators 127.0.0.1:1", "", "Created")
-	command, quiet := collectorCommand{Dir: folder.CollectorDir(fleet, "collector-0"), Listen: "127.0.0.1:0"}, slog.New(slog.DiscardHandler)
+	command, quiet := collectorCommand{Dir: folder.CollectorDir(fleet, "collector-0"), Feeds: feedFlags{Listen: "127.0.0.1:0"}}, slog.New(slog.DiscardHandler)
 	address := func() string {
 		text, _ := os.ReadFile(filepath.Join(command.Dir, "data", "address"))
 		return string(text)

@@ -39,6 +39,7 @@ type runCommands struct {
 	Init       initCommand       `cmd:"" help:"Create a cluster's folders and credentials."`
 	Aggregator aggregatorCommand `cmd:"" help:"Run one aggregator."`
 	Collect    collectCommands   `embed:""`
+	Relay      relayCommand      `cmd:"" help:"Run one relay, which feeds the collectors from one poll of each device."`
 }
 
 type collectCommands struct {

@@ -1,0 +1,100 @@
+// Package relay takes one poller's writes, and hands each line's samples to the members of its committee. So a device is polled once.
+//
+// A write is parsed by the collectors' own feeds. Each sample then goes three ways, under one lock:
+//
+//   - Into its series, which holds its last few values (series.go). A member gets those whenever it connects, so no state that is sent on change is lost.
+//   - Into the queue of its committee's stream (stream.go). All members read the same bytes, each at its own pace (member.go), so none holds up another.
+//   - Into the journal (journal.go). The write is confirmed once that is synced, and a restart reads it back.
+//
+// The cluster says which lines and members each stream has (duty.go). Package relayed has the stream's format, and the collector's end.
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorvet/quorvet/internal/collector/relayed"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/clock"
+)
+
+// Config describes a relay.
+type Config struct {
+	// Credentials are its own. It sets their Pinned and Ended.
+	Credentials *identity.Credentials
+	// Seeds are aggregators' addresses, for as long as it has heard of no others.
+	Seeds []string
+	// Data is the folder for its journal and its duty.
+	Data string
+	// Serve is where to listen for collectors. If it is empty, the relay takes the port that the cluster's table gives it.
+	Serve  string
+	Logger *slog.Logger
+	// Dial is a [net.Dialer]'s DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Relay is a [feed.Sink], and safe for concurrent use.
+type Relay struct {
+	config  Config
+	journal *journal
+	counts  counts
+	// duty is nil until it has had one.
+	duty     atomic.Pointer[duty]
+	adopted  chan struct{} // signals a new duty
+	rejected chan struct{} // and that an aggregator turned the certificate down
+	stopped  atomic.Bool
+
+	mu sync.Mutex // guards what follows
+	shelf
+	queue
+	// logging has the samples that are not in the journal yet.
+	logging relayed.Chunk
+}
+
+// New returns a relay with what its data folder holds.
+func New(config Config) (*Relay, error) {
+	r := &Relay{config: config, adopted: make(chan struct{}, 1), rejected: make(chan struct{}, 1)}
+	r.shelf = shelf{lines: map[string]*line{}, lastNumber: uint64(time.Now().UnixMicro())}
+	r.queue = queue{streams: map[wire.StreamID]*stream{}}
+	config.Credentials.Pinned, config.Credentials.Ended = r.pinned, r.ended
+	if err := r.recallDuty(); err != nil {
+		return nil, err
+	}
+	var err error
+	r.journal, err = r.openJournal()
+	return r, err
+}
+
+// Run follows the cluster and feeds the members until ctx ends.
+func (r *Relay) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { r.stopped.Store(true) })
+	group.Go(func() error { r.followDuty(ctx); return nil })
+	group.Go(func() error { r.keepJournal(ctx); return nil })
+	group.Go(func() error { return r.serveMembers(ctx) })
+	group.Go(func() error {
+		for clock.Sleep(ctx, time.Second) == nil {
+			r.mu.Lock()
+			r.trim(time.Now())
+			r.dropOpenings(time.Now())
+			r.mu.Unlock()
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// signal never waits: one that is pending stands for any number.
+func signal(to chan struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,134 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/model/relays"
+	"github.com/quorvet/quorvet/internal/pki/join"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+var east, west = linesOf("east"), linesOf("west")
+
+func TestOneWriteReachesTheWholeCommittee(t *testing.T) {
+	s := newSite(t, 3, 3)
+	s.list("north east west")
+	s.polls("north", slices.Concat(east, west))
+	s.shows(0)
+	s.polls("north", slices.Concat(east, west), "west-2")
+	s.shows(0, "west-2")
+
+	if _, targets := s.request("north", http.MethodGet, "/targets?by=node", ""); strings.Count(targets, `"targets":`) != 2 || !strings.Contains(targets, `"targets":["west"]`) {
+		t.Errorf("the targets are %s", targets)
+	}
+	if err := s.join("south", "south"); !errors.Is(err, join.ErrRefused) || !strings.Contains(err.Error(), "relays set") {
+		t.Errorf("a relay that is not listed got %v", err)
+	}
+}
+
+func TestARelayIsTrustedForItsOwnNodesOnly(t *testing.T) {
+	s := newSite(t, 3, 3)
+	s.list("north east", "south west")
+	s.polls("south", west)
+	s.polls("north", east)
+	s.shows(0)
+	if _, lines := s.request("north", http.MethodGet, "/lines", ""); !slices.Equal(strings.Fields(lines), east) {
+		t.Errorf("it was told of %q", lines)
+	}
+	// It lies as a thief of its key could: it puts another's lines in its stream.
+	liar := s.relays["north"]
+	liar.mu.Lock()
+	for _, stream := range liar.streams {
+		stream.setLines(slices.Concat(east, west), &liar.shelf)
+	}
+	liar.mu.Unlock()
+	s.write("north", samples("link", 1, "east-1", "west-1"))
+	s.shows(0)
+	s.write("north", samples("link", 2, "east-1", "west-1"))
+	s.shows(0, "east-1")
+
+	holder := relays.Identity("north")
+	must.Do(s.operator.Revoke(t.Context(), client.Revocation{Role: string(holder.Role), Name: holder.Name}))
+	s.shows(len(east))
+}
+
+func TestAKeyThatWasReplacedFeedsNobody(t *testing.T) {
+	s := newSite(t, 3, 3)
+	s.list("north east west")
+	s.polls("north", slices.Concat(east, west))
+	s.shows(0)
+	must.Do(s.join("north", "elsewhere"))
+	s.shows(len(east) + len(west))
+}
+
+func TestStatesOutlastRestartsOfEitherSide(t *testing.T) {
+	s := newSite(t, 3, 3)
+	all := slices.Concat(east, west)
+	s.list("north east west")
+	s.polls("north", all)
+	s.write("north", samples("link", 1, all...))
+	s.shows(0)
+
+	// The change is confirmed while no member listens. The relay restarts, and its queue runs out.
+	for i := range 3 {
+		s.stops[fmt.Sprint("collector-", i)]()
+	}
+	s.write("north", samples("link", 2, "east-1"))
+	s.stops["north"]()
+	s.startRelay("north")
+	s.relays["north"].mu.Lock()
+	s.relays["north"].dropFrames()
+	s.relays["north"].mu.Unlock()
+	must.Do(os.RemoveAll(s.data("collector-2")))
+	for i := range 3 {
+		s.startCollector(i)
+	}
+	s.shows(0, "east-1")
+	s.stops["collector-0"]() // The one that lost its disk now makes the majority.
+	s.shows(0, "east-1")
+	s.startCollector(0)
+
+	s.write("north", samples("link", 1, "east-1"))
+	s.shows(0)
+	s.stops["north"]()
+	s.shows(len(all))
+
+	// A relay that has lost its disk may have lost a change. Polls alone do not make the lines healthy.
+	must.Do(os.RemoveAll(s.data("north")))
+	s.startRelay("north")
+	s.write("north", samples("link", 1, east...))
+	s.shows(len(west))
+}
+
+func TestOneOfThreeRelaysChangesNoVerdict(t *testing.T) {
+	s := newSite(t, 6, 6)
+	all := slices.Concat(east, west)
+	s.list("a east west", "b east west", "c east west")
+	told := map[string]bool{}
+	for name, relay := range s.relays {
+		s.polls(name, all)
+		for member := range relay.duty.Load().members {
+			told[member] = true
+		}
+		if known := len(relay.duty.Load().members); known != 2 {
+			t.Errorf("relay %s knows of %d members", name, known)
+		}
+	}
+	if len(told) != 6 {
+		t.Errorf("the relays feed %v", told)
+	}
+	s.shows(0)
+	s.polls("a", all, "west-0", "west-1") // It hides one fault, and makes two up.
+	s.polls("b", all, "east-3")
+	s.polls("c", all, "east-3")
+	s.shows(0, "east-3")
+	s.stops["a"]()
+	s.shows(0, "east-3")
+}
