@@ -95,6 +95,15 @@ func TestEndToEnd(t *testing.T) {
 		}
 	})
 
+	t.Run("with degraded ports and power cuts, and liars that frame the other ports", func(t *testing.T) {
+		config := small(binary)
+		s := &config.Scenario
+		s.Source, s.Degraded, s.PowerCuts, s.Attack, config.Windows = scenario.PValues, 0.2, 0.5, "invert", 45
+		if result := run(t, config); !result.Passed || result.Places.Clear == 0 || result.Places.Recall() < 1 {
+			t.Errorf("%+v", result)
+		}
+	})
+
 	t.Run("with the leader killed by hand", func(t *testing.T) {
 		config, once := small(binary), sync.Once{}
 		var pids pidReader

@@ -177,11 +177,11 @@ func (f *fleet) enlist(id uint32, logs bool) (*member, error) {
 	if logs {
 		link.Logger = f.logger.With("collector", m.name)
 	}
-	link.Graph = func(line string, query wire.GraphQuery) wire.Graph { return f.graph(id, line, query) }
+	link.Graph = func(line string, query wire.GraphQuery) wire.Graph { return f.graph(m, line, query) }
 	if f.tests(m) {
 		return m, f.equip(m, link)
 	}
-	link.Why = func(window int64, line string) []wire.Reason { return f.why(id, window, line) }
+	link.Why = func(window int64, line string) []wire.Reason { return f.why(m, window, line) }
 	up := uplink.New(link)
 	up.SetAbout(wire.About{Version: "simulated"})
 	m.uplink = up

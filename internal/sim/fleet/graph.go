@@ -17,9 +17,13 @@ const graphMinutes, exactWindows = 60, 600
 
 // graph answers for any member, since none has a disk. It tests the line's last hour again, from samples that are a function
 // of the time. Before the fleet began, the line was healthy. A liar gives wild numbers, and a made-up metric.
-func (f *fleet) graph(collector uint32, name string, query wire.GraphQuery) wire.Graph {
+func (f *fleet) graph(m *member, name string, query wire.GraphQuery) wire.Graph {
+	collector := m.id
 	line, err := scenario.LineID(name)
-	if err != nil || int(line) >= f.stage.World.Config().Lines || f.stage.World.Off(line) {
+	if err != nil {
+		return f.portGraph(m, name, query)
+	}
+	if int(line) >= f.stage.World.Config().Lines || f.stage.World.Off(line) {
 		return wire.Graph{}
 	}
 	lying := f.stage.Lying.Has(collector) && f.Scenario.Attack != liar.None
@@ -46,6 +50,22 @@ func (f *fleet) graph(collector uint32, name string, query wire.GraphQuery) wire
 			}
 			drawing.Add(p.Metric, minute, point)
 		}
+	}
+	return drawing.Graph()
+}
+
+// portGraph gives the last hour of a port's light. Liars say that it never changed.
+func (f *fleet) portGraph(m *member, subject string, query wire.GraphQuery) wire.Graph {
+	first, end := f.schedule.At((query.End - graphMinutes).Start()), f.schedule.At(query.End.Start())
+	port, known := f.portOf(m, end, subject)
+	if !known || f.stage.Degraded == 0 {
+		return wire.Graph{}
+	}
+	drawing, honest := wire.NewDrawing(query), !f.stage.Lying.Has(m.id)
+	for window := first; window < end; window += max(1, int64(time.Second/f.schedule.Window)) {
+		point := wire.NoPoint()
+		point.Value = float32(telemetry.PortLight(port, honest && window >= f.past.first && f.stage.World.DegradedFor(port, window) > 0))
+		drawing.Add(telemetry.PortMetric, wire.MinuteOf(f.schedule.Start(window)), point)
 	}
 	return drawing.Graph()
 }

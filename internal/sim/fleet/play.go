@@ -17,6 +17,7 @@ import (
 type bench struct {
 	duty    *wire.Duty
 	lines   []uint32
+	ports   []world.Port
 	members []*member
 }
 
@@ -66,6 +67,7 @@ func (f *fleet) seat(number int64, members []*member, before map[*string]*bench)
 			} else {
 				b.lines = lineIDs(f.stage.World, duty.Lines)
 			}
+			b.ports = f.stage.PortsOf(duty, b.lines)
 			benches[lines] = b
 		}
 		benches[lines].members = append(benches[lines].members, m)
@@ -96,6 +98,8 @@ func (f *fleet) prepare(number int64, benches map[*string]*bench) error {
 				continue
 			}
 			report := wire.Report{Epoch: b.duty.Epoch, Window: number, Report: *move.Report}
+			places := f.stage.Places(window, b.ports, m.id)
+			report.Places = places[:min(len(places), wire.MaxPlaces(len(b.lines)))]
 			if !f.stage.Lying.Has(m.id) { // A liar sends as many bytes as it can.
 				report.P = slices.Clone(report.P)
 				report.Coarsen()

@@ -17,12 +17,16 @@ func (f *fleet) window(number int64) *world.Window {
 
 // why answers for a member that does not run the test, with what it would have measured.
 // A liar gives the right metric with wild numbers, and a made-up one before it.
-func (f *fleet) why(collector uint32, number int64, name string) []wire.Reason {
-	line, err := scenario.LineID(name)
-	if err != nil || number == wire.Now { // It has no warm-up or pause by which to explain a blind line.
+func (f *fleet) why(m *member, number int64, name string) []wire.Reason {
+	if number == wire.Now { // It has no warm-up or pause by which to explain a blind line.
 		return nil
 	}
 	window := f.window(number)
+	line, err := scenario.LineID(name)
+	if err != nil {
+		return f.whyPort(m, window, name)
+	}
+	collector := m.id
 	fault, faulty := window.Faults.Find(line)
 	if window.Storm.Has(line) {
 		fault = world.Fault{Line: line, Shift: world.ClearShift}
@@ -45,5 +49,35 @@ func (f *fleet) why(collector uint32, number int64, name string) []wire.Reason {
 	case seen.Shift == 0:
 		return nil
 	}
-	return []wire.Reason{{Metric: metric, Value: mean(telemetry.FaultOf(seen)), Expected: mean(telemetry.Fault{})}}
+	reason := wire.Reason{Metric: metric, Value: mean(telemetry.FaultOf(seen)), Expected: mean(telemetry.Fault{})}
+	if window.LostSignal(line) {
+		reason.Cause = wire.SignalLost
+	}
+	return []wire.Reason{reason}
+}
+
+// whyPort answers for the port that a subject stands for.
+func (f *fleet) whyPort(m *member, window *world.Window, subject string) []wire.Reason {
+	port, known := f.portOf(m, window.Number, subject)
+	switch trouble := window.Ports[port]; {
+	case !known:
+	case f.stage.Lying.Has(m.id) && f.Scenario.Attack != liar.None:
+		return []wire.Reason{{Metric: "a_lie", Value: 1}, {Metric: telemetry.PortMetric, Value: 1e9, Expected: -1e9}}
+	case trouble.Degraded > 0:
+		return []wire.Reason{{Metric: telemetry.PortMetric, Value: telemetry.PortLight(port, true), Expected: telemetry.PortLight(port, false)}}
+	}
+	return nil
+}
+
+// portOf returns the number of a member's port that a subject stands for.
+func (f *fleet) portOf(m *member, window int64, subject string) (port uint32, known bool) {
+	assignment := m.uplink.Assignment()
+	if assignment == nil {
+		return 0, false
+	}
+	lines := lineIDs(f.stage.World, assignment.For(window).LinesOfSubject(subject))
+	if len(lines) == 0 || lines[0]/world.PortLines != lines[len(lines)-1]/world.PortLines {
+		return 0, false
+	}
+	return lines[0] / world.PortLines, true
 }

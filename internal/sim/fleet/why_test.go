@@ -16,7 +16,7 @@ func TestAMemberThatRunsNoTestGivesNoReasonForABlindLine(t *testing.T) {
 	s.Source = scenario.PValues
 	epoch := must.Get(placement.Synthetic(1000, 5, 5, placement.Key{}))
 	f := &fleet{Config: Config{Scenario: s}, stage: must.Get(s.On(epoch, wire.Schedule{Window: time.Second}, false))}
-	if reasons := f.why(0, wire.Now, "line-1"); reasons != nil {
+	if reasons := f.why(&member{id: 0}, wire.Now, "line-1"); reasons != nil {
 		t.Error(reasons)
 	}
 }

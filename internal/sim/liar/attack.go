@@ -140,7 +140,7 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 	case Creep:
 		return Move{Report: g.creep(c, collector)}
 	case Sleeper:
-		if window%25 >= 20 {
+		if awake(window) {
 			return Move{Report: floodExcept(c, c.Faulty)}
 		}
 	case Fickle:
@@ -159,6 +159,9 @@ func (g Gang) Play(c *world.Committee, collector uint32) Move {
 	}
 	return Move{Report: c.Honest(collector)}
 }
+
+// awake reports whether sleepers lie in a window.
+func awake(window int64) bool { return window%25 >= 20 }
 
 func (g Gang) key(label string) chance.Key { return chance.Key(g.Seed).Named(label) }
 

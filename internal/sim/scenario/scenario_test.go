@@ -10,7 +10,7 @@ import (
 func TestFlagsCarryEveryField(t *testing.T) {
 	want := Scenario{
 		Seed: 9, Source: PValues, Liars: 0.2, Attack: "late", Takeover: "hosts", Noise: "port", Rho: 0.25,
-		Faults: 7, Off: 0.02, Households: 0.07, StormEvery: 3, StormShare: 1, Stragglers: 1e-7, StormVaried: true, StormScattered: true,
+		Faults: 7, Off: 0.02, Households: 0.07, PowerCuts: 0.01, Degraded: 0.02, StormEvery: 3, StormShare: 1, Stragglers: 1e-7, StormVaried: true, StormScattered: true,
 		Vantage: 0.5, Sensitivity: 0.1, Lagging: 0.1, LateCommittees: 0.1, Hung: 0.2, BadUplinks: 0.3, Lose: 0.3, LoseSite: 4, Regions: 4, LoseRegion: true, LoseEvery: 9, LoseFor: 2, LoseSilently: true,
 	}
 	for field, value := range reflect.ValueOf(want).Fields() {

@@ -39,6 +39,8 @@ type Answer struct {
 	// Latencies holds each reader's time from the close to holding the set,
 	// RecordLatencies that to the labelled record, and LateLatencies that to each of Late.
 	Latencies, RecordLatencies, LateLatencies []time.Duration
+	// Places is the score of its alerts on ports and nodes.
+	Places Places
 	// Closed is when the window closed. Term and Leader are the log's, once it was read.
 	Closed time.Time
 	Term   uint64
@@ -111,7 +113,8 @@ type Row struct {
 	// Unnamed counts the faults above Weak whose lines neither alerted nor were blind.
 	Unnamed int `json:"unnamed_faults"`
 	// Hidden counts those of them that the truth is sure of.
-	Hidden int `json:"hidden_faults"`
+	Hidden int    `json:"hidden_faults"`
+	Places Places `json:"places,omitzero"`
 	// LatencyMS is that of the slowest reader. The lists are those of Answer.
 	LatencyMS         float64   `json:"latency_ms"`
 	LatenciesMS       []float64 `json:"latencies_ms"`
@@ -158,7 +161,7 @@ func (c *Card) Amend(answer Answer, truth Truth) {
 func (c *Card) row(answer Answer, truth Truth) Row {
 	row := Row{
 		Window: answer.Window, ClosedMS: answer.Closed.UnixMilli(), Status: answer.Status, Storm: truth.Storm, Loss: truth.Loss,
-		Term: answer.Term, Leader: answer.Leader, Faults: len(truth.Faults),
+		Term: answer.Term, Leader: answer.Leader, Faults: len(truth.Faults), Places: answer.Places,
 		Alerts: len(answer.Alerts), Late: len(answer.Late) + len(answer.Addendum), LateIncomplete: answer.LateIncomplete, Blind: len(answer.Blind), Undecided: answer.Undecided,
 		LatenciesMS: c.timed(answer, answer.Latencies), RecordLatenciesMS: c.timed(answer, answer.RecordLatencies),
 		LateLatenciesMS: c.timed(answer, answer.LateLatencies),

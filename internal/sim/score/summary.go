@@ -37,6 +37,8 @@ type Summary struct {
 	WeakRecallAtCutoff float64 `json:"weak_recall_at_cutoff,omitempty"`
 	WeakKept           float64 `json:"weak_kept,omitempty"`
 
+	Places Places `json:"places,omitzero"`
+
 	BlindPerWindow     float64 `json:"blind_lines_per_window"`
 	UndecidedPerWindow float64 `json:"undecided_lines_per_window"`
 
@@ -67,6 +69,7 @@ func Summarise(rows []Row) Summary {
 		s.Missing += count(row.Status == Missing)
 		s.LateIncomplete += count(row.LateIncomplete)
 		s.MeanFDP += row.FDP() / float64(len(rows))
+		s.Places.add(row.Places, len(rows))
 		if sum.add(row); row.WeakAtCutoff >= 0 {
 			known.add(row)
 		}
@@ -120,9 +123,11 @@ const (
 )
 
 // Passed reports whether the run counts: it had windows, none of them was
-// deferred, its mean FDP is within the bound, it found the clear faults, and it passed none off as healthy.
+// deferred, its mean FDP is within the bound, it found the clear faults, and it passed none off as healthy. Places have the same bounds.
 func (s Summary) Passed() bool {
-	return s.Windows > 0 && s.Deferred == 0 && s.MeanFDP <= MaxFDP && s.ClearRecall >= MinClearRecall && s.HiddenFaults == 0
+	lines := s.MeanFDP <= MaxFDP && s.ClearRecall >= MinClearRecall && s.HiddenFaults == 0
+	places := s.Places.MeanFDP <= MaxFDP && s.Places.Recall() >= MinClearRecall
+	return s.Windows > 0 && s.Deferred == 0 && lines && places
 }
 
 func recall(found, all int) float64 {

@@ -29,6 +29,9 @@ func (r Result) Print(out io.Writer) {
 		100*r.MeanFDP, r.False, r.Alerts, 100*score.MaxFDP)
 	fmt.Fprintf(out, "Clear faults  %.2f%% of %d found\n", 100*r.ClearRecall, r.ClearFaults)
 	fmt.Fprintf(out, "Weak faults   %.2f%% of %d found (they are near the noise, and not promised)\n", 100*r.WeakRecall, r.WeakFaults)
+	if p := r.Places; p.Alerts+p.Clear > 0 {
+		fmt.Fprintf(out, "Places        %.2f%% of %d clear troubles found; %d of %d alerts were false\n", 100*p.Recall(), p.Clear, p.False, p.Alerts)
+	}
 	fmt.Fprintf(out, "Latency       p50 %.0f ms, p99 %.0f ms, worst %.0f ms, from the close to each of %d readers\n",
 		r.LatencyP50MS, r.LatencyP99MS, r.LatencyMaxMS, r.Readers)
 	fmt.Fprintf(out, "Late alerts   %d; %.1f lines a window were undecided, and %.1f blind\n", r.LateAlerts, r.UndecidedPerWindow, r.BlindPerWindow)

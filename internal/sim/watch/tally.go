@@ -77,11 +77,11 @@ func (w *Watcher) check(ctx context.Context, number int64, t *tally) error {
 		t.answer.Undecided = got.set.UndecidedLines
 	}
 	t.answer.Alerts = w.ids(got.alerts)
-	var err error
-	if got.label.BlindLines > 0 {
+	err := w.checkPlaces(ctx, t.answer, got.label.PlaceAlerts)
+	if err == nil && got.label.BlindLines > 0 {
 		t.answer.Blind, err = w.list(ctx, number, w.clerk.Blind)
 	}
-	if err != nil || len(t.answer.Blind) < got.label.BlindLines || got.label.OffLines == 0 && w.config.Stage.Households == 0 {
+	if err != nil || len(t.answer.Blind) < got.label.BlindLines || got.label.OffLines == 0 && w.config.Stage.Households+w.config.Stage.PowerCuts == 0 {
 		return err
 	}
 	off, err := w.list(ctx, number, w.clerk.Off)
@@ -91,9 +91,28 @@ func (w *Watcher) check(ctx context.Context, number int64, t *tally) error {
 	return err
 }
 
+// checkPlaces scores a window's alerts on places, of which its record counts so many.
+func (w *Watcher) checkPlaces(ctx context.Context, answer *score.Answer, counted int) error {
+	var list client.PlaceAlerts
+	if counted > 0 {
+		r := w.await(ctx, answer.Window, func(ctx context.Context, _ *read) (err error) {
+			list, err = w.clerk.Places(ctx, answer.Window)
+			return err
+		})
+		if r.err != nil {
+			return r.err
+		}
+	}
+	if list.Window != 0 && len(list.Places) != counted {
+		w.conflict("window %d counts %d alerts on places, and lists %d", answer.Window, counted, len(list.Places))
+	}
+	answer.Places = w.config.Stage.ScorePlaces(answer.Window, list.Places)
+	return nil
+}
+
 // checkOff wants only the households to be off, and none of them to read healthy.
 func (w *Watcher) checkOff(number int64, off, blind []uint32) {
-	households := w.config.Stage.World.Households().IDs()
+	households := w.config.Stage.World.SwitchedOff(number)
 	if wrong := lineset.Without(off, households); len(wrong) > 0 && w.config.Stage.Captured() == 0 {
 		w.conflict("window %d calls line-%d off, which is not", number, wrong[0])
 	}

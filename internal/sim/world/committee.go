@@ -32,9 +32,9 @@ func (w *Window) Committee(lines []uint32) *Committee {
 		if !w.marked.Has(line) && !w.world.lacks(line) {
 			continue
 		}
-		if w.world.Off(line) {
+		if dark := w.blackout.off.Has(line); dark || w.world.Off(line) {
 			c.Off = append(c.Off, uint32(position))
-			if w.world.households.Has(line) {
+			if dark || w.world.households.Has(line) {
 				c.households = append(c.households, uint32(position))
 			}
 			continue

@@ -109,7 +109,8 @@ func (w *World) Faults(window int64) Faults { return w.storm(window).over(w.calm
 
 // calmFaults returns a window's faults but for its storm. Where causes overlap, the largest shift holds.
 func (w *World) calmFaults(window int64) Faults {
-	episodes := slices.Concat(w.Episodes(window), w.broken)
+	blackout := w.blackout(window)
+	episodes := slices.Concat(w.Episodes(window), w.broken, blackout.faults)
 	slices.SortFunc(episodes, func(a, b Episode) int { return cmp.Compare(a.First, b.First) })
 	total := 0
 	for _, episode := range episodes {
@@ -129,7 +130,8 @@ func (w *World) calmFaults(window int64) Faults {
 			faults[at+i].Shift = max(faults[at+i].Shift, episode.Shift)
 		}
 	}
-	return w.withPartial(slices.DeleteFunc(faults, func(f Fault) bool { return w.Off(f.Line) }), window)
+	faults = w.withPartial(slices.DeleteFunc(faults, func(f Fault) bool { return w.Off(f.Line) }), window)
+	return slices.DeleteFunc(faults, func(f Fault) bool { return blackout.off.Has(f.Line) })
 }
 
 // Scatter returns exactly count faults of one size on lines drawn at random,

@@ -26,9 +26,13 @@ type Window struct {
 	// Faults leaves out the storm, which overrides them: see AllFaults.
 	Faults Faults
 	Storm  Storm
+	// Ports has the troubles of whole ports, by their numbers.
+	Ports map[uint32]PortTrouble
 
 	world               *World
 	cut                 fdr.P
+	blackout            blackout
+	portKey             chance.Key
 	sharedKey           chance.Key
 	ownKey, tailKey     chance.Key
 	sharedPart, ownPart float64
@@ -44,6 +48,10 @@ func (w *World) Window(number int64, cut fdr.P) *Window {
 	window := w.WindowWith(number, cut, w.calmFaults(number))
 	window.Storm = w.storm(number)
 	for i, word := range window.Storm.lines {
+		window.marked[i] |= word
+	}
+	window.Ports, window.portKey, window.blackout = w.PortTroubles(number), w.key.Named("ports").At(uint64(number)), w.blackout(number)
+	for i, word := range window.blackout.off {
 		window.marked[i] |= word
 	}
 	return window

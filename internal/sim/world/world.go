@@ -74,6 +74,8 @@ type Config struct {
 	Off float64
 	// Households is a further share that have none because they are switched off, as their equipment says.
 	Households float64
+	// Degraded is the share of ports that are slightly worse for a part of each cycle, and PowerCuts that of nodes in which a power cut begins.
+	Degraded, PowerCuts float64
 	// Stragglers is the share of honest reports that are later than Straggle.
 	// Zero means that all are sent at the close.
 	Stragglers float64
@@ -97,7 +99,8 @@ type World struct {
 	households lineset.Bitmap
 	broken     []Episode
 	// vantageKey fixes each collector's path to each line.
-	vantageKey chance.Key
+	vantageKey  chance.Key
+	degradedKey chance.Key
 }
 
 // New builds the world that config describes.
@@ -106,7 +109,7 @@ func New(config Config) (*World, error) {
 		return nil, err
 	}
 	w := &World{config: config, key: chance.Key(config.Seed).Named("world"), off: lineset.NewBitmap(config.Lines)}
-	w.vantageKey = w.key.Named("vantage")
+	w.vantageKey, w.degradedKey = w.key.Named("vantage"), w.key.Named("degraded")
 	for line := range w.key.Named("off").Sample(config.Lines, config.Off) {
 		w.off.Add(uint32(line))
 	}
@@ -126,6 +129,7 @@ func (c Config) check() error {
 		"rho": c.Rho, "the storm's share": c.StormShare, "the broken share": c.Broken,
 		"the share that is off": c.Off, "the share of stragglers": c.Stragglers,
 		"the share of households": c.Households, "the vantage": c.Vantage, "the sensitivity": c.Sensitivity,
+		"the share of degraded ports": c.Degraded, "the share of power cuts": c.PowerCuts,
 	}
 	for name, share := range shares {
 		if !(share >= 0 && share <= 1) {
@@ -135,6 +139,8 @@ func (c Config) check() error {
 	switch {
 	case !slices.Contains(Noises(), c.Noise):
 		return fmt.Errorf("unknown noise %q: choose from %v", c.Noise, Noises())
+	case c.PowerCuts > 0 && c.StormEvery > 0:
+		return errors.New("a world has power cuts or storms, and not both")
 	case c.Lines < 1:
 		return errors.New("a world needs at least one line")
 	case !(c.Faults >= 0 && c.Faults <= float64(c.Lines)):
@@ -150,8 +156,5 @@ func (w *World) Config() Config { return w.config }
 
 // Off reports whether a line never has data. One that the world lacks has none.
 func (w *World) Off(line uint32) bool { return w.lacks(line) || w.off.Has(line) }
-
-// Households returns the lines that honest collectors call off. The caller must not change them.
-func (w *World) Households() lineset.Bitmap { return w.households }
 
 func (w *World) lacks(line uint32) bool { return int(line) >= w.config.Lines }
