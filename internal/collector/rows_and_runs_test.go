@@ -2,39 +2,116 @@ package collector
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
-// Rows that are spread over the whole interval form no train, and a delay's train may have one slow ping on a healthy line.
-func TestKnownIssueAFaultInOneOfSomeUntaggedRowsThatAreSpreadOutOrOfADelayIsMissed(t *testing.T) {
+func TestAFaultInOneOfSomeUntaggedRowsThatAreSpreadOutOrOfADelayIsNotHealthy(t *testing.T) {
 	lengthy.Test(t)
 	type table struct {
-		metric string
-		apart  time.Duration
-		faulty float64
+		metric        string
+		apart         time.Duration
+		rows          int
+		faulty, noise float64
 	}
-	eachCase(t, map[string]table{"spread out": {"snr_db", window / 5, 20}, "a delay": {"rtt_ms", 2 * time.Millisecond, 300}}, func(t *testing.T, _ string, c table) {
+	eachCase(t, map[string]table{
+		"spread out": {"snr_db", window / 5, 5, 20, 0}, "noisy": {"snr_db", window / 5, 5, 20, 0.3}, "ten rows": {"snr_db", window / 10, 10, 20, 0.3},
+		"a delay": {"rtt_ms", 2 * time.Millisecond, 5, 300, 0}, "a noisy delay": {"rtt_ms", 2 * time.Millisecond, 5, 300, 1},
+		"a delay that is spread out": {"rtt_ms", window / 5, 5, 300, 1},
+	}, func(t *testing.T, _ string, c table) {
 		b := newBench(t, "", assignment(0, names(0, 1)))
-		wantLetters(t, b.pollRows(40, c.metric, c.apart, 38, 38, 38, 38, 38), `\?*\.+`)
-		got := b.pollRows(30, c.metric, c.apart, 38, c.faulty, 38, 38, 38)
-		knownbug.Shows(t, strings.HasSuffix(got, "."), "a line with a faulty row reads %s", got)
+		poll := func(windows int, second float64) string {
+			before := len(b.sent())
+			for range windows {
+				rows := slices.Repeat([]float64{38}, c.rows)
+				rows[1] = second
+				for i := range rows {
+					rows[i] += c.noise * b.random.NormFloat64()
+				}
+				b.pollRows(1, c.metric, c.apart, rows...)
+			}
+			return alertsIn(b.sent()[before:], 0)
+		}
+		wantLetters(t, poll(40, 38), `\?*\.+`)
+		wantLetters(t, poll(400, c.faulty), `.{0,7}[A?]+`)
+		wantLetters(t, poll(40, 38), `.{0,12}\.+`)
 	})
 }
 
-// A lone target alerts within 8 polls of this fall. With a round of over 128 polls, one series follows both, and each of the good one's runs ends the alert.
-func TestKnownIssueAFaultInOneOfTwoTargetsThatArePolledInRunsAlertsLateOrInTurns(t *testing.T) {
+func TestSlowFirstPingsAndChanceSpikesAreNotTakenForARow(t *testing.T) {
 	lengthy.Test(t)
-	type round struct{ run, from, to int }
-	eachCase(t, map[string]round{"late": {5, 260, 300}, "in turns": {70, 350, 480}}, func(t *testing.T, _ string, c round) {
-		b, random := newBench(t, "", assignment(0, names(0, 1))), rand.New(rand.NewPCG(1, 4))
-		got := b.pollTargets(c.to+1, "port,line=L0,via=%d link_up=1,", 14, random, func(poll int) int { return poll / c.run % 2 })
-		knownbug.Shows(t, strings.Contains(got[c.from:c.to], "........"), "a line with a faulty target reads %s", got[240:])
+	eachCase(t, map[string]func(b *bench, ping int) bool{
+		"first pings": func(_ *bench, ping int) bool { return ping == 0 },
+		"spikes":      func(b *bench, _ int) bool { return b.random.Float64() < 0.03 },
+	}, func(t *testing.T, _ string, slow func(*bench, int) bool) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		for poll := range 600 {
+			delays := make([]float64, 5)
+			for ping := range delays {
+				delays[ping] = 20 + b.random.NormFloat64() + pick(poll > 50 && slow(b, ping), 200.0, 0)
+			}
+			b.pollRows(1, "rtt_ms", time.Second, delays...)
+		}
+		if got := alertsIn(b.sent(), 0); strings.Count(got[40:], ".") < len(got)-45 {
+			t.Errorf("a healthy line reads %s", got)
+		}
+	})
+}
+
+// alertsIn is story, but with an A for any p-value that alerts by itself among two million lines.
+func alertsIn(reports []wire.Report, line uint32) string {
+	letters := []byte(story(reports, line))
+	for i, r := range reports {
+		if at := slices.Index(r.Lines, line); at >= 0 && r.P[at].Float() <= 0.05/2e6 {
+			letters[i] = 'A'
+		}
+	}
+	return string(letters)
+}
+
+// One line's modem dozes, and so answers the first ping of each train slowly. The other's poller sends five delays with no label
+// between them, and the first has a fault. The samples are the same for ever. Dozing modems are ordinary, and must read healthy.
+func TestLimitAFaultInTheFirstOfSomeUntaggedDelaysLooksLikeAModemThatDozes(t *testing.T) {
+	lengthy.Test(t)
+	type world struct{ waking, fault float64 }
+	eachCase(t, map[string]world{"healthy": {waking: 262}, "faulty": {fault: 262}}, func(t *testing.T, _ string, w world) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pollRows(40, "rtt_ms", 2*time.Millisecond, 38, 38, 38, 38, 38)
+		wantLetters(t, b.pollRows(30, "rtt_ms", 2*time.Millisecond, 38+w.waking+w.fault, 38, 38, 38, 38), `\.+`)
+	})
+}
+
+const targetRow = "port,line=L0,via=%d link_up=1,"
+
+// The faulty target is first polled at 245, and again at 255. A lone target reads healthy at its first such poll too.
+func TestALineIsNeverHealthyBetweenItsFaultyTargetsRuns(t *testing.T) {
+	lengthy.Test(t)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pollTargets(300, targetRow, 14, rand.New(rand.NewPCG(1, 4)), func(poll int) int { return poll / 5 % 2 })
+		wantLetters(t, alertsIn(b.sent(), 0)[245:], `\.\?{0,10}A{15}[A?]{10}A+`)
+	})
+}
+
+// One poller visits two targets in runs of 70 polls, and the second has a fault. The other reports on whichever of two uplinks
+// a line is using, and that line works whenever it is on the first. Labels and samples are the same for ever.
+// A line on its good uplink is an ordinary healthy one. So a target that has been gone for long enough must count for nothing.
+func TestLimitAFaultyTargetThatIsSeldomPolledLooksLikeAnUplinkThatIsOutOfUse(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]func(poll int) int{
+		"runs":    func(poll int) int { return poll / 70 % 2 },
+		"uplinks": func(poll int) int { return pick(poll%140 < 70, 0, 1) },
+	}, func(t *testing.T, _ string, targetOf func(int) int) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		b.pollTargets(420, targetRow, 14, rand.New(rand.NewPCG(1, 4)), targetOf)
+		wantLetters(t, alertsIn(b.sent(), 0)[270:], `A{10}\?{0,3}\.{67,70}.{0,7}A+`)
 	})
 }
 

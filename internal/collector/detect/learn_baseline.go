@@ -191,7 +191,7 @@ func (b *baseline) pullAnchor(elapsed time.Duration) {
 }
 
 // learnStep notes the smallest difference between values in a row, the first of which follows before.
-func (b *baseline) learnStep(before float64, values []float64) {
+func (b *baseline) learnStep(m *metric, before float64, values []float64) {
 	if b.Steps == trustedSteps && b.Step < b.Noise/16 { // It is too fine to matter.
 		return
 	}
@@ -202,7 +202,9 @@ func (b *baseline) learnStep(before float64, values []float64) {
 		}
 		before = v
 	}
-	if least < MaxValue {
+	// No signal is read so coarsely. A steady one that keeps dropping out would take its fault for its last digit.
+	dropsOut := m.isSignal() && least > max(earlyTolerances*m.settling(b.Level), math.Abs(b.Level)/10)
+	if least < MaxValue && !dropsOut {
 		b.Step, b.Steps = min(cmp.Or(b.Step, least), least), min(b.Steps+1, trustedSteps)
 	}
 }

@@ -57,10 +57,8 @@ func (m *metric) ofOnePoll(gap int64, interval float32) bool {
 }
 
 // ofOneTrain is a looser test than ofOnePoll: the samples may be rows, or repeated readings of one thing. Only their values can tell.
-// Delays are left out, since the first ping of every train may be slow on a healthy line.
 func (m *metric) ofOneTrain(gap int64, interval float32) bool {
-	mayHaveRows := m.role == noRole && m.quantity != delay
-	return mayHaveRows && gap > 0 && float32(gap) < m.trainGap(interval)
+	return m.role == noRole && gap > 0 && float32(gap) < m.trainGap(interval)
 }
 
 // mayBeDoubled is a quick test of a sample, which spares nearly all of them a look at their series. A mere repeat matters only once others have differed.
@@ -77,7 +75,7 @@ func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 	first := o.Source.Newest
 	gap := second.Time - first.Time
 	surelyRows := m.ofOnePoll(gap, s.Reader.Interval)
-	if !surelyRows && (s.Reader.Counter || !m.ofOneTrain(gap, s.Reader.Interval)) {
+	if !surelyRows && (s.Reader.Counter || s.Paced || !m.ofOneTrain(gap, s.Reader.Interval)) {
 		return
 	}
 	poll, window := time.Duration(min(s.Reader.Interval, float32(longestPeriod))), time.Duration(d.buffer.length)
@@ -88,6 +86,9 @@ func (d *Detector) noteDoubled(r ref, second stream.Sample) {
 		own := o.editRare()
 		own.doubling = cmp.Or(own.doubling, new(doubling))
 		rows := own.doubling
+		if opensTrain := !surelyRows && first.Time != rows.at; opensTrain && m.quantity == delay {
+			first.Value = second.Value // The first ping of every train may be slow on a healthy line, which has to wake or be looked up.
+		}
 		rows.note(first, second, poll)
 		poll *= time.Duration(rows.stamps)
 		if (surelyRows || rows.still >= stillPolls) && !s.agrees(m, rows) {

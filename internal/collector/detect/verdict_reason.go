@@ -32,6 +32,7 @@ const (
 	collapsed
 	addingUp
 	errorsRisen
+	offOnABeat
 	restarting
 	probesLost
 	tooEarly
@@ -76,6 +77,7 @@ var reasons = [...]struct {
 	collapsed:      {6, "its traffic may have collapsed: if it is well, accept the line"},
 	addingUp:       {6, "it has begun to add up like a counter: if it is one, state its kind, or accept the line"},
 	errorsRisen:    {6, "its errors come more often than they did: if it is well, accept the line"},
+	offOnABeat:     {6, "it is far off on an exact beat: if it is a table's rows, give each a label of its own"},
 	restarting:     {6, "it restarts too often to give a rate"},
 	unheard:        {5, "it has stopped answering, and the fault is not yet clear"},
 	probesLost:     {5, "it has lost some probes: either it was just repaired, or its modem limits pings and somebody else may be using them up"},
@@ -160,6 +162,8 @@ func (s *series) whyWithheld(m *metric) reason {
 		return addingUp
 	case s.errorsStayRisen():
 		return errorsRisen
+	case s.hidesFaultyRow():
+		return offOnABeat
 	case s.Paced && m.role == success:
 		return probesLost
 	}

@@ -93,6 +93,7 @@ type series struct {
 	numberedAt int64
 
 	trace trace
+	rows  rowBeat
 
 	// See weigh_bursts.go. These are when its last short burst and its last hint ended, and when its loss was last no cause for suspicion, or 0.
 	burstAt, hintAt, calmAt int64
@@ -186,14 +187,15 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 		if p, doubtful = s.testBaseline(m, trains.thin(values, buffers), elapsed, at, buffers); p > 0 {
 			tests = len(m.sides)
 		}
+		s.followRows(m, samples, previous, at)
 		if m.role != noRole && !m.config.Tolerance.Stated && r.Interval < float32(congestion) {
 			p = math.Ceil(p) // One burst may spoil several polls, so only their number counts.
 		}
 		if !r.Counter && !at.trial && !(p > 0 && p <= suspectAt) && s.Fault.Probation == 0 {
-			s.Baseline.learnStep(before, values)
+			s.Baseline.learnStep(m, before, values)
 		}
 	}
-	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests) || s.excusedByNoise(m, p)
+	unsure := pace.Raised || s.mayHideFall(m) || s.sunk() || s.errorsRising(m) || s.fellInWarmUp(tests) || s.excusedByNoise(m, p) || s.hidesFaultyRow()
 	if m.limited() {
 		counted := func(badness []float64, total float64) (p float64) {
 			if !s.Paced || m.role != success {

@@ -175,7 +175,7 @@ func (t *sideTest) misleads() bool {
 	if b := &s.Baseline; t.m.status { // A code is a name, so another one is no noise.
 		return b.Age >= WarmUp && b.Noise == 0 && (t.buffers.sorted[0] != b.Level || t.buffers.sorted[len(t.buffers.sorted)-1] != b.Level)
 	}
-	if s.staysFarOff(t.m) {
+	if s.staysFarOff(t.m) || s.hidesFaultyRow() {
 		return true
 	}
 	if t.tether > 0 && t.outsideNow() { // It may be a step's first window, which would widen the bound as fast as the rest could pass it.

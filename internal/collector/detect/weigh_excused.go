@@ -27,8 +27,15 @@ func (s *series) staysFarOff(m *metric) bool {
 			return false
 		}
 		y := s.lastReference(m)
-		twiceTolerated := math.Abs(m.moveOf(signs[side]*earlyTolerances, b.Level))
-		far := max(twiceTolerated, 2*y.bound, y.harm[side]+y.least, m.passing(s)+y.bound)
-		return y.homed && signs[side]*(b.Last-y.anchor) > far
+		return signs[side]*(b.Last-y.anchor) > s.farOff(m, &y, side)
 	})
+}
+
+// farOff returns that distance from the anchor, on one side. A series that is no measurement is never far off.
+func (s *series) farOff(m *metric, y *reference, side int) float64 {
+	if !y.homed {
+		return math.Inf(1)
+	}
+	twiceTolerated := math.Abs(m.moveOf(signs[side]*earlyTolerances, s.Baseline.Level))
+	return max(twiceTolerated, 2*y.bound, y.harm[side]+y.least, m.passing(s)+y.bound)
 }

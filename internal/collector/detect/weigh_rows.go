@@ -1,0 +1,81 @@
+package detect
+
+import (
+	"math"
+	"slices"
+)
+
+// A poller may spread a table's unlabelled rows over its whole interval. They then look like one quick series, and a fault in one
+// like spikes, which the test would learn. But spikes come by chance, and a row comes round on an exact beat.
+
+const (
+	// mostRows is the longest beat, in samples. Slower ones are more often a timed job on a healthy line.
+	mostRows = 16
+	// rowBeats is how many far-off readings in a row must keep the beat.
+	rowBeats = 3
+)
+
+// A rowBeat follows the times of a gauge's far-off readings. It is not saved, since a few polls show it again.
+type rowBeat struct {
+	at int64 // of the last
+	// gaps are the times before the last two, newest first. Two faulty rows make two gaps, which take turns.
+	gaps [2]float32
+	kept uint8
+}
+
+// take notes a far-off reading that came so soon after any other, in a series with some mean interval.
+func (r *rowBeat) take(now int64, spacing, interval float32) {
+	gap := float32(now - r.at)
+	r.at = now
+	if gap < 1.5*spacing { // Neighbours count as one.
+		return
+	}
+	slack := float64(min(spacing, interval)) / 2
+	onBeat := slices.ContainsFunc(r.gaps[:], func(earlier float32) bool { return math.Abs(float64(gap-earlier)) < slack })
+	if onBeat && gap < (mostRows+0.5)*interval {
+		r.kept = min(r.kept+1, rowBeats)
+	} else {
+		r.kept = 0
+	}
+	r.gaps = [2]float32{gap, r.gaps[0]}
+}
+
+// followRows takes a window's samples once they are tested, and the time of the one before them.
+func (s *series) followRows(m *metric, samples []sample, previous int64, at moment) {
+	r, b := &s.rows, &s.Baseline
+	unusual := func(one sample) bool { return math.Abs(one.value-b.Level) > 2*noiseMargin*b.Noise }
+	if s.mayHaveRows(m) && slices.ContainsFunc(samples, unusual) {
+		s.noteFarOff(m, samples, previous, at)
+	}
+	if r.at == 0 {
+		return
+	}
+	switch silent := float32(s.Reader.LastTime - r.at); {
+	case silent > (mostRows+0.5)*s.Reader.Interval:
+		*r = rowBeat{}
+	case silent > 2*max(r.gaps[0], r.gaps[1]): // One poll may be lost, but two show a repair.
+		r.kept = 0
+	}
+}
+
+func (s *series) noteFarOff(m *metric, samples []sample, previous int64, at moment) {
+	y, interval := s.lastReference(m), s.Reader.Interval
+	for _, one := range samples {
+		now := at.timeOf(one)
+		spacing := float32(now - previous)
+		previous = now
+		if waking := m.quantity == delay && spacing > 1.5*interval; waking { // The first ping after a pause may be slow on a healthy line.
+			continue
+		}
+		if slices.ContainsFunc(m.sides, func(side int) bool { return signs[side]*(one.value-y.anchor) > s.farOff(m, &y, side) }) {
+			s.rows.take(now, spacing, interval)
+		}
+	}
+}
+
+func (s *series) mayHaveRows(m *metric) bool {
+	return m.role == noRole && !s.Reader.Counter && !s.Paced && s.Baseline.Age >= WarmUp
+}
+
+// hidesFaultyRow reports whether far-off readings keep their beat. The line is then blind unless it alerts, and its baseline learns nothing.
+func (s *series) hidesFaultyRow() bool { return s.rows.kept == rowBeats }
