@@ -44,10 +44,25 @@ func TestAPowerCutThatIsPolledInPiecesSeldomPages(t *testing.T) {
 	}
 }
 
-// There is no power cut to join until a quarter of some port is off.
-func TestKnownIssueTheFirstLostGaspsOfAPowerCutThatIsPolledSlowlyGetTickets(t *testing.T) {
-	s := cutInPieces(t, 6, 1)
-	knownbug.Shows(t, len(s.saved) > 1, "one power cut has %d incidents", len(s.saved))
+// With the slowest polls, chance may still put too many lost gasps among the first lines of one port.
+func TestTheFirstLostGaspsOfAPowerCutThatIsPolledSlowlyWaitForIt(t *testing.T) {
+	for pieces, mostTickets := range map[uint32]int{6: 0, 30: 2} {
+		tickets := 0
+		for seed := range uint64(10) {
+			tickets += len(cutInPieces(t, pieces, 100+seed).saved) - 1
+		}
+		if tickets > mostTickets {
+			t.Errorf("10 power cuts in %d pieces have %d other incidents", pieces, tickets)
+		}
+	}
+}
+
+func TestABrokenLineWaitsAMinuteAtMostForNeighboursThatGoOffWithIt(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.play(7, seen{off: every(port, 1, 4), clear: span(0, 1)})
+	if s.holder(0).Kind != incident.Fault {
+		t.Errorf("%q", s.titles())
+	}
 }
 
 func TestAHeldTicketComesThoughAPowerCutIsBesideIt(t *testing.T) {

@@ -40,6 +40,7 @@ func (t *Tracker) placeLate() []Change {
 	t.releaseSeen()
 	t.awaitCauses()
 	t.followOnsets()
+	t.awaitPowerCuts()
 	t.place(Fault)
 	t.pageByRules()
 	return t.changes()

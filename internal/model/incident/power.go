@@ -137,6 +137,29 @@ func (s side) takeLostGasps() {
 	}
 }
 
+// awaitPowerCuts has a few failed lines wait while many others of their node are going off. A port may be polled in pieces,
+// and there is no power cut to join until enough of it has been. A port that has enough of them for a page does not wait.
+func (t *Tracker) awaitPowerCuts() {
+	h := &t.history
+	if !h.off.some {
+		return
+	}
+	failed := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.clear.Word(at) & t.free(at) &^ h.off.lately.Word(at) })
+	failed = failed.Where(func(line uint32) bool { return h.downFor(line) <= Memory-recent && !t.pagesAlone(line) })
+	if len(failed) == 0 {
+		return
+	}
+	justOff := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.off.now(at) &^ h.off.windows[recent].Word(at) })
+	census := func(lines lineset.Set) *census { return t.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}}) }
+	off, down := census(justOff), census(failed)
+	held := failed.Where(func(line uint32) bool {
+		node, port := t.topology.from(tierNode, line), t.topology.holding(line)
+		goingOff := off.in(node) >= 3 && 2*down.in(node) <= off.in(node)
+		return goingOff && down.in(port) < t.policy.PageLines
+	})
+	t.waiting = lineset.Select(t.topology.Len(), t.waiting.Word).Union(held).Bitmap()
+}
+
 // judgeGasps takes one port's lines: those that have failed, those that a cut has taken for lost gasps, and those that are off.
 // A port may be polled in pieces, so the ones that were taken count again, and leave if together they are too many.
 func (s side) judgeGasps(c *tracked, failed, taken, off lineset.Set) {

@@ -132,6 +132,7 @@ func (t *Tracker) Step(w Window, epoch *placement.Epoch) ([]Change, error) {
 	t.followOnsets()
 	t.releaseShared(w)
 	t.placePower()
+	t.awaitPowerCuts()
 	t.place(Fault)
 	t.pageByRules()
 	t.notePassedOver()
