@@ -110,6 +110,11 @@ type downtime struct {
 	saidAt, changedAt int64
 	every             int64
 	polls             int
+	// heardDown counts its samples in this outage, and seenToChange says that one of them differed from the one before.
+	heardDown    int
+	seenToChange bool
+	// unsure says that the line may be off, or have a fault behind an old cause. It is then blind.
+	unsure bool
 }
 
 // markOff takes the verdicts away from the lines that are off.
@@ -127,7 +132,7 @@ func (d *Detector) markOff(window int64) {
 			d.downtimes[line] = o
 		}
 		o.follow(signs, end, d.buffer.length)
-		if o.cause == wire.PowerLost {
+		if o.cause == wire.PowerLost || o.unsure {
 			v.p[line] = math.NaN()
 		}
 	}
@@ -166,6 +171,10 @@ func (o *downtime) follow(signs *outageSigns, end, window int64) {
 	if o.cause = signs.stated; o.cause == "" {
 		o.cause = o.told(signs, end, window)
 	}
+	o.unsure = o.cause == wire.PowerLost && signs.stated == "" && o.mayBeOld(signs)
+	if o.unsure {
+		o.cause, wasOff = "", false
+	}
 	// Its link comes up first, and its probes are answered once it has a session.
 	stillDead := signs.linkDown || signs.probed && !signs.answers
 	switch {
@@ -192,8 +201,15 @@ func since(was int64, holds bool, now int64) int64 {
 
 // hear takes in a new sample of the metric that measures a cause.
 func (o *downtime) hear(signs *outageSigns, down bool) {
+	if !down {
+		o.heardDown, o.seenToChange = 0, false
+	}
 	if signs.saidAt <= o.saidAt {
 		return
+	}
+	if down {
+		o.heardDown++
+		o.seenToChange = o.seenToChange || o.saidAt != 0 && signs.code != o.code
 	}
 	if signs.code != o.code || o.saidAt == 0 {
 		o.changedAt = signs.saidAt
@@ -228,15 +244,23 @@ func (o *downtime) told(signs *outageSigns, end, window int64) wire.Cause {
 	return o.unchanged(signs, end)
 }
 
+// mayBeOld reports whether a cause that was taken to be sent once has turned out to be polled, and may be that of an earlier outage.
+// A collector that starts during an outage cannot tell: it has not seen the cause while the line was up.
+func (o *downtime) mayBeOld(signs *outageSigns) bool {
+	return o.polls < pollsSeen && o.heardDown > 1 && !o.seenToChange && signs.onlyProbesFail()
+}
+
+// onlyProbesFail reports whether nothing shows that the modem itself is down.
+func (o *outageSigns) onlyProbesFail() bool { return o.probed && !o.linkDown && !o.unlit }
+
 // unchanged judges a polled cause that is the same as before the outage. It also stays so if the modem has not gone down at all,
 // as when the fault is upstream, or on another of its links.
 func (o *downtime) unchanged(signs *outageSigns, end int64) wire.Cause {
 	polledAgain := o.saidAt >= o.downAt+o.every/2
-	onlyProbes := signs.probed && !signs.linkDown && !signs.unlit
 	switch {
 	case !polledAgain, o.linkUp(signs) && end <= o.downAt+lingering:
 		return wire.CauseAwaited
-	case onlyProbes, o.linkUp(signs):
+	case signs.onlyProbesFail(), o.linkUp(signs):
 		return ""
 	}
 	return signs.said

@@ -117,11 +117,14 @@ func TestAnOldLastCauseHidesNoFaultOfAModemThatHasPower(t *testing.T) {
 		pollers     []causePoller
 		story, want string
 	}{
-		"only pings fail":                 {[]causePoller{oldWhy, quickPings}, "Uxxxxx", `\.{6}w*A{18,}`},
-		"another link fails":              {[]causePoller{oldWhy, modemUp, session}, "Uxxxxxx", `\.{9}w+A{12,}`},
-		"another link outlasts the power": {[]causePoller{polledAs(huaweiWhy.metric, 6, "UPp", 13, 13, 13), polledAs(huaweiUp.metric, 6, "UPp", 1, 2, 2), lingering}, "UPPppp", `\.{9}w{12}o+`},
-		"it failed before the first poll": {[]causePoller{oldWhy, modemUp, session}, "xxx", `\?+`}, // That link has never worked.
-		"pings and light fail":            {[]causePoller{oldWhy, quickPings, polledAs("hwGponOntOpticalDdmRxPower", 6, "UP", -2000, math.MaxInt32)}, "UPPP", `\.{6}w+o+`},
+		"only pings fail":                    {[]causePoller{oldWhy, quickPings}, "Uxxxxx", `\.{6}w*A{18,}`},
+		"pings failed before the first poll": {[]causePoller{oldWhy, quickPings}, "xxxUUUUUUUUUU", `\?{18}[?.]+\.{12}`},
+		"pings fail just after it":           {[]causePoller{oldWhy, quickPings}, "-Uxxxx", `.{21}\?+`},
+		"it changes just after it":           {[]causePoller{polledAs(huaweiWhy.metric, 6, "uP", 2, 13), quickPings}, "-uPPPP", `.{15}o+`},
+		"another link fails":                 {[]causePoller{oldWhy, modemUp, session}, "Uxxxxxx", `\.{9}w+A{12,}`},
+		"another link outlasts the power":    {[]causePoller{polledAs(huaweiWhy.metric, 6, "UPp", 13, 13, 13), polledAs(huaweiUp.metric, 6, "UPp", 1, 2, 2), lingering}, "UPPppp", `\.{9}w{12}o+`},
+		"it failed before the first poll":    {[]causePoller{oldWhy, modemUp, session}, "xxx", `\?+`}, // That link has never worked.
+		"pings and light fail":               {[]causePoller{oldWhy, quickPings, polledAs("hwGponOntOpticalDdmRxPower", 6, "UP", -2000, math.MaxInt32)}, "UPPP", `\.{6}w+o+`},
 	} {
 		if got := tellCauses(c.story, c.pollers...); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
 			t.Errorf("%s: %s, want %s", name, got, c.want)
