@@ -102,7 +102,11 @@ func (h *probeHost) logSuspectsLocked(now time.Time) {
 	}
 	for line, address := range h.lineTable.addresses() {
 		name := h.lineTable.lines[line]
-		if l.suspects[name] && memory.ClearFault(values[line]) && h.memory.Why(name) == "" { // A line in doubt may not be believed.
+		if !l.suspects[name] || !memory.ClearFault(values[line]) {
+			continue
+		}
+		// A line in doubt is believed, as at the close, only if its change cannot be a repair.
+		if h.memory.Why(name) == "" || h.detector.WorsenedSoFar(line) {
 			l.logged[name] = true
 			h.logFinding(l.window, now, name, finding{values[line], address})
 		}

@@ -68,6 +68,27 @@ func TestACrashLosesNoFaultThatItsOwnProbesHadJustFound(t *testing.T) {
 	})
 }
 
+// The line came with the anchor of a metric that this collector has not been sent yet.
+func TestACrashLosesNoProvedFaultOfALineInDoubt(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]bool{"a clean stop": false, "a crash": true}, func(t *testing.T, data string, crash bool) {
+		a := assignment(0, names(0, 1))
+		b := newBench(t, data, a)
+		b.keeping(gauge("snr_margin_db", 20.5, 0.1), worked(probe.SuccessMetric))
+		b.tell(troubleOf(nil, b.everyLine()))
+		b.probeFor(395, false)
+		wantStory(t, b.sent(), 0, `\?+`)
+		b.probeFor(14, true)
+		if synctest.Wait(); crash {
+			data = copyOf(t, data)
+		}
+		b.stop()
+		b = newBench(t, data, a)
+		b.probeFor(30, false)
+		wantStory(t, b.sent(), 0, `A.*`)
+	})
+}
+
 // If edits were held up, the line may be well at a new address. The uplink can wait for that news, and take the alert back, only if it is told that this rests on probes.
 func TestAFindingThatOutlivesACrashStillRestsOnProbes(t *testing.T) {
 	lengthy.Test(t)

@@ -9,3 +9,8 @@ func (d *Detector) SoFar(window int64) []float64 {
 	}
 	return d.forecast.p
 }
+
+// WorsenedSoFar is Worsened for a line that SoFar has just called faulty, if none of its baselines is trusted.
+func (d *Detector) WorsenedSoFar(line int) bool {
+	return !d.metrics[d.forecast.lines[line].series.metric].twoSided()
+}
