@@ -41,7 +41,7 @@ func (r *rowBeat) take(now int64, spacing, interval float32) {
 }
 
 // followRows takes a window's samples once they are tested, and the time of the one before them.
-func (s *series) followRows(m *metric, samples []sample, previous int64, at moment) {
+func (s *series) followRows(m *metric, samples []sample, previous int64, at *moment) {
 	r, b := &s.rows, &s.Baseline
 	unusual := func(one sample) bool { return math.Abs(one.value-b.Level) > 2*noiseMargin*b.Noise }
 	if s.mayHaveRows(m) && slices.ContainsFunc(samples, unusual) {
@@ -58,7 +58,7 @@ func (s *series) followRows(m *metric, samples []sample, previous int64, at mome
 	}
 }
 
-func (s *series) noteFarOff(m *metric, samples []sample, previous int64, at moment) {
+func (s *series) noteFarOff(m *metric, samples []sample, previous int64, at *moment) {
 	y, interval := s.lastReference(m), s.Reader.Interval
 	for _, one := range samples {
 		now := at.timeOf(one)
@@ -67,8 +67,13 @@ func (s *series) noteFarOff(m *metric, samples []sample, previous int64, at mome
 		if waking := m.quantity == delay && spacing > 1.5*interval; waking { // The first ping after a pause may be slow on a healthy line.
 			continue
 		}
-		if slices.ContainsFunc(m.sides, func(side int) bool { return signs[side]*(one.value-y.anchor) > s.farOff(m, &y, side) }) {
-			s.rows.take(now, spacing, interval)
+		for _, side := range m.sides {
+			switch share := signs[side] * (one.value - y.anchor) / s.farOff(m, &y, side); {
+			case share > 1:
+				s.rows.take(now, spacing, interval)
+			case share > 0.5: // The other rows would be well. This is one level, whose noise takes it in and out.
+				s.rows = rowBeat{}
+			}
 		}
 	}
 }
