@@ -45,6 +45,7 @@ type simulate struct {
 	Longest   time.Duration `default:"3s" help:"The longest harmless burst of loss."`
 	Liars     []string      `enum:"hide,frame,tip,timed" help:"What the largest minority does: hide faults, frame every line, tip all that it may, or tip timed to harmless bursts."`
 	LiarPings float64       `help:"Pings a second that a liar sends to each limited modem."`
+	PerPort   int           `help:"Put so many lines on each port, and test those too."`
 	NoTips    bool          `help:"No tip arrives."`
 	Plain     bool          `help:"One poller and a plain Prometheus rule take the committee's place."`
 }
@@ -54,14 +55,10 @@ func (s *simulate) Run() error {
 	mix.Limited, mix.Longest = s.Limited, s.Longest
 	config := committee.Config{
 		Lines: s.network(mix), Seats: s.Seats, Inventory: s.Inventory, Seed: s.Seed, NoTips: s.NoTips, Every: s.Every, StateLimits: s.Stated,
-		Liars: committee.Liars{Ping: s.LiarPings},
+		Liars: liarsWho(s.Liars, s.Warm), Topology: committee.Topology{PerPort: s.PerPort, PerNode: 7},
 	}
-	liars := &config.Liars
-	for _, deed := range s.Liars {
-		*map[string]*bool{"hide": &liars.Hide, "frame": &liars.Frame, "tip": &liars.Tip, "timed": &liars.Timed}[deed] = true
-	}
-	if liars.Tip = liars.Tip || liars.Timed; liars.Tip || liars.Ping > 0 {
-		liars.From = s.Warm
+	if config.Liars.Ping = s.LiarPings; s.LiarPings > 0 {
+		config.Liars.From = s.Warm
 	}
 	run, score := committee.New(config), committee.Score{Lines: config.Lines, From: s.Warm}
 	next := run.Next
@@ -74,4 +71,15 @@ func (s *simulate) Run() error {
 	score.Print(os.Stdout)
 	fmt.Printf("one member's most probes a second: %.0f\n", float64(run.Busiest)/committee.Window.Seconds())
 	return nil
+}
+
+// liarsWho returns those who do some deeds. They begin to tip at some time.
+func liarsWho(deeds []string, from time.Duration) (liars committee.Liars) {
+	for _, deed := range deeds {
+		*map[string]*bool{"hide": &liars.Hide, "frame": &liars.Frame, "tip": &liars.Tip, "timed": &liars.Timed}[deed] = true
+	}
+	if liars.Tip = liars.Tip || liars.Timed; liars.Tip {
+		liars.From = from
+	}
+	return liars
 }

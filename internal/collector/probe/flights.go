@@ -20,6 +20,15 @@ type flight struct {
 	inSlot      bool // a train may have been running
 	excused     bool // and may have used up the modem's answers
 	stalled     bool // its answer may have come, and been dropped, while the collector stood still
+
+	// These are for the test of its line's place: see pool.go.
+	pool    *pool // or nil
+	partner int32 // how many flights later the other ping of its pair is, or 0
+	hunched int16 // what it has added to a hunch by being overdue
+	extra   bool  // no line's test sees it
+	witness bool  // its line had answered its last ping
+	look    bool  // or had done so until the whole place fell silent
+	slow    bool  // its line, or its partner's, may need more than a glance to answer
 }
 
 // probe sends a line a probe that counts, and reports whether it left.
@@ -27,6 +36,7 @@ func (p *Prober) probe(l *line, turn bool) bool {
 	left := p.launch(flight{line: l, turn: turn, tipAt: l.tips.moved, inSlot: p.inSlot(l), excused: p.excused(l)})
 	if l.noteSent(p.now); left {
 		l.tips.moved = longAgo
+		p.enlist(l)
 	} else {
 		l.overdueAt = never
 	}
@@ -81,6 +91,10 @@ func (p *Prober) answered(a Answer) {
 		return
 	}
 	f.line.escorts.noteOrder(withEscorts(p.flights[i:]))
+	p.hearPooled(f)
+	if f.extra {
+		return
+	}
 	switch p.noteAnswer(f.line); {
 	case f.escort:
 	case f.volley != nil:
@@ -97,6 +111,9 @@ func (p *Prober) answered(a Answer) {
 // voidAwaited follows a stall that began after some moment. A probe that was well overdue by then still counts,
 // or a collector that stalls every few seconds would find no dead line. A measurement of a modem can wait.
 func (p *Prober) voidAwaited(began time.Duration) {
+	for _, pl := range p.pools {
+		pl.endSilence(p.now)
+	}
 	for i := range p.flights {
 		f := &p.flights[i]
 		awaited := max(f.line.patience(), stall)
@@ -133,15 +150,18 @@ func (p *Prober) judge(ctx context.Context) {
 	for ; done < len(p.flights) && p.flights[done].sent+timeout <= p.now; done++ {
 		f := &p.flights[done]
 		p.watchLink(f)
-		void := !f.answered && (f.stalled || f.sent < p.network.since)
+		void := p.void(f)
 		if !void && !f.answered && p.network.worked <= f.sent {
 			break
 		}
 		p.Transport.Forget(p.first + uint64(done))
+		if f.pool != nil {
+			p.judgePooled(p.flights[done:])
+		}
 		switch {
 		case f.train != nil:
 			p.judgePing(f, void || f.line.index < 0)
-		case f.line.index < 0 || f.escort:
+		case f.line.index < 0 || f.escort || f.extra:
 		case f.volley != nil:
 			f.volley.judge(f.round, f.answered, void)
 			p.finishVolley(f.line)
@@ -158,6 +178,9 @@ func (p *Prober) judge(ctx context.Context) {
 		p.results = p.results[:0]
 	}
 }
+
+// void reports whether the collector's own trouble may have cost a ping its answer.
+func (p *Prober) void(f *flight) bool { return !f.answered && (f.stalled || f.sent < p.network.since) }
 
 // give takes a probe and its escorts, and adds its result to those of this round.
 func (p *Prober) give(group []flight) {

@@ -43,11 +43,13 @@ type line struct {
 	spare   spare
 	trial   trial
 	quiet   quiet
+	pooled  pooled
 	escorts *escorts // or nil, until it has had some
 
 	wake  time.Duration // when it next needs attention
 	index int           // in the queue, or -1 once it is no longer a target
 
+	phased         float64       // the phase of its next turn
 	turnAt, fastAt time.Duration // its next turn, and its next probe before that or never
 	sent, heard    time.Duration // when the latest probe left, and the latest that was answered
 	overdueAt      time.Duration // of the latest probe, or never once that is known
@@ -90,9 +92,14 @@ func mix(hash uint64, number int64) uint64 {
 	return xxhash.Sum64(key[:])
 }
 
-// phase is how far through a period this member probes the line. Members are spread evenly, and lines at random.
+// phase is how far through a period this member probes the line. Members are spread evenly, and lines at random or in couples.
+// On a limited modem the members must agree, even while their inventories differ.
 func (l *line) phase() float64 {
-	phase := fraction(l.hash) + float64(l.Seat)/float64(l.Seats)
+	phase := fraction(l.hash)
+	if l.pooled.pool != nil && !l.limited {
+		phase = l.pooled.couple
+	}
+	phase += float64(l.Seat) / float64(l.Seats)
 	return phase - float64(int(phase))
 }
 
@@ -146,8 +153,16 @@ func (l *line) bookFast(from time.Duration) {
 	if l.fastAt = l.turnAt - (l.turnAt-from)/l.step()*l.step(); l.fastAt >= l.turnAt {
 		l.fastAt = never
 	} else if l.troubled || l.faulty || l.watching { // In a steady rhythm, one member could take every answer of a modem that gives one a second.
-		l.fastAt += time.Duration(fraction(mix(l.hash, int64(l.fastAt))) * float64(fastest/5))
+		l.fastAt += time.Duration(fraction(mix(l.rhythm(), int64(l.fastAt))) * float64(fastest/5))
 	}
+}
+
+// rhythm seeds the jitter of fast probes. A couple shares it, so that theirs too leave in pairs.
+func (l *line) rhythm() uint64 {
+	if l.pooled.pool != nil && !l.limited {
+		return uint64(l.pooled.pool.key)
+	}
+	return l.hash
 }
 
 // patience is after how long a probe is overdue. That says where to look, and is no evidence.

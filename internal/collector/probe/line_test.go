@@ -38,7 +38,7 @@ func TestEachSeatsTipsAreHeededOnlySoOften(t *testing.T) {
 		extra := func(seats ...int) int {
 			w.change(func() {
 				for _, seat := range seats {
-					w.tips = append(w.tips, Tip{"10.0.0.1", seat}, Tip{"unknown", seat})
+					w.tips = append(w.tips, Tip{Line: "10.0.0.1", Seat: seat}, Tip{Line: "unknown", Seat: seat})
 				}
 			})
 			return sum(w.watch(turn).answered) - 1

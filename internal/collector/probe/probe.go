@@ -47,6 +47,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/places"
 )
 
 // A Method is a way to probe.
@@ -89,7 +90,9 @@ type Config struct {
 	Every   time.Duration
 	Probing detect.Probing
 	Host    Host
-	Logger  *slog.Logger
+	// Places, if set, has ports and nodes tested too.
+	Places PlaceHost
+	Logger *slog.Logger
 	// Link names the interface on which an earlier run's answers last came. KeepLink, if set, is told this run's.
 	Link     string
 	KeepLink func(name string)
@@ -109,6 +112,8 @@ type Target struct {
 	Coming bool
 	// Learnt is what an earlier run measured.
 	Learnt Learnt
+	// Pool is the place with whose other lines it is tested, or nil.
+	Pool *places.Pool
 }
 
 // A Result is a probe whose time is up.
@@ -197,6 +202,13 @@ type Prober struct {
 	network network
 	results []Result
 	warning rate.Sometimes
+
+	pools     []*pool // by key
+	firstPool int     // of a round
+	extra     *rate.Limiter
+	glanced   uint64 // the number of the first flight that has not had its glance
+	path      ownPath
+	findings  []places.Finding
 }
 
 // New opens the sockets, so that a lack of permission stops the start.
@@ -214,6 +226,7 @@ func New(config Config) (p *Prober, err error) {
 	}
 	return &Prober{
 		Config: config, fast: rate.NewLimiter(mostFast, 2*roundProbes), warning: rate.Sometimes{Interval: time.Minute},
+		extra:   rate.NewLimiter(mostExtra, roundProbes),
 		network: network{link: config.Link, worked: longAgo, heard: longAgo, watched: longAgo, linkAt: longAgo, outvoted: never},
 	}, nil
 }
@@ -240,6 +253,7 @@ func (p *Prober) Round(ctx context.Context, now time.Time) time.Time {
 		p.aim(targets)
 	}
 	p.Transport.Collect(p.answered)
+	p.glanceAtPings()
 	p.judge(ctx)
 	for _, tip := range p.Host.Tips() {
 		p.hear(tip)
@@ -250,6 +264,8 @@ func (p *Prober) Round(ctx context.Context, now time.Time) time.Time {
 	for len(p.queue) > 0 && p.queue[0].wake <= p.now {
 		p.attend(p.queue[0])
 	}
+	p.follow(p.now - last)
+	p.handOverPlaces()
 	// A connection must be given up on time, and a fixed rate may be too high to wait.
 	if p.wake = p.now + p.round(); p.Method == ICMP && p.Every == 0 && p.now >= p.listening {
 		p.wake = max(p.wake, p.queue.restUntil(p.now+calmRound))

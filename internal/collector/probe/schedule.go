@@ -79,6 +79,9 @@ func (p *Prober) aim(targets []Target) {
 		}
 		l.Target, l.address, l.index = target, address, len(p.queue)
 		p.lines[l.Line], p.queue = l, append(p.queue, l)
+	}
+	p.regroup()
+	for _, l := range p.queue {
 		if p.replan(l); l.modem.train != nil {
 			p.trains++
 		}
@@ -126,7 +129,7 @@ func (p *Prober) replan(l *line) {
 		}
 	}
 	if l.turn != before {
-		l.turnAt, l.fastAt = p.slot(p.now, l.turn, l.phase()), never
+		l.turnAt, l.fastAt, l.phased = p.slot(p.now, l.turn, l.phase()), never, l.phase()
 	}
 	p.bookTrain(l)
 	l.bookTrial(p.now)
@@ -182,7 +185,7 @@ func (p *Prober) attend(l *line) {
 	case l.spare.sendAt:
 		p.runVolley(l, late)
 	case l.turnAt:
-		l.turnAt, l.credit = p.slot(max(p.now, l.turnAt+l.turn/2), l.turn, l.phase()), min(l.credit+1, mostCredit)
+		l.turnAt, l.phased, l.credit = p.nextTurn(l), l.phase(), min(l.credit+1, mostCredit)
 		if late {
 			l.left = max(l.left, 1)
 		} else {
@@ -196,6 +199,14 @@ func (p *Prober) attend(l *line) {
 		}
 	}
 	p.requeue(l)
+}
+
+// nextTurn returns when a line's turn comes after the one that is due. A new phase brings it forward, since a verdict stands for only one turn.
+func (p *Prober) nextTurn(l *line) time.Duration {
+	if l.phased != l.phase() {
+		return p.slot(p.now+1, l.turn, l.phase())
+	}
+	return p.slot(max(p.now, l.turnAt+l.turn/2), l.turn, l.phase())
 }
 
 // excused reports whether a train may be using up a line's answers now.

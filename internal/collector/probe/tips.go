@@ -16,6 +16,8 @@ type Tip struct {
 	Line string
 	// Seat is the sender's.
 	Seat int
+	// Pool says that it is about the line's whole place.
+	Pool bool
 }
 
 // tips is what a member remembers of those on one line.
@@ -53,6 +55,10 @@ func (p *Prober) tell(l *line) {
 
 // hear takes another member's tip. One that changes nothing is not held against the next probe.
 func (p *Prober) hear(tip Tip) {
+	if tip.Pool {
+		p.hearPoolTip(tip)
+		return
+	}
 	l := p.lines[tip.Line]
 	if l == nil || l.pace == l.turn || tip.Seat == l.Seat || !l.spend(tip.Seat, p.now, timeout) {
 		return

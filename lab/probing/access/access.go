@@ -65,6 +65,8 @@ type Line struct {
 	random         *rand.Rand
 	single         float64 // the chance of a loss outside a burst
 	bursts, swells spells
+	port           *port   // or nil
+	off            *spells // or nil
 	spent          float64 // of the modem's saved answers
 	spentAt        time.Duration
 }
@@ -130,7 +132,7 @@ func (l *Line) Ping(at time.Duration) (delay time.Duration, answered bool) {
 	if l.Fault.Covers(at) {
 		fault = l.Fault
 	}
-	if l.Mute || l.bursts.covers(at) || l.random.Float64() < l.single {
+	if l.Mute || l.lostOnPort(at) || l.bursts.covers(at) || l.random.Float64() < l.single {
 		return 0, false
 	}
 	if lost := l.random.Float64() < fault.Loss; lost && !fault.Back || !l.mayAnswer(at) || lost {
@@ -182,3 +184,6 @@ func LineAt(address netip.Addr) int {
 
 // StatedLimit is what an operator who knows the modem would give as its ping_limit.
 func (l *Line) StatedLimit() float64 { return cmp.Or(l.Modem.Rate, 1000) }
+
+// MeasuredLimit is about what a collector's train of 25 pings a second would find.
+func (l *Line) MeasuredLimit() float64 { return min(l.StatedLimit(), 25) }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -65,11 +66,19 @@ type Config struct {
 	// Every is the members' fixed time between probes, if any. StateLimits has the inventory give each modem's limit.
 	Every       time.Duration
 	StateLimits bool
+	// Measured has the members begin with each modem's limit, as after a restart.
+	Measured bool
 	// Budgeted is how many members keep to the budget in spite of Every.
 	Budgeted int
 	// Coming has the members warm up on the lines, as newcomers do before a move.
 	Coming bool
 	Test   detect.Config
+	// Topology has the members test places too. With PlacesOnly they test no lines, which is far quicker.
+	Topology   Topology
+	PlacesOnly bool
+	OwnPath    OwnPath
+	// OnFindings, if set, sees those of each honest member at each close.
+	OnFindings func([]places.Finding)
 	// OnProbe, if set, sees each result of an honest member.
 	OnProbe func(seat int, result probe.Result)
 }
@@ -89,6 +98,8 @@ type Committee struct {
 	Busiest int
 	// Snatched counts the pings of [Liars.Snatch].
 	Snatched int
+	// Places has the merged e-values of the last window.
+	Places []fdr.PlaceCandidate
 
 	names    []string
 	index    map[string]int
@@ -101,6 +112,8 @@ type Committee struct {
 	bursting []bool
 	pingAt   []time.Duration // the liar's next, by line
 	random   *rand.Rand
+	pools    []*places.Pool // by line
+	tipped   []tippedPool
 }
 
 type sentTip struct {
@@ -116,11 +129,13 @@ func New(config Config) *Committee {
 		c.index[c.names[line]] = line
 		c.liedAt = append(c.liedAt, make([]time.Duration, c.Seats))
 	}
+	c.wire()
 	c.jury = jury.New(len(c.Lines), c.Seats, cmp.Or(c.Inventory, len(c.Lines)), 0)
 	c.random = rand.New(rand.NewPCG(c.Seed, math.MaxUint64))
 	for i, seat := range c.random.Perm(c.Seats) {
 		m := &member{c: c, seat: seat, skew: time.Duration((2*c.random.Float64() - 1) * float64(skew)), detector: detect.New(c.Test, Window)}
 		m.lies = i < (c.Seats-1)/2 && c.Liars != Liars{}
+		m.lossyPath = i >= c.Seats-c.OwnPath.Members
 		m.unheard, m.longest = make([]int, len(c.Lines)), make([]int, len(c.Lines))
 		m.detector.SetLines(c.names)
 		m.success, _ = m.detector.Metric(probe.SuccessMetric)
@@ -130,7 +145,7 @@ func New(config Config) *Committee {
 			every = 0
 		}
 		m.prober = must.Get(probe.New(probe.Config{
-			Method: probe.ICMP, Every: every, Probing: detect.ProbingOf(c.Test), Host: m, Transport: m,
+			Method: probe.ICMP, Every: every, Probing: detect.ProbingOf(c.Test), Host: m, Places: m, Transport: m,
 			Logger: slog.New(slog.DiscardHandler), Go: func(f func()) { f() },
 		}))
 		c.members = append(c.members, m)
@@ -154,6 +169,9 @@ func (c *Committee) Next() []Verdict {
 	reports := make([]*fdr.Report, c.Seats)
 	for _, m := range c.members {
 		c.Busiest, m.sent, reports[m.seat] = max(c.Busiest, m.sent), 0, m.report()
+	}
+	if len(c.tipped) > 0 {
+		c.Places = c.jury.Places(reports)
 	}
 	verdicts := c.jury.Decide(reports)
 	c.faulty = nil
@@ -206,6 +224,9 @@ func (c *Committee) tip(seat, line int) {
 func (c *Committee) lie() {
 	if c.Now < c.Liars.From || !c.Liars.Tip && c.Liars.Ping == 0 && !c.Liars.Snatch {
 		return
+	}
+	if c.Liars.Tip {
+		c.tipPlaces()
 	}
 	for line := range c.Lines {
 		l := &c.Lines[line]

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/lab/probing/access"
@@ -20,6 +21,9 @@ type member struct {
 	seat int
 	skew time.Duration
 	lies bool
+	// lossyPath is as in [OwnPath].
+	lossyPath bool
+	findings  []places.Finding
 
 	prober            *probe.Prober
 	detector          *detect.Detector
@@ -44,11 +48,16 @@ func (m *member) report() *fdr.Report {
 	if m.lies && c.Liars.Hide {
 		return new(fdr.Report)
 	}
+	if c.PlacesOnly {
+		return &fdr.Report{Places: m.listPlaces()}
+	}
 	values := m.detector.Close(epoch.Add(c.Now).UnixNano()/int64(Window) - 1)
 	if m.lies && c.Liars.Frame {
 		values = make([]float64, len(values))
 	}
-	return c.jury.Report(values)
+	report := c.jury.Report(values)
+	report.Places = m.listPlaces()
+	return report
 }
 
 func (m *member) Targets() (targets []probe.Target, changed bool) {
@@ -56,9 +65,12 @@ func (m *member) Targets() (targets []probe.Target, changed bool) {
 		return nil, false
 	}
 	for line, name := range m.c.names {
-		target := probe.Target{Line: name, Address: m.c.address(line, m.c.Now-m.c.Leases.Lag).String(), Seat: m.seat, Seats: m.c.Seats, Coming: m.c.Coming}
+		target := probe.Target{Line: name, Address: m.c.address(line, m.c.Now-m.c.Leases.Lag).String(), Seat: m.seat, Seats: m.c.Seats, Coming: m.c.Coming, Pool: m.c.pools[line]}
 		if m.c.StateLimits {
 			target.Limit = m.c.Lines[line].StatedLimit()
+		}
+		if m.c.Measured {
+			target.Learnt = probe.Learnt{Rate: m.c.Lines[line].MeasuredLimit(), At: epoch.Unix()}
 		}
 		targets = append(targets, target)
 	}
@@ -69,6 +81,9 @@ func (m *member) Targets() (targets []probe.Target, changed bool) {
 func (m *member) Now() time.Time { return epoch.Add(m.c.Now + m.skew) }
 
 func (m *member) Take(results []probe.Result) {
+	if m.c.PlacesOnly {
+		return
+	}
 	for _, r := range results {
 		line, success := m.c.index[r.Line], 1.0
 		if r.Lost {
@@ -103,6 +118,9 @@ func (m *member) Send(number uint64, to netip.AddrPort) error {
 	m.unheard[line]++
 	m.longest[line] = max(m.longest[line], m.unheard[line])
 	if to.Addr() != m.c.address(line, m.c.Now) {
+		return nil
+	}
+	if path := m.c.OwnPath; m.lossyPath && m.c.Now >= path.From && m.c.random.Float64() < path.Loss {
 		return nil
 	}
 	ahead := m.sentJustNow(to.Addr())

@@ -71,3 +71,8 @@ func (j *Jury) Decide(reports []*fdr.Report) []Verdict {
 	}
 	return verdicts
 }
+
+// Places takes each seat's report, and returns the merged e-value of each place that a majority lists.
+func (j *Jury) Places(reports []*fdr.Report) []fdr.PlaceCandidate {
+	return j.rule.Merge(j.lines, reports).Places
+}

@@ -1,0 +1,54 @@
+package places
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// listedAt is the largest p-value that is reported. It would about alert alone among two million lines.
+	// Weaker ones would get in whenever many places alert, and they lean hardest on the nulls.
+	listedAt = 1e-9
+	// clearAt is the p-value that alerts even if the largest minority hides the fault.
+	clearAt = 1e-12
+	// kinds is how many tests share a place's plain key: scattered loss, and the gauges.
+	kinds = 2
+)
+
+// clearEvidence is the logarithm of the e-value that gives clearAt.
+var clearEvidence = -math.Log(clearAt)
+
+// A Finding is one test's evidence against a place.
+type Finding struct {
+	Key fdr.PlaceKey
+	// Dead says that none of its lines answers. Otherwise they are worse, and Reason says how.
+	Dead   bool
+	P      float64
+	Reason wire.Reason
+}
+
+// Listed returns what a report on so many lines says of some findings, which it sorts with the strongest first.
+func Listed(findings []Finding, lines int) (listed []fdr.PlaceP) {
+	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.P, b.P) })
+	seen := map[fdr.PlaceKey]bool{}
+	for _, f := range findings {
+		key, value := f.Key, kinds*f.P
+		if f.Dead {
+			key, value = f.Key.Dead(), f.P
+		}
+		if value <= listedAt && !seen[key] && len(listed) < wire.MaxPlaces(lines) {
+			p, _ := fdr.ParseP(value) // It is between 0 and 1.
+			listed, seen[key] = append(listed, fdr.PlaceP{Key: key, P: p}), true
+		}
+	}
+	slices.SortFunc(listed, func(a, b fdr.PlaceP) int { return cmp.Compare(a.Key, b.Key) })
+	return listed
+}
+
+// stake moves an e-value towards 1, by the share of a memory that has passed. That keeps its mean at most 1,
+// and lets it grow from whenever a fault begins.
+func stake(e, seconds, memory float64) float64 { return e + (1-e)*seconds/(seconds+memory) }
