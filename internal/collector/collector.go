@@ -15,6 +15,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/collector/memory"
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/unwind"
@@ -80,6 +81,7 @@ type Collector struct {
 
 	mu         sync.Mutex // guards what follows
 	detector   *detect.Detector
+	places     placeTests
 	lineTable  lineTable
 	memory     *memory.Memory
 	running    time.Time // since when, by the cluster's time
@@ -129,6 +131,8 @@ func New(config Config) (*Collector, error) {
 		lagWarning:   rate.Sometimes{Interval: explainEvery},
 	}
 	c.detector.WatchStates(c.noteState)
+	c.places.gauges = places.NewGauges(config.Window)
+	c.detector.WatchGauges(c.places.gauges.Take)
 	c.earlyStates = c.stateLog.early()
 	c.memory = memory.New(c.detector, config.Window)
 	if err := c.restore(&config.Uplink); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -17,6 +18,7 @@ type lineTable struct {
 	lines      []string
 	index      map[string]int  // of lines
 	nodes      map[string]bool // that they are on
+	pools      []places.Pool
 	// displaced lines have lost their addresses to others, so nothing can show that they are well.
 	displaced map[string]bool
 	// wasAddressed says that some line of this collector has had an address.
@@ -63,15 +65,15 @@ func newLineTable(a *wire.Assignment) lineTable {
 			r.nodes[node] = true
 		}
 	}
-	if a.Next == nil {
-		return r
-	}
-	for _, name := range a.Next.Lines {
-		if _, kept := r.index[name]; !kept {
-			r.index[name] = len(r.lines)
-			r.lines = append(r.lines, name)
+	for _, duty := range a.Duties()[1:] {
+		for _, name := range duty.Lines {
+			if _, kept := r.index[name]; !kept {
+				r.index[name] = len(r.lines)
+				r.lines = append(r.lines, name)
+			}
 		}
 	}
+	r.pools = poolsOf(r)
 	return r
 }
 
@@ -106,6 +108,7 @@ func (c *Collector) adopt(a *wire.Assignment) error {
 	}
 	c.voidOldAddresses(r)
 	c.lineTable = r
+	c.adoptPlacesLocked()
 	var owed []wire.Report
 	if starting {
 		c.running = c.now()

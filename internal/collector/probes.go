@@ -25,7 +25,7 @@ func (c *Collector) Prober(method probe.Method, every time.Duration) (run func(c
 	host.limits.load(c)
 	c.pings.Store(method == probe.ICMP)
 	prober, err := probe.New(probe.Config{
-		Method: method, Every: every, Probing: *c.probing.Load(), Host: host, Logger: c.logger,
+		Method: method, Every: every, Probing: *c.probing.Load(), Host: host, Places: host, Logger: c.logger,
 		Link: host.limits.file.Link, KeepLink: host.limits.learnLink,
 	})
 	host.prober = prober
@@ -96,6 +96,13 @@ func (h *probeHost) Targets() (targets []probe.Target, changed bool) {
 			}
 		}
 	}
+	for i := range r.pools {
+		for _, line := range r.pools[i].Lines {
+			if name := r.lines[line]; !r.shared[name] && !r.sharedIP[name] { // Their answers may be another line's.
+				targets[line].Pool = &r.pools[i]
+			}
+		}
+	}
 	return targets, true
 }
 
@@ -134,8 +141,9 @@ func (h *probeHost) Tip(line string) {
 func (h *probeHost) Tips() (tips []probe.Tip) {
 	for _, heard := range h.uplink.Tips() {
 		for _, tip := range heard.Tips {
-			if a := h.told.assignment; a != nil && heard.Epoch == a.Epoch && int(tip.Position) < len(a.Lines) {
-				tips = append(tips, probe.Tip{Line: a.Lines[tip.Position], Seat: int(tip.Seat)})
+			if a := h.told.assignment; a != nil && heard.Epoch == a.Epoch && int(tip.Position) < 2*len(a.Lines) {
+				line, onPool := int(tip.Position)%len(a.Lines), int(tip.Position) >= len(a.Lines)
+				tips = append(tips, probe.Tip{Line: a.Lines[line], Seat: int(tip.Seat), Pool: onPool})
 			}
 		}
 	}

@@ -65,6 +65,7 @@ func (c *Collector) test(window int64) (_ wire.Report, due bool) {
 		return wire.Report{}, false
 	}
 	findings := c.lineTable.findings(duty, values, off)
+	findings.Places = c.listPlacesLocked(window, duty, values)
 	c.stats = stats{
 		reports: c.stats.reports + 1, testTime: time.Since(began),
 		lines: len(duty.Lines), outliers: len(findings.Lines), noData: len(findings.NoData) - len(findings.Off),

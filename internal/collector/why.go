@@ -56,7 +56,7 @@ func (c *Collector) keepReasons() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := &c.readings[len(c.readings)-1]
-	found := make([]wire.LineReason, 0, len(r.notable))
+	found := slices.Grow(c.placeReasonsLocked(), len(r.notable))
 	paused := map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {

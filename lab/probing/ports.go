@@ -65,7 +65,9 @@ func (p *ports) Run() error {
 		runs.SetLimit(runtime.GOMAXPROCS(0))
 		for i := range outcomes {
 			runs.Go(func() error {
-				outcomes[i] = p.story(p.Seed+uint64(i), loss, tails).Run()
+				story := p.story(p.Seed+uint64(i), loss, tails)
+				story.Through = (float64(i) + 0.5) / float64(p.Runs)
+				outcomes[i] = story.Run()
 				return nil
 			})
 		}

@@ -45,6 +45,7 @@
 package detect
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -92,6 +93,7 @@ type Detector struct {
 
 	marks       map[string][]mark // by line: see read_dropped.go
 	watchStates func(*StateChange)
+	watchGauges func(int64, DirectedGauge, iter.Seq[GaugeReading])
 	acceptedAt  map[string]time.Time // by line: see SetAcceptances
 
 	paces map[string]paces // by line: see NotePace

@@ -288,3 +288,11 @@ func (d *Detector) Cause(line int) wire.Cause {
 	}
 	return ""
 }
+
+// GivesCauses reports whether a line's equipment would say why it is down, as of the last window.
+func (d *Detector) GivesCauses(line int) bool {
+	if d.downtimeOf(line) != nil {
+		return true
+	}
+	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].config.Causes.Any() })
+}

@@ -185,6 +185,7 @@ func (d *Detector) Seal(window int64) []float64 {
 	}
 	for _, b := range d.buffer.close(window) {
 		earlier := b.window < window
+		d.passGauges(b)
 		d.try(b, b.window == d.buffer.closed, last)
 		last = nil
 		if d.finishBatch(b); earlier {

@@ -52,3 +52,14 @@ func Listed(findings []Finding, lines int) (listed []fdr.PlaceP) {
 // stake moves an e-value towards 1, by the share of a memory that has passed. That keeps its mean at most 1,
 // and lets it grow from whenever a fault begins.
 func stake(e, seconds, memory float64) float64 { return e + (1-e)*seconds/(seconds+memory) }
+
+// Redundant reports whether most of a pool's lines are clear faults by themselves. Its findings would then only lengthen a storm's reports.
+func Redundant(lines []int, values []float64) bool {
+	faults := 0
+	for _, line := range lines {
+		if values[line] <= clearAt {
+			faults++
+		}
+	}
+	return 2*faults > len(lines)
+}

@@ -57,7 +57,7 @@ func (s *Scatter) Pair(sent time.Duration, lost int, law Law) {
 	}
 	if s.E() < 1 {
 		s.lost, s.pings, s.healed = 0, 0, 0
-	} else if s.healed = max(s.healed-math.Log(odds(s.Loss(), null, lost == 1)), 0); s.healed > healedAt {
+	} else if s.healed = max(s.healed-s.Likeness(lost, law), 0); s.healed > healedAt {
 		s.Forget()
 	}
 	const kept = 1 - 1.0/lossMemory
@@ -75,6 +75,11 @@ func odds(loss, null float64, split bool) float64 {
 	default:
 		return (1 - splits) / (1 - null)
 	}
+}
+
+// Likeness returns the logarithm of the odds that a pair is of lines that lose as much as these have, and not of healthy ones.
+func (s *Scatter) Likeness(lost int, law Law) float64 {
+	return math.Log(odds(s.Loss(), 2*law.Allowed, lost == 1))
 }
 
 // Forget drops the evidence.

@@ -26,6 +26,7 @@ type flight struct {
 	partner int32 // how many flights later the other ping of its pair is, or 0
 	hunched int16 // what it has added to a hunch by being overdue
 	extra   bool  // no line's test sees it
+	control bool  // it is for another place's alibi
 	witness bool  // its line had answered its last ping
 	look    bool  // or had done so until the whole place fell silent
 	slow    bool  // its line, or its partner's, may need more than a glance to answer

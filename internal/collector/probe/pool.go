@@ -31,16 +31,18 @@ type PlaceHost interface {
 
 // A pool is one member's view of a place.
 type pool struct {
-	key   fdr.PlaceKey
-	whole bool
-	lines []*line // by hash, so that neighbours in the street are not neighbours here
-	// section is its part of the collector's lines: see ownPath.
-	section int
+	key, node fdr.PlaceKey
+	whole     bool
+	lines     []*line // by hash, so that neighbours in the street are not neighbours here
+	// Pools with the same side cannot speak for each other's path.
+	side  fdr.PlaceKey
+	alibi alibi
 
 	scatter places.Scatter
 	silence places.Silence
 	heardAt time.Duration // when the latest answer came from any of its lines
-	silent  bool          // a ping has been overdue since
+	// silentAt is when the first ping left that has been overdue since, or never.
+	silentAt time.Duration
 
 	// single is the number of a ping that has no partner yet, if it left in the round at singleAt.
 	single   uint64
@@ -100,18 +102,18 @@ func (p *Prober) regroup() {
 		if !slices.Equal(lines, pl.lines) { // It may have been silent only at addresses that are no longer its own.
 			pl.endSilence(p.now)
 		}
-		pl.lines, pl.whole = lines, lines[0].Pool.Whole
+		pl.lines, pl.node, pl.whole = lines, lines[0].Pool.Node, lines[0].Pool.Whole
 		for i, l := range lines {
 			l.pooled.pool, l.pooled.couple = pl, fraction(uint64(key))+float64(i/2)/float64((len(lines)+1)/2)
 		}
 		p.pools = append(p.pools, pl)
 	}
 	slices.SortFunc(p.pools, func(a, b *pool) int { return cmp.Compare(a.key, b.key) })
-	p.path.divide(p.pools)
+	findControls(p.pools)
 }
 
 func newPool(key fdr.PlaceKey, now time.Duration) *pool {
-	return &pool{key: key, heardAt: now, singleAt: longAgo, fadedAt: now, following: following{tippedFrom: longAgo, tippedAt: longAgo}}
+	return &pool{key: key, heardAt: now, silentAt: never, singleAt: longAgo, fadedAt: now, following: following{tippedFrom: longAgo, tippedAt: longAgo}}
 }
 
 // testsPlaces leaves out connections, which may take different paths, and a fixed rate, which measures no modem.
@@ -164,7 +166,7 @@ func (p *Prober) hearPooled(f *flight) {
 
 func (pl *pool) endSilence(now time.Duration) {
 	pl.silence.End(now)
-	pl.heardAt, pl.silent = now, false
+	pl.heardAt, pl.silentAt = now, never
 }
 
 // glanceAtPings looks at those that left a glance ago. The pings of slow lines are left until their time is up.
@@ -185,7 +187,7 @@ func (p *Prober) glanceAt(pings []flight) {
 	f, pl := &pings[0], pings[0].pool
 	if f.look && !f.answered && pl.heardAt <= f.sent {
 		pl.silence.Look(f.sent, p.law())
-		pl.silent = true
+		pl.silentAt = min(pl.silentAt, f.sent)
 	}
 	if other := &pings[f.partner]; f.answered != other.answered {
 		if f.answered {
@@ -218,8 +220,8 @@ func (p *Prober) judgePooled(pings []flight) {
 		}
 	}
 	pl.scatter.Pair(f.sent, lost, p.law())
-	if f.turn && other.turn {
-		p.path.pair(pl.section, f.sent, lost, p.law())
+	if (f.turn || f.control) && (other.turn || other.control) {
+		p.weighPath(pl, lost)
 	}
 }
 

@@ -1,6 +1,8 @@
 package probe
 
 import (
+	"time"
+
 	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -9,12 +11,15 @@ import (
 // notableAt is the p-value from which a finding is handed over. A report lists fewer.
 const notableAt = 1e-4
 
+// readdressing is how long all of a port's addresses may be out of date: the operator's time to put new ones, and a collector's to hear of them.
+const readdressing = wire.AddressLag + 2*time.Second
+
 // handOverPlaces gives the host the findings as they stand.
 func (p *Prober) handOverPlaces() {
 	had := len(p.findings) > 0
 	p.findings = p.findings[:0]
 	for _, pl := range p.pools {
-		if e := pl.scatter.E(); e >= 1/notableAt {
+		if e := pl.scatter.E(); e >= 1/notableAt && p.clearsPath(pl) {
 			reason := wire.Reason{Metric: wire.LossMetric, Value: pl.scatter.Loss()}
 			p.findings = append(p.findings, places.Finding{Key: pl.key, P: 1 / e, Reason: reason})
 		}
@@ -29,7 +34,7 @@ func (p *Prober) handOverPlaces() {
 
 // provesDead reports whether a pool's silence is that of the whole place, and not of some households or of the collector's own network.
 func (p *Prober) provesDead(pl *pool) bool {
-	if !pl.whole || p.now-p.network.worked > timeout+checkPatience {
+	if !pl.whole || p.now-pl.silentAt < readdressing || p.now-p.network.worked > timeout+checkPatience {
 		return false
 	}
 	up, silent := 0, 0

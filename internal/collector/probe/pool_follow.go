@@ -64,13 +64,15 @@ type following struct {
 
 // follow sends the extra pings of a round, which is so long after the last.
 func (p *Prober) follow(elapsed time.Duration) {
-	doubtsPath := p.path.lossy(p.now)
+	p.suspects = p.suspects[:0]
 	p.firstPool++ // None is always the one that finds the allowance spent.
 	for i := range p.pools {
 		pl := p.pools[(p.firstPool+i)%len(p.pools)]
-		if doubtsPath {
-			pl.scatter.Forget()
-			pl.hunch = hunch{}
+		suspect := pl.scatter.E() > followedFrom
+		if suspect {
+			p.suspects = append(p.suspects, pl)
+		} else {
+			pl.alibi.odds = 0
 		}
 		if p.now-pl.fadedAt > benchMemory/10 {
 			pl.fade(p.now)
@@ -78,10 +80,12 @@ func (p *Prober) follow(elapsed time.Duration) {
 		switch {
 		case p.network.down:
 			pl.endSilence(p.now)
-		case pl.silent:
+		case pl.silentAt != never:
 			p.followSilence(pl)
-		case pl.hunch.pairs > 0 || pl.scatter.E() > followedFrom:
-			p.followLoss(pl, elapsed)
+		case p.now < pl.alibi.restUntil:
+			pl.hunch = hunch{}
+		case suspect || pl.hunch.pairs > 0:
+			p.followLoss(pl, suspect, elapsed)
 		case p.now-pl.lastAt > 2*glance && pl.singleAt != p.now: // Its last pairs have had their glance.
 			pl.hunch.splits = 0
 		}
@@ -89,17 +93,20 @@ func (p *Prober) follow(elapsed time.Duration) {
 }
 
 // followLoss sends pairs, and single pings to the lines that have lost their last.
-func (p *Prober) followLoss(pl *pool, elapsed time.Duration) {
+func (p *Prober) followLoss(pl *pool, suspect bool, elapsed time.Duration) {
 	pace := fullPace
 	if pl.scatter.Settled() {
 		pace *= settledShare
+	}
+	if suspect {
+		p.sendControls(pl, pace*elapsed.Seconds())
 	}
 	pl.due, pl.lastAt = min(pl.due+pace*elapsed.Seconds(), 2+fullPace*calmRound.Seconds()), p.now
 	if pl.due < 2 && pl.singleAt != p.now {
 		return
 	}
 	wanted := func(l *line) bool { return !l.benched() && l.pooled.unanswered < givenUpAfter }
-	for pl.singleAt == p.now || pl.due >= 2 && (pl.hunch.pairs > 0 || pl.scatter.E() > followedFrom) {
+	for pl.singleAt == p.now || pl.due >= 2 && (suspect || pl.hunch.pairs > 0) {
 		if !p.sendExtra(pl, wanted) {
 			return
 		}
@@ -112,8 +119,11 @@ func (p *Prober) followSilence(pl *pool) {
 	if p.now >= pl.lookAt && !pl.silence.Settled() && p.sendExtra(pl, (*line).wasUp) {
 		pl.lookAt = p.now + places.LookEvery
 	}
+	if p.now-pl.silentAt < sweepAfter {
+		return
+	}
 	unasked := func(l *line) bool { return l.pooled.hasAnswered && l.pooled.unanswered == 0 }
-	for sent := 0; sent < 4 && p.now-pl.heardAt > sweepAfter && !pl.silence.Settled() || sent < 4 && pl.silence.P() < 1e-6; sent++ {
+	for range 1 + len(pl.lines)/16 {
 		if !p.sendExtra(pl, unasked) {
 			return
 		}

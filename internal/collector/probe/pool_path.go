@@ -1,65 +1,94 @@
 package probe
 
 import (
+	"slices"
 	"time"
-
-	"github.com/quorvet/quorvet/internal/collector/places"
-	"github.com/quorvet/quorvet/internal/model/fdr"
 )
 
 // Loss on a collector's own path looks like loss on each of its places, and beside the largest minority of liars one
-// honest member is enough for an alert. So a member divides its lines into sections, and tests the pairs of each section's turns.
-// While all of them seem lossy it keeps no evidence of loss on any place.
+// honest member is enough for an alert. So a place's loss counts only while the member's other lines are seen not to share it.
+// Those are the lines of its other nodes, or of its other ports if it has only one node.
 const (
-	mostSections = 3
-	// A section seems lossy from an e-value of lossyAt. The doubt outlasts that by doubtFor.
-	lossyAt, doubtFor = 5, time.Minute
+	// The path is cleared at these odds, as a logarithm. They count up to mostPathOdds either way.
+	clearedAt, mostPathOdds = 4, 9
+	// The turns of enoughOthers lines give pairs as fast as that needs. With fewer, a member adds controlShare of its full pace.
+	enoughOthers, controlShare = 300, 0.2
+	// A place is not followed for so long once the path seems to be at fault.
+	pathRest = time.Minute
 )
 
-// ownPath is what a member knows of the path to all its lines.
-type ownPath struct {
-	sections []places.Scatter
-	// lossyUntil is by section.
-	lossyUntil []time.Duration
+// An alibi is what a member knows of its own path, while a place seems lossy.
+type alibi struct {
+	// others are the pools that can speak for the path.
+	others *controls
+	// odds is the logarithm of the odds that they are healthy, and not as lossy as this one.
+	odds      float64
+	due       float64 // pairs to them that it has earned and not sent
+	restUntil time.Duration
 }
 
-// divide deals whole nodes to the sections, so that a lossy node is in only one. A collector with one node deals its ports.
-func (o *ownPath) divide(pools []*pool) {
-	nodes := map[fdr.PlaceKey]int{}
+type controls struct {
+	pools []*pool
+	lines int
+	next  int
+}
+
+// findControls gives each pool its others.
+func findControls(pools []*pool) {
+	severalNodes := slices.ContainsFunc(pools, func(pl *pool) bool { return pl.node != pools[0].node })
 	for _, pl := range pools {
-		if _, seen := nodes[pl.lines[0].Pool.Node]; !seen {
-			nodes[pl.lines[0].Pool.Node] = len(nodes)
+		if pl.side = pl.key; severalNodes {
+			pl.side = pl.node
 		}
-	}
-	sections := 0
-	for i, pl := range pools {
-		if pl.section = i % mostSections; len(nodes) > 1 {
-			pl.section = nodes[pl.lines[0].Pool.Node] % mostSections
-		}
-		sections = max(sections, pl.section+1)
-	}
-	if sections != len(o.sections) {
-		*o = ownPath{make([]places.Scatter, sections), make([]time.Duration, sections)}
+		pl.alibi.others = nil // They are listed when they are first needed.
 	}
 }
 
-// pair takes one that left in its turn. Extra ones would let a single lossy port speak for its section.
-func (o *ownPath) pair(section int, sent time.Duration, lost int, law places.Law) {
-	if section >= len(o.sections) {
+func (p *Prober) controlsOf(pl *pool) *controls {
+	if pl.alibi.others == nil {
+		others := new(controls)
+		for _, other := range p.pools {
+			if other.side != pl.side {
+				others.pools, others.lines = append(others.pools, other), others.lines+len(other.lines)
+			}
+		}
+		pl.alibi.others = others
+	}
+	return pl.alibi.others
+}
+
+// sendControls sends some pairs elsewhere, while a pool is followed at some pace.
+func (p *Prober) sendControls(pl *pool, pings float64) {
+	others, a := p.controlsOf(pl), &pl.alibi
+	if others.lines == 0 || others.lines >= enoughOthers {
 		return
 	}
-	s := &o.sections[section]
-	if s.Pair(sent, lost, law); s.E() > lossyAt {
-		o.lossyUntil[section] = sent + doubtFor
+	if a.due += controlShare * pings / 2; a.due < 1 {
+		return
+	}
+	a.due, others.next = 0, (others.next+1)%len(others.pools)
+	for range 2 {
+		if p.sendExtra(others.pools[others.next], func(l *line) bool { return l.witness() && !l.benched() }) {
+			p.flights[len(p.flights)-1].control = true
+		}
 	}
 }
 
-// lossy reports whether the path may be. With a single place, nothing could tell.
-func (o *ownPath) lossy(now time.Duration) bool {
-	for _, until := range o.lossyUntil {
-		if until <= now {
-			return false
+// weighPath takes a pair of one pool that was not sent because of its own losses, on behalf of all those that seem lossy.
+func (p *Prober) weighPath(from *pool, lost int) {
+	for _, pl := range p.suspects {
+		if pl.side == from.side {
+			continue
+		}
+		a := &pl.alibi
+		if a.odds = min(a.odds-pl.scatter.Likeness(lost, p.law()), mostPathOdds); a.odds <= -mostPathOdds {
+			pl.scatter.Forget()
+			pl.hunch, a.odds, a.restUntil = hunch{}, 0, p.now+pathRest
 		}
 	}
-	return len(o.sections) > 1
+}
+
+// clearsPath reports whether a pool's loss is its own. With no other place, nothing could tell.
+func (p *Prober) clearsPath(pl *pool) bool {
+	return pl.alibi.odds >= clearedAt || p.controlsOf(pl).lines == 0
 }

@@ -206,8 +206,8 @@ type Prober struct {
 	pools     []*pool // by key
 	firstPool int     // of a round
 	extra     *rate.Limiter
-	glanced   uint64 // the number of the first flight that has not had its glance
-	path      ownPath
+	glanced   uint64  // the number of the first flight that has not had its glance
+	suspects  []*pool // that seem lossy
 	findings  []places.Finding
 }
 

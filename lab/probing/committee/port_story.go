@@ -2,7 +2,6 @@ package committee
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
@@ -18,6 +17,8 @@ type PortStory struct {
 	// From Warm on, the first port loses a share of its pings for as long as it Lasts. The story ends After that.
 	Warm, Lasts, After time.Duration
 	Loss               float64
+	// Through is how far through a window the fault begins, from 0 up to 1.
+	Through float64
 }
 
 // A PortOutcome is what the cluster made of a PortStory.
@@ -32,9 +33,9 @@ type PortOutcome struct {
 	Load float64
 }
 
-// Run plants the fault, at a random moment of a window.
+// Run plants the fault.
 func (s PortStory) Run() (o PortOutcome) {
-	onset := s.Warm + time.Duration(rand.New(rand.NewPCG(s.Seed, 66)).Float64()*float64(Window))
+	onset := s.Warm + time.Duration(s.Through*float64(Window))
 	faulty, healthy := map[fdr.PlaceKey]bool{}, s.Lines
 	if key := s.Topology.Key(0); s.Loss > 0 {
 		for i := range s.Topology.PerPort {

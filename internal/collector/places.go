@@ -1,0 +1,131 @@
+package collector
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/places"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+const (
+	// freshFor is how far from a window's close the prober's findings may be, and still be about that window.
+	freshFor = 2 * time.Second
+	// With over manyFindings, a report leaves out those that its lines already show.
+	manyFindings = 16
+)
+
+// placeTests has what the collector knows of its ports and nodes. The collector's lock guards all but probed.
+type placeTests struct {
+	gauges   *places.Gauges
+	accepted int64 // the serial of the last acceptance that it has seen
+	// reported has the findings of the last report, strongest first.
+	reported []places.Finding
+
+	probed struct {
+		sync.Mutex
+		findings []places.Finding
+		at       time.Time
+	}
+}
+
+// FoundPlaces takes the prober's findings.
+func (h *probeHost) FoundPlaces(findings []places.Finding) {
+	probed, now := &h.places.probed, h.now()
+	probed.Lock()
+	defer probed.Unlock()
+	probed.findings, probed.at = append(probed.findings[:0], findings...), now
+}
+
+// TipPlace names a line's pool by the line's position plus the number of lines. A collector that tests no places ignores such a tip.
+func (h *probeHost) TipPlace(line string) {
+	if position, has := h.told.index[line]; has && !h.told.coming(position) {
+		h.uplink.Tip(h.told.assignment.Epoch, uint32(len(h.told.assignment.Lines)+position))
+	}
+}
+
+// poolsOf returns those of all the table's lines, by its index. A place in both duties has the lines of the present one.
+func poolsOf(r lineTable) []places.Pool {
+	pools := places.Pools(r.assignment.Wiring, len(r.assignment.Lines))
+	next := r.assignment.Next
+	if next == nil {
+		return pools
+	}
+	present := map[fdr.PlaceKey]bool{}
+	for _, pool := range pools {
+		present[pool.Key] = true
+	}
+	for _, pool := range places.Pools(next.Wiring, len(next.Lines)) {
+		for i, position := range pool.Lines {
+			pool.Lines[i] = r.index[next.Lines[position]]
+		}
+		pool.Lines = slices.DeleteFunc(pool.Lines, func(line int) bool { return !r.coming(line) })
+		if !present[pool.Key] && len(pool.Lines) >= fdr.FewestInPlace {
+			pools = append(pools, pool)
+		}
+	}
+	return pools
+}
+
+// adoptPlacesLocked follows a new line table.
+func (c *Collector) adoptPlacesLocked() {
+	r, tests := c.lineTable, &c.places
+	tests.gauges.SetPools(r.lines, r.pools)
+	for _, acceptance := range r.assignment.Accepted {
+		if acceptance.Serial <= tests.accepted {
+			continue
+		}
+		tests.accepted = acceptance.Serial
+		tests.gauges.Accept(func(yield func(int) bool) {
+			for _, name := range acceptance.Lines {
+				if line, has := r.index[name]; has && !yield(line) {
+					return
+				}
+			}
+		})
+	}
+}
+
+// listPlacesLocked returns what the report on a window says of places. values has the lines' verdicts.
+func (c *Collector) listPlacesLocked(window int64, duty *wire.Duty, values []float64) []fdr.PlaceP {
+	tests := &c.places
+	findings := tests.gauges.Findings(tests.reported[:0], window)
+	tests.probed.Lock()
+	if tests.probed.at.Sub(c.lineTable.assignment.Schedule().Close(window)).Abs() <= freshFor {
+		findings = append(findings, tests.probed.findings...)
+	}
+	tests.probed.Unlock()
+	storm := len(findings) > manyFindings
+	tests.reported = slices.DeleteFunc(findings, func(f places.Finding) bool {
+		lines := c.lineTable.linesOf(f.Key)
+		return lines == nil || storm && places.Redundant(lines, values) || f.Dead && !c.mayCallDeadLocked(lines)
+	})
+	return places.Listed(tests.reported, len(duty.Lines))
+}
+
+// linesOf returns those of a pool, or nil if it has gone.
+func (r lineTable) linesOf(key fdr.PlaceKey) []int {
+	if at := slices.IndexFunc(r.pools, func(pool places.Pool) bool { return pool.Key == key }); at >= 0 {
+		return r.pools[at].Lines
+	}
+	return nil
+}
+
+// mayCallDeadLocked reports whether the silence of some lines can only be a fault. A power cut stops pings before
+// its cause can come. And addresses may have changed while the cluster was out of touch.
+func (c *Collector) mayCallDeadLocked(lines []int) bool {
+	now := c.now()
+	return !slices.ContainsFunc(lines, c.detector.GivesCauses) && !c.uplink.UnheardSince(now).Before(now)
+}
+
+// placeReasonsLocked returns how the places of the last report were worse.
+func (c *Collector) placeReasonsLocked() (found []wire.LineReason) {
+	for _, f := range c.places.reported {
+		if f.Reason.Valid() {
+			found = append(found, wire.LineReason{Line: wire.PlaceSubject(f.Key), Reason: f.Reason})
+		}
+	}
+	return found
+}

@@ -1,0 +1,167 @@
+package places
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// usualMemory is how far back a line's usual level looks. Drift is slow, so it hardly shows over so short a time.
+const usualMemory = 5 * time.Minute
+
+// Gauges tests each directed gauge over each pool. It is not safe for concurrent use.
+type Gauges struct {
+	window time.Duration
+	lines  []string
+	pools  []Pool
+	poolOf []int32 // by line, or -1
+	gauges map[string]*gauge
+	// scratch has one pool's changes.
+	scratch []float64
+}
+
+// A gauge is one metric's levels.
+type gauge struct {
+	detect.DirectedGauge
+	levels []level // by line
+	trends []trend // by pool
+}
+
+// A level is one line's. Its windows are counted modulo 2^32.
+type level struct {
+	newest float32
+	// usual leaves out the newest reading. Where a port's lines are polled in turn, the first must not learn a step before the last has shown it.
+	usual float32
+	// before is the level from which its pool has fallen, or NaN.
+	before      float32
+	window, gap uint32 // of the newest reading, and since the one before; a gap of 0 is not known
+	series      uint32 // or 0 before the first reading
+}
+
+// NewGauges returns a test with no lines.
+func NewGauges(window time.Duration) *Gauges {
+	return &Gauges{window: window, gauges: map[string]*gauge{}}
+}
+
+// SetPools replaces the lines and their pools. A line that stays in its pool keeps its levels.
+func (g *Gauges) SetPools(lines []string, pools []Pool) {
+	type member struct {
+		line string
+		pool fdr.PlaceKey
+	}
+	oldLines, oldPools := map[member]int{}, map[fdr.PlaceKey]int{}
+	for i := 0; i < len(g.pools) && len(g.gauges) > 0; i++ {
+		oldPools[g.pools[i].Key] = i
+		for _, line := range g.pools[i].Lines {
+			oldLines[member{g.lines[line], g.pools[i].Key}] = line
+		}
+	}
+	g.lines, g.pools, g.poolOf = lines, pools, make([]int32, len(lines))
+	for line := range g.poolOf {
+		g.poolOf[line] = -1
+	}
+	for i, pool := range pools {
+		for _, line := range pool.Lines {
+			g.poolOf[line] = int32(i)
+		}
+	}
+	for name, was := range g.gauges {
+		moved := g.newGauge(was.DirectedGauge)
+		for i, pool := range pools {
+			if at, stays := oldPools[pool.Key]; stays {
+				moved.trends[i] = was.trends[at]
+			}
+			for _, line := range pool.Lines {
+				if at, stays := oldLines[member{lines[line], pool.Key}]; stays {
+					moved.levels[line] = was.levels[at]
+				}
+			}
+		}
+		g.gauges[name] = moved
+	}
+}
+
+func (g *Gauges) newGauge(of detect.DirectedGauge) *gauge {
+	return &gauge{of, make([]level, len(g.lines)), make([]trend, len(g.pools))}
+}
+
+// Take tests a window's readings of one gauge. It is for [detect.Detector.WatchGauges].
+func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[detect.GaugeReading]) {
+	if len(g.pools) == 0 {
+		return
+	}
+	m := g.gauges[of.Name()]
+	if m == nil || m.Worse() != of.Worse() {
+		m = g.newGauge(of)
+		g.gauges[of.Name()] = m
+	}
+	m.DirectedGauge = of
+	memory := float32(usualMemory.Seconds() / g.window.Seconds())
+	for r := range readings {
+		if r.Line >= len(g.poolOf) || g.poolOf[r.Line] < 0 {
+			continue
+		}
+		l, t := &m.levels[r.Line], &m.trends[g.poolOf[r.Line]]
+		if series := uint32(r.Series^r.Series>>32) | 1; l.series != series {
+			*l = level{usual: float32(r.Value), before: float32(math.NaN()), window: uint32(window), series: series}
+		} else if l.window != uint32(window) {
+			l.advance(uint32(window), float32(r.Value), memory, t.step == steady)
+			t.fresh++
+		}
+		l.newest = float32(r.Value)
+	}
+	for i := range m.trends {
+		if m.trends[i].fresh > 0 {
+			g.test(m, i, window)
+		}
+	}
+}
+
+// advance makes room for a later window's reading. After a pause it begins afresh, since there is no telling how far the line has drifted.
+func (l *level) advance(window uint32, value, memory float32, learns bool) {
+	gap := window - l.window
+	switch paused := l.gap != 0 && float32(gap) > max(memory, 2.5*float32(l.gap)); {
+	case paused:
+		l.usual = value
+	case learns:
+		l.usual += (l.newest - l.usual) * float32(gap) / (float32(gap) + memory)
+	}
+	l.window, l.gap = window, gap
+}
+
+// current reports whether the line is still being polled, and has a usual level.
+func (l *level) current(window int64) bool { return l.gap != 0 && uint32(window)-l.window <= 2*l.gap }
+
+// Findings appends those that stand in a window, whose readings have been taken.
+func (g *Gauges) Findings(to []Finding, window int64) []Finding {
+	for name, m := range g.gauges {
+		for i := range m.trends {
+			if f := &m.trends[i].fall; f.size > 0 && time.Duration(window-f.window)*g.window < longestFall {
+				reason := wire.Reason{Metric: wire.MetricName(name), Value: f.now, Expected: f.was}
+				to = append(to, Finding{Key: g.pools[i].Key, P: stepP * float64(len(g.gauges)), Reason: reason})
+			}
+		}
+	}
+	return to
+}
+
+// Accept takes the present levels for normal in each pool that has most of its lines among some.
+func (g *Gauges) Accept(lines iter.Seq[int]) {
+	counts := make([]int, len(g.pools))
+	for line := range lines {
+		if line < len(g.poolOf) && g.poolOf[line] >= 0 {
+			counts[g.poolOf[line]]++
+		}
+	}
+	for _, m := range g.gauges {
+		for i, pool := range g.pools {
+			if 2*counts[i] > len(pool.Lines) {
+				m.trends[i].fall = fall{}
+			}
+		}
+	}
+}
