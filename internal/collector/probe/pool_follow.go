@@ -72,7 +72,7 @@ func (p *Prober) follow(elapsed time.Duration) {
 		if suspect {
 			p.suspects = append(p.suspects, pl)
 		} else {
-			pl.alibi.odds = 0
+			pl.alibi.odds, pl.alibi.cleared = 0, false
 		}
 		if p.now-pl.fadedAt > benchMemory/10 {
 			pl.fade(p.now)

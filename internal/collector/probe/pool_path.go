@@ -9,10 +9,10 @@ import (
 // honest member is enough for an alert. So a place's loss counts only while the member's other lines are seen not to share it.
 // Those are the lines of its other nodes, or of its other ports if it has only one node.
 const (
-	// The path is cleared at these odds, as a logarithm. They count up to mostPathOdds either way.
-	clearedAt, mostPathOdds = 4, 9
+	// The path is cleared at these odds, as a logarithm, until they are under 0. They count up to mostPathOdds either way.
+	clearedAt, mostPathOdds = 8, 14
 	// The turns of enoughOthers lines give pairs as fast as that needs. With fewer, a member adds controlShare of its full pace.
-	enoughOthers, controlShare = 300, 0.2
+	enoughOthers, controlShare = 300, 0.4
 	// A place is not followed for so long once the path seems to be at fault.
 	pathRest = time.Minute
 )
@@ -23,6 +23,7 @@ type alibi struct {
 	others *controls
 	// odds is the logarithm of the odds that they are healthy, and not as lossy as this one.
 	odds      float64
+	cleared   bool
 	due       float64 // pairs to them that it has earned and not sent
 	restUntil time.Duration
 }
@@ -60,7 +61,7 @@ func (p *Prober) controlsOf(pl *pool) *controls {
 // sendControls sends some pairs elsewhere, while a pool is followed at some pace.
 func (p *Prober) sendControls(pl *pool, pings float64) {
 	others, a := p.controlsOf(pl), &pl.alibi
-	if others.lines == 0 || others.lines >= enoughOthers {
+	if others.lines == 0 || others.lines >= enoughOthers || a.odds > mostPathOdds-2 {
 		return
 	}
 	if a.due += controlShare * pings / 2; a.due < 1 {
@@ -81,7 +82,9 @@ func (p *Prober) weighPath(from *pool, lost int) {
 			continue
 		}
 		a := &pl.alibi
-		if a.odds = min(a.odds-pl.scatter.Likeness(lost, p.law()), mostPathOdds); a.odds <= -mostPathOdds {
+		a.odds = min(a.odds-pl.scatter.Likeness(lost, p.law()), mostPathOdds)
+		a.cleared = a.odds >= clearedAt || a.cleared && a.odds > 0
+		if a.odds <= -mostPathOdds {
 			pl.scatter.Forget()
 			pl.hunch, a.odds, a.restUntil = hunch{}, 0, p.now+pathRest
 		}
@@ -90,5 +93,11 @@ func (p *Prober) weighPath(from *pool, lost int) {
 
 // clearsPath reports whether a pool's loss is its own. With no other place, nothing could tell.
 func (p *Prober) clearsPath(pl *pool) bool {
-	return pl.alibi.odds >= clearedAt || p.controlsOf(pl).lines == 0
+	others, lossy := p.controlsOf(pl), 0
+	for _, other := range p.suspects {
+		if other.side != pl.side {
+			lossy += len(other.lines)
+		}
+	}
+	return others.lines == 0 || pl.alibi.cleared && 4*lossy < 3*others.lines
 }
