@@ -28,19 +28,20 @@ import (
 const workVariable = "QUORVET_PROBING_WORK"
 
 type options struct {
-	Simulate simulate `cmd:"" help:"Run a committee on a made-up access network, in simulated time."`
-	Tails    tails    `cmd:"" help:"Count strong evidence against healthy lines, while liars time their tips to harmless bursts."`
-	Ports    ports    `cmd:"" help:"Time faults of whole ports, or count false alerts on them, in simulated time."`
-	Young    young    `cmd:"" help:"Time how soon an added line is judged, and a newcomer is warm, in simulated time."`
-	Modems   modems   `cmd:"" help:"Time the verdicts on modems that limit pings, in simulated time."`
-	Live     live     `cmd:"" help:"Run real collectors on that network, through a TUN device."`
-	Onset    onset    `cmd:"" help:"Time faults from their onset to Alertmanager."`
-	Cost     cost     `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
-	Costs    costs    `cmd:"" help:"Measure each usual way at once, and print one table."`
-	Crash    crash    `cmd:"" help:"Kill every collector during faults, and show what each line then reads as."`
-	Floor    floor    `cmd:"" hidden:""`
-	Program  string   `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
-	Keep     bool     `help:"Keep the folder with the logs."`
+	Simulate  simulate  `cmd:"" help:"Run a committee on a made-up access network, in simulated time."`
+	Tails     tails     `cmd:"" help:"Count strong evidence against healthy lines, while liars time their tips to harmless bursts."`
+	Ports     ports     `cmd:"" help:"Time faults of whole ports, or count false alerts on them, in simulated time."`
+	Young     young     `cmd:"" help:"Time how soon an added line is judged, and a newcomer is warm, in simulated time."`
+	Modems    modems    `cmd:"" help:"Time the verdicts on modems that limit pings, in simulated time."`
+	Live      live      `cmd:"" help:"Run real collectors on that network, through a TUN device."`
+	LivePorts livePorts `cmd:"" help:"Time faults of whole ports, on real collectors behind that device."`
+	Onset     onset     `cmd:"" help:"Time faults from their onset to Alertmanager."`
+	Cost      cost      `cmd:"" help:"Measure the CPU and memory of one way to feed a collector."`
+	Costs     costs     `cmd:"" help:"Measure each usual way at once, and print one table."`
+	Crash     crash     `cmd:"" help:"Kill every collector during faults, and show what each line then reads as."`
+	Floor     floor     `cmd:"" hidden:""`
+	Program   string    `type:"existingfile" placeholder:"FILE" help:"The quorvet program. By default it is built from this tree."`
+	Keep      bool      `help:"Keep the folder with the logs."`
 }
 
 func main() {

@@ -3,6 +3,8 @@ package places
 import (
 	"iter"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
@@ -138,6 +140,7 @@ func (l *level) current(window int64) bool { return l.gap != 0 && uint32(window)
 
 // Findings appends those that stand in a window, whose readings have been taken.
 func (g *Gauges) Findings(to []Finding, window int64) []Finding {
+	from := len(to)
 	for name, m := range g.gauges {
 		for i := range m.trends {
 			if f := &m.trends[i].fall; f.size > 0 && time.Duration(window-f.window)*g.window < longestFall {
@@ -146,6 +149,7 @@ func (g *Gauges) Findings(to []Finding, window int64) []Finding {
 			}
 		}
 	}
+	slices.SortStableFunc(to[from:], func(a, b Finding) int { return strings.Compare(a.Reason.Metric, b.Reason.Metric) }) // All members must name the same first.
 	return to
 }
 

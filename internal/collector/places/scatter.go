@@ -13,7 +13,7 @@ const (
 	scatterMemory = 100
 	// A shared burst that drops only some pings splits many pairs at once. So the logarithm of the evidence
 	// may rise by only steepest for each mean length of a burst, after a first leap.
-	steepest, leap = 0.8, 4.0
+	steepest, leap = 0.8, 5.0
 	// Evidence stops this far above a clear fault. That keeps an alert steady, and lets it end soon after the repair.
 	scatterSpare = 6.0
 	// The evidence is dropped at these odds of a repair. Otherwise a bet on slight loss would outlast heavy loss by a minute.

@@ -18,7 +18,7 @@ const (
 	glance = 200 * time.Millisecond
 	// A line is benched while it has lost benchedAt more than twice as many pings as the middle line of its pool, over benchMemory.
 	// Otherwise a few lossy lines would raise their port.
-	benchedAt, benchMemory = 1.5, 10 * time.Minute
+	benchedAt, benchMemory = 2.5, 10 * time.Minute
 )
 
 // A PlaceHost is a collector that tests places.

@@ -14,7 +14,7 @@ const (
 	// settledShare of that is enough to see a repair, once a fault is proved.
 	settledShare = 0.25
 	// A member goes on while the e-value of scattered loss is over followedFrom, whatever its hunch.
-	followedFrom = 20
+	followedFrom = 8
 	// A line that has lost so many pings in a row gets no extra ones, until it answers in its turn.
 	givenUpAfter = 4
 	// sweepAfter is how long a silence lasts before each line is asked. Most harmless bursts are over by then.
@@ -72,7 +72,7 @@ func (p *Prober) follow(elapsed time.Duration) {
 		if suspect {
 			p.suspects = append(p.suspects, pl)
 		} else {
-			pl.alibi.odds, pl.alibi.cleared = 0, false
+			pl.alibi.pairs, pl.alibi.splits, pl.alibi.cleared = 0, 0, false
 		}
 		if p.now-pl.fadedAt > benchMemory/10 {
 			pl.fade(p.now)
@@ -147,7 +147,7 @@ func (p *Prober) sendExtra(pl *pool, wanted func(*line) bool) bool {
 
 // hasRoom reports whether an extra ping would keep the line within the pace that its own probes may reach.
 func (l *line) hasRoom(now time.Duration) bool {
-	apart := now-l.pooled.pingedAt >= l.pace && l.turnAt-now >= l.pace/2
+	apart := now-l.pooled.pingedAt >= l.pace-calmRound/2 && l.turnAt-now >= l.pace/2
 	return apart && l.fastAt == never && l.pooled.hasAnswered && l.sturdy() && !l.keepsQuiet(now)
 }
 

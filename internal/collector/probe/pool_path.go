@@ -9,10 +9,12 @@ import (
 // honest member is enough for an alert. So a place's loss counts only while the member's other lines are seen not to share it.
 // Those are the lines of its other nodes, or of its other ports if it has only one node.
 const (
-	// The path is cleared at these odds, as a logarithm, until they are under 0. They count up to mostPathOdds either way.
-	clearedAt, mostPathOdds = 8, 14
+	// The path is cleared at these odds, as a logarithm, until they are under doubtedAt. It is blamed at blamedAt.
+	clearedAt, doubtedAt, blamedAt = 9, 4, -14
+	// alibiMemory is how many pairs those odds are over.
+	alibiMemory = 2000
 	// The turns of enoughOthers lines give pairs as fast as that needs. With fewer, a member adds controlShare of its full pace.
-	enoughOthers, controlShare = 300, 0.4
+	enoughOthers, controlShare = 300, 0.5
 	// A place is not followed for so long once the path seems to be at fault.
 	pathRest = time.Minute
 )
@@ -21,11 +23,11 @@ const (
 type alibi struct {
 	// others are the pools that can speak for the path.
 	others *controls
-	// odds is the logarithm of the odds that they are healthy, and not as lossy as this one.
-	odds      float64
-	cleared   bool
-	due       float64 // pairs to them that it has earned and not sent
-	restUntil time.Duration
+	// These count their pairs, with fading.
+	pairs, splits float64
+	cleared       bool
+	due           float64 // pairs to them that it has earned and not sent
+	restUntil     time.Duration
 }
 
 type controls struct {
@@ -61,7 +63,7 @@ func (p *Prober) controlsOf(pl *pool) *controls {
 // sendControls sends some pairs elsewhere, while a pool is followed at some pace.
 func (p *Prober) sendControls(pl *pool, pings float64) {
 	others, a := p.controlsOf(pl), &pl.alibi
-	if others.lines == 0 || others.lines >= enoughOthers || a.odds > mostPathOdds-2 {
+	if others.lines == 0 || others.lines >= enoughOthers || p.pathOdds(pl) > clearedAt+4 {
 		return
 	}
 	if a.due += controlShare * pings / 2; a.due < 1 {
@@ -82,20 +84,28 @@ func (p *Prober) weighPath(from *pool, lost int) {
 			continue
 		}
 		a := &pl.alibi
-		a.odds = min(a.odds-pl.scatter.Likeness(lost, p.law()), mostPathOdds)
-		a.cleared = a.odds >= clearedAt || a.cleared && a.odds > 0
-		if a.odds <= -mostPathOdds {
+		const kept = 1 - 1.0/alibiMemory
+		a.pairs, a.splits = kept*a.pairs+1, kept*a.splits+float64(lost%2)
+		odds := p.pathOdds(pl)
+		a.cleared = odds >= clearedAt || a.cleared && odds > doubtedAt
+		if odds <= blamedAt {
 			pl.scatter.Forget()
-			pl.hunch, a.odds, a.restUntil = hunch{}, 0, p.now+pathRest
+			pl.hunch, a.restUntil = hunch{}, p.now+pathRest
 		}
 	}
+}
+
+// pathOdds returns the logarithm of the odds that a pool's others are healthy, and not as lossy as it is.
+func (p *Prober) pathOdds(pl *pool) float64 {
+	a := &pl.alibi
+	return -a.splits*pl.scatter.Likeness(1, p.law()) - (a.pairs-a.splits)*pl.scatter.Likeness(0, p.law())
 }
 
 // clearsPath reports whether a pool's loss is its own. With no other place, nothing could tell.
 func (p *Prober) clearsPath(pl *pool) bool {
 	others, lossy := p.controlsOf(pl), 0
-	for _, other := range p.suspects {
-		if other.side != pl.side {
+	for _, other := range others.pools {
+		if other.scatter.E() > followedFrom || p.now < other.alibi.restUntil+pathRest {
 			lossy += len(other.lines)
 		}
 	}

@@ -11,11 +11,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/pooled"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/offline/replay"
 )
@@ -48,6 +50,7 @@ func Run(ctx context.Context, recording *replay.Recording, options Options) (*Re
 	result := newResult(len(recording.Lines))
 	tracker := incident.NewTracker(options.Policy, wire.Schedule{Window: options.Window})
 	c.recording = recording
+	recording.SetPools(c.pools())
 	for window, err := range recording.Windows() {
 		if err != nil {
 			return nil, err
@@ -76,6 +79,8 @@ type cluster struct {
 	// ids are the recorded lines, ascending, and columns their places in a replay.Window.
 	ids     []uint32
 	columns []int
+	// worse has how each place was worse, when it last was.
+	worse map[fdr.PlaceKey]wire.Reason
 }
 
 func newCluster(names []string, options Options) (c *cluster, err error) {
@@ -88,7 +93,7 @@ func newCluster(names []string, options Options) (c *cluster, err error) {
 			return nil, err
 		}
 	}
-	c = &cluster{epoch: &placement.Epoch{Inventory: inventory}}
+	c = &cluster{epoch: &placement.Epoch{Inventory: inventory}, worse: map[fdr.PlaceKey]wire.Reason{}}
 	columnOf := map[uint32]int{}
 	for column, name := range names {
 		id, known := inventory.Lookup(name)
@@ -101,6 +106,7 @@ func newCluster(names []string, options Options) (c *cluster, err error) {
 	for _, id := range c.ids {
 		c.columns = append(c.columns, columnOf[id])
 	}
+	c.epoch.Committees = []placement.Committee{{Lines: inventory.ActiveIDs()}}
 	if c.epoch.Rule, err = fdr.DefaultParams(inventory.Count(), options.PerLine, placement.DefaultAlpha); err != nil {
 		return nil, err
 	}
@@ -144,9 +150,27 @@ func (c *cluster) causes(_ int64, lines lineset.Set) map[uint32]wire.Cause {
 	return causes
 }
 
-// why returns the reason of the first of some lines that alerts now.
-func (c *cluster) why(lines []incident.Line) wire.Reason {
-	for _, line := range lines {
+// pools groups the recorded lines by their places.
+func (c *cluster) pools() []places.Pool {
+	wiring := wire.WiringOf(len(c.ids), func(position int) (region, node, port string) {
+		place := c.epoch.Inventory.Place(c.ids[position])
+		return place.Region, place.Node, place.Port
+	})
+	pools := places.Pools(wiring, len(c.ids))
+	for _, pool := range pools {
+		for i, position := range pool.Lines {
+			pool.Lines[i] = c.columns[position]
+		}
+	}
+	return pools
+}
+
+// why returns how a ticket's place is worse, or else the reason of the first of an incident's sample that alerts now.
+func (c *cluster) why(i *incident.Incident) wire.Reason {
+	if i.Kind == incident.Degraded {
+		return c.worse[fdr.KeyOf(i.Scope.Region, i.Scope.Node, i.Scope.Port)]
+	}
+	for _, line := range i.Sample {
 		if column, recorded := c.column(line.ID); recorded && c.recording.Why(column).Valid() {
 			return c.recording.Why(column)
 		}
@@ -175,10 +199,15 @@ func (c *cluster) decide(window replay.Window) (*wire.Record, error) {
 			report.Lines, report.P = append(report.Lines, uint32(position)), append(report.P, p)
 		}
 	}
-	if len(report.Lines) == 0 {
+	report.Places = places.Listed(window.Places, len(c.ids))
+	for _, f := range slices.Backward(window.Places) {
+		c.worse[f.Key] = f.Reason
+	}
+	if len(report.Lines) == 0 && len(report.Places) == 0 {
 		return record, nil
 	}
 	view := c.rule.Merge(len(c.ids), slices.Repeat([]*fdr.Report{&report}, c.epoch.Rule.PerLine))
+	record.Places = pooled.Rank(c.epoch, c.rule, func(int) []fdr.PlaceCandidate { return view.Places })
 	for _, alert := range c.rule.Rank(view.Candidates) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: c.ids[alert.Line], E: wire.StrengthOf(alert.E.Float())})
 	}

@@ -53,7 +53,7 @@ func newResult(lines int) *Result {
 	return &Result{Lines: lines, PageList: []Page{}, Incidents: []incident.Incident{}}
 }
 
-func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Change, why func([]incident.Line) wire.Reason) {
+func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Change, why func(*incident.Incident) wire.Reason) {
 	if date := start.Format(time.DateOnly); len(r.ByDay) == 0 || r.ByDay[len(r.ByDay)-1].Date != date {
 		r.ByDay = append(r.ByDay, Day{Date: date})
 	}
@@ -70,8 +70,9 @@ func (r *Result) add(start time.Time, record *wire.Record, changes []incident.Ch
 		known := &r.Incidents[change.Incident.ID-1]
 		i := &change.Incident
 		i.Reason = known.Reason
-		if i.Kind == incident.Fault && (i.Sampled() != known.Sampled() || !i.Reason.Valid()) {
-			i.Reason = why(i.Sample)
+		explained := i.Kind == incident.Fault || i.Kind == incident.Degraded
+		if explained && (i.Sampled() != known.Sampled() || !i.Reason.Valid()) {
+			i.Reason = why(i)
 		}
 		if i.Paging() && (!known.Paging() || slices.Contains(change.Events, incident.EventSpread)) {
 			day.Pages++

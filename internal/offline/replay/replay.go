@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/support/table"
 )
@@ -35,6 +36,7 @@ type Recording struct {
 
 	window   time.Duration
 	detector *detect.Detector
+	gauges   *places.Gauges
 	lines    placement.Numbering
 	metrics  metrics
 	labels   labelSets
@@ -62,6 +64,7 @@ func Read(ctx context.Context, in io.Reader, options Options) (*Recording, error
 		labels:   newLabelSets(),
 		streams:  map[streamKey]*detect.Stream{},
 		detector: detect.New(options.Config, options.Window),
+		gauges:   places.NewGauges(options.Window),
 		metrics:  metrics{config: options.Config, byName: map[string]*metric{}},
 		spool:    spool{memory: cmp.Or(options.Memory, defaultMemory), windows: map[int64]*bucket{}},
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -19,6 +20,14 @@ type Window struct {
 	Start  time.Time
 	// P holds each line's p-value, NaN where there is no verdict. It is reused for the next window.
 	P []float64
+	// Places has the findings on the pools that were set.
+	Places []places.Finding
+}
+
+// SetPools has the gauges of some groups of Lines tested together.
+func (r *Recording) SetPools(pools []places.Pool) {
+	r.gauges.SetPools(r.Lines, pools)
+	r.detector.WatchGauges(r.gauges.Take)
 }
 
 // Windows tests the recording, and can do so only once. It yields the windows
@@ -35,7 +44,7 @@ func (r *Recording) Windows() iter.Seq2[Window, error] {
 			}
 			next := numbers[min(i+1, len(numbers)-1)]
 			for blind := 0; blind <= longestGap; {
-				w := Window{number, time.Unix(0, number*int64(r.window)).UTC(), r.detector.Close(number)}
+				w := Window{number, time.Unix(0, number*int64(r.window)).UTC(), r.detector.Close(number), r.gauges.Findings(nil, number)}
 				if !yield(w, nil) {
 					return
 				}
