@@ -111,7 +111,8 @@ func (s *Server) commitWindows(ctx context.Context, commands []state.Command) er
 // needsRoom reports whether a command is large, or comes without end.
 func needsRoom(command state.Command) bool {
 	switch command.(type) {
-	case *state.Amend, *state.Stage, *state.StageWithFaults, *state.ChangeEpoch, *state.Piece, *state.Assemble, *state.BeginEdit, *state.StepEdit, *state.KeepAnchors:
+	case *state.Amend, *state.Stage, *state.StageWithFaults, *state.ChangeEpoch, *state.Piece, *state.Assemble, *state.BeginEdit, *state.StepEdit,
+		*state.ClaimEdit, *state.KeepAnchors:
 		return true
 	}
 	return false

@@ -87,9 +87,8 @@ func (o *Planner) attempt(ctx context.Context, head *state.Head, request client.
 		}
 		state.Describe(ctx, done, strings.Join(append([]string{what}, plan.Risks...), "; "))
 	}
-	if wanted.move == nil && wanted.lines.inSteps() {
-		wanted.announce(state.Plan{})
-		err = o.amendInSteps(ctx, wanted.lines.facts, nil, func(*state.Head) error { return nil }) // Its risks are known already.
+	if wanted.lines.inSteps() {
+		_, err = o.commitInSteps(ctx, head, wanted, nil, func(*state.Head) error { return nil }) // Its risks are known already.
 	} else {
 		_, err = o.commit(ctx, head, wanted)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -24,6 +25,19 @@ type intent struct {
 	evacuated state.Quarantine
 	// announce, if set, is told of each plan before it is submitted.
 	announce func(state.Plan)
+	// withdrawn lists the new lines that the move was planned with, once their ids have gone to others.
+	withdrawn []uint32
+	// built is the large edit that has the facts of the lines, if any.
+	built *largeEdit
+}
+
+// with returns the intent with the same edit of the lines, on a later inventory.
+func (in intent) with(lines lineEdit) intent {
+	if lines.after != in.lines.after && in.withdrawn == nil {
+		in.withdrawn = in.lines.LinesAdded
+	}
+	in.lines = lines
+	return in
 }
 
 // beginWarmUp fixes when a move may be activated.
@@ -36,7 +50,7 @@ func (o *Planner) beginWarmUp(head *state.Head, current, move *placement.Epoch) 
 // commit returns what it committed. It fails with state.ErrReplan if the intent has a move, and another has come in between.
 func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent) (state.Plan, error) {
 	makesEpoch := !wanted.lines.Empty() || wanted.move != nil
-	if makesEpoch {
+	if makesEpoch && wanted.built == nil { // A large edit holds the lines, and others may be waiting for it in their turn.
 		select {
 		case o.committing <- struct{}{}:
 			defer func() { <-o.committing }()
@@ -46,9 +60,13 @@ func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent
 	}
 	// A command that comes too late for its window must be sent again, so a large one is given ample time.
 	const perRow = 3 * time.Microsecond
-	rows := wanted.lines.facts.Len() + len(wanted.lines.LinesAdded) + len(wanted.lines.LinesRewired)
+	rows := wanted.lines.facts.Cost().Rows + wanted.lines.changedLines()
 	for needed := planned.Schedule.Window/10 + time.Duration(rows)*perRow; ctx.Err() == nil; {
-		head, began := o.store.Head(), time.Now()
+		head, err := o.store.Await(ctx, func(h *state.Head) bool { return !h.HoldsLines() || wanted.built != nil || wanted.lines.Empty() })
+		if err != nil {
+			return state.Plan{}, err
+		}
+		began := time.Now()
 		if wanted.move != nil && !sameMoves(planned, head) {
 			return state.Plan{}, state.ErrReplan
 		}
@@ -56,6 +74,8 @@ func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent
 		if err != nil {
 			return state.Plan{}, Invalid{err}
 		}
+		changed := plan.Lines(head)
+		needed = max(needed, head.Schedule.Window/10+time.Duration(changed)*perRow)
 		// The lines change with the first window that starts after the command is in the log.
 		plan.StartAt(max(head.FirstEditable(), head.Schedule.At(o.cluster.Now().Add(needed))+1))
 		for _, epoch := range []*placement.Epoch{plan.Edited, plan.Staged} {
@@ -66,11 +86,20 @@ func (o *Planner) commit(ctx context.Context, planned *state.Head, wanted intent
 		if wanted.warmsUp {
 			o.beginWarmUp(head, cmp.Or(plan.Edited, head.Newest().Epoch), plan.Staged)
 		}
+		if wanted.built != nil {
+			if plan.Swap, err = wanted.built.lastCommand(ctx); err != nil {
+				return state.Plan{}, err
+			}
+		}
 		if wanted.announce != nil {
 			wanted.announce(plan)
 		}
 		command, err := state.NewChangeEpoch(head, plan)
-		if err == nil {
+		switch {
+		case err != nil:
+		case changed > state.StepRows:
+			err = o.rehearseAndSubmit(ctx, command)
+		default:
 			err = o.submit(ctx, command, makesEpoch)
 		}
 		if move := plan.Staged; err == nil && wanted.move != nil {
@@ -103,12 +132,23 @@ func (in intent) plan(head *state.Head) (state.Plan, error) {
 	if head.StagesLines() && move.Inventory != current.Inventory {
 		return plan, errStagesLines
 	}
-	var withdrawn []uint32
-	if lines.after != in.lines.after {
-		withdrawn = in.lines.LinesAdded
-	}
-	plan.Staged, err = move.Rebased(current, withdrawn, max(head.NextNumber(), current.Number+1))
+	plan.Staged, err = move.Rebased(current, in.with(lines).withdrawn, max(head.NextNumber(), current.Number+1))
 	return plan, err
+}
+
+// rehearseAndSubmit commits a change of epochs that is too much work for one command.
+func (o *Planner) rehearseAndSubmit(ctx context.Context, command *state.ChangeEpoch) error {
+	err := o.sendAll(ctx, slices.Values(command.Uploaded()))
+	for done := []byte(nil); err == nil && len(done) == 0; {
+		done, err = o.send(ctx, &state.Rehearse{ChangeEpoch: *command})
+	}
+	if err == nil {
+		err = o.submit(ctx, command, true)
+	}
+	if _, refused := errors.AsType[state.Refusal](err); refused { // Otherwise the log drops the pieces in time.
+		_, _ = o.cluster.Submit(ctx, &state.DropUpload{Upload: command.Upload})
+	}
+	return err
 }
 
 // submit commits a command, in pieces if it is large.
@@ -120,9 +160,15 @@ func (o *Planner) submit(ctx context.Context, command state.Command, costly bool
 	return o.submitEach(ctx, pieces, costly)
 }
 
-// amend commits an edit of facts alone. That is never planned again, so nothing of a large one is kept while it is applied.
+// amend commits an edit of facts alone. That is never planned again.
 func (o *Planner) amend(ctx context.Context, lines lineEdit, keys state.LineKeys) error {
 	head, edited := o.store.Head(), state.WithEdited(ctx, keys)
+	for edit := range lines.facts.All {
+		if head.HoldsFacts(edit.Line) { // Its sender plans it again, once it is known whether that line is retired.
+			_, err := o.store.Await(ctx, func(h *state.Head) bool { return !h.HoldsFacts(edit.Line) })
+			return cmp.Or(err, error(state.ErrOvertaken))
+		}
+	}
 	plan, err := intent{lines: lines}.plan(head)
 	if err != nil {
 		return Invalid{err}

@@ -87,10 +87,11 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	p.keys, p.put = nil, nil
 	var done state.Plan
 	switch {
-	case !lines.Empty():
-		done, err = o.commit(state.WithEdited(ctx, keys), head, intent{lines: lines})
 	case p.inSteps:
-		err = o.amendInSteps(ctx, lines.facts, keys, func(built *state.Head) error {
+		if lines.Empty() && len(lines.facts) == 0 {
+			ctx = state.Unrecorded(ctx)
+		}
+		done, err = o.commitInSteps(ctx, head, intent{lines: lines}, keys.Sorted(), func(built *state.Head) error {
 			result.Risks = append(result.Risks, addressRisks(built, built.LargeEdit.Shadow())...)
 			if len(result.Risks) > 0 && !request.AcceptRisks {
 				return state.Refusal(strings.Join(result.Risks, "; "))
@@ -98,6 +99,8 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 			describePatch(ctx, result)
 			return nil
 		})
+	case !lines.Empty():
+		done, err = o.commit(state.WithEdited(ctx, keys), head, intent{lines: lines})
 	case len(lines.facts) > 0:
 		err = o.amend(ctx, lines, keys)
 	default: // Asking for things as they are overtakes an older request too.
@@ -137,7 +140,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	before := head.Newest().Inventory
 	// Most patches change only facts, and need no other inventory.
 	editor, edited := sync.OnceValue(func() *placement.Builder { return placement.NewEditor(before) }), len(p.retire) > 0
-	var puts, retirements []byte
+	var puts, retirements facts.Sorter
 	var stamps paged.List[placement.Stamp]
 	var rows uint32
 	renamable, live := p.renamable(head), head.Facts.Scanning()
@@ -193,7 +196,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 			}
 		}
 		if differs || cmp.Or(edit.Returns, edit.Renames) != nil || head.LargeEdit != nil { // It may differ from that edit, which it must overrule.
-			puts = facts.AppendEdit(puts, edit)
+			puts.Add(edit)
 		}
 		if known && (differs || placed) {
 			addName(&result.Changed, row.Line)
@@ -208,19 +211,19 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		}
 		p.keys = p.keys.Add(name, state.WholeLine)
 		if id, active, twice := editor().Retire(name); active && twice == nil {
-			retirements = facts.AppendEdit(retirements, facts.Retiring(id))
+			retirements.Add(facts.Retiring(id))
 		}
 	}
-	edits := facts.EditsIn(puts).Sorted() + facts.EditsIn(retirements).Sorted()
+	edits := append(puts.Batch(), retirements.Batch()...)
 	if lines = (lineEdit{before: before, after: before, facts: edits}); edited {
 		lines = newLineEdit(before, editor().Build(), edits)
 	}
 	result.Added, result.Retired = names(lines.LinesAdded, lines.after.Name), names(lines.LinesRetired, before.Name)
-	result.Unchanged, result.NewLabels = int(rows)-result.Unknown.Count-result.Changed.Count-result.Added.Count, head.Facts.NewLabels(edits)
+	result.Unchanged, result.NewLabels = int(rows)-result.Unknown.Count-result.Changed.Count-result.Added.Count, head.Facts.NewLabels(edits.All)
 	result.Risks = slices.Concat(retirementRisk(len(lines.LinesRetired), before), placeRisk(lines), lines.identityRisks(head), lines.undoRisks(head, &stamps))
 	refusedAnyway := len(result.Risks) > 0 && !p.acceptRisks
-	p.inSteps = !p.dryRun && !refusedAnyway && lines.inSteps()
-	if err = head.Facts.Admits(edits); err == nil && !p.inSteps && (p.dryRun || 100*edits.Len() > before.Count()) { // Trying them reads the whole table.
+	p.inSteps = !p.dryRun && !refusedAnyway && (p.keys.Len() > state.StepRows || lines.inSteps())
+	if err = head.Facts.Admits(edits.All); err == nil && !p.inSteps && (p.dryRun || 100*edits.Cost().Rows > before.Count()) { // Trying them reads the whole table.
 		var after *facts.Table
 		var risks []string
 		after, risks, err = tryFacts(head, edits)

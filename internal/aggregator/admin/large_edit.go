@@ -3,21 +3,32 @@ package admin
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// stepBytes bounds a step whose rows have long labels.
-const stepBytes = 3 << 19
+var (
+	// oneStep takes a replica a few tens of milliseconds.
+	oneStep = facts.Cost{Rows: state.StepRows, Bytes: 3 << 19, Pages: 1 << 11}
+	// oneCommand is more, since an edit in steps reads the whole table however few lines it has.
+	oneCommand = facts.Cost{Rows: state.StepRows, Bytes: 3 << 19, Pages: 1 << 13}
+)
 
-// inSteps reports whether an edit is of facts alone, and too large for one command.
+// inSteps reports whether an edit is too large for one command.
 func (e lineEdit) inSteps() bool {
-	return e.Empty() && (len(e.facts) > stepBytes || e.facts.Len() > state.StepRows)
+	return e.facts.Cost().Reaches(oneCommand) || e.changedLines() > state.StepRows || !e.Empty() && state.ManyReturn(e.before, e.after)
+}
+
+func (e lineEdit) changedLines() int {
+	return len(e.LinesAdded) + len(e.LinesRetired) + len(e.LinesRewired)
 }
 
 // A largeEdit is the sender's side of a state.LargeEdit.
@@ -25,66 +36,130 @@ type largeEdit struct {
 	*Planner
 	id    uint64
 	steps int
+	// seen is the Command of the position that its request came with.
+	seen uint64
 }
 
-// amendInSteps builds an edit beside the live table. It swaps that in unless review, which sees it first, fails.
-func (o *Planner) amendInSteps(ctx context.Context, edits facts.Edits, keys state.LineKeys, review func(*state.Head) error) (err error) {
-	e := &largeEdit{Planner: o, id: rand.Uint64() >> 11}
+// commitInSteps is commit for an intent that is too large for one command. It builds the facts beside the live table,
+// and goes on unless review, which sees them first, fails. It uses up the intent's facts.
+func (o *Planner) commitInSteps(ctx context.Context, planned *state.Head, wanted intent, claims state.Claims, review func(*state.Head) error) (_ state.Plan, err error) {
+	seen, _ := state.PositionFrom(ctx)
+	e := &largeEdit{Planner: o, id: rand.Uint64() >> 11, seen: seen.Command}
 	defer func() {
 		if err != nil {
 			e.drop(ctx)
 		}
 	}()
-	if err := e.begin(ctx, edits); err != nil {
-		return err
-	}
-	head, err := e.await(ctx)
+	head, err := e.begin(ctx, wanted.lines)
 	if err != nil {
-		return err
+		return state.Plan{}, err
 	}
-	begun := head.LargeEdit.Begun
-	trim, err := o.store.OrderLargeEdit(ctx, keys, begun)
+	defer e.keepAlive(ctx)()
+	lines, err := e.build(ctx, head, wanted.lines, claims)
 	if err != nil {
-		return err
+		return state.Plan{}, err
 	}
-	for _, part := range edits.Split(state.StepRows, stepBytes) {
-		if err := e.step(ctx, trim(head.Newest().Inventory, part)); err != nil {
-			return err
-		}
-	}
+	wanted = wanted.with(lines)
 	if head, err = e.settle(ctx); err == nil {
 		err = review(head)
 	}
 	if err != nil {
-		return err
+		return state.Plan{}, err
 	}
-	return e.swap(ctx, begun, keys)
+	ctx = state.WithPosition(ctx, head.LargeEdit.Begun)
+	if !head.HoldsLines() { // Other edits may change the lines, and it has nothing left to bring up to date.
+		wanted.lines = lineEdit{}
+	}
+	if !head.HoldsLines() && wanted.move == nil {
+		if wanted.announce != nil {
+			wanted.announce(state.Plan{})
+		}
+		return state.Plan{}, e.swap(ctx)
+	}
+	wanted.built = e
+	return o.commit(ctx, planned, wanted)
 }
 
-// begin waits for any other large edit to end.
-func (e *largeEdit) begin(ctx context.Context, edits facts.Edits) error {
+// begin waits for any other large edit to end, and returns a head in which this one has begun.
+func (e *largeEdit) begin(ctx context.Context, lines lineEdit) (*state.Head, error) {
 	for {
 		head, err := e.store.Await(ctx, func(h *state.Head) bool { return h.LargeEdit == nil })
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if !allActive(head.Newest().Inventory, edits) {
-			return state.ErrOvertaken
+		command := &state.BeginEdit{ID: e.id, Latest: head.Newest().Number}
+		if !lines.Empty() {
+			command.Retiring = lineset.AppendPacked(nil, lines.LinesRetired)
+		} else if now := head.Newest().Inventory; now != lines.after && !lines.staysOn(now) {
+			return nil, state.ErrOvertaken
 		}
 		e.yield(ctx)
-		if _, err = e.cluster.Submit(ctx, &state.BeginEdit{ID: e.id, Latest: head.Newest().Number}); !errors.Is(err, state.ErrReplan) {
-			return err
+		if _, err = e.cluster.Submit(ctx, command); err == nil {
+			return e.await(ctx)
+		} else if !errors.Is(err, state.ErrReplan) {
+			return nil, err
 		}
 	}
 }
 
-func allActive(lines *placement.Inventory, edits facts.Edits) bool {
-	for edit := range edits.All {
-		if !lines.Active(edit.Line) {
+// staysOn reports whether an inventory has all the lines whose facts the edit puts.
+func (e lineEdit) staysOn(lines *placement.Inventory) bool {
+	for edit := range e.facts.All {
+		if !edit.Retire && !lines.Active(edit.Line) {
 			return false
 		}
 	}
 	return true
+}
+
+// build sends the edit's claims, ids and facts. It returns the edit as it is on the head with which it has begun.
+func (e *largeEdit) build(ctx context.Context, begun *state.Head, planned lineEdit, claims state.Claims) (lines lineEdit, err error) {
+	trim, err := e.store.OrderLargeEdit(ctx, claims, begun.LargeEdit.Begun)
+	if err == nil {
+		err = e.sendAll(ctx, claims.Steps(e.id))
+	}
+	if err != nil {
+		return lines, err
+	}
+	lines, names := planned, begun.Newest().Inventory
+	if begun.HoldsLines() {
+		if lines, err = planned.on(names); err != nil {
+			return lines, Invalid{err}
+		}
+		if lines.after != planned.after { // Other edits came between its planning and its start.
+			if lines.Empty() || !lines.staysOn(lines.after) {
+				return lines, state.ErrOvertaken
+			}
+			clear(planned.facts)
+		}
+		if names, err = lines.after, e.sendAll(ctx, state.IssueSteps(e.id, lines.before, lines.after)); err != nil {
+			return lines, err
+		}
+	}
+	for part := range lines.facts.Drain(oneStep) {
+		if err := e.step(ctx, trim(names, part)); err != nil {
+			return lines, err
+		}
+	}
+	lines.facts = nil
+	return lines, nil
+}
+
+// keepAlive shows, until stop is called, that the sender is still there. Planning millions of lines can take longer than a stall.
+func (e *largeEdit) keepAlive(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pulses sync.WaitGroup
+	pulses.Go(func() {
+		for clock.Sleep(ctx, 5*time.Second) == nil {
+			if head := e.store.Head(); head.LargeEdit != nil && head.LargeEdit.Stepped < head.Last {
+				_, _ = e.cluster.Submit(ctx, &state.IssueLines{ID: e.id}) // The next step will say if it has failed.
+			}
+		}
+	})
+	return func() {
+		cancel()
+		pulses.Wait()
+	}
 }
 
 // await returns a head that has the steps so far.
@@ -97,20 +172,33 @@ func (e *largeEdit) await(ctx context.Context) (*state.Head, error) {
 	return head, err
 }
 
-// step outlasts elections, since a repeat does nothing.
 func (e *largeEdit) step(ctx context.Context, edits facts.Edits) error {
+	_, err := e.send(ctx, &state.StepEdit{ID: e.id, Step: e.steps, Edits: edits.Bytes()})
+	if err == nil {
+		e.steps++
+	}
+	return err
+}
+
+// send outlasts elections. It is for commands whose repeats do nothing.
+func (o *Planner) send(ctx context.Context, command state.Command) ([]byte, error) {
 	const tries, pause = 10, 200 * time.Millisecond
 	for try := 1; ; try++ {
-		e.yield(ctx)
-		_, err := e.cluster.Submit(ctx, &state.StepEdit{ID: e.id, Step: e.steps, Edits: edits.Bytes()})
-		if err == nil {
-			e.steps++
-			return nil
+		o.yield(ctx)
+		result, err := o.cluster.Submit(ctx, command)
+		if _, refused := errors.AsType[state.Refusal](err); err == nil || refused || try == tries || clock.Sleep(ctx, pause) != nil {
+			return result, err
 		}
-		if _, refused := errors.AsType[state.Refusal](err); refused || try == tries || clock.Sleep(ctx, pause) != nil {
+	}
+}
+
+func (o *Planner) sendAll(ctx context.Context, commands iter.Seq[state.Command]) error {
+	for command := range commands {
+		if _, err := o.send(ctx, command); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // settle makes steps until the edit is ready, and returns a head in which it is.
@@ -126,14 +214,19 @@ func (e *largeEdit) settle(ctx context.Context) (*state.Head, error) {
 	}
 }
 
-func (e *largeEdit) swap(ctx context.Context, begun state.Position, keys state.LineKeys) error {
-	seen, _ := state.PositionFrom(ctx)
-	ctx = state.WithPosition(ctx, begun)
+// lastCommand returns the swap, once the edit is ready for it.
+func (e *largeEdit) lastCommand(ctx context.Context) (*state.SwapEdit, error) {
+	_, err := e.settle(ctx)
+	return &state.SwapEdit{ID: e.id, Steps: e.steps, Seen: e.seen}, err
+}
+
+func (e *largeEdit) swap(ctx context.Context) error {
 	for {
-		if err := e.submit(ctx, &state.SwapEdit{ID: e.id, Steps: e.steps, Seen: seen.Command, Lines: keys}, true); !errors.Is(err, state.ErrReplan) {
-			return err
+		command, err := e.lastCommand(ctx)
+		if err == nil {
+			err = e.submit(ctx, command, true)
 		}
-		if err := e.step(ctx, ""); err != nil { // Many later edits have just come.
+		if !errors.Is(err, state.ErrReplan) { // Many later edits have just come.
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/state"
@@ -21,6 +22,30 @@ func BenchmarkReaddressingEveryLine(b *testing.B) {
 		must.Get(m.Patch(b.Context(), client.InventoryEdit{Put: readdressed(m.random.Perm(*benchLines), 1)}, state.Mark{}))
 	}
 	b.ReportMetric(slices.Max(m.applying).Seconds(), "s-applying")
+}
+
+// BenchmarkLargeEditsOfLines does the same for edits that rewire, add, retire and bring back about half as many lines as there are.
+func BenchmarkLargeEditsOfLines(b *testing.B) {
+	m := newMeter(b)
+	edits := map[string]*client.InventoryEdit{"rewire": {}, "add": {}, "retire": {}, "return": {}}
+	for i, row := range readdressed(m.random.Perm(*benchLines)[:*benchLines/2], 1) {
+		edits["retire"].Retire = append(edits["retire"].Retire, row.Line)
+		edits["return"].Put = append(edits["return"].Put, client.LinePut{Line: row.Line})
+		row.Port = new(fmt.Sprint("port-", i%7))
+		edits["rewire"].Put = append(edits["rewire"].Put, row)
+		row.Line, row.Node = fmt.Sprintf("sub-%06d-%d", m.random.IntN(1e6), i), new(fmt.Sprint("new-", i/200))
+		row.Address = new(fmt.Sprintf("2001:db8::%x:%x", i>>16, i&0xffff))
+		edits["add"].Put = append(edits["add"].Put, row)
+	}
+	for _, name := range []string{"rewire", "add", "retire", "return"} {
+		m.applying, edits[name].AcceptRisks = nil, true
+		took := timed(func() { must.Get(m.Patch(b.Context(), *edits[name], state.Mark{})) })
+		var windows []time.Duration
+		for m.store.Head().Current != m.store.Head().Newest() {
+			windows = append(windows, m.decide(b))
+		}
+		b.Logf("%s takes %v in %d commands, the longest %v. The slowest window after it takes %v", name, took, len(m.applying), slices.Max(m.applying), slices.Max(windows))
+	}
 }
 
 // readdressed gives consecutive addresses to some lines, and each IP address to so many of them.

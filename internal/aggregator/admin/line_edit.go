@@ -16,12 +16,12 @@ const errStagesLines = state.Refusal("a change of lines from before the upgrade 
 type lineEdit struct {
 	before, after *placement.Inventory
 	placement.Difference
-	facts facts.Edits
+	facts facts.Batch
 	// why is the reason of its epoch, and of any move that it calls for.
 	why placement.Change
 }
 
-func newLineEdit(before, after *placement.Inventory, edits facts.Edits) lineEdit {
+func newLineEdit(before, after *placement.Inventory, edits facts.Batch) lineEdit {
 	return lineEdit{before, after, placement.CompareLines(before, after), edits, placement.Change{What: "lines", WarmUp: DefaultWarmUp}}
 }
 
@@ -42,12 +42,18 @@ func (e lineEdit) on(lines *placement.Inventory) (lineEdit, error) {
 		}
 	}
 	after := editor.Build()
-	var edits []byte
+	var puts, retirements facts.Sorter
 	for edit := range e.facts.All {
-		edit.Line, _ = after.Lookup(e.after.Name(edit.Line))
-		edits = facts.AppendEdit(edits, edit)
+		if !e.before.Active(edit.Line) || !lines.Active(edit.Line) {
+			edit.Line, _ = after.Lookup(e.after.Name(edit.Line))
+		}
+		if edit.Retire {
+			retirements.Add(edit)
+		} else {
+			puts.Add(edit)
+		}
 	}
-	again := newLineEdit(lines, after, facts.Edits(edits))
+	again := newLineEdit(lines, after, append(puts.Batch(), retirements.Batch()...))
 	again.why = e.why
 	return again, nil
 }

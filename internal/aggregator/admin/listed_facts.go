@@ -13,7 +13,7 @@ import (
 
 // factsPlan is what a whole list of lines does to their facts.
 type factsPlan struct {
-	edits facts.Edits
+	edits facts.Batch
 	after *facts.Table
 	// changed lists the lines that stay, and get other facts.
 	changed []uint32
@@ -23,20 +23,21 @@ type factsPlan struct {
 // planFacts takes the facts that were listed with an inventory, and compares them with the cluster's.
 func planFacts(head *state.Head, next *placement.Inventory) (p factsPlan, _ error) {
 	known, listed, before := head.Facts.Scanning(), next.TakeListed().Scanning(), latest(head).Inventory
-	var edits []byte
+	var edits facts.Sorter
 	for line := range uint32(max(next.Len(), before.Len())) {
 		if !next.Active(line) {
 			if before.Active(line) {
-				edits = facts.AppendEdit(edits, facts.Retiring(line))
+				edits.Add(facts.Retiring(line))
 			}
 		} else if patch, differs := known.PatchTo(listed, line); differs {
-			if edits = facts.AppendEdit(edits, facts.Edit{Line: line, Patch: patch}); head.Current.Inventory.Active(line) {
+			edits.Add(facts.Edit{Line: line, Patch: patch})
+			if head.Current.Inventory.Active(line) {
 				p.changed = append(p.changed, line)
 			}
 		}
 	}
 	var err error
-	p.edits = facts.Edits(edits)
+	p.edits = edits.Batch()
 	p.after, p.risks, err = tryFacts(head, p.edits)
 	p.risks = append(p.risks, labelRisk(head, p.edits)...)
 	return p, err
@@ -46,16 +47,16 @@ func planFacts(head *state.Head, next *placement.Inventory) (p factsPlan, _ erro
 const labelsLevel = 7
 
 // labelRisk names the columns that a whole list would show to readers for the first time, in a cluster that once ignored them.
-func labelRisk(head *state.Head, edits facts.Edits) []string {
-	if names := head.Facts.NewLabels(edits); len(names) > 0 && head.OldestLevel() < labelsLevel {
+func labelRisk(head *state.Head, edits facts.Batch) []string {
+	if names := head.Facts.NewLabels(edits.All); len(names) > 0 && head.OldestLevel() < labelsLevel {
 		return []string{fmt.Sprintf("it makes labels of the columns %q, which every reader can see, and which releases before 0.5.0 ignored", names)}
 	}
 	return nil
 }
 
 // tryFacts returns the table that some edits would make, and what an operator must accept of it. It reads the whole table.
-func tryFacts(head *state.Head, edits facts.Edits) (_ *facts.Table, risks []string, _ error) {
-	if err := head.Facts.Admits(edits); err != nil || len(edits) == 0 {
+func tryFacts(head *state.Head, edits facts.Batch) (_ *facts.Table, risks []string, _ error) {
+	if err := head.Facts.Admits(edits.All); err != nil || len(edits) == 0 {
 		return head.Facts, nil, err
 	}
 	amended, err := head.Facts.Amend(facts.NewIndex(head.Facts), head.NextRevision(), edits.All)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -242,4 +243,132 @@ func TestARepeatOfALargePutOfLabelsLeavesOutJustThoseThatNewerEditsHaveSet(t *te
 			t.Errorf("put %d: want the cable %q, got %+v", i, cable, head.Facts.Of(line))
 		}
 	}
+}
+
+// largeEditOfLines renames the ports of most lines, gives them all addresses, retires some, brings some back and adds many.
+func largeEditOfLines() (setUp, large client.InventoryEdit) {
+	large.AcceptRisks, setUp.AcceptRisks = true, true
+	for i, row := range readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines+20_000), 2) {
+		var number int
+		must.Get(fmt.Sscanf(row.Line, "line-%d", &number))
+		row.Port, row.Labels = new(fmt.Sprint("port-", i/32)), map[string]string{"cable": fmt.Sprint(i % 7)}
+		switch {
+		case number < 5000:
+			setUp.Retire = append(setUp.Retire, row.Line)
+		case number < 6000:
+			large.Retire = append(large.Retire, row.Line)
+			continue
+		}
+		large.Put = append(large.Put, row)
+	}
+	return setUp, large
+}
+
+func describeLines(head *state.Head) map[string]string {
+	lines, all := head.Newest().Inventory, map[string]string{}
+	for _, line := range lines.ActiveIDs() {
+		_, _, watched := head.Newest().Position(line)
+		all[lines.Name(line)] = fmt.Sprint(lines.Place(line), head.Facts.Of(line), head.Facts.Target(line), watched)
+	}
+	return all
+}
+
+// A followedDesk has a second replica. It sends twice each command whose repeat must be harmless, and then does something.
+type followedDesk struct {
+	*desk
+	follower **statetest.Replica
+	after    func(state.Command)
+}
+
+func (d followedDesk) Submit(ctx context.Context, command state.Command) (result []byte, err error) {
+	times := 1
+	switch command.(type) {
+	case *state.StepEdit, *state.ClaimEdit, *state.IssueLines, *state.Piece:
+		times = 2
+	}
+	for guarded := must.Get(state.Guard(ctx, command)); times > 0; times-- {
+		result, err = d.replica.Commit(guarded)
+		if _, same := (*d.follower).Commit(guarded); !errors.Is(same, err) {
+			d.t.Errorf("a %T gives %v, and on the follower %v", command, err, same)
+		}
+	}
+	d.after(command)
+	return result, err
+}
+
+func TestALargeEditOfLinesIsAllOrNothingAndLosesNoEditThatOvertakesIt(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	setUp, large := largeEditOfLines()
+	d, inTurn := meddledDesk(t, func(*desk, int) error { return nil }), meddledDesk(t, func(*desk, int) error { return nil })
+	for _, each := range []*desk{d, inTurn} {
+		must.Get(each.Patch(each.now(), setUp, state.Mark{}))
+	}
+	// The follower restarts at any step, and must end as the sender's own replica does.
+	follower, before := d.replica.Restarted(t), d.store.Head().Newest().Inventory
+	small := New(d.store, followedDesk{d, &follower, func(state.Command) {}}, d.logger)
+	var later []client.LinePut
+	kinds := map[state.Kind]int{}
+	d.cluster = followedDesk{d, &follower, func(command state.Command) {
+		if kinds[command.Kind()]++; kinds[command.Kind()] == 1 {
+			follower = follower.Restarted(t)
+		}
+		if d.store.Head().LargeEdit == nil {
+			return
+		}
+		if d.store.Head().Newest().Inventory != before || len(d.store.Head().Facts.LabelNames()) > 0 {
+			t.Errorf("a part of the edit shows after a %T", command)
+		}
+		later = append(later, client.LinePut{Line: fmt.Sprint("line-", 7000+len(later)), Address: new(fmt.Sprint("192.0.2.", 1+len(later)))})
+		must.Get(small.Patch(d.now(), client.InventoryEdit{Put: later[len(later)-1:]}, state.Mark{}))
+	}}
+	result := must.Get(d.Patch(d.now(), large, state.Mark{}))
+	if kinds[new(state.Rehearse).Kind()] < 2 || kinds[new(state.IssueLines).Kind()] < 2 || result.Added.Count != 25_000 || result.FirstWindow == 0 {
+		t.Errorf("it took the commands %v, and gave %+v", kinds, result)
+	}
+	// The same, as edits that each take one command.
+	for rows := range slices.Chunk(large.Put, 4000) {
+		must.Get(inTurn.Patch(inTurn.now(), client.InventoryEdit{Put: rows, AcceptRisks: true}, state.Mark{}))
+	}
+	must.Get(inTurn.Patch(inTurn.now(), client.InventoryEdit{Put: later, Retire: large.Retire, AcceptRisks: true}, state.Mark{}))
+	want := describeLines(inTurn.store.Head())
+	for name, head := range map[string]*state.Head{"the sender": d.store.Head(), "a follower": follower.Head(), "a restart": follower.Restarted(t).Head()} {
+		if got := describeLines(head); !maps.Equal(got, want) {
+			t.Errorf("%s has other lines", name)
+		}
+	}
+}
+
+func TestEditsThatALargeEditHoldsWaitForItAndAreThenPlannedAgain(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		_, large := largeEditOfLines()
+		outcomes := make(chan error, 2)
+		held := []client.InventoryEdit{{Put: []client.LinePut{{Line: "brand-new"}}}, {Put: []client.LinePut{{Line: large.Retire[0], Address: new("192.0.2.1")}}}}
+		d := meddledDesk(t, func(d *desk, step int) error {
+			for i := 0; step == 0 && i < len(held); i++ {
+				small, ctx := New(d.store, guardedDesk{d}, d.logger), d.now()
+				go func() {
+					_, err := small.Patch(ctx, held[i], state.Mark{})
+					outcomes <- err
+				}()
+			}
+			if synctest.Wait(); len(outcomes) > 0 {
+				t.Errorf("at step %d an edit has ended with %v", step, <-outcomes)
+			}
+			return nil
+		})
+		must.Get(d.Patch(d.now(), large, state.Mark{}))
+		for range held {
+			if err := <-outcomes; !errors.Is(err, state.ErrOvertaken) {
+				t.Errorf("got %v, for which no client sends its edit again", err)
+			}
+		}
+		for _, edit := range held {
+			if result := must.Get(d.Patch(d.now(), edit, state.Mark{})); result.Added.Count != 1 {
+				t.Errorf("the repeat gave %+v", result)
+			}
+		}
+	})
 }

@@ -63,10 +63,10 @@ func (t *Table) PatchTo(other *Table, line uint32) (patch Patch, differs bool) {
 }
 
 // NewLabels returns the names that some edits use, and no line has yet. It stops once they are too many.
-func (t *Table) NewLabels(edits Edits) []string {
+func (t *Table) NewLabels(edits iter.Seq[Edit]) []string {
 	names := t.LabelNames()
 	used := len(names)
-	for edit := range edits.All {
+	for edit := range edits {
 		if edit.Returns != nil {
 			edit = edit.spelledOut(t.row)
 		}
@@ -80,7 +80,7 @@ func (t *Table) NewLabels(edits Edits) []string {
 }
 
 // Admits returns nil only if Amend cannot fail.
-func (t *Table) Admits(edits Edits) error {
+func (t *Table) Admits(edits iter.Seq[Edit]) error {
 	if len(t.LabelNames())+len(t.NewLabels(edits)) > MaxLabelNames {
 		return ErrTooManyLabels
 	}

@@ -74,29 +74,39 @@ func EncodeEdits(edits []Edit) (data []byte) {
 	return data
 }
 
-func (c *cursor) edit() Edit {
+// editValues is what an Edit points to.
+type editValues struct {
+	former, returns, renames uint32
+	address                  Address
+	limit                    PingLimit
+	labels                   []Label
+}
+
+func (c *cursor) edit(v *editValues) Edit {
 	line, flags := c.number(), c.number()
 	edit := Edit{Line: uint32(line), Retire: flags&retires != 0, Shelve: flags&shelves != 0}
 	if flags&hasFormer != 0 {
-		edit.Former = new(uint32(c.number()))
+		edit.Former, v.former = &v.former, uint32(c.number())
 	}
 	if flags&returns != 0 {
-		edit.Returns = new(uint32(c.number()))
+		edit.Returns, v.returns = &v.returns, uint32(c.number())
 	}
 	if flags&renames != 0 {
-		edit.Renames = new(uint32(c.number()))
+		edit.Renames, v.renames = &v.renames, uint32(c.number())
 	}
 	if flags&hasAddress != 0 {
-		edit.Address = new(c.address())
+		edit.Address, v.address = &v.address, c.address()
 	}
 	if flags&hasSince != 0 {
 		edit.Since = Since(c.number())
 	}
 	if flags&hasPingLimit != 0 {
-		edit.PingLimit = new(PingLimit(c.number()))
+		edit.PingLimit, v.limit = &v.limit, PingLimit(c.number())
 	}
+	v.labels = v.labels[:0]
 	for left := flags % shelves / perLabel; left > 0 && !c.short; left-- {
-		edit.Labels = append(edit.Labels, Label{c.counted(), c.counted()})
+		v.labels = append(v.labels, Label{c.counted(), c.counted()})
+		edit.Labels = v.labels
 	}
 	if line > math.MaxUint32 {
 		*c = cursor{short: true}
@@ -106,9 +116,9 @@ func (c *cursor) edit() Edit {
 
 // Check refuses a list that AppendEdit did not write.
 func (e Edits) Check() error {
-	in := cursor{text: string(e)}
+	in, values := cursor{text: string(e)}, new(editValues)
 	for in.text != "" {
-		in.edit()
+		in.edit(values)
 	}
 	if in.short {
 		return errors.New("the edits of facts are malformed")
@@ -116,37 +126,38 @@ func (e Edits) Check() error {
 	return nil
 }
 
-// All yields the edits in order.
+// All yields the edits in order. What one points to is reused for the next, but its strings last.
 func (e Edits) All(yield func(Edit) bool) {
-	for in := (cursor{text: string(e)}); in.text != "" && yield(in.edit()); {
+	for in, values := (cursor{text: string(e)}), new(editValues); in.text != "" && yield(in.edit(values)); {
 	}
 }
 
-// Len reads the whole list.
-func (e Edits) Len() (count int) {
-	for range e.All {
-		count++
+// each yields the line and the bytes of each edit.
+func (e Edits) each(yield func(uint32, Edits) bool) {
+	var values editValues
+	for e != "" {
+		in := cursor{text: string(e)}
+		line := in.edit(&values).Line
+		size := len(e) - len(in.text)
+		if !yield(line, e[:size]) {
+			return
+		}
+		e = e[size:]
 	}
-	return count
 }
 
-// Sorted returns the edits by ascending line. In any other order, Amend may rewrite a page for each.
+// Sorted returns a copy of the edits, by ascending line. In any other order, Amend may rewrite a page for each.
 func (e Edits) Sorted() Edits {
-	starts := make([]uint64, 0, e.Len()) // Each is a line, and then an offset.
-	for in := (cursor{text: string(e)}); in.text != ""; {
-		offset := uint32(len(e) - len(in.text))
-		starts = append(starts, uint64(in.edit().Line)<<32|uint64(offset))
+	var order []uint64 // Each is a line, and then a position in starts.
+	starts := []int{0}
+	for line, encoded := range e.each {
+		order, starts = append(order, uint64(line)<<32|uint64(len(order))), append(starts, starts[len(starts)-1]+len(encoded))
 	}
-	if slices.IsSorted(starts) {
-		return e
-	}
-	slices.Sort(starts)
+	slices.Sort(order)
 	var sorted strings.Builder
 	sorted.Grow(len(e))
-	for _, at := range starts {
-		in := cursor{text: string(e[uint32(at):])}
-		in.edit()
-		sorted.WriteString(string(e[uint32(at) : len(e)-len(in.text)]))
+	for _, at := range order {
+		sorted.WriteString(string(e[starts[uint32(at)]:starts[uint32(at)+1]]))
 	}
 	return Edits(sorted.String())
 }

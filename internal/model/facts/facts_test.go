@@ -233,12 +233,12 @@ func TestALabelThatNoLineHasGivesUpItsPlace(t *testing.T) {
 		must.Do(draft.Put(0, Patch{Labels: []Label{{fmt.Sprint("name", i), "v"}}}))
 	}
 	full, another := draft.Table(), encoded(Edit{Line: 1, Patch: Patch{Labels: []Label{{"another", "v"}}}})
-	if err := full.Admits(another); err == nil {
+	if err := full.Admits(another.All); err == nil {
 		t.Error("a label too many was admitted")
 	}
 	index := NewIndex(full)
 	freed := must.Get(full.Amend(index, 1, encoded(Edit{Patch: Patch{Labels: []Label{{Name: "name7"}}}}).All)).Table
-	must.Do(freed.Admits(another))
+	must.Do(freed.Admits(another.All))
 	if after := must.Get(freed.Amend(index, 2, another.All)).Table; after.Label(1, "another") != "v" || after.Label(0, "another") != "" || after.Label(0, "name8") != "v" {
 		t.Errorf("the lines have %v and %v", after.Of(0), after.Of(1))
 	}

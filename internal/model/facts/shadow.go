@@ -52,16 +52,3 @@ func (t *Table) Succeed(live *Table, after uint64) Amendment {
 	}
 	return d.pagesWritten()
 }
-
-// Split returns the edits in order, in parts of at most so many. A part ends sooner once it has so many bytes.
-func (e Edits) Split(rows, bytes int) (parts []Edits) {
-	in, count := cursor{text: string(e)}, 0
-	for in.text != "" {
-		in.edit()
-		count++
-		if size := len(e) - len(in.text); count == rows || size >= bytes || in.text == "" {
-			parts, e, count = append(parts, e[:size]), e[size:], 0
-		}
-	}
-	return parts
-}

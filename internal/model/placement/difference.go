@@ -3,18 +3,15 @@ package placement
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"math"
 	"reflect"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
-	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // An epoch is mostly stored as its difference from an earlier one, its base. That is
@@ -87,7 +84,7 @@ func (e *Epoch) MarshalAfter(base *Epoch) ([]byte, error) {
 	for id := was.Len(); id < v.Len(); id++ {
 		body = appendText(body, v.Name(uint32(id)))
 	}
-	changed, homes := e.changedSince(base), e.homeIndex()
+	changed, homes := e.changedSince(base).IDs(), e.homeIndex()
 	body = binary.AppendUvarint(body, uint64(len(changed)))
 	var lastLine, lastPlace uint32
 	for _, line := range changed {
@@ -105,8 +102,11 @@ func (c Committee) seating() Committee {
 	return c
 }
 
-// changedSince lists the lines whose committee or place differs from an earlier epoch's.
-func (e *Epoch) changedSince(base *Epoch) []uint32 {
+// LinesUnlike counts the lines of its difference from an earlier epoch.
+func (e *Epoch) LinesUnlike(base *Epoch) int { return e.changedSince(base).Positions().Len() }
+
+// changedSince returns the lines whose committee or place differs from an earlier epoch's.
+func (e *Epoch) changedSince(base *Epoch) lineset.Bitmap {
 	changed := lineset.NewBitmap(e.Inventory.Len())
 	for line := range e.homeIndex().Unlike(base.homeIndex()) {
 		changed.Add(line)
@@ -114,7 +114,7 @@ func (e *Epoch) changedSince(base *Epoch) []uint32 {
 	for line := range e.Inventory.placeOf.Unlike(&base.Inventory.placeOf) {
 		changed.Add(line)
 	}
-	return changed.IDs()
+	return changed
 }
 
 // BaseOf returns the number of the epoch that an encoded one is a difference from, or 0 if it is whole.
@@ -164,135 +164,5 @@ func (e *Epoch) After(differences ...[]byte) (*Epoch, error) {
 	if len(differences) == 0 {
 		return e, nil
 	}
-	r := &replay{
-		heading: e, collectors: e.Collectors, committees: slices.Clone(e.Committees),
-		inventory: e.Inventory.amend(), homes: e.homeIndex().Fork(), traffic: map[uint32][]uint32{},
-	}
-	for _, data := range differences {
-		if err := r.take(data); err != nil {
-			return nil, fmt.Errorf("damaged difference from epoch %d: %w", r.heading.Number, err)
-		}
-	}
-	next := r.finish()
-	if !r.linesChanged {
-		next.Inventory = e.Inventory
-	}
-	if r.seatsChanged {
-		return next, next.check()
-	}
-	next.shareSeats(e)
-	return next, next.checkRule()
-}
-
-// A replay takes in differences one after another. It puts the committees' lists in order once, at the end.
-type replay struct {
-	heading    *Epoch // of the last difference
-	collectors []Collector
-	committees []Committee
-	inventory  *amendment
-	homes      paged.List[uint32]
-	// traffic has, by committee, the lines that have come or gone.
-	traffic                    map[uint32][]uint32
-	seatsChanged, linesChanged bool
-}
-
-func (r *replay) take(data []byte) error {
-	header, d, err := openDifference(data)
-	switch {
-	case err != nil:
-		return err
-	case BaseOf(data) != r.heading.Number || header.Epoch.Number <= r.heading.Number:
-		return fmt.Errorf("it leads from epoch %d to %d", BaseOf(data), header.Epoch.Number)
-	case !header.Collectors.fits(len(r.collectors)) || !header.Committees.fits(len(r.committees)):
-		return errors.New("it drops a collector or a committee")
-	}
-	before := r.heading
-	r.heading = header.Epoch
-	r.takeSeats(header)
-	if !r.heading.IsEdit() {
-		forgetEdits(r.committees)
-	} else if r.heading.Rule.Cut() != before.Rule.Cut() { // Every collector must be told.
-		for c := range r.committees {
-			r.revise(uint32(c))
-		}
-	}
-	d.fill(r.heading.key[:])
-	d.places(r.inventory)
-	issued := uint32(r.inventory.Len())
-	for range d.count() {
-		r.inventory.issue(string(d.take(d.number(MaxNameLength))))
-		r.linesChanged = true
-	}
-	var line, place uint32
-	for range d.count() {
-		line += uint32(d.number(MaxLines))
-		home := uint32(d.number(len(r.committees))) - 1
-		place = d.step(place, r.inventory.places.Len())
-		if d.failed = d.failed || int(line) >= r.inventory.Len() || line < issued && !r.inventory.Active(line); d.failed {
-			break
-		}
-		r.takeLine(line, home, place)
-	}
-	return d.end()
-}
-
-func (r *replay) takeSeats(header differenceHeader) {
-	if len(header.Collectors.Items)+len(header.Committees.Items) == 0 {
-		return
-	}
-	if !r.seatsChanged {
-		r.collectors, r.seatsChanged = slices.Clone(r.collectors), true
-	}
-	r.collectors = append(r.collectors, make([]Collector, header.Collectors.Length-len(r.collectors))...)
-	for id, collector := range header.Collectors.Items {
-		r.collectors[id] = collector
-	}
-	r.committees = append(r.committees, make([]Committee, header.Committees.Length-len(r.committees))...)
-	for c, committee := range header.Committees.Items {
-		committee.Lines = r.committees[c].Lines
-		r.committees[c] = committee
-	}
-}
-
-func (r *replay) takeLine(line, home, place uint32) {
-	v, was, edit := r.inventory, r.homes.At(line)-1, r.heading.IsEdit()
-	r.linesChanged = r.linesChanged || home == nowhere || place != v.placeOf.At(line)
-	life, now := v.lives.At(line), cmp.Or(r.heading.Edit.Epoch, r.heading.Number)
-	if v.put(line, place); home == nowhere {
-		v.retire(line)
-		life.until = now
-	}
-	if was == nowhere {
-		life.from = now
-	}
-	v.lives.Set(line, life)
-	r.homes.Set(line, home+1)
-	for _, c := range [2]uint32{was, home} {
-		if c == nowhere {
-			continue
-		}
-		if was != home {
-			r.traffic[c] = append(r.traffic[c], line)
-		}
-		if edit {
-			r.revise(c).note(line, was == nowhere, home == nowhere)
-		}
-	}
-}
-
-func (r *replay) revise(c uint32) *ListEdit { return r.committees[c].revise(r.heading) }
-
-func (r *replay) finish() *Epoch {
-	for c, lines := range r.traffic {
-		slices.Sort(lines)
-		committee := &r.committees[c]
-		committee.Lines = lineset.Xor(committee.Lines, slices.DeleteFunc(slices.Compact(lines), func(line uint32) bool {
-			_, had := slices.BinarySearch(committee.Lines, line)
-			return had == (r.homes.At(line) == c+1)
-		}))
-	}
-	e := r.heading
-	e.Inventory, e.Collectors, e.Committees = r.inventory.done(), r.collectors, r.committees
-	e.linesOnce.Do(func() { e.homeOf = r.homes })
-	return e
+	return e.Replay(differences...).Advance(math.MaxInt)
 }

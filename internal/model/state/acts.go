@@ -42,6 +42,9 @@ func WithAct(ctx context.Context, act Act) context.Context {
 	return context.WithValue(ctx, actKey{}, &act)
 }
 
+// Unrecorded returns the context of a request that has turned out to change nothing.
+func Unrecorded(ctx context.Context) context.Context { return context.WithValue(ctx, actKey{}, nil) }
+
 // Describe says what a request's next command does, as an Act's Text and Detail. It does nothing if the request is not recorded.
 func Describe(ctx context.Context, text, detail string) {
 	if act, recorded := ctx.Value(actKey{}).(*Act); recorded {

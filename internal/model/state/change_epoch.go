@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -13,6 +15,8 @@ var epochCommands = []func() Command{
 	func() Command { return new(Checkpoint) },
 	func() Command { return new(Piece) },
 	func() Command { return new(Assemble) },
+	func() Command { return new(Rehearse) },
+	func() Command { return new(DropUpload) },
 }
 
 // ErrReplan refuses a change that was planned on epochs, or for a window, that the log has since left behind.
@@ -28,6 +32,8 @@ type Plan struct {
 	Facts []byte
 	// Evacuated are the members of the committees that Staged evacuates.
 	Evacuated Quarantine
+	// Swap ends the large edit that has built the facts for Edited.
+	Swap *SwapEdit
 }
 
 // StartAt sets the first window of the plan's edit, if it has one.
@@ -39,6 +45,21 @@ func (p Plan) StartAt(window int64) {
 	}
 }
 
+// Lines returns how many change their committees or places, in a plan that was made on a head.
+func (p Plan) Lines(h *Head) (count int) {
+	base := h.Newest().Epoch
+	if p.Edited != nil {
+		count, base = p.Edited.LinesUnlike(base), p.Edited
+	}
+	if p.Staged == nil {
+		return count
+	}
+	if p.Staged.IsEdit() {
+		base = h.Next.Epoch
+	}
+	return count + p.Staged.LinesUnlike(base)
+}
+
 // ChangeEpoch edits the lines and their facts, and stages a move, or does none of it. It carries only differences.
 type ChangeEpoch struct {
 	// Latest and Staged are the numbers of the epochs that it was planned on.
@@ -47,18 +68,28 @@ type ChangeEpoch struct {
 	// Returning has the new id and the old of each line that was retired and is added again.
 	Returning [][2]uint32 `json:"returning,omitempty"`
 	Evacuated Quarantine  `json:"evacuated,omitzero"`
-	// parts has the differences of the edited and the staged epoch, which end where Ends says, and then the facts.
-	Ends  [2]int `json:"ends"`
-	parts []byte
+	// Swap has the formers of its lines in the parts, in place of Returning, and IssueLines has copied their anchors.
+	Swap *SwapEdit `json:"swap,omitempty"`
+	// Upload has the parts, of some Size, if they are not in the command. See rehearsal.go.
+	Upload uint64 `json:"upload,omitempty"`
+	Size   int    `json:"size,omitempty"`
+	// parts has the differences of the edited and the staged epoch, which end where Ends says, so many bytes of Formers, and then the facts.
+	Ends    [2]int `json:"ends"`
+	Formers int    `json:"formers,omitempty"`
+	parts   []byte
 }
 
 // NewChangeEpoch returns the command for a plan that was made on a head.
 func NewChangeEpoch(h *Head, plan Plan) (_ *ChangeEpoch, err error) {
 	base := h.Newest().Epoch
-	command := &ChangeEpoch{Latest: base.Number, Staged: h.stagedNumber(), Evacuated: plan.Evacuated}
-	var edited, staged []byte
+	command := &ChangeEpoch{Latest: base.Number, Staged: h.stagedNumber(), Evacuated: plan.Evacuated, Swap: plan.Swap}
+	var edited, staged, formers []byte
 	if plan.Edited != nil {
-		command.Returning = returning(base.Inventory, plan.Edited.Inventory)
+		if plan.Swap == nil {
+			command.Returning = slices.Collect(returning(base.Inventory, plan.Edited.Inventory))
+		} else {
+			formers = formersOf(base.Inventory, plan.Edited.Inventory)
+		}
 		edited, err = plan.Edited.MarshalAfter(base)
 		base = plan.Edited
 	}
@@ -70,9 +101,30 @@ func NewChangeEpoch(h *Head, plan Plan) (_ *ChangeEpoch, err error) {
 	}
 	command.Ends, command.parts = [2]int{len(edited), len(edited) + len(staged)}, plan.Facts
 	if command.Ends[1] > 0 {
-		command.parts = slices.Concat(edited, staged, plan.Facts)
+		command.Formers, command.parts = len(formers), slices.Concat(edited, staged, formers, plan.Facts)
 	}
 	return command, err
+}
+
+// formersOf returns those of a rehearsal.
+func formersOf(before, after *placement.Inventory) (formers []byte) {
+	for pair := range returning(before, after) {
+		formers = append(formers, make([]byte, 4*(int(pair[0])-before.Len())-len(formers))...)
+		formers = binary.LittleEndian.AppendUint32(formers, pair[1]+1)
+	}
+	return formers
+}
+
+// Uploaded takes the command's parts out, and returns the pieces that must go before it. It can then be rehearsed.
+func (e *ChangeEpoch) Uploaded() (pieces []Command) {
+	e.Upload, pieces = piecesOf(e.parts)
+	e.Size, e.parts = len(e.parts), nil
+	return pieces
+}
+
+// plannedOn reports whether a head has the epochs that it was planned on. Facts alone depend on none.
+func (e *ChangeEpoch) plannedOn(h *Head) bool {
+	return h.Current != nil && (e.Ends[1] <= 0 || e.Latest == h.Newest().Number && e.Staged == h.stagedNumber())
 }
 
 // Kind implements Command.
@@ -82,31 +134,47 @@ func (e *ChangeEpoch) bulk() *[]byte { return &e.parts }
 
 func (e *ChangeEpoch) apply(c *change) ([]byte, error) {
 	h := c.head
-	if h.Current == nil || e.Ends[1] > 0 && (e.Latest != h.Newest().Number || e.Staged != h.stagedNumber()) { // Facts alone depend on no epoch.
+	if !e.plannedOn(h) || e.Ends[0] > 0 && e.Swap == nil && h.HoldsLines() {
 		return nil, ErrReplan
 	}
-	edited, staged, err := e.open(h)
+	r, err := c.takeRehearsal(e)
+	if err != nil {
+		return nil, err
+	}
+	edited, staged, err := e.open(h, r)
 	if err != nil {
 		return nil, err
 	}
 	amend := func() error { return nil }
-	if edits := e.parts[e.Ends[1]:]; len(edits) > 0 {
-		amend, err = c.prepareFacts(edits, cmp.Or(edited, h.Newest()).Inventory)
+	if len(r.facts) > 0 {
+		amend, err = c.prepareFacts(r.facts, cmp.Or(edited, h.Newest()).Inventory)
 	}
 	if err = cmp.Or(err, e.Evacuated.check(h)); err != nil {
 		return nil, err
+	}
+	if e.Swap != nil { // This is the last thing that can be refused.
+		if h.LargeEdit == nil || !h.LargeEdit.fits(r.latest.Inventory, edited) {
+			return nil, ErrOvertaken
+		}
+		if err := e.Swap.swap(c); err != nil {
+			return nil, err
+		}
 	}
 
 	if staged != nil && h.StagesLines() {
 		err = c.dropStagedLines()
 	}
 	if edited != nil {
-		c.storeDifference(edited.Number, e.parts[:e.Ends[0]])
+		c.storeDifference(edited.Number, r.differences[0])
 		h.schedule(edited)
-		err = cmp.Or(err, c.carryFaults(e.Returning, edited.Inventory.Len()))
+		back, ids := r.returning, edited.Inventory.Len()
+		if e.Swap == nil {
+			back, err = slices.Values(e.Returning), cmp.Or(err, c.carryAnchors(r.latest.Inventory.Len(), ids, e.Returning))
+		}
+		err = cmp.Or(err, c.carryFaults(back, ids))
 	}
 	if staged != nil {
-		c.storeDifference(staged.Number, e.parts[e.Ends[0]:e.Ends[1]])
+		c.storeDifference(staged.Number, r.differences[1])
 		err = cmp.Or(err, c.restage(staged))
 	}
 	if err = cmp.Or(err, amend()); err != nil {
@@ -118,14 +186,23 @@ func (e *ChangeEpoch) apply(c *change) ([]byte, error) {
 	return c.saveSetup()
 }
 
-// open decodes and checks the command's epochs. Either may be nil.
-func (e *ChangeEpoch) open(h *Head) (edited, staged *ActiveEpoch, err error) {
-	if !slices.IsSorted([]int{0, e.Ends[0], e.Ends[1], len(e.parts)}) {
-		return nil, nil, Refusal("the change is malformed")
+// takeRehearsal finishes that of a command. Its pieces are then gone, whether or not it is refused.
+func (c *change) takeRehearsal(e *ChangeEpoch) (*rehearsal, error) {
+	r, err := c.rehearsalOf(e)
+	if err == nil {
+		_, err = r.advance(math.MaxInt)
 	}
+	if e.Upload != 0 {
+		err = cmp.Or(c.dropUpload(e.Upload), err)
+	}
+	return r, err
+}
+
+// open checks the command's epochs. Either may be nil.
+func (e *ChangeEpoch) open(h *Head, r *rehearsal) (edited, staged *ActiveEpoch, err error) {
 	latest, newest := h.Newest().Epoch, h.NextNumber()-1
-	if data := e.parts[:e.Ends[0]]; len(data) > 0 {
-		if edited, err = openDifference(latest, data, newest); err != nil {
+	if r.epochs[0] != nil {
+		if edited, err = activeAfter(r.epochs[0], newest); err != nil {
 			return nil, nil, err
 		}
 		if edited.First = edited.Edit.First; edited.First < h.FirstEditable() {
@@ -133,16 +210,15 @@ func (e *ChangeEpoch) open(h *Head) (edited, staged *ActiveEpoch, err error) {
 		}
 		latest, newest = edited.Epoch, edited.Number
 	}
-	data, base := e.parts[e.Ends[0]:e.Ends[1]], latest
 	switch {
-	case len(data) == 0 && (edited == nil || e.Staged == 0):
+	case r.epochs[1] == nil && (edited == nil || e.Staged == 0):
 		return edited, nil, nil
 	case h.Next != nil && e.Staged == 0:
 		return nil, nil, ErrReplan // Its start has been committed.
-	case e.Staged != 0 && placement.BaseOf(data) == e.Staged:
-		base = h.Next.Epoch
+	case r.epochs[1] == nil:
+		return nil, nil, Refusal("a move cannot change the lines")
 	}
-	if staged, err = openDifference(base, data, newest); err != nil {
+	if staged, err = activeAfter(r.epochs[1], newest); err != nil {
 		return nil, nil, err
 	}
 	if staged.Inventory.Len() != latest.Inventory.Len() || staged.Inventory.Count() != latest.Inventory.Count() {
@@ -152,11 +228,7 @@ func (e *ChangeEpoch) open(h *Head) (edited, staged *ActiveEpoch, err error) {
 	return edited, staged, nil
 }
 
-func openDifference(base *placement.Epoch, data []byte, newest uint64) (*ActiveEpoch, error) {
-	epoch, err := base.After(data)
-	if err != nil {
-		return nil, Refusal(err.Error())
-	}
+func activeAfter(epoch *placement.Epoch, newest uint64) (*ActiveEpoch, error) {
 	if epoch.Number <= newest {
 		return nil, ErrReplan
 	}

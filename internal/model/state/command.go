@@ -45,6 +45,8 @@ type change struct {
 	// guarded says that the command has passed the guard against late attempts.
 	guarded bool
 	newer   newerEdits
+	// swapped is set once the command has made a large edit live.
+	swapped *SwapEdit
 }
 
 // commands makes an empty command of each kind.

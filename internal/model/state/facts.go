@@ -16,6 +16,8 @@ var factCommands = []func() Command{
 	func() Command { return new(MarkSharing) },
 	func() Command { return new(BeginEdit) },
 	func() Command { return new(StepEdit) },
+	func() Command { return new(ClaimEdit) },
+	func() Command { return new(IssueLines) },
 	func() Command { return new(SwapEdit) },
 	func() Command { return new(DropEdit) },
 }
@@ -55,12 +57,12 @@ func (*MarkSharing) apply(c *change) ([]byte, error) {
 // prepareFacts checks encoded edits against the inventory as it will be, and returns what makes them. That refuses nothing.
 func (c *change) prepareFacts(data []byte, lines *placement.Inventory) (commit func() error, _ error) {
 	edits := facts.EditsIn(data)
-	if err := cmp.Or(edits.Check(), c.head.Facts.Admits(edits)); err != nil {
+	if err := cmp.Or(edits.Check(), c.head.Facts.Admits(edits.All)); err != nil {
 		return nil, Refusal(err.Error())
 	}
 	for edit := range edits.All {
-		if !edit.Retire && !lines.Active(edit.Line) {
-			return nil, ErrOvertaken // It was retired after the edit was planned.
+		if !edit.Retire && !lines.Active(edit.Line) || c.head.HoldsFacts(edit.Line) {
+			return nil, ErrOvertaken // It was retired after the edit was planned, or is about to be.
 		}
 	}
 	trimmed := func(yield func(facts.Edit) bool) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"iter"
 	"math"
 	"slices"
 
@@ -30,7 +31,9 @@ func (s *StageWithFaults) apply(c *change) ([]byte, error) {
 		return nil, nil
 	}
 	current, staged := c.head.Current.Inventory, c.head.Next.Inventory
-	return nil, errors.Join(c.distrustEvacuated(distrusted), c.forgetUnissued(), c.carryFaults(returning(current, staged), staged.Len()))
+	back := slices.Collect(returning(current, staged))
+	return nil, errors.Join(c.distrustEvacuated(distrusted), c.forgetUnissued(),
+		c.carryAnchors(current.Len(), staged.Len(), back), c.carryFaults(slices.Values(back), staged.Len()))
 }
 
 // distrustEvacuated marks the anchors of the lines that the staged epoch evacuates, but for some that are done.
@@ -50,25 +53,31 @@ func outOfService(inventory *placement.Inventory, index int, w *word) (lines uin
 }
 
 // returning pairs the new id of each line that a later inventory adds again with its last one.
-func returning(before, after *placement.Inventory) (pairs [][2]uint32) {
-	for line := uint32(before.Len()); int(line) < after.Len() && before.Count() < before.Len(); line++ {
-		if was, known := before.Lookup(after.Name(line)); known {
-			pairs = append(pairs, [2]uint32{line, was})
-		}
-	}
-	return pairs
+func returning(before, after *placement.Inventory) iter.Seq[[2]uint32] {
+	return returningFrom(before, after, before.Len(), after.Len())
 }
 
-// carryFaults gives returning lines the faults and anchors with which they were retired. ids is how many are issued by now.
-func (c *change) carryFaults(returning [][2]uint32, ids int) (err error) {
+// returningFrom has those of them whose new ids are in [from, to).
+func returningFrom(before, after *placement.Inventory, from, to int) iter.Seq[[2]uint32] {
+	return func(yield func([2]uint32) bool) {
+		for line := uint32(from); int(line) < to && before.Count() < before.Len(); line++ {
+			if was, known := before.Lookup(after.Name(line)); known && !yield([2]uint32{line, was}) {
+				return
+			}
+		}
+	}
+}
+
+// carryFaults gives returning lines the faults with which they were retired. ids is how many are issued by now.
+func (c *change) carryFaults(returning iter.Seq[[2]uint32], ids int) (err error) {
 	before := c.head.Faults
 	if before == nil {
 		return nil
 	}
 	var faulty, mended, kept lineset.Set
-	for i := 0; i < len(returning) && err == nil; i++ {
-		line, was := returning[i][0], returning[i][1]
-		if err = c.copyValue(numberedKey(prefixAnchors, was), numberedKey(prefixAnchors, line)); !before.Has(was) {
+	for pair := range returning {
+		line, was := pair[0], pair[1]
+		if !before.Has(was) {
 			continue
 		}
 		if faulty.Push(line); before.Mended(was) {

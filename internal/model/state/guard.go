@@ -74,6 +74,8 @@ type order struct {
 	Latest map[Kind]uint64 `json:"latest,omitempty"`
 	// Edited is a recent edit of the inventory. Those before it are dropped once it is too old to be a position.
 	Edited Position `json:"edited,omitzero"`
+	// Claims is the first item of streamClaims that Edited or a later edit can need.
+	Claims uint64 `json:"claims,omitempty"`
 }
 
 // topics are shared by the kinds that can undo each other. Each is the number of the first such kind.
@@ -122,7 +124,7 @@ func PositionFrom(ctx context.Context) (seen Position, ok bool) {
 func Guard(ctx context.Context, command Command) (Command, error) {
 	seen, ok := PositionFrom(ctx)
 	switch command.(type) {
-	case *Piece, *StepEdit, *DropEdit, *Assemble: // The last has its guard within, and the others change nothing that is read.
+	case *Piece, *StepEdit, *ClaimEdit, *IssueLines, *Rehearse, *DropUpload, *DropEdit, *Assemble: // The last has its guard within, and the others change nothing that is read.
 		ok = false
 	}
 	if !ok {
@@ -175,7 +177,7 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 		return nil, ErrOvertaken
 	}
 	if len(g.Lines) > 0 {
-		if c.newer, err = g.order(c.tx, o.Count); err != nil {
+		if c.newer, err = g.order(c.tx, g.Lines.Sorted(), o.Count); err != nil {
 			return nil, err
 		}
 	}
@@ -191,11 +193,13 @@ func (g *guarded) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	seen, lines := g.Seen.Command, g.Lines
-	if swap, ok := command.(*SwapEdit); ok {
+	if swap := c.swapped; swap != nil {
 		seen, lines = swap.Seen, swap.Lines
 	}
 	if o.Count++; len(lines) > 0 {
-		c.noteEdited(&o, seen, lines)
+		if err := c.noteEdited(&o, seen, lines); err != nil {
+			return nil, err
+		}
 	}
 	for _, topic := range takes {
 		o.Latest[topic] = o.Count

@@ -31,6 +31,8 @@ type Head struct {
 	secondSlots lineset.Bitmap
 	// LargeEdit is the one that is being built, if any.
 	LargeEdit *LargeEdit
+	// rehearsal is no part of the state. Only commands use it.
+	rehearsal *rehearsal
 	// revised has each committee's own revisions, and lastRevised the greatest.
 	revised     paged.List[Revisions]
 	lastRevised uint64
@@ -101,6 +103,8 @@ type Setup struct {
 	Coming []Tenure `json:"coming,omitempty"`
 	// MovedAt is the first window of the last move, if Current is an edit.
 	MovedAt int64 `json:"moved_at,omitempty"`
+	// StrayAnchorsBelow exceeds every id that has anchors and was never issued. See carryAnchors.
+	StrayAnchorsBelow int `json:"stray_anchors_below,omitempty"`
 	// Checkpointed is the epoch of the last checkpoint, and Differences the bytes that epochs have taken since.
 	Checkpointed uint64 `json:"checkpointed,omitempty"`
 	Differences  int    `json:"differences,omitempty"`

@@ -24,7 +24,7 @@ import (
 // takes effect as if it had come before the edits that were sent after that: it leaves alone what they have set.
 
 // streamEdited has, by the count of operators' commands, each edit that a position can still precede:
-// the count that its sender had seen, in 8 bytes, and its LineKeys.
+// the count that its sender had seen, in 8 bytes, and its LineKeys or claimChunks.
 const streamEdited raftlog.Stream = 32
 
 var keyTallies = []byte("tallies")
@@ -66,6 +66,9 @@ type LineClaim struct {
 
 // WholeLine is the claim of an edit that adds or retires the line.
 var WholeLine = LineClaim{Sets: AllAspects, Firm: AllAspects}
+
+// Len returns the number of keys.
+func (k LineKeys) Len() int { return len(k) / lineKeySize }
 
 // Add returns the keys with one more.
 func (k LineKeys) Add(name string, claim LineClaim) LineKeys {
@@ -113,11 +116,12 @@ func claimIn(first byte) LineClaim {
 	return LineClaim{Sets: Aspects(first) & AllAspects, Firm: Aspects(first) >> 4}
 }
 
-// sortedKeys are LineKeys as ascending numbers. A map of millions would take four times the room.
-type sortedKeys []uint64
+// Claims are LineKeys as ascending numbers. A map of millions would take four times the room.
+type Claims []uint64
 
-func (k LineKeys) sorted() sortedKeys {
-	keys := make(sortedKeys, len(k)/lineKeySize)
+// Sorted returns a copy.
+func (k LineKeys) Sorted() Claims {
+	keys := make(Claims, len(k)/lineKeySize)
 	for i := range keys {
 		keys[i] = binary.LittleEndian.Uint64(k[i*lineKeySize:])
 	}
@@ -125,7 +129,7 @@ func (k LineKeys) sorted() sortedKeys {
 	return keys
 }
 
-func (k sortedKeys) of(line lineHash) LineClaim {
+func (k Claims) of(line lineHash) LineClaim {
 	if at, _ := slices.BinarySearch(k, uint64(line)<<8); at < len(k) && lineHash(k[at]>>8) == line {
 		return claimIn(byte(k[at]))
 	}
@@ -173,18 +177,19 @@ func (n newerEdits) addLabels(line keyedLine) {
 //
 // It can go before only those whose senders had seen more than its first try. Any other may be an older
 // request of the same sender that was held up, and must not win.
-func (g *guarded) order(r raftlog.Reader, through uint64) (newerEdits, error) {
+func (g *guarded) order(r raftlog.Reader, claims Claims, through uint64) (newerEdits, error) {
 	from := g.Seen.Command
 	if g.FirstTry != nil {
 		from = min(from, *g.FirstTry)
 	}
-	claims, newer, overtaken := g.Lines.sorted(), newerEdits{}, false
+	newer, overtaken := newerEdits{}, false
+	var unread error
 	err := r.Items(streamEdited, from+1, through+1, false, func(count uint64, edit []byte) bool {
 		yields, unseen := g.FirstTry != nil && binary.BigEndian.Uint64(edit) > from, count > g.Seen.Command
 		if !yields && !unseen { // It may have millions of lines.
 			return true
 		}
-		for other := range LineKeys(edit[8:]).all {
+		unread = claims.meeting(r, edit[8:], func(other keyedLine) bool {
 			own := claims.of(other.hash)
 			both := own.Sets & other.Sets
 			if yields && both&LabelsAspect != 0 && len(other.labels) > 0 && own != WholeLine {
@@ -196,25 +201,14 @@ func (g *guarded) order(r raftlog.Reader, through uint64) (newerEdits, error) {
 				both &= own.Firm
 			}
 			overtaken = overtaken || unseen && both != 0
-		}
-		return !overtaken
+			return !overtaken
+		})
+		return !overtaken && unread == nil
 	})
-	if overtaken {
+	if err = cmp.Or(err, unread); overtaken {
 		err = cmp.Or(err, error(ErrOvertaken))
 	}
 	return newer, err
-}
-
-// OrderLargeEdit does for a request's large edit, which has begun at a position, what the guard does for a small one.
-// It returns a function that takes out of some of its edits what newer ones have set.
-func (s *Store) OrderLargeEdit(ctx context.Context, lines LineKeys, begun Position) (func(*placement.Inventory, facts.Edits) facts.Edits, error) {
-	var newer newerEdits
-	var err error
-	if seen, placed := PositionFrom(ctx); placed {
-		g := &guarded{Seen: seen, Lines: lines, FirstTry: firstTryOf(ctx)}
-		newer, err = view(s, func(r raftlog.Reader) (newerEdits, error) { return g.order(r, begun.Command) })
-	}
-	return newer.trimAll, err
 }
 
 func (n newerEdits) trimAll(lines *placement.Inventory, edits facts.Edits) facts.Edits {
@@ -247,12 +241,18 @@ func (n newerEdits) trim(line string, patch *facts.Patch) {
 }
 
 // noteEdited keeps the lines of the latest command, and drops those that no position in use can precede.
-func (c *change) noteEdited(o *order, seen uint64, lines LineKeys) {
+func (c *change) noteEdited(o *order, seen uint64, lines LineKeys) (err error) {
 	c.tx.Append(streamEdited, o.Count, append(binary.BigEndian.AppendUint64(nil, seen), lines...))
-	if c.head.outlived(o.Edited) {
-		c.tx.Trim(streamEdited, o.Edited.Command)
-		o.Edited = Position{Command: o.Count, Window: c.head.Last}
+	if !c.head.outlived(o.Edited) {
+		return nil
 	}
+	c.tx.Trim(streamEdited, o.Edited.Command)
+	if o.Claims > 0 {
+		c.tx.Trim(streamClaims, o.Claims)
+	}
+	o.Edited = Position{Command: o.Count, Window: c.head.Last}
+	o.Claims, err = c.claimsInUse(lines)
+	return err
 }
 
 // A tally counts an operator's edits since one that made an event.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math"
@@ -48,10 +49,16 @@ type LargeEdit struct {
 	// Steps counts those that are made, and Stepped is the window of the last.
 	Steps   int   `json:"steps"`
 	Stepped int64 `json:"stepped"`
-	// Lines is how many ids there were at its start, and Settled counts the steps of its settlement, which follow those with edits.
+	// Lines is how many ids there were at its start, with those that it issues, and Settled counts the steps of its settlement, which follow those with edits.
 	Lines   int          `json:"lines"`
 	Settled int          `json:"settled"`
 	Header  facts.Header `json:"header"`
+	// Claimed counts the chunks of its Claims that are stored. See large_claims.go.
+	Claims  claimChunks `json:"claims,omitzero"`
+	Claimed uint32      `json:"claimed,omitempty"`
+	// HoldsLines says that it changes the lines too, and retiring has those that it may retire. See large_lines.go.
+	HoldsLines bool `json:"holds_lines,omitempty"`
+	retiring   lineset.Bitmap
 
 	shadow     *facts.Table
 	settlement *facts.Settlement
@@ -64,6 +71,16 @@ type LargeEdit struct {
 type laterEdit struct {
 	revision uint64
 	edits    facts.Edits
+}
+
+// building returns a copy of the large edit with some id, for a step to change.
+func (h *Head) building(id uint64) (e LargeEdit, ours bool) {
+	if h.LargeEdit == nil || h.LargeEdit.ID != id {
+		return e, false
+	}
+	e = *h.LargeEdit
+	e.Stepped = h.Last
+	return e, true
 }
 
 // Shadow returns the table so far.
@@ -79,18 +96,29 @@ type BeginEdit struct {
 	ID uint64 `json:"id"`
 	// Latest is the number of the epoch in which all its lines are active.
 	Latest uint64 `json:"latest"`
+	// Retiring is empty unless it holds the lines, and then needs no Latest. It is the packed set of those that it retires.
+	Retiring []byte `json:"-"`
 }
 
 // Kind implements Command.
 func (*BeginEdit) Kind() Kind { return 2901 }
 
+func (b *BeginEdit) bulk() *[]byte { return &b.Retiring }
+
 func (b *BeginEdit) apply(c *change) ([]byte, error) {
 	h := c.head
 	switch {
-	case h.Current == nil || b.Latest != h.Newest().Number:
+	case h.Current == nil || len(b.Retiring) == 0 && b.Latest != h.Newest().Number:
 		return nil, ErrReplan
 	case h.LargeEdit != nil:
 		return nil, ErrOvertaken
+	}
+	e := LargeEdit{ID: b.ID, Stepped: h.Last, Lines: h.Newest().Inventory.Len()}
+	if len(b.Retiring) > 0 {
+		if err := e.hold(b.Retiring); err != nil {
+			return refuse("the lines to retire: %v", err)
+		}
+		c.tx.Set(keyRetiring, b.Retiring)
 	}
 	var o order
 	err := load(c.tx, keyOrder, &o)
@@ -101,9 +129,8 @@ func (b *BeginEdit) apply(c *change) ([]byte, error) {
 		o.Count++
 	}
 	revision := h.NextRevision()
-	e := LargeEdit{ID: b.ID, Begun: Position{Command: o.Count, Window: h.Last}, Revision: revision, Latest: revision, Stepped: h.Last}
-	e.shadow, e.Lines = h.Facts.Shadow(revision+laterRevisions), h.Newest().Inventory.Len()
-	e.settlement = facts.NewSettlement(e.shadow, e.Lines, 0)
+	e.Begun, e.Revision, e.Latest = Position{Command: o.Count, Window: h.Last}, revision, revision
+	e.shadow = h.Facts.Shadow(revision + laterRevisions)
 	return nil, errors.Join(err, c.saveLargeEdit(e))
 }
 
@@ -121,17 +148,20 @@ func (*StepEdit) Kind() Kind { return 2902 }
 func (s *StepEdit) bulk() *[]byte { return &s.Edits }
 
 func (s *StepEdit) apply(c *change) (_ []byte, err error) {
-	if e := c.head.LargeEdit; e == nil || e.ID != s.ID || s.Step > e.Steps {
+	e, ours := c.head.building(s.ID)
+	if !ours || s.Step > e.Steps {
 		return nil, ErrOvertaken
 	} else if s.Step < e.Steps {
 		return nil, nil
 	}
-	e := *c.head.LargeEdit
-	e.Steps, e.Stepped = e.Steps+1, c.head.Last
+	e.Steps++
 	switch {
 	case len(s.Edits) > 0:
 		err = c.editShadow(&e, facts.EditsIn(s.Edits))
 	case !e.isSettled():
+		if e.Settled == 0 {
+			e.settlement = facts.NewSettlement(e.shadow, e.Lines, 0)
+		}
 		c.storeShadow(&e, e.settlement.Step(e.shadow, e.Settled))
 		e.Settled++
 	default:
@@ -147,8 +177,8 @@ func (s *StepEdit) apply(c *change) (_ []byte, err error) {
 type SwapEdit struct {
 	ID    uint64 `json:"id"`
 	Steps int    `json:"steps"`
-	// Seen is the Command of the position that a put was sent with, and Lines are its LineKeys.
-	// The guard keeps them as it does a small edit's, so that a repeat of an older edit leaves those lines alone.
+	// Seen is the Command of the position that a put was sent with. The guard keeps it with the put's claims, as it does
+	// for a small edit, so that a repeat of an older edit leaves those lines alone. Command level 10 had the claims in Lines.
 	Seen  uint64 `json:"seen,omitempty"`
 	Lines []byte `json:"-"`
 }
@@ -159,16 +189,26 @@ func (*SwapEdit) Kind() Kind { return 2903 }
 func (s *SwapEdit) bulk() *[]byte { return &s.Lines }
 
 func (s *SwapEdit) apply(c *change) ([]byte, error) {
-	h := c.head
-	switch e := h.LargeEdit; {
-	case e == nil || e.ID != s.ID || e.Steps != s.Steps || h.NextRevision() > e.Header.Revision:
+	if c.head.HoldsLines() {
 		return nil, ErrOvertaken
-	case !e.Ready():
-		return nil, ErrReplan
 	}
-	e := *h.LargeEdit
+	return nil, s.swap(c)
+}
+
+func (s *SwapEdit) swap(c *change) error {
+	h := c.head
+	e, ours := h.building(s.ID)
+	switch {
+	case !ours || e.Steps != s.Steps || e.Claimed != e.Claims.Count || h.NextRevision() > e.Header.Revision:
+		return ErrOvertaken
+	case !e.Ready():
+		return ErrReplan
+	}
 	if err := c.replayLater(&e); err != nil {
-		return nil, c.giveUpEdit(err)
+		return c.giveUpEdit(err)
+	}
+	if c.swapped = s; e.Claimed > 0 {
+		s.Lines = e.Claims.encode()
 	}
 	c.storeShadow(&e, e.shadow.Succeed(h.Facts, e.Revision))
 	pages := e.stored.IDs()
@@ -179,8 +219,8 @@ func (s *SwapEdit) apply(c *change) ([]byte, error) {
 	for _, page := range pages {
 		c.tx.Delete(h.livePageKey(page))
 	}
-	c.tx.Delete(keyLargeEdit)
-	h.Facts, *c.owners, h.secondSlots, h.LargeEdit = e.shadow, *e.settlement.Index(), slots, nil
+	c.forgetLargeEdit()
+	h.Facts, *c.owners, h.secondSlots = e.shadow, *e.settlement.Index(), slots
 	var committees []int
 	for active := range h.Epochs {
 		for len(committees) < len(active.Committees) {
@@ -188,7 +228,7 @@ func (s *SwapEdit) apply(c *change) ([]byte, error) {
 		}
 	}
 	header := h.Facts.Header()
-	return nil, errors.Join(c.revise(committees, Revisions{Facts: header.Revision}), c.save(keyFacts, header), c.save(keyFactSlots, slots))
+	return errors.Join(c.revise(committees, Revisions{Facts: header.Revision}), c.save(keyFacts, header), c.save(keyFactSlots, slots))
 }
 
 // DropEdit gives up a large edit, if it is still being built.
@@ -292,15 +332,26 @@ func (c *change) dropLargeEdit() {
 	for _, later := range h.LargeEdit.later {
 		c.tx.Delete(tableLaterEdits.key(later.revision))
 	}
+	c.forgetLargeEdit()
+}
+
+func (c *change) forgetLargeEdit() {
+	if c.head.HoldsLines() {
+		c.tx.Delete(keyRetiring)
+	}
 	c.tx.Delete(keyLargeEdit)
-	h.LargeEdit = nil
+	c.head.LargeEdit = nil
 }
 
 // dropStalledEdit ends one whose sender has gone.
 func (c *change) dropStalledEdit() {
 	h := c.head
-	if e := h.LargeEdit; e != nil && h.Last-e.Stepped > max(2, int64(editStall/h.Schedule.Window)) {
+	stalled := h.Last - max(2, int64(editStall/h.Schedule.Window))
+	if e := h.LargeEdit; e != nil && e.Stepped < stalled {
 		c.dropLargeEdit()
+	}
+	if r := h.rehearsal; r != nil && r.stepped < stalled {
+		h.rehearsal = nil
 	}
 }
 
@@ -318,6 +369,12 @@ func (h *Head) loadLargeEdit(r raftlog.Reader) error {
 		return err
 	}
 	e := h.LargeEdit
+	if e.HoldsLines {
+		retiring, err := r.Get(keyRetiring)
+		if err = cmp.Or(err, e.hold(retiring)); err != nil {
+			return err
+		}
+	}
 	loader := facts.NewLoader(e.Header)
 	for number, page := range h.Facts.Pages() {
 		loader.Add(number, page)
@@ -330,7 +387,7 @@ func (h *Head) loadLargeEdit(r raftlog.Reader) error {
 	slices.Sort(stored)
 	e.shadow, e.stored = loader.Table(), withPages(nil, stored)
 	if e.isSettled() { // Later edits may have added lines since.
-		e.settlement = facts.NewSettlement(e.shadow, h.Newest().Inventory.Len(), math.MaxInt)
+		e.settlement = facts.NewSettlement(e.shadow, max(e.Lines, h.Newest().Inventory.Len()), math.MaxInt)
 	} else {
 		e.settlement = facts.NewSettlement(e.shadow, e.Lines, e.Settled)
 	}

@@ -82,7 +82,7 @@ func TestALargeEditIsAllOrNothingAndGoesBeforeTheEditsThatOvertakeIt(t *testing.
 			large, with := anyEdits(random, 50+random.IntN(editedLines-50)), without.Restarted(t)
 			with.Must(t, &state.Amend{Edits: large})
 			r.Must(t, &state.BeginEdit{ID: id, Latest: r.Head().Newest().Number})
-			parts := facts.EditsIn(large).Split(1+random.IntN(100), 1<<20)
+			parts := slices.Collect(facts.Batch{facts.EditsIn(large)}.Drain(facts.Cost{Rows: 1 + random.IntN(100), Bytes: 1 << 20, Pages: 3}))
 			parts = append(parts, make([]facts.Edits, facts.SettlementSteps(editedLines)+random.IntN(3))...)
 			for step, part := range parts {
 				for range random.IntN(3) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -30,14 +31,19 @@ func InPieces(ctx context.Context, command Command) ([]Command, error) {
 	if err != nil || len(front)+len(bulk) <= pieceSize {
 		return []Command{command}, err
 	}
-	var all []Command
-	upload := rand.Uint64() >> 1 &^ (mostPieces - 1)
-	for _, part := range [][]byte{front, bulk} {
+	upload, all := piecesOf(front, bulk)
+	return append(all, &Assemble{Upload: upload, Size: len(front) + len(bulk)}), nil
+}
+
+// piecesOf returns a new upload of some bytes. Its id is not 0.
+func piecesOf(parts ...[]byte) (upload uint64, all []Command) {
+	upload = max(mostPieces, rand.Uint64()>>1&^(mostPieces-1))
+	for _, part := range parts {
 		for data := range slices.Chunk(part, pieceSize) {
 			all = append(all, &Piece{Upload: upload, Index: uint64(len(all)), data: data})
 		}
 	}
-	return append(all, &Assemble{Upload: upload, Size: len(front) + len(bulk)}), nil
+	return upload, all
 }
 
 // encodeGuarded encodes a command within its Guard, in two parts. The bulk ends every wrapper, so none need copy it.
@@ -84,25 +90,49 @@ func (c *change) dropAbandonedUploads() error {
 		return true, err
 	})
 	for i := 0; i < len(abandoned) && err == nil; i++ {
-		_, err = c.takeUpload(abandoned[i], 0)
+		err = c.dropUpload(abandoned[i])
 	}
 	return err
 }
 
-// takeUpload deletes an upload's pieces, and returns them joined.
-func (c *change) takeUpload(upload uint64, size int) ([]byte, error) {
-	var keys []uint64
+// readUpload returns an upload's pieces joined, and refuses them unless they have some size.
+func (c *change) readUpload(upload uint64, size int) ([]byte, error) {
 	joined := make([]byte, 0, size)
-	err := tablePieces.scan(c.tx, upload, upload+mostPieces, false, func(key uint64, data []byte) (bool, error) {
-		keys, joined = append(keys, key), append(joined, data...)
+	err := tablePieces.scan(c.tx, upload, upload+mostPieces, false, func(_ uint64, data []byte) (bool, error) {
+		joined = append(joined, data...)
+		return true, nil
+	})
+	if err == nil && len(joined) != size {
+		return refuse("only %d of the change's %d bytes have arrived", len(joined), size)
+	}
+	return joined, err
+}
+
+func (c *change) dropUpload(upload uint64) error {
+	var keys []uint64
+	err := tablePieces.scan(c.tx, upload, upload+mostPieces, false, func(key uint64, _ []byte) (bool, error) {
+		keys = append(keys, key)
 		return true, nil
 	})
 	for _, key := range keys {
 		c.tx.Delete(tablePieces.key(key))
 	}
 	c.tx.Delete(tableUploads.key(upload))
-	return joined, err
+	if r := c.head.rehearsal; r != nil && r.upload == upload {
+		c.head.rehearsal = nil
+	}
+	return err
 }
+
+// DropUpload deletes pieces that no command is going to use.
+type DropUpload struct {
+	Upload uint64 `json:"upload"`
+}
+
+// Kind implements Command.
+func (*DropUpload) Kind() Kind { return 3043 }
+
+func (d *DropUpload) apply(c *change) ([]byte, error) { return nil, c.dropUpload(d.Upload) }
 
 // Assemble applies the command that an upload's pieces make up. Even if that is refused, the pieces are gone.
 type Assemble struct {
@@ -116,12 +146,9 @@ type Assemble struct {
 func (*Assemble) Kind() Kind { return 1723 }
 
 func (a *Assemble) apply(c *change) ([]byte, error) {
-	encoded, err := c.takeUpload(a.Upload, a.Size)
-	if err != nil {
+	encoded, err := c.readUpload(a.Upload, a.Size)
+	if err = cmp.Or(c.dropUpload(a.Upload), err); err != nil {
 		return nil, err
-	}
-	if len(encoded) != a.Size {
-		return refuse("only %d of the change's %d bytes have arrived", len(encoded), a.Size)
 	}
 	command, err := Decode(encoded)
 	if err != nil {
