@@ -40,8 +40,9 @@ func newDraft(t *Table) *Draft {
 
 // Put gives a line some facts.
 func (d *Draft) Put(line uint32, patch Patch) error {
-	r, err := d.patched(d.row(line), patch)
-	d.set(line, r)
+	old := d.row(line)
+	r, err := d.patched(old, patch)
+	d.replace(line, old, r)
 	return err
 }
 
@@ -90,8 +91,9 @@ func (d *Draft) row(line uint32) row {
 }
 
 // set stores a row, and notes the revision in it if its collectors must hear of it.
-func (d *Draft) set(line uint32, r row) {
-	old := d.row(line)
+func (d *Draft) set(line uint32, r row) { d.replace(line, d.row(line), r) }
+
+func (d *Draft) replace(line uint32, old, r row) {
 	if r == old {
 		return
 	}
