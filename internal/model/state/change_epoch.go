@@ -137,7 +137,7 @@ func (e *ChangeEpoch) apply(c *change) ([]byte, error) {
 	if !e.plannedOn(h) || e.Ends[0] > 0 && e.Swap == nil && h.HoldsLines() {
 		return nil, ErrReplan
 	}
-	r, err := c.takeRehearsal(e)
+	r, _, err := c.rehearse(e, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
@@ -161,8 +161,11 @@ func (e *ChangeEpoch) apply(c *change) ([]byte, error) {
 		}
 	}
 
+	if e.Upload != 0 {
+		err = c.dropUpload(e.Upload)
+	}
 	if staged != nil && h.StagesLines() {
-		err = c.dropStagedLines()
+		err = cmp.Or(err, c.dropStagedLines())
 	}
 	if edited != nil {
 		c.storeDifference(edited.Number, r.differences[0])
@@ -184,18 +187,6 @@ func (e *ChangeEpoch) apply(c *change) ([]byte, error) {
 		return e.Evacuated.apply(c)
 	}
 	return c.saveSetup()
-}
-
-// takeRehearsal finishes that of a command. Its pieces are then gone, whether or not it is refused.
-func (c *change) takeRehearsal(e *ChangeEpoch) (*rehearsal, error) {
-	r, err := c.rehearsalOf(e)
-	if err == nil {
-		_, err = r.advance(math.MaxInt)
-	}
-	if e.Upload != 0 {
-		err = cmp.Or(c.dropUpload(e.Upload), err)
-	}
-	return r, err
 }
 
 // open checks the command's epochs. Either may be nil.

@@ -91,6 +91,17 @@ func (c *change) rehearsalOf(e *ChangeEpoch) (_ *rehearsal, err error) {
 	return newRehearsal(h, e, parts)
 }
 
+// rehearse does about so many more lines' work for a command.
+func (c *change) rehearse(e *ChangeEpoch, lines int) (r *rehearsal, done bool, err error) {
+	if r, err = c.rehearsalOf(e); err == nil {
+		done, err = r.advance(lines)
+	}
+	if err != nil && c.head.rehearsal == r {
+		c.head.rehearsal = nil
+	}
+	return r, done, err
+}
+
 // Rehearse does a step of a ChangeEpoch that has been uploaded. Its result is empty until no more are needed.
 type Rehearse struct{ ChangeEpoch }
 
@@ -98,19 +109,15 @@ type Rehearse struct{ ChangeEpoch }
 func (*Rehearse) Kind() Kind { return 3042 }
 
 func (s *Rehearse) apply(c *change) ([]byte, error) {
-	h := c.head
-	if !s.plannedOn(h) {
+	if !s.plannedOn(c.head) {
 		return nil, ErrReplan
 	}
-	r, err := c.rehearsalOf(&s.ChangeEpoch)
-	if h.rehearsal = nil; err != nil {
-		return nil, err
-	}
-	done, err := r.advance(rehearsedLines)
+	r, done, err := c.rehearse(&s.ChangeEpoch, rehearsedLines)
 	if err != nil {
 		return nil, err
 	}
-	if h.rehearsal, r.stepped = r, h.Last; !done {
+	c.head.rehearsal, r.stepped = r, c.head.Last
+	if !done {
 		return nil, nil
 	}
 	return []byte{1}, nil
