@@ -62,14 +62,11 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 	c.take(samples, local, receipt, c.sampleLog != nil)
 }
 
-// logLocked notes a sample that waits for its window's close. States that are sent on change have a log of their own, so they only give their window a file.
-func (c *Collector) logLocked(s *feed.Sample, at *sampleTime, onChange bool) {
+// logLocked notes a sample that waits for its window's close.
+func (c *Collector) logLocked(series *feed.Series, at *sampleTime, value float64, word string) {
 	c.logging = append(c.logging, loggedSample{})
 	logged := &c.logging[len(c.logging)-1] // Filling it in place saves a copy that would stall the processor.
-	logged.window, logged.at = at.window, at.nanos
-	if !onChange {
-		logged.series, logged.value, logged.word = s.Series, testedValue(s), s.Word
-	}
+	logged.series, logged.window, logged.at, logged.value, logged.word = series, at.window, at.nanos, value, word
 }
 
 // testedValue returns a taken sample's value. A sum of deltas is moved to go on from its series' last total, so the next run can take it as it is.

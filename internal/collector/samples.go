@@ -29,10 +29,19 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	dating.lag, dating.byPollers = c.lagLocked(), log && c.stamps.followed && c.guessing()
 	c.route(samples)
 	var when sampleTime
+	plain := 0
 	for i := range samples {
 		s := &samples[i]
 		if i == 0 || s.Time != samples[i-1].Time { // Most have the time of the one before.
 			when = dating.date(s.Time, receipt)
+		}
+		middle := i == len(samples)/2 // Its stamp stands for the batch's.
+		if !middle && when.near && c.takePlain(s, when.nanos) {
+			plain++
+			if log {
+				c.logLocked(s.Series, &when, s.Value, "")
+			}
+			continue
 		}
 		at := when.Time
 		result := c.observe(s, at, uptime)
@@ -41,10 +50,14 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 			receipt.Keep, c.tookState = c.stateLog.keep, false
 			receipt.Again = !c.holdIfEarly(s, at, local, result) || receipt.Again
 		}
-		if log && (result == taken || result == delayed) {
-			c.logLocked(s, &when, onChange)
+		switch {
+		case !log || result != taken && result != delayed:
+		case onChange: // Those have a log of their own, so they only give their window a file.
+			c.logLocked(nil, &when, 0, "")
+		default:
+			c.logLocked(s.Series, &when, testedValue(s), s.Word)
 		}
-		if log && !local && !onChange && !s.Time.IsZero() && i == len(samples)/2 {
+		if log && !local && !onChange && !s.Time.IsZero() && middle {
 			c.stamps.note(at.Sub(now), result)
 		}
 		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
@@ -63,6 +76,7 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	}
 	c.mu.Unlock()
 
+	c.tally.add(taken, uint64(plain))
 	for i, s := range first {
 		if s == nil {
 			continue
@@ -94,6 +108,8 @@ type dating struct {
 type sampleTime struct {
 	time.Time
 	nanos, window int64
+	// near says that it is close to now, so that nanos cannot have overflowed.
+	near bool
 }
 
 // date gives a write's samples that have no stamp one time, which its receipt keeps.
@@ -107,7 +123,9 @@ func (d *dating) date(stamp time.Time, receipt *feed.Receipt) sampleTime {
 	case d.lag > 0 && !d.local && d.now.Sub(at) > d.lag/2:
 		at = at.Add(d.lag)
 	}
-	return sampleTime{at, at.UnixNano(), d.schedule.At(at)}
+	const day = 24 * 60 * 60
+	ahead := at.Unix() - d.now.Unix()
+	return sampleTime{at, at.UnixNano(), d.schedule.At(at), -day < ahead && ahead < day}
 }
 
 // uptime is never 0.
@@ -120,8 +138,8 @@ var detectorOutcomes = [...]outcome{
 
 // A route is where a feed's series goes, for one generation of the collector's lines.
 type route struct {
+	generation, line int32 // These come first, beside what a plain sample reads of its stream.
 	stream           detect.Stream
-	generation, line int32
 }
 
 // route brings the samples' routes up to date, where their lines are assigned.
@@ -144,6 +162,12 @@ func (c *Collector) route(samples []feed.Sample) {
 		}
 		r.generation, r.line, s.Route = c.generation, int32(line), r
 	}
+}
+
+// takePlain is a short cut for nearly all samples. If it returns false, it has done nothing.
+func (c *Collector) takePlain(s *feed.Sample, at int64) (taken bool) {
+	r, known := s.Route.(*route)
+	return known && r.generation == c.generation && s.Word == "" && s.Freshness == stream.Fresh && c.detector.TakePlain(&r.stream, at, s.Value)
 }
 
 func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) outcome {

@@ -10,11 +10,18 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// gather is the pause after a fetch that reached the end, in which a trickle of records gathers into one answer.
-const gather = 50 * time.Millisecond
+// gather returns the pause after a fetch that reached the end, in which a trickle of records gathers into one answer.
+// A fetch costs as much as a thousand samples, and none is tested before the close. So the pauses shorten as that nears.
+func (d *Duty) gather(now time.Time) time.Duration {
+	const least, most = 50 * time.Millisecond, time.Second
+	schedule := wire.Schedule{Window: d.Window, Lag: d.Lag}
+	untilClose := schedule.Close(schedule.LastClosed(now) + 1).Sub(now)
+	return max(least, min(untilClose/2, d.Window/10, most))
+}
 
 // followLeader reads the followed partitions that one broker leads, so that a broker that fails holds up no other.
 func (c *Consumer) followLeader(ctx context.Context, leader int32) {
@@ -39,7 +46,7 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 		case r.more:
 			pause = 0
 		default:
-			pause = gather
+			pause = r.duty.gather(c.host.Now())
 		}
 	}
 }
