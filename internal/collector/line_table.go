@@ -29,6 +29,14 @@ type lineTable struct {
 	sharedIP map[string]bool
 }
 
+// lineAt returns the index of a line of one of the assignment's duties. A search by name takes a cache miss or two for each line.
+func (r *lineTable) lineAt(duty *wire.Duty, position int) int {
+	if duty == &r.assignment.Duty {
+		return position
+	}
+	return r.index[duty.Lines[position]]
+}
+
 // addresses returns where to probe each line. A line with no address has an empty one.
 func (r lineTable) addresses() []string {
 	all := make([]string, len(r.lines))

@@ -32,8 +32,9 @@ func (c *Collector) news() *memory.News {
 func (c *Collector) newsFor(window int64) *memory.News {
 	n, r := c.news(), c.lineTable
 	n.Reported = lineset.NewBitmap(len(r.lines))
-	for _, name := range r.assignment.For(window).Lines {
-		n.Reported.Add(uint32(r.index[name]))
+	duty := r.assignment.For(window)
+	for position := range duty.Lines {
+		n.Reported.Add(uint32(r.lineAt(duty, position)))
 	}
 	return n
 }

@@ -14,13 +14,20 @@ import (
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// gather returns the pause after a fetch that reached the end, in which a trickle of records gathers into one answer.
-// A fetch costs as much as a thousand samples, and none is tested before the close. So the pauses shorten as that nears.
-func (d *Duty) gather(now time.Time) time.Duration {
-	const least, most = 50 * time.Millisecond, time.Second
-	schedule := wire.Schedule{Window: d.Window, Lag: d.Lag}
+// These bound the pause after a fetch that reached the end, in which a trickle of records gathers into one answer.
+const leastGather, mostGather = 50 * time.Millisecond, time.Second
+
+// gather returns that pause. A fetch costs as much as a thousand samples, and none is tested before the close.
+// So the pauses are long, and shorten as that nears. The caller still has its claim.
+func (r *round) gather() time.Duration {
+	for _, p := range r.claimed {
+		if p.hasBacklog() || p.past.to != 0 && (p.past.bytes < freePast || r.duty.LacksStates) {
+			return leastGather
+		}
+	}
+	now, schedule := r.host.Now(), wire.Schedule{Window: r.duty.Window, Lag: r.duty.Lag}
 	untilClose := schedule.Close(schedule.LastClosed(now) + 1).Sub(now)
-	return max(least, min(untilClose/2, d.Window/10, most))
+	return max(leastGather, min(untilClose/2, r.duty.Window/10, mostGather))
 }
 
 // followLeader reads the followed partitions that one broker leads, so that a broker that fails holds up no other.
@@ -39,15 +46,15 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 		}
 		r := round{Consumer: c, layout: l, leader: leader, claimed: claimed, duty: c.host.Duty()}
 		err := cmp.Or(r.jump(ctx), r.readPresent(ctx), r.readBacklog(ctx), r.readPast(ctx))
-		c.release(claimed, &r.duty)
 		switch {
 		case err != nil:
 			c.fail(ctx, err)
 		case r.more:
 			pause = 0
 		default:
-			pause = r.duty.gather(c.host.Now())
+			pause = r.gather()
 		}
+		c.release(claimed, &r.duty)
 	}
 }
 
