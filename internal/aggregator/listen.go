@@ -31,7 +31,14 @@ const dialTimeout = 3 * time.Second
 func (s *Server) serve(ctx context.Context) {
 	memory := budget.New(budget.Size)
 	go s.chargeImposed(ctx, memory)
-	readers := api.New(api.Config{Store: s.store, Memory: memory, Cluster: s, Admin: &s.admin, Tokens: &s.tokens, SignOn: s.SignOn, InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger})
+	var spools string
+	if s.Host.FS == nil {
+		spools = s.Data
+	}
+	readers := api.New(api.Config{
+		Store: s.store, Memory: memory, SpoolFolder: spools, Cluster: s, Admin: &s.admin, Tokens: &s.tokens, SignOn: s.SignOn,
+		InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger,
+	})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})
 }

@@ -49,13 +49,13 @@ func (o *Planner) constraints(head *state.Head, readiness []Readiness) (placemen
 	if head.Latest != head.Last {
 		return s, nil
 	}
-	record, err := o.store.Record(head.Last)
+	record, err := o.store.PackedRecord(head.Last)
 	if err != nil {
 		return s, err
 	}
 	weakest, strongest := placement.BarelyClear(current.Merger)
 	least, most := wire.StrengthOf(weakest.Float()), wire.StrengthOf(strongest.Float())
-	for _, alert := range record.Alerts {
+	for alert := range record.Alerts.All() {
 		if least <= alert.E && alert.E <= most && s.Pinned.Has(alert.Line) {
 			s.Fragile.Add(alert.Line)
 		}

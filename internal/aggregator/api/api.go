@@ -102,6 +102,8 @@ type Config struct {
 	CheckMetricConfig func(text []byte) error
 	// Memory is what reports, answers and large changes take theirs from. Without it they share one of their own.
 	Memory budget.Budget
+	// SpoolFolder is where exports may wait for slow readers. If it is empty, they wait in memory.
+	SpoolFolder string
 	// Started is when the aggregator did.
 	Started time.Time
 	Logger  *slog.Logger
@@ -109,6 +111,8 @@ type Config struct {
 
 type server struct {
 	Config
+	// spools has a place for each export that waits on disk.
+	spools       chan struct{}
 	bodies       bodyCache
 	room         *room
 	largeChanges *semaphore.Weighted
@@ -137,7 +141,7 @@ func New(config Config) http.Handler {
 	if config.Yield == nil {
 		config.Yield = context.Context.Err
 	}
-	s := &server{Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
+	s := &server{spools: make(chan struct{}, mostSpools), Config: config, history: make(chan struct{}, 1), reporting: make(chan struct{}, 1)}
 	s.graphs, s.signInFailures.Interval = newGraphQueue(), time.Minute
 	if s.Memory.Weighted == nil {
 		s.Memory = budget.New(budget.Size)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -32,7 +31,7 @@ func (s *server) inventory(c *call) (any, error) {
 	}
 	if asCSV {
 		found.from = max(found.from, uint32(min(c.number("cursor", 0), int64(found.to))))
-		return export{found, func() error { return s.Yield(c.Context()) }}, c.invalid
+		return export{s, c.Context(), &found}, c.invalid
 	}
 	if found.search != nil {
 		found.pass = exactMatches
@@ -119,7 +118,7 @@ func isNewest(lines *placement.Inventory, line uint32) bool {
 	return newest == line
 }
 
-func (s selection) has(line uint32) bool {
+func (s *selection) has(line uint32) bool {
 	switch {
 	case slices.ContainsFunc(s.tests, func(passes func(uint32) bool) bool { return !passes(line) }):
 		return false
@@ -132,7 +131,7 @@ func (s selection) has(line uint32) bool {
 }
 
 // page may be short, or even empty, before the last: it searches only for so long.
-func (s selection) page(limit int) client.Page[client.Line] {
+func (s *selection) page(limit int) client.Page[client.Line] {
 	page, deadline := client.Page[client.Line]{Items: []client.Line{}}, time.Now().Add(historyBudget)
 	for {
 		for line := s.next; line < s.to; line++ {
@@ -152,14 +151,14 @@ func (s selection) page(limit int) client.Page[client.Line] {
 	}
 }
 
-func (s selection) cursor(line uint32) string {
+func (s *selection) cursor(line uint32) string {
 	if s.pass == partialMatches {
 		return fmt.Sprint(secondPass + int64(line))
 	}
 	return fmt.Sprint(line)
 }
 
-func (s selection) public(line uint32) client.Line {
+func (s *selection) public(line uint32) client.Line {
 	place, known := s.lines.Place(line), s.facts.Of(line)
 	known.Labels = append(known.Labels, s.facts.Shelved(line)...)
 	public := client.Line{
@@ -179,23 +178,4 @@ func publicLabels(known facts.Line) map[string]string {
 		labels[label.Name] = label.Value
 	}
 	return labels
-}
-
-// An export sends a selection as CSV. It pauses while a window needs the processor.
-type export struct {
-	selection
-	pause func() error
-}
-
-func (s export) send(w http.ResponseWriter) {
-	sendCSV(w, func(out io.Writer) error {
-		return placement.WriteInventory(out, s.lines, s.facts, func(yield func(uint32) bool) {
-			const between = 1 << 10
-			for line := s.from; line < s.to && (!s.has(line) || yield(line)); line++ {
-				if line%between == between-1 && s.pause() != nil {
-					panic(http.ErrAbortHandler) // The reader must not take a part for the whole.
-				}
-			}
-		})
-	})
 }

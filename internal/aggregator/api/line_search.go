@@ -19,33 +19,48 @@ type lineSearch struct {
 	has                     func(string) bool
 	mayBeAddress, mayBePath bool
 	// place is the last that was tried, since neighbours mostly share one.
-	place   placement.Place
+	place   uint32
 	inPlace bool
+	// The lines in [from, to) have been sieved, and their names or labels may have the text.
+	sieve             *facts.Sieve
+	from, to          uint32
+	inNames, inLabels bool
 }
 
 func newLineSearch(lines *placement.Inventory, known *facts.Table, text string) *lineSearch {
 	term := known.Term(text)
 	return &lineSearch{
+		place: ^uint32(0), sieve: facts.NewSieve(term.Text),
 		lines: lines, known: known, term: term, has: containsLowered([]byte(term.Text)),
 		mayBeAddress: strings.ContainsAny(text, ".:"), mayBePath: strings.Contains(text, "/"),
 	}
 }
 
 func (s *lineSearch) matches(line uint32) bool {
-	if at := s.lines.Place(line); at != s.place {
+	if place := s.lines.PlaceIndex(line); place != s.place {
+		at := s.lines.PlaceAt(place)
 		inPath := s.mayBePath && incident.Place{Region: at.Region, Node: at.Node, Port: at.Port}.PathHas(s.term.Text)
-		s.place, s.inPlace = at, inPath || s.has(at.Region) || s.has(at.Node) || s.has(at.Port)
+		s.place, s.inPlace = place, inPath || s.has(at.Region) || s.has(at.Node) || s.has(at.Port)
 	}
-	if s.inPlace || s.has(s.lines.Name(line)) || s.known.AnyLabel(line, s.has) {
+	s.sift(line)
+	if s.inPlace || s.inNames && s.has(s.lines.Name(line)) || s.inLabels && s.known.AnyLabel(line, s.has) {
 		return true
 	}
 	return s.term.Names(line) || s.mayBeAddress && s.has(s.known.Address(line).String())
 }
 
+func (s *lineSearch) sift(line uint32) {
+	if line < s.from || line >= s.to {
+		s.from, s.to = line, line|63+1
+		s.inNames, s.inLabels = s.sieve.Passes(s.lines.NamesAround(line)), s.sieve.Passes(s.known.LabelsAround(line))
+	}
+}
+
 // exact reports whether the text is the whole of a line's name, its address or one of its labels.
 func (s *lineSearch) exact(line uint32) bool {
 	same := func(value string) bool { return strings.EqualFold(value, s.term.Text) }
-	return same(s.lines.Name(line)) || s.known.AnyLabel(line, same) || s.term.Names(line)
+	s.sift(line)
+	return s.inNames && same(s.lines.Name(line)) || s.inLabels && s.known.AnyLabel(line, same) || s.term.Names(line)
 }
 
 // containsLowered returns a test for whether a value has some text once it is in lower case. It makes no garbage.

@@ -100,10 +100,18 @@ func publicRow(place incident.Place, t spells.Times) client.ReportRow {
 }
 
 func (s *server) writeReport(ctx context.Context, out io.Writer, q client.ReportQuery, counted *spells.Report) error {
+	const timeColumns = 5
 	rows := table.NewWriter(out)
 	err := rows.Write(q.Columns()...)
+	var cells []string
+	var last spells.Times
 	for i := 0; i < counted.Len() && err == nil; i++ {
-		if err = rows.Write(q.Cells(publicRow(counted.Row(i)))...); err == nil && i%itemsPerPart == 0 {
+		if place, times := counted.Row(i); i == 0 || times != last {
+			cells, last = q.Cells(publicRow(place, times)), times
+		} else { // Long runs of rows differ only in their names.
+			copy(cells[:len(cells)-timeColumns], []string{place.Region, place.Node, place.Port, place.Line})
+		}
+		if err = rows.Write(cells...); err == nil && i%itemsPerPart == 0 {
 			err = s.Yield(ctx)
 		}
 	}

@@ -56,20 +56,26 @@ func (s *server) windowLines(c *call) (any, error) {
 		inventory := head.Current.Inventory
 		matches := newLineSearch(inventory, head.Facts.Scanning(), search).matches
 		for i, group := range groups {
+			if group.state != "undecided" && !slices.Contains(inLists[group.state], list) {
+				continue
+			}
 			for alert := range group.alerts {
-				at, name := int64(i)<<32|int64(alert.Line), inventory.Name(alert.Line)
+				at := int64(i)<<32 | int64(alert.Line)
+				if at < cursor.At || !matches(alert.Line) {
+					continue
+				}
 				is := group.state
 				if alert.E != 0 && is == "undecided" {
 					is = "late"
 				}
-				if at < cursor.At || !slices.Contains(inLists[is], list) || !matches(alert.Line) {
+				if !slices.Contains(inLists[is], list) {
 					continue
 				}
 				if len(found.Items) == limit {
 					found.Next = encodeCursor(linesCursor{at, cursor.LateSeq})
 					return found, nil
 				}
-				found.Items = append(found.Items, client.WindowLine{Line: name, State: is, E: alert.E.Value()})
+				found.Items = append(found.Items, client.WindowLine{Line: inventory.Name(alert.Line), State: is, E: alert.E.Value()})
 			}
 		}
 		return found, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/paged"
@@ -49,6 +50,7 @@ type tally struct {
 	lastLeft paged.List[uint32]
 	// queues have the spells that are read and not yet counted. One is nil until any of its lines is wanted.
 	queues [][]spell
+	storm  []spell
 	// A name that is retired and added again gets a new id, and is still one line.
 	// retired has the ids that may yet get such an heir, and heirs the pairs, in order of time.
 	retired map[string]uint32
@@ -172,9 +174,7 @@ func (t *tally) add(c chapter, from int64) error {
 			continue
 		}
 		s := spell{first: first, windows: uint16(end - first), was: was, lit: t.dark.outside(during) == t.start(end-first)}
-		for s.line = range lines.All() {
-			t.queue(s)
-		}
+		t.queue(s, lines)
 	}
 	return cmp.Or(events.err, spells.err)
 }
@@ -302,14 +302,21 @@ type spell struct {
 // are all over the inventory, and a report spends most of its time waiting for memory.
 const neighbours, queueLength = 4096, 1024
 
-func (t *tally) queue(s spell) {
-	queue := &t.queues[s.line/neighbours]
-	if *queue == nil {
-		return
-	}
-	if *queue = append(*queue, s); len(*queue) == queueLength {
-		t.countSpells(*queue)
-		*queue = (*queue)[:0]
+// queue takes one spell of some lines. Those of a storm are near enough to each other as they are, and would fill every queue.
+func (t *tally) queue(s spell, lines lineset.Set) {
+	dense := len(lines) >= queueLength && lines.Len() > 4*len(lines)
+	for s.line = range lines.All() {
+		queue := &t.queues[s.line/neighbours]
+		if *queue == nil {
+			continue
+		}
+		if dense {
+			queue = &t.storm
+		}
+		if *queue = append(*queue, s); len(*queue) == queueLength {
+			t.countSpells(*queue)
+			*queue = (*queue)[:0]
+		}
 	}
 }
 
@@ -319,10 +326,19 @@ func (t *tally) countSpells(spells []spell) {
 	for i, s := range spells {
 		places[i] = t.placeOf.at(s.line)
 	}
+	// The lines of a storm have the same spell.
+	var last spell
+	var during span
+	var met parts
+	var correction Times
 	for i, s := range spells {
-		during := t.during(s.first, s.first+int64(s.windows))
-		if s.lit && t.plain(s.line) && t.places[places[i]].silencedIn&t.partsOf(during) == 0 {
-			t.account(s.line, places[i], s.was.correction(Times{Healthy: during.length()}))
+		last.line = s.line
+		if s != last {
+			last, during = s, t.during(s.first, s.first+int64(s.windows))
+			met, correction = t.partsOf(during), s.was.correction(Times{Healthy: during.length()})
+		}
+		if s.lit && t.plain(s.line) && t.places[places[i]].silencedIn&met == 0 {
+			t.account(s.line, places[i], correction)
 			continue
 		}
 		for past := t.presentStay(s.line, during.to); ; past = t.left.At(past.before - 1) {
@@ -349,7 +365,7 @@ func (t *tally) account(id, place uint32, times Times) {
 
 // finish counts the last spells, and ends every stay.
 func (t *tally) finish() {
-	for _, queue := range t.queues {
+	for _, queue := range append(t.queues, t.storm) {
 		t.countSpells(queue)
 	}
 	t.queues = nil

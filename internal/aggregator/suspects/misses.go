@@ -13,9 +13,10 @@ const separateFaults = 3
 
 // misses is the faults that a seat has passed since it last reported a new one.
 type misses struct {
+	// The first three are nil while they are empty, as nearly every seat's always are.
 	lines, counted lineset.Bitmap // all, and those that are among the separate
-	reported       lineset.Bitmap // the faults that it has reported itself, until they are long over
 	answered       lineset.Bitmap // those that it passed as it reported a new one, until they are long over
+	reported       lineset.Bitmap // the faults that it has reported itself, until they are long over
 	lately         lineset.Bitmap // the lines that were faulty in the last age windows
 	age            int
 	separate       int
@@ -32,11 +33,16 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 	if p.total.faulty == 0 {
 		return
 	}
-	if len(m.lines) != len(past.faulty) {
+	if len(m.reported) != len(past.faulty) {
+		m.lines, m.counted, m.answered = nil, nil, nil
 		empty(p.lines, m.sets()...)
 	}
 	standing, fresh := m.noteReported(past.faulty, past.lists[seat])
 	if fresh { // That answers for the faults which stand now, so they do not count while they last.
+		m.lines, m.counted, m.answered = nil, nil, nil
+		if common(past.faulty, past.lists[seat]) < common(past.faulty, past.faulty) {
+			empty(p.lines, &m.lines, &m.counted, &m.answered)
+		}
 		for i := range m.lines {
 			m.lines[i] = past.faulty[i] &^ past.lists[seat][i]
 		}
@@ -53,6 +59,9 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 		if strong-flooders < p.rule.Need() || standing && m.reported.Has(line) {
 			continue
 		}
+		if m.lines == nil {
+			empty(p.lines, &m.lines, &m.counted, &m.answered)
+		}
 		if !m.lines.Has(line) && m.untilSeparate == 0 || !m.counted.Has(line) && strong >= p.most() {
 			m.counted.Add(line)
 			m.separate, m.untilSeparate = m.separate+1, 2*min(every, Span*Span)+1
@@ -62,12 +71,15 @@ func (m *misses) note(p *panel, past *hindsight, seat int, noData []uint32, ever
 }
 
 func (m *misses) sets() []*lineset.Bitmap {
+	if m.lines == nil {
+		return []*lineset.Bitmap{&m.reported, &m.lately}
+	}
 	return []*lineset.Bitmap{&m.lines, &m.counted, &m.reported, &m.answered, &m.lately}
 }
 
 // relocate takes another list of lines.
 func (m *misses) relocate(from, to []uint32) {
-	if m.lines == nil {
+	if m.reported == nil {
 		return
 	}
 	for _, set := range m.sets() {
@@ -88,6 +100,8 @@ func (m *misses) forgetRepaired(every int) {
 	}
 	for i := range m.reported {
 		m.reported[i] &= m.lately[i]
+	}
+	for i := range m.answered {
 		over := m.answered[i] &^ m.lately[i]
 		m.lines[i] &^= over
 		m.counted[i] &^= over

@@ -122,6 +122,18 @@ func (t *Table) Pages() iter.Seq2[uint32, string] {
 // Empty reports whether no line has ever had a fact.
 func (t *Table) Empty() bool { return t == nil || t.pages.Len() == 0 }
 
+// MuchUnlike reports whether it takes megabytes that it does not share with another table, and over an eighth of its own.
+func (t *Table) MuchUnlike(other *Table) bool {
+	if t == nil || other == nil {
+		return false
+	}
+	unlike := 0
+	for range t.pages.Unlike(&other.pages) {
+		unlike++
+	}
+	return unlike > max(1<<10, t.pages.Len()/8)
+}
+
 // Page returns one of the Pages.
 func (t *Table) Page(number uint32) string { return string(t.page(number)) }
 

@@ -116,6 +116,11 @@ func (v *Inventory) ActiveIn(epoch uint64) (test func(line uint32) bool, known b
 // Name returns the name of an issued id, without allocating.
 func (v *Inventory) Name(id uint32) string { return v.names.at(id) }
 
+// NamesAround returns, with nothing between them, the names of an issued line and of the others up to the next multiple of 64.
+func (v *Inventory) NamesAround(line uint32) string {
+	return v.names.pages[line/namesPerPage].span(line%namesPerPage, min(line|63, v.names.count-1)%namesPerPage)
+}
+
 // Lookup returns the latest id issued for name, which is the active one if
 // there is one. The first call builds the index.
 func (v *Inventory) Lookup(name string) (uint32, bool) {

@@ -63,12 +63,15 @@ func (l *nameList) clip() nameList {
 	return nameList{slices.Clip(l.text), slices.Clip(l.blocks), slices.Clip(l.ends)}
 }
 
-func (l *nameList) at(id uint32) string {
+func (l *nameList) at(id uint32) string { return l.span(id, id) }
+
+// span returns the names from one to another of the same block.
+func (l *nameList) span(id, last uint32) string {
 	var start uint16
 	if id%namesPerBlock > 0 {
 		start = l.ends[id-1]
 	}
-	name := l.text[l.blocks[id/namesPerBlock]:][start:l.ends[id]]
+	name := l.text[l.blocks[id/namesPerBlock]:][start:l.ends[last]]
 	return unsafe.String(unsafe.SliceData(name), len(name))
 }
 

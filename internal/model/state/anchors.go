@@ -126,13 +126,17 @@ func (k *KeepAnchors) apply(c *change) ([]byte, error) {
 		return nil, err
 	}
 	var kept []uint32
+	checksums := map[int]uint16{} // by committee
 	for _, line := range lines {
 		if !h.Current.Inventory.Active(line.Number) {
 			continue
 		}
 		var measurers uint16
 		if committee, _, placed := h.Current.Position(line.Number); placed && line.Past&anchor.Familiar != 0 {
-			measurers = h.Current.Measurers(committee)
+			if checksums[committee] == 0 {
+				checksums[committee] = h.Current.Measurers(committee)
+			}
+			measurers = checksums[committee]
 		} else if _, measurers, err = table.get(line.Number); err != nil {
 			return nil, err
 		}

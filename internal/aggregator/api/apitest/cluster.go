@@ -42,6 +42,8 @@ type Options struct {
 	SignOn func(addresses []string) *signon.Provider
 	// CheckMetricConfig is needed only by a test that sets one.
 	CheckMetricConfig func(text []byte) error
+	// SpoolFolder is that of api.Config.
+	SpoolFolder string
 	// Wrap, if set, goes around each replica's handler.
 	Wrap func(http.Handler) http.Handler
 }

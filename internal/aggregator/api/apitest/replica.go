@@ -78,7 +78,7 @@ func newReplica(c *Cluster, index int) *Replica {
 func (r *Replica) serve(listener net.Listener, node *folder.Aggregator, options Options) {
 	handler := api.New(api.Config{Store: r.store, Cluster: r, Admin: editor{Replica: r}, Tokens: node.Tokens, SignOn: r.signOn, InContact: func(limit time.Duration) bool {
 		return r.DeclaredAlone.Load() || limit > 0 && !r.LongAlone.Load()
-	}, CheckMetricConfig: options.CheckMetricConfig})
+	}, CheckMetricConfig: options.CheckMetricConfig, SpoolFolder: options.SpoolFolder})
 	if options.Wrap != nil {
 		handler = options.Wrap(handler)
 	}
