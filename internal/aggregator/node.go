@@ -99,7 +99,7 @@ func (s *node) wireOwner(from source, voter ingest.Voter, windows window.Config)
 	s.wireCensus()
 	s.chores = append(s.chores, s.windows.Run, s.sweep, s.askIfRemoved, s.watchCredentials, func(ctx context.Context) { s.contact.keep(ctx, s.Barrier) })
 	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushFacts(ctx, s.store) })
-	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushStalls(ctx, s.windows.Stalled) }, s.ingest.PushComplete)
+	s.chores = append(s.chores, func(ctx context.Context) { s.ingest.PushStalls(ctx, s.windows.Stalled) }, s.ingest.NoteComplete)
 }
 
 // newWindows completes a config that has only what a leader needs.

@@ -24,9 +24,7 @@ func (in *Server) PushFacts(ctx context.Context, store *state.Store) {
 			return
 		}
 		last = head.NextRevision()
-		for active := range head.Epochs {
-			pushed = append(pushed, make([]uint64, max(0, len(active.Committees)-len(pushed)))...)
-		}
+		pushed = append(pushed, make([]uint64, max(0, committeeCount(head)-len(pushed)))...)
 		var due []*link
 		for committee := range pushed {
 			if revision := head.CommitteeRevisions(committee).Facts; revision != pushed[committee] {
@@ -65,14 +63,25 @@ func (l *link) sendDueFacts() {
 
 func (l *link) sendFacts() {
 	l.facts.mu.Lock()
-	news := l.untoldFacts(l.Head())
+	head := l.Head()
+	news := l.untoldFacts(head)
 	l.facts.mu.Unlock()
 	frame := news.frame()
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
 	if l.facts.revision < news.to {
 		l.facts.revision = news.to
-		l.send(frame)
+		l.sendAround(l.appendClosing(nil, caller{id: l.id.Load(), head: head}), frame, nil)
+	}
+}
+
+// sendAround sends a frame of facts between some small ones, in one write unless it is large.
+func (l *link) sendAround(before, facts, after []byte) {
+	const worthItsOwnWrite = 4 << 10 // Thousands of links would otherwise hold a copy each.
+	if len(facts) < worthItsOwnWrite {
+		l.send(append(append(before, facts...), after...))
+	} else {
+		l.send(before, facts, after)
 	}
 }
 

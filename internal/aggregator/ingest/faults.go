@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"slices"
+
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -16,7 +18,11 @@ func notice(head *state.Head, id uint32) (notice wire.ActiveFaults) {
 			if part == nil {
 				return nil
 			}
-			notice = append(notice, part...)
+			if notice == nil && len(part) > 0 {
+				notice = slices.Clip(part) // It is shared, and seldom added to.
+			} else {
+				notice = append(notice, part...)
+			}
 		}
 	}
 	return notice

@@ -92,6 +92,7 @@ type Server struct {
 	directory   directory
 	away        sentAway
 	tips        tipRelay
+	closing     atomic.Pointer[closingWord]
 	largest     atomic.Pointer[largestReport]
 	// budget is listener.Compute.
 	budget func(request context.Context, price time.Duration, work func()) error

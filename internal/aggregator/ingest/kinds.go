@@ -29,6 +29,7 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindReport:       {},
 	wire.KindCopy:         {},
 	wire.KindLeavers:      {},
+	wire.KindDoubts:       {},
 	wire.KindPulled:       {},
 	wire.KindWarmupReport: {},
 	wire.KindFetch:        {},

@@ -36,7 +36,7 @@ func (l heldLink) Background(most time.Duration, work func()) bool {
 
 func TestEveryKindOfFrameIsPaidForBeforeItIsDecoded(t *testing.T) {
 	// These are binary, and no dearer than the bytes that the listener charges for. Think before adding one.
-	cheap := []wire.Kind{wire.KindReport, wire.KindCopy, wire.KindPulled, wire.KindLeavers, wire.KindWarmupReport, wire.KindFetch, wire.KindPing, wire.KindSparePing, wire.KindTip, wire.KindHandover, wire.KindGraph, wire.KindAbout, wire.KindConfig}
+	cheap := []wire.Kind{wire.KindReport, wire.KindCopy, wire.KindPulled, wire.KindLeavers, wire.KindDoubts, wire.KindWarmupReport, wire.KindFetch, wire.KindPing, wire.KindSparePing, wire.KindTip, wire.KindHandover, wire.KindGraph, wire.KindAbout, wire.KindConfig}
 	synctest.Test(t, func(t *testing.T) {
 		in, who := bare(t)
 		for k := range 256 {

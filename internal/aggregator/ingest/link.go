@@ -34,8 +34,9 @@ type link struct {
 	// newest is the last window of which it has carried a report that is held, or that found no room or came too late.
 	newest atomic.Int64
 	pulls  pulls
-	// leavers have come for the next report.
+	// leavers and doubts have come for the next report.
 	leavers wire.Leavers
+	doubts  []byte
 	// owed says that a Status is due, and spare that the collector's reports go elsewhere.
 	owed, spare atomic.Bool
 	// sending guards the write deadline.
@@ -69,8 +70,13 @@ func (in *Server) ServeLink(conn net.Conn, who identity.Identity) {
 	in.Reports.Hear(c.id)
 	in.polling(c, 0)
 	hinted, ok := conn.(interface{ Prefaced() bool })
-	l.noteLink(c, ok && hinted.Prefaced())
-	l.writeStatus(ok && hinted.Prefaced())
+	prefaced := ok && hinted.Prefaced()
+	l.noteLink(c, prefaced)
+	if prefaced {
+		l.sendStatus()
+	} else {
+		l.writeStatus(nil)
+	}
 	l.limit, l.listedAs = wire.MaxReportSize(c.mostLines()), c.id
 	in.directory.add(l)
 	_ = l.expect() // If it fails, so will the read.
@@ -169,7 +175,7 @@ func (l *link) serveFrame() error {
 	}
 
 	acknowledge := kind != wire.KindFetch
-	if kind != wire.KindLeavers && kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout && kind != wire.KindConfig {
+	if kind != wire.KindLeavers && kind != wire.KindDoubts && kind != wire.KindWhy && kind != wire.KindGraph && kind != wire.KindPulled && kind != wire.KindTip && kind != wire.KindAnchors && kind != wire.KindAbout && kind != wire.KindConfig {
 		l.spare.Store(kind == wire.KindSparePing)
 	}
 	if kind == wire.KindReport || kind == wire.KindCopy || kind == wire.KindSparePing {
@@ -199,6 +205,11 @@ func (l *link) serveFrame() error {
 	case wire.KindLeavers:
 		acknowledge = false
 		price, err = l.takeLeavers(body, price)
+	case wire.KindDoubts:
+		if l.doubts == nil { // Its report pays for it.
+			price = 0
+		}
+		acknowledge, l.doubts = false, body
 	case wire.KindWarmupReport:
 		err = l.takeWarmupReport(c, body)
 	case wire.KindAnchors, wire.KindHandover:
@@ -258,6 +269,13 @@ func (l *link) take(c caller, kind wire.Kind, body []byte) error {
 	epoch, window, findings, err := wire.SplitReport(body)
 	if err != nil {
 		return wire.Refuse(0, http.StatusBadRequest, "%v", err)
+	}
+	findings, malformed := l.lessDoubts(c, window, findings, l.doubts)
+	l.doubts = nil
+	if malformed != nil {
+		l.leavers = nil
+		l.refuse(l.answered(malformed))
+		return nil
 	}
 	take := l.Reports.Take
 	if kind == wire.KindCopy {

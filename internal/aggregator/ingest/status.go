@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,8 @@ func (s *statuses) owe(l *link) {
 			for l.Isolated != nil && l.Isolated() && l.Ready() {
 				time.Sleep(statusBatch)
 			}
-			sendEach(links, statusBatch, (*link).sendStatus)
+			shared := l.preface()
+			sendEach(links, statusBatch, func(l *link) { l.writeStatus(shared) })
 		})
 	}
 	*s.batch = append(*s.batch, l)
@@ -82,39 +82,54 @@ func (in *Server) lead() []byte {
 	return wire.Frame(wire.KindLead, binary.AppendVarint(nil, in.Lead().Milliseconds()))
 }
 
-func (l *link) sendStatus() { l.writeStatus(true) }
+// A preface has what goes before a Status and is the same for every link. One serves a whole batch.
+type preface struct {
+	frames []byte
+	// complete is up to when the addresses are, or zero if that is not known.
+	complete time.Time
+}
 
-// writeStatus can leave out the frames that qualify a Status, since the protocol opens with one. No facts are untold then.
-func (l *link) writeStatus(prefaced bool) {
+func (in *Server) preface() *preface {
+	p := &preface{frames: append(in.resumed(), in.lead()...)}
+	if until, known := in.complete(in.Head()); known {
+		p.complete = until
+	}
+	return p
+}
+
+func (l *link) sendStatus() { l.writeStatus(l.preface()) }
+
+// writeStatus leaves out the frames that qualify a Status if p is nil, since the protocol opens with one. No facts are untold then.
+func (l *link) writeStatus(p *preface) {
 	l.owed.Store(false)
 	l.facts.mu.Lock()
 	defer l.facts.mu.Unlock()
-	head := l.Head()
+	head, id := l.Head(), l.id.Load()
 	facts, revision := l.factsForStatus(head) // They go first, or the Status would make it fetch.
-	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalOnceSent(l.id.Load(), l.sentUnasked()), Revision: revision}
+	status := wire.Status{NowMS: l.Now().UnixMilli(), Decided: head.FinalOnceSent(id, l.sentUnasked()), Revision: revision}
 	if !l.spare.Load() {
-		status.Faults = notice(head, l.id.Load())
-	}
-	frames := wire.Frame(wire.KindStatus, status.Encode())
-	if prefaced && status.Faults != nil && head.Passed > status.Decided {
-		frames = append(wire.WindowFrame(wire.KindCovered, head.Passed), frames...)
+		status.Faults = notice(head, id)
 	}
 	if facts != nil {
 		l.facts.revision = revision
 	}
-	var resumed []byte
-	if prefaced {
-		resumed = append(l.resumed(), l.lead()...)
-		if until, known := l.complete(head); known {
-			resumed = append(resumed, l.completeFrame(head, until)...)
+	scratch := statusScratch.Get().(*[2][]byte)
+	defer statusScratch.Put(scratch)
+	before, after := append(scratch[0][:0], l.welcome(head)...), scratch[1][:0]
+	if p != nil {
+		before = append(before, p.frames...)
+		if !p.complete.IsZero() {
+			before = l.completeWord(head, p.complete).AppendFrame(l.appendClosing(before, caller{id: id, head: head}))
+		}
+		if status.Faults != nil && head.Passed > status.Decided {
+			after = append(after, wire.WindowFrame(wire.KindCovered, head.Passed)...)
 		}
 	}
-	before, after := slices.Concat(l.welcome(head), resumed), slices.Concat(frames, l.question(head, l.facts.revision))
-	const worthItsOwnWrite = 4 << 10 // Thousands of links would otherwise hold a copy each.
-	if len(facts) < worthItsOwnWrite {
-		l.send(slices.Concat(before, facts, after))
-	} else {
-		l.send(before, facts, after)
-	}
+	after = append(status.AppendFrame(after), l.question(head, l.facts.revision)...)
+	l.sendAround(before, facts, after)
+	scratch[0], scratch[1] = before, after
 	l.facts.revision = status.Revision
 }
+
+// statusScratch lends the memory in which a Status and its neighbours are put together.
+var statusScratch = sync.Pool{New: func() any { return &[2][]byte{make([]byte, 0, 1024), make([]byte, 0, 1024)} }}

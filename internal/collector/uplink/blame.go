@@ -63,13 +63,13 @@ func (p *pending) retractReaddressed(a *wire.Assignment) {
 		return
 	}
 	moved := readdressed(a, p.window)
-	p.rewrite(func(report *wire.Report) {
-		for _, s := range slices.Backward(silences) {
-			if moved(s) {
-				retract(report, s.Position)
-			}
+	var positions []uint32
+	for _, s := range silences {
+		if moved(s) {
+			positions = append(positions, s.Position)
 		}
-	})
+	}
+	p.retract(positions)
 }
 
 // readdressed returns a test of whether a new address explains a silence in some window.
@@ -142,22 +142,28 @@ func (p *pending) retractAnswers(schedule wire.Schedule, lost map[string]time.Ti
 }
 
 // retractPasses leaves some lines no verdict but a clear fault.
-func (p *pending) retractPasses(doubted func(line string) bool) {
-	p.rewrite(func(report *wire.Report) {
-		for position, name := range p.lines {
-			if i, found := slices.BinarySearch(report.Lines, uint32(position)); doubted(name) && (!found || report.P[i] < fdr.Strong) {
-				retract(report, uint32(position))
-			}
+func (p *pending) retractPasses(doubted func(line string) bool) { p.retract(p.passes(doubted)) }
+
+// passes returns the positions of those of some lines that are no clear faults.
+func (p *pending) passes(chosen func(line string) bool) (positions []uint32) {
+	for position, name := range p.lines {
+		if chosen(name) {
+			positions = append(positions, uint32(position))
 		}
+	}
+	var report fdr.Report
+	if len(positions) == 0 || !p.decode(&report) {
+		return nil
+	}
+	return slices.DeleteFunc(positions, func(position uint32) bool {
+		i, found := slices.BinarySearch(report.Lines, position)
+		return found && report.P[i] >= fdr.Strong
 	})
 }
 
-// retract leaves the line at a position with no verdict.
-func retract(report *wire.Report, position uint32) {
-	if i, found := slices.BinarySearch(report.Lines, position); found {
-		report.Lines, report.P = slices.Delete(report.Lines, i, i+1), slices.Delete(report.P, i, i+1)
-	}
-	if i, found := slices.BinarySearch(report.NoData, position); !found {
-		report.NoData = slices.Insert(report.NoData, i, position)
+// retract leaves the lines at some ascending positions with no verdict.
+func (p *pending) retract(positions []uint32) {
+	if len(positions) > 0 {
+		p.rewrite(func(report *wire.Report) { wire.Doubts{Lines: positions}.Retract(&report.Report) })
 	}
 }

@@ -3,6 +3,7 @@ package uplink
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -12,13 +13,13 @@ import (
 // the links are cut, a newer silence may be that of an old address. The report then goes out with no verdict on that line.
 // Nor does it pass a line that was silent until then, since a stranger may have been given its address.
 // It is kept whole, so a link that carries it later, when more is known, may have the verdict.
+//
+// A working cluster says nothing between a Status and the next close, so at a close the collector's last word is always old.
+// Its report therefore goes whole, behind a list of its doubts, and the aggregator retracts those unless it knows better.
+// The aggregator's next frames say what it knew, and so clear the doubts here too.
 
-const (
-	// usualLag is how far behind a close a working cluster's word is at most. The addresses then count as current.
-	usualLag = wire.AddressLag + 3*time.Second
-	// longestLag bounds how far behind it counts as being, or slow disks would hide a dead line for good.
-	longestLag = time.Minute
-)
+// longestLag bounds how far behind a close the word counts as being, or slow disks would hide a dead line for good.
+const longestLag = time.Minute
 
 // completeness is what the cluster has said of the addresses.
 type completeness struct {
@@ -28,8 +29,18 @@ type completeness struct {
 	awaited wire.Complete
 	// lag is the last time in which the word was known to fall behind. An address that comes soon after may be as late.
 	lag Outage
+	// unconfirmed is the last close at which the word was behind, until an aggregator says that the addresses were not.
+	unconfirmed unconfirmedClose
 	// silent has, for each line that a report of the last minutes blamed on probes, the close of the latest such window.
 	silent map[string]time.Time
+}
+
+type unconfirmedClose struct {
+	window int64
+	closed time.Time
+	// revision is that of the assignment as the report was made, and lag what the collector must assume meanwhile.
+	revision uint64
+	lag      Outage
 }
 
 func (u *Uplink) onComplete(body []byte) error {
@@ -44,6 +55,12 @@ func (u *Uplink) onComplete(body []byte) error {
 	}
 	if word.Until.After(u.addresses.awaited.Until) {
 		u.addresses.awaited = word
+	}
+	if c := u.addresses.unconfirmed; word.Window != 0 && word.Window == c.window && word.Clears(c.revision, c.closed) {
+		u.addresses.unconfirmed = unconfirmedClose{}
+		if p := u.find(c.window); p != nil {
+			p.doubtFrom = time.Time{}
+		}
 	}
 	return nil
 }
@@ -65,10 +82,17 @@ func (u *Uplink) doubtLocked(window int64) time.Time {
 	}
 	closed := a.Schedule().Close(window)
 	lag := closed.Sub(complete)
-	if lag <= usualLag {
+	if lag <= wire.UsualLag {
 		return time.Time{}
 	}
-	u.noteLagLocked()
+	c := &u.addresses
+	if c.unconfirmed.lag.To.After(c.lag.To) {
+		c.lag = c.unconfirmed.lag
+	}
+	c.unconfirmed = unconfirmedClose{window: window, closed: closed, lag: u.lagLocked()}
+	if fetched := u.fetched(); fetched != nil {
+		c.unconfirmed.revision = fetched.Revision
+	}
 	return closed.Add(-min(lag, longestLag))
 }
 
@@ -87,9 +111,15 @@ func (u *Uplink) noteSilences(closed time.Time, began map[string]time.Time) {
 }
 
 func (u *Uplink) noteLagLocked() {
-	if now, complete := u.Now(), u.completeLocked(); !complete.IsZero() {
-		u.addresses.lag = Outage{From: now.Add(wire.AddressLag - min(now.Sub(complete), longestLag)), To: now}
+	if !u.completeLocked().IsZero() {
+		u.addresses.lag = u.lagLocked()
 	}
+}
+
+// lagLocked returns the time for which new addresses may be missing, if the last word is all that is known.
+func (u *Uplink) lagLocked() Outage {
+	now := u.Now()
+	return Outage{From: now.Add(wire.AddressLag - min(now.Sub(u.completeLocked()), longestLag)), To: now}
 }
 
 // UnheardSince returns from when on a line may have had a new address that is only told now. In a working cluster, that is now.
@@ -97,7 +127,7 @@ func (u *Uplink) UnheardSince(now time.Time) time.Time {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	since := now
-	for _, late := range []Outage{u.outage, u.addresses.lag} {
+	for _, late := range []Outage{u.outage, u.addresses.lag, u.addresses.unconfirmed.lag} {
 		if now.Sub(late.To) < longestFetch && late.From.Before(since) {
 			since = late.From
 		}
@@ -105,25 +135,41 @@ func (u *Uplink) UnheardSince(now time.Time) time.Time {
 	return since
 }
 
-// outgoingLocked returns a report's frame, as it may be sent now.
-func (u *Uplink) outgoingLocked(p *pending) []byte {
-	if p.doubtFrom.IsZero() {
-		return p.frame
+// doubtedLocked returns the positions in a report that can have no verdict, by what the collector knows now.
+func (u *Uplink) doubtedLocked(p *pending) (positions []uint32) {
+	if p.doubtFrom.IsZero() || len(p.blamed)+len(u.addresses.silent) == 0 {
+		return nil
 	}
-	doubted := slices.DeleteFunc(p.silences(), func(s silence) bool { return s.BeganMS <= p.doubtFrom.UnixMilli() })
-	if len(doubted)+len(u.addresses.silent) == 0 {
-		return p.frame
-	}
-	complete, moved, wary := u.completeLocked().UnixMilli(), readdressed(u.Assignment(), p.window), *p
-	wary.rewrite(func(report *wire.Report) {
-		for _, s := range slices.Backward(doubted) {
-			if s.BeganMS > complete || moved(s) {
-				retract(report, s.Position)
-			}
+	complete, a := u.completeLocked(), u.Assignment()
+	moved := sync.OnceValue(func() func(silence) bool { return readdressed(a, p.window) })
+	for _, s := range p.silences() {
+		if s.BeganMS > p.doubtFrom.UnixMilli() && (s.BeganMS > complete.UnixMilli() || moved()(s)) {
+			positions = append(positions, s.Position)
 		}
-	})
-	if closed := u.Assignment().Schedule().Close(p.window); closed.After(p.doubtFrom) && closed.Sub(u.completeLocked()) > usualLag {
-		wary.retractPasses(func(line string) bool { return u.addresses.silent[line].After(p.doubtFrom) })
 	}
+	if closed := a.Schedule().Close(p.window); closed.After(p.doubtFrom) && closed.Sub(complete) > wire.UsualLag {
+		positions = append(positions, p.passes(func(line string) bool { return u.addresses.silent[line].After(p.doubtFrom) })...)
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// outgoingLocked returns a report's frame, with no verdict that is in doubt.
+func (u *Uplink) outgoingLocked(p *pending) []byte {
+	wary := pending{window: p.window, epoch: p.epoch, frame: p.frame}
+	wary.retract(u.doubtedLocked(p))
 	return wary.frame
+}
+
+// framesLocked returns a report or its copy, to be written at once. The aggregator is left to judge the doubts of the last close.
+func (u *Uplink) framesLocked(l *link, p *pending, kind wire.Kind) []byte {
+	c := u.addresses.unconfirmed
+	if p.window != c.window || p.relistOn != nil {
+		return wire.Frame(kind, u.frameForLocked(l, p)[wire.HeaderSize:])
+	}
+	var doubts []byte
+	if lines := u.doubtedLocked(p); len(lines) > 0 {
+		doubts = wire.Doubts{Revision: c.revision, Lines: lines}.Frame()
+	}
+	return wire.AppendFrame(doubts, kind, p.frame[wire.HeaderSize:])
 }

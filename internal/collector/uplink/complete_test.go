@@ -38,7 +38,7 @@ func TestASilenceThatIsNewerThanTheAddressesHasNoVerdict(t *testing.T) {
 			began[line] = closed.Add(-silent[i])
 		}
 		tell := func(lag time.Duration, revision uint64) {
-			must.Do(u.onComplete(wire.Complete{Until: closed.Add(-lag), Revision: revision}.Frame()[wire.HeaderSize:]))
+			must.Do(u.onComplete(wire.Complete{Until: closed.Add(-lag), Revision: revision}.AppendFrame(nil)[wire.HeaderSize:]))
 		}
 		tell(c.made, 5)
 		report := fdr.Report{Lines: []uint32{0, 1, 2}, P: []fdr.P{fdr.Strong, fdr.Strong, fdr.Strong}}

@@ -78,7 +78,7 @@ func (u *Uplink) sendOn(l *link, p *pending) bool {
 		return false
 	}
 	p.sent = append(slices.DeleteFunc(p.sent, func(old *link) bool { return old.route.link != old }), l)
-	l.send(u.frameForLocked(l, p))
+	l.send(u.framesLocked(l, p, wire.KindReport))
 	return true
 }
 
@@ -90,7 +90,7 @@ func (u *Uplink) copyOn(l *link, p *pending) {
 		return
 	}
 	p.copied, l.copied = l, time.Now()
-	if frame := wire.Frame(wire.KindCopy, u.outgoingLocked(p)[wire.HeaderSize:]); time.Since(l.written) < wire.PingInterval {
+	if frame := u.framesLocked(l, p, wire.KindCopy); time.Since(l.written) < wire.PingInterval {
 		l.enqueue(frame)
 	} else {
 		l.send(append(frame, sparePingFrame...))

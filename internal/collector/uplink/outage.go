@@ -154,7 +154,7 @@ func (u *Uplink) holds(p *pending) bool {
 	schedule := u.Assignment().Schedule()
 	now, closed := u.outage.To.Add(time.Since(h.relinked)), schedule.Close(p.window)
 	lag := closed.Sub(h.complete)
-	closedBefore, closedAfter := lag <= usualLag, closed.After(u.outage.To) && lag < shortLag
+	closedBefore, closedAfter := lag <= wire.UsualLag, closed.After(u.outage.To) && lag < shortLag
 	if live := !schedule.Overdue(p.window, now) && !p.inherited; live && (closedBefore || closedAfter) {
 		return false
 	}

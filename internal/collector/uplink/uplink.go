@@ -159,10 +159,16 @@ type pending struct {
 // rewrite changes the report, unless it cannot be read.
 func (p *pending) rewrite(change func(*wire.Report)) {
 	report := wire.Report{Epoch: p.epoch, Window: p.window}
-	if _, _, findings, err := wire.SplitReport(p.frame[wire.HeaderSize:]); err == nil && findings.Decode(&report.Report, math.MaxInt32) == nil {
+	if p.decode(&report.Report) {
 		change(&report)
 		p.window, p.frame = report.Window, wire.Frame(wire.KindReport, report.Encode())
 	}
+}
+
+// decode reports whether the report can be read.
+func (p *pending) decode(into *fdr.Report) bool {
+	_, _, findings, err := wire.SplitReport(p.frame[wire.HeaderSize:])
+	return err == nil && findings.Decode(into, math.MaxInt32) == nil
 }
 
 // New returns an Uplink that connects once it runs.

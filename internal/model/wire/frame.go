@@ -32,7 +32,7 @@ import (
 //     KindPulled, which has the report's body, or none if there is no such report. One is asked at a time.
 //   - KindWhy, from the aggregator, is answered at once with a KindWhy or a KindGraph, or ignored.
 //
-// A collector that probes addresses gives no verdict on a silence that is newer than they are known to be: see [Complete].
+// A collector that probes addresses gives no verdict on a silence that is newer than they are known to be: see [Complete] and [Doubts].
 //
 // A collector keeps links to its first Owners aggregators. It sends each report on the
 // first, on any that requests it, and on all if the first does not acknowledge it.
@@ -111,8 +111,12 @@ var ErrTooLarge = errors.New("frame too large")
 
 // Frame returns a whole frame, ready for one Write.
 func Frame(kind Kind, body []byte) []byte {
-	frame := append(make([]byte, 0, HeaderSize+len(body)), byte(kind))
-	return append(binary.BigEndian.AppendUint32(frame, uint32(len(body))), body...)
+	return AppendFrame(make([]byte, 0, HeaderSize+len(body)), kind, body)
+}
+
+// AppendFrame appends a whole frame.
+func AppendFrame(dst []byte, kind Kind, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(dst, byte(kind)), uint32(len(body))), body...)
 }
 
 // WindowFrame returns a whole frame whose body is a window.
@@ -160,11 +164,15 @@ type Status struct {
 }
 
 // Encode returns the body of a KindStatus frame.
-func (s Status) Encode() []byte {
-	body := binary.BigEndian.AppendUint64(make([]byte, 0, 25+len(s.Faults)), uint64(s.NowMS))
-	body = binary.BigEndian.AppendUint64(body, uint64(s.Decided))
-	body = binary.BigEndian.AppendUint64(body, s.Revision)
-	return append(append(body, 1), s.Faults...)
+func (s Status) Encode() []byte { return s.AppendFrame(nil)[HeaderSize:] }
+
+// AppendFrame appends a whole frame.
+func (s Status) AppendFrame(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, byte(KindStatus)), uint32(25+len(s.Faults)))
+	dst = binary.BigEndian.AppendUint64(dst, uint64(s.NowMS))
+	dst = binary.BigEndian.AppendUint64(dst, uint64(s.Decided))
+	dst = binary.BigEndian.AppendUint64(dst, s.Revision)
+	return append(append(dst, 1), s.Faults...)
 }
 
 // DecodeStatus reads the body of a KindStatus frame. Later versions may append fields.
