@@ -21,16 +21,14 @@ const pulse = time.Second
 const healthCall peer.Method[checkup, health] = "health"
 
 type checkup struct {
-	peer.Small
 	// Epoch, if not 0, asks which of its collectors have been heard.
 	Epoch uint64
 }
 
 type health struct {
-	peer.Small
 	// Wall is the machine's own clock, and Now the cluster's, or zero while that is unknown.
 	Wall, Now  time.Time
-	Lead       time.Duration `json:",omitempty"`
+	Lead       time.Duration
 	Version    string
 	Log        raftlog.Status
 	LastWindow int64

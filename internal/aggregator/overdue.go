@@ -31,12 +31,10 @@ const (
 const turnoutCall peer.Method[turnoutQuestion, turnout] = "turnout"
 
 type turnoutQuestion struct {
-	peer.Small
 	reports.Key
 }
 
 type turnout struct {
-	peer.Small
 	// Taking says that it takes reports. If not, it has sent its collectors away, and their silence means nothing.
 	Taking bool
 	// Held has a mask of seats for each committee.

@@ -24,7 +24,6 @@ const (
 
 // paging is what an aggregator knows of the way from windows to the pager.
 type paging struct {
-	peer.Small
 	Paths   []notify.Path
 	Failing bool
 	// Dropping has the trouble of each Alertmanager that does not keep its alerts, by URL.

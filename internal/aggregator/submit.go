@@ -45,7 +45,9 @@ func (s *Server) Submit(ctx context.Context, command state.Command) ([]byte, err
 				return nil, err
 			}
 			if !got.NotLeader {
-				s.catchUp(ctx)
+				if leader != s.id { // The leader has applied it to know its outcome.
+					s.catchUp(ctx)
+				}
 				return state.Outcome(got.Outcome)
 			}
 		}

@@ -40,7 +40,8 @@ type Config struct {
 	// Dial opens an authenticated connection, which the member passes to its Serve.
 	Dial func(context.Context, Member) (net.Conn, error)
 	// Busy, if set, says that an election would delay urgent work. A leader that fails meanwhile is
-	// replaced sooner. A replica that starts may cause one, and waits up to 2 s for the leader not to be busy. It must not block.
+	// replaced sooner. A replica that starts may cause one, and waits up to 2 s for the leader not to be busy.
+	// At other times a commit takes under half the messages, and followers hear of it one trip later. It must not block.
 	Busy func() bool
 	// Patience, if set, says how much longer than usual the work in hand may keep a replica silent. It must not block.
 	Patience func() time.Duration

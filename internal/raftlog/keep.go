@@ -12,17 +12,39 @@ import (
 // keepAfter lets the next entry go first, whose sync does for both.
 const keepAfter = 20 * time.Millisecond
 
-// Keep is Barrier, but returns only once a Backup of this disk alone would have all that, even after a power cut.
-func (l *Log) Keep(ctx context.Context) error {
+// Keep returns once a Backup of this disk alone would have all entries up to an index, even after a power cut.
+// The index must be one that another replica of this lineage has applied. 0 stands for all that was committed before the call.
+func (l *Log) Keep(ctx context.Context, index uint64) error {
 	r := l.replica.Load()
 	if !r.serving.Load() {
 		return ErrRecovering
 	}
-	if err := l.Barrier(ctx); err != nil {
+	if err := l.reach(ctx, index); err != nil {
 		return err
 	}
 	_, err := r.request(ctx, r.keepNow)
 	return err
+}
+
+// reach waits for an index to be applied. Unlike a barrier, that takes no message.
+func (l *Log) reach(ctx context.Context, index uint64) error {
+	if index == 0 {
+		return l.Barrier(ctx)
+	}
+	for {
+		s := l.published.Load()
+		switch {
+		case !s.Serving:
+			return ErrRecovering
+		case s.Applied >= index:
+			return nil
+		}
+		select {
+		case <-s.superseded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (r *replica) keepNow(reply chan<- outcome) { r.keeps.push([]chan<- outcome{reply}) }

@@ -62,7 +62,9 @@ func (r *replica) tick(last time.Time, limit int) time.Time {
 		r.node.Damaged()
 	}
 	if busy := r.raftLog.cfg.Busy; busy != nil {
-		r.node.SetBusy(busy())
+		urgent := busy()
+		r.node.SetBusy(urgent)
+		r.node.SetThrifty(!urgent)
 	}
 	if patience := r.raftLog.cfg.Patience; patience != nil {
 		r.node.SetPatience(patience())

@@ -1,18 +1,16 @@
-// Package peer carries typed calls and streams between aggregators: gob over HTTP/1.1 over
-// mutual TLS. Gob skips fields that it does not know, so a call may gain fields;
+// Package peer carries typed calls and streams between aggregators: gob over mutual TLS, on connections
+// that begin as HTTP/1.1. Gob skips fields that it does not know, so a call may gain fields;
 // one whose meaning changes needs a new name.
 package peer
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"strconv"
 	"sync"
-	"time"
 )
 
 // Prefix starts the path of every call, and carries the protocol's version.
@@ -22,35 +20,25 @@ const Prefix = "/peer/v1/"
 // request, so it belongs behind a check of the caller's certificate.
 type Mesh struct {
 	*http.ServeMux
-	self   uint64
-	local  map[string]any
-	client *http.Client
-	dial   func(ctx context.Context, id uint64) (net.Conn, error)
+	self     uint64
+	local    map[string]any
+	handlers map[string]handler
+	pool     pool
+	dial     func(ctx context.Context, id uint64) (net.Conn, error)
 }
 
-// NewMesh returns a mesh that reaches other aggregators by dial, which must authenticate them.
+// NewMesh returns a mesh that reaches other aggregators by dial, which must authenticate them, and give up in good time.
 func NewMesh(self uint64, dial func(ctx context.Context, id uint64) (net.Conn, error)) *Mesh {
-	transport := &http.Transport{
-		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			host, _, _ := net.SplitHostPort(address)
-			id, err := strconv.ParseUint(host, 10, 64)
-			if err != nil {
-				return nil, err
-			}
-			return dial(ctx, id)
-		},
-		MaxIdleConnsPerHost: 128,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
-	}
-	return &Mesh{ServeMux: http.NewServeMux(), self: self, local: map[string]any{}, dial: dial, client: &http.Client{Transport: transport}}
+	m := &Mesh{ServeMux: http.NewServeMux(), self: self, local: map[string]any{}, handlers: map[string]handler{}, pool: pool{peers: map[uint64]*lines{}}, dial: dial}
+	m.serveRaw(callsName, m.serveLine)
+	return m
 }
 
 // Self returns this aggregator's id.
 func (m *Mesh) Self() uint64 { return m.self }
 
 // Close drops idle connections.
-func (m *Mesh) Close() { m.client.CloseIdleConnections() }
+func (m *Mesh) Close() { m.pool.close() }
 
 // Method names a call, and fixes its types.
 type Method[Request, Reply any] string
@@ -58,19 +46,13 @@ type Method[Request, Reply any] string
 // Serve answers the method with handle. Call it before the mesh is in use.
 func (name Method[Request, Reply]) Serve(m *Mesh, handle func(context.Context, Request) (Reply, error)) {
 	m.local[string(name)] = handle
-	m.HandleFunc("POST "+Prefix+string(name), func(w http.ResponseWriter, r *http.Request) {
-		var request Request
-		if err := decode(r.Body, &request); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
+	m.handlers[string(name)] = func() (any, func(context.Context) (any, error)) {
+		request := new(Request)
+		return request, func(ctx context.Context) (any, error) {
+			reply, err := handle(ctx, *request)
+			return &reply, err
 		}
-		reply, err := handle(r.Context(), request)
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_ = encode(w, &reply) // The caller sees a reply that is cut short.
-	})
+	}
 }
 
 // Call runs the method on an aggregator. A call to this one skips the network.
@@ -78,26 +60,35 @@ func (name Method[Request, Reply]) Call(ctx context.Context, m *Mesh, id uint64,
 	if id == m.self {
 		return m.local[string(name)].(func(context.Context, Request) (Reply, error))(ctx, request)
 	}
-	var body bytes.Buffer
-	if err := encode(&body, &request); err != nil {
-		return reply, err
-	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("https://%d%s%s", id, Prefix, name), &body)
-	if err != nil {
-		return reply, err
-	}
-	response, err := m.client.Do(post)
-	if err != nil {
+	if err := m.call(ctx, id, string(name), &request, &reply); err != nil {
 		return reply, fmt.Errorf("aggregator %d: %w", id-1, err)
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-		return reply, fmt.Errorf("aggregator %d: %s", id-1, bytes.TrimSpace(reason))
+	return reply, nil
+}
+
+// call hangs up if ctx ends first, which ends the context of the method too.
+func (m *Mesh) call(ctx context.Context, id uint64, name string, request, reply any) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	err = decode(response.Body, &reply)
-	_, _ = io.Copy(io.Discard, response.Body) // Reading to the end keeps the connection.
-	return reply, err
+	l, err := m.take(ctx, id)
+	if err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, func() { abort(l.conn) })
+	failure, err := l.call(name, request, reply)
+	if whole := stop(); whole && err == nil {
+		m.pool.put(id, l)
+	} else {
+		go l.close()
+	}
+	switch {
+	case err != nil:
+		return cmp.Or(ctx.Err(), err)
+	case failure != "":
+		return errors.New(failure)
+	}
+	return nil
 }
 
 // Answer is one aggregator's reply to CallAll.

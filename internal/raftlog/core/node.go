@@ -78,6 +78,8 @@ type Node struct {
 	probed map[uint64]Point
 	// busy is the driver's word that an election would come at a bad time.
 	busy bool
+	// thrifty is its word that commits are in no hurry.
+	thrifty bool
 	// patience is the driver's word too, in ticks.
 	patience int
 	// reached is the last entry that Raft knows to be applied.

@@ -19,6 +19,9 @@ type Receipt struct {
 	Index uint64 `json:"index"`
 }
 
+// SetThrifty says that no urgent work waits for commits. The node then sends no receipts and no spares, which are most of a commit's messages.
+func (n *Node) SetThrifty(thrifty bool) { n.thrifty = thrifty }
+
 // acknowledged takes an acknowledgement that this node sends, to the leader or to itself.
 func (n *Node) acknowledged(m *pb.Message) {
 	receipt := Receipt{Term: m.GetTerm(), Index: m.GetIndex()}
@@ -26,7 +29,7 @@ func (n *Node) acknowledged(m *pb.Message) {
 		return
 	}
 	membership := n.log.head.Membership
-	if self, _ := membership.Member(n.cfg.ID); !self.Voter {
+	if self, _ := membership.Member(n.cfg.ID); !self.Voter || n.thrifty {
 		return
 	}
 	for _, member := range membership.Members {
@@ -131,7 +134,7 @@ func (n *Node) lightenProbe(m *pb.Message) {
 // sendSpare repeats small entries on the connection for heartbeats. TCP takes
 // over 200 ms to replace a lost packet that no other follows.
 func (n *Node) sendSpare(m *pb.Message) {
-	if size := entryBytes(m); size > 0 && size <= spareBytes {
+	if size := entryBytes(m); size > 0 && size <= spareBytes && !n.thrifty {
 		n.send(Message{To: m.GetTo(), Raft: &pb.Message{
 			Type: m.Type, From: m.From, To: m.To, Term: m.Term,
 			LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: m.Entries, Context: []byte("spare"),
