@@ -61,6 +61,8 @@ type Config struct {
 	Uptime func() time.Duration
 	// Complete, if set, returns what wire.KindComplete should say of a head, if anything.
 	Complete func(*state.Head) (time.Time, bool)
+	// AllHeard, if set, reports whether no aggregator is silent.
+	AllHeard func() bool
 	// Lead, if set, returns what wire.KindLead should say, or 0.
 	Lead func() time.Duration
 	// Strands, if set, reports whether a JSON report could miss its set if its sender stopped here. It may take a round trip to find out.

@@ -91,6 +91,9 @@ type preface struct {
 
 func (in *Server) preface() *preface {
 	p := &preface{frames: append(in.resumed(), in.lead()...)}
+	if in.AllHeard != nil && in.AllHeard() {
+		p.frames = wire.AppendFrame(p.frames, wire.KindAllHeard, nil)
+	}
 	if until, known := in.complete(in.Head()); known {
 		p.complete = until
 	}

@@ -50,6 +50,8 @@ type Scorer struct {
 	past      hindsight
 	faults    openFaults
 	habits    []habit // by seat
+	// disputing has, for each behaviour, the seats that may have a dispute open. Most never do, and their past need not be read.
+	disputing [behaviours]uint64
 }
 
 type judged struct {
@@ -76,6 +78,11 @@ func (s *Scorer) Observe(window int64, lines int, reports []*fdr.Report, rule *f
 	every := s.polling(p, reports)
 	seats := s.departures(p, reports, every)
 	s.windows = append(s.windows, judged{window, seats})
+	for seat := range seats {
+		for b, d := range seats[seat] {
+			s.disputing[b] |= uint64(one(d.dispute != nil)) << seat
+		}
+	}
 	if every > 1 {
 		return // Any disputes are from before it said so, and expire unsettled.
 	}
@@ -103,6 +110,11 @@ func (s *Scorer) polling(p *panel, reports []*fdr.Report) int {
 // settle hears a seat's disputes of one behaviour. One that is proven takes the
 // later ones with it, and so does enough weight to name the seat.
 func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute, hearing) outcome) {
+	seat := uint64(1) << at.seat
+	if s.disputing[behaviour]&seat == 0 {
+		return
+	}
+	s.disputing[behaviour] &^= seat
 	weight, last := 0, undecided
 	for _, j := range s.windows {
 		d := &j.seats[at.seat][behaviour]
@@ -111,6 +123,7 @@ func (s *Scorer) settle(now int64, behaviour int, at hearing, hear func(*dispute
 		if d.dispute != nil && !sure {
 			at.overdue = now-j.window >= Span-1
 			if last = hear(d.dispute, at); last == undecided {
+				s.disputing[behaviour] |= seat
 				continue
 			} else if last == explained {
 				*d = departure{}

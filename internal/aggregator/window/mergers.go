@@ -70,6 +70,18 @@ func (n *Node) Hears(id uint64) bool {
 	return n.peers[id].fresh(now)
 }
 
+// HearsAll reports whether every other aggregator's heartbeats are coming. A merger takes the replicas' word for the other mergers.
+func (n *Node) HearsAll() bool {
+	head, _ := n.Store.Watch()
+	now, merger := n.Clock.Now(), head.IsMerger(n.self)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !slices.ContainsFunc(head.Aggregators, func(a state.Aggregator) bool {
+		last := n.peers[a.ID]
+		return a.ID != n.self && (!merger || !a.Merger) && (!last.fresh(now) || len(last.absent) > 0)
+	})
+}
+
 // Unreached counts the committees whose owners are all mergers with which this node has been out of touch, in either direction, for some time.
 func (n *Node) Unreached(period time.Duration) (committees int) {
 	head, _ := n.Store.Watch()

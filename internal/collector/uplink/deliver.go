@@ -83,17 +83,18 @@ func (u *Uplink) sendOn(l *link, p *pending) bool {
 }
 
 // copyOn sends a copy on a link, if there is one and it has not carried the report. A copy
-// gets no answer, so it is the pings that show whether the link works. One that is due goes
+// gets no answer, so unless the last is known to have arrived, pings show whether the link works. One that is due goes
 // in the same packet: waking both ends for it would cost more than the copy does.
 func (u *Uplink) copyOn(l *link, p *pending) {
 	if l == nil || p.held || p.relistOn != nil || l == p.copied || slices.Contains(p.sent, l) {
 		return
 	}
-	p.copied, l.copied = l, time.Now()
-	if frame := u.framesLocked(l, p, wire.KindCopy); time.Since(l.written) < wire.PingInterval {
-		l.enqueue(frame)
-	} else {
+	frame, needsPing := u.framesLocked(l, p, wire.KindCopy), !l.arrived && time.Since(l.written) >= wire.PingInterval
+	p.copied, l.copied, l.arrived = l, time.Now(), false
+	if needsPing {
 		l.send(append(frame, sparePingFrame...))
+	} else {
+		l.enqueue(frame)
 	}
 }
 
@@ -179,9 +180,20 @@ func (u *Uplink) keepAlive(l *link) time.Duration {
 
 // pingSpares pings the spare links that would soon be due. It is called when the first link answers.
 // The whole fleet's are answered together, so an aggregator is woken once and not for each ping.
+//
+// A copy has arrived if the other end's kernel has acknowledged it, and the aggregators hear each other. That
+// covers a cut, a dead machine and a frozen process, and costs no frame. A copy that may not have is followed by a ping.
 func (u *Uplink) pingSpares(first *link) {
+	second := u.second()
 	for l := range u.links {
-		if l != first && time.Since(l.written) > wire.SparePingInterval-wire.PingInterval {
+		interval := wire.SparePingInterval - wire.PingInterval
+		if l == second && l.copied.After(l.written) {
+			l.arrived = first.allHeard && !l.writing && acknowledged(l.socket.Conn)
+			if !l.arrived {
+				interval = wire.PingInterval
+			}
+		}
+		if l != first && time.Since(l.written) > interval {
 			l.send(sparePingFrame)
 		}
 	}

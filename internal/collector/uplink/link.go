@@ -55,6 +55,8 @@ type link struct {
 	copied   time.Time // when a copy last was
 	asked    time.Time // when a frame last began a wait for an answer
 	answers  int       // Statuses so far
+	// allHeard says that KindAllHeard has come ahead of the next Status, and arrived that the last copy has reached a live aggregator.
+	allHeard, arrived bool
 
 	decided   int64   // the aggregator's
 	covered   int64   // by the faults of its next Status

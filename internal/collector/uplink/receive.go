@@ -68,6 +68,8 @@ func (u *Uplink) receive(ctx context.Context, l *link, kind wire.Kind, body []by
 	case wire.KindLead:
 		ms, _ := binary.Varint(body)
 		u.clock.lead.Store(ms * int64(time.Millisecond))
+	case wire.KindAllHeard:
+		l.allHeard = true
 	case wire.KindComplete:
 		return u.onComplete(body)
 	case wire.KindStalled:
@@ -142,7 +144,7 @@ func (u *Uplink) onStatus(ctx context.Context, l *link, status wire.Status) (boo
 		u.describe(l)
 		u.askForConfig(l)
 	}
-	l.revision = status.Revision
+	l.revision, l.allHeard = status.Revision, false
 	l.answers++
 	if l.unheard {
 		l.unheard = false

@@ -46,6 +46,7 @@ import (
 // A link with no Status LinkTimeout after a report or a ping is dead. A collector
 // pings a link on which it has sent neither for PingInterval, or for SparePingInterval
 // if that is not its first or second. On a link that carries copies, the ping waits for the next of those.
+// That link counts as a spare while its other end's kernel acknowledges each copy, and the first link says KindAllHeard.
 // The aggregator drops a connection that is silent for IdleTimeout.
 const ReportProtocol = "quorvet-report/1"
 
@@ -101,6 +102,8 @@ const (
 	KindReopen Kind = 31
 	// KindLead comes before a Status while most voters' clocks are too far behind the cluster's time to be followed. It has by how many milliseconds, as a varint.
 	KindLead Kind = 32
+	// KindAllHeard comes before a Status while no aggregator is silent. It has no body.
+	KindAllHeard Kind = 37
 )
 
 // HeaderSize is the length of a frame's kind and its big-endian body length.

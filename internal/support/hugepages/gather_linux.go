@@ -1,11 +1,11 @@
 package hugepages
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,12 +19,16 @@ func Gather(goOn func() bool) (huge int) {
 	if err != nil || strings.Contains(string(setting), "[never]") {
 		return 0
 	}
-	pages := make([]byte, max(1, hugeSize/os.Getpagesize()))
+	pagemap, err := os.Open("/proc/self/pagemap") // The call mincore would do too, but systemd's usual filter kills for it.
+	if err != nil {
+		return 0
+	}
+	defer pagemap.Close()
 	for _, start := range stretches() {
 		if !goOn() {
 			break
 		}
-		if !resident(start, pages) {
+		if !resident(pagemap, start) {
 			continue
 		}
 		switch _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, hugeSize, unix.MADV_COLLAPSE); errno {
@@ -57,8 +61,19 @@ func stretches() (starts []uintptr) {
 	return starts
 }
 
-// resident reports whether all of a stretch is. pages has a byte for each of its small pages.
-func resident(start uintptr, pages []byte) bool {
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, start, hugeSize, uintptr(unsafe.Pointer(&pages[0])))
-	return errno == 0 && !slices.ContainsFunc(pages, func(page byte) bool { return page&1 == 0 })
+// resident reports whether all of a stretch is. The page map has a word for each small page.
+func resident(pagemap *os.File, start uintptr) bool {
+	const present, wordSize = 1 << 63, 8
+	var room [wordSize * hugeSize / 4096]byte
+	page := os.Getpagesize()
+	words := room[:wordSize*hugeSize/page]
+	if _, err := pagemap.ReadAt(words, int64(start)/int64(page)*wordSize); err != nil {
+		return false
+	}
+	for word := range slices.Chunk(words, wordSize) {
+		if binary.NativeEndian.Uint64(word)&present == 0 {
+			return false
+		}
+	}
+	return true
 }
