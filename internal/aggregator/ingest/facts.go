@@ -184,18 +184,27 @@ func (c caller) factsBetween(from, to uint64) wire.Facts {
 	facts := wire.Facts{From: from, To: to}
 	for _, active := range []*state.ActiveEpoch{c.head.Current, c.head.Next} {
 		if committee := c.committee(active); committee >= 0 {
-			listed := make(map[string]bool, len(facts.Lines))
-			for _, line := range facts.Lines {
-				listed[line.Line] = true
-			}
 			lines, since := c.head.Retargeted(active, committee, from)
-			facts.From, facts.Lines = max(facts.From, since), slices.Grow(facts.Lines, max(0, len(lines)-len(listed)))
-			for _, line := range lines {
-				if !listed[line.Line] {
-					facts.Lines = append(facts.Lines, line)
-				}
-			}
+			facts.From, facts.Lines = max(facts.From, since), withUnlisted(facts.Lines, lines)
 		}
 	}
 	return facts
+}
+
+// withUnlisted adds the lines that a list lacks. It changes neither list, since a merger's are shared.
+func withUnlisted(list, more []wire.LineFacts) []wire.LineFacts {
+	if len(list) == 0 {
+		return more
+	}
+	listed := make(map[string]bool, len(list))
+	for _, line := range list {
+		listed[line.Line] = true
+	}
+	list = slices.Clip(list)
+	for _, line := range more {
+		if !listed[line.Line] {
+			list = append(list, line)
+		}
+	}
+	return list
 }

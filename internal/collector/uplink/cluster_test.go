@@ -33,6 +33,8 @@ type cluster struct {
 	certificate atomic.Pointer[tls.Certificate] // the collector's
 	slept       atomic.Int64                    // for how long its machine has been suspended
 	order       []string
+	// acknowledges says that the aggregators' kernels are known to have all that was sent.
+	acknowledges atomic.Bool
 
 	mu         sync.Mutex
 	nodes      map[string]*node
@@ -91,6 +93,7 @@ func start(t *testing.T, prepare func(*cluster)) *cluster {
 		c.locked(func() { c.seen = append(c.seen, a.Revision) })
 	}})
 	c.uplink.clock.slept = func() time.Duration { return time.Duration(c.slept.Load()) }
+	c.uplink.acknowledged = func(net.Conn) bool { return c.acknowledges.Load() }
 	var running sync.WaitGroup
 	running.Go(func() { c.uplink.Run(t.Context()) })
 	t.Cleanup(func() {

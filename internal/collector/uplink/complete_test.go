@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"testing"
@@ -53,6 +54,42 @@ func TestASilenceThatIsNewerThanTheAddressesHasNoVerdict(t *testing.T) {
 		must.Do(findings.Decode(&sent, math.MaxInt32))
 		if !slices.Equal(sent.NoData, c.blind) || len(sent.Lines)+len(sent.NoData) != len(lines) {
 			t.Errorf("%s: sent %+v", name, sent)
+		}
+	}
+}
+
+func TestTheLastClosesDoubtsGoWithAWholeReportUntilAnAggregatorClearsThem(t *testing.T) {
+	const window = 1000
+	for name, c := range map[string]struct {
+		word    wire.Complete
+		lag     time.Duration
+		cleared bool
+	}{
+		"the addresses were current":        {wire.Complete{Window: window, Revision: 5}, 7 * time.Second, true},
+		"they had fallen behind":            {wire.Complete{Window: window, Revision: 5}, 9 * time.Second, false},
+		"the collector had missed a change": {wire.Complete{Window: window, Revision: 6}, 7 * time.Second, false},
+		"the word is of another close":      {wire.Complete{Window: window - 1, Revision: 5}, 15 * time.Second, false},
+	} {
+		u, a := New(Config{}), &wire.Assignment{Revision: 5, WindowMS: 10_000}
+		a.Duty = wire.Duty{Epoch: 1, Lines: []string{"new", "old"}, Addresses: []string{"192.0.2.1", "192.0.2.2"}}
+		u.assignment.Store(a)
+		closed := a.Schedule().Close(window)
+		tell := func(word wire.Complete) { must.Do(u.onComplete(word.AppendFrame(nil)[wire.HeaderSize:])) }
+		tell(wire.Complete{Until: closed.Add(-15 * time.Second), Revision: 5})
+		began := map[string]time.Time{"new": closed.Add(-4 * time.Second), "old": closed.Add(-30 * time.Second)}
+		report := wire.Report{Epoch: 1, Window: window, Report: fdr.Report{Lines: []uint32{0, 1}, P: []fdr.P{fdr.Strong, fdr.Strong}}}
+		u.SendSilences(report, Silences{Newest: began["new"], Began: began})
+
+		whole := wire.Frame(wire.KindCopy, report.Encode())
+		if got := u.framesLocked(nil, u.find(window), wire.KindCopy); !bytes.Equal(got, append(wire.Doubts{Revision: 5, Lines: []uint32{0}}.Frame(), whole...)) {
+			t.Errorf("%s: at the close it sends %x", name, got)
+		}
+		c.word.Until = closed.Add(-c.lag)
+		tell(c.word)
+		now := u.Now()
+		sure, prompt := bytes.Equal(u.framesLocked(nil, u.find(window), wire.KindCopy), whole), u.UnheardSince(now).Equal(now)
+		if sure != c.cleared || prompt != c.cleared {
+			t.Errorf("%s: it has no doubts: %v; a new address counts as prompt: %v", name, sure, prompt)
 		}
 	}
 }

@@ -188,7 +188,7 @@ func (u *Uplink) pingSpares(first *link) {
 	for l := range u.links {
 		interval := wire.SparePingInterval - wire.PingInterval
 		if l == second && l.copied.After(l.written) {
-			l.arrived = first.allHeard && !l.writing && acknowledged(l.socket.Conn)
+			l.arrived = first.allHeard && !l.writing && u.acknowledged(l.socket.Conn)
 			if !l.arrived {
 				interval = wire.PingInterval
 			}

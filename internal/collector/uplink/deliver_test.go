@@ -29,6 +29,60 @@ func TestSpareLinksCarryOnlyAPingAMinute(t *testing.T) {
 	})
 }
 
+// allWell has the aggregators hear each other, and their kernels acknowledge each copy.
+func allWell(c *cluster) {
+	c.resumed = wire.Frame(wire.KindAllHeard, nil)
+	c.acknowledges.Store(true)
+}
+
+func TestTheSecondLinkIsPingedLikeASpareWhileCopiesArrive(t *testing.T) {
+	scenario(t, allWell, func(t *testing.T, c *cluster) {
+		c.reportAtTheClose()
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() { c.nodes["b"].statuses = 0 })
+		for range 30 {
+			c.reportAtTheClose()
+		}
+		time.Sleep(2 * wire.StatusDelay)
+		c.locked(func() {
+			if n := c.nodes["b"]; len(n.copies) != 31 || n.statuses != 6 {
+				t.Errorf("it took %d copies and sent %d statuses", len(n.copies), n.statuses)
+			}
+		})
+	})
+}
+
+// A cut shows in the kernel, and a frozen process in its heartbeats: perhaps only after the next Status.
+func TestAReportLacksItsCopyNoLongerForWantOfPings(t *testing.T) {
+	signs := map[string]func(*cluster){
+		"cut":    func(c *cluster) { c.acknowledges.Store(false) },
+		"frozen": func(c *cluster) { c.locked(func() { c.resumed = nil }) },
+		"just frozen": func(c *cluster) {
+			time.AfterFunc(10*time.Second, func() { c.locked(func() { c.resumed = nil }) })
+		},
+	}
+	for name, show := range signs {
+		for before := range 7 {
+			scenario(t, allWell, func(t *testing.T, c *cluster) {
+				for range before {
+					c.reportAtTheClose()
+				}
+				time.Sleep(2 * wire.StatusDelay)
+				c.locked(func() { c.nodes["b"].frozen = true })
+				show(c)
+				window, sent := c.reportAtTheClose(), time.Now()
+				c.reportAtTheClose()
+				time.Sleep(time.Until(sent.Add(wire.PingInterval + wire.LinkTimeout - time.Second)))
+				c.locked(func() {
+					if !slices.Contains(c.nodes["c"].copies, window) {
+						t.Errorf("%s after %d reports: the next one still has no copy", name, before)
+					}
+				})
+			})
+		}
+	}
+}
+
 func (c *cluster) wantCopies(name string, want ...int64) {
 	c.t.Helper()
 	c.mu.Lock()

@@ -123,6 +123,8 @@ type Uplink struct {
 	about         *wire.About // or nil; it is replaced when it changes
 	configID      string      // of the last metric config that came
 	metricConfigs chan string
+	// acknowledged is the function of that name, but in tests.
+	acknowledged func(net.Conn) bool
 }
 
 type pending struct {
@@ -187,6 +189,7 @@ func New(config Config) *Uplink {
 	}
 	u := &Uplink{config: config, luck: rand.Float64(), wake: make(chan struct{}, 1), rejected: make(chan struct{})}
 	u.configID, u.metricConfigs = cmp.Or(config.ConfigID, wire.DefaultConfig), make(chan string, 1)
+	u.acknowledged = acknowledged
 	u.clock.start()
 	u.search.note(config.Seeds, "")
 	for _, i := range rand.Perm(len(config.Seeds)) {

@@ -19,6 +19,7 @@ func (w *world) storm() {
 	}
 	if h := w.leading(); h != nil && w.chance(0.05) {
 		h.node.SetBusy(w.chance(0.2))
+		h.node.SetThrifty(!h.node.busy && h.node.cfg.ID%2 == 0)
 	}
 	if w.chance(w.changeRate) {
 		w.changeMembers()

@@ -1,0 +1,86 @@
+package ingest
+
+import (
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/aggregator/reports"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/placement"
+	"github.com/quorvet/quorvet/internal/model/state"
+	"github.com/quorvet/quorvet/internal/model/state/statetest"
+	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/pki/identity"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+// A report has two clear faults, and doubts the first of them and a line that it passes.
+func TestDoubtedVerdictsStandOnlyIfTheCollectorsAddressesWereCurrent(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		// lag is how far the cluster's word trails the time, or 0 if there is none.
+		lag time.Duration
+		// missed is how long before the close an address came that the collector lacks, or 0.
+		missed time.Duration
+		stand  bool
+		// pushed counts the words that come unasked before the close.
+		pushed int32
+	}{
+		"a working cluster":        {lag: 6 * second, stand: true},
+		"a stall":                  {lag: 8 * second, pushed: 1},
+		"no word":                  {},
+		"a missed address":         {lag: 6 * second, missed: 3 * second},
+		"an address still to come": {lag: 6 * second, missed: second / 2, stand: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			schedule, epoch := wire.Schedule{Window: 10 * second}, must.Get(placement.Synthetic(100, 3, 3, placement.Key{}))
+			closing := schedule.LastClosed(time.Now()) + 2
+			replica := statetest.New(t, schedule, epoch, closing-1)
+			held := reports.New(replica.Head, time.Now)
+			in := New(Config{Reports: held, Head: replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
+			in.Complete = func(*state.Head) (time.Time, bool) { return time.Now().Add(-c.lag), c.lag > 0 }
+			time.Sleep(time.Until(schedule.Close(closing).Add(-5 * second)))
+			go in.NoteComplete(t.Context())
+
+			near, far := net.Pipe()
+			defer near.Close()
+			var pushed atomic.Int32
+			go in.ServeLink(far, identity.Identity{Role: identity.Collector, Name: epoch.Collectors[0].Name})
+			go func() {
+				for kind, _, err := wire.ReadFrame(near, 1<<20); err == nil; kind, _, err = wire.ReadFrame(near, 1<<20) {
+					if kind == wire.KindComplete {
+						pushed.Add(1)
+					}
+				}
+			}()
+			revision := replica.Head().Revision
+			if c.missed > 0 {
+				time.Sleep(time.Until(schedule.Close(closing).Add(-c.missed)))
+				replica.Must(t, statetest.Readdress(epoch.Committees[0].Lines[9], "192.0.2.7"))
+			}
+			time.Sleep(time.Until(schedule.Close(closing)))
+			if pushed.Load() != c.pushed {
+				t.Errorf("%s: %d words came before the close", name, pushed.Load())
+			}
+
+			report := wire.Report{Epoch: epoch.Number, Window: closing, Report: fdr.Report{Lines: []uint32{3, 7}, P: []fdr.P{fdr.Strong, fdr.Strong}, NoData: []uint32{4}}}
+			must.Get(near.Write(append(wire.Doubts{Revision: revision, Lines: []uint32{3, 5}}.Frame(), wire.Frame(wire.KindReport, report.Encode())...)))
+			synctest.Wait()
+			want := fdr.Report{Lines: []uint32{7}, NoData: []uint32{3, 4, 5}}
+			if c.stand {
+				want = report.Report
+			}
+			_, seat, _ := epoch.Seat(0)
+			var got fdr.Report
+			must.Do(held.Fetch(reports.Key{Window: closing, Epoch: epoch.Number}, reports.Pick{Seats: 1 << seat}).Findings[seat].Decode(&got, 100))
+			if !slices.Equal(got.Lines, want.Lines) || !slices.Equal(got.NoData, want.NoData) {
+				t.Errorf("%s: it holds %+v", name, got)
+			}
+			time.Sleep(wire.LinkTimeout)
+		})
+	}
+}
