@@ -90,6 +90,8 @@ type Evidence struct {
 	// AddressTakenBy names the line that has been given this one's address, which leaves it blind. It tells of now, so
 	// it is left out if a window is asked for by number.
 	AddressTakenBy string `json:"address_taken_by,omitempty"`
+	// Sources is how many independent ones the line has. It too tells of now.
+	Sources int `json:"sources,omitempty"`
 	// Testimonies begin with the strongest.
 	Testimonies []Testimony `json:"testimonies"`
 }

@@ -38,3 +38,10 @@ func (c *Client) Relays(ctx context.Context) (Relays, error) {
 func (c *Client) SetRelays(ctx context.Context, all []Relay) (Relays, error) {
 	return post[Relays](ctx, c, "/v1/relays", map[string][]Relay{"relays": append([]Relay{}, all...)})
 }
+
+// A SourceCount says how many lines have some number of independent sources. Kafka is one, and so are relays with one poller.
+// A collector that reads from neither is taken to measure by itself.
+type SourceCount struct {
+	Sources int `json:"sources"`
+	Lines   int `json:"lines"`
+}

@@ -40,6 +40,8 @@ type Status struct {
 	CaptureProbability float64            `json:"capture_probability"`
 	Compromised        float64            `json:"compromised"`
 	Aggregators        []AggregatorStatus `json:"aggregators"`
+	// Sources counts the lines by how many independent ones they have, fewest first.
+	Sources []SourceCount `json:"sources,omitempty"`
 	// Removed has the indexes of the aggregators that have left for good.
 	Removed []int `json:"removed,omitempty"`
 	// Warnings are sentences for an operator. They name no collector.

@@ -27,6 +27,8 @@ type planCommand struct {
 	Hosts       int    `placeholder:"N" help:"Spread the collectors evenly over this many hosts."`
 	Regions     int    `placeholder:"N" help:"With two counts, put the lines and collectors in so many simulated regions."`
 	PerLine     int    `placeholder:"K" help:"Report on this size instead of the smallest safe one."`
+	Relays      string `placeholder:"FILE" help:"Count each line's independent sources with these relays, as for relays set."`
+	Kafka       bool   `help:"Count them with every collector reading Kafka."`
 	JSON        bool   `help:"Print one JSON object."`
 }
 
@@ -54,6 +56,7 @@ type fleetPlan struct {
 	// Pollers is how many collectors test the lines of the median node, and MostPollers of any. They are of one deal.
 	Pollers     int `json:"pollers_per_node,omitempty"`
 	MostPollers int `json:"most_pollers_per_node,omitempty"`
+	sourcePlan
 }
 
 func (c planCommand) Run() error {
@@ -77,6 +80,9 @@ func (c planCommand) Run() error {
 	}
 	if refusal == nil {
 		if err := plan.examine(fleet, lists); err != nil {
+			return err
+		}
+		if plan.sourcePlan, err = c.sources(&plan, lists); err != nil {
 			return err
 		}
 	}
@@ -161,8 +167,9 @@ func (p fleetPlan) print(out io.Writer) error {
 	}
 	fmt.Fprintln(out)
 	if p.Pollers > 0 {
-		fmt.Fprintf(out, "A node has %d pollers, and at most %d.\n", p.Pollers, p.MostPollers)
+		fmt.Fprintf(out, "A node has %d pollers, and at most %d, unless a relay or Kafka feeds its collectors.\n", p.Pollers, p.MostPollers)
 	}
+	fmt.Fprintln(out, p.sourcePlan.describe())
 	fmt.Fprintln(out, describeSizing(p.Sizing, p.Compromised))
 	if !slices.ContainsFunc(p.Regions, func(r placement.RegionPlan) bool { return r.Region != "" }) {
 		return nil

@@ -31,6 +31,7 @@ type lastCensus struct {
 
 func (s *node) wireCensus() {
 	censusCall.Serve(s.mesh, func(context.Context, bool) (census.Page, error) { return s.ingest.Census.Page(), nil })
+	s.wireKafkaReaders()
 }
 
 // Census implements api.Cluster. It waits for a window that is being gathered, or would be before the work is done.

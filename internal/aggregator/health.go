@@ -154,6 +154,8 @@ func (s *Server) Status(ctx context.Context) client.Status {
 	defer cancel()
 	paging := make(chan []string, 1)
 	go func() { paging <- s.pagingWarnings(ctx) }()
+	sources := make(chan []client.SourceCount, 1)
+	go func() { sources <- s.sources(ctx) }()
 	own, ask := s.raftLog.Status(), checkup{}
 	ownKey := s.Folder.Tokens.Newest().Fingerprint()
 	var heard []uint64
@@ -194,7 +196,7 @@ func (s *Server) Status(ctx context.Context) client.Status {
 		}
 	}
 	status.Warnings = append(status.Warnings, <-paging...)
-	status.Time = s.Now().UTC()
+	status.Sources, status.Time = <-sources, s.Now().UTC()
 	if own.Phase == raftlog.PhaseOutside {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Aggregator %d is not a member, so it cannot see the cluster: ask another.", s.Folder.Index))
 	}

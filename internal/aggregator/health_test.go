@@ -39,6 +39,7 @@ func TestStatusShowsAnAggregatorFromBeforeARestore(t *testing.T) {
 	home := must.Get(folder.LoadAggregator(folder.AggregatorDir(dir, 0)))
 	s := &Server{raftLog: log, node: node{Config: Config{Folder: home}, source: log, store: replica.Store, clock: clock.New(nil), mesh: peer.NewMesh(1, nil)}}
 	pagingCall.Serve(s.mesh, func(context.Context, checkup) (paging, error) { return paging{}, nil })
+	kafkaReadersCall.Serve(s.mesh, func(context.Context, bool) ([]uint32, error) { return nil, nil })
 	healthCall.Serve(s.mesh, func(context.Context, checkup) (health, error) {
 		return health{Log: raftlog.Status{Phase: raftlog.PhaseSuperseded}, Heard: []uint64{1, 1}}, nil
 	})

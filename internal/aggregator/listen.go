@@ -37,7 +37,7 @@ func (s *Server) serve(ctx context.Context) {
 	}
 	readers := api.New(api.Config{
 		Store: s.store, Memory: memory, SpoolFolder: spools, Cluster: s, Admin: &s.admin, Tokens: &s.tokens, SignOn: s.SignOn,
-		InContact: s.contact.within, Yield: s.yield, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger,
+		InContact: s.contact.within, Yield: s.yield, SourcesOf: s.sourcesOf, CheckMetricConfig: s.CheckMetricConfig, Started: time.Now(), Logger: s.Logger,
 	})
 	greet := func() func(context.Context) context.Context { return api.Greet(s.store) }
 	s.listen(ctx, readers, greet, listener.Route{Protocol: logProtocol, Role: identity.Aggregator, Serve: s.fromLog(s.raftLog.Serve)})

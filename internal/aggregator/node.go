@@ -13,6 +13,7 @@ import (
 	"github.com/quorvet/quorvet/internal/aggregator/listener"
 	"github.com/quorvet/quorvet/internal/aggregator/peer"
 	"github.com/quorvet/quorvet/internal/aggregator/reason"
+	"github.com/quorvet/quorvet/internal/aggregator/relaying"
 	"github.com/quorvet/quorvet/internal/aggregator/reports"
 	"github.com/quorvet/quorvet/internal/aggregator/suspects"
 	"github.com/quorvet/quorvet/internal/aggregator/window"
@@ -50,6 +51,7 @@ type node struct {
 	pin func(context.Context, application) error
 	// outdated and ended pace the complaints about others' certificates.
 	outdated, ended rate.Sometimes
+	relayDirectory  relaying.Directory
 	// chores run for as long as the node.
 	chores []func(context.Context)
 }

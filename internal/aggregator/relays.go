@@ -13,7 +13,7 @@ import (
 const relayKeysEvery = time.Second
 
 func (s *node) relayDuties() *relaying.Server {
-	return &relaying.Server{Head: s.store.Head, Ready: func() bool { return s.pin != nil && s.ready() }, Revoked: s.isRevoked}
+	return &relaying.Server{Head: s.store.Head, Ready: func() bool { return s.pin != nil && s.ready() }, Revoked: s.isRevoked, Directory: &s.relayDirectory}
 }
 
 // announceRelayKeys runs on every replica, since a second announcement changes nothing.

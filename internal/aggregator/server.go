@@ -58,7 +58,8 @@ type Server struct {
 	// questions counts the calls for evidence.
 	questions *semaphore.Weighted
 	// readerWhys paces the questions to collectors that readers cause.
-	readerWhys *rate.Limiter
+	readerWhys  *rate.Limiter
+	lastReaders lastReaders
 	// unrecorded has the operators' acts that wait for a majority.
 	unrecorded chan *state.RecordOnce
 	tokens     tokenRecorder

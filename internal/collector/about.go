@@ -24,6 +24,7 @@ func (c *Collector) describeSelf() {
 			c.about.Blind = blind
 		}
 	}
+	c.about.Kafka = c.kafka.Load() != nil
 	c.uplink.SetAbout(c.about)
 }
 

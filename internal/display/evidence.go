@@ -28,6 +28,7 @@ type testimony struct {
 	Window int64  `json:"window"`
 	client.Testimony
 	client.Reason
+	Sources int `json:"sources,omitempty"`
 }
 
 var testimonies = Table[testimony]{
@@ -47,13 +48,16 @@ func Evidence(w io.Writer, format Format, all iter.Seq2[client.Evidence, error])
 			return err
 		}
 		for _, said := range evidence.Testimonies {
-			rows = append(rows, testimony{evidence.Line, evidence.Window, said, evidence.Reason})
+			rows = append(rows, testimony{evidence.Line, evidence.Window, said, evidence.Reason, evidence.Sources})
 		}
 		if evidence.Why != "" {
 			fmt.Fprintf(&reasons, "%s: %s%s\n", Plain(evidence.Line), Plain(evidence.Why), onlyIf(evidence.ReasonWindow != 0, ", in window "+number(evidence.ReasonWindow)))
 			if len(evidence.Testimonies) == 0 && format != Text {
 				rows = append(rows, testimony{Line: evidence.Line, Window: cmp.Or(evidence.ReasonWindow, evidence.Window), Reason: evidence.Reason})
 			}
+		}
+		if evidence.Sources != 0 && evidence.Sources < len(evidence.Testimonies) {
+			fmt.Fprintf(&reasons, "%s: its %d collectors have %s\n", Plain(evidence.Line), len(evidence.Testimonies), Count(evidence.Sources, "independent source"))
 		}
 		if evidence.AddressTakenBy != "" {
 			fmt.Fprintf(&reasons, "%s: blind, since its address was given to %s\n", Plain(evidence.Line), Plain(evidence.AddressTakenBy))

@@ -83,7 +83,19 @@ func overview(w io.Writer, s client.Status) {
 		fmt.Fprintf(w, "capture      %s chance that some committee has a lying majority, if %.3g%% lie\n",
 			chance(s.CaptureProbability), 100*s.Compromised)
 	}
+	if len(s.Sources) > 0 {
+		fmt.Fprintf(w, "sources      %s\n", Sources(s.Sources))
+	}
 	fmt.Fprintln(w)
+}
+
+// Sources says how many independent ones lines have.
+func Sources(counts []client.SourceCount) string {
+	var parts []string
+	for _, c := range counts {
+		parts = append(parts, fmt.Sprintf("%d for %s", c.Sources, Count(c.Lines, "line")))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func role(a client.AggregatorStatus, leader int) string {

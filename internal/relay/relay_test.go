@@ -9,7 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kfake"
+
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/pki/join"
 	"github.com/quorvet/quorvet/internal/support/must"
@@ -131,4 +135,57 @@ func TestOneOfThreeRelaysChangesNoVerdict(t *testing.T) {
 	s.shows(0, "east-3")
 	s.stops["a"]()
 	s.shows(0, "east-3")
+}
+
+func TestARelayFollowsEditsAndMoves(t *testing.T) {
+	s := newSite(t, 6, 3)
+	all := slices.Concat(east, west, []string{"east-4"})
+	s.list("north east west")
+	s.polls("north", all)
+	s.write("north", samples("link", 1, all...))
+	s.shows(0)
+
+	// These states are sent once, and one of them before the inventory has its line.
+	s.write("north", samples("link", 2, "east-4", "west-0"))
+	must.Get(s.operator.EditInventory(t.Context(), client.InventoryEdit{Put: client.LinePuts{{Line: "east-4", Node: new("east")}}, Retire: []string{"west-3"}, AcceptRisks: true}))
+	s.shows(0, "east-4", "west-0")
+
+	// With no spare, that closes a committee. Its lines go to members that have never been sent their states.
+	if streams := s.relays["north"].duty.Load().Streams; len(streams) != 2 {
+		t.Fatalf("the streams are %v", streams)
+	}
+	must.Get(s.operator.Change(t.Context(), client.ChangeRequest{Remove: []string{"collector-0"}, WarmUpMS: 2000, AcceptRisks: true}))
+	s.until("one committee has all the lines", func(w *client.Window) bool {
+		if w.BlindLines > 0 || w.AlertCount != 2 {
+			t.Errorf("during the move, a window is %+v", w)
+		}
+		return len(s.relays["north"].duty.Load().Streams) == 1
+	})
+	s.shows(0, "east-4", "west-0")
+}
+
+func TestStatusAndEvidenceCountIndependentSources(t *testing.T) {
+	s := newSite(t, 3, 3)
+	counts := func(want ...client.SourceCount) {
+		t.Helper()
+		s.eventually(fmt.Sprint("the sources are ", want), func() bool { return slices.Equal(must.Get(s.operator.Status(t.Context())).Sources, want) })
+	}
+	counts(client.SourceCount{Sources: 3, Lines: 8})
+	s.list("north east")
+	s.polls("north", east)
+	counts(client.SourceCount{Sources: 1, Lines: 4}, client.SourceCount{Sources: 3, Lines: 4})
+
+	brokers := must.Get(kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "telemetry")))
+	t.Cleanup(brokers.Close)
+	s.kafka = &kafka.Config{Brokers: brokers.ListenAddrs(), Topic: "telemetry", Format: feed.Influx, Naming: feed.DefaultNaming()}
+	for i := range 2 {
+		s.stops[fmt.Sprint("collector-", i)]()
+		s.startCollector(i)
+	}
+	counts(client.SourceCount{Sources: 1, Lines: 4}, client.SourceCount{Sources: 2, Lines: 4})
+	for line, want := range map[string]int{"east-0": 1, "west-0": 2} {
+		if got := must.Get(s.operator.Evidence(t.Context(), line, client.FromLatest)).Sources; got != want {
+			t.Errorf("%s has %d sources", line, got)
+		}
+	}
 }

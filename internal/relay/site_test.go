@@ -20,6 +20,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector"
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/collector/kafka"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/relays"
@@ -43,6 +44,8 @@ type site struct {
 	dir      string
 	logger   *slog.Logger
 	operator *client.Client
+	// kafka, if set, is read by the collectors that start from now on.
+	kafka *kafka.Config
 
 	mu sync.Mutex
 	// stops ends the collectors and relays, by name.
@@ -99,10 +102,14 @@ func (s *site) run(name string, serve func(context.Context) error) {
 func (s *site) startCollector(i int) {
 	name := fmt.Sprint("collector-", i)
 	self := must.Get(folder.LoadCollector(folder.CollectorDir(s.dir, name)))
-	s.run(name, must.Get(collector.New(collector.Config{
+	c := must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: s.logger.With("collector", i)}, Window: window,
 		Test: must.Get(detect.ParseConfig([]byte(config))), LocalTest: true, Data: s.data(name),
-	})).Run)
+	}))
+	if s.kafka != nil {
+		s.run(name+"'s consumer", must.Get(c.Consumer(*s.kafka)))
+	}
+	s.run(name, c.Run)
 }
 
 func (s *site) data(name string) string { return filepath.Join(s.dir, "data-of", name) }

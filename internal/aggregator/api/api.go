@@ -98,6 +98,8 @@ type Config struct {
 	InContact func(limit time.Duration) bool
 	// Yield waits while a window needs the processor. It may be nil.
 	Yield func(context.Context) error
+	// SourcesOf returns how many independent sources a line has. It may be nil.
+	SourcesOf func(ctx context.Context, line uint32) int
 	// CheckMetricConfig says what is wrong with a config for the collectors.
 	CheckMetricConfig func(text []byte) error
 	// Memory is what reports, answers and large changes take theirs from. Without it they share one of their own.

@@ -196,6 +196,9 @@ func (s *server) evidence(c *call) (any, error) {
 		if owner, displaced := head.Facts.TakenBy(line); displaced {
 			public.AddressTakenBy = latest.Name(owner)
 		}
+		if s.SourcesOf != nil && err == nil {
+			public.Sources = s.SourcesOf(c.Context(), line)
+		}
 	}
 	return public, err
 }

@@ -1535,6 +1535,7 @@ components:
         value: {type: number}
         expected: {type: number, description: "The baseline or limit that the value passed."}
         why: {type: string, description: "The same for people."}
+        sources: {type: integer, description: "How many independent sources the line has now. Absent if a window is asked for by number."}
         address_taken_by: {type: string, description: "The line that has been given this one's address, which leaves it blind. Absent if a window is asked for by number."}
         reason_window: {type: integer, format: int64, description: "Present if the reason is that of an earlier window of the same spell."}
         testimonies: {type: array, items: {$ref: '#/components/schemas/Testimony'}, description: "Empty if only the reason is kept."}
@@ -1724,6 +1725,10 @@ components:
         quarantined: {type: integer, format: int64}
         capture_probability: {type: number, description: "The chance that some committee has a lying majority."}
         compromised: {type: number, description: "The share of liars that it assumes."}
+        sources:
+          type: array
+          description: The lines by how many independent sources they have, fewest first. Kafka is one, and so are relays with one poller.
+          items: {type: object, required: [sources, lines], properties: {sources: {type: integer}, lines: {type: integer}}}
         aggregators: {type: array, items: {$ref: '#/components/schemas/Aggregator'}}
         removed: {type: array, items: {type: integer}, description: The indexes of the aggregators that have left for good.}
         warnings: {type: array, items: {type: string}}

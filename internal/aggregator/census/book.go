@@ -116,3 +116,15 @@ func (b *Book) Page() Page {
 	}
 	return page
 }
+
+// KafkaReaders returns the collectors that say that they read Kafka, and have been heard since some time.
+func (b *Book) KafkaReaders(since time.Time) (ids []uint32) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range b.entries {
+		if e := &b.entries[i]; e.HeardMS >= since.UnixMilli() && e.about.Value().Kafka {
+			ids = append(ids, e.Collector)
+		}
+	}
+	return ids
+}

@@ -1,4 +1,5 @@
 // Package relaying tells each relay its duty. A relay learns the lines of its own nodes, and the members of its own share of their seats.
+// It also counts the independent sources that lines are left with.
 package relaying
 
 import (
@@ -26,6 +27,8 @@ type Directory struct {
 type committeeShares struct {
 	revision uint64 // plus one, so that zero is none
 	byRelay  map[string][]relays.Share
+	// lines counts those of the present epoch, by node.
+	lines map[string]int
 }
 
 // Duty returns a relay's. It leaves out the contents of the streams whose versions are held.
@@ -58,17 +61,27 @@ func (d *Directory) streams(head *state.Head, relay string) (ids []wire.StreamID
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for committee := range max(len(head.Current.Committees), len(cmp.Or(head.Next, head.Current).Committees)) {
-		if committee == len(d.committees) {
-			d.committees = append(d.committees, committeeShares{})
-		}
-		if revision := head.CommitteeRevisions(committee).Duty + 1; d.committees[committee].revision != revision {
-			d.committees[committee] = committeeShares{revision, sharesOf(head, committee)}
-		}
-		for _, share := range d.committees[committee].byRelay[relay] {
+		for _, share := range d.committeeLocked(head, committee).byRelay[relay] {
 			ids = append(ids, wire.StreamID{Committee: committee, Share: share})
 		}
 	}
 	return ids
+}
+
+func (d *Directory) committeeLocked(head *state.Head, committee int) *committeeShares {
+	for len(d.committees) <= committee {
+		d.committees = append(d.committees, committeeShares{})
+	}
+	known := &d.committees[committee]
+	if revision := head.CommitteeRevisions(committee).Duty + 1; known.revision != revision {
+		*known = committeeShares{revision, sharesOf(head, committee), map[string]int{}}
+		if committee < len(head.Current.Committees) {
+			for _, line := range head.Current.Committees[committee].Lines {
+				known.lines[head.Current.Inventory.Place(line).Node]++
+			}
+		}
+	}
+	return known
 }
 
 func sharesOf(head *state.Head, committee int) map[string][]relays.Share {

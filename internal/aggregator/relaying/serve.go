@@ -26,10 +26,9 @@ const (
 type Server struct {
 	Head func() *state.Head
 	// Ready reports whether this replica has caught up, and is not cut off.
-	Ready   func() bool
-	Revoked func(identity.Identity) bool
-
-	directory Directory
+	Ready     func() bool
+	Revoked   func(identity.Identity) bool
+	Directory *Directory
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -68,7 +67,7 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request) (body []byte, _ 
 		return nil, wire.Refuse(0, http.StatusBadRequest, "%v", err)
 	}
 	if err := listener.Compute(r.Context(), time.Duration(len(relay.Nodes))*nodeCost, func() {
-		body, _ = json.Marshal(s.directory.Duty(head, relay, held)) // It is plain data.
+		body, _ = json.Marshal(s.Directory.Duty(head, relay, held)) // It is plain data.
 	}); err != nil {
 		return nil, wire.Refuse(0, http.StatusTooManyRequests, "%v", err)
 	}

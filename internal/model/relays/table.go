@@ -6,6 +6,7 @@ package relays
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -107,11 +108,13 @@ func (r *Relay) check() error {
 		return errors.New(strings.Replace(err.Error(), "collector", "the name", 1))
 	}
 	host, port, err := net.SplitHostPort(r.Address)
-	number, _ := strconv.ParseUint(port, 10, 16) // What is no port counts as 0.
+	number, _ := strconv.Atoi(port) // What is no number counts as 0.
 	switch {
 	case max(len(r.Name), len(r.Address), len(r.Poller)) > longestText:
 		return fmt.Errorf("its name, address and poller must each fit in %d bytes", longestText)
-	case err != nil || host == "" || number == 0 || strings.ContainsFunc(host, func(c rune) bool { return c <= ' ' || c == '/' }):
+	case err != nil || number < 1 || number > math.MaxUint16:
+		return fmt.Errorf("its address %q must be HOST:PORT", r.Address)
+	case host == "" || strings.ContainsFunc(host, func(c rune) bool { return c <= ' ' || c == '/' }):
 		return fmt.Errorf("its address %q must be HOST:PORT", r.Address)
 	case net.ParseIP(host).IsUnspecified():
 		return fmt.Errorf("its address %q must be one at which collectors reach it", r.Address)

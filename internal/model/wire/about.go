@@ -39,6 +39,8 @@ type About struct {
 	Config, ConfigError string
 	// Blind has the commonest reasons for which lines have no verdict. Unused places are zero.
 	Blind [MaxBlindReasons]BlindReason
+	// Kafka says that it reads samples from there.
+	Kafka bool
 }
 
 // BlindReason says why so many lines have no verdict.
@@ -50,11 +52,16 @@ type BlindReason struct {
 // Learning is the Why of a line that needs nothing done. The list of collectors knows it by these words.
 const Learning = "the others see it well, and this collector is still learning it"
 
+const readsKafka = "kafka"
+
 // Frame returns a whole KindAbout frame. Its body has one field on each line of text.
 func (a About) Frame() []byte {
 	body := fmt.Appendf(nil, "%s\n%s\n%s", tame(a.Version, maxWord), tame(a.Config, maxWord), tame(a.ConfigError, maxSentence))
 	for _, reason := range a.Blind {
 		body = fmt.Appendf(body, "\n%d\n%s", reason.Lines, tame(reason.Why, maxSentence))
+	}
+	if a.Kafka {
+		body = append(body, "\n"+readsKafka...)
 	}
 	return Frame(KindAbout, body)
 }
@@ -71,6 +78,7 @@ func DecodeAbout(body []byte) (a About) {
 		lines, _ := strconv.ParseUint(next(maxWord), 10, 31) // What is no number counts as 0.
 		a.Blind[i] = BlindReason{uint32(lines), next(maxSentence)}
 	}
+	a.Kafka = next(maxWord) == readsKafka
 	return a
 }
 
