@@ -88,7 +88,7 @@ func (l *livePorts) print(planted map[string]*plantedPort, others map[uint64]str
 				opened, ended, example = append(opened, p.opened), append(ended, p.ended), p.title
 			}
 		}
-		fmt.Printf("%3.0f%% loss: incident after %s %.1f; recovers %s after the repair; %q\n", 100*loss, spreadOf(opened), opened, spreadOf(ended), example)
+		fmt.Printf("%3.0f%% loss: incident after %s %.1f; recovers %s after the repair; %q\n", 100*loss, spreadOf(opened, "s"), opened, spreadOf(ended, "s"), example)
 	}
 	fmt.Printf("%d other incidents of ports or nodes: %v\n", len(others), others)
 }

@@ -31,6 +31,7 @@ type options struct {
 	Simulate  simulate  `cmd:"" help:"Run a committee on a made-up access network, in simulated time."`
 	Tails     tails     `cmd:"" help:"Count strong evidence against healthy lines, while liars time their tips to harmless bursts."`
 	Ports     ports     `cmd:"" help:"Time faults of whole ports, or count false alerts on them, in simulated time."`
+	Light     light     `cmd:"" help:"The same for ports that lose light."`
 	Young     young     `cmd:"" help:"Time how soon an added line is judged, and a newcomer is warm, in simulated time."`
 	Modems    modems    `cmd:"" help:"Time the verdicts on modems that limit pings, in simulated time."`
 	Live      live      `cmd:"" help:"Run real collectors on that network, through a TUN device."`
@@ -47,7 +48,7 @@ type options struct {
 func main() {
 	var o options
 	parsed := kong.Parse(&o, kong.Name("probing"))
-	if slices.Contains([]string{"simulate", "tails", "ports", "young", "modems", "costs"}, parsed.Command()) {
+	if slices.Contains([]string{"simulate", "tails", "ports", "light", "young", "modems", "costs"}, parsed.Command()) {
 		parsed.FatalIfErrorf(parsed.Run(&o))
 		return
 	}

@@ -60,20 +60,12 @@ type ports struct {
 
 func (p *ports) Run() error {
 	for _, loss := range p.Loss {
-		outcomes, tails := make([]committee.PortOutcome, p.Runs), new(placeTails)
-		var runs errgroup.Group
-		runs.SetLimit(runtime.GOMAXPROCS(0))
-		for i := range outcomes {
-			runs.Go(func() error {
-				story := p.story(p.Seed+uint64(i), loss, tails)
-				story.Through = (float64(i) + 0.5) / float64(p.Runs)
-				outcomes[i] = story.Run()
-				return nil
-			})
-		}
-		if err := runs.Wait(); err != nil {
-			return err
-		}
+		tails := new(placeTails)
+		outcomes := inParallel(p.Runs, func(i int) committee.PortOutcome {
+			story := p.story(p.Seed+uint64(i), loss, tails)
+			story.Through = (float64(i) + 0.5) / float64(p.Runs)
+			return story.Run()
+		})
 		if p.print(loss, outcomes); loss == 0 {
 			tails.print(p.Ports)
 		}
@@ -98,18 +90,18 @@ func (p *ports) print(loss float64, outcomes []committee.PortOutcome) {
 		sum.FalsePages, sum.FalseTickets = sum.FalsePages+o.FalsePages, sum.FalseTickets+o.FalseTickets
 	}
 	if loss > 0 {
-		fmt.Printf("%3.0f%% loss: found after %s, with %d lapses; ends %s after the repair; ", 100*loss, spreadOf(found), sum.Lapses, spreadOf(overhang))
+		fmt.Printf("%3.0f%% loss: found after %s, with %d lapses; ends %s after the repair; ", 100*loss, spreadOf(found, "s"), sum.Lapses, spreadOf(overhang, "s"))
 	} else {
 		fmt.Printf("%.0f port-hours: ", float64(p.Runs*p.Ports)*(p.Lasts+afterRepair).Hours())
 	}
 	fmt.Printf("false: %d pages, %d tickets, %d alerts; %.2f pings a second on a healthy line\n", sum.FalsePages, sum.FalseTickets, sum.FalseAlerts, sum.Load/float64(len(outcomes)))
 }
 
-// spreadOf sorts some seconds, and gives their median, p90 and most.
-func spreadOf(seconds []float64) string {
-	slices.Sort(seconds)
-	n := len(seconds)
-	return fmt.Sprintf("%.1f s (p90 %.0f, most %.0f)", seconds[n/2], seconds[n*9/10], seconds[n-1])
+// spreadOf sorts some values, and gives their median, p90 and most.
+func spreadOf(values []float64, unit string) string {
+	slices.Sort(values)
+	n := len(values)
+	return fmt.Sprintf("%.1f %s (p90 %.1f, most %.1f)", (values[(n-1)/2]+values[n/2])/2, unit, values[n*9/10], values[n-1])
 }
 
 // placeTails counts honest members' p-values, by decade.
@@ -138,4 +130,19 @@ func (t *placeTails) add(findings []places.Finding) {
 
 func (t *placeTails) print(ports int) {
 	fmt.Printf("of %d p-values, those at most 1e-4, 1e-5 ... 1e-12: loss %v, dead %v\n", t.reports*ports, t.scatter[4:], t.still[4:])
+}
+
+// inParallel returns the results of so many runs.
+func inParallel[T any](runs int, run func(i int) T) []T {
+	results := make([]T, runs)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range results {
+		group.Go(func() error {
+			results[i] = run(i)
+			return nil
+		})
+	}
+	_ = group.Wait() // None fails.
+	return results
 }

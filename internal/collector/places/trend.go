@@ -18,6 +18,8 @@ const (
 	warmPolls, mostPolls = 20, 5000
 	// A step counts once it has lasted so many more polls after its first. That is two, less the readings that may go missing.
 	lastingPolls = 1.75
+	// Meanwhile it must keep this share of the threshold, since the drift goes on.
+	lastingShare = 2.0 / 3
 
 	// A fall is repaired once its level has been back within repairedShare of it for repairPolls more.
 	repairedShare, repairPolls = 1.0 / 3, 0.9
@@ -99,6 +101,8 @@ func (t *trend) lasts(change, polls float64) bool {
 	now := steady
 	if math.Abs(change) >= t.threshold() {
 		now = step(math.Copysign(1, change))
+	} else if t.step != steady && float64(t.step)*change >= lastingShare*t.threshold() {
+		now = t.step
 	}
 	switch now {
 	case steady:
@@ -122,7 +126,7 @@ func (t *trend) takeStep(m *gauge, lines []int, change float64, window int64) {
 		f.size += change
 	case change < 0:
 		t.rise, t.riseWindow = t.rise-change, window
-	case change-t.rise < t.threshold():
+	case change-t.rise < lastingShare*t.threshold():
 		t.rise = max(t.rise-change, 0)
 	default:
 		*f, t.rise = fall{size: change, window: window, backPolls: -1}, 0
