@@ -23,6 +23,7 @@ const (
 	graphsFolder   = "graphs"
 	linesFile      = "lines.txt"
 	memoFile       = "memo.json"
+	placesFile     = "places.json"
 	statesFile     = "states"
 	unsavedFile    = "unsaved"
 	addressFile    = "address"

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +20,11 @@ const (
 
 // placeTests has what the collector knows of its ports and nodes. The collector's lock guards all but probed.
 type placeTests struct {
-	gauges   *places.Gauges
+	gauges *places.Gauges
+	// saved is what the last run left, until the pools are known.
+	saved    *places.Saved
 	accepted int64 // the serial of the last acceptance that it has seen
+	onDisk   bool  // only savePlaces uses it
 	// reported has the findings of the last report, strongest first.
 	reported []places.Finding
 
@@ -73,6 +77,10 @@ func poolsOf(r lineTable) []places.Pool {
 func (c *Collector) adoptPlacesLocked() {
 	r, tests := c.lineTable, &c.places
 	tests.gauges.SetPools(r.lines, r.pools)
+	if tests.saved != nil {
+		tests.gauges.Restore(*tests.saved)
+		tests.saved = nil
+	}
 	for _, acceptance := range r.assignment.Accepted {
 		if acceptance.Serial <= tests.accepted {
 			continue
@@ -86,6 +94,36 @@ func (c *Collector) adoptPlacesLocked() {
 			}
 		})
 	}
+}
+
+// savedPlaces is the form of placesFile.
+type savedPlaces struct {
+	places.Saved
+	Accepted int64 `json:"accepted"`
+}
+
+// restorePlaces reads what savePlaces wrote.
+func (c *Collector) restorePlaces() error {
+	file, err := readJSON[savedPlaces](c.disk, placesFile, places.SavedVersion)
+	c.places.saved, c.places.accepted = &file.Saved, file.Accepted
+	c.places.onDisk = len(file.Trends) > 0
+	return c.disk.setAside(placesFile, err, c.logger)
+}
+
+// savePlaces writes no file for a collector that has never tested a place's gauges.
+func (c *Collector) savePlaces() error {
+	c.mu.Lock()
+	file, restored := savedPlaces{c.places.gauges.Save(), c.places.accepted}, c.places.saved == nil
+	c.mu.Unlock()
+	if !restored || len(file.Trends) == 0 && !c.places.onDisk {
+		return nil
+	}
+	c.places.onDisk = true
+	text, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return c.disk.write(placesFile, text)
 }
 
 // listPlacesLocked returns what the report on a window says of places. values has the lines' verdicts.

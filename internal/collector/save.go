@@ -62,6 +62,9 @@ func (c *Collector) restore(config *uplink.Config) error {
 	if err := errors.Join(c.disk.setAside(memoFile, memoErr, c.logger), c.disk.setAside(doubtsFile, doubtsErr, c.logger)); err != nil {
 		return err
 	}
+	if err := c.restorePlaces(); err != nil {
+		return err
+	}
 	c.lineTable.wasAddressed = known.Addressed
 	sum := crc32.Checksum(baselines, castagnoli)
 	c.restoreUnsaved(sum)
@@ -83,7 +86,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 	for windows := int64(2); !c.stopped.Load(); windows = min(2*windows, saveWindows) {
 		c.awaitSave(ctx, windows)
 		c.stopped.Store(ctx.Err() != nil)
-		err := c.save()
+		err := errors.Join(c.save(), c.savePlaces())
 		if c.stopped.Load() {
 			err = errors.Join(err, endSampleLog(err == nil && !c.owesFindings()))
 		}

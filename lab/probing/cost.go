@@ -31,6 +31,7 @@ type cost struct {
 	Every  time.Duration `default:"1s" help:"The time between a poller's polls of a line."`
 	Batch  int           `default:"10000" help:"Samples in one write of remote write or OTLP, as in the shipped config. By default Prometheus 3 sends 2000, and 2.42 sends 500."`
 	Floor  bool          `help:"Also measure a program that only moves the same packets or bytes."`
+	Lost   float64       `help:"With icmp or tcp, the share of probes that healthy lines lose."`
 	Topic  topicFlags    `embed:""`
 	Shared costFlags     `embed:""`
 
@@ -157,8 +158,11 @@ func (c *cost) start(r *rig) (subjects []*subject, fail func()) {
 func (c *cost) startProbers(r *rig, builds []*subject) []*subject {
 	self := must.Get(os.Executable())
 	r.start("server", "ip", "netns", "exec", "lines", self, "floor", "accept")
+	if c.Lost > 0 {
+		r.nft(fmt.Sprintf("table ip healthy { chain input { type filter hook input priority 0; numgen random mod 10000 < %.0f drop; }; }", 10000*c.Lost))
+	}
 	for _, b := range builds {
-		b.rig.found(inventoryOf(c.Lines, map[string]string{"tcp": ":80"}[c.Source]), c.Seats, 1, 0)
+		b.rig.found(inventoryOnNodes(c.Lines, func(line int) string { return address(line) + map[string]string{"tcp": ":80"}[c.Source] }), c.Seats, 1, 0)
 		for i := c.Seats - 1; i >= 0; i-- {
 			if !c.Trains {
 				b.rig.knowModems(i, c.Lines)
@@ -181,7 +185,7 @@ func (c *cost) startFeed(r *rig, subjects []*subject) []*subject {
 		flags = p.topic.flags()
 	}
 	for _, b := range subjects {
-		b.rig.found(inventoryOnNodes(c.Lines), 1, 1, 0)
+		b.rig.found(inventoryOnNodes(c.Lines, func(int) string { return "" }), 1, 1, 0)
 		b.pid, p.ports = b.rig.collector(0, flags...), append(p.ports, collectorPort+b.rig.shift)
 	}
 	if c.Floor {
@@ -196,16 +200,16 @@ func (c *cost) startFeed(r *rig, subjects []*subject) []*subject {
 	return subjects
 }
 
-// linesOnANode are those of a fed collector's inventory.
-const linesOnANode = 875
+// These are the sizes of the places in a measured collector's inventory.
+const linesOnANode, linesOnAPort = 875, 48
 
 func nodeName(node int) string { return fmt.Sprint("olt-", node) }
 
-func inventoryOnNodes(lines int) string {
+func inventoryOnNodes(lines int, address func(line int) string) string {
 	var inventory strings.Builder
-	inventory.WriteString("line,node\n")
+	inventory.WriteString("line,node,port,address\n")
 	for line := range lines {
-		fmt.Fprintf(&inventory, "L%d,%s\n", line, nodeName(line/linesOnANode))
+		fmt.Fprintf(&inventory, "L%d,%s,p%d,%s\n", line, nodeName(line/linesOnANode), line%linesOnANode/linesOnAPort, address(line))
 	}
 	return inventory.String()
 }

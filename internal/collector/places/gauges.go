@@ -28,9 +28,10 @@ type Gauges struct {
 
 // A gauge is one metric's levels.
 type gauge struct {
-	detect.DirectedGauge
-	levels []level // by line
-	trends []trend // by pool
+	worse     float64 // as in [detect.DirectedGauge]
+	tolerance func(level float64) float64
+	levels    []level // by line
+	trends    []trend // by pool
 }
 
 // A level is one line's. Its windows are counted modulo 2^32.
@@ -38,11 +39,13 @@ type level struct {
 	newest float32
 	// usual leaves out the newest reading. Where a port's lines are polled in turn, the first must not learn a step before the last has shown it.
 	usual float32
-	// before is the level from which its pool has fallen, or NaN.
+	// before is the level from which its pool has fallen, or unknown.
 	before      float32
 	window, gap uint32 // of the newest reading, and since the one before; a gap of 0 is not known
 	series      uint32 // or 0 before the first reading
 }
+
+var unknown = float32(math.NaN())
 
 // NewGauges returns a test with no lines.
 func NewGauges(window time.Duration) *Gauges {
@@ -72,7 +75,7 @@ func (g *Gauges) SetPools(lines []string, pools []Pool) {
 		}
 	}
 	for name, was := range g.gauges {
-		moved := g.newGauge(was.DirectedGauge)
+		moved := g.newGauge(was.worse)
 		for i, pool := range pools {
 			if at, stays := oldPools[pool.Key]; stays {
 				moved.trends[i] = was.trends[at]
@@ -87,8 +90,16 @@ func (g *Gauges) SetPools(lines []string, pools []Pool) {
 	}
 }
 
-func (g *Gauges) newGauge(of detect.DirectedGauge) *gauge {
-	return &gauge{of, make([]level, len(g.lines)), make([]trend, len(g.pools))}
+func (g *Gauges) newGauge(worse float64) *gauge {
+	return &gauge{worse: worse, levels: slices.Repeat([]level{{before: unknown}}, len(g.lines)), trends: make([]trend, len(g.pools))}
+}
+
+// gaugeOf returns a metric's levels. They begin afresh if the config has turned its direction.
+func (g *Gauges) gaugeOf(metric string, worse float64) *gauge {
+	if m := g.gauges[metric]; m == nil || m.worse != worse {
+		g.gauges[metric] = g.newGauge(worse)
+	}
+	return g.gauges[metric]
 }
 
 // Take tests a window's readings of one gauge. It is for [detect.Detector.WatchGauges].
@@ -96,12 +107,8 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 	if len(g.pools) == 0 {
 		return
 	}
-	m := g.gauges[of.Name()]
-	if m == nil || m.Worse() != of.Worse() {
-		m = g.newGauge(of)
-		g.gauges[of.Name()] = m
-	}
-	m.DirectedGauge = of
+	m := g.gaugeOf(of.Name(), of.Worse())
+	m.tolerance = of.Tolerance
 	memory := float32(usualMemory.Seconds() / g.window.Seconds())
 	for r := range readings {
 		if r.Line >= len(g.poolOf) || g.poolOf[r.Line] < 0 {
@@ -109,7 +116,7 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 		}
 		l, t := &m.levels[r.Line], &m.trends[g.poolOf[r.Line]]
 		if series := uint32(r.Series^r.Series>>32) | 1; l.series != series {
-			*l = level{usual: float32(r.Value), before: float32(math.NaN()), window: uint32(window), series: series}
+			l.begin(series, uint32(window), float32(r.Value))
 		} else if l.window != uint32(window) {
 			l.advance(uint32(window), float32(r.Value), memory, t.step == steady)
 			t.fresh++
@@ -121,6 +128,14 @@ func (g *Gauges) Take(window int64, of detect.DirectedGauge, readings iter.Seq[d
 			g.test(m, i, window)
 		}
 	}
+}
+
+// begin takes the first reading of a series. One that replaces another may be of another channel, at another level.
+func (l *level) begin(series, window uint32, value float32) {
+	if l.series != 0 {
+		l.before = unknown
+	}
+	*l = level{usual: value, before: l.before, window: window, series: series}
 }
 
 // advance makes room for a later window's reading. After a pause it begins afresh, since there is no telling how far the line has drifted.

@@ -131,7 +131,11 @@ func (t *trend) takeStep(m *gauge, lines []int, change float64, window int64) {
 	default:
 		*f, t.rise = fall{size: change, window: window, backPolls: -1}, 0
 		for _, line := range lines {
-			m.levels[line].before = m.levels[line].usual
+			l := &m.levels[line]
+			l.before = unknown
+			if l.current(window) {
+				l.before = l.usual
+			}
 		}
 	}
 }
@@ -157,7 +161,7 @@ func (g *Gauges) repaired(m *gauge, pool int, window int64, polls float64) bool 
 			f.was += float64(l.before) / float64(current)
 		}
 	}
-	f.now = f.was + m.Worse()*left*m.Tolerance(f.was)
+	f.now = f.was + m.worse*left*m.tolerance(f.was)
 	switch {
 	case left > repairedShare*f.size:
 		f.backPolls = -1
@@ -174,11 +178,11 @@ func (g *Gauges) repaired(m *gauge, pool int, window int64, polls float64) bool 
 // It is their median or the mean of their middle half, whichever is nearer to 0. A minority that is far off moves only
 // the mean. Readings in whole decibels move the median in jumps.
 func (g *Gauges) change(m *gauge, lines []int, window int64, from func(*level) float32) (change float64, current int) {
-	changes, sign := g.scratch[:0], m.Worse()
+	changes, sign := g.scratch[:0], m.worse
 	for _, line := range lines {
 		l := &m.levels[line]
 		if earlier := float64(from(l)); l.current(window) && !math.IsNaN(earlier) {
-			if tolerance := m.Tolerance(earlier); tolerance > 0 {
+			if tolerance := m.tolerance(earlier); tolerance > 0 {
 				changes = append(changes, sign*(float64(l.newest)-earlier)/tolerance)
 			}
 		}
