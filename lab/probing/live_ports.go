@@ -15,10 +15,10 @@ import (
 
 type livePorts struct {
 	portWorld
-	Loss  []float64     `default:"1,0.3,0.1,0.05" help:"What the faulty ports lose, in turn. They are all those of the first node."`
+	Loss  []float64     `default:"1,0.3,0.1,0.05" help:"What the faulty ports lose, in turn. They are the first of each node."`
 	Hide  int           `help:"So many members report every line and place healthy, and send no ping."`
 	Warm  time.Duration `default:"2m"`
-	Apart time.Duration `default:"23s" help:"The time between two faults' onsets."`
+	Apart time.Duration `default:"23.7s" help:"The time between two faults' onsets."`
 	Lasts time.Duration `default:"80s"`
 }
 
@@ -36,7 +36,7 @@ func (l *livePorts) Run(r *rig) error {
 	for i := range lines {
 		node, port := l.topology().Place(i)
 		fmt.Fprintf(&inventory, "L%d,%s,%s,%s,%g\n", i, address(i), node, port, lines[i].StatedLimit())
-		if n := i / l.PerPort; n < l.PerNode {
+		if n := i / l.PerPort / l.PerNode; i/l.PerPort%l.PerNode == 0 {
 			from := l.Warm + time.Duration(n)*l.Apart
 			lines[i].Fault = access.Fault{From: from, Until: from + l.Lasts, Loss: l.Loss[n%len(l.Loss)]}
 			planted[port] = &plantedPort{Fault: lines[i].Fault, opened: math.Inf(1), ended: math.Inf(1)}
@@ -52,7 +52,7 @@ func (l *livePorts) Run(r *rig) error {
 		}
 	}
 	operator, others := r.operator(), map[uint64]string{}
-	for end := l.Warm + time.Duration(l.PerNode)*l.Apart + l.Lasts + 2*time.Minute; time.Since(network.began) < end; time.Sleep(200 * time.Millisecond) {
+	for end := l.Warm + time.Duration(len(planted))*l.Apart + l.Lasts + 2*time.Minute; time.Since(network.began) < end; time.Sleep(200 * time.Millisecond) {
 		for incident, err := range operator.Incidents(context.Background(), client.IncidentQuery{}) {
 			must.Do(err)
 			if fault := planted[incident.Place.Port]; fault != nil && incident.Level == "port" && incident.Opened.Sub(network.began) > fault.From {

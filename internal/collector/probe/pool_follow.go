@@ -25,7 +25,7 @@ const (
 	// PoolTipsApart is the least time between the tips on one place that are heeded.
 	PoolTipsApart = 5 * time.Second
 	// poolLiarsLoad is the most pings a second that those of the largest minority can add to a line.
-	poolLiarsLoad = 0.4
+	poolLiarsLoad = 0.25
 )
 
 // worth has the pairs that each split of a hunch pays for. Healthy places have lone splits all the time, so the first are cheap.
@@ -145,10 +145,12 @@ func (p *Prober) sendExtra(pl *pool, wanted func(*line) bool) bool {
 	return false
 }
 
-// hasRoom reports whether an extra ping would keep the line within the pace that its own probes may reach.
+// hasRoom reports whether the line has just had a moment for a fast probe, and has not used it. At those moments the members'
+// pings interleave. At any others they would bunch, and a modem that has little saved would lose some.
 func (l *line) hasRoom(now time.Duration) bool {
-	apart := now-l.pooled.pingedAt >= l.pace-calmRound/2 && l.turnAt-now >= l.pace/2
-	return apart && l.fastAt == never && l.pooled.hasAnswered && l.sturdy() && !l.keepsQuiet(now)
+	since := (l.pace - (l.turnAt-now)%l.pace) % l.pace
+	unused := since < 3*calmRound && l.pooled.pingedAt < now-since
+	return unused && l.fastAt == never && l.pooled.hasAnswered && l.sturdy() && !l.keepsQuiet(now)
 }
 
 // PoolTipEvery returns how often each member may tip a pool of so many lines.
