@@ -68,7 +68,11 @@ type pooled struct {
 // sturdy reports whether the line's modem answers so many pings that no other member can make it lose one.
 func (l *line) sturdy() bool {
 	measuring := l.trial.open || l.spare.untried || l.spare.owed || l.modem.train != nil
-	return l.rate >= headroom*trainRate && !measuring
+	needed := headroom * trainRate
+	if !l.measured && l.Seats > 1 { // A stated limit is exact, and a committee at full pace would come too near it.
+		needed *= 2
+	}
+	return l.rate >= needed && !measuring
 }
 
 // witness reports whether the loss of the line's next ping would be news. It would not from a modem that is off, or in a burst of its own.
@@ -130,9 +134,11 @@ func (p *Prober) enlist(l *line) {
 	if pl == nil {
 		return
 	}
-	f.pool, f.look, f.slow = pl, l.sturdy() && l.wasUp(), s.slow
-	if f.witness = l.witness(); f.tipAt != longAgo {
-		pl.silence.Prompted(f.tipAt)
+	// A ping that a tip has moved is no look, since a liar would move it into a harmless burst.
+	f.pool, f.witness, f.slow = pl, l.witness(), s.slow
+	f.look = f.tipAt == longAgo && l.sturdy() && l.wasUp()
+	if f.tipAt != longAgo {
+		pl.prompt(p.now)
 	}
 	if s.unanswered == 0 {
 		s.silentSince = p.now
@@ -148,6 +154,13 @@ func (p *Prober) enlist(l *line) {
 		first.partner, pl.singleAt = int32(number-pl.single), longAgo
 		first.slow = first.slow || f.slow
 		pl.hunch.spend()
+	}
+}
+
+// prompt takes a tip, which brings further pings. In a silence it changes nothing: the looks then come as fast as they can count.
+func (pl *pool) prompt(now time.Duration) {
+	if pl.silentAt == never {
+		pl.silence.Prompted(now)
 	}
 }
 

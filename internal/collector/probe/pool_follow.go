@@ -17,15 +17,17 @@ const (
 	followedFrom = 8
 	// A line that has lost so many pings in a row gets no extra ones, until it answers in its turn.
 	givenUpAfter = 4
+	// busyPings are about those of a committee's that a line has had in the last minute, when they might exhaust a modem that passed a train.
+	busyPings = 120
 	// sweepAfter is how long a silence lasts before each line is asked. Most harmless bursts are over by then.
 	sweepAfter = 3 * time.Second
 
 	// A hunch of so many splits is passed on as a tip, which pays for tipPairs.
 	tippingSplits, tipPairs = 4, 40
-	// PoolTipsApart is the least time between the tips on one place that are heeded.
-	PoolTipsApart = 5 * time.Second
+	// The time between the tips on one place that are heeded doubles from leastTipsApart to mostTipsApart.
+	leastTipsApart, mostTipsApart = 5 * time.Second, time.Minute
 	// poolLiarsLoad is the most pings a second that those of the largest minority can add to a line.
-	poolLiarsLoad = 0.25
+	poolLiarsLoad = 0.2
 )
 
 // worth has the pairs that each split of a hunch pays for. Healthy places have lone splits all the time, so the first are cheap.
@@ -55,7 +57,10 @@ type following struct {
 	next   int           // the line whose go it is
 	due    float64       // pings that it has earned and not sent
 	lastAt time.Duration // when it last had cause for some
-	lookAt time.Duration // when a silent pool gets its next
+	// busy is the extra pings that each line has had of late, for its loss. The pool gets none until sparedUntil.
+	busy        float64
+	sparedUntil time.Duration
+	lookAt      time.Duration // when a silent pool gets its next
 
 	// The tips from tippedFrom to tippedAt came close together.
 	tippedFrom, tippedAt time.Duration
@@ -68,6 +73,7 @@ func (p *Prober) follow(elapsed time.Duration) {
 	p.firstPool++ // None is always the one that finds the allowance spent.
 	for i := range p.pools {
 		pl := p.pools[(p.firstPool+i)%len(p.pools)]
+		pl.spareIfExhausted(p.now, elapsed)
 		suspect := pl.scatter.E() > followedFrom
 		if suspect {
 			p.suspects = append(p.suspects, pl)
@@ -82,13 +88,32 @@ func (p *Prober) follow(elapsed time.Duration) {
 			pl.endSilence(p.now)
 		case pl.silentAt != never:
 			p.followSilence(pl)
-		case p.now < pl.alibi.restUntil:
+		case p.now < pl.alibi.restUntil, p.now < pl.sparedUntil:
 			pl.hunch = hunch{}
+			pl.scatter.Forget()
 		case suspect || pl.hunch.pairs > 0:
 			p.followLoss(pl, suspect, elapsed)
 		case p.now-pl.lastAt > 2*glance && pl.singleAt != p.now: // Its last pairs have had their glance.
 			pl.hunch.splits = 0
 		}
+	}
+}
+
+// spareIfExhausted leaves a pool alone for an hour if many of its lines fall silent while it is being followed. Some modems count
+// their answers over a minute, which no train shows. The committee may have used those up, and would go on doing so.
+func (pl *pool) spareIfExhausted(now, elapsed time.Duration) {
+	pl.busy *= max(1-elapsed.Minutes(), 0)
+	if pl.busy*float64(pl.lines[0].Seats) < busyPings {
+		return
+	}
+	silent := 0
+	for _, l := range pl.lines {
+		if s := &l.pooled; s.unanswered >= givenUpAfter && s.hasAnswered && now-s.silentSince < 15*time.Second {
+			silent++
+		}
+	}
+	if 4*silent > len(pl.lines) || now-pl.silentAt > 2*sweepAfter {
+		pl.sparedUntil = now + rest
 	}
 }
 
@@ -110,7 +135,7 @@ func (p *Prober) followLoss(pl *pool, suspect bool, elapsed time.Duration) {
 		if !p.sendExtra(pl, wanted) {
 			return
 		}
-		pl.due--
+		pl.due, pl.busy = pl.due-1, pl.busy+1/float64(len(pl.lines))
 	}
 }
 
@@ -149,7 +174,7 @@ func (p *Prober) sendExtra(pl *pool, wanted func(*line) bool) bool {
 // pings interleave. At any others they would bunch, and a modem that has little saved would lose some.
 func (l *line) hasRoom(now time.Duration) bool {
 	since := (l.pace - (l.turnAt-now)%l.pace) % l.pace
-	unused := since < 3*calmRound && l.pooled.pingedAt < now-since
+	unused := since < 2*calmRound && l.pooled.pingedAt < now-since
 	return unused && l.fastAt == never && l.pooled.hasAnswered && l.sturdy() && !l.keepsQuiet(now)
 }
 
@@ -160,27 +185,32 @@ func PoolTipEvery(seats, lines int) time.Duration {
 	return time.Duration(float64(liars*seats*pings) / float64(lines) / poolLiarsLoad * float64(time.Second))
 }
 
+// PoolTipsApart returns how long after one of a series of tips the next is heeded. A member has few to give on one fault,
+// and liars must not spend all theirs at once.
+func PoolTipsApart(series time.Duration) time.Duration {
+	return min(leastTipsApart+series, mostTipsApart)
+}
+
 // spend reports whether a seat may tip a pool now, and if so counts the tip. Early is the allowance for a tip's trip.
 func (pl *pool) spend(seat int, now, early time.Duration) bool {
 	seats := pl.lines[0].Seats
 	if len(pl.earned) != seats {
 		pl.earned = make([]time.Duration, seats)
 	}
-	if seat < 0 || seat >= seats || now+early < max(pl.earned[seat], pl.tippedAt+PoolTipsApart) {
+	if seat < 0 || seat >= seats || now+early < max(pl.earned[seat], pl.tippedAt+PoolTipsApart(pl.tippedAt-pl.tippedFrom)) {
 		return false
 	}
-	if now-pl.tippedAt > 4*max(pl.tippedAt-pl.tippedFrom, PoolTipsApart) {
+	if now-pl.tippedAt > 2*mostTipsApart {
 		pl.tippedFrom = now
 	}
 	pl.earned[seat], pl.tippedAt = max(now, pl.earned[seat])+PoolTipEvery(seats, len(pl.lines)), now
 	return true
 }
 
-// tipPool tells the others of a hunch that has grown strong. Tips on one fault come ever more seldom, since each member has few to give.
+// tipPool tells the others of a hunch that has grown strong.
 func (p *Prober) tipPool(pl *pool) {
 	l := pl.lines[0]
-	rested := p.now-pl.tippedAt >= min(pl.tippedAt-pl.tippedFrom, 2*time.Minute)
-	if pl.hunch.splits >= tippingSplits && rested && !pl.scatter.Settled() && l.Seats > 1 && pl.spend(l.Seat, p.now, 0) {
+	if pl.hunch.splits >= tippingSplits && !pl.scatter.Settled() && l.Seats > 1 && pl.spend(l.Seat, p.now, 0) {
 		p.Places.TipPlace(l.Line)
 	}
 }
@@ -192,7 +222,7 @@ func (p *Prober) hearPoolTip(tip Tip) {
 		return
 	}
 	if pl := l.pooled.pool; pl.spend(tip.Seat, p.now, timeout) {
-		pl.silence.Prompted(p.now)
+		pl.prompt(p.now)
 		pl.hunch = hunch{max(pl.hunch.splits, len(worth)-1), max(pl.hunch.pairs, tipPairs)}
 	}
 }

@@ -53,9 +53,10 @@ func (c *Committee) wire() {
 // tippedPool is what the liars know of a place.
 type tippedPool struct {
 	places.Pool
-	liedAt   []time.Duration // by seat, when it may tip again
-	restAt   time.Duration   // when any may
-	bursting bool
+	liedAt []time.Duration // by seat, when it may tip again
+	// The present series of tips began at from, and the next is heeded at restAt.
+	from, restAt time.Duration
+	bursting     bool
 }
 
 // tipPlaces has the liars tip each place as often as is heeded.
@@ -69,7 +70,10 @@ func (c *Committee) tipPlaces() {
 		}
 		for _, m := range c.members {
 			if m.lies && c.Now >= t.liedAt[m.seat] {
-				t.liedAt[m.seat], t.restAt = c.Now+probe.PoolTipEvery(c.Seats, len(t.Lines)), c.Now+probe.PoolTipsApart
+				if c.Now-t.restAt > 2*time.Minute || t.restAt == 0 {
+					t.from = c.Now
+				}
+				t.liedAt[m.seat], t.restAt = c.Now+probe.PoolTipEvery(c.Seats, len(t.Lines)), c.Now+probe.PoolTipsApart(c.Now-t.from)+time.Second
 				c.tipPlace(m.seat, c.names[t.Lines[0]])
 				break
 			}

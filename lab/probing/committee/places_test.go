@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -68,7 +69,7 @@ func TestFollowingAPortKeepsWithinEachModemsLimit(t *testing.T) {
 	s := portStory(3, access.Habits{}, Liars{})
 	s.StateLimits, s.Measured = true, false
 	for i := range 48 {
-		s.Lines[i].Modem = access.Modem{Rate: []float64{1, 5, 15, 23}[i%4], Burst: 5}
+		s.Lines[i].Modem = access.Modem{Rate: []float64{1, 5, 10, 50}[i%4], Burst: 5}
 	}
 	harm(s.Lines[:48], access.Fault{From: s.Warm, Until: math.MaxInt64, Loss: 0.05})
 	c, followed := New(s.Config), false
@@ -85,7 +86,8 @@ func TestFollowingAPortKeepsWithinEachModemsLimit(t *testing.T) {
 		c.Next()
 		for i := range before {
 			rate := float64(c.Lines[i].Pings-before[i]) / (3 * Window).Seconds()
-			if followed = followed || rate > 15; rate > 1.05*c.Lines[i].Modem.Rate {
+			followed = followed || rate > 15
+			if rate > 1.05*c.Lines[i].Modem.Rate {
 				t.Errorf("by %v, a modem that answers %v pings a second got %.1f", c.Now, c.Lines[i].Modem.Rate, rate)
 			}
 		}
@@ -93,4 +95,18 @@ func TestFollowingAPortKeepsWithinEachModemsLimit(t *testing.T) {
 	if !followed {
 		t.Error("the port was never followed")
 	}
+}
+
+func TestKnownIssueFollowingAPortExhaustsModemsThatCountOverAMinute(t *testing.T) {
+	t.Parallel()
+	s := portStory(4, access.Habits{}, Liars{})
+	s.Lines, s.PlacesOnly, s.Measured = s.Lines[:48], false, false
+	for i := range s.Lines {
+		s.Lines[i].Modem = access.Modem{Rate: 10, Burst: 600, Periodic: true}
+	}
+	harm(s.Lines, access.Fault{From: 20 * time.Minute, Until: 22 * time.Minute, Loss: 0.05})
+	c := New(s.Config)
+	tally(c, 24*time.Minute)
+	alerts := tally(c, 3*time.Minute)[Alert]
+	knownbug.Shows(t, alerts > 0, "%d alerts on lines whose port has been repaired", alerts)
 }

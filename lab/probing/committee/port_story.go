@@ -36,12 +36,12 @@ type PortOutcome struct {
 // Run plants the fault.
 func (s PortStory) Run() (o PortOutcome) {
 	onset := s.Warm + time.Duration(s.Through*float64(Window))
-	faulty, healthy := map[fdr.PlaceKey]bool{}, s.Lines
+	faulty := map[fdr.PlaceKey]bool{}
 	if key := s.Topology.Key(0); s.Loss > 0 {
 		for i := range s.Topology.PerPort {
 			s.Lines[i].Fault = access.Fault{From: onset, Until: onset + s.Lasts, Loss: s.Loss}
 		}
-		faulty[key], faulty[key.Dead()], healthy = s.Loss < 1, s.Loss == 1, s.Lines[s.Topology.PerPort:]
+		faulty[key], faulty[key.Dead()] = s.Loss < 1, s.Loss == 1
 	}
 	plain := map[fdr.PlaceKey]bool{}
 	for port := range len(s.Lines) / s.Topology.PerPort {
@@ -51,7 +51,7 @@ func (s PortStory) Run() (o PortOutcome) {
 	for c.Now < s.Warm {
 		c.Next()
 	}
-	before := pings(healthy)
+	before := meanPings(s.Lines)
 	for o.Found = math.Inf(1); c.Now < s.Warm+s.Lasts+s.After; {
 		c.Next()
 		alerting := false
@@ -81,13 +81,17 @@ func (s PortStory) Run() (o PortOutcome) {
 			o.FalsePages++
 		}
 	}
-	o.Load = float64(pings(healthy)-before) / float64(len(healthy)) / (c.Now - s.Warm).Seconds()
+	o.Load = (meanPings(s.Lines) - before) / (c.Now - s.Warm).Seconds()
 	return o
 }
 
-func pings(lines []access.Line) (sum int) {
+// meanPings returns those that a line without a fault has had.
+func meanPings(lines []access.Line) float64 {
+	sum, healthy := 0, 0
 	for i := range lines {
-		sum += lines[i].Pings
+		if lines[i].Fault.Loss == 0 {
+			sum, healthy = sum+lines[i].Pings, healthy+1
+		}
 	}
-	return sum
+	return float64(sum) / float64(healthy)
 }
