@@ -7,12 +7,12 @@
 //
 // Both tests of pings keep a number E, which starts at 0 and changes in only three ways:
 //
-//  1. It moves towards 1, by a share that is chosen before the next ping's fate is known.
+//  1. All the time, E − 1 fades as exp(−t/memory). No ping has a say in that.
 //  2. It is multiplied by a payoff whose mean, on a healthy place and given all earlier pings, is at most 1.
 //  3. It is lowered, for any reason.
 //
-// If E has a mean of at most 1, it still has after any of these. So it has at a window's close, which no ping can move.
-// By Markov's inequality, 1/E is then a p-value. ∎
+// So (E − 1) exp(t/memory) is a supermartingale that starts under 0. At a window's close, which no ping can move, E thus has a
+// mean of at most 1. By Markov's inequality, 1/E is then a p-value. ∎
 //
 // A prober may thus choose its pings from all that it has seen, and withhold any finding. Pings count in the order of their
 // leaving, so no choice can depend on one that counts later.
@@ -40,10 +40,12 @@
 //
 //   - Pairs. A shared burst that drops only some pings breaks their null. So the evidence may grow by only 3.2 nats a second.
 //     A few lossy lines break it too, and are benched. So does a lossy path of the collector's own, which needs an alibi.
-//     And a liar may time a tip to the bursts of single lines, each of which gives one split.
+//     And a liar may time a tip to the bursts of single lines, each of which gives one split. A pair is dropped after the
+//     fact if the collector stalled, or its own network failed, which only ever drops losses.
 //   - Silence. Real bursts outlast the law, so only a silence of over 7 s counts, and only while it lasts.
+//     A look counts once it is 200 ms overdue, and a later answer takes all back. So a full queue adds to a burst, by up to 2 s.
 //   - Gauges. No law says that drift is normal, or that a size which was learnt will hold. The p-value is that of the step,
-//     and stands until the repair. So it bounds how often false alerts begin, and not the windows that they last.
+//     and stands until the repair. So it bounds how often false alerts begin, and gives no false discovery rate for each window.
 //
 // journal/places-are-tested.md has the measurements.
 package places

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -49,9 +50,13 @@ func Listed(findings []Finding, lines int) (listed []fdr.PlaceP) {
 	return listed
 }
 
-// stake moves an e-value towards 1, by the share of a memory that has passed. That keeps its mean at most 1,
-// and lets it grow from whenever a fault begins.
-func stake(e, seconds, memory float64) float64 { return e + (1-e)*seconds/(seconds+memory) }
+// kept returns the share of an e-value's distance from 1 that is left after some time. Only the clock may set that: see the proof.
+func kept(elapsed, memory time.Duration) float64 {
+	return math.Exp(-float64(max(elapsed, 0)) / float64(memory))
+}
+
+// fade moves an e-value towards 1, which lets it grow from whenever a fault begins.
+func fade(e, kept float64) float64 { return 1 + (e-1)*kept }
 
 // Redundant reports whether most of a pool's lines are clear faults by themselves. Its findings would then only lengthen a storm's reports.
 func Redundant(lines []int, values []float64) bool {

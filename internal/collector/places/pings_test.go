@@ -44,10 +44,10 @@ func TestThePValuesOfPingsAreValidHoweverTheyAreChosen(t *testing.T) {
 				silence.End(at)
 				lostAt = -time.Hour
 			}
-			at += map[bool]time.Duration{true: LookEvery, false: time.Second}[lostAt == at || scatter.E() > 2]
+			at += map[bool]time.Duration{true: LookEvery, false: time.Second}[lostAt == at || scatter.E(at) > 2]
 		}
 		for decade := range 4 {
-			for test, p := range []float64{1 / scatter.E(), silence.P()} {
+			for test, p := range []float64{1 / scatter.E(window*10*time.Second), silence.P(window * 10 * time.Second)} {
 				if p <= math.Pow10(-1-decade) {
 					small[test][decade]++
 				}
@@ -68,7 +68,7 @@ func TestABurstThatSplitsEveryPairProvesNothing(t *testing.T) {
 	for at := time.Hour; at < time.Hour+3*time.Second; at += 10 * time.Millisecond {
 		s.Pair(at, 1, usualLaw)
 	}
-	if p := 1 / s.E(); p < 100*listedAt {
+	if p := 1 / s.E(0); p < 100*listedAt {
 		t.Errorf("3 s of splits gave p = %.1g", p)
 	}
 }

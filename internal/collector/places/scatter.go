@@ -9,8 +9,7 @@ import (
 var wagers = [...]float64{2.5, 7, 25}
 
 const (
-	// scatterMemory is in seconds.
-	scatterMemory = 100
+	scatterMemory = 100 * time.Second
 	// A shared burst that drops only some pings splits many pairs at once. So the logarithm of the evidence
 	// may rise by only steepest for each mean length of a burst, after a first leap.
 	steepest, leap = 0.8, 5.0
@@ -46,22 +45,22 @@ type bet struct {
 
 // Pair takes one that left at some time, and how many of its pings were lost.
 func (s *Scatter) Pair(sent time.Duration, lost int, law Law) {
-	seconds := max(sent-s.at, 0).Seconds()
+	seconds, remembered := max(sent-s.at, 0).Seconds(), kept(sent-s.at, scatterMemory)
 	s.at = max(sent, s.at)
 	paidOff, null := math.Exp(-steepest*seconds/law.burst()), 2*law.Allowed
 	for i, multiple := range wagers {
 		b, payoff := &s.bets[i], odds(multiple*law.Allowed, null, lost == 1)
 		b.debt = max(b.debt*paidOff, 1)
 		payoff = min(payoff, mostDebt/b.debt)
-		b.e, b.debt = min(stake(b.e, seconds, scatterMemory)*payoff, mostScatter), b.debt*payoff
+		b.e, b.debt = min(fade(b.e, remembered)*payoff, mostScatter), b.debt*payoff
 	}
-	if s.E() < 1 {
+	if s.latest() < 1 {
 		s.lost, s.pings, s.healed = 0, 0, 0
 	} else if s.healed = max(s.healed-s.Likeness(lost, law), 0); s.healed > healedAt {
 		s.Forget()
 	}
-	const kept = 1 - 1.0/lossMemory
-	s.lost, s.pings = kept*s.lost+float64(lost), kept*s.pings+2
+	const weight = 1 - 1.0/lossMemory
+	s.lost, s.pings = weight*s.lost+float64(lost), weight*s.pings+2
 }
 
 // odds returns what a bet on some loss pays for one pair. Its mean is at most 1 if a pair splits with a chance of at most null.
@@ -85,8 +84,15 @@ func (s *Scatter) Likeness(lost int, law Law) float64 {
 // Forget drops the evidence.
 func (s *Scatter) Forget() { *s = Scatter{at: s.at} }
 
-// E returns the e-value.
-func (s *Scatter) E() (e float64) {
+// E returns the e-value at some time, or 1 if it is less.
+func (s *Scatter) E(now time.Duration) float64 {
+	if e := s.latest(); e > 1 {
+		return fade(e, kept(now-s.at, scatterMemory))
+	}
+	return 1
+}
+
+func (s *Scatter) latest() (e float64) {
 	for _, b := range s.bets {
 		e += b.e
 	}
@@ -94,7 +100,7 @@ func (s *Scatter) E() (e float64) {
 }
 
 // Settled reports whether the evidence is about as strong as it gets.
-func (s *Scatter) Settled() bool { return s.E() >= mostScatter/float64(len(wagers))/20 }
+func (s *Scatter) Settled() bool { return s.latest() >= mostScatter/float64(len(wagers))/20 }
 
 // Loss returns the share of pings that have been lost of late.
 func (s *Scatter) Loss() float64 { return s.lost / max(s.pings, 1) }

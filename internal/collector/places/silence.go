@@ -10,8 +10,8 @@ const (
 	shortestBurst = 250 * time.Millisecond
 	// LookEvery is the best time between the looks at a silent place. Closer ones would only find the same burst.
 	LookEvery = shortestBurst
-	// silenceMemory is in seconds. A longer one stakes less on each look, and a shorter one forgets a silence while it lasts.
-	silenceMemory = 8
+	// A longer silenceMemory stakes less on each look, and a shorter one forgets a silence while it lasts.
+	silenceMemory = 8 * time.Second
 	// mostSilence is a clear fault with some to spare.
 	mostSilence = 1e3 / clearAt
 )
@@ -47,12 +47,17 @@ func (s *Silence) Look(sent time.Duration, law Law) {
 	if s.bursting {
 		chance += math.Exp((s.lostAt - sent).Seconds() / law.burst())
 	}
-	s.e = min(stake(s.e, (sent-s.at).Seconds(), silenceMemory)/min(chance, 1), mostSilence)
+	s.e = min(fade(s.e, kept(sent-s.at, silenceMemory))/min(chance, 1), mostSilence)
 	s.at, s.lostAt, s.bursting = sent, sent, true
 }
 
 // P returns the p-value of the silence that lasts now.
-func (s *Silence) P() float64 { return 1 / max(s.e, 1) }
+func (s *Silence) P(now time.Duration) float64 {
+	if s.e <= 1 {
+		return 1
+	}
+	return 1 / fade(s.e, kept(now-s.at, silenceMemory))
+}
 
 // Settled reports whether more looks would add nothing.
 func (s *Silence) Settled() bool { return s.e >= mostSilence/10 }

@@ -19,12 +19,12 @@ func (p *Prober) handOverPlaces() {
 	had := len(p.findings) > 0
 	p.findings = p.findings[:0]
 	for _, pl := range p.pools {
-		if e := pl.scatter.E(); e >= 1/notableAt && p.clearsPath(pl) {
+		if e := pl.scatter.E(p.now); e >= 1/notableAt && p.clearsPath(pl) {
 			reason := wire.Reason{Metric: wire.LossMetric, Value: pl.scatter.Loss()}
 			p.findings = append(p.findings, places.Finding{Key: pl.key, P: 1 / e, Reason: reason})
 		}
-		if pl.silence.P() <= notableAt && p.provesDead(pl) {
-			p.findings = append(p.findings, places.Finding{Key: pl.key, Dead: true, P: pl.silence.P()})
+		if pl.silence.P(p.now) <= notableAt && p.provesDead(pl) {
+			p.findings = append(p.findings, places.Finding{Key: pl.key, Dead: true, P: pl.silence.P(p.now)})
 		}
 	}
 	if had || len(p.findings) > 0 {

@@ -74,7 +74,7 @@ func (p *Prober) follow(elapsed time.Duration) {
 	for i := range p.pools {
 		pl := p.pools[(p.firstPool+i)%len(p.pools)]
 		pl.spareIfExhausted(p.now, elapsed)
-		suspect := pl.scatter.E() > followedFrom
+		suspect := pl.scatter.E(p.now) > followedFrom
 		if suspect {
 			p.suspects = append(p.suspects, pl)
 		} else {

@@ -105,7 +105,7 @@ func (p *Prober) pathOdds(pl *pool) float64 {
 func (p *Prober) clearsPath(pl *pool) bool {
 	others, lossy := p.controlsOf(pl), 0
 	for _, other := range others.pools {
-		if other.scatter.E() > followedFrom || p.now < other.alibi.restUntil+pathRest {
+		if other.scatter.E(p.now) > followedFrom || p.now < other.alibi.restUntil+pathRest {
 			lossy += len(other.lines)
 		}
 	}
