@@ -12,6 +12,7 @@ import (
 
 type commands struct {
 	Sample sampleCommand `cmd:"" help:"Print this machine's use of its cores, disks and link around each close."`
+	Table  tableCommand  `cmd:"" help:"Print each phase's times, and what the aggregators did meanwhile."`
 }
 
 func main() {
