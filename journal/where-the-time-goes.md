@@ -5,3 +5,90 @@
 On the standard network, how far is each kind of window from the least time that its hardware allows, and is the gap work, a tail, or waiting?
 
 One machine cannot say. There the fleet competes with the aggregators for cores, and the network has no delay, no loss and no limit.
+
+## The method
+
+Five aggregators had a virtual machine of 2 AMD EPYC cores and 1 Gbit/s each. The 12,000 simulated collectors of 2,000,000 lines ran on twelve more of 4 cores, and 40 readers on two. Those were 30 ms away, with 0.1% loss. Every second, 25 addresses changed.
+The flags were `--source p-values --attack mixed --storm-share 1 --storm-varied`. Every run passed its score, with every clear fault. [`lab/timeline`](../lab/timeline/README.md) made the tables, and explains them.
+
+The network is a tunnel on the machines' own cores, which shows as "kernel and others". A network card would do most of that work. Speeds differ between machines by up to twofold. Storms ran with a profiler on.
+
+## The limits
+
+| | on the wire | on 2 cores | the limit | measured, at first |
+| --- | --- | --- | --- | --- |
+| Calm | 15 ms in, 14 for 1.7 MB, 15 out | A bare receiver of the same messages needs 0.09 core-seconds an owner: 45 ms. | 15 + 45 + 15, and about 5 for the views and the commit: 80 ms | 183 ms |
+| A storm on every line | 15 ms in, 141 for 17.6 MB, 29 for the other owners' views, 16 for four copies of the set, 32 for eight readers' sets, 15 out | About 0.2 core-seconds, which can overlap with the wire | 250 ms | 562 ms |
+| The same, with the leader killed | The same | | An election takes about 250 ms from the kill, and can overlap with the rush: 400 ms | 1,466 ms |
+
+The calm limit leaves out that an owner gives any collector 80 ms, which makes it 100 ms.
+
+## At first
+
+This is f4179c72.
+
+Calm: 18 windows. A typical read took 183 ms, and the slowest 1% 205 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 83 | 110 | 140 | 40% | 43% | 5% | 12% | 2% | 13% |
+| Owners have merged | 120 | 146 | 146 | 29% | 18% | 4% | 49% | 8% | 1% |
+| The leader has enough views | 152 | 152 | 152 | 23% | 8% | 16% | 53% | 25% | 2% |
+| It has ranked them | 154 | 154 | 154 | 32% | 36% | 6% | 26% | 36% | 3% |
+| Aggregators have the set | 160 | 168 | 168 | 33% | 32% | 2% | 33% | 29% | 7% |
+| Readers have it | 183 | 185 | 187 | 37% | 29% | 3% | 31% | 20% | 4% |
+
+Until it had merged, the last owner took 1.7 MB, 132 ms of Quorvet's, 118 of the kernel's and others', and 27 stolen. The others took 1.7 MB, 94 ms of Quorvet's, 92 of the kernel's and others', and 11 stolen. One machine was last 8 times.
+
+Storm: 6 windows. A typical read took 562 ms, and the slowest 1% 736 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 177 | 219 | 389 | 36% | 48% | 10% | 6% | 1% | 61% |
+| Owners have merged | 250 | 404 | 404 | 34% | 19% | 3% | 44% | 9% | 4% |
+| The leader has enough views | 407 | 407 | 407 | 27% | 42% | 13% | 18% | 0% | 29% |
+| It has ranked them | 439 | 439 | 439 | 52% | 12% | 14% | 22% | 8% | 25% |
+| Aggregators have the set | 501 | 511 | 511 | 32% | 26% | 1% | 41% | 19% | 40% |
+| Readers have it | 563 | 568 | 569 | 28% | 28% | 2% | 42% | 32% | 17% |
+
+Until it had merged, the last owner took 20.1 MB, 365 ms of Quorvet's, 310 of the kernel's and others', and 68 stolen. The others took 17.6 MB, 209 ms of Quorvet's, 232 of the kernel's and others', and 49 stolen. One machine was last 4 times.
+
+Storm, with a new leader: 3 windows. A typical read took 1466 ms, and the slowest 1% 1531 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 180 | 223 | 269 | 36% | 49% | 9% | 5% | 1% | 56% |
+| Owners have merged | 284 | 424 | 424 | 32% | 25% | 5% | 38% | 4% | 10% |
+| The leader has enough views | 1201 | 1201 | 1201 | 24% | 29% | 5% | 42% | 2% | 10% |
+| It has ranked them | 1233 | 1233 | 1233 | 44% | 40% | 6% | 10% | 5% | 5% |
+| Aggregators have the set | 1287 | 1383 | 1383 | 43% | 35% | 4% | 18% | 8% | 23% |
+| Readers have it | 1470 | 1499 | 1511 | 49% | 37% | 9% | 5% | 4% | 20% |
+
+Until it had merged, the last owner took 21.4 MB, 487 ms of Quorvet's, 417 of the kernel's and others', and 103 stolen. The others took 19.2 MB, 262 ms of Quorvet's, 298 of the kernel's and others', and 62 stolen. One machine was last 1 times.
+
+Under `linger`, a typical read took 349 ms, and the slowest 1% 384 ms. That is the slowest owner's rush, times the 2.25 of its stopping rule. With a new leader, a calm window took 419 and 636 ms.
+
+## What that says
+
+- **A calm window is work.** In the rush, owners are 88% busy, with next to no bytes. Each message and system call counts.
+- **A storm is a tail.** The bytes are in after about 160 ms, at the link's rate. The typical owner has merged at 250 ms, and the last at 404. That one had done 150 ms more work. In four profiles of four, it was collecting garbage.
+- **A storm with a lost leader is waiting.** For 0.8 s the new leader was 42% idle. It had a view of every committee for the last half second of that.
+
+## The last call
+
+If an owner has failed, a set waits for a last call whenever absent reports could change what it says of one of that owner's lines. Two things made that slow.
+
+| finding | change |
+| --- | --- |
+| In a varied storm, half of all views have a line that lacks one strong report to be a clear fault. Each counted as unsure, though all those lines alerted anyway. The call then had every aggregator fetch the reports of 230 committees again. | A view is unsure only if such a line does not alert by its own committee's evidence. |
+| The call was timed from when most views had come, plus the time of a storm's turns, plus a quarter. But a new leader gets its views after the turns. | It is made as soon as each committee has a view, and those have four fifths of all seats. |
+
+Together they took four such storms from 1.17 to 1.56 s to 0.73 to 1.05 s, for the slowest reader, on the same machines and seed. They were not timed apart. In the simulated test of the second, a set takes 1.01 s without it.
+
+## Garbage
+
+A storm allocates only about 50 MB until its set. But garbage from earlier windows could leave less room than that, so some owner nearly always began a collection in its rush.
+An aggregator now collects ahead of the close if the room is short.
+
+**A wrong guess** was that this would end the tail. No collection fell into a rush afterwards, but storms took 0.51 to 0.62 s, against 0.54 to 0.67 s.
+Traces show two further causes. The leader is an owner too, and takes in the others' views during its own rush. And an owner that is short of processor time misses its heartbeats, so another stands in for it, and has up to 45% more to merge.

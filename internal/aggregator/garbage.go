@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
@@ -33,7 +34,7 @@ var (
 // mostGarbage bounds any headroom. With tens of millions of lines, more would save next to no collections.
 const mostGarbage = 512 << 20
 
-// mergerGarbage is a merger's only headroom. Its heap is mostly links, which are slow to mark, so with less a rush of handshakes would keep it collecting.
+// mergerGarbage is a merger's headroom between closes. Its heap is mostly links, which are slow to mark, so with less a rush of handshakes would keep it collecting.
 const mergerGarbage = 64 << 20
 
 // rushLinks is how many new links in a window make a rush. Its handshakes would fill any headroom.
@@ -50,14 +51,37 @@ func (s *node) paceGarbage(ctx context.Context, inStorm func() bool) {
 		busy.Store(storm)
 		s.allowGarbage(storm)
 		closes := schedule.Close(schedule.LastClosed(s.Now()) + 1)
-		if s.clock.SleepUntil(ctx, closes.Add(-schedule.Window/20)) != nil {
+		if s.clock.SleepUntil(ctx, closes.Add(-schedule.Window/8)) != nil {
 			return
 		}
 		busy.Store(storm || s.ingest.Links() < links+rushLinks)
 		s.allowGarbage(busy.Load())
+		if busy.Load() {
+			s.makeRoomForAStorm()
+		}
 		if s.clock.SleepUntil(ctx, closes.Add(min(schedule.Window/2, 1500*time.Millisecond))) != nil {
 			return
 		}
+	}
+}
+
+// stormGarbage is about what an owner allocates until its readers have a storm: a byte for each line of each report and copy, four times over.
+func stormGarbage(head *state.Head) int {
+	if head.Current == nil {
+		return 0
+	}
+	return 4 * wire.Copies * head.Current.Rule.Lines * head.Current.Rule.PerLine / head.OwnerCount()
+}
+
+// makeRoomForAStorm collects now if a storm would otherwise start a collection. That doubles an owner's rush, and a set waits for the slowest owner.
+func (s *node) makeRoomForAStorm() {
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	runtimemetrics.Read(heap)
+	live, used, goal := int(heap[0].Value.Uint64()), int(heap[1].Value.Uint64()), int(heap[2].Value.Uint64())
+	// The runtime may begin a collection once seven tenths of the headroom are used.
+	room, storm := live+(goal-live)*7/10-used, stormGarbage(s.store.Head())
+	if room < storm && used-live > storm/2 {
+		runtime.GC()
 	}
 }
 
@@ -100,7 +124,11 @@ func (s *node) allowGarbage(busy bool) {
 	read := func(i int) int { return int(heap[i].Value.Uint64()) }
 	lines, live, overhead := head.Current.Rule.Lines, read(0), read(1)-read(2)-read(3)-read(4)
 	if s.Folder.IsMerger() {
-		debug.SetGCPercent(1 + 100*mergerGarbage/max(1<<24, live))
+		garbage := mergerGarbage
+		if busy {
+			garbage += min(2*stormGarbage(head), mostGarbage)
+		}
+		debug.SetGCPercent(1 + 100*garbage/max(1<<24, live))
 		return
 	}
 	// A collection visits every link, so with many links a fixed headroom would take a third of a rush's processor time.

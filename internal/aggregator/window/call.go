@@ -119,7 +119,11 @@ func (t *tally) lastCall(m moment) time.Time {
 	t.notePace(m)
 	// A storm's reports take turns, so its last views come that much later. Asking for them would only add to the rush.
 	turns := time.Duration(wire.Copies*t.viewBytes*t.activeEpoch.Rule.PerLine/t.head.OwnerCount()) * wire.ByteTime
-	return later(m.beyond(t.mostAt.Add(turns)), t.recoveredAt(m))
+	call := m.beyond(t.mostAt.Add(turns))
+	if !t.viewedAt.Before(m.start) { // The rush is over, so nothing more will come unasked.
+		call = earlier(call, later(t.viewedAt, m.start.Add(soonestCall)))
+	}
+	return later(call, t.recoveredAt(m))
 }
 
 // owner returns what a committee's owner has told, or nil. That is the first owner, unless
@@ -133,7 +137,7 @@ func (t *tally) owner(m moment, committee int) *account {
 	return t.holders[id]
 }
 
-// notePace notes mostAt, halfAt, turnedOutAt and backAt. A committee is accounted for by a view, or by its owner's word that the rush is over.
+// notePace notes how far the views have come. A committee is accounted for by a view, or by its owner's word that the rush is over.
 func (t *tally) notePace(m moment) {
 	var all, deserted, viewed, accounted, seats, merged, known int
 	for i := range t.committees {
@@ -157,6 +161,9 @@ func (t *tally) notePace(m moment) {
 	}
 	if t.turnedOutAt.Before(m.start) && 5*merged >= 4*seats {
 		t.turnedOutAt = later(m.now, m.start)
+	}
+	if t.viewedAt.Before(m.start) && 5*merged >= 4*seats && viewed == all {
+		t.viewedAt = later(m.now, m.start)
 	}
 	if t.backAt.Before(m.start) && mostlyBack(merged, seats) {
 		t.backAt = later(m.now, m.start)

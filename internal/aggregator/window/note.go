@@ -95,8 +95,8 @@ type packedView struct {
 	Provisional bool
 	// Usual says that it has every seat that was punctual at its holder in the last window.
 	Usual bool
-	// Curable is as in fdr.View.
-	Curable bool
+	// Unsure is as in fdr.View.
+	Unsure bool
 	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested, barely contested and off lines.
 	Lists []byte
 	// Possible has those lines of fdr.View in the form of the candidates, if there are any.
@@ -108,17 +108,14 @@ type packedView struct {
 type view struct {
 	seats                                    uint64
 	degraded                                 int
-	provisional, usual, curable              bool
+	provisional, usual, unsure               bool
 	blind, undecided, contested, barely, off []uint32
 	places                                   []fdr.PlaceCandidate
 	candidates, possible                     levelled
 }
 
 // unsettled reports whether the reports that a view lacks could make some line alert, or end its blindness.
-func (v *view) unsettled() bool { return v.unsure() || v.possible.len() > 0 }
-
-// unsure reports whether a set would name some line blind or undecided, only for want of those reports. Unlike weak lines, that is rare.
-func (v *view) unsure() bool { return len(v.undecided) > 0 || v.curable }
+func (v *view) unsettled() bool { return v.unsure || v.possible.len() > 0 }
 
 // levelled is a packed set of positions, and two bytes of level for each.
 type levelled struct{ positions, levels []byte }
@@ -133,7 +130,7 @@ func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited
 }
 
 func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {
-	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Curable: v.Curable, Places: v.Places, Lists: packLevelled(v.Candidates)}
+	p := packedView{Pick: pick, Counted: counted, Degraded: v.Degraded, Unsure: v.Unsure, Places: v.Places, Lists: packLevelled(v.Candidates)}
 	for _, list := range [][]uint32{v.Blind, v.Undecided, v.Contested, v.BarelyContested, v.Off} {
 		p.Lists = lineset.AppendPacked(p.Lists, list)
 	}
@@ -166,7 +163,7 @@ func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, usual: p.Usual, curable: p.Curable, places: p.Places}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, usual: p.Usual, unsure: p.Unsure, places: p.Places}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
 		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)

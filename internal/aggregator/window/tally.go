@@ -80,8 +80,8 @@ type tally struct {
 	// lookedAgain says that awaitLastStrays has had its turn.
 	lookedAgain bool
 	// mostAt is when most committees were accounted for, halfAt when most seats had reported, and turnedOutAt when views had four fifths.
-	// backAt is when they had nearly all.
-	mostAt, halfAt, turnedOutAt, backAt time.Time
+	// backAt is when they had nearly all, and viewedAt when they had four fifths and each committee had one.
+	mostAt, halfAt, turnedOutAt, backAt, viewedAt time.Time
 	// steppedAt, requestedAt and calledAt are the times of the last step, the last request and the last call.
 	steppedAt, requestedAt, calledAt time.Time
 	// unansweredAt is the last step at which most voters owed an answer, and deafAt the last at which most were silent.

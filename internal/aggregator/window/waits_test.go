@@ -179,3 +179,27 @@ func TestASetMakesNoLastCallForAFailedOwnersSeatsThatWereNotPunctual(t *testing.
 		}
 	})
 }
+
+func TestANewLeaderMakesItsLastCallOnceEveryCommitteeHasAView(t *testing.T) {
+	const elected = 600 * time.Millisecond
+	scenario(t, func(t *testing.T, r *rig) {
+		failing := r.owners(0)[0]
+		r.elect(failing)
+		for i := range seats * committees {
+			committee, seat, report := i/seats, i%seats, map[bool]fdr.Report{true: strong(9)}[i%seats < need-1]
+			if seat == seats-1 { // It never reports, so line 9 is undecided.
+				continue
+			}
+			r.send(committee, seat, 0, report)
+			key, collector := reports.Key{Window: r.window, Epoch: 1}, r.activeEpoch.Committees[committee].Members[seat]
+			r.at(hop, func() {
+				_ = r.nodes[r.owners(committee)[1]].Reports.TakeCopy(collector, key, wire.AppendFindings(nil, &report))
+			})
+		}
+		r.freeze(0, failing)
+		r.at(elected, func() { r.elect(r.owners(0)[1]) })
+		if got := r.passed(); len(got.undecided) != committees || got.took > elected+answerTime+8*hop {
+			t.Error(got)
+		}
+	})
+}

@@ -15,7 +15,7 @@ func (t *tally) calm() bool { return t.viewBytes < calmViewBytes }
 func (t *tally) awaitStrays(committee int, v *view) bool {
 	c := &t.committees[committee]
 	elsewhere := c.atHand() &^ v.seats
-	if v.unsure() { // A lost packet makes a copy the quicker in most windows, and weak lines are not worth a fetch in each.
+	if v.unsure { // A lost packet makes a copy the quicker in most windows, and weak lines are not worth a fetch in each.
 		elsewhere |= c.copied & c.counted &^ v.seats
 	}
 	if elsewhere&^c.awaited == 0 || !v.unsettled() || t.awaitedLines >= linesPerFetch {
@@ -87,9 +87,9 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
 		case split && m.justResumed() && t.calm():
 			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
-		case t.orphaned(m, i) && (c.view.unsure() || manyOrphans && !c.view.usual):
+		case t.orphaned(m, i) && (c.view.unsure || manyOrphans && !c.view.usual):
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
-		case c.merged != 0 && c.view.unsure() && !m.now.Before(lastCall) && !hanging:
+		case c.merged != 0 && c.view.unsure && !m.now.Before(lastCall) && !hanging:
 			// The set does not wait for it, but a last call that is made anyway asks for the rest.
 			mendable = mendable || better
 			if split {

@@ -113,3 +113,29 @@ func TestAStormsViewLeavesOutOfPossibleOnlyWhatAlertsAnyway(t *testing.T) {
 		t.Errorf("%d of %d lines are listed as possible", len(early.Possible), len(late))
 	}
 }
+
+func TestAViewIsUnsureOnlyIfASetCouldNameOneOfItsLines(t *testing.T) {
+	const lines, awaited = 3000, 3
+	r := must.Get(NewRule(must.Get(DefaultParams(2_000_000, 21, 0.05))))
+	// On each of the first lines, ten members are strong. On the first few of those, the others all but agree.
+	merge := func(first, backed int) View {
+		reports := make([]*Report, 21)
+		for seat := range 21 - awaited {
+			p, listed := Strong, first
+			if seat >= 10 {
+				p, listed = Strong-1, backed
+			}
+			reports[seat] = new(Report)
+			for line := range uint32(listed) {
+				reports[seat].Lines, reports[seat].P = append(reports[seat].Lines, line), append(reports[seat].P, p)
+			}
+		}
+		return r.MergeAwaiting(lines, reports, awaited)
+	}
+	if storm := merge(lines, lines); storm.Unsure || len(storm.Undecided) != lines || len(r.Rank(storm.Candidates)) != lines {
+		t.Errorf("a storm of %d undecided lines that all alert is unsure: %v", len(storm.Undecided), storm.Unsure)
+	}
+	if !merge(lines, lines-1).Unsure || !merge(1, 0).Unsure {
+		t.Error("an undecided line that does not alert leaves its view sure")
+	}
+}

@@ -1,6 +1,7 @@
 package fdr
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -39,8 +40,9 @@ type View struct {
 	Contested []uint32
 	// BarelyContested are those of them that Degraded does not count.
 	BarelyContested []uint32
-	// Curable says that some blind or contested line would be neither, if the awaited reports passed it.
-	Curable bool
+	// Unsure says that a set could name some line blind or undecided, only for want of the awaited reports.
+	// A storm's undecided lines mostly alert as they are, and those do not count.
+	Unsure bool
 	// Off lines are called so by a majority. They are on no other list, and Degraded does not count them.
 	Off []uint32
 	// Places are the places that could alert, ascending by key.
@@ -50,7 +52,7 @@ type View struct {
 // workspace has a merge's tables, which are reused. The first four have an entry for each line.
 type workspace struct {
 	votes, strong, noData, off []uint16
-	backed, rowOf              []uint32
+	backed, rowOf, unsure      []uint32
 	cells                      []P
 	sums                       []E
 	possible                   []Candidate
@@ -75,7 +77,7 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 	defer workspaces.Put(w)
 	missing := r.count(w, lines, reports)
 	view := View{Places: r.mergePlaces(reports)}
-	w.backed = w.backed[:0]
+	w.backed, w.unsure = w.backed[:0], w.unsure[:0]
 	k, need, fewest := r.params.PerLine, r.need, max(1, r.need-awaited)
 	for line, votes := range w.votes {
 		if int(w.off[line]) >= need {
@@ -97,8 +99,9 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		if strong >= need || strong+absent < need && !suspected {
 			continue
 		}
-		if strong+absent-awaited < need && !suspected {
-			view.Curable = true
+		curable, undecided := strong+absent-awaited < need && !suspected, strong+awaited >= need
+		if curable || undecided {
+			w.unsure = append(w.unsure, uint32(line))
 		}
 		if k-absent >= need {
 			view.Contested = append(view.Contested, uint32(line))
@@ -106,7 +109,7 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		if 3*absent < k {
 			view.BarelyContested = append(view.BarelyContested, uint32(line))
 		}
-		if strong+awaited >= need {
+		if undecided {
 			view.Undecided = append(view.Undecided, uint32(line))
 		}
 	}
@@ -114,7 +117,8 @@ func (r *Rule) MergeAwaiting(lines int, reports []*Report, awaited int) View {
 		view.Candidates = r.candidates(w, lines, reports)
 	}
 	if awaited > 0 {
-		view.Possible = r.possible(w, awaited, r.selfEvident(view.Candidates))
+		selfEvident := r.selfEvident(view.Candidates)
+		view.Possible, view.Unsure = r.possible(w, awaited, selfEvident), !allReach(w.unsure, view.Candidates, selfEvident)
 	}
 	return view
 }
@@ -217,6 +221,17 @@ func (r *Rule) selfEvident(candidates []Candidate) E {
 		}
 	}
 	return math.MaxUint64
+}
+
+// allReach reports whether each of some lines is a candidate with at least an e-value. Both lists ascend.
+func allReach(lines []uint32, candidates []Candidate, least E) bool {
+	for _, line := range lines {
+		at, found := slices.BinarySearchFunc(candidates, line, func(c Candidate, line uint32) int { return cmp.Compare(c.Line, line) })
+		if !found || candidates[at].E < least {
+			return false
+		}
+	}
+	return true
 }
 
 // possible merges the sorted columns again, as if each awaited report had come and was strong. It leaves out the candidates that reach selfEvident.
