@@ -46,7 +46,7 @@ func (c simulateCommand) features(seed uint64) []string {
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
 	return slices.DeleteFunc(simulate.Features(), func(feature string) bool {
-		return feature == simulate.WithMergers || feature == simulate.WithHouseholds || random.IntN(3) == 0
+		return slices.Contains([]string{simulate.WithMergers, simulate.WithHouseholds, simulate.WithPorts}, feature) || random.IntN(3) == 0
 	})
 }
 
@@ -97,6 +97,8 @@ var simulatedTraps = map[string]struct {
 	"minority-off":      {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithHouseholds}}, check.NotInvented},
 	"off-is-healthy":    {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithHouseholds}}, check.BlindNamed},
 	"off-is-blind":      {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithHouseholds}}, check.NotBlinded},
+	"minority-place":    {simulateCommand{Hours: 0.25, Acts: []string{"one"}, With: []string{simulate.WithPorts}}, check.NotInvented},
+	"no-dead-places":    {simulateCommand{Hours: 0.5, Acts: []string{"one"}, With: []string{simulate.WithPorts}}, check.NotHidden},
 	"no-late-alerts":    {simulateCommand{Hours: 0.5, Acts: []string{"one"}}, check.NotHidden},
 	"waits-for-all":     {simulateCommand{Hours: 0.5, Acts: []string{"inventory"}}, check.NotHeld},
 	"waits-for-backlog": {simulateCommand{Hours: 0.5, Acts: []string{"majority"}}, check.NotHeld},

@@ -179,6 +179,10 @@ type hearing struct {
 	// owed and owedLate have the least e-value that each line can have had in the set and in the late list, and clear the clear faults.
 	owed, owedLate map[string]float64
 	clear          map[string]bool
+	// backed has the claims on places for which some majority has spoken.
+	backed map[record.Claim]backing
+	// clearParts counts, for each claim, the lines whose committees promptly found it clear.
+	clearParts map[record.Claim]int
 	// setAstray and lateAstray say how the present committee's reports can have missed the set and the late list.
 	setAstray, lateAstray Excuse
 	// panel is the present committee, and owners are its own.
@@ -244,7 +248,9 @@ func (c *checker) checkEvidence(w *window, e *epoch, reports []record.Report) {
 			h.judge(p.lines[i], t)
 			h.noteEvidence(p.lines[i], t, p.members[0].Cut)
 		}
+		h.hearPlaces(byCollector)
 	}
+	h.judgePlaces()
 	h.judgeTurnout(len(e.panels) * e.perLine)
 	h.judgeIncomplete()
 	if h.judgeFound(h.owed, 0, &w.document); w.late != nil { // Or a restore took the list.
@@ -286,6 +292,7 @@ func (c *checker) newHearing(w *window, e *epoch) *hearing {
 		checker: c, window: w, perLine: e.perLine, need: e.perLine/2 + 1, alerts: map[string]uint64{}, late: map[string]uint64{},
 		blind: setOf(w.blind.Lines), off: setOf(w.offLines()), failed: map[Rule]bool{}, excused: map[Excuse]bool{}, returning: map[*panel]int{},
 		owed: map[string]float64{}, owedLate: map[string]float64{}, clear: map[string]bool{},
+		backed: map[record.Claim]backing{}, clearParts: map[record.Claim]int{},
 	}
 	for _, alert := range w.Alerts {
 		h.alerts[alert.Line] = alert.E

@@ -32,6 +32,8 @@ type Result struct {
 	Alerts, ClearFaults, BlindLines int
 	// OffLines counts those that were listed as off.
 	OffLines int
+	// PlaceAlerts counts those on ports and nodes, FalsePlaces the false ones among them, and ClearPlaces those that had to be made.
+	PlaceAlerts, FalsePlaces, ClearPlaces int
 	// WeakFaults counts likewise those that had to alert and were not clear. MissedWeakFaults of them were owed as late alerts.
 	WeakFaults, MissedWeakFaults int
 	// Undecided and LateAlerts count lines likewise. Late alerts are among the Alerts too.
@@ -93,6 +95,9 @@ func (r *Result) Add(name string, other Result) {
 	r.MissedWeakFaults += other.MissedWeakFaults
 	r.BlindLines += other.BlindLines
 	r.OffLines += other.OffLines
+	r.PlaceAlerts += other.PlaceAlerts
+	r.FalsePlaces += other.FalsePlaces
+	r.ClearPlaces += other.ClearPlaces
 	r.Undecided += other.Undecided
 	r.LateAlerts += other.LateAlerts
 	r.SumFDP += other.SumFDP
@@ -140,6 +145,9 @@ func (r Result) Print(w io.Writer, most int) {
 	}
 	fmt.Fprintf(w, "lines     %d alerts (%d late), %d clear faults, %d blind, %d off, %d undecided; mean FDP %.3f%%\n", r.Alerts, r.LateAlerts, r.ClearFaults, r.BlindLines, r.OffLines, r.Undecided, 100*r.MeanFDP())
 	fmt.Fprintf(w, "          %d weak faults that had to alert, %d of them as late alerts\n", r.WeakFaults, r.MissedWeakFaults)
+	if r.PlaceAlerts+r.ClearPlaces > 0 {
+		fmt.Fprintf(w, "places    %d alerts (%d false), %d that had to alert\n", r.PlaceAlerts, r.FalsePlaces, r.ClearPlaces)
+	}
 	if len(r.Excused) > 0 {
 		fmt.Fprintf(w, "excused  %s\n", list(r.Excused))
 	}

@@ -27,6 +27,7 @@ type document struct {
 	Alerts     []alert
 	// These are of its annex.
 	Off           int    `json:"off_lines"`
+	PlaceAlerts   int    `json:"place_alerts"`
 	AnnexPrevious string `json:"annex_previous"`
 	AnnexDigest   string `json:"annex_digest"`
 }
@@ -50,6 +51,7 @@ type window struct {
 	document
 	set, late             *document
 	blind, undecided, off *lineList
+	places                *placeList
 	// amended is the late list along with its addendum, if that was read.
 	amended *document
 	// kept has the alerts of a late list that a restore cut short, and cutShort is when it was found gone, if nobody read it whole.
@@ -79,7 +81,7 @@ func (c *checker) collectWindows(first map[resource]record.Read) {
 		w := &window{seen: min(read.Ended, cmp.Or(c.sighting(key.window, setStage).seen, record.Never))}
 		for ask, into := range map[record.Ask]any{
 			record.AskWindow: &w.document, record.AskBlind: &w.blind, record.AskSet: &w.set, record.AskUndecided: &w.undecided, record.AskLate: &w.late,
-			record.AskOff: &w.off,
+			record.AskOff: &w.off, record.AskPlaces: &w.places,
 		} {
 			if read, ok := first[resource{key.window, ask}]; ok {
 				c.parse(read, into)

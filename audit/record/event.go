@@ -132,6 +132,8 @@ type Report struct {
 	NoData    []uint32  `json:"no_data,omitempty"`
 	// Off has those of NoData that it calls off.
 	Off []uint32 `json:"off,omitempty"`
+	// Places has its verdicts on ports, if any is under the cut.
+	Places []PlaceVerdict `json:"places,omitempty"`
 	// Owners are the indexes of the aggregators to which its collector stays connected, if the recorder knew them.
 	Owners []int `json:"owners,omitempty"`
 	// First is when it was sent under an epoch that proved to be over, if this is the second time.
@@ -155,6 +157,8 @@ const (
 	AskLate      Ask = "late"
 	// AskOff is asked only of a window that counts off lines.
 	AskOff Ask = "off"
+	// AskPlaces is asked only of one that counts alerts on places.
+	AskPlaces Ask = "places"
 	// AskKept is what a restore kept of a late list that is gone.
 	AskKept Ask = "late/so-far"
 	// AskAddendum is the late alerts that came after an incomplete list had ended.

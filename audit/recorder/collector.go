@@ -36,6 +36,7 @@ func (f frames) sendTo(rank int, _ *wire.Duty, report record.Report) { f.SendTo(
 func encode(sent record.Report) wire.Report {
 	report := wire.Report{Epoch: sent.Epoch, Window: sent.Window}
 	report.Lines, report.NoData, report.Off = sent.Lines, sent.NoData, sent.Off
+	report.Places = encodePlaces(sent.Places)
 	for _, p := range sent.P {
 		encoded, _ := fdr.ParseP(p) // The script's p-values are between 0 and 1.
 		report.P = append(report.P, encoded)
@@ -155,6 +156,7 @@ func (c *collector) compose(duty *wire.Duty, window int64, first record.Time, te
 			sent.Lines, sent.P = append(sent.Lines, position), append(sent.P, p)
 		}
 	}
+	sent.Places = c.placeVerdicts(duty, window, test)
 	sent.Sent = now()
 	c.out.Write(record.Event{Report: &sent})
 	return sent

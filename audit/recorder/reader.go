@@ -132,10 +132,7 @@ func (r *readers) follow(ctx context.Context, choose func() (replica int), ask r
 		replica := choose()
 		switch code, body := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window}, "?wait=2s"); code {
 		case http.StatusOK:
-			if ask == record.AskWindow && countsOff(body) {
-				r.read(ctx, record.Read{Replica: replica, Ask: record.AskOff, Window: window}, "")
-			}
-			for _, list := range with {
+			for _, list := range append(annexOf(ask, body), with...) {
 				r.read(ctx, record.Read{Replica: replica, Ask: list, Window: window}, "")
 			}
 			window++
@@ -238,9 +235,12 @@ func (r *readers) sweep(ctx context.Context, last int64) {
 func (r *readers) readParts(ctx context.Context, replica int, window int64) bool {
 	for _, ask := range parts {
 		code, body := r.read(ctx, record.Read{Replica: replica, Ask: ask, Window: window, Final: true}, "")
-		if ask == record.AskWindow && countsOff(body) {
-			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskOff, Window: window, Final: true}, "")
-		} else if ask == record.AskLate && code == http.StatusGone {
+		for _, list := range annexOf(ask, body) {
+			if code == http.StatusOK {
+				code, _ = r.read(ctx, record.Read{Replica: replica, Ask: list, Window: window, Final: true}, "")
+			}
+		}
+		if ask == record.AskLate && code == http.StatusGone {
 			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskKept, Window: window, Final: true}, "")
 		} else if list := (struct{ Complete bool }{}); ask == record.AskLate && code == http.StatusOK && json.Unmarshal(body, &list) == nil && !list.Complete {
 			code, _ = r.read(ctx, record.Read{Replica: replica, Ask: record.AskAddendum, Window: window, Final: true}, "")
@@ -252,11 +252,22 @@ func (r *readers) readParts(ctx context.Context, replica int, window int64) bool
 	return true
 }
 
-func countsOff(window []byte) bool {
+// annexOf returns the lists of a window's annex that its record counts as not empty. Any other answer has none.
+func annexOf(ask record.Ask, body []byte) (lists []record.Ask) {
 	var counts struct {
-		Off int `json:"off_lines"`
+		Off    int `json:"off_lines"`
+		Places int `json:"place_alerts"`
 	}
-	return json.Unmarshal(window, &counts) == nil && counts.Off > 0
+	if ask != record.AskWindow || json.Unmarshal(body, &counts) != nil {
+		return nil
+	}
+	if counts.Off > 0 {
+		lists = append(lists, record.AskOff)
+	}
+	if counts.Places > 0 {
+		lists = append(lists, record.AskPlaces)
+	}
+	return lists
 }
 
 // await returns once some replica has shown all of each window up to one, or that cannot be expected any more, or ctx ends.

@@ -42,6 +42,7 @@ type Config struct {
 	Churn        bool          `help:"The recorder that reads also quarantines, revokes, replaces, enrols and removes collectors. It needs private/."`
 	Adjust       bool          `help:"The recorder that reads also sets the retention and one liar's quarantine, over and over. It needs private/."`
 	Households   bool          `help:"With --carrier, also have lines lose power for minutes, and collectors call them off."`
+	Ports        bool          `help:"Also have collectors report on whole ports, some of which are degraded or dead."`
 	Carrier      bool          `help:"Play an ordinary carrier, with lines that are always faulty or off, and faults that last. No change is then forced."`
 	Probed       bool          `help:"The parts that this recorder does not host are real collectors, which probe their lines. Note which lines Alertmanager is told of."`
 	Alertmanager string        `placeholder:"HOST:PORT" help:"Also record what this Alertmanager shows. It must speak plain HTTP."`
@@ -76,7 +77,7 @@ func (c Config) dialer(host string) Dialer {
 }
 
 func (c Config) script() Script {
-	return Script{Seed: c.Seed, Carrier: c.Carrier, Households: c.Households, Dead: c.Dead}
+	return Script{Seed: c.Seed, Carrier: c.Carrier, Households: c.Households, Ports: c.Ports, Dead: c.Dead}
 }
 
 const (

@@ -17,6 +17,8 @@ type Script struct {
 	Carrier bool
 	// Households has lines lose power, and collectors say so.
 	Households bool
+	// Ports has ports that are degraded or dead, and has collectors report on all ports.
+	Ports bool
 	// Dead is that of the Config.
 	Dead func(window int64, line int) bool
 }

@@ -90,13 +90,15 @@ const (
 	withEdits   = "edits"
 	// WithHouseholds has lines that are off. It must be named, so that a seed without it plays as it always has.
 	WithHouseholds = "households"
+	// WithPorts has reports on whole ports. It must be named for the same reason.
+	WithPorts = "ports"
 	// WithMergers costs several times as much, so it must be named.
 	WithMergers = "mergers"
 )
 
 // Features returns their names.
 func Features() []string {
-	return []string{withRegions, withSites, withEdits, WithHouseholds, WithMergers}
+	return []string{withRegions, withSites, withEdits, WithHouseholds, WithPorts, WithMergers}
 }
 
 // needs has the acts that belong to a feature. A run has either both or neither.

@@ -204,7 +204,7 @@ func (r *run) startRecorder() (stop func()) {
 	config.Dir, config.Out, config.Seed, config.Liars, config.Parts = r.Cluster.Dir, r.recordDir(), r.Seed, 0.1, 1
 	config.Carrier, config.Revise, config.Alertmanager, config.Attempts = true, true, simcluster.AlertmanagerAddress, r.attempts
 	config.Setup, config.Dead = r.setup, r.dark.dead
-	config.Households = r.has(WithHouseholds)
+	config.Households, config.Ports = r.has(WithHouseholds), r.has(WithPorts)
 	config.Edit, config.Rewiring = r.has(withEdits), r.rewiring
 	config.Dial = func(host string) recorder.Dialer { return r.Network.Start(host).Dial }
 	for _, a := range r.Aggregators {

@@ -16,7 +16,7 @@ func TestShortRunsKeepThePromises(t *testing.T) {
 	keepThePromises(t, map[string]Config{
 		"failures":   {Seed: 1, Duration: 3 * time.Minute, Work: "both", Acts: []string{"minority", "chase", "ambush", "majority"}},
 		"a restore":  {Seed: 2, Duration: 2 * time.Minute, Work: "settings", Acts: []string{"restore", "clocks", "slow-disks"}},
-		"households": {Seed: 4, Duration: 2 * time.Minute, Work: "settings", Acts: []string{"minority", "restore"}, With: []string{WithHouseholds}},
+		"households": {Seed: 4, Duration: 2 * time.Minute, Work: "settings", Acts: []string{"minority", "restore"}, With: []string{WithHouseholds, WithPorts}},
 		"a rotation": {Seed: 3, Duration: 3 * time.Minute, Work: "rotate", Acts: []string{"inventory", "two", "vouch"}},
 	})
 }
