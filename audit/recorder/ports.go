@@ -16,7 +16,7 @@ func (s Script) ofPort(window int64, claim record.Claim) condition {
 	const degradedFor, deadFor = 20, 3 // windows
 	name := hash(claim.Name())
 	switch u := s.draw("degraded", uint64(window/degradedFor), name); {
-	case claim.Dead && s.draw("dead port", uint64(window/deadFor), name) < 0.002:
+	case claim.Dead && s.draw("dead port", uint64(window/deadFor), name) < 0.01:
 		return plain
 	case claim.Dead:
 	case u < 0.03:

@@ -34,7 +34,7 @@ func (t *Tracker) placeDegraded() {
 			troubles = append(troubles, &degradation{site: c.site, line: c.cohorts[0].Lines.First(), lines: c.Lines, tickets: []*tracked{c}, old: c.Since <= t.window-young})
 		}
 	}
-	for _, at := range t.newlyDegraded(listed) {
+	for _, at := range t.newlyDegraded() {
 		lines := t.places.lines[at].In(func(at int) uint64 { return ^listed.Word(at) })
 		if len(lines) > 0 && !t.isSpokenFor(at) {
 			troubles = append(troubles, &degradation{site: at, line: lines.First(), lines: lines.Len(), news: []Cohort{{t.window, lines}}})
@@ -109,24 +109,13 @@ func (t *Tracker) ticket(d *degradation) {
 
 func byID(a, b *tracked) int { return cmp.Compare(a.ID, b.ID) }
 
-// newlyDegraded returns the places whose alerts in this window are enough for a ticket, narrowest first.
-// A node's pooled evidence includes its ports', so it counts only while none of those is degraded.
-func (t *Tracker) newlyDegraded(listed lineset.Bitmap) (sites []site) {
-	explained := map[site]bool{}
+// newlyDegraded returns the places whose alerts in this window are enough for a ticket.
+func (t *Tracker) newlyDegraded() (sites []site) {
 	for at, run := range t.places.runs {
-		lines := t.places.lines[at]
-		if len(lines) == 0 {
-			continue
-		}
-		strong := run.last == t.window && float64(run.e.Value()) >= ticketShare*t.decisive
-		if strong {
+		if run.last == t.window && float64(run.e.Value()) >= ticketShare*t.decisive {
 			sites = append(sites, at)
 		}
-		if at.tier == tierPort && (strong || listed.Has(lines.First())) {
-			explained[t.topology.above(at, lines.First())] = true
-		}
 	}
-	sites = slices.DeleteFunc(sites, func(at site) bool { return explained[at] })
 	slices.SortFunc(sites, compareSites)
 	return sites
 }
@@ -141,8 +130,6 @@ func (t *Tracker) isSpokenFor(at site) bool {
 		return true
 	case 2*lines.CountIn(h.troubledOfLate) > lines.Len():
 		return true
-	case at.tier == tierNode && t.hasStrickenPort(lines):
-		return true
 	}
 	return t.isBrieflySilenced(at)
 }
@@ -150,16 +137,6 @@ func (t *Tracker) isSpokenFor(at site) bool {
 // troubledOfLate gives the lines whose faults or loss of power may still be in their place's evidence.
 func (h *history) troubledOfLate(at int) uint64 {
 	return h.alerts.any(at, restless) | h.off.lately.Word(at)
-}
-
-// hasStrickenPort reports whether the troubled ones of a node's lines are most of some port.
-func (t *Tracker) hasStrickenPort(lines lineset.Set) bool {
-	for port, troubled := range t.topology.byHolder(lines.In(t.history.troubledOfLate)) {
-		if troubled.Len() >= t.policy.PageLines && 2*troubled.Len() > t.topology.size(port) {
-			return true
-		}
-	}
-	return false
 }
 
 // isBrieflySilenced reports whether a place's alerts began under a silence with an UpTo, and have not yet lasted that long.
@@ -205,9 +182,9 @@ func (t *Tracker) joinFault(c *tracked) {
 func (t *Tracker) releaseMended(c *tracked) {
 	t.unlist(c, func(at int) uint64 { return ^t.active.Word(at) })
 	var mended []Cohort
-	for port, lines := range t.topology.byHolder(LinesOf(c.cohorts)) {
+	for _, lines := range t.topology.byHolder(LinesOf(c.cohorts)) {
 		unseen := t.history.deferred.last(recent) != 0 || 2*lines.CountIn(t.history.unseen.Word) > lines.Len()
-		if !unseen && !t.degradedSince(c, port, lines.First(), t.window-recent+1) {
+		if !unseen && !t.places.since(t.topology.pool(lines.First()), t.window-recent+1) {
 			mended = append(mended, Cohort{Lines: lines})
 		}
 	}
@@ -215,11 +192,6 @@ func (t *Tracker) releaseMended(c *tracked) {
 	if lines := LinesOf(c.cohorts); len(lines) > 0 { // An edit may have moved them.
 		t.settle(c, t.topology.widen(t.topology.from(c.site.tier, lines.First()), lines.First(), lines), lines.First())
 	}
-}
-
-// degradedSince reports whether a line's port has been degraded from a window on. Its node counts too, for a ticket that is as wide.
-func (t *Tracker) degradedSince(c *tracked, port site, line uint32, window int64) bool {
-	return t.places.since(port, window) || c.site.tier >= tierNode && t.places.since(t.topology.from(tierNode, line), window)
 }
 
 // emptyTicket returns the ticket that a place has had before, under this name or another, or else a new one.
@@ -262,5 +234,5 @@ func (t *Tracker) reviewTicketMutes() {
 }
 
 func (t *Tracker) outlasted(e excuse) bool {
-	return len(e.Lines.Where(func(line uint32) bool { return t.degradedSince(e.from, t.topology.holding(line), line, e.due) })) > 0
+	return len(e.Lines.Where(func(line uint32) bool { return t.places.since(t.topology.pool(line), e.due) })) > 0
 }

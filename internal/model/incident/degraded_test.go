@@ -80,18 +80,23 @@ func TestManyDegradedPortsAreOneTicket(t *testing.T) {
 	s.expect("degraded open warning node region-0/node-0 288", "degraded merged warning port region-0/node-0/port-3 0")
 
 	s = newScene(t, 60*node)
-	s.play(2, seen{}.withNode(1))
-	s.play(9, degradedPorts(25).withNode(1))
-	s.expect("degraded open warning node region-0/node-1 960")
+	s.edit(s.epoch.Inventory, func(line uint32, at *placement.Place) bool {
+		if line/port == 25 { // A node's own alert is of its lines that have no port, or a tiny one.
+			at.Port = map[bool]string{true: "tiny"}[line%port < 3]
+		}
+		return true
+	})
+	s.play(9, seen{}.withNode(1))
+	s.expect("degraded open warning node region-0/node-1 48")
 
 	s = newScene(t, 60*node)
 	s.play(2, degradedPorts(span(0, 1200)...))
 	s.expect("degraded open warning region region-0 57600")
 }
 
-func TestANodeIsNotDegradedByItsDeadPortNorAPortByItsPowerCut(t *testing.T) {
+func TestAPortIsNotDegradedByItsFaultOrItsPowerCut(t *testing.T) {
 	s := newScene(t, 5*node)
-	s.play(5, seen{clear: span(2*port, port)}.withNode(0))
+	s.play(5, degradedPorts(2).withDead(span(2*port, port)))
 	s.expect("fault open critical " + thirdPort + " 48")
 
 	s, cut := newScene(t, 5*node), degradedPorts(2).withNode(0)

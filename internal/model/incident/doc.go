@@ -45,8 +45,8 @@
 //
 // # Places that alert as a whole (place_alerts.go, degraded.go)
 //
-// A degraded place gets no ticket while most of its lines have alerted within 4 minutes, or been off within 5. A node gets none
-// if that is so of one of its ports. A ticket joins a fault that has ten of its lines, or half, and whose place holds its own.
+// A degraded place gets no ticket while most of its lines have alerted within 4 minutes, or been off within 5.
+// A ticket joins a fault that has ten of its lines, or half, and whose place holds its own.
 //
 // # Silences and causes (mute.go, survey.go)
 //

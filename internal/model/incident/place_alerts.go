@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
 )
@@ -79,7 +80,15 @@ func (t *Tracker) withDead(record *wire.Record, dead map[site]wire.Strength) []w
 	return slices.CompactFunc(alerts, func(a, b wire.Alert) bool { return a.Line == b.Line })
 }
 
-// findLines makes places.lines hold those of some ports and nodes, and of no others.
+// pool returns the place with which collectors test a line: its port, or its node if it has no port or a tiny one.
+func (t topology) pool(line uint32) site {
+	if port := t.holding(line); t.size(port) >= fdr.FewestInPlace {
+		return port
+	}
+	return t.from(tierNode, line)
+}
+
+// findLines makes places.lines hold those that are tested with some ports and nodes, and no others.
 func (t *Tracker) findLines(sites []site) {
 	known, missing := t.places.lines, map[site]*lineset.Set{}
 	t.places.lines = make(map[site]lineset.Set, len(sites))
@@ -93,17 +102,14 @@ func (t *Tracker) findLines(sites []site) {
 	if len(missing) == 0 {
 		return
 	}
-	var port, node *lineset.Set
+	var own *lineset.Set
 	place := -1
 	for line := range lineset.Select(t.topology.Len(), t.active.Word).All() {
-		if own := int(t.topology.PlaceIndex(line)); own != place {
-			place, port, node = own, missing[t.topology.holding(line)], missing[t.topology.from(tierNode, line)]
+		if index := int(t.topology.PlaceIndex(line)); index != place {
+			place, own = index, missing[t.topology.pool(line)]
 		}
-		if port != nil {
-			port.Push(line)
-		}
-		if node != nil && node != port {
-			node.Push(line)
+		if own != nil {
+			own.Push(line)
 		}
 	}
 	for at, lines := range missing {

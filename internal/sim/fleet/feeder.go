@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/sim/pace"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
 // measurement is the Influx name of all that a feeder writes. A metric is one of its fields.
@@ -60,13 +61,16 @@ func (fd *feeder) run(ctx context.Context) {
 	for window := first; ; window = max(window+1, schedule.At(time.Now())) { // A poller that falls behind skips polls.
 		source, fault := fd.poller.view(fd.id, window)
 		source.OneMetric, source.Samples = false, fd.fleet.Polls
-		if window < first+warmPolls/int64(source.Samples) {
-			fault = fd.poller.faultless
-		} else {
+		if fd.warm.Load() || fd.isWarm(first, window) {
 			fd.warm.Store(true)
+		} else {
+			fault = fd.poller.faultless
 		}
 		if !live.poll(ctx, window, source, fd.poller.lines, fd.dated(window, fault), func(round []drawn) { fd.write(ctx, round) }) {
 			return
+		}
+		if fd.fleet.stage.Degraded > 0 {
+			fd.writeLight(ctx, window)
 		}
 		// Just after a close, the cores belong to the reports.
 		if pace.Sleep(ctx, time.Until(schedule.End(window).Add(schedule.Window/roundsAWindow/2))) {
@@ -79,6 +83,28 @@ func (fd *feeder) run(ctx context.Context) {
 
 // warmPolls is how many healthy polls a real collector gets. It would learn a fault that was there from its start.
 const warmPolls = 200
+
+// portWarmPolls is the same for the ports' light, which is polled once a window.
+const portWarmPolls = 30
+
+// isWarm reports whether faults may be planted from a window on. A port must not begin degraded, or it would be scored as missed.
+func (fd *feeder) isWarm(first, window int64) bool {
+	portsWarm := fd.fleet.stage.Degraded == 0 || window >= first+portWarmPolls && world.BetweenPlaces(window)
+	return portsWarm && window >= first+warmPolls/int64(fd.fleet.Polls)
+}
+
+// writeLight sends what each line's port receives from it.
+func (fd *feeder) writeLight(ctx context.Context, window int64) {
+	w, schedule := fd.poller.world, fd.fleet.schedule
+	body, at := fd.body[:0], schedule.Start(window).Add(schedule.Window/2).UnixNano()
+	for position, line := range fd.poller.lines {
+		if !w.Off(line) {
+			light := telemetry.LineLight(line, fd.id, window, fd.warm.Load() && w.DegradedFor(line/world.PortLines, window) > 0)
+			body = fmt.Appendf(body, "olt,line=%s rx_power_dbm=%.2f %d\n", fd.poller.names[position], light, at)
+		}
+	}
+	fd.post(ctx, body)
+}
 
 // dated gives each fault its first window, which counters need.
 func (fd *feeder) dated(window int64, fault func(line uint32) telemetry.Fault) func(line uint32) telemetry.Fault {
@@ -113,7 +139,7 @@ func (fd *feeder) readLines(ctx context.Context) error {
 	return err
 }
 
-// write sends a round as Influx line protocol. Like Telegraf, it tries again unless that is refused for good.
+// write sends a round as Influx line protocol.
 func (fd *feeder) write(ctx context.Context, round []drawn) {
 	body := fd.body[:0]
 	for _, d := range round {
@@ -122,6 +148,11 @@ func (fd *feeder) write(ctx context.Context, round []drawn) {
 		body = append(strconv.AppendFloat(body, d.value, 'g', 9, 64), ' ')
 		body = append(strconv.AppendInt(body, d.at, 10), '\n')
 	}
+	fd.post(ctx, body)
+}
+
+// post tries again, like Telegraf, unless a write is refused for good.
+func (fd *feeder) post(ctx context.Context, body []byte) {
 	fd.body = body
 	for {
 		_, err := fd.call(ctx, http.MethodPost, "/write", body)

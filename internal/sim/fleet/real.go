@@ -16,6 +16,7 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/child"
 	"github.com/quorvet/quorvet/internal/sim/scenario"
 	"github.com/quorvet/quorvet/internal/sim/telemetry"
+	"github.com/quorvet/quorvet/internal/sim/world"
 )
 
 // The files that a real collector's folder gains.
@@ -29,6 +30,8 @@ const (
 func (c Config) CheckReal() error {
 	s := c.Scenario
 	switch {
+	case !c.Real && s.Degraded > 0 && s.Source == scenario.Metrics:
+		return errors.New("--degraded needs --real or --source p-values")
 	case !c.Real:
 		return nil
 	case s.Source != scenario.Metrics:
@@ -46,7 +49,11 @@ func (c Config) WarmUp(window time.Duration) time.Duration {
 	if !c.Real {
 		return 0
 	}
-	return window * warmPolls / time.Duration(c.Polls)
+	windows := warmPolls / c.Polls
+	if c.Scenario.Degraded > 0 { // At most: see feeder.isWarm.
+		windows = max(windows, portWarmPolls) + world.PlaceCycle
+	}
+	return window * time.Duration(windows)
 }
 
 // isReal reports whether a collector is a process of its own: each that runs the test. It is then as late as it really is.
@@ -109,7 +116,7 @@ func testConfig() []byte {
 			text = fmt.Appendf(text, "    tolerance: %v\n", m.Tolerance)
 		}
 	}
-	return text
+	return fmt.Appendf(text, "  %s: {measures: decibels, bad: low}\n", telemetry.PortMetric)
 }
 
 // RealProcesses returns the ids of the real collectors that fleets have started from a cluster's folder.

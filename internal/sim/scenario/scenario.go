@@ -44,7 +44,7 @@ type Scenario struct {
 	Off            float64     `json:"off" placeholder:"SHARE" help:"Share of the lines that never have data."`
 	Households     float64     `json:"households,omitempty" placeholder:"SHARE" help:"Share of the lines that are switched off, and say so. It needs --source p-values."`
 	PowerCuts      float64     `json:"power_cuts,omitempty" placeholder:"SHARE" help:"Share of the nodes in which a power cut begins, every 60 windows. A tenth of its dying gasps are lost, and half have a cut fibre inside. It needs --source p-values."`
-	Degraded       float64     `json:"degraded,omitempty" placeholder:"SHARE" help:"Share of the ports whose lines are all slightly worse, for 25 windows in every 60. Liars then attack ports too."`
+	Degraded       float64     `json:"degraded,omitempty" placeholder:"SHARE" help:"Share of the ports whose lines are all slightly worse, for 25 windows in every 60. Liars then attack ports too. It needs --real or --source p-values."`
 	StormEvery     int         `json:"storm_every" placeholder:"N" help:"Make every Nth window a storm."`
 	StormShare     float64     `json:"storm_share" default:"0.2" placeholder:"SHARE" help:"Share of the lines that fault at once in a storm (default: ${default})."`
 	StormVaried    bool        `json:"storm_varied" help:"Give a storm's lines p-values from 1e-4 to 1e-15, which differ between lines and collectors."`
@@ -91,8 +91,8 @@ func (s Scenario) World(lines int) (*world.World, error) {
 	if err := s.checkCollectors(); err != nil {
 		return nil, err
 	}
-	if s.Households+s.PowerCuts+s.Degraded > 0 && s.Source != PValues {
-		return nil, errors.New("--households, --power-cuts and --degraded need --source p-values")
+	if s.Households+s.PowerCuts > 0 && s.Source != PValues {
+		return nil, errors.New("--households and --power-cuts need --source p-values")
 	}
 	config := world.Default(s.Seed, lines)
 	config.Noise, config.Rho, config.Off, config.Stragglers = s.Noise, s.Rho, s.Off, s.Stragglers

@@ -9,9 +9,9 @@ import (
 	"github.com/quorvet/quorvet/internal/sim/chance"
 )
 
-// Degraded ports and power cuts have a cycle of their own, long enough for their incidents to open and to end.
 const (
-	placeCycle = 60
+	// PlaceCycle is the windows in a cycle of degraded ports and power cuts. It is long enough for their incidents to open and to end.
+	PlaceCycle = 60
 	// Each begins within the cycle's first placeOnsets windows, and lasts for placeWindows.
 	placeOnsets, placeWindows = 10, 25
 	// PoolingWindows is how long honest collectors take to be sure of a degraded port. They are suspicious before.
@@ -26,9 +26,12 @@ type PortTrouble struct {
 	Dead bool
 }
 
+// BetweenPlaces reports whether a window is in the last part of its PlaceCycle, in which no port is degraded.
+func BetweenPlaces(window int64) bool { return window%PlaceCycle >= placeOnsets+placeWindows }
+
 // during returns for how many windows something that is drawn for a place's cycle has been going on, or 0.
 func during(draw chance.Key, window int64) int {
-	age := int(window%placeCycle) - draw.Below(placeOnsets) + 1
+	age := int(window%PlaceCycle) - draw.Below(placeOnsets) + 1
 	if age < 1 || age > placeWindows {
 		return 0
 	}
@@ -37,7 +40,7 @@ func during(draw chance.Key, window int64) int {
 
 // DegradedFor returns a port's PortTrouble.Degraded in a window.
 func (w *World) DegradedFor(port uint32, window int64) int {
-	draw := w.degradedKey.At(uint64(window / placeCycle)).At(uint64(port))
+	draw := w.degradedKey.At(uint64(window / PlaceCycle)).At(uint64(port))
 	if int(port) >= w.config.Lines/PortLines || draw.Uniform() >= w.config.Degraded {
 		return 0
 	}

@@ -25,7 +25,7 @@ func (w *World) blackout(window int64) (b blackout) {
 	}
 	b.off, b.cut = lineset.NewBitmap(w.config.Lines), lineset.NewBitmap(w.config.Lines)
 	nodes := (w.config.Lines + NodeLines - 1) / NodeLines
-	for node, draw := range w.key.Named("power").At(uint64(window/placeCycle)).Sample(nodes, w.config.PowerCuts) {
+	for node, draw := range w.key.Named("power").At(uint64(window/PlaceCycle)).Sample(nodes, w.config.PowerCuts) {
 		age, first := during(draw.At(0), window), node*NodeLines+draw.At(1).Below(NodeLines)
 		if age == 0 {
 			continue
