@@ -87,6 +87,9 @@ type timeSeries struct {
 	readings []reading
 	// Native histograms and exemplars are not tested.
 	histograms, exemplars int
+	// Most series have the time of the one before. stamp has its field's bytes, and a top bit.
+	stamp uint64
+	time  time.Time
 }
 
 func (t *timeSeries) reset() {
@@ -109,7 +112,9 @@ func parseRemoteWrite(body []byte, b *batch) (count written) {
 	}
 	var series timeSeries
 	take := func(message []byte) {
-		if s, err := series.identify(message, b); err != nil {
+		if series.addKnown(message, b) {
+			count.samples++
+		} else if s, err := series.identify(message, b); err != nil {
 			malformed(err)
 		} else {
 			series.emit(s, b, &count)
@@ -142,7 +147,7 @@ func (t *timeSeries) identify(message []byte, b *batch) (*Series, error) {
 		end = min(len(message), end+2+int(message[end+1]))
 	}
 	t.reset()
-	if err := t.readRest(message[end:]); err != nil {
+	if err := walk(message[end:], t.readField); err != nil {
 		return nil, err
 	}
 	key, labelsFirst := hashOf(message[:end]), len(t.labels) == 0
@@ -160,16 +165,38 @@ func (t *timeSeries) identify(message []byte, b *batch) (*Series, error) {
 	return b.enter(key, t.labels), nil
 }
 
-// readRest has a short cut for the usual ending: one sample, with a value and then a time.
-func (t *timeSeries) readRest(rest []byte) error {
-	const sampleTag, valueTag, timeTag, timeAt = 0x12, 0x09, 0x10, 12
-	if len(rest) > timeAt && rest[0] == sampleTag && int(rest[1]) == len(rest)-2 && rest[2] == valueTag && rest[timeAt-1] == timeTag {
-		if millis, n := protowire.ConsumeVarint(rest[timeAt:]); timeAt+n == len(rest) {
-			t.readings = append(t.readings, reading{int64(millis), math.Float64frombits(binary.LittleEndian.Uint64(rest[3:]))})
-			return nil
-		}
+// addKnown is a short cut for the usual series: labels that have come before, and one sample, with a value unless that is 0.
+// It reads from the end, so the labels are only hashed. If it returns false, it has done nothing.
+func (t *timeSeries) addKnown(message []byte, b *batch) (added bool) {
+	const sampleTag, valueTag, timeTag = 0x12, 0x09, 0x10
+	const headSize, valueSize, timeSize = 2, 9, 7 // The times from 1971 to 2109 have that size.
+	if len(message) < headSize+valueSize+timeSize {
+		return false
 	}
-	return walk(rest, t.readField)
+	ending := (*[headSize + valueSize + timeSize]byte)(message[len(message)-headSize-valueSize-timeSize:])
+	var value float64
+	switch {
+	case ending[0] == sampleTag && ending[1] == valueSize+timeSize && ending[headSize] == valueTag:
+		message, value = message[:len(message)-len(ending)], math.Float64frombits(binary.LittleEndian.Uint64(ending[headSize+1:]))
+	case ending[valueSize] == sampleTag && ending[valueSize+1] == timeSize:
+		message = message[:len(message)-headSize-timeSize]
+	default:
+		return false
+	}
+	if stamp := binary.LittleEndian.Uint64(ending[len(ending)-8:])>>8 | 1<<63; stamp != t.stamp {
+		field := ending[len(ending)-timeSize:]
+		millis, n := protowire.ConsumeVarint(field[1:])
+		if field[0] != timeTag || 1+n != timeSize {
+			return false
+		}
+		t.stamp, t.time = stamp, time.UnixMilli(int64(millis))
+	}
+	s := b.find(hashOf(message))
+	if s == nil || s.refusal != nil || math.IsNaN(value) {
+		return false
+	}
+	b.add(s, t.time, value, "")
+	return true
 }
 
 func (t *timeSeries) readField(f protoField) error {
