@@ -3,6 +3,7 @@ package collector
 import (
 	"maps"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/memory"
@@ -16,6 +17,7 @@ const reportsFolder = "reports"
 func (c *Collector) report(window int64) {
 	if report, due := c.test(window); due {
 		c.send(report)
+		runtime.Gosched() // With one thread, the report would wait for what follows.
 		c.keepReasons()
 	}
 	c.sampleLog.drop(window)
