@@ -21,7 +21,7 @@ func (f *File) Write(frames Frames) (made bool) {
 	}
 	for _, frame := range frames {
 		if f.failure == nil {
-			_, f.failure = f.file.Write(*frame)
+			_, f.failure = f.file.Write(finish(*frame))
 		}
 		f.dirty = true
 		spareFrames.Put(frame)

@@ -98,19 +98,23 @@ func TestSamplesComeBackExactlyOrNotAtAll(t *testing.T) {
 	})
 }
 
-func TestAPollersNoisySamplesTakeUnderTwoBytesEach(t *testing.T) {
+func TestAPollersNoisySamplesTakeAByteEachAndComeBack(t *testing.T) {
 	samples := begin(t.TempDir())
 	series, random := someSeries(1000), rand.New(rand.NewPCG(1, 2))
 	for _, s := range series {
 		samples.names.number(s)
 	}
 	samples.sync()
-	for poll := range int64(10) {
+	var want []string
+	for poll := range int64(100) {
 		for i, s := range series {
-			samples.Add(s, 1.8e18+poll*1e9, float64(2000+i+random.IntN(20))/100, "")
+			at, value := 1.8e18+poll*1e9, float64(2000+i+random.IntN(20))/100
+			samples.Add(s, at, value, "")
+			want = append(want, spell(s, at, value, ""))
 		}
 	}
-	if size := must.Get(os.Stat(samples.end()[0])).Size(); size > 2*10*1000 {
-		t.Errorf("they take %d bytes", size)
+	path := samples.end()[0]
+	if size := must.Get(os.Stat(path)).Size(); size > int64(len(want)) || !slices.Equal(readAll(path), want) {
+		t.Errorf("%d samples take %d bytes, and %d come back", len(want), size, len(readAll(path)))
 	}
 }
