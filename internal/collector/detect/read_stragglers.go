@@ -58,7 +58,7 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 		passed := secondsBetween(last, at.timeOf(one))
 		zeros, last = zeros<<passed|seconds(oneIf(one.value == 0)), at.timeOf(one)
 	}
-	s.test(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
+	s.testNewest(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
 	if r.Zeros, s.Retired = zeros, false; !at.trial {
 		r.noteTroubled(s, samples, at, buffers)
 	}
@@ -85,6 +85,27 @@ func (s *series) testBeforeSilence(m *metric, samples []sample, at *moment, buff
 	s.Until = until
 	return samples[after:]
 }
+
+// testNewest tests the samples that give the window its verdict. Late ones count too, so that no fault is lost. But if the series had
+// a clear fault in the last window anyway, they could only make its alert outlast its repair. They are then tested by themselves, first.
+func (s *series) testNewest(m *metric, samples []sample, at *moment, buffers *scratch) {
+	late := 0
+	if hasAlerted := s.Told && s.P > 0 && s.P <= toldClear && s.Until >= at.start; hasAlerted && !s.Paced {
+		late = slices.IndexFunc(samples, func(one sample) bool { return at.timeOf(one) >= at.start })
+	}
+	if late <= 0 {
+		s.test(m, samples, at, buffers)
+		return
+	}
+	whole := *s
+	whole.noteTiming(m, samples, at) // They came in one batch, whose length says how long the verdict must stand.
+	s.test(m, samples[:late], at, buffers)
+	s.test(m, samples[late:], at, buffers)
+	s.Until, s.Reader.Batch = max(s.Until, whole.Until), whole.Reader.Batch
+}
+
+// toldClear is a p-value that stays a clear fault beside a line's other tests.
+const toldClear = certain / 64
 
 // silence reports whether a series was without samples for so long that its level may have drifted.
 func (s *series) silence(gap time.Duration, at *moment) bool {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -33,8 +32,8 @@ func TestAnAlertForSparseErrorsEndsWithItsLastBurst(t *testing.T) {
 
 // One line has a burst in exactly every fourth poll, and is repaired just after one. The other has a steady flood, which goes on,
 // and its device refreshes the total every 40 s. Both send the same samples until the next refresh, and both alert.
-// Both could be blind between refreshes, as uneven bursts are. That would end the false alert, at the price of most of the flood's alerts.
-func TestKnownIssueBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
+// Blind would be wrong for the flood. Polled once a refresh, it alerts in every window, and quicker polls may not take three quarters of those away.
+func TestLimitBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
 	t.Parallel()
 	const begins, repaired = 4000, 8000
 	bursts := func(second int) float64 { return float64(30 * ((min(max(second, begins), repaired) - begins) / 40)) }
@@ -61,7 +60,11 @@ func TestKnownIssueBurstsOnAnExactBeatAlertUntilTheNextIsDue(t *testing.T) {
 	benches[1].alerting(100, signals[1])
 	benches[0].alertsOf(1, signals[0])
 	benches[0].quiet(100, signals[0])
-	knownbug.Shows(t, alerts[0] > 0, "%d windows alert after the repair", alerts[0])
+
+	slowly, flood := newBench(t, 8, Config{}), every(40, func(line, second int) float64 { return cachedFlood(second) * oneIf(line == 0) })
+	slowly.metric, slowly.alert = "ifInErrors", alertAt
+	slowly.alertsOf(repaired/10, flood)
+	slowly.alerting(100, flood)
 }
 
 // suddenNights falls by so much within some minutes, and is back as quickly two hours later. It comes up to 40 minutes late.

@@ -1,0 +1,65 @@
+package collector
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorvet/quorvet/internal/support/lengthy"
+)
+
+// storyOfALaggingPoller polls a line each second, and delivers each sample so many seconds late.
+// It writes every so many seconds. The line is faulty for some seconds from the start of the story's first window.
+func (b *bench) storyOfALaggingPoller(read func(faulty bool) string, lag, every, faultyFor int) string {
+	const warm = 600
+	time.Sleep(time.Until(time.Now().Truncate(window).Add(window + time.Second/2)))
+	var waiting []string
+	for second := range warm + 150 {
+		faulty := second >= warm && second < warm+faultyFor
+		waiting = append(waiting, fmt.Sprintf("dsl,line=L0 %s %d", read(faulty), time.Now().UnixMilli()))
+		if due := len(waiting) - pick(second >= warm-30, lag, 0); due > 0 && (second+1)%every == every/2 {
+			b.write("%s", strings.Join(waiting[:due], "\n"))
+			waiting = waiting[due:]
+		}
+		time.Sleep(time.Second)
+	}
+	got := story(b.sent(), 0)
+	return got[len(got)-15:]
+}
+
+func TestLateSamplesOfAFaultThatHasAlertedDoNotProlongItsAlert(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]func(b *bench, faulty bool) string{
+		"a level": func(b *bench, faulty bool) string {
+			return fmt.Sprintf("snr_db=%.1f", pick(faulty, 8.0, 30)+0.3*b.random.NormFloat64())
+		},
+		"a link":  func(_ *bench, faulty bool) string { return fmt.Sprint("link_up=", pick(faulty, 0, 1)) },
+		"a probe": func(_ *bench, faulty bool) string { return fmt.Sprint("probe_success=", pick(faulty, 0, 1)) },
+	}, func(t *testing.T, _ string, read func(*bench, bool) string) {
+		for _, lag := range []int{0, 3, 7, 9} {
+			b := newBench(t, "", assignment(0, names(0, 1)))
+			got := b.storyOfALaggingPoller(func(faulty bool) string { return read(b, faulty) }, lag, 1, 50)
+			wantLetters(t, got, `.{2}A{3}[.?]+`)
+			b.stop()
+		}
+	})
+}
+
+func TestAnAlertStandsBetweenAPollersBatches(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]int{"20 s": 20, "30 s": 30, "50 s": 50}, func(t *testing.T, _ string, every int) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		down := func(faulty bool) string { return fmt.Sprint("link_up=", pick(faulty, 0, 1)) }
+		wantLetters(t, b.storyOfALaggingPoller(down, 0, every, 150), `\.{0,4}A+`)
+	})
+}
+
+func TestAFaultThatOnlyLateSamplesShowStillAlerts(t *testing.T) {
+	lengthy.Test(t)
+	eachCase(t, map[string]int{"partly late": 7, "all late": 13}, func(t *testing.T, _ string, lag int) {
+		b := newBench(t, "", assignment(0, names(0, 1)))
+		down := func(faulty bool) string { return fmt.Sprint("link_up=", pick(faulty, 0, 1)) }
+		wantLetters(t, b.storyOfALaggingPoller(down, lag, 1, 10), `[.?]?A{1,2}[.?]+`)
+	})
+}
