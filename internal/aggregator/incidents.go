@@ -18,7 +18,7 @@ func (s *Server) wireIncidents() {
 	policy.PageLines = cmp.Or(s.PageLines, policy.PageLines)
 	runner := &incidents.Runner{
 		Store: s.store, Commit: s.commit, Evidence: s.Evidence, Why: s.why, WhyBlind: s.whyBlind, Holds: incidents.NewHolds(), Yield: s.yield,
-		Reasons: s.allReasons, WhyPlace: s.whyPlace, Cause: s.cause, Now: s.Now, Policy: policy, Logger: s.Logger,
+		Reasons: s.allReasons, WhyPlace: s.whyPlace, Cause: s.cause, WasOff: s.wasOff, Now: s.Now, Policy: policy, Logger: s.Logger,
 	}
 	s.duties = append(s.duties, duty{"tracking incidents", runner.Run})
 	s.wireSuspects()
@@ -55,6 +55,14 @@ func (s *Server) whyPlace(ctx context.Context, window int64, line uint32, level 
 func (s *Server) cause(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason) {
 	near, _ := s.holders(s.store.Head(), window, line)
 	return s.reasons.AskForCause(ctx, near, s.question(window, line, nil))
+}
+
+// wasOff reports whether a majority of a line's collectors say that it had lost its power by an earlier window.
+func (s *Server) wasOff(ctx context.Context, window int64, line uint32) bool {
+	near, _ := s.holders(s.store.Head(), window, line)
+	q := s.question(window, line, nil)
+	q.Line = wire.PowerSubject + q.Line
+	return s.reasons.Ask(ctx, near, q).Metric == wire.NoPower
 }
 
 // allReasons returns every reason that a majority of a line's collectors give for one of the newest windows.

@@ -1,8 +1,10 @@
 package collector
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,9 +27,16 @@ type reasons struct {
 	answered map[string]int
 	// off has those that were off in the last window.
 	off map[string]bool
+	// lastOff has the latest spell of each line that has been off.
+	lastOff map[string]offSpell
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
 	slowed map[string]bool
 }
+
+// An offSpell runs from the window of a line's last sign of life to the last in which it was off.
+type offSpell struct{ from, through int64 }
+
+var noPower = []wire.Reason{{Metric: wire.NoPower, Cause: wire.PowerLost}}
 
 // slowedProbe names such a line's silence. The plain name follows it, for a committee that does not agree on the limit.
 const slowedProbe = probe.SuccessMetric + "{modem=limited}"
@@ -35,6 +44,12 @@ const slowedProbe = probe.SuccessMetric + "{modem=limited}"
 func (r *reasons) find(window int64, line string) []wire.Reason {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if name, asksOfPower := strings.CutPrefix(line, wire.PowerSubject); asksOfPower {
+		if spell, had := r.lastOff[name]; had && spell.from <= window && window <= spell.through {
+			return noPower
+		}
+		return nil
+	}
 	if interval := r.warming[line]; window == wire.Now && interval > 0 {
 		return []wire.Reason{{Metric: wire.WarmingUp, Value: interval.Seconds()}}
 	}
@@ -46,7 +61,7 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	}
 	found, _ := r.recent.Find(window, line)
 	if len(found) == 0 && r.off[line] {
-		return []wire.Reason{{Metric: wire.NoPower, Cause: wire.PowerLost}}
+		return noPower
 	}
 	return found
 }
@@ -76,8 +91,33 @@ func (c *Collector) keepReasons() {
 	}
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
+	c.noteOffLocked(r)
 	c.reasons.paused, c.reasons.off = paused, r.off
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
+}
+
+// noteOffLocked takes the lines that are off in a window. The lock of the reasons is held too, which still have those of the window before.
+func (c *Collector) noteOffLocked(r *reading) {
+	known := &c.reasons
+	if known.lastOff == nil {
+		known.lastOff = map[string]offSpell{}
+	}
+	for name := range r.off {
+		spell := known.lastOff[name]
+		if !known.off[name] {
+			spell.from = r.window
+			if line, tested := c.lineTable.index[name]; tested {
+				spell.from = c.detector.OffSince(line, r.window)
+			}
+		}
+		known.lastOff[name] = offSpell{spell.from, r.window}
+	}
+	if len(known.lastOff) > len(c.lineTable.lines) {
+		maps.DeleteFunc(known.lastOff, func(name string, _ offSpell) bool {
+			_, tested := c.lineTable.index[name]
+			return !tested
+		})
+	}
 }
 
 // noteWarming lets the cluster tell a new region that is polled from one that is not. The collector's lock is held.

@@ -68,3 +68,24 @@ func (p *pass) askCauses(ctx context.Context) incident.AskCauses {
 		return causes
 	}
 }
+
+// askWereOff asks collectors. A line whose answer does not come in time had its power.
+func (p *pass) askWereOff(ctx context.Context) incident.AskWereOff {
+	if p.WasOff == nil {
+		return nil
+	}
+	return func(window int64, lines lineset.Set) lineset.Set {
+		ctx, cancel := context.WithTimeout(ctx, longestHold)
+		defer cancel()
+		var asking sync.WaitGroup
+		var off sync.Map
+		for line := range lines.All() {
+			asking.Go(func() { off.Store(line, p.WasOff(ctx, window, line)) })
+		}
+		asking.Wait()
+		return lines.Where(func(line uint32) bool {
+			was, _ := off.Load(line)
+			return was == true
+		})
+	}
+}

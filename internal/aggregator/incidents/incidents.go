@@ -44,6 +44,8 @@ type Runner struct {
 	Reasons func(ctx context.Context, window int64, line uint32) []wire.Reason
 	// Cause, if set, returns what a majority of them give as the cause and the reason of its alert in a window just decided.
 	Cause func(ctx context.Context, window int64, line uint32) (wire.Cause, wire.Reason)
+	// WasOff, if set, reports whether a majority of them say that it had lost its power by an earlier window.
+	WasOff func(ctx context.Context, window int64, line uint32) bool
 	// WhyPlace, if set, returns what a majority of them give as the reason why its port or node alerted as a whole.
 	WhyPlace func(ctx context.Context, window int64, line uint32, level placement.Level) wire.Reason
 	// WhyBlind, if set, returns what they give as the reason why a line has no verdict now. It gives up within a second.
@@ -262,7 +264,7 @@ func (p *pass) step(ctx context.Context, window int64) error {
 		return p.withoutDamaged(ctx, err)
 	}
 	read := time.Since(began)
-	w.Outage, w.Causes = p.outage, p.askCauses(ctx)
+	w.Outage, w.Causes, w.WereOff = p.outage, p.askCauses(ctx), p.askWereOff(ctx)
 	if err := p.endSharedOutages(ctx, w.Record); err != nil {
 		return err
 	}

@@ -296,3 +296,11 @@ func (d *Detector) GivesCauses(line int) bool {
 	}
 	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool { return d.metrics[r.metric].config.Causes.Any() })
 }
+
+// OffSince returns the window of the last sign of life of a line that is off in some window, or that window if it had none.
+func (d *Detector) OffSince(line int, window int64) int64 {
+	if o := d.downtimeOf(line); o != nil && o.offFrom != 0 {
+		return min(o.offFrom/d.buffer.length, window)
+	}
+	return window
+}

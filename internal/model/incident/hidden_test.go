@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // These are real faults that a power cut, a held ticket or planned work could hide.
@@ -118,11 +118,34 @@ func TestANodeThatStaysBlindPagesOnceWhenItsExcuseEnds(t *testing.T) {
 }
 
 // Pings stop a poll before a line is known to be off, and the late lists of a missed window have only alerts.
-func TestKnownIssueAPowerCutWhollyInsideAnOutageOfTheClusterPagesAsFoundAfterwards(t *testing.T) {
-	s, street := newScene(t, 10*node), span(0, 4*port)
-	began := s.window + 5
-	s.play(60, seen{deferred: true})
-	s.play(1, seen{})
-	s.commit(s.tracker.Late(began, true, s.clearAlerts(street)))
-	knownbug.Shows(t, slices.ContainsFunc(s.saved, func(i saved) bool { return i.Past && i.Paging() }), "the incidents are %q", s.titles())
+func TestAPowerCutWhollyInsideAnOutageOfTheClusterPagesOnlyForARealFaultInIt(t *testing.T) {
+	cut, deadPort := powerCut(span(0, node), 1), span(2*port, port)
+	for name, c := range map[string]struct {
+		seen
+		pages bool
+	}{
+		"a node":            {cut, false},
+		"a third of a port": {seen{off: span(0, 12)}, false},
+		"with a dead port":  {cut.withDead(deadPort), true},
+		"no power cut":      {seen{clear: span(0, node)}, true},
+	} {
+		s, asks := newScene(t, 10*node), 0
+		s.wereOff = func(_ int64, lines lineset.Set) lineset.Set {
+			asks++
+			return lines.Where(func(line uint32) bool { return slices.Contains(c.off, line) })
+		}
+		began := s.window + 5
+		s.play(60, seen{deferred: true})
+		s.play(1, seen{})
+		for after := range int64(50) {
+			alerting := c.clear
+			if after < 3 {
+				alerting = slices.Sorted(slices.Values(slices.Concat(c.clear, c.off)))
+			}
+			s.commit(s.tracker.Late(began+after, true, s.clearAlerts(slices.Sorted(slices.Values(alerting)))))
+		}
+		if pages := slices.ContainsFunc(s.saved, func(i saved) bool { return i.Past && i.Paging() }); pages != c.pages || asks > 20 {
+			t.Errorf("%s: after %d questions the incidents are %q", name, asks, s.titles())
+		}
+	}
 }

@@ -31,7 +31,8 @@ func (t *Tracker) Late(window int64, missed bool, alerts []wire.Alert, silences 
 	} else if confirmed {
 		changes = t.changes()
 	}
-	changes = append(changes, t.record(t.withWarned(t.unrecorded(faults), faults, silences), silences)...)
+	unrecorded := t.withoutPastPowerCuts(t.unrecorded(faults), silences)
+	changes = append(changes, t.record(t.withWarned(unrecorded, faults, silences), silences)...)
 	t.muteCovered()
 	return changes
 }

@@ -95,6 +95,7 @@ type scene struct {
 	commits  int
 	warming  func(lineset.Set) lineset.Set
 	causes   incident.AskCauses
+	wereOff  incident.AskWereOff
 	muted    map[incident.ID]bool // only under a plan
 	measured lineset.Set
 	sighted  []incident.Sighting
@@ -142,7 +143,7 @@ func (s *scene) record(w seen) incident.Window {
 	for _, line := range slices.Sorted(maps.Keys(alerts)) {
 		record.Alerts = append(record.Alerts, wire.Alert{Line: line, E: alerts[line]})
 	}
-	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Causes: s.causes, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
+	return incident.Window{Record: record, Silences: s.silences, Labels: s.labels, Warming: s.warming, Causes: s.causes, WereOff: s.wereOff, Undecided: lineset.Without(slices.Compact(slices.Sorted(slices.Values(w.undecided))), slices.Sorted(slices.Values(w.blind)))}
 }
 
 func (s *scene) play(windows int, w seen) {

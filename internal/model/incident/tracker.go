@@ -34,6 +34,8 @@ type Window struct {
 	Faulty func(line uint32) bool
 	// Causes, if set, is asked about lines that have begun to alert.
 	Causes AskCauses
+	// WereOff, if set, is asked before old alerts page.
+	WereOff AskWereOff
 	// AroundOutage, if set, visits the windows of a short outage that ended with one, and HindsightMargin on each side.
 	AroundOutage func(last int64, visit func(Hindsight))
 }
@@ -95,6 +97,10 @@ type Tracker struct {
 	members      map[facts.Label]lineset.Set
 	membersSince int64
 
+	// See past_power.go. pastCuts has a window in which each of some ports was found to have had no power.
+	askWereOff AskWereOff
+	pastCuts   map[site]int64
+
 	askCauses AskCauses
 	causes    map[uint32]wire.Cause // of the lines that were asked about, for the alerts being placed
 	waiting   lineset.Bitmap        // the lines that get no incident before their causes have come
@@ -107,7 +113,7 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that knows of no window and no incident.
 func NewTracker(policy Policy, schedule wire.Schedule) *Tracker {
-	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, diary: diary{lines: map[entry]lineset.Set{}}}
+	return &Tracker{policy: policy, schedule: schedule, next: 1, at: map[site][]*tracked{}, pastCuts: map[site]int64{}, diary: diary{lines: map[entry]lineset.Set{}}}
 }
 
 // Last returns the last window that the Tracker has taken or recalled, or 0.
@@ -183,7 +189,7 @@ func (t *Tracker) enter(w Window, epoch *placement.Epoch) error {
 	}
 	t.window, t.source, t.now = w.Window, w.Window, t.schedule.End(w.Window).UTC()
 	t.darkPorts, t.unspared, t.lost = nil, nil, w.Lost
-	t.askCauses = w.Causes
+	t.askCauses, t.askWereOff = w.Causes, w.WereOff
 	t.history.add(t.readPlaces(w), t.topology.Len(), t.decisive)
 	t.history.markWork(t.silenced)
 	return nil
