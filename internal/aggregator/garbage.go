@@ -29,6 +29,8 @@ var (
 	// allowed is what docs/install.md allows an aggregator in all, less what the program and the store take
 	// outside the runtime, and what a storm allocates while a collection is under way.
 	allowed, allowedWithFacts = headroom{255 << 20, 120}, headroom{255 << 20, 175}
+	// atMost takes over from those with millions of lines, where fixed costs count for less.
+	atMost = headroom{390 << 20, 104}
 )
 
 // mostGarbage bounds any headroom. With tens of millions of lines, more would save next to no collections.
@@ -138,5 +140,5 @@ func (s *node) allowGarbage(busy bool) {
 		limit = allowedWithFacts
 	}
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
-	debug.SetMemoryLimit(min(operatorsLimit, int64(max(limit.bytes(lines), overhead+live+live/32+resting.bytes(lines)))))
+	debug.SetMemoryLimit(min(operatorsLimit, int64(max(min(limit.bytes(lines), atMost.bytes(lines)), overhead+live+live/32+resting.bytes(lines)))))
 }

@@ -104,6 +104,7 @@ func (s *Server) commitWindows(ctx context.Context, commands []state.Command) er
 	if label, ok := commands[0].(*state.AppendRecord); ok {
 		commands = append([]state.Command{s.store.Seal(label)}, commands[1:]...)
 	}
+	s.store.SealLists(commands)
 	_, err := s.commitAll(ctx, commands)
 	return err
 }

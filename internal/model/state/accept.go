@@ -111,15 +111,8 @@ func (h *Head) acceptedOver(window int64) (lines []uint32) {
 }
 
 // withoutAccepted returns the lines that alert in a window, but for those.
-func (h *Head) withoutAccepted(window int64, alerting []uint32) []uint32 {
-	accepted := h.acceptedOver(window)
-	if len(accepted) == 0 {
-		return alerting
-	}
-	return slices.DeleteFunc(slices.Clone(alerting), func(line uint32) bool {
-		_, found := slices.BinarySearch(accepted, line)
-		return found
-	})
+func (h *Head) withoutAccepted(window int64, alerting lineset.Set) lineset.Set {
+	return alerting.Without(lineset.SetOf(h.acceptedOver(window)...))
 }
 
 // Acceptances returns those that name any of some lines, oldest first, and cut

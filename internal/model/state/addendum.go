@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -50,12 +51,12 @@ func (e *Conclude) apply(c *change) ([]byte, error) {
 }
 
 // amend adds alerts to an open addendum.
-func (l *Late) amend(c *change, added []wire.Alert) error {
+func (l *Late) amend(c *change, added *wire.AlertList) error {
 	before, err := readOpenList(c.tx, l.Window, c.head.Current.Inventory.Len())
-	alerts, _ := mergeAlerts(before, added)
-	if packed := wire.AppendAlerts(nil, alerts); l.Final && l.Complete {
-		c.tx.Set(openListKey(l.Window), append(packed, 1))
-	} else if len(added) > 0 {
+	alerts, _ := before.Merge(added)
+	if packed := alerts.Exact(); l.Final && l.Complete {
+		c.tx.Set(openListKey(l.Window), append(slices.Clip(packed), 1))
+	} else if added.Len() > 0 {
 		c.tx.Set(openListKey(l.Window), packed)
 	}
 	return err
@@ -95,18 +96,18 @@ func (c *change) keepOnlyAddenda() (failure error) {
 }
 
 // lateAlerts returns all that an open window has.
-func (c *change) lateAlerts(window int64) ([]wire.Alert, error) {
-	limit := c.head.Current.Inventory.Len()
-	alerts, err := readOpenList(c.tx, window, limit)
-	if entry, _ := c.head.FindMissed(window); !entry.Addendum || err != nil {
+func (h *Head) lateAlerts(r raftlog.Reader, window int64) (wire.AlertList, error) {
+	limit := h.Current.Inventory.Len()
+	alerts, err := readOpenList(r, window, limit)
+	if entry, _ := h.FindMissed(window); !entry.Addendum || err != nil {
 		return alerts, err
 	}
-	link, err := readLateLink(c.tx, window)
+	link, err := readLateLink(r, window)
 	if err != nil {
-		return nil, err
+		return alerts, err
 	}
-	listed, _, err := wire.DecodeAlerts(link.packed, limit)
-	alerts, _ = mergeAlerts(listed, alerts)
+	listed, _, err := wire.CutAlertList(link.packed, limit)
+	alerts, _ = listed.Merge(&alerts)
 	return alerts, err
 }
 

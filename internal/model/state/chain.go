@@ -108,10 +108,11 @@ func (s *AppendRecord) draft(h *Head, r raftlog.Reader) (*PackedRecord, error) {
 		return nil, Refusal(fmt.Sprintf("window %d has its label", s.Window))
 	}
 	record := h.nextRecord(s.NowMS)
-	record.Alerts, record.Blind = decided.alerts, decided.blind
+	record.Alerts = decided.alerts
 	record.AlertLines, record.BlindLines, record.DegradedLines = decided.AlertLines, decided.BlindLines, decided.DegradedLines
-	if record.BlindLines == h.Current.Inventory.Count() {
-		record.AllBlind, record.Blind = true, nil
+	record.AllBlind = record.BlindLines == h.Current.Inventory.Count()
+	if !record.AllBlind {
+		record.Blind = decided.blind.IDs()
 	}
 	record.Status, record.Annex = s.Label(h.Schedule), decided.annex
 	return record, nil

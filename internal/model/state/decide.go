@@ -56,7 +56,7 @@ func (d *Decide) bulk() *[]byte { return &d.lists }
 type decision struct {
 	wire.Set
 	alerts           wire.AlertList
-	blind, undecided []uint32
+	blind, undecided lineset.Set
 	packedUndecided  []byte
 	annex            wire.Annex
 }
@@ -73,21 +73,18 @@ func (d *Decide) decode(limit int) (got decision, err error) {
 	if got.alerts, rest, err = wire.CutAlertList(lists, limit); err != nil {
 		return got, err
 	}
-	if got.blind, got.packedUndecided, err = lineset.DecodePacked(nil, rest, limit); err != nil {
+	if got.blind, got.packedUndecided, err = lineset.DecodePackedSet(rest, limit); err != nil {
 		return got, err
 	}
-	got.undecided, _, err = lineset.DecodePacked(nil, got.packedUndecided, limit)
+	got.undecided, _, err = lineset.DecodePackedSet(got.packedUndecided, limit)
 	got.Set = wire.Set{
 		Window: d.Window, Epoch: d.Epoch, Packed: got.alerts.Packed, OffLines: len(got.annex.Off), PlaceAlerts: len(got.annex.Places),
-		AlertLines: got.alerts.Len(), BlindLines: len(got.blind), UndecidedLines: len(got.undecided), DegradedLines: d.Degraded,
+		AlertLines: got.alerts.Len(), BlindLines: got.blind.Len(), UndecidedLines: got.undecided.Len(), DegradedLines: d.Degraded,
 	}
 	return got, err
 }
 
-// alertsAny reports whether one of some ascending lines alerts.
-func (d *decision) alertsAny(lines []uint32) bool {
-	return lineset.SetOf(lines...).Without(d.alerts.Lines).Len() < len(lines)
-}
+func overlap(a, b lineset.Set) bool { return a.Without(b).Len() < a.Len() }
 
 // check returns what d holds, or a Refusal.
 func (d *Decide) check(h *Head) (got decision, err error) {
@@ -99,10 +96,10 @@ func (d *Decide) check(h *Head) (got decision, err error) {
 	default:
 		got, err = d.decode(h.Current.Inventory.Len())
 	}
-	if err == nil && (!lineset.Within(got.undecided, got.blind) || got.alertsAny(got.undecided)) {
+	if err == nil && (len(got.undecided.Without(got.blind)) > 0 || overlap(got.undecided, got.alerts.Lines)) {
 		err = errors.New("an undecided line alerts, or is not blind")
 	}
-	if err == nil && (!lineset.Disjoint(got.annex.Off, got.blind) || got.alertsAny(got.annex.Off)) {
+	if off := lineset.SetOf(got.annex.Off...); err == nil && (overlap(off, got.blind) || overlap(off, got.alerts.Lines)) {
 		err = errors.New("an off line alerts, or is blind")
 	}
 	if err == nil && !pooled.Known(h.Current.Inventory, got.annex.Places) {

@@ -241,20 +241,21 @@ func (f *ActiveFaults) withSome(lines int, touched func(block int) bool, edit fu
 
 // marked returns f with some lines of an inventory edited. A storm has hundreds of small edits a window, so it visits only their blocks.
 func (f *ActiveFaults) marked(lines int, ids []uint32, edit func(w *word, lines uint64)) *ActiveFaults {
-	if f == nil || len(ids) == 0 {
-		return f
-	}
 	if !slices.IsSorted(ids) {
 		ids = slices.Sorted(slices.Values(ids))
 	}
-	touched := func(block int) bool { return len(ids) > 0 && int(ids[0]/blockLines) == block }
+	return f.markedSet(lines, lineset.SetOf(ids...), edit)
+}
+
+func (f *ActiveFaults) markedSet(lines int, ids lineset.Set, edit func(w *word, lines uint64)) *ActiveFaults {
+	if f == nil || len(ids) == 0 {
+		return f
+	}
+	touched := func(block int) bool { return len(ids) > 0 && int(ids.First()/blockLines) == block }
 	return f.withSome(lines, touched, func(i int, w *word) {
-		var set uint64
-		for ; len(ids) > 0 && int(ids[0]/64) == i; ids = ids[1:] {
-			set |= 1 << (ids[0] % 64)
-		}
-		if set != 0 {
-			edit(w, set)
+		if len(ids) > 0 && int(ids.First()/64) == i {
+			edit(w, ids[:1].Word(i))
+			ids = ids[1:]
 		}
 	})
 }

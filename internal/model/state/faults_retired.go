@@ -108,7 +108,7 @@ func (c *change) carryFaults(returning iter.Seq[[2]uint32], ids int) (err error)
 }
 
 // carryLateFaults takes the lines of late alerts, and gives their faults to those that have returned under new ids.
-func (c *change) carryLateFaults(window int64, lines []uint32) {
+func (c *change) carryLateFaults(window int64, lines lineset.Set) {
 	var newest *placement.Inventory
 	for active := range c.head.Epochs {
 		if newest == nil || active.Inventory.Len() > newest.Len() {
@@ -116,16 +116,13 @@ func (c *change) carryLateFaults(window int64, lines []uint32) {
 		}
 	}
 	var returned []uint32
-	for _, line := range lines {
-		if newest.Active(line) {
-			continue
-		}
+	for line := range lines.In(func(at int) uint64 { return ^newest.ActiveLines().Word(at) }).All() {
 		if last, known := newest.Lookup(newest.Name(line)); known && last != line {
 			returned = append(returned, last)
 		}
 	}
 	slices.Sort(returned)
-	c.setFaults(c.head.Faults.marked(newest.Len(), c.head.withoutAccepted(window, returned), (*word).alert), unchanged)
+	c.setFaults(c.head.Faults.markedSet(newest.Len(), c.head.withoutAccepted(window, lineset.SetOf(returned...)), (*word).alert), unchanged)
 }
 
 // forgetUnissued drops the faults and anchors of the ids that only a staged epoch of 0.4.0 or earlier had. Other lines may get them.

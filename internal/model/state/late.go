@@ -3,11 +3,13 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/raftlog"
 )
 
 // A window with undecided lines is open from its Decide until a final Late.
@@ -28,7 +30,9 @@ type Late struct {
 	NowMS int64 `json:"now_ms,omitempty"`
 	// Deferred marks a final list so, whatever NowMS is, when its commit cannot be expected by the deadline.
 	Deferred bool `json:"deferred,omitempty"`
-	alerts   []byte
+	// Seal spares every replica the hashing of a large final list.
+	Seal   *LateSeal `json:"seal,omitempty"`
+	alerts []byte
 }
 
 // NewLate returns the command for some late alerts, which ascend by line id. Set NowMS if it is final.
@@ -42,11 +46,41 @@ func (*Late) Kind() Kind { return 514 }
 func (l *Late) bulk() *[]byte { return &l.alerts }
 
 func (l *Late) apply(c *change) ([]byte, error) {
-	return l.add(c, func([]uint32) {}, func() { c.head.shut(l.Window) })
+	return l.add(c, anyListed, func(lineset.Set) {}, func() { c.head.shut(l.Window) })
 }
 
-// add passes on the lines whose faults the alerts make active. If l is final, ended says what becomes of the window.
-func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte, error) {
+// lateLists are a window's, as a Late leaves them.
+type lateLists struct {
+	undecided lineset.Set
+	// The Late's own alerts, those of them that are new, and all that the window then has.
+	own, added, all wire.AlertList
+}
+
+// read refuses alerts that the window cannot have.
+func (l *Late) read(h *Head, r raftlog.Reader) (lists lateLists, err error) {
+	limit := h.Current.Inventory.Len()
+	packed, err := r.Item(streamUndecided, uint64(l.Window))
+	if packed != nil {
+		lists.undecided, _, err = lineset.DecodePackedSet(packed, limit)
+	}
+	if err != nil {
+		return lists, err
+	}
+	lists.own, _, err = wire.CutAlertList(l.alerts, limit)
+	if err != nil || len(lists.own.Lines.Without(lists.undecided)) > 0 {
+		return lists, Refusal(fmt.Sprintf("a late alert of window %d is not one of its undecided lines", l.Window))
+	}
+	before, err := h.lateAlerts(r, l.Window)
+	lists.all, lists.added = before.Merge(&lists.own) // A storm's list mostly comes whole, and is then stored as it came.
+	return lists, err
+}
+
+// anyListed is for a Late whose alerts hold however many others the window has.
+const anyListed = -1
+
+// add refuses a window that has not so many alerts listed. It passes on the lines whose faults the alerts make active.
+// If l is final, ended says what becomes of the window.
+func (l *Late) add(c *change, listed int, faulty func(lines lineset.Set), ended func()) ([]byte, error) {
 	h := c.head
 	switch {
 	case !slices.Contains(h.Open, l.Window):
@@ -54,41 +88,28 @@ func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte
 	case l.Final && l.Window > h.nextInTurn():
 		return refuse("the late list of window %d must be final before that of %d", h.nextInTurn(), l.Window)
 	}
-	limit := h.Current.Inventory.Len()
-	undecided, err := readUndecided(c.tx, l.Window, limit)
+	lists, err := l.read(h, c.tx)
 	if err != nil {
 		return nil, err
 	}
-	list, _, err := wire.CutAlertList(l.alerts, limit)
-	lines := list.Lines.IDs()
-	if err != nil || !lineset.Within(lines, undecided) {
-		return refuse("a late alert of window %d is not one of its undecided lines", l.Window)
+	added := lists.added.Len()
+	if had := lists.all.Len() - added; listed != anyListed && listed != had {
+		return refuse("window %d has %d late alerts, and was ranked with %d", l.Window, had, listed)
 	}
-	before, err := c.lateAlerts(l.Window)
-	if err != nil {
-		return nil, err
-	}
-	// A storm's list mostly comes whole, and is then stored as it came.
-	alerts, packed := list.Slice(), list.Packed
-	added, news := alerts, packed
-	if len(before) > 0 {
-		alerts, added = mergeAlerts(before, alerts)
-		packed, news = wire.AppendAlerts(nil, alerts), wire.AppendAlerts(nil, added)
-	}
-	if len(added) > 0 {
+	if added > 0 {
 		h.LateSeq = h.NumberAfter(h.LateSeq)
-		lines = h.withoutAccepted(l.Window, lines)
-		c.markFaults(lines, (*word).alert)
+		lines := h.withoutAccepted(l.Window, lists.own.Lines)
+		c.setFaults(h.Faults.markedSet(h.Current.Inventory.Len(), lines, (*word).alert), unchanged)
 		faulty(lines)
-		c.tx.Append(streamLateNews, h.LateSeq, append(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), news...))
+		c.tx.Append(streamLateNews, h.LateSeq, append(binary.BigEndian.AppendUint64(nil, uint64(l.Window)), lists.added.Packed...))
 	}
 	switch entry, _ := h.FindMissed(l.Window); {
 	case entry.Addendum:
-		err = l.amend(c, added)
+		err = l.amend(c, &lists.added)
 	case l.Final:
-		l.close(c, alerts, packed, undecided)
-	case len(added) > 0:
-		c.tx.Set(openListKey(l.Window), packed)
+		l.close(c, lists)
+	case added > 0:
+		c.tx.Set(openListKey(l.Window), lists.all.Packed)
 	}
 	if l.Final {
 		ended()
@@ -96,13 +117,9 @@ func (l *Late) add(c *change, faulty func(lines []uint32), ended func()) ([]byte
 	return nil, errors.Join(err, c.saveChain())
 }
 
-func (l *Late) close(c *change, alerts []wire.Alert, packed []byte, undecided []uint32) {
+func (l *Late) close(c *change, lists lateLists) {
 	h := c.head
-	link := lateLink{nowMS: l.NowMS, follows: h.LateLast, packed: packed, LateList: wire.LateList{
-		Window: l.Window, Alerts: alerts, Complete: l.Complete, Previous: h.LateDigest,
-		Status: label(h.Schedule, l.Window, l.NowMS, l.Deferred),
-	}}
-	link.Digest = link.Sum(h.Cluster, undecided, h.Current.Inventory.Name)
+	link := l.link(h, h.LateDigest, lists)
 	if _, missed := h.searchMissed(l.Window); missed {
 		h.MissedSeq = h.NumberAfter(h.MissedSeq)
 		storeMissedLink(c.tx, h.MissedSeq, &link)

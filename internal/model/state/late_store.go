@@ -99,12 +99,12 @@ func openListKey(window int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte("late/"), uint64(window))
 }
 
-func readOpenList(r raftlog.Reader, window int64, limit int) ([]wire.Alert, error) {
+func readOpenList(r raftlog.Reader, window int64, limit int) (wire.AlertList, error) {
 	packed, err := r.Get(openListKey(window))
 	if packed == nil {
-		return nil, err
+		return noAlerts, err
 	}
-	alerts, _, err := wire.DecodeAlerts(packed, limit)
+	alerts, _, err := wire.CutAlertList(packed, limit)
 	return alerts, err
 }
 

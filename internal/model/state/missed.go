@@ -130,7 +130,7 @@ func (d *Defer) apply(c *change) ([]byte, error) {
 	for h.Last < d.Through {
 		if epoch != h.Current {
 			// The second set is of the lines that are blind for no other reason.
-			epoch, undecided = h.Current, lineset.AppendPacked(lineset.AppendPacked(nil, h.Current.Inventory.ActiveIDs()), nil)
+			epoch, undecided = h.Current, lineset.AppendPacked(h.Current.Inventory.ActiveLines().AppendPacked(nil), nil)
 		}
 		record := h.nextBlindRecord(d.NowMS)
 		c.tx.Append(streamUndecided, uint64(record.Window), undecided)
@@ -239,14 +239,5 @@ func (e *Extend) apply(c *change) ([]byte, error) {
 }
 
 func (e *Extend) extend(c *change, ended func()) ([]byte, error) {
-	if slices.Contains(c.head.Open, e.Window) {
-		list, err := c.lateAlerts(e.Window)
-		if err != nil {
-			return nil, err
-		}
-		if len(list) != e.Listed {
-			return refuse("window %d has %d late alerts, and was ranked with %d", e.Window, len(list), e.Listed)
-		}
-	}
-	return e.add(c, func(lines []uint32) { c.carryLateFaults(e.Window, lines) }, ended)
+	return e.add(c, e.Listed, func(lines lineset.Set) { c.carryLateFaults(e.Window, lines) }, ended)
 }

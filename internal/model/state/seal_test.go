@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,5 +41,42 @@ func TestASealedLabelGivesTheRecordThatAPlainOneDoes(t *testing.T) {
 		if _, err := sealing.Commit(sealed); err == nil || sealing.Seal(label) != label {
 			t.Error("a window is labelled twice")
 		}
+	}
+}
+
+func TestASealedListIsThePlainOneEvenIfItsSealIsOutOfDate(t *testing.T) {
+	const lines, first = 70_000, 1000
+	epoch, schedule := must.Get(placement.Synthetic(lines, 30, 7, placement.Key{})), wire.Schedule{Window: 10 * time.Second}
+	alerts := func(every uint32) (some []wire.Alert) {
+		for line := uint32(0); line < lines; line += every {
+			some = append(some, wire.Alert{Line: line, E: wire.Strength(1 + (line+every)%200)})
+		}
+		return some
+	}
+	conclude := func(window int64, listed int) *state.Conclude {
+		return state.NewConclude(&state.Extend{Late: *state.NewLate(window, alerts(3), true, true), Listed: listed}, nil)
+	}
+	plain := statetest.New(t, schedule, epoch, first)
+	plain.Must(t, &state.Defer{Through: first + 2, NowMS: 1 << 50}, state.NewLate(first+1, alerts(2), false, false))
+	sealing, forging := plain.Restarted(t), plain.Restarted(t)
+	plain.Must(t, conclude(first, 0), conclude(first+1, lines/2), conclude(first+2, 0))
+
+	chained, stale := []state.Command{conclude(first, 0), conclude(first+1, lines/2)}, conclude(first+2, 0)
+	sealing.SealLists(chained)
+	sealing.SealLists([]state.Command{stale})
+	sealing.Must(t, append(chained, stale)...)
+	for window := int64(first); window <= first+2; window++ {
+		want, got := must.Get(plain.Late(window)), must.Get(sealing.Late(window))
+		if !reflect.DeepEqual(got, want) || got.Digest != got.Sum("test", epoch.Inventory.ActiveIDs(), epoch.Inventory.Name) {
+			t.Errorf("window %d has another list", window)
+		}
+	}
+	if merged := must.Get(plain.Late(first + 1)).Alerts; !slices.Equal(merged[:5], []wire.Alert{{Line: 0, E: 3}, {Line: 2, E: 5}, {Line: 3, E: 7}, {Line: 4, E: 7}, {Line: 6, E: 9}}) {
+		t.Errorf("the list begins with %v", merged[:5])
+	}
+	// Only a wrong digest shows that a replica has taken the seal's.
+	chained[0].(*state.Conclude).Seal.Digest = wire.Digest{1}
+	if forging.Must(t, chained[0]); must.Get(forging.Late(first)).Digest != (wire.Digest{1}) {
+		t.Error("a sealed list is hashed again")
 	}
 }

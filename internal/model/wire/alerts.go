@@ -196,6 +196,42 @@ func (l *AlertList) Exact() []byte {
 	return exact
 }
 
+// Merge returns the list with those of some more alerts whose lines it lacks, and those alone. Either may be l or more itself.
+func (l *AlertList) Merge(more *AlertList) (all, added AlertList) {
+	if l.count == 0 {
+		return *more, *more
+	}
+	all, added = exactList(l.Lines.Union(more.Lines)), exactList(more.Lines.Without(l.Lines))
+	if added.count == 0 && !Graded(l.Packed) {
+		return *l, added
+	}
+	own, other := l.Lines.Bitmap(), more.Lines.Bitmap()
+	var inOwn, inOther, inAdded int
+	for line := range all.Lines.All() {
+		strength := &all.strengths.fields[inOwn+inAdded]
+		if own.Has(line) {
+			*strength = byte(l.strengths.at(inOwn))
+			inOwn++
+		} else {
+			*strength = byte(more.strengths.at(inOther))
+			added.strengths.fields[inAdded] = *strength
+			inAdded++
+		}
+		if other.Has(line) {
+			inOther++
+		}
+	}
+	return all, added
+}
+
+// exactList returns a list in the exact form, whose strengths are yet to be filled in.
+func exactList(lines lineset.Set) AlertList {
+	l := AlertList{Lines: lines, count: lines.Len(), packedLines: lines.AppendPacked(nil)}
+	l.Packed = append(make([]byte, 0, len(l.packedLines)+l.count), l.packedLines...)[:len(l.packedLines)+l.count]
+	l.strengths = column{l.Packed[len(l.packedLines):], 8, &everyStrength}
+	return l
+}
+
 // DecodeAlerts is CutAlertList, for a caller that wants a slice.
 func DecodeAlerts(data []byte, limit int) (alerts []Alert, rest []byte, err error) {
 	list, rest, err := CutAlertList(data, limit)

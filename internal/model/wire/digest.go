@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
 )
 
 // Digest is a SHA-256 sum. The first link of a chain has all zeros before it.
@@ -29,7 +31,7 @@ func (r *Record) Sum(cluster string, name func(line uint32) string) Digest {
 func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line uint32) string) Digest {
 	heading := fmt.Sprintf("quorvet-window/1 %s %s\n%d %d %s %d %d %d %d\n", cluster, r.Previous,
 		r.Window, r.Epoch, r.Status, r.LatencyMS, r.AlertLines, r.BlindLines, r.DegradedLines)
-	return sum(heading, alerts, r.Blind, name)
+	return sum(heading, alerts, slices.Values(r.Blind), name)
 }
 
 // Sum computes a final list's digest in the same way, from this text.
@@ -39,13 +41,20 @@ func (r *Record) SumOf(alerts iter.Seq[Alert], cluster string, name func(line ui
 //	LENGTH NAME E    (for each late alert)
 //	LENGTH NAME      (for each undecided line)
 func (l *LateList) Sum(cluster string, undecided []uint32, name func(line uint32) string) Digest {
-	heading := fmt.Sprintf("quorvet-late/1 %s %s\n%d %s %t %d %d\n", cluster, l.Previous,
-		l.Window, l.Status, l.Complete, len(l.Alerts), len(undecided))
-	return sum(heading, slices.Values(l.Alerts), undecided, name)
+	return sum(l.heading(cluster, len(l.Alerts), len(undecided)), slices.Values(l.Alerts), slices.Values(undecided), name)
+}
+
+// SumOf is Sum, with some alerts in place of the list's own.
+func (l *LateList) SumOf(cluster string, alerts *AlertList, undecided lineset.Set, name func(line uint32) string) Digest {
+	return sum(l.heading(cluster, alerts.Len(), undecided.Len()), alerts.All(), undecided.All(), name)
+}
+
+func (l *LateList) heading(cluster string, alerts, undecided int) string {
+	return fmt.Sprintf("quorvet-late/1 %s %s\n%d %s %t %d %d\n", cluster, l.Previous, l.Window, l.Status, l.Complete, alerts, undecided)
 }
 
 // sum hashes its text in pieces that stay in the processor's cache.
-func sum(heading string, alerts iter.Seq[Alert], lines []uint32, name func(line uint32) string) Digest {
+func sum(heading string, alerts iter.Seq[Alert], lines iter.Seq[uint32], name func(line uint32) string) Digest {
 	const piece, longestRow = 16 << 10, 512 // No name is longer than 255 bytes.
 	hash, text, n := sha256.New(), new([piece + longestRow]byte), 0
 	_, _ = hash.Write([]byte(heading)) // A hash takes every write.
@@ -60,7 +69,7 @@ func sum(heading string, alerts iter.Seq[Alert], lines []uint32, name func(line 
 	for alert := range alerts {
 		row(name(alert.Line), &alertEnds[alert.E])
 	}
-	for _, line := range lines {
+	for line := range lines {
 		row(name(line), &lineEnd)
 	}
 	_, _ = hash.Write(text[:n])
