@@ -249,10 +249,21 @@ const inventoryPath = "/v1/inventory"
 // EditInventory needs an editor's token. An edit with a wrong row is refused whole, with an error that names the row.
 // One with risks that were not accepted fails with ErrConflict. After ErrUncertain, send it again.
 func (c *Client) EditInventory(ctx context.Context, edit InventoryEdit) (InventoryResult, error) {
+	var rows PutList
+	for i := range edit.Put {
+		if err := rows.Add(&edit.Put[i]); err != nil {
+			return InventoryResult{}, err
+		}
+	}
+	edit.Put = nil
+	return c.EditInventoryWith(ctx, edit, &rows)
+}
+
+// sendEdit sends one that is encoded. A long one names one of its lines.
+func (c *Client) sendEdit(ctx context.Context, body []byte, long bool, line string) (_ InventoryResult, err error) {
 	r := request{method: http.MethodPatch, path: inventoryPath}
-	body, err := json.Marshal(edit)
-	if err == nil && len(edit.Put) >= manyPuts && !edit.DryRun {
-		r.firstPosition, err = c.markPosition(ctx, edit.Put[0].Line)
+	if long {
+		r.firstPosition, err = c.markPosition(ctx, line)
 	}
 	if err == nil {
 		// A small edit gives up on a silent replica soon, since a stale address reads as a dead line.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"os"
@@ -30,9 +31,13 @@ type editFlags struct {
 	JSON        bool `help:"Print the result as JSON."`
 }
 
-func (f editFlags) send(ctx context.Context, cluster *client.Client, edit client.InventoryEdit) (client.InventoryResult, error) {
+func (f editFlags) send(ctx context.Context, cluster *client.Client, edit client.InventoryEdit, rows *client.PutList) (result client.InventoryResult, err error) {
 	edit.DryRun, edit.AcceptRisks = f.DryRun, f.AcceptRisks
-	result, err := cluster.EditInventory(ctx, edit)
+	if rows == nil {
+		result, err = cluster.EditInventory(ctx, edit)
+	} else {
+		result, err = cluster.EditInventoryWith(ctx, edit, rows)
+	}
 	switch {
 	case errors.Is(err, client.ErrUncertain):
 		err = fmt.Errorf("%w; it is safe to repeat", err)
@@ -57,12 +62,12 @@ func (f editFlags) print(result client.InventoryResult) error {
 	return nil
 }
 
-func (f editFlags) run(ctx context.Context, logger *slog.Logger, where clusterFlags, edit client.InventoryEdit) error {
+func (f editFlags) run(ctx context.Context, logger *slog.Logger, where clusterFlags, edit client.InventoryEdit, rows *client.PutList) error {
 	cluster, err := where.connect(identity.Editor, logger)
 	if err != nil {
 		return err
 	}
-	result, err := f.send(ctx, cluster, edit)
+	result, err := f.send(ctx, cluster, edit, rows)
 	if err != nil {
 		return err
 	}
@@ -86,19 +91,22 @@ Example:
 
 func (c putCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer c.File.Close()
-	edit := client.InventoryEdit{KnownOnly: c.KnownOnly}
-	rowOf := map[string]int{}
+	var rows client.PutList
+	var put client.LinePut
+	// Names are known by two hashes. Millions of strings would keep the garbage collector busy.
+	rowOf, seeds := map[[2]uint64]int{}, [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 	err := placement.EachRow(c.File, func(number int, row placement.Row) error {
-		if first, twice := rowOf[row.Line]; twice {
+		name := [2]uint64{maphash.String(seeds[0], row.Line), maphash.String(seeds[1], row.Line)}
+		if first, twice := rowOf[name]; twice {
 			return fmt.Errorf("line %q is %w, first in row %d", row.Line, placement.ErrDuplicate, first)
 		}
-		edit.Put, rowOf[row.Line] = append(edit.Put, linePut(row)), number
-		return nil
+		rowOf[name], put = number, linePut(row)
+		return rows.Add(&put)
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File.Name(), err)
 	}
-	return c.Edit.run(ctx, logger, c.Cluster, edit)
+	return c.Edit.run(ctx, logger, c.Cluster, client.InventoryEdit{KnownOnly: c.KnownOnly}, &rows)
 }
 
 func linePut(row placement.Row) client.LinePut {
@@ -143,7 +151,7 @@ func (c retireCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if _, err := folder.LoadCluster(c.Lines[last]); err == nil && last > 0 {
 		where.Dir, c.Lines = c.Lines[last], c.Lines[:last]
 	}
-	return c.Edit.run(ctx, logger, where, client.InventoryEdit{Retire: c.Lines})
+	return c.Edit.run(ctx, logger, where, client.InventoryEdit{Retire: c.Lines}, nil)
 }
 
 // lineFlags select lines.

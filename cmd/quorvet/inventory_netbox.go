@@ -72,13 +72,13 @@ func (c netboxCommand) pass(ctx context.Context, cluster *client.Client, sync ne
 	for _, row := range plan.Put {
 		edit.Put = append(edit.Put, linePut(row))
 	}
-	result, err := c.Edit.send(ctx, cluster, edit)
+	result, err := c.Edit.send(ctx, cluster, edit, nil)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == http.StatusBadRequest || refusal.Code == http.StatusConflict) && !c.Edit.DryRun {
 		// One wrong place must not hold up the other lines' addresses.
 		for i := range edit.Put {
 			edit.Put[i].Region, edit.Put[i].Node, edit.Put[i].Port = nil, nil, nil
 		}
-		if _, failure := c.Edit.send(ctx, cluster, client.InventoryEdit{Put: edit.Put, KnownOnly: true}); failure == nil {
+		if _, failure := c.Edit.send(ctx, cluster, client.InventoryEdit{Put: edit.Put, KnownOnly: true}, nil); failure == nil {
 			return fmt.Errorf("%w; so only the addresses, ping limits and labels of known lines were synced", err)
 		}
 	}

@@ -24,7 +24,7 @@ type Puts = iter.Seq2[client.LinePut, error]
 
 // A patch is an edit of the inventory.
 type patch struct {
-	put                            Puts
+	put                            iter.Seq2[putRow, error]
 	retire                         []string
 	knownOnly, dryRun, acceptRisks bool
 	// plan fills in the rest.
@@ -34,7 +34,7 @@ type patch struct {
 	inSteps bool
 }
 
-func newPatch(request client.InventoryEdit, rows Puts) *patch {
+func newPatch(request client.InventoryEdit, rows iter.Seq2[putRow, error]) *patch {
 	p := &patch{put: rows, knownOnly: request.KnownOnly, dryRun: request.DryRun, acceptRisks: request.AcceptRisks}
 	for _, name := range request.Retire {
 		p.retire = append(p.retire, table.Tidy(name))
@@ -146,12 +146,13 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 	renamable, live := p.renamable(head), head.Facts.Scanning()
 	p.numbers = putNumbers{lines: before, byName: map[string]uint32{}}
 	for put, err := range p.put {
-		if rows++; err != nil {
-			return lines, result, fmt.Errorf("put %d: %w", rows, err)
+		if err != nil {
+			return lines, result, err
 		}
-		row, err := readPut(put)
-		if err = cmp.Or(err, p.numbers.add(row.Line, rows)); err != nil {
-			return lines, result, putError(rows, put.Line, err)
+		rows++
+		row := put.Row
+		if err := p.numbers.add(row.Line, rows); err != nil {
+			return lines, result, putError(rows, put.sent, err)
 		}
 		var was placement.Place
 		id, issued := before.Lookup(row.Line)

@@ -23,6 +23,8 @@ const (
 	changeTimeout  = 10 * time.Second
 	// maxDepth bounds how its lists and objects nest. The deepest in use, a put's labels, is at 4.
 	maxDepth = 8
+	// bytesPerPut is what an edit may have for each of the cluster's lines, so that one can name them all.
+	bytesPerPut = 128
 	// largeChangeRoom is shared by the bodies over maxChangeBytes, until they are answered. One that is larger still runs alone.
 	largeChangeRoom = 32 << 20
 )
@@ -32,6 +34,9 @@ func (s *server) receive(c *call) error {
 	limit, timeout := int64(maxChangeBytes), changeTimeout
 	if c.URL.Path == changesPath || c.URL.Path == inventoryPath {
 		limit, timeout = maxInventoryBytes, adminTimeout
+	}
+	if lines := s.Store.Head().Current; c.URL.Path == inventoryPath && lines != nil {
+		limit = max(limit, bytesPerPut*int64(lines.Inventory.Count()))
 	}
 	if c.URL.Path == changesPath && c.ContentLength <= maxFileBytes {
 		limit = max(limit, c.ContentLength)

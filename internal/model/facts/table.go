@@ -242,9 +242,14 @@ func (t *Table) RetargetedSince(revision uint64, lines []uint32) (changed []uint
 
 // TargetsOfLatest yields the lines that were retargeted at the table's own revision, ascending.
 func (t *Table) TargetsOfLatest(yield func(uint32, Target) bool) {
-	for line, r := range t.rows {
-		if r.retargeted == t.header.Revision && !yield(line, r.target()) {
-			return
+	for number, text := range t.Pages() {
+		if page(text).retargeted() != t.header.Revision {
+			continue
+		}
+		for line, r := range t.rowsIn(number*pageLines, (number+1)*pageLines) {
+			if r.retargeted == t.header.Revision && !yield(line, r.target()) {
+				return
+			}
 		}
 	}
 }

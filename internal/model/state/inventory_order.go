@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -122,10 +123,25 @@ type Claims []uint64
 // Sorted returns a copy.
 func (k LineKeys) Sorted() Claims {
 	keys := make(Claims, len(k)/lineKeySize)
+	// Hashes are spread evenly, so their first bits nearly sort them.
+	shift := 64 - bits.Len(uint(min(len(keys)/64, 1<<14-1)))
+	ends := make([]int, 1<<(64-shift)+1)
 	for i := range keys {
-		keys[i] = binary.LittleEndian.Uint64(k[i*lineKeySize:])
+		ends[1+binary.LittleEndian.Uint64(k[i*lineKeySize:])>>shift]++
 	}
-	slices.Sort(keys)
+	for i := range ends[1:] {
+		ends[i+1] += ends[i]
+	}
+	for i := range keys {
+		key := binary.LittleEndian.Uint64(k[i*lineKeySize:])
+		keys[ends[key>>shift]] = key
+		ends[key>>shift]++
+	}
+	from := 0
+	for _, end := range ends {
+		slices.Sort(keys[from:end])
+		from = end
+	}
 	return keys
 }
 

@@ -25,7 +25,7 @@ var keyClaims = []byte("edit-claims")
 const (
 	claimsFormat = 1
 	chunkKeys    = 1 << 12
-	stepChunks   = 16
+	stepChunks   = 30
 )
 
 // claimChunks locates a large edit's claims. The zero value has none.
