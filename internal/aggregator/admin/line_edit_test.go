@@ -25,7 +25,7 @@ func (o *Planner) Patch(ctx context.Context, request client.InventoryEdit, mark 
 }
 
 func planPuts(head *state.Head, puts ...client.LinePut) (lineEdit, error) {
-	lines, _, err := newPatch(client.InventoryEdit{}, rowsOf(puts)).plan(head)
+	lines, _, err := newPatch(client.InventoryEdit{}, new(Planner).readAhead(context.Background(), head, rowsOf(puts))).plan(head)
 	return lines, err
 }
 

@@ -87,7 +87,7 @@ func TestALargeEditOfLinesHoldsThemAndTheFactsOfThoseThatItRetires(t *testing.T)
 }
 
 func TestALargeEditsClaimsAreKeptWhileAnyRequestCanPrecedeThemAndNoLonger(t *testing.T) {
-	const lines = 100_000
+	const lines = 200_000
 	r := newChain(t, editedLines)
 	submit := func(ctx context.Context, command state.Command) error {
 		_, err := r.Commit(must.Get(state.Guard(ctx, command)))
