@@ -64,7 +64,8 @@ func (c aggregatorCommand) serve(ctx context.Context, logger *slog.Logger) error
 	}
 	config := aggregator.Config{
 		Folder: home, Data: cmp.Or(c.Data, filepath.Join(c.Folder, "data")), CheckMetricConfig: profile.Check,
-		Alertmanagers: c.Alertmanager, ConsoleURL: c.ConsoleURL, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "", Version: version(), Logger: logger,
+		Alertmanagers: c.Alertmanager, ConsoleURL: c.ConsoleURL, PageLines: int(c.PageLines), PaceGarbage: os.Getenv("GOGC") == "",
+		EndsWithProcess: true, Version: version(), Logger: logger,
 	}
 	if c.SignOn != "" {
 		if config.SignOn, err = signon.Load(c.SignOn); err != nil {

@@ -137,8 +137,26 @@ func (s *node) run(ctx context.Context, runSource func(context.Context) error) e
 	}
 	err := runSource(ctx)
 	stop()
-	chores.Wait()
+	s.awaitChores(&chores)
 	return err
+}
+
+// awaitChores comes after the log is closed. Work on every line can take seconds to notice its end, and an upgrade should not wait for that.
+func (s *node) awaitChores(chores *sync.WaitGroup) {
+	const grace = 200 * time.Millisecond
+	if !s.EndsWithProcess {
+		chores.Wait()
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		chores.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(grace):
+	}
 }
 
 // Serving implements api.Cluster.

@@ -40,6 +40,8 @@ type Config struct {
 	ConsoleURL string
 	// PaceGarbage lets the aggregator set the garbage collector, for the whole process.
 	PaceGarbage bool
+	// EndsWithProcess says that the process exits when Run returns, which then waits only for the log. All other work outlasts a crash.
+	EndsWithProcess bool
 	// CheckMetricConfig says what is wrong with a config for the collectors, of whose code an aggregator imports none.
 	CheckMetricConfig func(text []byte) error
 	// Version names this build in the cluster's status.

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"maps"
+	"math"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -50,7 +51,7 @@ func NewIndex(t *Table) *Index {
 		size += pageLines
 	}
 	x := emptyIndex(size)
-	x.addRows(t.rows)
+	x.addLines(t, 0, math.MaxUint32)
 	return x
 }
 
@@ -58,16 +59,19 @@ func emptyIndex(lines int) *Index {
 	return &Index{seed: maphash.MakeSeed(), first: make([]uint32, 1<<bits.Len(uint(lines/4)))}
 }
 
-func (x *Index) addRows(rows iter.Seq2[uint32, row]) {
+// addLines enters those of the pages in [from, to).
+func (x *Index) addLines(t *Table, from, to uint32) {
 	// Each chain's head misses the processor's cache. In a tight loop, those misses overlap.
 	batch := make([]entry, 0, 1024)
-	for line, r := range rows {
-		if len(batch) == cap(batch) {
+	for number := from / pageLines; t != nil && number < min(to/pageLines, uint32(t.pages.Len())); number++ {
+		if len(batch)+pageLines > cap(batch) {
 			x.add(batch...)
 			batch = batch[:0]
 		}
-		if r.competes() {
-			batch = append(batch, entry{line, x.slot(r.address.ip())})
+		for i, cell := range t.page(number).cells {
+			if address := claimIn(cell); address != (Address{}) {
+				batch = append(batch, entry{number*pageLines + i, x.slot(address.ip())})
+			}
 		}
 	}
 	x.add(batch...)

@@ -145,6 +145,19 @@ func decodeRow(cell string) row {
 	return r
 }
 
+// claimIn is decodeRow(cell).claimed(), and several times quicker.
+func claimIn(cell string) Address {
+	in := cursor{text: cell}
+	address, at := in.address(), 0
+	for before := 3; before > 0 && at < len(in.text); at++ { // The standing is the fourth number.
+		before -= int(^in.text[at] >> 7)
+	}
+	if at < len(in.text) && in.text[at]&1 != 0 {
+		return Address{}
+	}
+	return address
+}
+
 // A labelList has, for each label, its name's number and then its value after its length.
 type labelList string
 

@@ -42,7 +42,7 @@ func (s *Settlement) Step(t *Table, step int) Amendment {
 	from, to := uint32(part*partLines), uint32((part+1)*partLines)
 	switch step / s.parts {
 	case 0:
-		s.index.addRows(t.rowsIn(from, to))
+		s.index.addLines(t, from, to)
 	case 1:
 		chains := s.index.first
 		s.judge(t, chains[part*len(chains)/s.parts:(part+1)*len(chains)/s.parts])

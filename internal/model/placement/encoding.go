@@ -10,9 +10,12 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"unsafe"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/paged"
 )
 
 // An encoded epoch is epochMagic, a version byte and one zstd frame of:
@@ -45,15 +48,17 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 		return nil, err
 	}
 	v := e.Inventory
-	body := appendText(make([]byte, 0, len(header)+sum(v.names.pages, func(l nameList) int { return len(l.text) })+6*v.Len()), string(header))
+	body := appendText(make([]byte, 0, len(header)+2*v.Len()), string(header))
 	body = v.appendPlaces(append(body, e.key[:]...), 0)
 	body = binary.AppendUvarint(body, uint64(v.Len()))
 	for id := range uint32(v.Len()) {
 		body = append(body, byte(len(v.Name(id))))
 	}
+	parts := [][]byte{body} // The names are most of it, and need no copy.
 	for _, page := range v.names.pages {
-		body = append(body, page.text...)
+		parts = append(parts, page.text)
 	}
+	body = make([]byte, 0, 4*v.Len())
 	var previous int64
 	for _, place := range v.placeOf.All {
 		body = binary.AppendVarint(body, int64(place)-previous)
@@ -71,15 +76,24 @@ func (e *Epoch) MarshalBinary() ([]byte, error) {
 	}
 	body = append(binary.AppendUvarint(body, uint64(len(listed))), listed...)
 	body = v.appendLives(body, e.Number)
-	return appendPacked(append([]byte(epochMagic), epochVersion), body)
+	return appendPacked(append([]byte(epochMagic), epochVersion), append(parts, body)...)
 }
 
-func appendPacked(head, body []byte) ([]byte, error) {
+func appendPacked(head []byte, parts ...[]byte) ([]byte, error) {
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
-	return packer.EncodeAll(body, head), nil
+	if len(parts) == 1 {
+		return packer.EncodeAll(parts[0], head), nil
+	}
+	packed := bytes.NewBuffer(head)
+	packer.ResetContentSize(packed, int64(sum(parts, func(part []byte) int { return len(part) })))
+	for _, part := range parts {
+		_, _ = packer.Write(part) // Close returns any error.
+	}
+	err = packer.Close()
+	return packed.Bytes(), err
 }
 
 // appendPlaces encodes all places but the first so many.
@@ -164,17 +178,7 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	v := new(Inventory).amend()
 	d.places(v)
 	d.names(v)
-	var place uint32
-	for id := range uint32(v.Len()) {
-		place = d.step(place, v.places.Len())
-		v.placeOf.Set(id, place)
-	}
-	homes := make([]uint32, v.Len())
-	for id := range homes {
-		if homes[id] = uint32(d.number(len(e.Committees))) - 1; homes[id] != nowhere {
-			v.put(uint32(id), v.placeOf.At(uint32(id)))
-		}
-	}
+	homes := d.placesAndHomes(v, len(e.Committees))
 	if v.Listed, err = d.facts(version, v.Inventory); err != nil {
 		return nil, err
 	}
@@ -187,11 +191,10 @@ func decodeEpoch(version byte, packed []byte) (*Epoch, error) {
 	v.livesFrom = cmp.Or(v.livesFrom, e.Number)
 	e.Inventory = v.done()
 	e.setLines(homes)
-	e.linesOnce.Do(func() { // Finding them again would outlast the first question for evidence.
-		for _, home := range homes {
-			e.homeOf.Add(home + 1)
-		}
-	})
+	for id := range homes {
+		homes[id]++
+	}
+	e.linesOnce.Do(func() { e.homeOf = paged.Of(homes) }) // Finding them again would outlast the first question for evidence.
 	return e, e.check()
 }
 
@@ -239,7 +242,7 @@ type decoder struct {
 
 // number reads a value from 0 to limit.
 func (d *decoder) number(limit int) int {
-	value, err := binary.ReadUvarint(d.body)
+	value, err := d.uvarint()
 	if d.failed = d.failed || err != nil || value > uint64(limit); d.failed {
 		return 0
 	}
@@ -279,20 +282,57 @@ func (d *decoder) places(into *amendment) {
 	}
 }
 
+// names reads all of a new inventory's, a page at a time.
 func (d *decoder) names(into *amendment) {
-	var name [MaxNameLength]byte
-	for _, length := range d.take(d.count()) {
-		if d.fill(name[:length]); d.failed {
+	for lengths := range slices.Chunk(d.take(d.count()), namesPerPage) {
+		page := nameList{text: d.take(sum(lengths, func(length byte) int { return int(length) })), ends: make([]uint16, 0, namesPerPage)}
+		if d.failed {
 			return
 		}
-		into.issue(unsafe.String(&name[0], length)) // It makes a copy.
+		end := 0
+		for _, length := range lengths {
+			page.mark(end, end+int(length))
+			end += int(length)
+		}
+		into.names.pages, into.names.count = append(into.names.pages, page), into.names.count+uint32(len(lengths))
 	}
+}
+
+// placesAndHomes puts all of a new inventory's lines, and returns their committees.
+func (d *decoder) placesAndHomes(into *amendment, committees int) (homes []uint32) {
+	places, homes := make([]uint32, into.Len()), make([]uint32, into.Len())
+	var place uint32
+	for id := range places {
+		place = d.step(place, into.places.Len())
+		places[id] = place
+	}
+	into.placeOf, into.active = paged.Of(places), lineset.NewBitmap(len(places))
+	sizes := make([]int32, into.places.Len())
+	for id := range homes {
+		if homes[id] = uint32(d.number(committees)) - 1; homes[id] != nowhere {
+			into.active.Add(uint32(id))
+			sizes[places[id]]++
+		}
+	}
+	for place, size := range sizes {
+		into.resize(uint32(place), size)
+	}
+	return homes
+}
+
+// uvarint is quick for the numbers of one byte, which most are.
+func (d *decoder) uvarint() (uint64, error) {
+	if first, err := d.body.ReadByte(); first < 0x80 {
+		return uint64(first), err
+	}
+	_ = d.body.UnreadByte() // It has just been read.
+	return binary.ReadUvarint(d.body)
 }
 
 // step reads a value below limit, which is stored as a step from the last.
 func (d *decoder) step(last uint32, limit int) uint32 {
-	step, err := binary.ReadVarint(d.body)
-	value := int64(last) + step
+	folded, err := d.uvarint() // The sign is in the lowest bit.
+	value := int64(last) + (int64(folded>>1) ^ -int64(folded&1))
 	if d.failed = d.failed || err != nil || value < 0 || value >= int64(limit); d.failed {
 		return 0
 	}

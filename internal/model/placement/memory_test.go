@@ -23,3 +23,11 @@ func BenchmarkEpochMemory(b *testing.B) {
 		b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/lines, "allocated-B/line")
 	}
 }
+
+func BenchmarkDecodingAnEpoch(b *testing.B) {
+	encoded := must.Get(must.Get(Synthetic(2_000_000, 12_000, 21, Key{})).MarshalBinary())
+	b.ReportAllocs()
+	for b.Loop() {
+		must.Get(UnmarshalEpoch(encoded))
+	}
+}

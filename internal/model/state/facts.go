@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/placement"
@@ -118,13 +117,11 @@ func (c *change) adoptFacts(listed *facts.Table, epoch *ActiveEpoch) error {
 	return c.storeFacts()
 }
 
-// indexFacts returns a table's index. If there are any facts, it also builds the index of names meanwhile.
-// That takes seconds at 20 million lines, for which the first edit of an address cannot wait.
+// indexFacts returns a table's index. If there are any facts, it also starts on the index of names.
+// That takes seconds at 20 million lines. No window needs it, and the first edit of an address should not wait for all of it.
 func indexFacts(known *facts.Table, epoch *ActiveEpoch) *facts.Index {
-	var naming sync.WaitGroup
-	defer naming.Wait()
 	if !known.Empty() && epoch != nil {
-		naming.Go(func() { epoch.Inventory.Lookup("") })
+		go epoch.Inventory.Lookup("")
 	}
 	return facts.NewIndex(known)
 }

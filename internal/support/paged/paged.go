@@ -18,6 +18,17 @@ type List[T comparable] struct {
 	length uint32
 }
 
+// Of returns a list with a copy of some values.
+func Of[T comparable](values []T) List[T] {
+	p := List[T]{length: uint32(len(values))}
+	for some := range slices.Chunk(values, pageSize) {
+		page := new([pageSize]T)
+		copy(page[:], some)
+		p.pages, p.own = append(p.pages, page), append(p.own, true)
+	}
+	return p
+}
+
 // Fork returns a copy that may be changed. The original must not change again.
 func (p *List[T]) Fork() List[T] { return List[T]{pages: p.pages, length: p.length} }
 
