@@ -42,7 +42,25 @@ func (t *Tracker) followOnsets() {
 	for _, c := range t.onsets {
 		t.hold(c, briefs)
 	}
+	t.unspareCutPorts()
 	t.unspared = t.unspared.Union(lineset.Select(t.topology.Len(), func(at int) uint64 { return wereSpared.Word(at) &^ t.spared.Word(at) }))
+}
+
+// unspareCutPorts lets a page that has just been sent take the spared lines of the ports that it has cut.
+// Otherwise they would page for the same cut again, once their silence had run out.
+func (t *Tracker) unspareCutPorts() {
+	spared := lineset.Select(t.topology.Len(), t.spared.Word)
+	for _, c := range t.cases {
+		fresh := c.Kind == Fault && c.Paging() && !c.Scattered && t.window <= c.Settles
+		if len(spared) == 0 || !fresh || c.silenced {
+			continue
+		}
+		cut := t.topology.byHolder(LinesOf(c.cohorts))
+		t.spared.Exclude(spared.Where(func(line uint32) bool {
+			port := t.topology.holding(line)
+			return dominant(cut[port].Len(), t.topology.size(port))
+		}))
+	}
 }
 
 // youngFor returns for how long a line that goes down under a brief silence is young. That begins once it is no longer spared.

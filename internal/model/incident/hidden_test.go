@@ -65,6 +65,16 @@ func TestABrokenLineWaitsAMinuteAtMostForNeighboursThatGoOffWithIt(t *testing.T)
 	}
 }
 
+func TestABrokenLineDoesNotWaitAmongHouseholdsThatComeAndGo(t *testing.T) {
+	s := newScene(t, 10*node)
+	households := func() []uint32 { return every(31, int(s.window%31), 30) }
+	for range 10 {
+		s.play(1, seen{off: households()})
+	}
+	s.play(1, seen{off: households(), clear: span(node-1, 1)})
+	s.expect("fault open warning line line-959 1")
+}
+
 func TestAHeldTicketComesThoughAPowerCutIsBesideIt(t *testing.T) {
 	broken, off := span(0, 1), span(1, 3*port)
 	for name, first := range map[string]seen{"it broke earlier": {clear: broken}, "it broke later": {off: off}} {

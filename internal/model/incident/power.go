@@ -151,10 +151,12 @@ func (t *Tracker) awaitPowerCuts() {
 	}
 	justOff := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.off.now(at) &^ h.off.windows[recent].Word(at) })
 	census := func(lines lineset.Set) *census { return t.topology.takeCensus([]part{{nil, Cohort{Lines: lines}}}) }
-	off, down := census(justOff), census(failed)
+	justBack := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.off.windows[recent].Word(at) &^ h.off.now(at) })
+	off, back, down := census(justOff), census(justBack), census(failed)
 	held := failed.Where(func(line uint32) bool {
 		node, port := t.topology.from(tierNode, line), t.topology.holding(line)
-		goingOff := off.in(node) >= 3 && 2*down.in(node) <= off.in(node)
+		beyondChurn := off.in(node) >= 3+4*back.in(node) // Where households come and go all day, faults would always wait.
+		goingOff := beyondChurn && 2*down.in(node) <= off.in(node)
 		return goingOff && down.in(port) < t.policy.PageLines
 	})
 	t.waiting = lineset.Select(t.topology.Len(), t.waiting.Word).Union(held).Bitmap()

@@ -3,6 +3,7 @@ package incident_test
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/facts"
 	"github.com/quorvet/quorvet/internal/model/incident"
 	"github.com/quorvet/quorvet/internal/model/lineset"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -163,5 +165,58 @@ func TestASilenceThatRecursMutesEachTimeAndOnlyThen(t *testing.T) {
 	}
 	if play(190, park); len(s.heard()) != 1 {
 		t.Errorf("work that overran: %q", s.titles())
+	}
+}
+
+// Each modem is down for about three minutes. Most give a dying gasp as they restart, and some lose their verdicts as they return.
+func TestAWaveOf40000ModemsUnderABriefSilencePagesOnlyForTheCutsDuringIt(t *testing.T) {
+	lengthy.Test(t)
+	const modems, windows = 40_000, 360
+	random, s := rand.New(rand.NewPCG(65, 1)), newCarrier(t, 4*modems, "")
+	play := s.plan(4*time.Hour, incident.Plan{Label: facts.Label{Name: "model", Value: "F1"}, UpTo: 10 * time.Minute})
+	type reboot struct {
+		from, until int
+		gasps       bool
+	}
+	reboots := make([]reboot, modems)
+	for n := range reboots {
+		from := n/(5*node)*35 + random.IntN(30) // They are updated twenty nodes at a time.
+		reboots[n] = reboot{from, from + 12 + random.IntN(12), random.IntN(3) > 0}
+	}
+	cuts := map[int][]uint32{20: span(7*port, port), 150: span(90*node, node)}
+	const bricked = 4*777 + 1
+	var dead []uint32
+	for window := range windows {
+		var w seen
+		for n, r := range reboots {
+			switch line := uint32(4*n + 1); {
+			case window < r.from || window >= r.until+2 && line != bricked:
+			case window >= r.until && line != bricked:
+				w.blind = append(w.blind, line)
+			case r.gasps && line != bricked:
+				w.off = append(w.off, line)
+			default:
+				w.clear = append(w.clear, line)
+			}
+		}
+		dead = append(dead, cuts[window]...)
+		w.blind = lineset.Without(w.blind, dead)
+		before := len(s.heard())
+		play(1, w.withDead(dead))
+		if got, want := len(s.heard())-before, min(1, len(cuts[window])); got != want {
+			t.Fatalf("window %d has %d new pages: %q", window, got, s.heard())
+		}
+	}
+	if want := []string{"port region-0/node-0/port-7", "node region-0/node-90"}; !slices.Equal(s.heard(), want) || s.pages() != len(want) {
+		t.Errorf("%d pages are for %q", s.pages(), s.heard())
+	}
+	var tickets []string
+	for _, i := range s.saved {
+		if i.Severity == incident.Warning && !s.muted[i.ID] {
+			tickets = append(tickets, fmt.Sprint(i.Kind, " ", i.Scope))
+		}
+	}
+	if want := []string{fmt.Sprint("fault line line-", bricked)}; !slices.Equal(tickets, want) {
+		t.Errorf("the tickets are %q", tickets)
 	}
 }
