@@ -106,6 +106,7 @@ type Detector struct {
 	forecast forecast
 	sealed   int64 // the window that is closed and not yet learnt from, or unopened
 	settled  int64 // see Settle
+	wakeful  bool  // no series dozes, so that a test can see what that changes
 }
 
 // New returns a Detector with no lines. Window number n starts n windows after the Unix epoch.
@@ -226,7 +227,9 @@ func (d *Detector) first(line int, metric MetricID) ref {
 }
 
 func (d *Detector) moment(b *batch) *moment {
-	return &moment{start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+	at := moment{window: b.window, start: b.start, origin: b.origin, length: d.buffer.length, shift: d.buffer.shift, acceptAfter: d.config.AcceptAfter}
+	at.turnWindows = max(min(dozeWindows, int64(longestDoze)/at.length), 1)
+	return &at
 }
 
 // beforeChange finishes what depends on the lines and baselines as they are.

@@ -81,13 +81,13 @@ func (b *baseline) seed(sorted []float64) {
 		return
 	}
 	slices.Sort(b.Seeds[:])
-	median := b.Seeds[seeds/2]
+	middle := b.Seeds[seeds/2]
 	for i, level := range b.Seeds {
-		b.Seeds[i] = math.Abs(level - median)
+		b.Seeds[i] = math.Abs(level - middle)
 	}
 	slices.Sort(b.Seeds[:])
-	b.move(median)
-	b.Least, b.Most = median, median
+	b.move(middle)
+	b.Least, b.Most = middle, middle
 	b.Wander, b.Seeds = 2*b.Seeds[seeds/2], [seeds]float64{}
 	b.Noise = max(b.Wander, sorted[len(sorted)*2/3]-sorted[len(sorted)/3])
 }
@@ -158,7 +158,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 	} else if m.isSignal() {
 		memory = min(memory, max(float64(signalMemory)/float64(elapsed), 4))
 	}
-	b.Level += b.tethered(m, y, min(max(move, -reach), reach)/memory)
+	b.Level += b.tethered(m, y, clamp(move, reach)/memory)
 	b.pullAnchor(elapsed)
 	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level || y.leash > 0 && math.Abs(b.Level-b.Anchor) > y.leash/4 && !m.improves(b.Level-b.Anchor) {
 		return false // A decay is under way, and is not noise.
@@ -166,22 +166,30 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 	if b.surging(m, y, move) {
 		return false
 	}
-	distance, zeros, farthest := 0.0, 0.0, max(clip*y.noise, trusted)
-	for _, v := range values {
-		if d := math.Abs(v - y.level); d < farthest {
-			distance += d
-		} else {
-			distance += farthest
-		}
-		zeros += oneIf(v == 0)
-	}
-	gain := 1.5 / min(age, 1.5*noiseMemory) // Faster than a plain mean, to shake off a poor first guess.
-	b.Zeros += float32((zeros/float64(len(values)) - float64(b.Zeros)) / min(age-seeds, noiseMemory))
-	b.Noise += (meanToSigma*distance/float64(len(values)) - b.Noise) * gain
-	b.Smooth += (min(max(move, -limit), limit) - b.Smooth) * min(float64(len(values))/smoothing, 1)
-	b.Wander += (meanToSigma*math.Abs(b.Smooth) - b.Wander) * gain
+	b.learnNoise(values, y.level, limit, max(clip*y.noise, trusted))
 	return false
 }
+
+// learnNoise takes a window's values, and the level before it. Their median tells it at most limit, and each at most farthest.
+func (b *baseline) learnNoise(values []float64, level, limit, farthest float64) {
+	age, distance, zeros := float64(b.Age), 0.0, 0
+	for _, v := range values {
+		distance += min(math.Abs(v-level), farthest)
+		if v == 0 {
+			zeros++
+		}
+	}
+	gain := 1.5 / min(age, 1.5*noiseMemory) // Faster than a plain mean, to shake off a poor first guess.
+	b.Zeros += float32((float64(zeros)/float64(len(values)) - float64(b.Zeros)) / min(age-seeds, noiseMemory))
+	b.Noise += (meanToSigma*distance/float64(len(values)) - b.Noise) * gain
+	b.Smooth += (clamp(b.Last-level, limit) - b.Smooth) * min(float64(len(values))/smoothing, 1)
+	b.Wander += (meanToSigma*math.Abs(b.Smooth) - b.Wander) * gain
+}
+
+// clamp shortens a move to some size.
+func clamp(move, size float64) float64 { return min(max(move, -size), size) }
+
+func median(sorted []float64) float64 { return (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2 }
 
 // pullAnchor lets the anchor follow the level. It does so in two stages, so the start of a decay hardly moves it.
 func (b *baseline) pullAnchor(elapsed time.Duration) {

@@ -146,11 +146,15 @@ func (t *sideTest) decayLasts() bool {
 // glided takes the distances of two windows in a row from a leashed baseline. It returns how far both are,
 // if that is more than noise and neither is a step past the tolerance. Otherwise it returns 0.
 func (y *reference) glided(before, now float64) float64 {
-	nearer, further := min(math.Abs(before), math.Abs(now)), max(math.Abs(before), math.Abs(now))
-	if y.leash == 0 || before*now < 0 || nearer <= 2*y.usual || further > min(y.tolerance[low], y.tolerance[high])+y.step {
+	if y.leash == 0 || !glides(before, now, y.usual) || max(math.Abs(before), math.Abs(now)) > min(y.tolerance[low], y.tolerance[high])+y.step {
 		return 0
 	}
-	return nearer
+	return min(math.Abs(before), math.Abs(now))
+}
+
+// glides reports whether two windows in a row are to one side of a level, by more than their usual noise.
+func glides(before, now, usual float64) bool {
+	return before*now >= 0 && min(math.Abs(before), math.Abs(now)) > 2*usual
 }
 
 // onNoWalk reports whether a gauge is still near its home, after long enough for a random walk to have left it.

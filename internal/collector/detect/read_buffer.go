@@ -271,17 +271,14 @@ type scratch struct {
 	rungs                   []uint8
 	times                   []int64
 	teachings               []teaching
-	series                  series
+	series, standIn         series
 }
 
-// firstSeries splits off the first series' samples, and puts them in time order.
-func firstSeries(m *metric, s *series, samples []sample) (group, rest []sample) {
-	n, ordered := 1, true
-	for ; n < len(samples) && samples[n].slot == samples[0].slot; n++ {
-		ordered = ordered && samples[n].offset > samples[n-1].offset
-	}
-	if !ordered {
-		return s.inTimeOrder(m, samples[:n]), samples[n:]
+// cutSlot splits off the first samples, as far as they are of some slot.
+func cutSlot(samples []sample, slot uint32) (own, rest []sample) {
+	n := 0
+	for n < len(samples) && samples[n].slot == slot {
+		n++
 	}
 	return samples[:n], samples[n:]
 }

@@ -157,6 +157,15 @@ func (s *series) agrees(m *metric, rows *doubling) bool {
 // inTimeOrder sorts a series' samples, and keeps one for each time. The order of arrival changes nothing.
 // One that is past a limit is a fault whichever row it is of. Otherwise the row that the baseline is of must be tested, which is the nearest to it.
 func (s *series) inTimeOrder(m *metric, group []sample) []sample {
+	for i := 1; i < len(group); i++ {
+		if group[i].offset <= group[i-1].offset {
+			return s.sortSamples(m, group)
+		}
+	}
+	return group
+}
+
+func (s *series) sortSamples(m *metric, group []sample) []sample {
 	leveled := !s.Reader.Counter && s.Baseline.Age >= seeds
 	slices.SortFunc(group, func(a, b sample) int {
 		order := cmp.Compare(a.offset, b.offset)

@@ -106,7 +106,7 @@ func (d *Detector) othersSpeakFor(line int, m *metric, since int64) bool {
 	needed := m.due || m.liveness != showsNothing
 	return slices.ContainsFunc(d.index[line].refs, func(r ref) bool {
 		other := d.metrics[r.metric]
-		wentOn := peek(other.series.packed(int(r.slot)), &layout.Reader.LastTime) > since
+		wentOn := other.series.lastTime(int(r.slot)) > since
 		return other.role != noRole || wentOn && !needed
 	})
 }

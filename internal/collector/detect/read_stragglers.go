@@ -33,6 +33,9 @@ type lateVerdict struct {
 // step tests one window's samples, which are in time order, and learns from them.
 func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch) {
 	r := &s.Reader
+	if s.dozed.windows > 0 {
+		s.catchUp(m, buffers)
+	}
 	s.late = lateVerdict{}
 	if r.LastTime >= at.start+at.length { // The baseline was saved by a clock that ran ahead.
 		r.LastTime = 0

@@ -62,6 +62,7 @@ func (d *Detector) revise(id MetricID) *metric {
 func (d *Detector) redefine(id MetricID, revised bool) {
 	d.beforeChange()
 	m := d.metrics[id]
+	m.series.wakeAll()
 	fresh := d.defineMetric(m.name, revised)
 	fresh.series, fresh.bindings, fresh.several, fresh.tails, fresh.scaled = m.series, m.bindings, m.several, m.tails, m.scaled
 	fresh.worded, fresh.shelf, fresh.undo = m.worded, m.shelf, m.undo

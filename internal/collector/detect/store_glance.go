@@ -13,6 +13,7 @@ type glance struct {
 	settled  bool // its warm-up is long over, and its pace is known
 	// stirring says that it is young, troubled or on the move. The pooled noise and the anchors must then keep up with it.
 	stirring bool
+	dozing   bool // some of its fields are in its doze
 	stirred  bool // since Stirred last asked
 }
 

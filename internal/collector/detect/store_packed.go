@@ -34,6 +34,14 @@ func (s *series) strip() (troubled []int64) {
 	return troubled
 }
 
+// sameAs reports whether two series would be packed alike. It spoils the other.
+func (s *series) sameAs(other *series) bool {
+	selector, troubled := s.Selector, s.Reader.Troubled
+	same := slices.Equal(s.strip(), other.strip()) && *s.words() == *other.words()
+	s.Selector, s.Reader.Troubled = selector, troubled
+	return same
+}
+
 // find makes this the shape of a series that has been stripped, and returns how long that is when it is packed.
 func (used *shape) find(s *series) (size int) {
 	for part := range used {

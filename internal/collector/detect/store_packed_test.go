@@ -56,7 +56,7 @@ func TestPackingLosesNothing(t *testing.T) {
 				table.write(slot, &s)
 			} else if slot%3 != 0 {
 				want[slot] = s
-				map[int]func(int, *series, bool){1: table.propose, 3: table.advance}[round](slot, &s, false)
+				table.leave(slot, &s, false, nil, nil, round == 3)
 			}
 		}
 		table.commit()

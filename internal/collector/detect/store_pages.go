@@ -9,8 +9,9 @@ const pageWords = 1024
 type pages struct {
 	all    []page
 	unused []uint32 // places in all
-	last   uint32   // the page that is being filled
-	words  int      // that series take
+	// filling has the pages that are being filled, plus 1: for series that are awake, and for those that doze, and so stay longer.
+	filling [2]uint32
+	words   int // that series take
 }
 
 type page struct {
@@ -33,48 +34,54 @@ func (ps *pages) get(at spot) packed {
 	return ps.all[at.page].words[at.from:][:at.words]
 }
 
-func (ps *pages) add(p packed) spot {
-	at := ps.reserve(len(p))
+func (ps *pages) add(p packed, dozing bool) spot {
+	at := ps.reserve(len(p), dozing)
 	copy(ps.get(at), p)
 	return at
 }
 
 // pack adds a series, and spoils s.
-func (ps *pages) pack(s *series) spot {
+func (ps *pages) pack(s *series, dozing bool) spot {
 	var used shape
 	troubled := s.strip()
-	at := ps.reserve(used.find(s) + len(troubled))
+	at := ps.reserve(used.find(s)+len(troubled), dozing)
 	ps.get(at).fill(s, &used, troubled)
 	return at
 }
 
 // reserve makes room for a series of so many words.
-func (ps *pages) reserve(words int) spot {
+func (ps *pages) reserve(words int, dozing bool) spot {
 	if words == 0 {
 		return spot{}
 	}
-	if len(ps.all) == 0 || words > cap(ps.all[ps.last].words)-len(ps.all[ps.last].words) {
-		ps.turn()
+	filling := &ps.filling[0]
+	if dozing {
+		filling = &ps.filling[1]
 	}
-	to := &ps.all[ps.last]
+	if *filling == 0 || words > cap(ps.all[*filling-1].words)-len(ps.all[*filling-1].words) {
+		*filling = ps.begin(words) + 1
+	}
+	to := &ps.all[*filling-1]
 	from := len(to.words)
-	if words > cap(to.words) {
-		to.words = make([]int64, 0, words)
-	}
 	to.words, to.series = to.words[:from+words], to.series+1
 	ps.words += words
-	return spot{ps.last, uint16(from), uint16(words)}
+	return spot{*filling - 1, uint16(from), uint16(words)}
 }
 
-// turn begins a page.
-func (ps *pages) turn() {
+// begin returns the place of an empty page with room for so many words.
+func (ps *pages) begin(words int) (place uint32) {
 	if n := len(ps.unused); n > 0 {
-		ps.last, ps.unused = ps.unused[n-1], ps.unused[:n-1]
+		place, ps.unused = ps.unused[n-1], ps.unused[:n-1]
 	} else {
-		ps.last, ps.all = uint32(len(ps.all)), append(ps.all, page{})
+		place, ps.all = uint32(len(ps.all)), append(ps.all, page{})
+	}
+	if words > pageWords {
+		ps.all[place].words = make([]int64, 0, words)
+		return place
 	}
 	fresh, _ := freePages.Get().(*[pageWords]int64)
-	ps.all[ps.last].words = fresh[:0]
+	ps.all[place].words = fresh[:0]
+	return place
 }
 
 // remove frees a page with its last series.
@@ -88,6 +95,11 @@ func (ps *pages) remove(at spot) {
 	if p.series == 0 {
 		p.free()
 		ps.unused = append(ps.unused, at.page)
+		for kind, filling := range ps.filling {
+			if filling == at.page+1 {
+				ps.filling[kind] = 0
+			}
+		}
 	}
 }
 

@@ -4,12 +4,13 @@ import "slices"
 
 // A table holds one metric's series by slot, packed. There are three ways to get at one:
 //
-//   - read and all give a copy, whose changes are lost. So does packed, for peek.
+//   - read and all give a copy, whose changes are lost. So does packed, for peek, but without the fields that a doze holds.
 //   - metric.at and edit give one whose changes are kept. The first leaves it in hand until it is put back.
-//   - propose takes what a window would make of it. That changes nothing until commit. advance does both, for a closed window.
+//   - leave takes what a window makes of it. If that is only a proposal, it changes nothing until commit.
 type table struct {
 	rows      []row
 	selectors []string // by slot, as far as any has one
+	dozes     []doze   // by slot, as far as any has dozed
 	pages     pages
 
 	// hand has the slots that are in hand, which are all of one line, and held their series. It may have spare ones.
@@ -18,12 +19,13 @@ type table struct {
 	// changed lists the slots that have been written since the last window was tested. What was found of them is void.
 	changed []int32
 	// proposals is by slot, as far as any has one. It is empty unless there is a forecast.
-	proposals []row
+	proposals     []row
+	proposedDozes []doze
 
 	// news is what has been written since the metric's series were last pooled.
 	news news
 
-	buffer packed
+	spare *series
 }
 
 // A row is a series as it is, or as a window would leave it.
@@ -56,7 +58,10 @@ func (t *table) setSelector(slot int32, selector string) {
 
 // extended returns a list with at least so many items. The new ones are zero.
 func extended[T any](list []T, size int) []T {
-	return append(list, make([]T, max(size-len(list), 0))...)
+	if len(list) >= size {
+		return list
+	}
+	return append(list, make([]T, size-len(list))...)
 }
 
 func (t *table) packed(slot int) packed {
@@ -68,34 +73,60 @@ func (t *table) packed(slot int) packed {
 func (t *table) read(slot int, s *series) *series {
 	if i := slices.Index(t.hand, int32(slot)); i >= 0 {
 		*s = *t.held[i]
-	} else {
-		t.pages.get(t.rows[slot].spot).unpack(s)
-		s.Selector = t.selector(int32(slot))
+		return s
+	}
+	return t.unpack(slot, s)
+}
+
+// unpack is read, but for what has been done to a series in hand.
+func (t *table) unpack(slot int, s *series) *series {
+	r := &t.rows[slot]
+	t.pages.get(r.spot).unpack(s)
+	s.Selector = t.selector(int32(slot))
+	if r.dozing {
+		t.dozes[slot].restore(s, &r.glance)
 	}
 	return s
 }
 
-// write replaces a series, and spoils s.
+// lastTime returns that of a series' last sample.
+func (t *table) lastTime(slot int) int64 {
+	if t.putBack(); t.rows[slot].dozing {
+		return t.dozes[slot].lastTime
+	}
+	return peek(t.packed(slot), &layout.Reader.LastTime)
+}
+
+// write replaces a series, and spoils s. If that changes it, it is awake.
 func (t *table) write(slot int, s *series) {
 	t.setSelector(int32(slot), s.Selector)
-	var used shape
-	r := &t.rows[slot]
-	seen, troubled := s.glance(r.stirring), s.strip()
-	t.buffer = extended(t.buffer[:0], used.find(s)+len(troubled))
-	t.buffer.fill(s, &used, troubled)
-	switch old := t.pages.get(r.spot); {
-	case slices.Equal(old, t.buffer):
-		return
-	case len(t.buffer) == len(old):
-		copy(old, t.buffer)
-	default:
-		t.pages.remove(r.spot)
-		r.spot = t.pages.add(t.buffer)
+	if t.spare == nil {
+		t.spare = new(series)
 	}
-	r.glance, r.stirred = seen, true
+	if t.rows[slot].words > 0 && s.sameAs(t.unpack(slot, t.spare)) {
+		return
+	}
+	t.overwrite(slot, s)
+}
+
+func (t *table) overwrite(slot int, s *series) {
+	r := &t.rows[slot]
+	next := row{t.pages.pack(s, false), s.glance(r.stirring)}
+	t.pages.remove(r.spot)
+	*r = next
+	r.stirred = true
 	t.news.stirring++
 	t.withdraw(slot)
 	t.changed = append(t.changed, int32(slot))
+}
+
+// wakeAll ends every doze.
+func (t *table) wakeAll() {
+	for slot, s := range t.all {
+		if t.rows[slot].dozing {
+			t.overwrite(slot, s)
+		}
+	}
 }
 
 // rename gives a series a selector, which leaves its proposal good.
@@ -187,12 +218,37 @@ func (t *table) edit(yield func(int, *series) bool) {
 	}
 }
 
-// propose takes a series as a window would leave it. It replaces any earlier proposal, and spoils s.
-func (t *table) propose(slot int, s *series, stirring bool) {
-	proposal := row{t.pages.pack(s), s.glance(stirring)}
+// leave takes a series as a window leaves it, and spoils s. Unless that is final, it is only a proposal, which replaces any earlier one.
+// z, if set, has its band, and it then falls asleep.
+func (t *table) leave(slot int, s *series, stirring bool, z *doze, at *moment, final bool) {
+	next, last := row{glance: s.glance(stirring)}, s.Reader.LastTime
+	if next.dozing = z != nil; next.dozing {
+		z.fallAsleep(s, at)
+	}
+	next.spot = t.pages.pack(s, next.dozing)
+	t.put(slot, next, z, last, final)
+}
+
+// leaveDozing is leave for a series that dozes on, given its stand-in.
+func (t *table) leaveDozing(slot int, s *series, z *doze, final bool) {
+	next := row{glance: t.rows[slot].glance}
+	next.until, next.interval = s.Until, s.Reader.Interval
+	t.put(slot, next, z, z.lastTime, final)
+}
+
+// put takes a row for a series whose last sample was at some time. If that has no spot, the packed series stays as it is.
+func (t *table) put(slot int, next row, z *doze, last int64, final bool) {
 	t.withdraw(slot)
+	if final {
+		t.replace(slot, next, z, last)
+		return
+	}
 	t.proposals = extended(t.proposals, len(t.rows))
-	t.proposals[slot] = proposal
+	t.proposals[slot] = next
+	if next.dozing {
+		t.proposedDozes = extended(t.proposedDozes, len(t.rows))
+		t.proposedDozes[slot] = *z
+	}
 }
 
 // proposing reports whether there is a forecast.
@@ -213,27 +269,32 @@ func (t *table) withdrawAll() {
 	t.proposals = t.proposals[:0]
 }
 
-// advance takes a series as a closed window has left it, and spoils s.
-func (t *table) advance(slot int, s *series, stirring bool) {
-	t.replace(slot, row{t.pages.pack(s), s.glance(stirring)}, s.Reader.LastTime)
-	t.withdraw(slot)
-}
-
-// replace makes a series what a window has left of it, whose last sample was at some time. That frees its room for the next.
-func (t *table) replace(slot int, next row, last int64) {
+// replace is put for a closed window. It frees the series' room for the next.
+func (t *table) replace(slot int, next row, z *doze, last int64) {
 	r := &t.rows[slot]
-	t.pages.remove(r.spot)
+	if next.words == 0 {
+		next.spot, t.news.latest = r.spot, max(t.news.latest, last)
+	} else {
+		t.pages.remove(r.spot)
+		t.news.add(last, next.stirring)
+	}
 	next.stirred = r.stirred || next.stirring
 	*r = next
-	t.news.add(last, next.stirring)
+	if next.dozing {
+		t.dozes = extended(t.dozes, len(t.rows))
+		t.dozes[slot] = *z
+	}
 }
 
 // commit makes every series what was last proposed.
 func (t *table) commit() {
 	t.putBack()
-	for slot, proposal := range t.proposals {
-		if proposal.words > 0 {
-			t.replace(slot, proposal, peek(t.pages.get(proposal.spot), &layout.Reader.LastTime))
+	for slot, next := range t.proposals {
+		switch {
+		case next.dozing:
+			t.replace(slot, next, &t.proposedDozes[slot], t.proposedDozes[slot].lastTime)
+		case next.words > 0:
+			t.replace(slot, next, nil, peek(t.pages.get(next.spot), &layout.Reader.LastTime))
 		}
 	}
 	t.proposals = t.proposals[:0]
@@ -249,7 +310,7 @@ func (t *table) compact() {
 	for _, rows := range [...][]row{t.rows, t.proposals} {
 		for slot := range rows {
 			was := rows[slot].spot
-			rows[slot].spot = t.pages.add(old.get(was))
+			rows[slot].spot = t.pages.add(old.get(was), rows[slot].dozing)
 			old.remove(was)
 		}
 	}
@@ -258,6 +319,7 @@ func (t *table) compact() {
 // keep gives each series a new slot, which is no later than its own. It drops those for which that is -1.
 func (t *table) keep(moved []int) {
 	t.rows, t.selectors, t.proposals = keepSlots(t.rows, moved), keepSlots(t.selectors, moved), keepSlots(t.proposals, moved)
+	t.dozes, t.proposedDozes = keepSlots(t.dozes, moved), keepSlots(t.proposedDozes, moved)
 	t.changed = nil // Every line is tested afresh, since the generation changes.
 	if len(t.rows) < len(moved) {
 		t.compact()
@@ -284,9 +346,9 @@ func keepSlots[T any](list []T, moved []int) []T {
 func (t *table) clone() table {
 	twin := table{rows: make([]row, len(t.rows)), news: t.news}
 	for slot, p := range t.allPacked {
-		twin.rows[slot] = row{twin.pages.add(p), t.rows[slot].glance}
+		twin.rows[slot] = row{twin.pages.add(p, t.rows[slot].dozing), t.rows[slot].glance}
 		twin.rows[slot].stirred = true
 	}
-	twin.selectors = slices.Clone(t.selectors)
+	twin.selectors, twin.dozes = slices.Clone(t.selectors), slices.Clone(t.dozes)
 	return twin
 }

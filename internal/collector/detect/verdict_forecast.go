@@ -134,32 +134,81 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 	if own.tested = len(samples) > 0; !final || !inSlotOrder(samples) {
 		samples = d.scratch.group(samples, wanted)
 	}
-	s, turns := &d.scratch.series, m.turns()
-	for slot := range wanted {
-		if !wanted[slot] {
+	run := seriesRun{d: d, m: m, id: id, at: at, told: told, final: final, mayDoze: m.mayDoze() && !d.wakeful}
+	turns := m.turns()
+	firstTeacher := uint32((turns - b.window/turnLength%turns) % turns)
+	for slot, isWanted := range wanted {
+		if !isWanted {
 			continue
 		}
-		wasTold, polled := m.series.read(slot, s).Told, len(samples) > 0 && int(samples[0].slot) == slot
-		if line := m.bindings[slot].Line; polled {
-			group, samples = firstSeries(m, s, samples)
-			at.slot, at.dead, at.paces = int32(slot), dead[line], d.paces[d.lines[line]]
-			at.teaches = (int64(slot)+b.window/turnLength)%turns == 0
-			s.step(m, group, at, &d.scratch)
+		line := m.bindings[slot].Line
+		at.slot, at.dead, at.teaches = int32(slot), dead[line], uint32(slot)%uint32(turns) == firstTeacher
+		if len(d.paces) > 0 {
+			at.paces = d.paces[d.lines[line]]
 		}
-		if told && !d.downtimeOf(int(m.bindings[slot].Line)).predates(m, s, at.start+at.length) {
-			f.add(ref{int32(id), int32(slot)}, m, s, at.start+at.length)
-		}
-		switch {
-		case !polled && s.Told == wasTold:
-			m.series.withdraw(slot)
-		case final:
-			m.series.advance(slot, s, s.stirs(m))
-		default:
-			m.series.propose(slot, s, s.stirs(m))
-		}
+		group, samples = cutSlot(samples, uint32(slot))
+		run.try(group)
 	}
 	if own.teachings = d.scratch.teachings; final {
 		m.series.commit()
+	}
+}
+
+// A seriesRun tests one metric's series in one window.
+type seriesRun struct {
+	d  *Detector
+	m  *metric
+	id MetricID
+	at *moment
+	// told says that the verdicts are a window's, and final that nothing is only proposed.
+	told, final, mayDoze bool
+}
+
+// try tests the series in hand on its samples, of which there may be none.
+func (r *seriesRun) try(samples []sample) {
+	m, t, at, buffers := r.m, &r.m.series, r.at, &r.d.scratch
+	slot, polled := int(at.slot), len(samples) > 0
+	if row := &t.rows[slot]; row.dozing {
+		z := t.dozes[slot]
+		s := z.standIn(&row.glance, buffers)
+		if polled {
+			samples = s.inTimeOrder(m, samples)
+		}
+		switch {
+		case polled && z.take(m, s, samples, at, buffers):
+			r.count(s)
+			t.leaveDozing(slot, s, &z, r.final)
+			return
+		case !polled && at.start+at.length <= s.Until:
+			r.count(s)
+			t.withdraw(slot)
+			return
+		}
+	}
+	s := t.read(slot, &buffers.series)
+	wasTold, before := s.Told, s.Reader.LastTime
+	if polled {
+		s.step(m, s.inTimeOrder(m, samples), at, buffers)
+	}
+	r.count(s)
+	if !polled && s.Told == wasTold {
+		t.withdraw(slot)
+		return
+	}
+	var z doze
+	stirring := s.stirs(m)
+	if tested := s.Reader.LastTime > before && len(buffers.values) > 0; tested && r.mayDoze && !stirring && s.drowsy(m, at) && z.draw(m, s, buffers.values) {
+		t.leave(slot, s, stirring, &z, at, r.final)
+		return
+	}
+	t.leave(slot, s, stirring, nil, at, r.final)
+}
+
+// count adds the series in hand to its line's verdict.
+func (r *seriesRun) count(s *series) {
+	end := r.at.start + r.at.length
+	if r.told && !r.d.downtimeOf(int(r.m.bindings[r.at.slot].Line)).predates(r.m, s, end) {
+		r.d.forecast.add(ref{int32(r.id), r.at.slot}, r.m, s, end)
 	}
 }
 

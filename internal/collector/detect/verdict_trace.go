@@ -97,6 +97,8 @@ func (t *table) restartTrace(slot int32) {
 		t.putBack()
 		t.read(int(slot), &s).trace.windows = 0
 		t.write(int(slot), &s)
+	} else if t.putBack(); t.rows[slot].dozing {
+		t.dozes[slot].trace.windows = 0
 	} else if windows := find(t.packed(int(slot)), &layout.trace.windows); windows != nil {
 		*windows = 0
 	}

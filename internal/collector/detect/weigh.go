@@ -21,10 +21,11 @@ const quickerBy = 4
 
 // A moment is the window being closed.
 type moment struct {
-	start, length, origin int64
-	shift                 uint
-	acceptAfter           time.Duration
-	slot                  int32 // of the series in hand
+	window, start, length, origin int64
+	turnWindows                   int64 // see dozeTurn
+	shift                         uint
+	acceptAfter                   time.Duration
+	slot                          int32 // of the series in hand
 	// trial is set for stragglers, whose copy of a series is thrown away.
 	trial bool
 	// teaches says that it is the series' turn to teach the tails.
@@ -110,6 +111,7 @@ type series struct {
 	Shelved bool
 	// quietFor counts its quiet windows in a row on a dead line: see followOutage.
 	quietFor uint8
+	dozed    dozed
 	// lostWindows is how much of the gap after its last sample was no silence: see store_unsaved.go.
 	lostWindows uint16
 }

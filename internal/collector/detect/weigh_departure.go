@@ -56,7 +56,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	buffers.sorted = sorted
 	previous, read := b.Last, len(sorted) > 0
 	if read {
-		b.Last = (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
+		b.Last = median(sorted)
 	}
 	if read && (s.settleRecalled() || s.fellEarly(m, previous, sorted)) {
 		return 0, false
@@ -146,7 +146,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 	}
 	paused := told <= suspectAt && s.mayHavePaused(m, told)
 	s.Inherited = s.Inherited && p <= suspectAt
-	s.Alerts *= 1 - 1.0/restlessMemory
+	s.fadeAlerts()
 	if told, doubtful = t.follow(p, told, elapsed); read && (told < p || b.Last == 0 && t.level > 0 && told <= alertAt && s.Reader.Counter && !m.errors()) {
 		s.Value, s.Expected = b.Last, t.anchor
 	}
@@ -156,8 +156,7 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		if b.reelIn(m, &t.reference); jumped {
 			s.endExcursions()
 		}
-		shifted := jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3
-		s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(b.Age)
+		s.noteShift(jumped && warm && !t.atFormer && math.Abs(b.Level-t.level) > t.tolerance[low]/3)
 	}
 	if told <= suspectAt && (t.awaitsADay() || t.stale && !t.outsideNow()) || told > suspectAt && t.fallsAsNeverBefore() {
 		return 0, true
@@ -166,6 +165,13 @@ func (s *series) testBaseline(m *metric, values []float64, elapsed time.Duration
 		return 0, s.Departed || doubtful
 	}
 	return told * oneIf(warm), doubtful
+}
+
+func (s *series) fadeAlerts() { s.Alerts *= 1 - 1.0/restlessMemory }
+
+// noteShift takes a window that the baseline has learnt from.
+func (s *series) noteShift(shifted bool) {
+	s.Shifts += (float32(oneIf(shifted)) - s.Shifts) / float32(s.Baseline.Age)
 }
 
 // misleads reports whether a window that is not suspect would still teach the baseline wrongly. One poll of errors
@@ -385,6 +391,15 @@ func (t *sideTest) judge(v, move float64) (bad, doubt float64) {
 		bad, doubt = t.past(move, t.bound)*oneIf(move > t.stated+t.least), t.past(move, t.nearer)
 	}
 	return bad, doubt
+}
+
+// goodUpTo returns the largest move that judge finds not at all bad. Sure asks for one that it does not doubt either.
+func (y *reference) goodUpTo(sure bool) float64 {
+	const ramp = noiseMargin / 3 // see past
+	if sure {
+		return max(0.6*y.stated+y.least, y.nearer-ramp*y.step)
+	}
+	return max(y.stated+y.least, y.bound-ramp*y.step)
 }
 
 // dead reports whether a value is nothing at all, which is worse than very little, however noisy the series.

@@ -1,0 +1,220 @@
+package detect
+
+import (
+	"math"
+	"time"
+)
+
+// Nearly all the windows of a calm series have a p-value of 1, and the full test spends thousands of instructions to find that.
+// So such a series dozes. The little that each window changes moves to a dense row, with a band that the full test has drawn.
+// A window inside the band only teaches the level and the noise. Any other wakes the series, and takes the full test with all its samples.
+//
+// So a doze raises no p-value that could be reported. What it costs is that the rest of a baseline is learnt a little later: see catchUp.
+// doze_band.go says which series may doze, and draws their bands.
+
+const (
+	// A series takes the full test once in each turn, which lasts dozeWindows, or longestDoze if that is less.
+	dozeWindows, longestDoze = 24, 4 * time.Minute
+	// So many neighbours have their turns together, so that they leave their page together.
+	dozeNeighbours = 16
+)
+
+// dozeTurn returns the number of a series' present turn, less any multiple of 256.
+func (at *moment) dozeTurn() uint8 {
+	return uint8((at.window + int64(at.slot/dozeNeighbours)) / at.turnWindows)
+}
+
+// A doze is the part of a series that a calm window changes. While it lasts, the packed series lacks those fields.
+type doze struct {
+	lastTime                     int64
+	lastValue                    float64
+	level, last, noise           float64
+	smooth, wander, zeros, batch float32
+	trace                        trace
+	band
+	age uint16
+	// These count what has passed since the full test.
+	samples uint16
+	windows uint8
+	turn    uint8
+	recent  recent // of the side whose runs are kept
+}
+
+// dozed is what a series has yet to learn from a doze.
+type dozed struct {
+	elapsed          time.Duration
+	samples, windows uint16
+}
+
+// keep takes the fields that calm windows change from a series.
+func (z *doze) keep(s *series) {
+	r, b := &s.Reader, &s.Baseline
+	z.lastTime, z.lastValue, z.batch, z.trace = r.LastTime, r.LastValue, r.Batch, s.trace
+	z.level, z.last, z.noise, z.age = b.Level, b.Last, b.Noise, b.Age
+	z.smooth, z.wander, z.zeros = float32(b.Smooth), float32(b.Wander), b.Zeros
+}
+
+// lend is the inverse of keep. The series' row has the rest.
+func (z *doze) lend(s *series, seen *glance) {
+	r, b := &s.Reader, &s.Baseline
+	r.LastTime, r.LastValue, r.Batch, s.trace = z.lastTime, z.lastValue, z.batch, z.trace
+	b.Level, b.Last, b.Noise, b.Age = z.level, z.last, z.noise, z.age
+	b.Smooth, b.Wander, b.Zeros = float64(z.smooth), float64(z.wander), z.zeros
+	s.Until, r.Interval, r.Counter = seen.until, seen.interval, z.counter
+}
+
+// fallAsleep makes this the doze of a series, whose band has been drawn. The series keeps only what that lacks, and the time of its last sample.
+func (z *doze) fallAsleep(s *series, at *moment) {
+	z.keep(s)
+	z.turn, z.samples, z.windows = at.dozeTurn(), 0, 0
+	if z.keepsRuns {
+		z.recent, s.Sides[z.runSide].Recent = s.Sides[z.runSide].Recent, recent{}
+	}
+	blank := doze{lastTime: z.lastTime, age: z.age, band: z.band}
+	blank.lend(s, &glance{interval: s.Reader.Interval})
+}
+
+// standIn returns a series that is calm, and has only the doze's fields. That is enough for a verdict, and for take. Nothing else may write to it.
+func (z *doze) standIn(seen *glance, buffers *scratch) *series {
+	s := &buffers.standIn
+	z.lend(s, seen)
+	s.P, s.Before, s.Told, s.Reader.Spacing = 1, 1, true, seen.interval
+	return s
+}
+
+// restore makes a series whole that was packed as it fell asleep.
+func (z *doze) restore(s *series, seen *glance) {
+	r := &s.Reader
+	s.dozed = dozed{time.Duration(z.lastTime - r.LastTime), z.samples, uint16(z.windows)}
+	z.lend(s, seen)
+	if z.windows > 0 {
+		s.Before, s.Told, s.Sides = s.P, true, [2]excursion{}
+	}
+	if z.keepsRuns {
+		s.Sides[z.runSide].Recent = z.recent
+	}
+	if z.windows > 0 && z.counter && !z.still {
+		rate := z.last / 1e9
+		r.RoseFrom, r.Span.Rate, r.Span.Before = z.lastValue-rate*float64(r.Interval), rate, rate
+		r.Span.Beat.Rate, r.Span.Beat.Vague = float32(rate), true // It has not been watched for leaps.
+	}
+}
+
+// take tries a window's samples, which are in time order, on the doze's stand-in. If it reports that they are not calm, both are spoilt.
+func (z *doze) take(m *metric, s *series, samples []sample, at *moment, buffers *scratch) (calm bool) {
+	lapsed := s.Until < at.start
+	if at.teaches || at.dead || len(at.paces) > 0 || lapsed || z.turn != at.dozeTurn() || len(samples) > mostDozed-int(z.samples) {
+		return false
+	}
+	values := z.read(samples, s.Reader.Interval, at, buffers)
+	if len(values) < len(samples) {
+		return false
+	}
+	if z.keepsRuns {
+		z.noteRuns(values)
+	}
+	s.trace.add(values, z.counter)
+	if !z.still {
+		sortValues(values)
+	}
+	b, previous := &s.Baseline, z.last-z.level
+	b.Last = median(values)
+	move, usual := b.Last-b.Level, float64(z.usual)
+	if math.Abs(move) > float64(z.near) || z.glides && glides(previous, move, usual) {
+		return false
+	}
+	b.Age = min(b.Age+1, patience)
+	b.learnNoise(values, z.level, clip*usual, clip*float64(z.spread))
+	b.Level += clamp(move, clip*usual) / levelMemory
+	if z.keepsRuns && signs[z.runSide]*b.Smooth > runMargin*b.Wander {
+		return false
+	}
+	s.noteTiming(m, samples, at)
+	z.keep(s)
+	z.samples, z.windows = z.samples+uint16(len(samples)), z.windows+1
+	return true
+}
+
+const (
+	// mostDozed bounds the samples of a doze.
+	mostDozed = math.MaxUint16
+	// A run may have begun once the recent values are runMargin times as far to its side as they usually are.
+	runMargin = 2
+)
+
+// read returns the values of a window's samples, up to the first that is off its pace or outside the band. They are valid until the next call.
+func (z *doze) read(samples []sample, interval float32, at *moment, buffers *scratch) []float64 {
+	buffers.values = extended(buffers.values[:0], len(samples))
+	values, soonest, latest := buffers.values, int64(interval*2/3), int64(interval*4/3)
+	least, most := z.level-float64(z.below), z.level+float64(z.above)
+	before, total := z.lastTime, z.lastValue
+	for i, one := range samples {
+		now, v := at.timeOf(one), one.value
+		gap := now - before
+		if gap < soonest || gap > latest || z.still && v != total {
+			return values[:i]
+		}
+		if z.counter {
+			v, total = (v-total)*1e9/float64(gap), v
+		}
+		if !(least <= v && v <= most) {
+			return values[:i]
+		}
+		values[i], before = v, now
+	}
+	return values
+}
+
+// noteRuns keeps the rungs of a window's values, so that a run which wakes the series is tested from its start.
+func (z *doze) noteRuns(values []float64) {
+	values = values[max(len(values)-len(z.recent), 0):]
+	kept := copy(z.recent[:], z.recent[len(values):])
+	perNoise := signs[z.runSide] / float64(z.spread)
+	for i, v := range values {
+		z.recent[kept+i] = rungOf((v - z.level) * perNoise)
+	}
+}
+
+// catchUp teaches a series what its doze has left out. What goes by time is learnt in one step, from the level that the doze has followed.
+func (s *series) catchUp(m *metric, buffers *scratch) {
+	b, past := &s.Baseline, s.dozed
+	s.dozed = dozed{}
+	last, y := b.Last, s.lastReference(m)
+	b.Last = b.Level
+	s.noteSession(m, b.Level, past.elapsed, false)
+	s.followCycle(m, b.Level, past.elapsed)
+	b.Last = last
+	b.noteRange(y.anchor, past.elapsed)
+	if y.homed {
+		b.followHome(m, past.elapsed)
+	}
+	b.pullAnchor(past.elapsed)
+	for _, side := range m.sides {
+		s.Counts[side].History.add(int(past.samples), 0)
+		s.Counts[side].History.advance(false, false)
+	}
+	for range past.windows {
+		s.fadeAlerts()
+		s.noteShift(false)
+	}
+	if m.errors() {
+		s.catchUpErrors(m, past, buffers)
+	}
+}
+
+// catchUpErrors gives the tests of rare errors the doze's windows, which had none. They count spans, so they need them one by one.
+func (s *series) catchUpErrors(m *metric, past dozed, buffers *scratch) {
+	b, r := &s.Baseline, &s.Reader
+	if r.Counter {
+		r.Span.take(0, float64(past.elapsed), s.pace(m).polled(r.Interval))
+	}
+	for windows, left := int(past.windows), int(past.samples); windows > 0; windows-- {
+		none := extended(buffers.values[:0], left/windows)
+		buffers.values, left = none, left-len(none)
+		b.Lasting.breaks(none, 0)
+		if m.testsRate() {
+			b.Rate.test(m, s, none, false)
+		}
+		b.Lasting.take(m, none, past.elapsed/time.Duration(past.samples)*time.Duration(len(none)), r.Counter, false)
+	}
+}

@@ -1,0 +1,148 @@
+package detect
+
+import "math"
+
+// A band holds the windows that cannot change a calm series' verdict, or leave evidence for a later one. Its sizes are distances from the level.
+type band struct {
+	below, above float32 // bound each value
+	near         float32 // bounds their median
+	// usual and spread are the standard deviations of the median and of a value.
+	usual, spread float32
+
+	counter bool
+	// still says that each sample must be the same as the last. That is so where the test has more to learn from any change.
+	still bool
+	// glides says that its level follows two windows in a row to one side faster than others: see glided.
+	glides bool
+	// keepsRuns says that the noise is larger than the tolerance, so a run of values to runSide may be a fault although each is in the band.
+	keepsRuns bool
+	runSide   uint8
+}
+
+// A move in a direction that does no harm still wakes a series at roomyBounds times its bound, since it may be no reading.
+const roomyBounds = 3
+
+// mayDoze reports whether a metric's series may. Those of a probe, a link or a limit are tested by their samples' order, and cost less.
+func (m *metric) mayDoze() bool {
+	errorsMayFall := m.errors() && (len(m.sides) != 1 || m.sides[0] != high)
+	return len(m.sides) > 0 && !m.limited() && !m.config.OnChange && m.config.Restarts == 0 && !errorsMayFall
+}
+
+// drowsy takes a series that has just been tested and does not stir. It reports whether nothing is under way in it that needs each window.
+func (s *series) drowsy(m *metric, at *moment) bool {
+	b := &s.Baseline
+	switch {
+	case s.P < 1, at.teaches, at.dead, s.Paced, s.Skipped > 0:
+		return false
+	case s.shaken > 0, s.unplaced, s.unwatched, s.OnLoan, s.Recalled, s.Reach != untried, b.Rejoined > 0:
+		return false
+	case b.Slight.Margin != 0, b.Home.Cycle.Trip.Peak != 0, b.Sessions.Use != steadyUse:
+		return false
+	case b.Lasting.Evidence > 0, b.Lasting.Often >= signEvidence, b.Lasting.Broken > 0:
+		return false
+	case s.numberedAt > s.Reader.LastTime, s.late.end != 0:
+		return false
+	}
+	return s.Reader.even(m, at)
+}
+
+// even reports whether a series' polls keep a known pace, at which a doze holds several, and each gives one value.
+func (r *reader) even(m *metric, at *moment) bool {
+	known := !r.Unconfirmed && r.opening == 0 && r.Round == 0 && r.SwitchedAt <= r.LastTime
+	if !known || r.Interval < 3 || 2*max(r.Interval, float32(at.length)) > float32(at.turnWindows*at.length) {
+		return false
+	}
+	if !r.Counter {
+		return true
+	}
+	restarts := r.Fell || r.Looping || r.Resets > 0 || r.Wraps > 0 || r.Blurred
+	span := &r.Span
+	if restarts || span.Beat.Kept || span.Beat.Evidence > offBeat {
+		return false
+	}
+	pauses := span.Learnt == 0 || span.Length > 0 || span.Still > 0 || span.Midway || 4*span.Longest > r.Interval || span.cached(pace{poll: r.Interval})
+	return m.errors() || !pauses && m.config.Span == 0
+}
+
+// draw makes this the band of a drowsy series, whose window had some values. It reports whether that window is itself inside.
+func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
+	b := &s.Baseline
+	for _, side := range m.sides {
+		if c := &s.Counts[side]; c.partial() > 0 || c.Run > 0 || c.Near > 0 && !(side == high && m.mayHaveSessions()) || s.Sides[side].Lasted >= 1 {
+			return false
+		}
+	}
+	var y reference
+	y.measure(m, s, values)
+	*z = band{counter: s.Reader.Counter, still: s.mustLieStill(m, &y), usual: finite(y.usual), spread: finite(y.noise)}
+	z.glides = y.leash > 0 && s.Reader.Interval > float32(glideMemory/levelMemory)
+
+	strayed := y.tether > 0 && math.Abs(b.Level-b.Home.Level) > y.tether/2
+	followsFaster := y.count && s.Reader.Interval > float32(countMemory/levelMemory)
+	mayBeDead := b.Level == 0 && m.config.Bad != High
+	mayHideCache := z.counter && !m.errors() && int(b.Age)*len(values) < beatKnownAfter
+	if y.returns || followsFaster || strayed || mayBeDead || mayHideCache || z.spread == 0 || z.still && !s.liesStill(m, values) {
+		return false
+	}
+	reach := z.reach(m, &y)
+	if !z.still { // A reading of 0 has rules of its own.
+		toZero := low
+		if b.Level < 0 {
+			toZero = high
+		}
+		reach[toZero] = min(reach[toZero], 0.9*math.Abs(b.Level))
+	}
+	near := max(min(y.tolerance[high], y.tolerance[low]), clip*b.Noise) + y.least
+	if y.homed && m.quantity != delay { // Further out, a slight step may begin.
+		near = min(y.tolerance[high], y.tolerance[low]) + y.least - math.Abs(b.Level-b.Anchor)
+	}
+	z.below, z.above, z.near = finite(reach[low]), finite(reach[high]), finite(min(near, y.far))
+	running := z.keepsRuns && signs[z.runSide]*b.Smooth > runMargin*b.Wander
+	return math.Abs(b.Last-b.Level) <= float64(z.near) && !running
+}
+
+// reach returns how far a value may be from the level, by side. It notes the side whose runs must be kept.
+func (z *band) reach(m *metric, y *reference) [2]float64 {
+	roomy := roomyBounds*y.bound + y.least
+	reach := [2]float64{roomy, roomy}
+	for _, side := range m.sides {
+		if math.IsInf(y.harm[side], 1) && m.mayHaveSessions() {
+			continue
+		}
+		edge := y.goodUpTo(m.stated())
+		if harmless := y.harm[side] + y.step; edge > harmless && (z.keepsRuns || z.still) {
+			edge = harmless
+		} else if edge > harmless {
+			z.keepsRuns, z.runSide = true, uint8(side)
+		}
+		reach[side] = edge - signs[side]*(y.level-y.anchor)
+	}
+	return reach
+}
+
+// mustLieStill reports whether each change of a series has something to teach: it counts a few things, or its step or its kind is not known.
+func (s *series) mustLieStill(m *metric, y *reference) bool {
+	r := &s.Reader
+	if m.errors() || m.status || y.events {
+		return true
+	}
+	kindKnown := m.settled || m.gaugesByName() || r.Rises+r.Falls >= mostMoves && !m.amongCounters()
+	return !r.Counter && (s.Baseline.Steps < trustedSteps || !kindKnown)
+}
+
+// liesStill reports whether a series' window had no errors, or else one value that is a reading.
+func (s *series) liesStill(m *metric, values []float64) bool {
+	still := s.Reader.LastValue
+	switch {
+	case m.errors():
+		still = 0
+	case s.Reader.Counter, noReading(still), still == 0 && s.Baseline.Level != 0:
+		return false
+	}
+	for _, v := range values {
+		if v != still {
+			return false
+		}
+	}
+	return true
+}
