@@ -88,7 +88,10 @@ func (z *doze) restore(s *series, seen *glance) {
 	s.dozed = dozed{time.Duration(z.lastTime - r.LastTime), z.samples, uint16(z.windows)}
 	z.lend(s, seen)
 	if z.windows > 0 {
-		s.Before, s.Told, s.Sides = s.P, true, [2]excursion{}
+		s.Before, s.Told = s.P, true
+		for side, was := range s.Sides { // Its values have ended any run.
+			s.Sides[side] = excursion{Harmful: was.Harmful, Move: was.Move}
+		}
 	}
 	if z.keepsRuns {
 		s.Sides[z.runSide].Recent = z.recent
@@ -190,8 +193,8 @@ func (s *series) catchUp(m *metric, buffers *scratch) {
 	}
 	b.pullAnchor(past.elapsed)
 	for _, side := range m.sides {
-		s.Counts[side].History.add(int(past.samples), 0)
-		s.Counts[side].History.advance(false, false)
+		t := sideTest{reference: y, series: s, m: m, side: side, buffers: buffers}
+		t.countGood(int(past.samples))
 	}
 	for range past.windows {
 		s.fadeAlerts()
@@ -200,6 +203,20 @@ func (s *series) catchUp(m *metric, buffers *scratch) {
 	if m.errors() {
 		s.catchUpErrors(m, past, buffers)
 	}
+}
+
+// countGood gives a count so many samples that were within the bound. It needs them one by one only until it has forgotten its last bad one.
+func (t *sideTest) countGood(samples int) {
+	c := &t.series.Counts[t.side]
+	t.rare = t.events && t.series.Baseline.Rate.steady(t.m)
+	for samples > 0 && !c.idle() {
+		var good [nearSamples + 1]float64
+		some := min(samples, len(good))
+		c.testTrains(good[:some], 0, nil, t.wager)
+		samples -= some
+	}
+	c.History.add(samples, 0)
+	c.History.advance(false, false)
 }
 
 // catchUpErrors gives the tests of rare errors the doze's windows, which had none. They count spans, so they need them one by one.

@@ -8,6 +8,9 @@ type band struct {
 	near         float32 // bounds their median
 	// usual and spread are the standard deviations of the median and of a value.
 	usual, spread float32
+	// These are only for its graph. The edges are from the anchor.
+	toAnchor float32
+	edges    [2]float32
 
 	counter bool
 	// still says that each sample must be the same as the last. That is so where the test has more to learn from any change.
@@ -30,15 +33,15 @@ func (m *metric) mayDoze() bool {
 
 // drowsy takes a series that has just been tested and does not stir. It reports whether nothing is under way in it that needs each window.
 func (s *series) drowsy(m *metric, at *moment) bool {
-	b := &s.Baseline
+	b, trip := &s.Baseline, &s.Baseline.Home.Cycle.Trip
 	switch {
 	case s.P < 1, at.teaches, at.dead, s.Paced, s.Skipped > 0:
 		return false
 	case s.shaken > 0, s.unplaced, s.unwatched, s.OnLoan, s.Recalled, s.Reach != untried, b.Rejoined > 0:
 		return false
-	case b.Slight.Margin != 0, b.Home.Cycle.Trip.Peak != 0, b.Sessions.Use != steadyUse:
+	case b.Slight.Margin != 0, max(trip.Peak, -trip.Peak) >= leastHabit, trip.Alerted, b.Sessions.Use != steadyUse:
 		return false
-	case b.Lasting.Evidence > 0, b.Lasting.Often >= signEvidence, b.Lasting.Broken > 0:
+	case b.Lasting.Evidence >= signEvidence, b.Lasting.Often >= signEvidence, b.Lasting.Broken > 0:
 		return false
 	case s.numberedAt > s.Reader.LastTime, s.late.end != 0:
 		return false
@@ -68,7 +71,7 @@ func (r *reader) even(m *metric, at *moment) bool {
 func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
 	b := &s.Baseline
 	for _, side := range m.sides {
-		if c := &s.Counts[side]; c.partial() > 0 || c.Run > 0 || c.Near > 0 && !(side == high && m.mayHaveSessions()) || s.Sides[side].Lasted >= 1 {
+		if c := &s.Counts[side]; c.partial() >= signEvidence || c.Gap > 0 && !c.idle() || s.Sides[side].Lasted >= 1 {
 			return false
 		}
 	}
@@ -97,6 +100,8 @@ func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
 		near = min(y.tolerance[high], y.tolerance[low]) + y.least - math.Abs(b.Level-b.Anchor)
 	}
 	z.below, z.above, z.near = finite(reach[low]), finite(reach[high]), finite(min(near, y.far))
+	edges := y.edges(m, 0)
+	z.toAnchor, z.edges = float32(y.anchor-y.level), [2]float32{float32(edges[0]), float32(edges[1])}
 	running := z.keepsRuns && signs[z.runSide]*b.Smooth > runMargin*b.Wander
 	return math.Abs(b.Last-b.Level) <= float64(z.near) && !running
 }

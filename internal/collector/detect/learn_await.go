@@ -32,8 +32,10 @@ const beyondRecord = 0.5
 func (t *sideTest) fallsAsNeverBefore() bool {
 	b, m := &t.series.Baseline, t.m
 	record := &b.Home.Cycle.Record
-	worse := !m.improves(b.Last-b.Anchor) && !m.improves(b.Last-b.Home.Level)
-	if !m.isSignal() || t.tether == 0 || t.atFormer || !record.spansADay() || !worse {
+	if t.tether == 0 || t.atFormer || !record.spansADay() || !m.isSignal() {
+		return false
+	}
+	if better := m.improves(b.Last-b.Anchor) || m.improves(b.Last-b.Home.Level); better {
 		return false
 	}
 	quick := math.Abs(b.Last-b.Anchor) > m.tolerance(b.Anchor)+t.least

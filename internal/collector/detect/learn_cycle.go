@@ -87,6 +87,9 @@ func (b *baseline) leap(m *metric) float64 {
 func (s *series) swingNoise(m *metric) float64 {
 	h := &s.Baseline.Home
 	due := h.Cycle.due(h.Cycle.side(), s.Reader.LastTime)
+	if due == 0 {
+		return 0
+	}
 	return math.Abs(m.moveOf(signs[h.Cycle.side()]*due, h.Level)) * swingJumpShare
 }
 
@@ -101,10 +104,13 @@ func (c *cycle) side() int {
 // repairedIntoSwing reports whether a faulty gauge has just leapt back to where its daily cycle may have it.
 func (s *series) repairedIntoSwing(m *metric, previous float64) bool {
 	b, c := &s.Baseline, &s.Baseline.Home.Cycle
+	if !c.Trip.Told {
+		return false
+	}
 	side := c.side()
 	usual := c.usualDepth(side, s.Reader.LastTime)
 	leapt := signs[side]*(previous-b.Last) > max(b.leap(m)/2, s.swingNoise(m))
-	return c.Trip.Told && usual > 0 && leapt && asDeepAs(signs[side]*b.fromHome(m), usual)
+	return usual > 0 && leapt && asDeepAs(signs[side]*b.fromHome(m), usual)
 }
 
 // usualDepth returns how many tolerances a swing or a habit takes the gauge to one side at about this hour, or 0.
@@ -207,6 +213,9 @@ func (s *series) inTime(m *metric) bool {
 // due returns the depth of the last swing to one side if it is the time for another, or else 0.
 func (c *cycle) due(side int, now int64) float64 {
 	last := c.Swings[side]
+	if last.Peak == 0 {
+		return 0
+	}
 	since := time.Duration(now-last.From) + swingSlack
 	return float64(last.Peak) * oneIf(since < rangeMemory && since%oneDay < time.Duration(last.Until-last.From)+2*swingSlack)
 }

@@ -109,7 +109,7 @@ func (b *baseline) heldBack(m *metric, y *reference, move float64) bool {
 		side = low
 	}
 	lead, away := b.Level-b.Anchor, b.Level-b.Home.Level
-	swinging := signs[side]*b.fromHome(m) < y.swing[side]+1 && y.swing[side] > 0
+	swinging := y.swing[side] > 0 && signs[side]*b.fromHome(m) < y.swing[side]+1
 	leashed := y.leash > 0 && lead*move > 0 && math.Abs(lead) > y.leash && !swinging
 	tethered := y.tether > 0 && away*move > 0 && math.Abs(away) > y.tetherTo(m, &b.Home, side)
 	return (leashed || tethered) && !m.improves(move)

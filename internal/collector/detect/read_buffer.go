@@ -261,7 +261,7 @@ func (b *buffer) move(metric MetricID, moved []int) {
 
 // scratch is memory that every series reuses.
 type scratch struct {
-	ends, newest            []uint32
+	first, next, newest     []uint32
 	grouped                 []sample
 	values, sorted, badness []float64
 	thinned                 []float64
@@ -271,45 +271,28 @@ type scratch struct {
 	rungs                   []uint8
 	times                   []int64
 	teachings               []teaching
+	wager                   wager // the last that was needed
 	series, standIn         series
 }
 
-// cutSlot splits off the first samples, as far as they are of some slot.
-func cutSlot(samples []sample, slot uint32) (own, rest []sample) {
-	n := 0
-	for n < len(samples) && samples[n].slot == slot {
-		n++
+// chain links each slot's samples, in the order of their arrival. A link is a sample's place plus 1, or 0 at the end.
+func (s *scratch) chain(samples []sample, slots int) {
+	s.first, s.next = extended(s.first[:0], slots), slices.Grow(s.next[:0], len(samples))[:len(samples)]
+	first, next := s.first, s.next
+	for i := len(samples) - 1; i >= 0; i-- {
+		slot := samples[i].slot
+		next[i], first[slot] = first[slot], uint32(i+1)
 	}
-	return samples[:n], samples[n:]
 }
 
-func inSlotOrder(samples []sample) bool {
-	for i := 1; i < len(samples); i++ {
-		if samples[i].slot < samples[i-1].slot {
-			return false
-		}
+// own returns a slot's samples among those that were chained. They are valid until the next call.
+func (s *scratch) own(samples []sample, slot int) []sample {
+	own, next := s.grouped[:0], s.next
+	for link := s.first[slot]; link != 0; link = next[link-1] {
+		own = append(own, samples[link-1])
 	}
-	return true
-}
-
-// group is a stable counting sort by slot. It keeps only the wanted slots.
-func (s *scratch) group(samples []sample, wanted []bool) []sample {
-	slots := len(wanted)
-	s.ends = append(s.ends[:0], make([]uint32, slots+1)...)
-	for _, one := range samples {
-		if wanted[one.slot] {
-			s.ends[one.slot+1]++
-		}
+	if cap(own) > cap(s.grouped) {
+		s.grouped = own
 	}
-	for slot := range slots {
-		s.ends[slot+1] += s.ends[slot]
-	}
-	s.grouped = slices.Grow(s.grouped[:0], int(s.ends[slots]))[:s.ends[slots]]
-	for _, one := range samples {
-		if wanted[one.slot] {
-			s.grouped[s.ends[one.slot]] = one
-			s.ends[one.slot]++
-		}
-	}
-	return s.grouped
+	return own
 }

@@ -56,15 +56,23 @@ func (s *series) step(m *metric, samples []sample, at *moment, buffers *scratch)
 	if samples = samples[old:]; len(samples) == 0 {
 		return
 	}
-	zeros, last := r.Zeros, r.LastTime
-	for _, one := range samples {
-		passed := secondsBetween(last, at.timeOf(one))
-		zeros, last = zeros<<passed|seconds(oneIf(one.value == 0)), at.timeOf(one)
-	}
+	zeros := r.zerosAfter(samples, at)
 	s.testNewest(m, s.testBeforeSilence(m, samples, at, buffers), at, buffers)
 	if r.Zeros, s.Retired = zeros, false; !at.trial {
 		r.noteTroubled(s, samples, at, buffers)
 	}
+}
+
+// zerosAfter returns the reader's Zeros once it has taken some newer samples.
+func (r *reader) zerosAfter(samples []sample, at *moment) seconds {
+	last := at.timeOf(samples[len(samples)-1])
+	zeros := r.Zeros << secondsBetween(r.LastTime, last)
+	for _, one := range samples {
+		if one.value == 0 {
+			zeros |= 1 << secondsBetween(at.timeOf(one), last)
+		}
+	}
+	return zeros
 }
 
 // testBeforeSilence tests by themselves the samples that came before a long silence, and returns the rest.

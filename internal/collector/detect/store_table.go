@@ -89,10 +89,18 @@ func (t *table) unpack(slot int, s *series) *series {
 	return s
 }
 
+// dozeOf returns a series' doze, or nil if it is awake.
+func (t *table) dozeOf(slot int32) *doze {
+	if t.putBack(); !t.rows[slot].dozing {
+		return nil
+	}
+	return &t.dozes[slot]
+}
+
 // lastTime returns that of a series' last sample.
 func (t *table) lastTime(slot int) int64 {
-	if t.putBack(); t.rows[slot].dozing {
-		return t.dozes[slot].lastTime
+	if z := t.dozeOf(int32(slot)); z != nil {
+		return z.lastTime
 	}
 	return peek(t.packed(slot), &layout.Reader.LastTime)
 }

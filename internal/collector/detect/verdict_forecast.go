@@ -128,12 +128,10 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 	d.scratch.wanted = wanted
 	all := afresh || !slices.Contains(wanted, false)
 	d.scratch.teachings = slices.DeleteFunc(own.teachings, func(t teaching) bool { return wanted[t.slot] })
-	var group []sample
-	// A closed batch that is tested whole needs no second copy of its samples, or of the series.
+	// A closed batch that is tested whole needs no second copy of the series.
 	final := all && b.window <= d.buffer.closed
-	if own.tested = len(samples) > 0; !final || !inSlotOrder(samples) {
-		samples = d.scratch.group(samples, wanted)
-	}
+	own.tested = len(samples) > 0
+	d.scratch.chain(samples, len(wanted))
 	run := seriesRun{d: d, m: m, id: id, at: at, told: told, final: final, mayDoze: m.mayDoze() && !d.wakeful}
 	turns := m.turns()
 	firstTeacher := uint32((turns - b.window/turnLength%turns) % turns)
@@ -146,8 +144,7 @@ func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []boo
 		if len(d.paces) > 0 {
 			at.paces = d.paces[d.lines[line]]
 		}
-		group, samples = cutSlot(samples, uint32(slot))
-		run.try(group)
+		run.try(d.scratch.own(samples, slot))
 	}
 	if own.teachings = d.scratch.teachings; final {
 		m.series.commit()

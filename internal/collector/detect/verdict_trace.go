@@ -47,13 +47,20 @@ func (d *Detector) TakePoints(to []Point, line int) []Point {
 	d.Learn()
 	end := (d.buffer.closed + 1) * d.buffer.length
 	for _, id := range d.index[line].refs {
-		m, s, o := d.view(id)
-		r := Point{Metric: m.name, Selector: s.Selector, Value: math.NaN()}
+		m, o := d.bound(id)
+		r := Point{Metric: m.name, Selector: m.series.selector(id.slot), Value: math.NaN()}
+		var s *series
+		if z := m.series.dozeOf(id.slot); z != nil {
+			s = z.standIn(&m.series.rows[id.slot].glance, &d.scratch)
+			r.Low, r.Usual, r.High = z.healthy()
+		} else {
+			_, s, _ = d.view(id)
+			r.Low, r.Usual, r.High = s.healthy(m)
+		}
 		if s.trace.known && (s.trace.windows > 0 || s.current(o, end)) {
 			r.Value = float64(s.trace.mean)
 		}
 		m.series.restartTrace(id.slot)
-		r.Low, r.Usual, r.High = s.healthy(m)
 		to = append(to, r)
 	}
 	return to
@@ -71,17 +78,12 @@ func (s *series) healthy(m *metric) (least, usual, most float64) {
 	case noRole:
 	}
 	usual = math.NaN()
-	edges := [2]float64{high: math.Inf(1), low: math.Inf(-1)}
 	var y reference
 	if s.Baseline.Age >= WarmUp && !s.neverLive(m) {
 		y.measure(m, s, []float64{s.Baseline.Last})
 		usual = y.anchor
 	}
-	for _, side := range m.sides {
-		if side == high || !y.mostlyZero {
-			edges[side] = usual + signs[side]*max(y.bound, y.harm[side]+y.least)
-		}
-	}
+	edges := y.edges(m, usual)
 	if limit := m.config.Limit; limit != nil {
 		if side := m.sides[0]; !(signs[side]*(*limit-edges[side]) > 0) {
 			edges[side] = *limit
@@ -90,16 +92,32 @@ func (s *series) healthy(m *metric) (least, usual, most float64) {
 	return edges[low], usual, edges[high]
 }
 
-// restartTrace begins a series' next mean. No verdict depends on that, so it is written in place, and ends no rest.
+// edges returns, by side, the values past which a lasting one is a fault, around some usual value.
+func (y *reference) edges(m *metric, usual float64) [2]float64 {
+	edges := [2]float64{high: math.Inf(1), low: math.Inf(-1)}
+	for _, side := range m.sides {
+		if side == high || !y.mostlyZero {
+			edges[side] = usual + signs[side]*max(y.bound, y.harm[side]+y.least)
+		}
+	}
+	return edges
+}
+
+// healthy is that of a dozing series. Its edges move with its level.
+func (z *doze) healthy() (least, usual, most float64) {
+	usual = z.level + float64(z.toAnchor)
+	return usual + float64(z.edges[low]), usual, usual + float64(z.edges[high])
+}
+
+// restartTrace begins a series' next mean. No verdict depends on that, so it is written in place, and ends no rest and no doze.
 func (t *table) restartTrace(slot int32) {
-	if t.proposing() { // A forecast has added to the old mean.
-		var s series
-		t.putBack()
-		t.read(int(slot), &s).trace.windows = 0
-		t.write(int(slot), &s)
-	} else if t.putBack(); t.rows[slot].dozing {
-		t.dozes[slot].trace.windows = 0
+	if z := t.dozeOf(slot); z != nil {
+		z.trace.windows = 0
 	} else if windows := find(t.packed(int(slot)), &layout.trace.windows); windows != nil {
 		*windows = 0
+	}
+	if t.proposing() { // A forecast has added to the old mean.
+		t.withdraw(int(slot))
+		t.changed = append(t.changed, slot)
 	}
 }

@@ -40,7 +40,7 @@ func (at *moment) timeOf(s sample) int64 {
 	if s.offset < fineOffsets {
 		return at.start - int64(MaxDelay) - (fineOffsets-int64(s.offset))*int64(time.Millisecond)
 	}
-	return (at.origin + int64(s.offset)) << at.shift
+	return (at.origin + int64(s.offset)) << (at.shift % 64)
 }
 
 // A series is one metric of one line. Exported fields, here and in the types below it, are what is saved.

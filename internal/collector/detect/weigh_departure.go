@@ -264,7 +264,7 @@ func (t *sideTest) test(side int) float64 {
 		return 1
 	}
 	bursts := c.History.Fresh.Past
-	counted := c.test(t.buffers.badness, t.doubtful, t.law)
+	counted, _ := c.testTrains(t.buffers.badness, t.doubtful, nil, t.wager)
 	if t.shifted() { // No burst has ended: the bound has caught up with it.
 		c.History.Fresh.Past = bursts
 	}
@@ -438,6 +438,15 @@ func (t *sideTest) grade() {
 	if t.buffers.badness, t.buffers.rungs = badness, rungs; t.outside > 0 {
 		s.Sides[t.side].Harmful, s.Sides[t.side].Move = 2*harmful >= t.outside, float32(moved/float64(t.outside))
 	}
+}
+
+// wager returns that on the law of the side in hand. Most series have the same, and its logarithms are dear.
+func (t *sideTest) wager(bool) wager {
+	last := &t.buffers.wager
+	if null := t.law(); null != last.null {
+		*last = wagerOn(null)
+	}
+	return *last
 }
 
 // law is the stated one, loosened to the series' own share of samples outside its bound.

@@ -208,7 +208,10 @@ func (l *lasting) yield() {
 }
 
 func (l *lasting) chance() float64 {
-	return min(1, lastingCost*math.Exp(-float64(l.Evidence)*oneIf(l.Clean < cleanSpans)))
+	if l.Evidence == 0 || l.Clean >= cleanSpans {
+		return 1
+	}
+	return min(1, lastingCost*math.Exp(-float64(l.Evidence)))
 }
 
 // resumeLasting is for a fault that another collector has found. If its errors are too few for single polls, spans must hold it here too.

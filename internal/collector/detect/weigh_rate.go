@@ -172,6 +172,9 @@ func (r *errorRate) learn(errors, surprise, seconds float64, wait bool) {
 
 // chance returns the p-value of the evidence of either fault.
 func (r *errorRate) chance() float64 {
+	if r.evidence() == 0 {
+		return 1
+	}
 	return min(1, bothFaults*math.Exp(-float64(r.evidence())))
 }
 
