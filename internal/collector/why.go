@@ -123,10 +123,8 @@ func (c *Collector) noteOffLocked(r *reading) {
 // noteWarming lets the cluster tell a new region that is polled from one that is not. The collector's lock is held.
 func (c *Collector) noteWarming() {
 	warming := map[string]time.Duration{}
-	for line, name := range c.lineTable.lines {
-		if interval := c.detector.WarmingUp(line); interval > 0 {
-			warming[name] = interval
-		}
+	for line, interval := range c.detector.Warming {
+		warming[c.lineTable.lines[line]] = interval
 	}
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()

@@ -156,17 +156,18 @@ func (c *Collector) poll(window int64) {
 	c.config.Poll(window, c.lineTable.lines, c.detector)
 }
 
-// It takes a few tens of milliseconds to test quickSeries, and twice as long if they are faulty.
-const quickSeries = 25_000
+// A close takes about 15 ms for quickTests, and a few tens for mostTests. It takes twice as long if their series are faulty.
+const quickTests, mostTests = 7000, 25_000
 
 // forecastsEarly leaves it to the next forecast if most lines are fed four times a window or more, since they would be tested again.
+// A forecast is a second copy of the series, and wakes the collector. So a few tests are left to the close.
 func (c *Collector) forecastsEarly() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.detector.MostlyWithin(c.config.Window / 4)
+	return !c.detector.MostlyWithin(c.config.Window/4) && c.detector.Workload() > quickTests
 }
 
-// forecasts leaves few, calm series to the close if they are fed often. It would double their memory, and the next write would often void it.
+// forecasts leaves more tests to the close if the lines are fed often and are calm, since the next write would often void a forecast.
 func (c *Collector) forecasts() bool {
 	if c.forecastsEarly() {
 		return true
@@ -174,7 +175,7 @@ func (c *Collector) forecasts() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	inStorm := 4*c.stats.outliers > c.stats.lines
-	return c.detector.Size() > quickSeries || inStorm
+	return inStorm || c.detector.Workload() > mostTests
 }
 
 func (c *Collector) forecast(window int64) {

@@ -18,6 +18,7 @@ import (
 // costFlags are those that one run shares with a table of them.
 type costFlags struct {
 	WarmUp   time.Duration `default:"11m" help:"Until then a collector learns and saves more than it does later."`
+	Aged     bool          `help:"Start a fed collector with the baselines of 400 windows or polls, as it has for most of its life. The release cannot read them. A warm-up of 6m then serves."`
 	Measure  time.Duration `default:"5m" help:"Baselines are saved once in 5m."`
 	Beside   []string      `type:"existingfile" placeholder:"PROGRAM" help:"Also measure this build, such as the release, on the same feed."`
 	Victoria string        `type:"existingfile" placeholder:"PROGRAM" help:"With influx or remote-write, also measure this VictoriaMetrics on the same feed."`
@@ -62,7 +63,7 @@ type subject struct {
 func (c *cost) Run(r *rig) error {
 	subjects, fail := c.start(r)
 	time.Sleep(c.Shared.WarmUp)
-	if c.feed != nil && c.Every > quickPoll {
+	if c.feed != nil && c.Every > quickPoll && !c.Shared.Aged {
 		time.Sleep(slowingPolls * c.Every)
 	}
 	measure(subjects, c.Shared.Measure)
@@ -177,15 +178,22 @@ func (c *cost) startProbers(r *rig, builds []*subject) []*subject {
 }
 
 func (c *cost) startFeed(r *rig, subjects []*subject) []*subject {
-	p := &poller{cost: c}
+	p := newPoller(c)
 	c.feed = p
 	var flags []string
 	if c.Source == "kafka" {
 		p.topic = newTopic(c.Topic, c.Lines)
 		flags = p.topic.flags()
 	}
+	var aged []byte
+	if c.Shared.Aged {
+		aged = p.age()
+	}
 	for _, b := range subjects {
 		b.rig.found(inventoryOnNodes(c.Lines, func(int) string { return "" }), 1, 1, 0)
+		if aged != nil {
+			b.rig.plantBaselines(aged)
+		}
 		b.pid, p.ports = b.rig.collector(0, flags...), append(p.ports, collectorPort+b.rig.shift)
 	}
 	if c.Floor {

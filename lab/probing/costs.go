@@ -53,6 +53,9 @@ func (c *costs) arguments(o *options, feed string) []string {
 	for _, program := range c.Shared.Beside {
 		all = append(all, "--beside", program)
 	}
+	if c.Shared.Aged {
+		all = append(all, "--aged")
+	}
 	if c.Shared.Victoria != "" {
 		all = append(all, "--victoria", c.Shared.Victoria)
 	}

@@ -32,7 +32,25 @@ type poller struct {
 	*cost
 	ports         []int
 	topic         *topic // if set, it gets the polls instead
+	lines         []noisyLine
 	broken, storm atomic.Bool
+}
+
+func newPoller(c *cost) *poller {
+	p := &poller{cost: c, lines: make([]noisyLine, c.Lines)}
+	for i := range p.lines {
+		p.lines[i] = newNoisyLine()
+	}
+	return p
+}
+
+// due appends the polls of the lines whose turn it is in some second.
+func (p *poller) due(polls []poll, now time.Time, every time.Duration, second int) []poll {
+	turns := max(int(every/time.Second), 1)
+	for line := second % turns; line < len(p.lines); line += turns {
+		polls = append(polls, poll{line, p.lines[line].poll(now, p.storm.Load() || line == brokenLine && p.broken.Load())})
+	}
+	return polls
 }
 
 // In the warm-up, lines are polled once a window at least, or it would take hours. A collector then needs slowingPolls to learn their pace.
@@ -40,22 +58,16 @@ const quickPoll, slowingPolls = 10 * time.Second, 8
 
 // run writes, in each second, the lines whose turn it is.
 func (p *poller) run() {
-	lines, began := make([]noisyLine, p.Lines), time.Now()
-	for i := range lines {
-		lines[i] = newNoisyLine()
-	}
+	began := time.Now()
 	var polls []poll
-	tick := 0
+	second := int(began.Unix())
 	for now := range time.Tick(min(p.Every, time.Second)) {
 		every := p.Every
-		if now.Sub(began) < p.Shared.WarmUp {
+		if now.Sub(began) < p.Shared.WarmUp && !p.Shared.Aged {
 			every = min(every, quickPoll)
 		}
-		turns := max(int(every/time.Second), 1)
-		polls, tick = polls[:0], tick+1
-		for line := tick % turns; line < len(lines); line += turns {
-			polls = append(polls, poll{line, lines[line].poll(now, p.storm.Load() || line == brokenLine && p.broken.Load())})
-		}
+		second++
+		polls = p.due(polls[:0], now, every, second)
 		if p.topic != nil {
 			p.topic.produce(polls, now)
 			continue

@@ -125,10 +125,10 @@ func (p *plant) chores() {
 	p.Interval()
 	p.NoteStops(&p.unsaved)
 	var points [len(plantMetrics)]Point
-	for line := range p.lines {
-		if p.WarmingUp(line); p.window%6 == 0 {
-			p.TakePoints(points[:0], line)
-		}
+	for range p.Warming {
+	}
+	for line := 0; line < len(p.lines) && p.window%6 == 0; line++ {
+		p.TakePoints(points[:0], line)
 	}
 }
 

@@ -15,11 +15,14 @@ func (m *metric) takesPlain() bool {
 	return !rewritten && !m.config.OnChange && m.config.MaxAge == 0
 }
 
+// readsLabels reports whether a stream's labels say more than which series it is of.
+func (o *oddities) readsLabels() bool { return o.state != nil || o.result || len(o.carried) > 0 }
+
 // TakePlain is Take for a fresh number with a time in Unix nanoseconds, whose stream has been given to Take since the lines last changed.
 // It reports whether the sample was Taken. If not, it has done nothing, and the caller must call Take.
 func (d *Detector) TakePlain(st *Stream, at int64, v float64) (taken bool) {
 	located := st.generation == d.generation && st.refusal == Taken
-	if !located || st.odd != nil || st.Sum != nil {
+	if !located || st.odd != nil && st.odd.readsLabels() || st.Sum != nil {
 		return false
 	}
 	if sinceFed := at - st.fedAt; sinceFed <= 0 || sinceFed >= int64(overloadedGap) {

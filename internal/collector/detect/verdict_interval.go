@@ -11,16 +11,22 @@ const longestInterval = 1024
 // Interval returns how many windows pass between polls: enough for 99% of the
 // series that have a verdict, so that one odd line does not speak for the rest.
 func (d *Detector) Interval() int {
+	const jitter = 0.25
 	var counts [longestInterval + 1]int32
-	total := int32(0)
+	total, end, length := int32(0), (d.buffer.closed+1)*d.buffer.length, float64(d.buffer.length)
 	for _, m := range d.metrics {
-		for _, s := range m.series.glances {
-			if s.judged && s.until >= (d.buffer.closed+1)*d.buffer.length {
-				const jitter = 0.25
-				windows := math.Ceil(float64(s.interval)/float64(d.buffer.length) - jitter)
-				counts[int(min(max(windows, 1), longestInterval))]++
-				total++
+		m.series.putBack()
+		for slot := range m.series.rows {
+			s := &m.series.rows[slot]
+			if !s.judged || s.until < end {
+				continue
 			}
+			windows := 1
+			if exact := float64(s.interval)/length - jitter; exact > 1 {
+				windows = int(math.Ceil(min(exact, longestInterval)))
+			}
+			counts[windows]++
+			total++
 		}
 	}
 	windows := longestInterval
@@ -30,9 +36,31 @@ func (d *Detector) Interval() int {
 	return windows
 }
 
+// A sample of the series has one in stride.
+const stride = 31
+
+// Workload guesses how many full tests the next window to close will take. It goes by a sample of the series.
+func (d *Detector) Workload() int {
+	const dozeShare = 1.0 / 5 // of a test, with the chance that it wakes
+	tests, end := 0.0, (d.buffer.closed+2)*d.buffer.length
+	for _, m := range d.metrics {
+		m.series.putBack()
+		for slot := 0; slot < m.series.len(); slot += stride {
+			s := &m.series.rows[slot]
+			switch nextPoll := s.until - int64(min(s.interval, float32(longestPeriod)))/2; {
+			case nextPoll > end:
+			case s.dozing:
+				tests += dozeShare
+			default:
+				tests++
+			}
+		}
+	}
+	return int(stride * tests)
+}
+
 // MostlyWithin reports whether most series are polled at least once in so long. It goes by a sample of them.
 func (d *Detector) MostlyWithin(gap time.Duration) bool {
-	const stride = 31
 	lead := 0
 	for _, m := range d.metrics {
 		m.series.putBack()

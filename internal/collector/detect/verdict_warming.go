@@ -29,6 +29,29 @@ func (d *Detector) WarmingUp(line int) (interval time.Duration) {
 	return interval
 }
 
+// Warming yields the lines for which WarmingUp is not 0, with that interval. Most lines take no look.
+func (d *Detector) Warming(yield func(line int, interval time.Duration) bool) {
+	unsettled := extended(d.scratch.works[:0], len(d.lines))
+	d.scratch.works = unsettled
+	for _, m := range d.metrics {
+		m.series.putBack()
+		for slot := range m.series.rows {
+			if !m.series.rows[slot].settled {
+				unsettled[m.bindings[slot].Line] = true
+			}
+		}
+	}
+	awaitsFirstPolls := d.firstRound() > 0
+	for line := range unsettled {
+		if !unsettled[line] && !awaitsFirstPolls {
+			continue
+		}
+		if interval := d.WarmingUp(line); interval > 0 && !yield(line, interval) {
+			return
+		}
+	}
+}
+
 // firstRound returns how long a line may wait for its first poll, while other lines have had theirs and none has had a second.
 // A poller spreads its polls over their interval.
 func (d *Detector) firstRound() time.Duration {
