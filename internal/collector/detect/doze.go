@@ -31,13 +31,13 @@ type doze struct {
 	level, last, noise           float64
 	smooth, wander, zeros, batch float32
 	trace                        trace
-	band
-	age uint16
+	age                          uint16
 	// These count what has passed since the full test.
 	samples uint16
 	windows uint8
 	turn    uint8
 	recent  recent // of the side whose runs are kept
+	band
 }
 
 // dozed is what a series has yet to learn from a doze.
@@ -67,8 +67,8 @@ func (z *doze) lend(s *series, seen *glance) {
 func (z *doze) fallAsleep(s *series, at *moment) {
 	z.keep(s)
 	z.turn, z.samples, z.windows = at.dozeTurn(), 0, 0
-	if z.keepsRuns {
-		z.recent, s.Sides[z.runSide].Recent = s.Sides[z.runSide].Recent, recent{}
+	if side, kept := z.runs(); kept {
+		z.recent, s.Sides[side].Recent = s.Sides[side].Recent, recent{}
 	}
 	blank := doze{lastTime: z.lastTime, age: z.age, band: z.band}
 	blank.lend(s, &glance{interval: s.Reader.Interval})
@@ -93,8 +93,8 @@ func (z *doze) restore(s *series, seen *glance) {
 			s.Sides[side] = excursion{Harmful: was.Harmful, Move: was.Move}
 		}
 	}
-	if z.keepsRuns {
-		s.Sides[z.runSide].Recent = z.recent
+	if side, kept := z.runs(); kept {
+		s.Sides[side].Recent = z.recent
 	}
 	if z.windows > 0 && z.counter && !z.still {
 		rate := z.last / 1e9
@@ -113,8 +113,8 @@ func (z *doze) take(m *metric, s *series, samples []sample, at *moment, buffers 
 	if len(values) < len(samples) {
 		return false
 	}
-	if z.keepsRuns {
-		z.noteRuns(values)
+	if side, kept := z.runs(); kept {
+		z.noteRuns(side, values)
 	}
 	s.trace.add(values, z.counter)
 	if !z.still {
@@ -123,13 +123,15 @@ func (z *doze) take(m *metric, s *series, samples []sample, at *moment, buffers 
 	b, previous := &s.Baseline, z.last-z.level
 	b.Last = median(values)
 	move, usual := b.Last-b.Level, float64(z.usual)
-	if math.Abs(move) > float64(z.near) || z.glides && glides(previous, move, usual) {
+	slowlyPolled := s.Reader.Interval > float32(glideMemory/levelMemory)
+	if math.Abs(move) > float64(z.near) || slowlyPolled && glides(previous, move, usual) {
 		return false
 	}
 	b.Age = min(b.Age+1, patience)
 	b.learnNoise(values, z.level, clip*usual, clip*float64(z.spread))
 	b.Level += clamp(move, clip*usual) / levelMemory
-	if z.keepsRuns && signs[z.runSide]*b.Smooth > runMargin*b.Wander {
+	z.toAnchor -= float32(b.Level - z.level)
+	if z.drifts(b) {
 		return false
 	}
 	s.noteTiming(m, samples, at)
@@ -138,12 +140,8 @@ func (z *doze) take(m *metric, s *series, samples []sample, at *moment, buffers 
 	return true
 }
 
-const (
-	// mostDozed bounds the samples of a doze.
-	mostDozed = math.MaxUint16
-	// A run may have begun once the recent values are runMargin times as far to its side as they usually are.
-	runMargin = 2
-)
+// mostDozed bounds the samples of a doze.
+const mostDozed = math.MaxUint16
 
 // read returns the values of a window's samples, up to the first that is off its pace or outside the band. They are valid until the next call.
 func (z *doze) read(samples []sample, interval float32, at *moment, buffers *scratch) []float64 {
@@ -169,10 +167,10 @@ func (z *doze) read(samples []sample, interval float32, at *moment, buffers *scr
 }
 
 // noteRuns keeps the rungs of a window's values, so that a run which wakes the series is tested from its start.
-func (z *doze) noteRuns(values []float64) {
+func (z *doze) noteRuns(side int, values []float64) {
 	values = values[max(len(values)-len(z.recent), 0):]
 	kept := copy(z.recent[:], z.recent[len(values):])
-	perNoise := signs[z.runSide] / float64(z.spread)
+	perNoise := signs[side] / float64(z.spread)
 	for i, v := range values {
 		z.recent[kept+i] = rungOf((v - z.level) * perNoise)
 	}
@@ -192,46 +190,38 @@ func (s *series) catchUp(m *metric, buffers *scratch) {
 		b.followHome(m, past.elapsed)
 	}
 	b.pullAnchor(past.elapsed)
-	for _, side := range m.sides {
-		t := sideTest{reference: y, series: s, m: m, side: side, buffers: buffers}
-		t.countGood(int(past.samples))
+	if m.errors() && s.Reader.Counter {
+		s.Reader.Span.take(0, float64(past.elapsed), s.pace(m).polled(s.Reader.Interval))
 	}
-	for range past.windows {
-		s.fadeAlerts()
-		s.noteShift(false)
-	}
-	if m.errors() {
-		s.catchUpErrors(m, past, buffers)
-	}
-}
-
-// countGood gives a count so many samples that were within the bound. It needs them one by one only until it has forgotten its last bad one.
-func (t *sideTest) countGood(samples int) {
-	c := &t.series.Counts[t.side]
-	t.rare = t.events && t.series.Baseline.Rate.steady(t.m)
-	for samples > 0 && !c.idle() {
-		var good [nearSamples + 1]float64
-		some := min(samples, len(good))
-		c.testTrains(good[:some], 0, nil, t.wager)
-		samples -= some
-	}
-	c.History.add(samples, 0)
-	c.History.advance(false, false)
-}
-
-// catchUpErrors gives the tests of rare errors the doze's windows, which had none. They count spans, so they need them one by one.
-func (s *series) catchUpErrors(m *metric, past dozed, buffers *scratch) {
-	b, r := &s.Baseline, &s.Reader
-	if r.Counter {
-		r.Span.take(0, float64(past.elapsed), s.pace(m).polled(r.Interval))
-	}
+	t := sideTest{reference: y, series: s, m: m, buffers: buffers}
+	step := past.elapsed / time.Duration(past.samples)
 	for windows, left := int(past.windows), int(past.samples); windows > 0; windows-- {
-		none := extended(buffers.values[:0], left/windows)
-		buffers.values, left = none, left-len(none)
-		b.Lasting.breaks(none, 0)
-		if m.testsRate() {
-			b.Rate.test(m, s, none, false)
-		}
-		b.Lasting.take(m, none, past.elapsed/time.Duration(past.samples)*time.Duration(len(none)), r.Counter, false)
+		t.values = extended(buffers.values[:0], left/windows)
+		buffers.values, left = t.values, left-len(t.values)
+		t.countCalm(step * time.Duration(len(t.values)))
 	}
+}
+
+// countCalm gives one window of a doze to what counts windows. Its values are all 0: they were not bad, and had no errors.
+func (t *sideTest) countCalm(elapsed time.Duration) {
+	s, m, b := t.series, t.m, &t.series.Baseline
+	if m.errors() {
+		b.Lasting.breaks(t.values, 0)
+		if m.testsRate() {
+			b.Rate.test(m, s, t.values, false)
+		}
+		b.Lasting.take(m, t.values, elapsed, s.Reader.Counter, false)
+	}
+	for _, side := range m.sides {
+		c := &s.Counts[side]
+		if c.idle() {
+			c.History.add(len(t.values), 0)
+		} else {
+			t.side, t.rare = side, t.events && b.Rate.steady(m)
+			c.testTrains(t.values, 0, nil, t.wager)
+		}
+		c.History.advance(false, false)
+	}
+	s.fadeAlerts()
+	s.noteShift(false)
 }

@@ -8,22 +8,28 @@ type band struct {
 	near         float32 // bounds their median
 	// usual and spread are the standard deviations of the median and of a value.
 	usual, spread float32
-	// These are only for its graph. The edges are from the anchor.
-	toAnchor float32
-	edges    [2]float32
+	// toAnchor follows the level. Once it is over decays, the full test must decide what is noise.
+	toAnchor, decays float32
+	edges            [2]float32 // of its graph, from its usual value
 
-	counter bool
+	// anchored says that its usual value is its anchor, and not its level.
+	anchored bool
+	counter  bool
 	// still says that each sample must be the same as the last. That is so where the test has more to learn from any change.
 	still bool
-	// glides says that its level follows two windows in a row to one side faster than others: see glided.
-	glides bool
-	// keepsRuns says that the noise is larger than the tolerance, so a run of values to runSide may be a fault although each is in the band.
-	keepsRuns bool
-	runSide   uint8
+	// runSide, less 1, is a side on which the noise is larger than the tolerance, so that a run may be a fault although each value is in the band.
+	runSide uint8
 }
 
-// A move in a direction that does no harm still wakes a series at roomyBounds times its bound, since it may be no reading.
-const roomyBounds = 3
+// runs returns that side, if there is one.
+func (z *band) runs() (side int, kept bool) { return int(z.runSide) - 1, z.runSide > 0 }
+
+const (
+	// A move in a direction that does no harm still wakes a series at roomyBounds times its bound, since it may be no reading.
+	roomyBounds = 3
+	// A run may have begun once the recent values are runMargin times as far to its side as they usually are.
+	runMargin = 2
+)
 
 // mayDoze reports whether a metric's series may. Those of a probe, a link or a limit are tested by their samples' order, and cost less.
 func (m *metric) mayDoze() bool {
@@ -78,7 +84,6 @@ func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
 	var y reference
 	y.measure(m, s, values)
 	*z = band{counter: s.Reader.Counter, still: s.mustLieStill(m, &y), usual: finite(y.usual), spread: finite(y.noise)}
-	z.glides = y.leash > 0 && s.Reader.Interval > float32(glideMemory/levelMemory)
 
 	strayed := y.tether > 0 && math.Abs(b.Level-b.Home.Level) > y.tether/2
 	followsFaster := y.count && s.Reader.Interval > float32(countMemory/levelMemory)
@@ -101,9 +106,21 @@ func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
 	}
 	z.below, z.above, z.near = finite(reach[low]), finite(reach[high]), finite(min(near, y.far))
 	edges := y.edges(m, 0)
-	z.toAnchor, z.edges = float32(y.anchor-y.level), [2]float32{float32(edges[0]), float32(edges[1])}
-	running := z.keepsRuns && signs[z.runSide]*b.Smooth > runMargin*b.Wander
-	return math.Abs(b.Last-b.Level) <= float64(z.near) && !running
+	z.edges = [2]float32{float32(edges[high]), float32(edges[low])}
+	z.anchored, z.toAnchor, z.decays = y.anchor != y.level, finite(b.Anchor-b.Level), math.MaxFloat32
+	if z.anchored {
+		z.decays = finite(y.stated * decayShare)
+	} else if y.leash > 0 {
+		z.decays = finite(y.leash * decayShare)
+	}
+	return math.Abs(b.Last-b.Level) <= float64(z.near) && !z.drifts(b)
+}
+
+// drifts reports whether a baseline shows the start of a decay, or of a run.
+func (z *band) drifts(b *baseline) bool {
+	side, kept := z.runs()
+	running := kept && signs[side]*b.Smooth > runMargin*b.Wander
+	return running || z.toAnchor > z.decays || -z.toAnchor > z.decays
 }
 
 // reach returns how far a value may be from the level, by side. It notes the side whose runs must be kept.
@@ -115,10 +132,10 @@ func (z *band) reach(m *metric, y *reference) [2]float64 {
 			continue
 		}
 		edge := y.goodUpTo(m.stated())
-		if harmless := y.harm[side] + y.step; edge > harmless && (z.keepsRuns || z.still) {
+		if harmless := y.harm[side] + y.step; edge > harmless && (z.runSide > 0 || z.still) {
 			edge = harmless
 		} else if edge > harmless {
-			z.keepsRuns, z.runSide = true, uint8(side)
+			z.runSide = uint8(side + 1)
 		}
 		reach[side] = edge - signs[side]*(y.level-y.anchor)
 	}

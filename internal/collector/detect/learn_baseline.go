@@ -34,6 +34,8 @@ const (
 	patience    = 360
 	// A level lies between two if a series goes from zero to betweenTimes as much. The poll after a stale one has only twice.
 	betweenTimes = 5
+	// A decay is under way once a level is decayShare of its tolerance, or of its leash, from its anchor.
+	decayShare = 0.25
 	// meanToSigma turns a Gaussian's mean distance from its centre into its standard deviation.
 	meanToSigma = 1.2533
 )
@@ -160,7 +162,7 @@ func (b *baseline) learn(m *metric, y *reference, values []float64, previous flo
 	}
 	b.Level += b.tethered(m, y, clamp(move, reach)/memory)
 	b.pullAnchor(elapsed)
-	if math.Abs(b.Level-y.anchor) > y.stated/4 && y.anchor != y.level || y.leash > 0 && math.Abs(b.Level-b.Anchor) > y.leash/4 && !m.improves(b.Level-b.Anchor) {
+	if math.Abs(b.Level-y.anchor) > y.stated*decayShare && y.anchor != y.level || y.leash > 0 && math.Abs(b.Level-b.Anchor) > y.leash*decayShare && !m.improves(b.Level-b.Anchor) {
 		return false // A decay is under way, and is not noise.
 	}
 	if b.surging(m, y, move) {

@@ -105,7 +105,10 @@ func (y *reference) edges(m *metric, usual float64) [2]float64 {
 
 // healthy is that of a dozing series. Its edges move with its level.
 func (z *doze) healthy() (least, usual, most float64) {
-	usual = z.level + float64(z.toAnchor)
+	usual = z.level
+	if z.anchored {
+		usual += float64(z.toAnchor)
+	}
 	return usual + float64(z.edges[low]), usual, usual + float64(z.edges[high])
 }
 
