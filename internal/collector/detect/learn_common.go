@@ -203,6 +203,9 @@ func holdsFor(some, lines int, share float64, stood bool) bool {
 
 // sharedOutage returns a test of whether a series' last burst ended with many of the others'. That was one outage, and no habit of the lines.
 func (m *metric) sharedOutage() func(*series) bool {
+	if !m.limited() {
+		return func(*series) bool { return false }
+	}
 	var times []int64
 	intervals := 0.0
 	for _, p := range m.series.allPacked {

@@ -20,10 +20,13 @@ func (m *metric) usualLevels() (good, poor float64) {
 	if len(m.sides) == 0 || m.twoSided() || m.role != noRole || m.errors() {
 		return math.NaN(), math.NaN()
 	}
-	young := m.series.any(func(p packed) bool {
-		age := peek(p, &layout.Baseline.Age)
-		return age > 0 && age < WarmUp
-	})
+	young := false
+	for slot, seen := range m.series.glances {
+		if !seen.settled && !young {
+			age := peek(m.series.packed(slot), &layout.Baseline.Age)
+			young = age > 0 && age < WarmUp
+		}
+	}
 	var s series
 	var room [mostNeighbours]float64
 	sign, levels := signs[m.sides[0]], room[:0]

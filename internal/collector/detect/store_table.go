@@ -21,6 +21,7 @@ type table struct {
 	// proposals is by slot, as far as any has one. It is empty unless there is a forecast.
 	proposals     []row
 	proposedDozes []doze
+	sinceProposed int // commits
 
 	// news is what has been written since the metric's series were last pooled.
 	news news
@@ -294,6 +295,9 @@ func (t *table) replace(slot int, next row, z *doze, last int64) {
 	}
 }
 
+// The room for proposals is given up after forecastsEnded commits with none.
+const forecastsEnded = 100
+
 // commit makes every series what was last proposed.
 func (t *table) commit() {
 	t.putBack()
@@ -305,7 +309,12 @@ func (t *table) commit() {
 			t.replace(slot, next, nil, peek(t.pages.get(next.spot), &layout.Reader.LastTime))
 		}
 	}
-	t.proposals = t.proposals[:0]
+	t.sinceProposed++
+	if t.proposing() {
+		t.proposals, t.sinceProposed = t.proposals[:0], 0
+	} else if t.sinceProposed == forecastsEnded {
+		t.proposals, t.proposedDozes = nil, nil
+	}
 	if t.pages.sparse() {
 		t.compact()
 	}

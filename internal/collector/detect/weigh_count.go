@@ -143,6 +143,9 @@ func (c *count) testTrains(badness []float64, doubtful float64, follows []bool, 
 	// Any sample could have been the window's worst, or a burst could last from before it. Most of the risk goes to outages.
 	chances := float64(len(badness)) + inTrain.null[bursting]/(1-inTrain.null[bursting])
 	chanceOf := func(loss float32) float64 {
+		if outage == 0 && loss == 0 && chances >= 1 {
+			return 1
+		}
 		return min(1, chances*min(1.5*math.Exp(-float64(outage)), 6*math.Exp(-float64(loss))))
 	}
 	return chanceOf(loss), chanceOf(pooled)

@@ -442,7 +442,10 @@ func (t *sideTest) grade() {
 
 // wager returns that on the law of the side in hand. Most series have the same, and its logarithms are dear.
 func (t *sideTest) wager(bool) wager {
-	last := &t.buffers.wager
+	c, last := &t.series.Counts[t.side], &t.buffers.wager
+	if onlyWaits := c.partial() == 0 && c.Clean > 0 && c.Lull.Left == 0; onlyWaits && t.outside == 0 { // Good samples leave no evidence under any law.
+		return wager{}
+	}
 	if null := t.law(); null != last.null {
 		*last = wagerOn(null)
 	}

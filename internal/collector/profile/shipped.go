@@ -5,6 +5,7 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ func Text(name string) ([]byte, error) {
 
 // A declaration is one entry of a shipped profile.
 type declaration struct {
-	Metric
+	*Metric // shared by the many names that one key stands for
 	profile string
 	name    string // folded; empty for a pattern
 	pattern
@@ -41,15 +42,15 @@ type declaration struct {
 
 // An index holds all the shipped profiles.
 type index struct {
-	byName           map[string]*declaration // by the folded name
+	byName           map[string]declaration // by the folded name
 	patterns         []declaration          // longest first
-	numbered         map[string]*declaration // by the folded name, less the numbers of instances
-	endings          map[string]*declaration // by the folded words that end a name
+	numbered         map[string]declaration // by the folded name, less the numbers of instances
+	endings          map[string]declaration // by the folded words that end a name
 	labels, replicas []string
 }
 
 var shipped = sync.OnceValue(func() *index {
-	all := &index{byName: map[string]*declaration{}, numbered: map[string]*declaration{}, endings: map[string]*declaration{}}
+	all := &index{byName: map[string]declaration{}, numbered: map[string]declaration{}, endings: map[string]declaration{}}
 	for _, name := range Names() {
 		if err := all.load(name); err != nil {
 			panic(fmt.Errorf("the shipped profile %s: %w", name, err))
@@ -65,8 +66,15 @@ func (all *index) load(profile string) error {
 	text, _ := Text(profile)
 	config, err := parse(text, func(Config, string) Direction { return "" })
 	all.labels, all.replicas = append(all.labels, config.Labels...), append(all.replicas, config.Replicas...)
+	var distinct []*Metric
 	for name, metric := range config.Metrics {
-		d := declaration{Metric: metric, profile: profile}
+		at := slices.IndexFunc(distinct, func(other *Metric) bool {
+			return other.Measures == metric.Measures && reflect.DeepEqual(other, &metric)
+		})
+		if at < 0 {
+			at, distinct = len(distinct), append(distinct, new(metric))
+		}
+		d := declaration{Metric: distinct[at], profile: profile}
 		if strings.HasSuffix(name, "*") {
 			d.pattern = patternOf(name)
 			all.patterns = append(all.patterns, d)
@@ -78,10 +86,10 @@ func (all *index) load(profile string) error {
 		} else if d.name = Fold(name); strings.Contains(name, "#") {
 			names = all.numbered
 		}
-		if other := names[Fold(name)]; other != nil {
-			return fmt.Errorf("%s is in %s too", name, other.profile)
+		if other := names[Fold(name)].profile; other != "" {
+			return fmt.Errorf("%s is in %s too", name, other)
 		}
-		names[Fold(name)] = new(d)
+		names[Fold(name)] = d
 	}
 	return err
 }
@@ -116,8 +124,8 @@ func (all *index) find(name string, ofLabels int) (best declaration, found bool)
 				continue
 			}
 			if after := words[min(to+1, ownWords):ownWords]; d.mayEndIn(after) {
-				best, found, longest = *d, true, len(run)
-				best.Metric = d.rescaled(unitOf(after, d.Measures))
+				d.Metric = new(d.rescaled(unitOf(after, d.Measures)))
+				best, found, longest = d, true, len(run)
 			}
 		}
 	}
@@ -150,7 +158,7 @@ func (all *index) findEnding(name string) (declaration, bool) {
 	}
 	for from := range words {
 		if d, declared := all.endings[strings.Join(words[from:], "")]; declared {
-			return *d, !d.Ignore || !endsAsAReading(strings.Join(words[:from], "_"))
+			return d, !d.Ignore || !endsAsAReading(strings.Join(words[:from], "_"))
 		}
 	}
 	return declaration{}, false
