@@ -15,6 +15,8 @@ import (
 const (
 	// A series takes the full test once in each turn, which lasts dozeWindows, or longestDoze if that is less.
 	dozeWindows, longestDoze = 24, 4 * time.Minute
+	// A gap that is off its pace by over dozeJitter may hide a missed poll, or be one of a train.
+	dozeJitter = 1.0 / 3
 	// So many neighbours have their turns together, so that they leave their page together.
 	dozeNeighbours = 16
 )
@@ -105,8 +107,10 @@ func (z *doze) restore(s *series, seen *glance) {
 
 // take tries a window's samples, which are in time order, on the doze's stand-in. If it reports that they are not calm, both are spoilt.
 func (z *doze) take(m *metric, s *series, samples []sample, at *moment, buffers *scratch) (calm bool) {
-	lapsed := s.Until < at.start
-	if at.teaches || at.dead || len(at.paces) > 0 || lapsed || z.turn != at.dozeTurn() || len(samples) > mostDozed-int(z.samples) {
+	if over := z.turn != at.dozeTurn() || len(samples) > mostDozed-int(z.samples); over || at.teaches {
+		return false
+	}
+	if lapsed := s.Until < at.start; lapsed || at.dead || at.paceOf(m, samples[len(samples)-1]).Every > 0 {
 		return false
 	}
 	values := z.read(samples, s.Reader.Interval, at, buffers)
@@ -146,7 +150,7 @@ const mostDozed = math.MaxUint16
 // read returns the values of a window's samples, up to the first that is off its pace or outside the band. They are valid until the next call.
 func (z *doze) read(samples []sample, interval float32, at *moment, buffers *scratch) []float64 {
 	buffers.values = extended(buffers.values[:0], len(samples))
-	values, soonest, latest := buffers.values, int64(interval*2/3), int64(interval*4/3)
+	values, soonest, latest := buffers.values, int64(interval*(1-dozeJitter)), int64(interval*(1+dozeJitter))
 	least, most := z.level-float64(z.below), z.level+float64(z.above)
 	before, total := z.lastTime, z.lastValue
 	for i, one := range samples {
@@ -180,6 +184,9 @@ func (z *doze) noteRuns(side int, values []float64) {
 func (s *series) catchUp(m *metric, buffers *scratch) {
 	b, past := &s.Baseline, s.dozed
 	s.dozed = dozed{}
+	if b.Age < WarmUp { // Its baseline has been replaced since.
+		return
+	}
 	last, y := b.Last, s.lastReference(m)
 	b.Last = b.Level
 	s.noteSession(m, b.Level, past.elapsed, false)

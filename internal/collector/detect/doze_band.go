@@ -1,6 +1,9 @@
 package detect
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A band holds the windows that cannot change a calm series' verdict, or leave evidence for a later one. Its sizes are distances from the level.
 type band struct {
@@ -58,7 +61,8 @@ func (s *series) drowsy(m *metric, at *moment) bool {
 // even reports whether a series' polls keep a known pace, at which a doze holds several, and each gives one value.
 func (r *reader) even(m *metric, at *moment) bool {
 	known := !r.Unconfirmed && r.opening == 0 && r.Round == 0 && r.SwitchedAt <= r.LastTime
-	if !known || r.Interval < 3 || 2*max(r.Interval, float32(at.length)) > float32(at.turnWindows*at.length) {
+	onPace := r.Interval >= float32(time.Microsecond) && max(r.Spacing-r.Interval, r.Interval-r.Spacing) < dozeJitter*r.Interval
+	if slow := 2*max(r.Interval, float32(at.length)) > float32(at.turnWindows*at.length); !known || !onPace || slow {
 		return false
 	}
 	if !r.Counter {

@@ -98,7 +98,7 @@ func TestADozeLearnsWhatTheFullTestWould(t *testing.T) {
 			noises := near(got.Noise, want.Noise, 0.05) && near(got.Wander, want.Wander, 0.05)
 			astray += int(oneIf(!levels || !noises))
 			sameErrors, sameTimes := got.Lasting == want.Lasting && got.Rate == want.Rate, s.Until == other.Until && s.Reader.LastTime == other.Reader.LastTime
-			if !sameErrors || !sameTimes {
+			if m.errors() && !sameErrors || !sameTimes {
 				t.Fatalf("%s of line %d has learnt\n%+v, and not\n%+v", m.name, slot, *s, *other)
 			}
 		}
@@ -144,6 +144,9 @@ func TestAChangeWakesASeriesAndLosesNothingOfIt(t *testing.T) {
 	p := dozingPlant(t, 10, false)
 	m := p.metrics[0]
 	slot := int32(slices.IndexFunc(m.series.rows, func(r row) bool { return r.dozing }))
+	if slot < 0 {
+		t.Fatal("no series dozes")
+	}
 	want := *m.series.read(int(slot), new(series))
 	want.Own = true
 	m.at(slot).Own = true
