@@ -61,10 +61,11 @@ type metric struct {
 	total int // which of a prober's totals it is, or -1
 
 	// By slot: see series_index.go.
-	series   table
-	bindings []binding
-	rank     int  // only while baselines of version 6 are read: see joinRanks
-	several  bool // some line has more than one
+	series        table
+	bindings      []binding
+	rank          int  // only while baselines of version 6 are read: see joinRanks
+	several       bool // some line has more than one
+	anyQuestioned bool // some binding was, in the last window
 
 	shelf      shelf
 	undo       undo

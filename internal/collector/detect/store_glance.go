@@ -40,8 +40,12 @@ func (s *series) stirs(m *metric) bool {
 	if len(m.sides) == 0 {
 		return false
 	}
+	if b.Age < mature || b.Away > 0 {
+		return true
+	}
+	rareErrors := m.errors() && b.Zeros > 0.5 // Any one of them moves the level far.
 	drift := math.Abs(b.Level - b.Anchor)
-	return b.Age < mature || b.Away > 0 || drift > b.Noise && drift > m.tolerance(b.Anchor)/4
+	return !rareErrors && drift > b.Noise && drift > m.tolerance(b.Anchor)*decayShare
 }
 
 // Stirred reports whether any series of a line has been anything but calm, mature and current since the last call.
@@ -49,10 +53,10 @@ func (d *Detector) Stirred(line int) (stirred bool) {
 	d.Learn()
 	end := (d.buffer.closed + 1) * d.buffer.length
 	for _, r := range d.index[line].refs {
-		m, o := d.bound(r)
+		m := d.metrics[r.metric]
 		m.series.putBack()
 		row := &m.series.rows[r.slot]
-		stirred = stirred || row.stirred || row.stirring || row.until < end || o.questioned()
+		stirred = stirred || row.stirred || row.stirring || row.until < end || m.anyQuestioned && m.bindings[r.slot].questioned()
 		row.stirred = row.stirring || row.until < end // Its return to calm is news too.
 	}
 	return stirred

@@ -122,8 +122,10 @@ func (f *forecast) markStale(b *batch, metrics []*metric, afresh bool, last *ver
 func (d *Detector) tryMetric(id MetricID, b *batch, samples []sample, dead []bool, told, afresh bool) {
 	f, own, m, at := &d.forecast, &d.forecast.metrics[id], d.metrics[id], d.moment(b)
 	wanted := d.scratch.wanted[:0]
+	m.anyQuestioned = false
 	for slot := range m.bindings {
-		wanted = append(wanted, f.stale[m.bindings[slot].Line])
+		o := &m.bindings[slot]
+		wanted, m.anyQuestioned = append(wanted, f.stale[o.Line]), m.anyQuestioned || o.questioned()
 	}
 	d.scratch.wanted = wanted
 	all := afresh || !slices.Contains(wanted, false)
