@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/stream"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -190,5 +191,32 @@ func BenchmarkSave(b *testing.B) {
 		var saved byteCount
 		must.Do(p.Save(&saved))
 		b.ReportMetric(float64(saved)/float64(p.total), "saved-B/series")
+	}
+}
+
+// BenchmarkChannels times a window of 500 cable modems, each of which has 32 channels and is polled once a minute.
+func BenchmarkChannels(b *testing.B) {
+	const lines, channels = 500, 32
+	p := newBench(b, lines, Config{})
+	streams := make([]Stream, lines*channels)
+	for i := range streams {
+		streams[i] = Stream{Metric: "docsIfSigQSignalNoise", Labels: stream.Labels(fmt.Sprint("ifName=ds", i%channels))}
+	}
+	window := func() {
+		for line := p.window % 6; line < lines; line += 6 {
+			for i := line * channels; i < (line+1)*channels; i++ {
+				p.Take(line, &streams[i], Sample{Time: timeOf(10 * p.window), Value: math.Round(380 + 2*p.random.NormFloat64())})
+			}
+		}
+		if values := p.Close(int64(firstTest + p.window)); p.window > 6*2*WarmUp && !(values[0] > alertAt) {
+			b.Fatalf("a healthy line has p = %g", values[0])
+		}
+		p.window++
+	}
+	for range 600 {
+		window()
+	}
+	for b.Loop() {
+		window()
 	}
 }

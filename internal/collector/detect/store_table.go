@@ -100,10 +100,13 @@ func (t *table) dozeOf(slot int32) *doze {
 
 // lastTime returns that of a series' last sample.
 func (t *table) lastTime(slot int) int64 {
-	if z := t.dozeOf(int32(slot)); z != nil {
-		return z.lastTime
+	switch i := slices.Index(t.hand, int32(slot)); {
+	case i >= 0:
+		return t.held[i].Reader.LastTime
+	case t.rows[slot].dozing:
+		return t.dozes[slot].lastTime
 	}
-	return peek(t.packed(slot), &layout.Reader.LastTime)
+	return peek(t.pages.get(t.rows[slot].spot), &layout.Reader.LastTime)
 }
 
 // write replaces a series, and spoils s. If that changes it, it is awake.

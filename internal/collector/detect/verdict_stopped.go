@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"slices"
 	"time"
 )
 
@@ -94,6 +95,10 @@ func (d *Detector) reviewSiblings(end int64) {
 				if m.config.OnChange {
 					d.reviewReplaced(ref{int32(id), slot}, siblings)
 				}
+				if m.goesOnAlone(slot, siblings, end) {
+					o.excused = false
+					continue
+				}
 				m.review(slot, siblings, end)
 				anyExpired = anyExpired || expired(m, m.at(slot), o)
 			}
@@ -113,6 +118,19 @@ func (d *Detector) reviewSiblings(end int64) {
 			d.rename(int(m.bindings[slot].Line), MetricID(id), m.bindings[slot].Source.Part)
 		}
 	}
+}
+
+// goesOnAlone reports whether a series is warm, its samples are coming, and no sibling has its declared labels. It then needs no review, which would unpack them all.
+func (m *metric) goesOnAlone(slot int32, siblings []ref, end int64) bool {
+	o, t := &m.bindings[slot], &m.series
+	if inHand := slices.Contains(t.hand, slot); inHand || o.Rare != nil {
+		return false
+	}
+	seen := &t.rows[slot]
+	if current := seen.until >= end && t.lastTime(int(slot)) < end; !current || !seen.settled && len(m.sides) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(siblings, func(r ref) bool { return r.slot != slot && m.bindings[r.slot].Source.Part == o.Source.Part })
 }
 
 // longestOverlap is how long before a series stops its replacement may have begun.
