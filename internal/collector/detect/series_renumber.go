@@ -19,7 +19,7 @@ func (d *Detector) followNumbers(end int64) {
 	for id, m := range d.metrics {
 		for slot := int32(0); m.several && m.role == noRole && !m.errors() && int(slot) < m.series.len(); slot++ {
 			o := &m.bindings[slot]
-			if !o.sibling || !o.Source.Numbered() {
+			if !o.sibling || !o.Source.Numbered() || d.dozesAtItsLevel(m, slot) {
 				continue
 			}
 			siblings, _ := d.siblings(int(o.Line), MetricID(id))
@@ -32,6 +32,17 @@ func (d *Detector) followNumbers(end int64) {
 			}
 		}
 	}
+}
+
+// dozesAtItsLevel reports whether a series dozes, and its newest sample gives no cause to unpack it.
+func (d *Detector) dozesAtItsLevel(m *metric, slot int32) bool {
+	t, o := &m.series, &m.bindings[slot]
+	if !t.rows[slot].dozing || slices.Contains(t.hand, slot) || o.rare().swapped {
+		return false
+	}
+	s := t.dozes[slot].standIn(&t.rows[slot].glance, &d.scratch)
+	restarted := s.Reader.Counter && o.Source.Newest.Value < s.Reader.LastValue
+	return !restarted && math.Abs(s.newest(o, s.Reader.Counter)-s.Baseline.Level) <= m.tolerance(s.Baseline.Level)
 }
 
 // swapped reports whether two counters each have the other's usual rate. Their numbers may have been swapped, or traffic
