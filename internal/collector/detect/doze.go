@@ -180,7 +180,7 @@ func (z *doze) noteRuns(side int, values []float64) {
 	}
 }
 
-// catchUp teaches a series what its doze has left out. What goes by time is learnt in one step, from the level that the doze has followed.
+// catchUp teaches a series what its doze has left out. What goes by time is learnt in one step, from its last few values.
 func (s *series) catchUp(m *metric, buffers *scratch) {
 	b, past := &s.Baseline, s.dozed
 	s.dozed = dozed{}
@@ -188,9 +188,9 @@ func (s *series) catchUp(m *metric, buffers *scratch) {
 		return
 	}
 	last, y := b.Last, s.lastReference(m)
-	b.Last = b.Level
-	s.noteSession(m, b.Level, past.elapsed, false)
-	s.followCycle(m, b.Level, past.elapsed)
+	b.Last = b.Level + b.Smooth
+	s.noteSession(m, b.Last, past.elapsed, false)
+	s.followCycle(m, b.Last, past.elapsed)
 	b.Last = last
 	b.noteRange(y.anchor, past.elapsed)
 	if y.homed {

@@ -42,13 +42,13 @@ func (m *metric) mayDoze() bool {
 
 // drowsy takes a series that has just been tested and does not stir. It reports whether nothing is under way in it that needs each window.
 func (s *series) drowsy(m *metric, at *moment) bool {
-	b, trip := &s.Baseline, &s.Baseline.Home.Cycle.Trip
+	b := &s.Baseline
 	switch {
 	case s.P < 1, at.teaches, at.dead, s.Paced, s.Skipped > 0:
 		return false
 	case s.shaken > 0, s.unplaced, s.unwatched, s.OnLoan, s.Recalled, s.Reach != untried, b.Rejoined > 0:
 		return false
-	case b.Slight.Margin != 0, max(trip.Peak, -trip.Peak) >= leastHabit, trip.Alerted, b.Sessions.Use != steadyUse:
+	case b.Slight.Margin != 0, b.Home.Cycle.needsEachWindow(), b.Sessions.Use != steadyUse:
 		return false
 	case b.Lasting.Evidence >= signEvidence, b.Lasting.Often >= signEvidence, b.Lasting.Broken > 0:
 		return false
@@ -56,6 +56,14 @@ func (s *series) drowsy(m *metric, at *moment) bool {
 		return false
 	}
 	return s.Reader.even(m, at)
+}
+
+// needsEachWindow reports whether a trip may turn out to be a swing or a habit. A first swing is known by the minutes that its way out takes, so those count from before it begins.
+func (c *cycle) needsEachWindow() bool {
+	if !c.Record.spansADay() {
+		return c.Trip.Peak != 0 || max(c.Away, -c.Away) > 0.8*tripBegins
+	}
+	return c.Trip.Alerted || max(c.Trip.Peak, -c.Trip.Peak) >= leastHabit
 }
 
 // even reports whether a series' polls keep a known pace, at which a doze holds several, and each gives one value.
