@@ -31,12 +31,16 @@ type PlaceCandidate struct {
 // mergePlaces merges places as candidates does lines: each gets the mean of its Need smallest e-values,
 // and a seat that does not list it has an e-value of 0. So a minority can neither raise a place nor invent one.
 func (r *Rule) mergePlaces(reports []*Report) (merged []PlaceCandidate) {
-	var said []PlaceP
+	var lists [][]PlaceP
 	for _, report := range reports {
-		if report != nil {
-			said = append(said, report.Places...)
+		if report != nil && len(report.Places) > 0 {
+			lists = append(lists, report.Places)
 		}
 	}
+	if len(lists) < r.need { // So the long lists of liars alone cost no sort.
+		return nil
+	}
+	said := slices.Concat(lists...)
 	said = slices.DeleteFunc(said, func(s PlaceP) bool { return s.P < r.cut })
 	slices.SortFunc(said, func(a, b PlaceP) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.P, b.P)) })
 	for len(said) > 0 {

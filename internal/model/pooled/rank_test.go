@@ -10,6 +10,7 @@ import (
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/pooled"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -72,6 +73,18 @@ func TestAMinorityNeitherFramesNorHidesAPlace(t *testing.T) {
 			t.Errorf("%d of 21 back it, and the alerts are %v", backers, alerts)
 		}
 	}
+}
+
+// A line would be named undecided, and alert late.
+func TestKnownIssueOneLateReportBesideTheLargestMinorityHidesAPlace(t *testing.T) {
+	epoch, rule := fleet(4800, 4800)
+	reports := make([]*fdr.Report, 21) // Ten hide it, ten back it, and the last is awaited.
+	for seat := range 10 {
+		reports[seat], reports[10+seat] = new(fdr.Report), &fdr.Report{Places: []fdr.PlaceP{{Key: port(7), P: fdr.Strong}}}
+	}
+	view := rule.MergeAwaiting(4800, reports, 1)
+	alerts := pooled.Rank(epoch, rule, func(int) []fdr.PlaceCandidate { return view.Places })
+	knownbug.Shows(t, len(alerts)+len(view.Undecided) == 0, "the port does not alert, and nothing waits for the last report")
 }
 
 // BenchmarkRank has one port in so many alert, at 2 million lines.
