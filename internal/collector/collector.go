@@ -95,7 +95,7 @@ type Collector struct {
 	configured int32 // the generation that began with this metric config
 	routes     slab.Of[route]
 	// logging has those of the samples in hand that go to the sample log.
-	logging      []loggedSample
+	logging      []loggedRun
 	tookState    bool // the samples in hand include a state that is sent on change
 	earlyStates  earlyStates
 	lack         stateLack

@@ -62,11 +62,9 @@ func (c loggingSink) Take(samples []feed.Sample, local bool, receipt *feed.Recei
 	c.take(samples, local, receipt, c.sampleLog != nil)
 }
 
-// logLocked notes a sample that waits for its window's close.
-func (c *Collector) logLocked(series *feed.Series, at *sampleTime, value float64, word string) {
-	c.logging = append(c.logging, loggedSample{})
-	logged := &c.logging[len(c.logging)-1] // Filling it in place saves a copy that would stall the processor.
-	logged.series, logged.window, logged.at, logged.value, logged.word = series, at.window, at.nanos, value, word
+// logLocked notes samples that wait for their window's close. They must stay as they are until the lock is let go.
+func (c *Collector) logLocked(samples []feed.Sample, at *sampleTime) {
+	c.logging = append(c.logging, loggedRun{at.window, at.nanos, samples})
 }
 
 // testedValue returns a taken sample's value. A sum of deltas is moved to go on from its series' last total, so the next run can take it as it is.
@@ -78,24 +76,24 @@ func testedValue(s *feed.Sample) float64 {
 }
 
 // add queues some samples for the disk, and has the receipt of their write wait for them.
-func (l *sampleLog) add(receipt *feed.Receipt, samples ...loggedSample) {
+func (l *sampleLog) add(receipt *feed.Receipt, runs ...loggedRun) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if receipt.Synced == nil {
 		receipt.Synced, receipt.Reported = l.awaiterLocked(), l.hasReported
 	}
 	l.added = true
-	for len(samples) > 0 {
-		run := 1
-		for run < len(samples) && samples[run].window == samples[0].window {
-			run++
+	for len(runs) > 0 {
+		alike := 1
+		for alike < len(runs) && runs[alike].window == runs[0].window {
+			alike++
 		}
-		window := max(samples[0].window, l.reported+1)
+		window := max(runs[0].window, l.reported+1)
 		receipt.LastWindow = max(receipt.LastWindow, window)
-		if !l.queue.add(window, samples[:run]) {
+		if !l.queue.add(window, runs[:alike]) {
 			l.losses, l.failure = l.losses+1, errBacklog
 		}
-		samples = samples[run:]
+		runs = runs[alike:]
 	}
 	if l.queue.unwritten() >= manyUnwritten {
 		l.wake()

@@ -55,13 +55,13 @@ func TestTheSampleLogHasOnlyOpenWindowsAndCanBeCutAnywhere(t *testing.T) {
 func TestTheSampleLogReusesItsBuffers(t *testing.T) {
 	l, files := newBareLog(t.TempDir())
 	defer l.close()
-	poll := make([]loggedSample, 20_000)
+	poll := make([]feed.Sample, 20_000)
 	for i := range poll {
-		poll[i] = loggedSample{series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, window: 1, value: float64(i)}
+		poll[i] = feed.Sample{Series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, Value: float64(i)}
 	}
 	cost := testing.Benchmark(func(b *testing.B) {
 		for b.Loop() {
-			l.add(new(feed.Receipt), poll...)
+			l.add(new(feed.Receipt), loggedRun{window: 1, samples: poll})
 			must.Do(l.write(files))
 		}
 	})
@@ -145,7 +145,7 @@ func TestNamesAreRenewedAndOutlastEverySampleThatUsesThem(t *testing.T) {
 	named := map[string]bool{}
 	for open := int64(2); open < 3*namesLast; open++ {
 		l.drop(open - 2)
-		l.add(new(feed.Receipt), loggedSample{series: series, window: open, value: 1}, loggedSample{series: series, window: open - 1, value: 10})
+		l.add(new(feed.Receipt), loggedRun{open, 0, []feed.Sample{{Series: series, Value: 1}}}, loggedRun{open - 1, 0, []feed.Sample{{Series: series, Value: 10}}})
 		must.Do(l.write(files))
 		logged, sum := l.loggedWindows(), 0.0
 		for _, path := range slices.Concat(logged[open-1], logged[open]) {

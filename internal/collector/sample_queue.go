@@ -13,11 +13,10 @@ import (
 // namesLast is for how many windows one file of names is used. Series come and go, so it would grow for ever.
 const namesLast = 60
 
-type loggedSample struct {
-	series     *feed.Series // nil for a change of state, which only gives its window a file
+// A loggedRun is some samples of one time. A change of state has none, and only gives its window a file.
+type loggedRun struct {
 	window, at int64
-	value      float64
-	word       string
+	samples    []feed.Sample
 }
 
 // A sampleQueue is the sample log's side in memory. It encodes samples as they come, while their series are in the processor's cache.
@@ -56,21 +55,19 @@ type piece struct {
 	neededUntil int64 // the report of this window
 }
 
-// add encodes samples of one window. It leaves out any that find no room, and reports whether there were none.
-func (q *sampleQueue) add(window int64, samples []loggedSample) (whole bool) {
+// add encodes runs of one window. It leaves out any that find no room, and reports whether there were none.
+func (q *sampleQueue) add(window int64, runs []loggedRun) (whole bool) {
 	room := mostUnwritten - q.unwritten()
 	if room <= 0 {
 		return false
 	}
 	to := q.of(window)
 	most := to.Unwritten() + room
-	for i := range samples {
+	for _, run := range runs {
 		if to.Unwritten() > most {
 			return false
 		}
-		if s := &samples[i]; s.series != nil {
-			to.Add(s.series, s.at, s.value, s.word)
-		}
+		to.Add(run.samples, run.at)
 	}
 	return true
 }

@@ -21,7 +21,7 @@ func TestACrashedRunsFilesStayUntilTheirReportIfTheyCannotAllBeWrittenAgain(t *t
 		crashed, itsFiles := newBareLog(data)
 		series := &feed.Series{Subject: &feed.Subject{Line: "L0"}, Name: &feed.Name{Metric: "noise_db"}}
 		for i := range confirmed {
-			crashed.add(new(feed.Receipt), loggedSample{series: series, window: a.Schedule().At(time.Now()), at: time.Now().UnixNano(), value: math.Pi + float64(i)})
+			crashed.add(new(feed.Receipt), loggedRun{a.Schedule().At(time.Now()), time.Now().UnixNano(), []feed.Sample{{Series: series, Value: math.Pi + float64(i)}}})
 			if i%100_000 == 0 || i == confirmed-1 {
 				must.Do(crashed.write(itsFiles))
 			}

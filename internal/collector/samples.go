@@ -28,19 +28,24 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 	dating := dating{now: now, local: local, schedule: wire.Schedule{Window: c.config.Window}, skew: c.skew.follow(measureSkew(now), stepsSince(c.started))}
 	dating.lag, dating.byPollers = c.lagLocked(), log && c.stamps.followed && c.guessing()
 	c.route(samples)
+	var stamp time.Time
 	var when sampleTime
 	plain := 0
-	for i := range samples {
+	middle := len(samples) / 2 // Its stamp stands for the batch's.
+	for i := 0; i < len(samples); i++ {
 		s := &samples[i]
-		if i == 0 || s.Time != samples[i-1].Time { // Most have the time of the one before.
-			when = dating.date(s.Time, receipt)
+		if i == 0 || s.Time != stamp { // Most have the time of the one before.
+			stamp, when = s.Time, dating.date(s.Time, receipt)
 		}
-		middle := i == len(samples)/2 // Its stamp stands for the batch's.
-		if !middle && when.near && c.takePlain(s, when.nanos) {
-			plain++
+		ahead := samples[i:]
+		if i <= middle {
+			ahead = samples[i:middle]
+		}
+		if run := c.takePlain(ahead, &when); run > 0 {
 			if log {
-				c.logLocked(s.Series, &when, s.Value, "")
+				c.logLocked(ahead[:run], &when)
 			}
+			plain, i = plain+run, i+run-1
 			continue
 		}
 		at := when.Time
@@ -53,11 +58,12 @@ func (c *Collector) take(samples []feed.Sample, local bool, receipt *feed.Receip
 		switch {
 		case !log || result != taken && result != delayed:
 		case onChange: // Those have a log of their own, so they only give their window a file.
-			c.logLocked(nil, &when, 0, "")
+			c.logLocked(nil, &when)
 		default:
-			c.logLocked(s.Series, &when, testedValue(s), s.Word)
+			s.Value = testedValue(s)
+			c.logLocked(samples[i:i+1], &when)
 		}
-		if log && !local && !onChange && !s.Time.IsZero() && middle {
+		if log && !local && !onChange && !s.Time.IsZero() && i == middle {
 			c.stamps.note(at.Sub(now), result)
 		}
 		if s.Freshness == stream.ReadBack || s.Spoilt() { // The first may be read many times, and the parser has counted the second.
@@ -165,10 +171,20 @@ func (c *Collector) route(samples []feed.Sample) {
 	}
 }
 
-// takePlain is a short cut for nearly all samples. If it returns false, it has done nothing.
-func (c *Collector) takePlain(s *feed.Sample, at int64) (taken bool) {
-	r, known := s.Route.(*route)
-	return known && r.generation == c.generation && s.Word == "" && s.Freshness == stream.Fresh && c.detector.TakePlain(&r.stream, at, s.Value)
+// takePlain is a short cut for nearly all samples. It takes those from the first on that are plain and have its stamp, and returns how many.
+func (c *Collector) takePlain(samples []feed.Sample, when *sampleTime) (taken int) {
+	if !when.near {
+		return 0
+	}
+	for i := range samples {
+		s := &samples[i]
+		r, known := s.Route.(*route)
+		routed, number := known && r.generation == c.generation, s.Word == "" && s.Freshness == stream.Fresh
+		if !routed || !number || s.Time != samples[0].Time || !c.detector.TakePlain(&r.stream, when.nanos, s.Value) {
+			return i
+		}
+	}
+	return len(samples)
 }
 
 func (c *Collector) observe(s *feed.Sample, t time.Time, uptime time.Duration) outcome {

@@ -45,6 +45,10 @@ func (l *last) seen() bool    { return l.value&seenBit != 0 }
 func (l *last) scale() uint8  { return uint8(l.value) % seenBit }
 func (l *last) digits() int64 { return l.value >> digitsShift }
 
+func (l *last) set(at int64, scale uint8, digits int64) {
+	l.at, l.value = at, digits<<digitsShift|seenBit|int64(scale)
+}
+
 // expectation is what the writer and the reader both know from the samples so far.
 type expectation struct {
 	series []last
@@ -72,7 +76,7 @@ func (e *expectation) note(number uint32, l *last, at int64, scale uint8, digits
 		e.step = at - l.at
 	}
 	e.next, e.at = number+1, at
-	l.at, l.value = at, digits<<digitsShift|seenBit|int64(scale)
+	l.set(at, scale, digits)
 }
 
 // samplesMark begins a file of samples. No line has such a name.
@@ -92,25 +96,53 @@ func (s *Samples) Begin(names *Names) {
 	s.frame = appendText(appendText(s.frame, samplesMark), names.file)
 }
 
-// Add appends a sample, whose time is in Unix nanoseconds. It is read back exactly.
-func (s *Samples) Add(series *feed.Series, at int64, value float64, word string) {
-	number := s.names.number(series)
+// Add appends samples of one time, in Unix nanoseconds. Their series, values and words are read back exactly.
+func (s *Samples) Add(samples []feed.Sample, at int64) {
+	for len(samples) > 0 {
+		s.makeRoom()
+		s.addOne(&samples[0], at)
+		samples = samples[1+s.addExpected(samples[1:], at):]
+	}
+}
+
+// addExpected is a short cut, which stores little. It adds samples for as long as each takes one varint and fits the frame, and returns how many did.
+func (s *Samples) addExpected(samples []feed.Sample, at int64) (added int) {
+	lasts, frame, before := s.series[s.next:], s.frame, at-s.step
+	next := feed.Numbered{In: s.names.id, As: s.next}
+	for ; added < min(len(samples), len(lasts)) && len(frame) < fullFrame; added++ {
+		sample, l := &samples[added], &lasts[added]
+		if sample.Numbered != next || sample.Word != "" || !l.seen() || l.at != before || l.scale() >= notDecimal {
+			break
+		}
+		digits, exact := digitsOf(sample.Value, l.scale())
+		if !exact {
+			break
+		}
+		frame = binary.AppendUvarint(frame, zigzag(digits-l.digits())<<1)
+		l.set(at, l.scale(), digits)
+		next.As++
+	}
+	s.frame, s.next = frame, next.As
+	return added
+}
+
+func (s *Samples) addOne(sample *feed.Sample, at int64) {
+	number := s.names.number(sample.Series)
 	l := s.of(number)
-	s.makeRoom()
-	scale, digits := decimal(value, l.scale())
+	scale, digits := decimal(sample.Value, l.scale())
 	written := zigzag(digits - l.digits())
 	unnamed := !l.seen() && number >= s.names.lasting
-	if number == s.next && at == s.time(l) && scale == l.scale() && scale != notDecimal && word == "" && !unnamed {
+	if number == s.next && at == s.time(l) && scale == l.scale() && scale != notDecimal && sample.Word == "" && !unnamed {
 		written <<= 1
 	} else {
-		d := departure{skipped: int64(number) - int64(s.next), later: at - s.time(l), word: word, rescaled: scale != l.scale()}
+		d := departure{skipped: int64(number) - int64(s.next), later: at - s.time(l), word: sample.Word, rescaled: scale != l.scale()}
 		if unnamed {
-			d.named = series
+			d.named = sample.Series
 		}
 		s.frame = d.append(s.frame, scale)
 	}
 	if scale == notDecimal {
-		written = bits.ReverseBytes64(math.Float64bits(value))
+		written = bits.ReverseBytes64(math.Float64bits(sample.Value))
 	}
 	s.frame = binary.AppendUvarint(s.frame, written)
 	s.note(number, l, at, scale, digits)
@@ -153,12 +185,17 @@ func (d departure) append(dst []byte, scale uint8) []byte {
 // decimal returns the fewest places, from some on, with which a value is written exactly.
 func decimal(value float64, scale uint8) (_ uint8, digits int64) {
 	for ; scale < notDecimal; scale++ {
-		scaled := math.RoundToEven(value * powersOfTen[scale])
-		if math.Abs(scaled) < 1<<53 && math.Float64bits(valueOf(int64(scaled), scale)) == math.Float64bits(value) {
-			return scale, int64(scaled)
+		if digits, exact := digitsOf(value, scale); exact {
+			return scale, digits
 		}
 	}
 	return notDecimal, 0
+}
+
+func digitsOf(value float64, scale uint8) (digits int64, exact bool) {
+	const most = 1 << 53
+	digits = int64(math.RoundToEven(value * powersOfTen[scale])) // What is out of range gives any number, which is then not exact.
+	return digits, uint64(digits+most) < 2*most && math.Float64bits(valueOf(digits, scale)) == math.Float64bits(value)
 }
 
 func valueOf(digits int64, scale uint8) float64 { return float64(digits) / powersOfTen[scale] }

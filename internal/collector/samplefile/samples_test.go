@@ -69,18 +69,22 @@ func readAll(path string) (got []string) {
 
 func TestSamplesComeBackExactlyOrNotAtAll(t *testing.T) {
 	dir := t.TempDir()
-	values := rapid.OneOf(rapid.Float64(), rapid.Map(rapid.Int32(), func(n int32) float64 { return float64(n) / 100 }),
+	values := rapid.OneOf(rapid.Float64(), rapid.Map(rapid.Int8(), func(n int8) float64 { return float64(n) }), rapid.Map(rapid.Int32(), func(n int32) float64 { return float64(n) / 100 }),
 		rapid.SampledFrom([]float64{0, math.Copysign(0, -1), 1, 0.1 + 0.2, math.NaN(), math.Inf(-1), 1<<53 - 1, 1 - 1<<53, 1 << 63, 1e-9}))
 	rapid.Check(t, func(t *rapid.T) {
 		samples := begin(dir)
 		series, next := someSeries(4), 0
 		var want []string
-		for range rapid.IntRange(1, 60).Draw(t, "samples") {
-			next = (next + rapid.SampledFrom([]int{1, 1, 1, 0, 3}).Draw(t, "step")) % len(series)
-			at, value := rapid.OneOf(rapid.Int64Range(0, 2), rapid.Int64()).Draw(t, "at"), values.Draw(t, "value")
-			word := rapid.SampledFrom([]string{"", "", "", "down"}).Draw(t, "word")
-			samples.Add(series[next], at, value, word)
-			if want = append(want, spell(series[next], at, value, word)); rapid.Bool().Draw(t, "sync") {
+		for range rapid.IntRange(1, 60).Draw(t, "runs") {
+			at := rapid.OneOf(rapid.Int64Range(0, 2), rapid.Int64()).Draw(t, "at")
+			run := make([]feed.Sample, rapid.IntRange(1, 6).Draw(t, "samples"))
+			for i := range run {
+				next = (next + rapid.SampledFrom([]int{1, 1, 1, 0, 3}).Draw(t, "step")) % len(series)
+				run[i] = feed.Sample{Series: series[next], Value: values.Draw(t, "value"), Word: rapid.SampledFrom([]string{"", "", "", "down"}).Draw(t, "word")}
+				want = append(want, spell(series[next], at, run[i].Value, run[i].Word))
+			}
+			samples.Add(run, at)
+			if rapid.Bool().Draw(t, "sync") {
 				samples.sync()
 			}
 		}
@@ -107,11 +111,12 @@ func TestAPollersNoisySamplesTakeAByteEachAndComeBack(t *testing.T) {
 	samples.sync()
 	var want []string
 	for poll := range int64(100) {
+		at, run := 1.8e18+poll*1e9, make([]feed.Sample, len(series))
 		for i, s := range series {
-			at, value := 1.8e18+poll*1e9, float64(2000+i+random.IntN(20))/100
-			samples.Add(s, at, value, "")
-			want = append(want, spell(s, at, value, ""))
+			run[i] = feed.Sample{Series: s, Value: float64(2000+i+random.IntN(20)) / 100}
+			want = append(want, spell(s, at, run[i].Value, ""))
 		}
+		samples.Add(run, at)
 	}
 	path := samples.end()[0]
 	if size := must.Get(os.Stat(path)).Size(); size > int64(len(want)) || !slices.Equal(readAll(path), want) {
