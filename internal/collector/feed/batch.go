@@ -21,8 +21,8 @@ type batch struct {
 	undated time.Time
 	offset  int64 // of the record being read
 
-	samples *[batchSize]Sample
-	count   uint // of those
+	samples []Sample
+	count   int // of those that are filled
 	dropped [Ignored + 1]tally
 	receipt Receipt
 	spent   int      // of writeBudget
@@ -42,20 +42,40 @@ func (b *batch) add(s *Series, t time.Time, value float64, word string) {
 		b.drop(s.refusal.problem, 1, func() string { return s.refusal.why })
 		return
 	}
-	if t.IsZero() {
-		t = b.undated
-	}
-	if b.samples == nil {
-		b.samples = new([batchSize]Sample)
-	}
-	// Filling it in place saves a copy that would stall the processor.
-	added := &b.samples[b.count%batchSize]
-	added.Series, added.Time, added.Value, added.Word, added.Offset = s, t, value, word, b.offset
-	added.Freshness, added.Follows = stream.Fresh, 0
+	b.roomFor(1)[0].fill(s, b.dated(t), value, word, b.offset)
 	b.count++
-	if b.count == batchSize {
-		b.deliver()
+}
+
+// roomFor returns the place of the next so many samples, or nil if no batch has as much.
+func (b *batch) roomFor(samples int) []Sample {
+	if b.count+samples > len(b.samples) {
+		return b.makeRoom(samples)
 	}
+	return b.samples[b.count : b.count+samples]
+}
+
+func (b *batch) makeRoom(samples int) []Sample {
+	if samples > batchSize {
+		return nil
+	}
+	b.deliver()
+	if b.samples == nil {
+		b.samples = make([]Sample, batchSize)
+	}
+	return b.samples[:samples]
+}
+
+func (b *batch) dated(t time.Time) time.Time {
+	if t.IsZero() {
+		return b.undated
+	}
+	return t
+}
+
+// fill works in place, since a copy would stall the processor.
+func (s *Sample) fill(series *Series, t time.Time, value float64, word string, offset int64) {
+	s.Series, s.Time, s.Value, s.Word, s.Offset = series, t, value, word, offset
+	s.Freshness, s.Follows = stream.Fresh, 0
 }
 
 // spoil tells the sink that a series has lost a sample, which may have shown a fault.

@@ -68,7 +68,7 @@ func (p *influxParser) parse(body []byte) {
 		}
 		plain := p.row.scan(withoutLast(withoutLast(body[:size], '\n'), '\r')) && p.readTime()
 		switch {
-		case plain && p.addKnown():
+		case plain && (p.addExpected() || p.addKnown()):
 		case !plain && bytes.IndexByte(body[:size], '"') >= 0: // Quoted text may run on into the next row.
 			size = p.decodeQuoted(body, size, above)
 			above += bytes.Count(body[:size-1], []byte("\n"))
@@ -112,6 +112,26 @@ func (p *influxParser) readTime() bool {
 		p.digits, p.time = append(p.digits[:0], p.row.time...), t
 	}
 	return plain
+}
+
+// addExpected is a short cut for a row of numbers whose series come as they did last time. If it returns false, it has done nothing.
+func (p *influxParser) addExpected() (added bool) {
+	text, fields, s := p.row.text, p.row.fields, p.last
+	room := p.roomFor(len(fields))
+	if room == nil || s == nil {
+		return false
+	}
+	t := p.dated(p.time)
+	for i := range fields {
+		f := &fields[i]
+		s = s.next
+		if s == nil || s.key != f.hash || s.refusal != nil || text[f.equals+1] == '"' {
+			return false
+		}
+		room[i].fill(s, t, f.value, "", p.offset)
+	}
+	p.last, p.count = s, p.count+len(fields)
+	return true
 }
 
 // addKnown adds the scanned row's samples, if all its series are known.

@@ -39,7 +39,7 @@ func (r *row) word(f *rowField) (word []byte, quoted bool) {
 
 // scan reports whether text is a plain row, as far as its time.
 func (r *row) scan(text []byte) bool {
-	r.text, r.fields, r.time = text, r.fields[:0], nil
+	r.text, r.time = text, nil
 	end := bytes.IndexByte(text, ' ')
 	for end > 1 && text[end-1] == '\\' && text[end-2] != '\\' {
 		next := bytes.IndexByte(text[end+1:], ' ')
@@ -51,26 +51,29 @@ func (r *row) scan(text []byte) bool {
 	if end < 1 || text[end-1] == '\\' {
 		return false
 	}
-	prefix := hashOf(text[:end])
-	for len(r.fields) < maxFields {
+	prefix, fields := hashOf(text[:end]), r.fields[:cap(r.fields)]
+	for i := range maxFields {
 		key := end + 1
 		hash, equals := scanKey(text, key, prefix)
 		if equals+1 >= len(text) {
 			return false
 		}
-		var value float64
-		value, end = scanValue(text, equals+1)
-		r.fields = append(r.fields, rowField{})
-		f := &r.fields[len(r.fields)-1]
-		f.hash, f.value, f.key, f.equals, f.end = hash, value, int32(key), int32(equals), int32(end)
+		if i == len(fields) {
+			fields = append(fields, rowField{})
+		}
+		f := &fields[i]
+		f.hash, f.key, f.equals = hash, int32(key), int32(equals)
+		f.value, end = scanValue(text, equals+1)
+		f.end = int32(end)
 		switch {
 		case end == 0:
 			return false
 		case end == len(text):
+			r.fields = fields[:i+1]
 			return true
 		case text[end] == ',':
 		case text[end] == ' ':
-			r.time = text[end+1:]
+			r.fields, r.time = fields[:i+1], text[end+1:]
 			return len(r.time) > 0
 		default:
 			return false
