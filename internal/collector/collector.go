@@ -18,7 +18,6 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/slab"
 	"github.com/quorvet/quorvet/internal/support/unwind"
 )
 
@@ -93,7 +92,6 @@ type Collector struct {
 	stamps     stamps
 	generation int32 // grows whenever the lines or the metric config change
 	configured int32 // the generation that began with this metric config
-	routes     slab.Of[route]
 	// logging has those of the samples in hand that go to the sample log.
 	logging      []loggedRun
 	tookState    bool // the samples in hand include a state that is sent on change

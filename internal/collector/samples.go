@@ -164,8 +164,7 @@ func (c *Collector) route(samples []feed.Sample) {
 		if known && r.generation < c.configured {
 			r.stream = r.stream.Renewed()
 		} else if !known {
-			r = c.routes.New()
-			r.stream = detect.Stream{Metric: s.Metric, OfLabels: int(s.OfLabels), Labels: s.Labels, Targeted: s.Targeted, Sum: s.Sum}
+			r = &route{stream: detect.Stream{Metric: s.Metric, OfLabels: int(s.OfLabels), Labels: s.Labels, Targeted: s.Targeted, Sum: s.Sum}}
 		}
 		r.generation, r.line, s.Route = c.generation, int32(line), r
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/stream"
-	"github.com/quorvet/quorvet/internal/support/slab"
 )
 
 // A Series is one set of labels. A poller sends the same ones for days, so each
@@ -70,7 +69,6 @@ type catalogue struct {
 	room     int // of a [Large] sink
 	sorted   int // labels of the series that are new in this write
 	last     *Series
-	slab     slab.Of[Series]
 }
 
 var seed = maphash.MakeSeed()
@@ -99,8 +97,7 @@ func (c *catalogue) enter(key uint64, ls labels) *Series {
 	if c.byKey == nil || c.bytes > max(catalogueBytes, c.room) {
 		*c = catalogue{naming: c.naming, room: c.room, sorted: c.sorted, byKey: map[uint64]*Series{}, subjects: map[string]*Subject{}, names: map[Name]*Name{}, last: new(Series)}
 	}
-	s := c.slab.New()
-	s.key = key
+	s := &Series{key: key}
 	if refusal := c.name(s, ls); refusal != nil {
 		s.Subject, s.Name = c.shareSubject(nil, ""), &Name{refusal: refusal}
 		c.bytes += len(refusal.why)
