@@ -32,6 +32,7 @@ func (r *round) gather() time.Duration {
 
 // followLeader reads the followed partitions that one broker leads, so that a broker that fails holds up no other.
 func (c *Consumer) followLeader(ctx context.Context, leader int32) {
+	var gathered time.Duration
 	for pause := time.Duration(0); clock.Sleep(ctx, pause) == nil && ctx.Err() == nil; {
 		if pause = tick; !c.host.Ready() {
 			continue
@@ -44,7 +45,7 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 		if len(claimed) == 0 {
 			continue
 		}
-		r := round{Consumer: c, layout: l, leader: leader, claimed: claimed, duty: c.host.Duty()}
+		r := round{Consumer: c, layout: l, leader: leader, claimed: claimed, duty: c.host.Duty(), paused: gathered}
 		err := cmp.Or(r.jump(ctx), r.readPresent(ctx), r.readBacklog(ctx), r.readPast(ctx))
 		switch {
 		case err != nil:
@@ -53,6 +54,7 @@ func (c *Consumer) followLeader(ctx context.Context, leader int32) {
 			pause = 0
 		default:
 			pause = r.gather()
+			gathered = pause
 		}
 		c.release(claimed, &r.duty)
 	}
@@ -111,7 +113,8 @@ type round struct {
 	leader  int32
 	claimed map[int32]*partition
 	duty    Duty
-	more    bool // it has made headway, and left records unread
+	paused  time.Duration // for records to gather, since a round last reached the end
+	more    bool          // it has made headway, and left records unread
 }
 
 // jump takes each partition that has fallen behind to its oldest record that may still be tested.
@@ -298,7 +301,7 @@ func (r *round) take(number int32, p *partition, got chunk, within span) (next i
 		r.loseToCompaction(number, p)
 	}
 	r.mu.Unlock()
-	r.filter = freshFilter{Consumer: r.Consumer, partition: p, part: within.part, duty: &r.duty}
+	r.filter = freshFilter{Consumer: r.Consumer, partition: p, part: within.part, duty: &r.duty, paused: r.paused}
 	reader := r.readerOf(within.part)
 	var key []byte // Most records have that of the one before.
 	var bytes int64

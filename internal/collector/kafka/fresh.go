@@ -29,6 +29,7 @@ type freshFilter struct {
 	partition  *partition
 	part       part
 	duty       *Duty
+	paused     time.Duration
 	own, all   int64 // samples
 	superseded int   // stale states that newer ones have displaced
 }
@@ -76,7 +77,7 @@ func (f *freshFilter) sift(samples []feed.Sample, now time.Time) []feed.Sample {
 		otherTime := i == 0 || s.Time != at.stamp
 		if otherTime {
 			at.stamp, at.time = s.Time, f.duty.date(s.Time, now)
-			at.arrival = arrivalOf(at.time, now)
+			at.arrival = arrivalOf(at.time, now, f.paused)
 		}
 		if otherTime || s.Line != at.line {
 			at.line = s.Line

@@ -18,12 +18,15 @@ func (m moment) since(earlier moment) time.Duration { return time.Duration(m - e
 type arrival struct {
 	now moment
 	age time.Duration
+	// delay is its age without the reader's own pause, which says nothing of its pipeline.
+	delay time.Duration
 	// dated is its time, but no later than now.
 	dated moment
 }
 
-func arrivalOf(t, now time.Time) arrival {
+func arrivalOf(t, now time.Time, paused time.Duration) arrival {
 	a := arrival{now: momentOf(now), age: now.Sub(t)}
+	a.delay = a.age - min(paused, max(0, a.age))
 	a.dated = max(1, a.now-moment(max(0, a.age)))
 	return a
 }
@@ -48,7 +51,7 @@ func (p *pace) note(a arrival, window time.Duration) (newest bool) {
 		p.Interval, p.gap = min(gap, cmp.Or(p.gap, p.Interval, gap), longestPoll), gap // One long gap is an outage.
 	}
 	p.newest, p.heardAt = a.dated, a.now
-	p.arrive(a.age, a.now)
+	p.arrive(a.delay, a.now)
 	return true
 }
 

@@ -16,7 +16,7 @@ func TestASeriesKeepsItsPaceWhileOthersArePruned(t *testing.T) {
 			series[name] = &feed.Series{Subject: new(feed.Subject), Name: &feed.Name{Metric: name}}
 		}
 		row := table.enter(line, series[name])
-		row.note(arrivalOf(now, now), 10*time.Second)
+		row.note(arrivalOf(now, now, 0), 10*time.Second)
 		return row
 	}
 	gone, stays := hearingOf(lines, "gone"), hearingOf(lines, "stays")
