@@ -160,7 +160,7 @@ func BenchmarkPlant(b *testing.B) {
 			before := liveHeap()
 			p := newPlant(b, lines)
 			p.every = c.every
-			p.run(400)
+			p.run(400 * max(p.every/10, 1))
 			p.faulty = storm
 			p.run(8)
 			p.sweep, p.taking, p.closing, p.doingOther = make([]byte, 64<<20), 0, 0, 0
