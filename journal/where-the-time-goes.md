@@ -92,3 +92,7 @@ An aggregator now collects ahead of the close if the room is short.
 
 **A wrong guess** was that this would end the tail. No collection fell into a rush afterwards, but storms took 0.51 to 0.62 s, against 0.54 to 0.67 s.
 Traces show two further causes. The leader is an owner too, and takes in the others' views during its own rush. And an owner that is short of processor time misses its heartbeats, so another stands in for it, and has up to 45% more to merge.
+
+## The large size
+
+The question: at 20 million lines on three sites, which phase holds a storm, a lost site and the return from an outage? One machine cannot hold that fleet beside 42 aggregators with cores and links of their own.
