@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/sim/watch"
@@ -99,6 +100,9 @@ func (r run) loadAggregator(folder string) error {
 
 // note takes the marks of one line of a log. A restarted aggregator logs some again, and the first stand.
 func (w *window) note(m *machine, logged time.Time, text string) {
+	if strings.HasPrefix(text, " reports=0 tenth_ms") { // Beside many mergers, voters own no committees.
+		return
+	}
 	if w.marks[m] == nil {
 		w.marks[m] = map[string]float64{}
 	}

@@ -59,6 +59,7 @@ func (n *Node) lead(ctx context.Context) {
 		for range len(n.deliveries) {
 			all.take(<-n.deliveries)
 		}
+		began := time.Now()
 		maps.DeleteFunc(all.windows, func(key reports.Key, _ *tally) bool { return !unfinished(head, key) })
 		timer.Stop()
 		if all.leading() {
@@ -67,6 +68,7 @@ func (n *Node) lead(ctx context.Context) {
 			n.unanswered.Store(0)
 		}
 		all.handOver(head)
+		breathe(ctx, began)
 		select {
 		case <-ctx.Done():
 			return

@@ -93,8 +93,10 @@ func (n *Node) leadMissed(ctx context.Context) {
 		maps.DeleteFunc(all.unasked, func(window int64, _ unasked) bool { return !leading || !takesReports(head, window) })
 		timer.Stop()
 		if leading && len(head.Missed)+len(head.Shelves) > 0 {
+			began := time.Now()
 			all.step(head)
 			timer.Reset(10 * tallyTick)
+			breathe(ctx, began)
 		}
 		select {
 		case <-ctx.Done():

@@ -21,6 +21,8 @@ const (
 	quickBeat, idleBeat = 25 * time.Millisecond, time.Second
 	// silence is the least time without a heartbeat that counts. It allows for a lost packet.
 	silence = 110 * time.Millisecond
+	// longestBreather bounds what [breathe] adds to any wait.
+	longestBreather = 15 * time.Millisecond
 	// queuedDeliveries is how many may wait to be taken.
 	queuedDeliveries = 4096
 )
@@ -380,6 +382,14 @@ func takesReports(head *state.Head, window int64) bool {
 
 func keyOf(head *state.Head, window int64) reports.Key {
 	return reports.Key{Window: window, Epoch: head.EpochNumberFor(window)}
+}
+
+// breathe keeps a loop that is woken without a pause, as by a storm's views or commits, to a third of a core.
+// Each of its steps visits every committee. It began the last at the given time.
+func breathe(ctx context.Context, began time.Time) {
+	if took := time.Since(began); took >= time.Millisecond/2 {
+		_ = clock.Sleep(ctx, min(2*took, longestBreather)) // The loop sees its error.
+	}
 }
 
 // untilNextClose is capped, since the cluster's clock may be set meanwhile.

@@ -84,8 +84,10 @@ func TestBeingOffEndsNoFaultAndBeginsNone(t *testing.T) {
 	for range 3 * state.RecoveryWindows {
 		publishAnnex(t, r, wire.Annex{Off: []uint32{3, 4}})
 	}
-	if unwell := r.Head().Faults.Unwell().IDs(); !slices.Equal(unwell, []uint32{3}) {
-		t.Errorf("the faults are %v", unwell)
+	for line := range uint32(10) {
+		if faults := r.Head().Faults; (faults.Has(line) || faults.Blind(line)) != (line == 3) {
+			t.Errorf("line %d is faulty: %v, and blind: %v", line, faults.Has(line), faults.Blind(line))
+		}
 	}
 }
 

@@ -1,16 +1,13 @@
 package state
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
-	"github.com/quorvet/quorvet/internal/model/wire"
 )
 
 // ActiveFaults says which lines are faulty. It is a function of the log, so
@@ -37,10 +34,7 @@ type ActiveFaults struct {
 	outlastsRetirement bool
 	judged             lineset.Bitmap // faults_judged.go
 
-	notices sync.Map // noticeKey to wire.ActiveFaults
-	// unwell has the lines that are active or blind. Unlike the blocks, it fits in the processor's cache.
-	unwell   lineset.Bitmap
-	listOnce sync.Once
+	notices notices
 }
 
 const (
@@ -140,71 +134,6 @@ func (f *ActiveFaults) Owed(line uint32) (windows int) {
 	return max(1, windows)
 }
 
-type noticeKey struct {
-	epoch           uint64
-	committee, seen int
-}
-
-// noticeLists lends room for a notice's positions. In a storm, each commit has every line listed afresh.
-var noticeLists = sync.Pool{New: func() any { return new([2][]uint32) }}
-
-// Notice returns what the members of a committee are told. The caller must not change it.
-// A line that the last window did not cover is blind: one that is only staged, or any after a restore.
-// It is nil if that is not known.
-func (h *Head) Notice(active *ActiveEpoch, committee int) wire.ActiveFaults {
-	f := h.Faults
-	if bulletin, which := h.bulletin(active, committee); bulletin != nil {
-		return bulletin.Notices[which]
-	} else if f == nil {
-		return nil
-	}
-	key := noticeKey{active.Number, committee, cmp.Or(f.issued, h.Current.Inventory.Len())}
-	if h.Restored || h.Latest != h.Last {
-		key.seen = 0
-	}
-	if notice, ok := f.notices.Load(key); ok {
-		return notice.(wire.ActiveFaults)
-	}
-	lists := noticeLists.Get().(*[2][]uint32)
-	defer noticeLists.Put(lists)
-	faulty, blind := lists[0][:0], lists[1][:0]
-	unwell := f.Unwell()
-	for position, line := range active.Committees[committee].Lines {
-		unseen := int(line) >= key.seen
-		if !unseen && !unwell.Has(line) {
-			continue
-		}
-		if f.Has(line) {
-			faulty = append(faulty, uint32(position))
-		}
-		if unseen || f.Blind(line) {
-			blind = append(blind, uint32(position))
-		}
-	}
-	notice := wire.ActiveFaults(nil).Append(active.Revision(committee), faulty, blind)
-	f.notices.Store(key, notice)
-	*lists = [2][]uint32{faulty, blind}
-	return notice
-}
-
-// Unwell returns the lines that are faulty or blind. The caller must not change it.
-func (f *ActiveFaults) Unwell() lineset.Bitmap {
-	if f == nil {
-		return nil
-	}
-	f.listOnce.Do(f.listUnwell)
-	return f.unwell
-}
-
-func (f *ActiveFaults) listUnwell() {
-	f.unwell = lineset.NewBitmap(len(f.blocks) * blockLines)
-	for index, b := range f.blocks {
-		for i := 0; b != nil && i < blockWords; i++ {
-			f.unwell[index*blockWords+i] = b[i].active | b[i].blind
-		}
-	}
-}
-
 // covered returns how many ids there are in the blocks of an inventory, and of the staged lines that have a fault.
 func (f *ActiveFaults) covered(lines int) int {
 	return max(len(f.blocks), (lines+blockLines-1)/blockLines) * blockLines
@@ -252,12 +181,20 @@ func (f *ActiveFaults) markedSet(lines int, ids lineset.Set, edit func(w *word, 
 		return f
 	}
 	touched := func(block int) bool { return len(ids) > 0 && int(ids.First()/blockLines) == block }
-	return f.withSome(lines, touched, func(i int, w *word) {
-		if len(ids) > 0 && int(ids.First()/64) == i {
-			edit(w, ids[:1].Word(i))
-			ids = ids[1:]
+	var changed []uint32
+	next := f.withSome(lines, touched, func(i int, w *word) {
+		if len(ids) == 0 || int(ids.First()/64) != i {
+			return
+		}
+		active, blind := w.active, w.blind
+		edit(w, ids[:1].Word(i))
+		ids = ids[1:]
+		if len(changed) <= mostChanged {
+			changed = slices.AppendSeq(changed, linesOf(i, (active^w.active)|(blind^w.blind)))
 		}
 	})
+	next.notices.follow(&f.notices, changed)
+	return next
 }
 
 // after returns how the lines of an inventory stand after a window.
