@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"os"
@@ -93,14 +92,17 @@ func (c putCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer c.File.Close()
 	var rows client.PutList
 	var put client.LinePut
-	// Names are known by two hashes. Millions of strings would keep the garbage collector busy.
-	rowOf, seeds := map[[2]uint64]int{}, [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+	// The cluster finds every repeat, but cannot name its row. To remember millions of rows would take longer than sending them.
+	const mostRemembered = 100_000
+	rowOf := map[string]int{}
 	err := placement.EachRow(c.File, func(number int, row placement.Row) error {
-		name := [2]uint64{maphash.String(seeds[0], row.Line), maphash.String(seeds[1], row.Line)}
-		if first, twice := rowOf[name]; twice {
+		if first, twice := rowOf[row.Line]; twice {
 			return fmt.Errorf("line %q is %w, first in row %d", row.Line, placement.ErrDuplicate, first)
 		}
-		rowOf[name], put = number, linePut(row)
+		if len(rowOf) < mostRemembered {
+			rowOf[row.Line] = number
+		}
+		put = linePut(row)
 		return rows.Add(&put)
 	})
 	if err != nil {
