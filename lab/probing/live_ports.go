@@ -55,7 +55,7 @@ func (l *livePorts) Run(r *rig) error {
 	for end := l.Warm + time.Duration(len(planted))*l.Apart + l.Lasts + 2*time.Minute; time.Since(network.began) < end; time.Sleep(200 * time.Millisecond) {
 		for incident, err := range operator.Incidents(context.Background(), client.IncidentQuery{}) {
 			must.Do(err)
-			if fault := planted[incident.Place.Port]; fault != nil && incident.Level == "port" && incident.Opened.Sub(network.began) > fault.From {
+			if fault := planted[incident.Place.Port]; fault != nil && incident.Level == "port" && time.Since(network.began) > fault.From {
 				fault.see(incident, time.Since(network.began))
 			} else if incident.Level != "line" && incident.Kind != "blind" {
 				others[incident.ID] = incident.Title
