@@ -28,7 +28,8 @@ func (d *Detector) WatchGauges(watch func(window int64, gauge DirectedGauge, rea
 
 func (m *metric) directed() bool {
 	scaled := m.isSignal() || m.config.Kind == Gauge && m.config.Stated.Tolerance.Stated
-	return scaled && m.role == noRole && m.config.Bad != "" && len(m.sides) > 0
+	oneWay := m.config.Bad == High || m.config.Bad == Low
+	return scaled && oneWay && m.role == noRole && len(m.sides) > 0
 }
 
 // passGauges leaves out the values that stand for no reading, or for no light.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
@@ -85,6 +86,12 @@ func TestHarmlessChangesOfAPortAreNotFound(t *testing.T) {
 			found := p.poll(400, 0)
 			p.level = level
 			return found + p.poll(30, 0)
+		},
+		"a gauge with no direction": func(p *port) int {
+			p.detector = detect.New(detect.Config{Metrics: map[string]profile.Metric{p.metric: {Bad: detect.Both}}}, 10*time.Second)
+			p.detector.SetLines(p.lines)
+			p.start()
+			return p.poll(60, 0) + p.poll(30, 1) + p.poll(30, -1)
 		},
 		"a move to another port": func(p *port) int {
 			p.SetPools(p.lines, []Pool{{Key: 2, Lines: sixteen}})

@@ -1,0 +1,75 @@
+package collector
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/places"
+	"github.com/quorvet/quorvet/internal/model/fdr"
+	"github.com/quorvet/quorvet/internal/model/wire"
+)
+
+// twoPorts has eight lines on each.
+func twoPorts() *wire.Assignment {
+	a := assignment(0, names(0, 16))
+	a.Wiring = wire.WiringOf(16, func(line int) (region, node, port string) { return "", "olt", []string{"a", "b"}[line/8] })
+	return a
+}
+
+func (b *bench) wantPlaces(want ...fdr.PlaceKey) wire.Report {
+	b.t.Helper()
+	sent := b.sent()
+	last := sent[len(sent)-1]
+	if !slices.EqualFunc(last.Places, want, func(got fdr.PlaceP, key fdr.PlaceKey) bool { return got.Key == key && got.P >= fdr.Strong }) {
+		b.t.Errorf("it lists the places %v, want %v", last.Places, want)
+	}
+	return last
+}
+
+func TestAPortThatIsSlightlyWorseIsReportedThroughARestart(t *testing.T) {
+	t.Parallel()
+	data, port := t.TempDir(), fdr.KeyOf("", "olt", "b")
+	synctest.Test(t, func(t *testing.T) {
+		shift := map[string]float64{}
+		for _, line := range names(8, 16) {
+			shift[line] = -1.5
+		}
+		b := newBenchFor(t, data, twoPorts(), detect.Low)
+		b.poll(120 * window)
+		b.wantPlaces()
+		b.shift = shift
+		b.poll(4 * window)
+		last := b.wantPlaces(port)
+		if why := b.reasons.find(last.Window, wire.PlaceSubject(port)); len(why) != 1 || math.Abs(why[0].Value-why[0].Expected+1.5) > 0.5 {
+			t.Errorf("its reasons are %v", why)
+		}
+		b.stop()
+		b = newBenchFor(t, data, twoPorts(), detect.Low)
+		b.shift = shift
+		b.poll(10 * window)
+		b.wantPlaces(port)
+		b.shift = nil
+		b.poll(4 * window)
+		b.wantPlaces()
+	})
+}
+
+func TestADeadPortIsReportedOnlyOnFreshWordAndWhereLinesGiveNoCauses(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", twoPorts())
+		a, other := fdr.KeyOf("", "olt", "a"), fdr.KeyOf("", "olt", "b")
+		host := &probeHost{Collector: b.Collector}
+		for range 200 {
+			b.write("onu,line=L9 zxAnGponSrvOnuPhaseStatus=4")
+			host.FoundPlaces([]places.Finding{{Key: a, Dead: true}, {Key: other, Dead: true}})
+			b.poll(window / 10)
+		}
+		b.wantPlaces(a.Dead())
+		b.poll(2 * window)
+		b.wantPlaces()
+	})
+}
