@@ -38,7 +38,7 @@
 //
 // # What is tested, and not proved
 //
-//   - Pairs. A shared burst that drops only some pings breaks their null. So the evidence may grow by only 3.2 nats a second.
+//   - Pairs. A shared burst that drops only some pings breaks their null. So the evidence may grow by at most 3.2 nats a second.
 //     A few lossy lines break it too, and are benched. So does a lossy path of the collector's own, which needs an alibi.
 //     And a liar may time a tip to the bursts of single lines, each of which gives one split. A pair is dropped after the
 //     fact if the collector stalled, or its own network failed, which only ever drops losses.

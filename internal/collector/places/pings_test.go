@@ -15,7 +15,8 @@ var usualLaw = Law{Allowed: 0.01, Burst: 250 * time.Millisecond}
 
 func TestNoBetOnPairsPaysMoreThanItsStake(t *testing.T) {
 	for _, allowed := range []float64{1e-6, 0.01, 0.05, 0.2, 0.3, 0.9} {
-		for _, multiple := range wagers {
+		for _, w := range wagers {
+			multiple := w.multiple
 			for _, share := range []float64{0, 0.5, 1} {
 				splits := share * min(2*allowed, 1)
 				if mean := splits*odds(multiple*allowed, 2*allowed, true) + (1-splits)*odds(multiple*allowed, 2*allowed, false); !(mean <= 1+1e-12) {

@@ -5,14 +5,17 @@ import (
 	"time"
 )
 
-// wagers are the losses that Scatter bets on, as multiples of what a healthy line may lose.
-var wagers = [...]float64{2.5, 7, 25}
+// A wager is a loss to bet on, as a multiple of what a healthy line may lose.
+//
+// A shared burst that drops only some pings splits many pairs at once. So the logarithm of a bet's evidence may rise by
+// only steepest for each mean length of a burst, after a first leap. A bet on slight loss forgets a burst slowly, and needs little haste.
+type wager struct{ multiple, steepest float64 }
+
+var wagers = [...]wager{{2.5, 0.15}, {7, 0.8}, {25, 0.8}}
 
 const (
 	scatterMemory = 100 * time.Second
-	// A shared burst that drops only some pings splits many pairs at once. So the logarithm of the evidence
-	// may rise by only steepest for each mean length of a burst, after a first leap.
-	steepest, leap = 0.8, 5.0
+	leap          = 5.0
 	// Evidence stops this far above a clear fault. That keeps an alert steady, and lets it end soon after the repair.
 	scatterSpare = 6.0
 	// The evidence is dropped at these odds of a repair. Otherwise a bet on slight loss would outlast heavy loss by a minute.
@@ -47,10 +50,10 @@ type bet struct {
 func (s *Scatter) Pair(sent time.Duration, lost int, law Law) {
 	seconds, remembered := max(sent-s.at, 0).Seconds(), kept(sent-s.at, scatterMemory)
 	s.at = max(sent, s.at)
-	paidOff, null := math.Exp(-steepest*seconds/law.burst()), 2*law.Allowed
-	for i, multiple := range wagers {
-		b, payoff := &s.bets[i], odds(multiple*law.Allowed, null, lost == 1)
-		b.debt = max(b.debt*paidOff, 1)
+	null := 2 * law.Allowed
+	for i, w := range wagers {
+		b, payoff := &s.bets[i], odds(w.multiple*law.Allowed, null, lost == 1)
+		b.debt = max(b.debt*math.Exp(-w.steepest*seconds/law.burst()), 1)
 		payoff = min(payoff, mostDebt/b.debt)
 		b.e, b.debt = min(fade(b.e, remembered)*payoff, mostScatter), b.debt*payoff
 	}
