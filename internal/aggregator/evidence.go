@@ -85,10 +85,11 @@ func inCurrentEpoch(head *state.Head, window int64) bool {
 
 // holders returns the aggregators that a line's collectors most likely reported to in a window, and the rest.
 func (s *Server) holders(head *state.Head, window int64, line uint32) (near, far []uint64) {
-	if inCurrentEpoch(head, window) && len(head.Aggregators) > nearest {
+	if inCurrentEpoch(head, window) && len(head.Aggregators) > 0 {
 		if committee, _, ok := head.Current.Position(line); ok {
 			owners := head.Owners(committee)
-			return owners[:nearest], owners[nearest:]
+			cut := min(nearest, len(owners))
+			return owners[:cut], owners[cut:]
 		}
 	}
 	return idsOf(s.everyone()), nil

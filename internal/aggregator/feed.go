@@ -40,8 +40,8 @@ type word struct {
 	Epochs  []uint64
 	// Wanted, unless it is nil, says by committee which report to the merger.
 	Wanted []bool
-	// Answer is a collector's to a poll.
-	Answer *relayed
+	// Answers are collectors' to polls.
+	Answers []relayed
 }
 
 // A briefing goes the other way.
@@ -166,8 +166,8 @@ func (s *Server) heed(merger *peer.End[briefing, word], wanted *atomic.Pointer[[
 			if w.Wanted != nil {
 				wanted.Store(&w.Wanted)
 			}
-			if w.Answer != nil {
-				exchange.Take(s.store.Head(), w.Answer.Collector, *w.Answer.Message)
+			for _, answer := range w.Answers {
+				exchange.Take(s.store.Head(), answer.Collector, *answer.Message)
 			}
 		}
 	}

@@ -49,7 +49,8 @@ type follower struct {
 	// noting keeps replicas and its file in step.
 	noting sync.Mutex
 	// calls has a place for each call that is out. Each takes a connection.
-	calls chan struct{}
+	calls   chan struct{}
+	answers pollAnswers
 }
 
 type following struct {

@@ -88,7 +88,7 @@ func (r relay) Question(head *state.Head, collector uint32) *wire.Anchors {
 // Take implements ingest.Anchors. A question that gets no answer is asked again, and so is a poll.
 func (r relay) Take(_ *state.Head, collector uint32, message wire.Anchors) *wire.Anchors {
 	if message.Poll {
-		r.current.Load().Send(word{Answer: &relayed{collector, &message}})
+		r.answers.add(relayed{collector, &message}, func(answers []relayed) { r.current.Load().Send(word{Answers: answers}) })
 		return nil
 	}
 	answer, _ := ask(r, anchorsCall, relayed{collector, &message})

@@ -20,7 +20,7 @@ func (s *Server) whyBegan(ctx context.Context, window int64, line uint32) wire.R
 	near, _ := s.holders(head, head.Latest, line)
 	q := s.question(head.Last+1, line, nil)
 	q.Window = window
-	return s.reasons.Ask(ctx, near, q)
+	return s.reasons.AskInTurn(ctx, near, q)
 }
 
 // Why implements api.Cluster. Readers' questions are paced, and wait for a window that is being gathered.

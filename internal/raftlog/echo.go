@@ -39,6 +39,13 @@ func (e *echo) listen() {
 
 func (e *echo) close() { _ = e.in.Close() }
 
+// spare notes that a heartbeat, or the answer to one, has just been read. That shows as much as a byte's return would, so the next byte can wait.
+func (e *echo) spare(now time.Time) {
+	if !e.away.Load() {
+		e.sent = now
+	}
+}
+
 // overdue reports whether a byte has been away for an interval, and sends the next when that is due.
 func (e *echo) overdue(now time.Time, interval time.Duration) bool {
 	if now.Sub(e.sent) < interval {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorvet/quorvet/internal/raftlog/core"
 	"github.com/quorvet/quorvet/internal/raftlog/mesh"
@@ -58,7 +59,12 @@ func (l *Log) Serve(conn net.Conn, from uint64) { l.mesh.Serve(conn, from) }
 
 func (l *Log) receive(m core.Message) {
 	r := l.replica.Load()
-	r.post(func() { r.node.Receive(m) })
+	r.post(func() {
+		if m.Heartbeat() {
+			r.echo.spare(time.Now())
+		}
+		r.node.Receive(m)
+	})
 }
 
 func (l *Log) lost(peer uint64, disconnected bool) {

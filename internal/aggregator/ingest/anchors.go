@@ -12,7 +12,7 @@ import (
 type Anchors interface {
 	// Question returns what a collector is being asked, or nil. A new question has a new address.
 	Question(head *state.Head, collector uint32) *wire.Anchors
-	// Take handles a collector's question or answer, and returns the reply if there is one.
+	// Take handles a collector's question or answer, and returns the reply if there is one. It must not block on an answer.
 	Take(head *state.Head, collector uint32, message wire.Anchors) *wire.Anchors
 }
 
@@ -37,6 +37,11 @@ func (l *link) question(head *state.Head, told uint64) []byte {
 		return question.Frame()
 	}
 	return nil
+}
+
+// awaitsAnchors implements handling. An answer to a poll is only kept, and is read when the poll closes.
+func (l *link) awaitsAnchors(body []byte) bool {
+	return l.asked.unanswered.Load() > 0 && wire.AnswersPoll(body)
 }
 
 func (l *link) takeAnchors(c caller, body []byte) (reply []byte, _ *wire.Refusal) {

@@ -22,6 +22,9 @@ type handling struct {
 	serve func(l *link, c caller, body []byte) (reply []byte, _ *wire.Refusal)
 	// cost is the most that serve takes, apart from decoding.
 	cost time.Duration
+	// awaited reports whether a frame is a cheap answer to this aggregator's own question. The questions
+	// bound such work, so it is done at once: to wait for a turn would cost more than the work does.
+	awaited func(l *link, body []byte) bool
 }
 
 // frameKinds has every kind of frame that a collector may send. Any other is refused unread.
@@ -40,13 +43,25 @@ var frameKinds = map[wire.Kind]handling{
 	wire.KindConfig:       {},
 	wire.KindAbout:        {},
 	wire.KindHandover:     {},
-	wire.KindAnchors:      {serve: (*link).takeAnchors, cost: questionCost},
-	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost},
+	wire.KindAnchors:      {serve: (*link).takeAnchors, cost: questionCost, awaited: (*link).awaitsAnchors},
+	wire.KindWhy:          {serve: (*link).answerWhy, cost: requestCost, awaited: (*link).awaitsWhy},
 }
 
 // budgeted is a connection whose work is bounded. See the listener's frames.
 type budgeted interface {
 	Background(most time.Duration, work func()) bool
+}
+
+// handle does a frame's dear work, if it has any, now or in the background.
+func (l *link) handle(c caller, h handling, body []byte) (refusal *wire.Refusal) {
+	switch {
+	case h.serve == nil:
+	case h.awaited(l, body):
+		_, refusal = h.serve(l, c, body) // An answer gets no reply.
+	default:
+		l.inBackground(c, h, body)
+	}
+	return refusal
 }
 
 // inBackground serves a frame when the processor has time for it, while the link goes on to the

@@ -170,8 +170,8 @@ func (l *link) serveFrame() error {
 	if !known {
 		return wire.Refuse(0, http.StatusBadRequest, "unknown frame kind %d", kind)
 	}
-	if handling.serve != nil {
-		l.inBackground(c, handling, body)
+	if refusal := l.handle(c, handling, body); refusal != nil {
+		return refusal
 	}
 
 	acknowledge := kind != wire.KindFetch

@@ -24,6 +24,16 @@ type Reasons interface {
 	Tell(collector uint32, collectors int, window int64, reasons []wire.LineReason)
 }
 
+// usualWhy is the size of an answer with a few reasons of ordinary names.
+const usualWhy = 320
+
+// awaitsWhy implements handling.
+func (l *link) awaitsWhy(body []byte) bool {
+	l.whys.mu.Lock()
+	defer l.whys.mu.Unlock()
+	return l.whys.open > 0 && len(body) <= usualWhy
+}
+
 func (l *link) answerWhy(c caller, body []byte) (reply []byte, _ *wire.Refusal) {
 	answer, err := wire.DecodeWhy(tameExponents(body))
 	if err != nil {

@@ -100,7 +100,6 @@ func (p *poller) adopt(conn *net.TCPConn) parkable {
 		return nil
 	}
 	s := &socket{poller: p, fd: -1, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
-	s.in.wake, s.out.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	if raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
 		return nil
 	}

@@ -37,8 +37,10 @@ type socket struct {
 var origin = time.Now()
 
 type direction struct {
-	wake     chan struct{}
-	deadline atomic.Int64 // a time.Duration from origin, or 0
+	// signalled says that there is news since the last wait. wake is made by the first wait, which most sockets never have.
+	signalled atomic.Bool
+	wake      atomic.Pointer[chan struct{}]
+	deadline  atomic.Int64 // a time.Duration from origin, or 0
 }
 
 func (d *direction) overdue(now time.Time) bool {
@@ -47,19 +49,29 @@ func (d *direction) overdue(now time.Time) bool {
 }
 
 func (d *direction) signal() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
+	d.signalled.Store(true)
+	if wake := d.wake.Load(); wake != nil {
+		select {
+		case *wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
+// wait may return without news, so its caller must try again.
 func (d *direction) wait() error {
+	if d.wake.Load() == nil {
+		d.wake.Store(new(make(chan struct{}, 1)))
+	}
+	if d.signalled.Swap(false) {
+		return nil
+	}
 	var expired <-chan time.Time
 	if deadline := d.deadline.Load(); deadline != 0 {
 		expired = time.After(time.Until(origin.Add(time.Duration(deadline))))
 	}
 	select {
-	case <-d.wake:
+	case <-*d.wake.Load():
 		return nil
 	case <-expired:
 		return os.ErrDeadlineExceeded

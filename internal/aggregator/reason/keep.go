@@ -13,8 +13,8 @@ import (
 	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
-// askedAtOnce bounds the questions that are out.
-const askedAtOnce = 8
+// askedAtOnce bounds the questions that are out. Answers that come together wake an aggregator only once.
+const askedAtOnce = 32
 
 // perWindow is how many lines are asked about in a window. Each costs a frame to and from a whole committee.
 func perWindow(head *state.Head) int { return max(64, head.Current.Inventory.Count()/32_000) }

@@ -96,6 +96,28 @@ func (a *Asker) Ask(ctx context.Context, aggregators []uint64, q Question) wire.
 	return agree(a.gather(ctx, aggregators, q), q.Majority)
 }
 
+// AskInTurn is Ask for a reason that nobody waits for. The other aggregators, which would ask most
+// members again, are asked only if the first one's answers settle nothing.
+func (a *Asker) AskInTurn(ctx context.Context, aggregators []uint64, q Question) wire.Reason {
+	if len(aggregators) == 0 || len(q.Collectors) < q.Majority {
+		return wire.Reason{}
+	}
+	answers := Answers{}
+	maps.Copy(answers, a.through(ctx, aggregators[0], q))
+	if len(answers) < len(q.Collectors) && !q.settled(answers) {
+		maps.Copy(answers, a.gather(ctx, aggregators[1:], q))
+	}
+	return agree(answers, q.Majority)
+}
+
+// through returns the answers that one aggregator gets in time, if any.
+func (a *Asker) through(ctx context.Context, aggregator uint64, q Question) Answers {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	answers, _ := call.Call(ctx, a.mesh, aggregator, q) // The others may know enough.
+	return answers
+}
+
 // AskForCause is Ask, and returns the line's cause too.
 func (a *Asker) AskForCause(ctx context.Context, aggregators []uint64, q Question) (wire.Cause, wire.Reason) {
 	answers := a.gather(ctx, aggregators, q)
@@ -131,9 +153,7 @@ func (a *Asker) gather(ctx context.Context, aggregators []uint64, q Question) An
 				}
 			}
 			// A call that is cancelled loses its connection, so those that are not needed run on.
-			limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
-			defer cancel()
-			answers, _ := call.Call(limited, a.mesh, id, q) // The others may know enough.
+			answers := a.through(context.WithoutCancel(ctx), id, q)
 			if len(answers) < len(q.Collectors) {
 				askAll()
 			}

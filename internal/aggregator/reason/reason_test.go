@@ -156,3 +156,34 @@ func TestLiarsMoveAReasonByAThirdOfItsDepartureAtMost(t *testing.T) {
 		t.Errorf("only %d committees agreed", agreed)
 	}
 }
+
+func TestAReasonThatNobodyWaitsForGoesToOtherOwnersOnlyIfItIsNotSettled(t *testing.T) {
+	members := []uint32{0, 1, 2}
+	for name, c := range map[string]struct {
+		answering []uint32
+		alone     bool
+	}{
+		"most answer the first, slowly": {members[:2], true},
+		"too few answer it":             {members[:1], false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var a *Asker
+			var owners atomic.Int32
+			a = New(peer.NewMesh(1, nil), func(frame []byte, _ []uint32) []uint32 {
+				question, _ := wire.DecodeWhy(frame[wire.HeaderSize:])
+				answering := members
+				if owners.Add(1) == 1 {
+					answering = c.answering
+				}
+				for _, id := range answering {
+					time.AfterFunc(2*headStart, func() { a.Answer(id, wire.Why{ID: question.ID, Reasons: []wire.Reason{light}}) })
+				}
+				return members
+			})
+			got := a.AskInTurn(t.Context(), []uint64{1, 1, 1}, Question{Collectors: members, Majority: 2})
+			if time.Sleep(time.Minute); got != light || (owners.Load() == 1) != c.alone {
+				t.Errorf("%s: %q through %d owners", name, got, owners.Load())
+			}
+		})
+	}
+}

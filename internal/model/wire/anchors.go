@@ -52,14 +52,25 @@ type anchorsHeader struct {
 	Asked, Moved    uint16 // their lengths
 }
 
+// These locate the parts of an anchorsHeader.
+const pollAt, anchorsHeaderSize = 24, 29
+
 // Frame returns a whole frame.
 func (a Anchors) Frame() []byte {
-	var body []byte
-	for _, part := range []any{anchorsHeader{a.Revision, a.Epoch, a.Window, a.Poll, uint16(len(a.Asked)), uint16(len(a.Moved))}, a.Asked, []uint64(a.Moved)} {
-		body, _ = binary.Append(body, binary.BigEndian, part) // It fails only on other types.
+	size := anchorsHeaderSize + 4*len(a.Asked) + 8*len(a.Moved) + len(a.Lines)
+	frame := binary.BigEndian.AppendUint32(append(make([]byte, 0, HeaderSize+size), byte(KindAnchors)), uint32(size))
+	frame, _ = binary.Append(frame, binary.BigEndian, anchorsHeader{a.Revision, a.Epoch, a.Window, a.Poll, uint16(len(a.Asked)), uint16(len(a.Moved))}) // It fails only on other types.
+	for _, position := range a.Asked {
+		frame = binary.BigEndian.AppendUint32(frame, position)
 	}
-	return Frame(KindAnchors, append(body, a.Lines...))
+	for _, word := range a.Moved {
+		frame = binary.BigEndian.AppendUint64(frame, word)
+	}
+	return append(frame, a.Lines...)
 }
+
+// AnswersPoll reports whether the body of a collector's KindAnchors frame is an answer, and not a question.
+func AnswersPoll(body []byte) bool { return len(body) > pollAt && body[pollAt] != 0 }
 
 // DecodeAnchors reads the body of a KindAnchors frame, but for its Lines. They share memory with it.
 func DecodeAnchors(body []byte) (Anchors, error) {

@@ -77,6 +77,11 @@ type Message struct {
 	Receipt *Receipt    `json:"receipt,omitempty"`
 }
 
+// Heartbeat reports whether it is one, or the answer to one.
+func (m Message) Heartbeat() bool {
+	return m.Raft.GetType() == pb.MsgHeartbeat || m.Raft.GetType() == pb.MsgHeartbeatResp
+}
+
 // Bulk says that the message may be large, or must keep its place among those that are.
 func (m Message) Bulk() bool {
 	return m.Raft.GetType() == pb.MsgApp && !isSpare(m.Raft) || m.Answer != nil && m.Answer.Stretch != nil
