@@ -64,7 +64,7 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 	opening := awaitOpening(ctx, s.ready)
 	listener.Serve(ctx, s.Listener, listener.Config{
 		Credentials: s.Folder.Credentials, Window: s.Folder.Schedule.Window, Lag: s.Folder.Schedule.Lag, Sockets: s.sockets, Refused: s.metrics.connection, Logger: s.Logger,
-		LargestReport: s.ingest.LargestReport, Busy: s.ingest.Gathering, KeysReplaced: s.renewed.grown, Instead: s.consoleTLS,
+		LargestReport: s.ingest.LargestReport, SinceClose: s.sinceClose, Busy: s.ingest.Gathering, KeysReplaced: s.renewed.grown, Instead: s.consoleTLS,
 		Routes: append([]listener.Route{
 			{Protocol: "h2", Greet: greet, Serve: public.Admit},
 			{Protocol: "http/1.1", Greet: greet, Serve: public.Admit},
@@ -76,6 +76,11 @@ func (s *node) listen(ctx context.Context, readers http.Handler, greet func() fu
 			})},
 		}, more...),
 	})
+}
+
+func (s *node) sinceClose() time.Duration {
+	now, schedule := s.Now(), s.Folder.Schedule
+	return now.Sub(schedule.Close(schedule.LastClosed(now)))
 }
 
 // publicHandler leaves collectors' requests to the ingest server's limits, and screens all others.

@@ -84,3 +84,29 @@ func TestDoubtedVerdictsStandOnlyIfTheCollectorsAddressesWereCurrent(t *testing.
 		})
 	}
 }
+
+// The third link may hear of an edit before the first does. If it said so, the whole committee would fetch.
+func TestASpareLinkNamesOnlyTheRevisionFromBeforeTheLastClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedule, epoch := wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(100, 3, 3, placement.Key{}))
+		closing := schedule.LastClosed(time.Now()) + 1
+		replica := statetest.New(t, schedule, epoch, closing-1)
+		in := New(Config{Reports: reports.New(replica.Head, time.Now), Head: replica.Head, Now: time.Now, Ready: func() bool { return true }})
+		spare, start := newHearer(t, in, 0), replica.Head().Revision
+		must.Get(spare.conn.Write(wire.Frame(wire.KindPing, []byte{1, wire.ToleratesLag})))
+		time.Sleep(2 * wire.StatusDelay)
+		spare.expect(t, start, start)
+
+		replica.Must(t, statetest.Readdress(1, "192.0.2.1"))
+		in.noteClosing(replica.Head(), closing, time.Now())
+		replica.Must(t, statetest.Readdress(2, "192.0.2.2"))
+		must.Get(spare.conn.Write(wire.Frame(wire.KindSparePing, nil)))
+		time.Sleep(2 * wire.StatusDelay)
+		spare.expect(t, start+1)
+
+		must.Get(spare.conn.Write(wire.Frame(wire.KindPing, nil))) // It has become the first.
+		time.Sleep(2 * wire.StatusDelay)
+		spare.expect(t, wire.Facts{From: start + 1, To: start + 2, Lines: []wire.LineFacts{{Line: epoch.Inventory.Name(2), Address: "192.0.2.2"}}}, start+2)
+		time.Sleep(wire.LinkTimeout)
+	})
+}

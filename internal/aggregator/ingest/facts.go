@@ -95,6 +95,8 @@ type toldFacts struct {
 	revision uint64
 	// withheld says that its last Status left out some large facts.
 	withheld bool
+	// mayTrail says that its collector has sent wire.ToleratesLag.
+	mayTrail atomic.Bool
 	// due counts the calls of fallDue that have yet to be served.
 	due atomic.Int64
 }
@@ -123,6 +125,9 @@ func (l *link) untoldFacts(head *state.Head) untold {
 // After an edit of every line, the committees' frames take longer to make than a collector waits for a Status.
 // So it does not wait for large facts, and stays behind as if that edit were still being applied.
 func (l *link) factsForStatus(head *state.Head) (frame []byte, revision uint64) {
+	if settled, known := l.settledRevision(head); known {
+		return nil, settled
+	}
 	news, again := l.untoldFacts(head), l.facts.withheld
 	l.facts.withheld = news.large && (l.inUse(head) || !again)
 	switch {
@@ -136,6 +141,18 @@ func (l *link) factsForStatus(head *state.Head) (frame []byte, revision uint64) 
 	}
 	// A spare link leaves large facts to the other two. If they have failed, its second Status makes the collector fetch.
 	return frame, head.RevisionsOf(l.id.Load()).Latest()
+}
+
+// settledRevision returns what a spare link names in place of facts: a revision that the links in use have long since
+// brought, if they work. One that they are only about to bring would make the collector fetch. It needs l.facts.mu.
+func (l *link) settledRevision(head *state.Head) (revision uint64, known bool) {
+	last, c := l.closing.Load(), caller{id: l.id.Load(), head: head}
+	trails := l.facts.mayTrail.Load() && l.facts.revision != 0 && !l.inUse(head)
+	if !trails || last == nil || last.window < head.Last {
+		return 0, false
+	}
+	word, known := last.of(c)
+	return max(l.facts.revision, word.Revision, head.RevisionsOf(c.id).Duty), known
 }
 
 // factFrames shares each frame among a committee's links, and the walk over its lines that finds the frame's size.

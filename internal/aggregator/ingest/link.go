@@ -239,6 +239,7 @@ func (l *link) serveFrame() error {
 				l.WarmupReports.Expect(c.id)
 			}
 			l.describes.Store(len(body) > n && body[n]&wire.Describes != 0)
+			l.facts.mayTrail.Store(len(body) > n && body[n]&wire.ToleratesLag != 0)
 			answersPulls := len(body) > n && body[n]&wire.AnswersPulls != 0
 			l.Reports.SetAnswersPulls(c.id, answersPulls)
 			l.pulls.hear(answersPulls)

@@ -93,6 +93,17 @@ func forgetCertificates(state tls.ConnectionState) {
 	}
 }
 
+// pollPause is for how long links' packets are left to collect, since being woken for each costs more than reading it.
+// It is a fiftieth of the time since the close, so that it adds about 1% to the wait for a set.
+func (d *server) pollPause() time.Duration {
+	const least, most, share = time.Millisecond, 8 * time.Millisecond, 50
+	if d.SinceClose == nil {
+		return least
+	}
+	since := d.SinceClose()
+	return max(least, min(since/share, most, d.Window-since))
+}
+
 // frames hands a collector's socket to the poller, if it is a real one, and returns its link.
 func (d *server) frames(c *conn, secure net.Conn) *frames {
 	f := &frames{Conn: secure, meter: &c.meter, prefaced: c.prefaced, background: d.background, account: d.connections.backgroundOf(c.who)}

@@ -58,6 +58,8 @@ type Config struct {
 	Lag time.Duration
 	// LargestReport, if set, returns the size of the largest binary report. Taking one never waits.
 	LargestReport func() int
+	// SinceClose, if set, returns how long ago the last window closed.
+	SinceClose func() time.Duration
 	// Busy, if set, says that a window needs the processor. Handshakes then wait for the shared budget.
 	Busy func() bool
 	// KeysReplaced, if set, receives when some collectors' keys have stopped being valid.
@@ -85,7 +87,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) {
 	d := &server{Config: config, slow: newSlowLane(), budget: newBudget(config.Window), background: newBackgroundBudget(), connections: newConnections(config.Window, cmp.Or(config.Sockets, NewSockets()))}
 	d.budget.schedule.Lag = config.Lag
-	d.poller = sync.OnceValue(func() *poller { return startPoller(ctx) })
+	d.poller = sync.OnceValue(func() *poller { return startPoller(ctx, d.pollPause) })
 	var protocols []string
 	for _, route := range config.Routes {
 		protocols = append(protocols, route.Protocol)

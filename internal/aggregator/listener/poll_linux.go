@@ -15,8 +15,6 @@ import (
 const (
 	// A poller takes so many sockets at a time, so that other work never queues behind a whole fleet's.
 	pollBatch = 128
-	// pollPause lets a rush's packets collect. Being woken for each costs more than reading it.
-	pollPause = time.Millisecond
 	// sweepEvery is how often the deadlines of parked sockets are looked at.
 	sweepEvery = 10 * time.Second
 )
@@ -32,8 +30,8 @@ type poller struct {
 	serial  int32
 }
 
-// startPoller returns a poller that runs until ctx ends, or nil if it cannot.
-func startPoller(ctx context.Context) *poller {
+// startPoller returns a poller that runs until ctx ends, or nil if it cannot. It pauses after each batch that is not full.
+func startPoller(ctx context.Context, pause func() time.Duration) *poller {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil
@@ -44,11 +42,11 @@ func startPoller(ctx context.Context) *poller {
 		return nil
 	}
 	p := &poller{epoll: epoll, gate: gate, sockets: map[int32]*socket{}}
-	go p.run(ctx)
+	go p.run(ctx, pause)
 	return p
 }
 
-func (p *poller) run(ctx context.Context) {
+func (p *poller) run(ctx context.Context, pause func() time.Duration) {
 	events, swept := make([]unix.EpollEvent, pollBatch), time.Now()
 	for ctx.Err() == nil {
 		n := readyEvents(p.epoll, events)
@@ -68,7 +66,7 @@ func (p *poller) run(ctx context.Context) {
 		case n == pollBatch:
 			runtime.Gosched()
 		case n > 0:
-			time.Sleep(pollPause)
+			time.Sleep(pause())
 		default:
 			p.gate.await(swept.Add(sweepEvery))
 		}

@@ -18,7 +18,7 @@ func polledPair(t *testing.T) (*frames, net.Conn) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	far := must.Get(net.Dial("tcp", listener.Addr().String()))
-	near := startPoller(t.Context()).adopt(must.Get(listener.Accept()).(*net.TCPConn))
+	near := startPoller(t.Context(), new(server).pollPause).adopt(must.Get(listener.Accept()).(*net.TCPConn))
 	t.Cleanup(func() { near.Close(); far.Close() })
 	return &frames{Conn: near, socket: near, meter: new(meter)}, far
 }
@@ -45,7 +45,7 @@ func TestAPolledSocketLosesNoByteAndSeesTheEnd(t *testing.T) {
 	go func() {
 		for rest, size := sent, 1; len(rest) > 0; size = size*3 + 1 {
 			rest = rest[must.Get(far.Write(rest[:min(size, len(rest))])):]
-			time.Sleep(2 * pollPause)
+			time.Sleep(2 * time.Millisecond)
 		}
 		must.Do(far.(*net.TCPConn).CloseWrite())
 	}()

@@ -5,11 +5,12 @@ package listener
 import (
 	"context"
 	"net"
+	"time"
 )
 
 // Without epoll, each link keeps a goroutine.
 type poller struct{}
 
-func startPoller(context.Context) *poller { return nil }
+func startPoller(context.Context, func() time.Duration) *poller { return nil }
 
 func (*poller) adopt(*net.TCPConn) parkable { return nil }

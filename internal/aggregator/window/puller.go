@@ -26,6 +26,10 @@ type puller struct {
 	replies  Arrivals
 	askedAt  time.Time
 	answered bool
+	// alive and behind are as Reports.Heard and Reports.Behind gave them at lookedAt. They change slowly, and take a pass over all collectors.
+	alive    []uint64
+	behind   []reports.Pick
+	lookedAt time.Time
 }
 
 // step takes, by committee, the seats whose reports are here and those whose collectors could send them now.
@@ -156,14 +160,16 @@ func (all *pullers) step(head *state.Head, now time.Time) time.Duration {
 			pause = min(pause, repeat)
 			continue
 		}
-		reachable, behind, none := all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch), all.Reports.None(key)
-		alive := slices.Clone(reachable)
-		for _, pick := range slices.Concat(behind, none) {
+		if now.Sub(p.lookedAt).Abs() >= repeat/2 {
+			p.alive, p.behind, p.lookedAt = all.Reports.Heard(p.activeEpoch), all.Reports.Behind(key, p.activeEpoch), now
+		}
+		reachable, none := slices.Clone(p.alive), all.Reports.None(key)
+		for _, pick := range slices.Concat(p.behind, none) {
 			reachable[pick.Committee] &^= pick.Seats
 		}
 		todo := p.step(now, all.Reports.Held(key, p.activeEpoch), reachable)
 		for _, w := range p.wants {
-			if seats := alive[w.Committee] &^ w.Merged; p.answered && seats != 0 {
+			if seats := p.alive[w.Committee] &^ w.Merged; p.answered && seats != 0 {
 				todo.arrived = append(todo.arrived, reports.Pick{Committee: w.Committee, Seats: seats})
 			}
 		}

@@ -65,7 +65,8 @@ type link struct {
 	refused   []int64 // the windows to send again at the next Status
 	offsets   offsets
 
-	behind    time.Time // since when its revision has been older than the assignment's
+	behind    time.Time // since when its revision has been older than lacked
+	lacked    uint64    // the assignment's revision then
 	consulted uint64    // the last revision that consult asked for
 
 	resumed time.Time // when its aggregator last said that an outage had ended

@@ -136,8 +136,8 @@ func (u *Uplink) checkWindow(l *link, a *wire.Assignment) error {
 func (u *Uplink) consult(l *link) {
 	if held := u.fetched(); held == nil || l.revision >= held.Revision {
 		l.behind = time.Time{}
-	} else if l.behind.IsZero() {
-		l.behind = time.Now()
+	} else if l.behind.IsZero() || l.revision >= l.lacked { // One that only trails is not behind for long.
+		l.behind, l.lacked = time.Now(), held.Revision
 	}
 	longBehind := !l.behind.IsZero() && time.Since(l.behind) >= 2*restoreAfter
 	if u.fetching != l && l.consulted != l.revision && (l.route == u.search.route || longBehind) {

@@ -72,6 +72,9 @@ const WarmsUp = 1
 // AnswersPulls is the flag that says that it answers KindPull.
 const AnswersPulls = 2
 
+// ToleratesLag is the flag that says that its spare links may name a revision of facts that is some seconds old.
+const ToleratesLag = 8
+
 // Frames from a collector, then frames from an aggregator.
 const (
 	KindReport Kind = 1
