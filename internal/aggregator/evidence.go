@@ -87,7 +87,10 @@ func inCurrentEpoch(head *state.Head, window int64) bool {
 func (s *Server) holders(head *state.Head, window int64, line uint32) (near, far []uint64) {
 	if inCurrentEpoch(head, window) && len(head.Aggregators) > 0 {
 		if committee, _, ok := head.Current.Position(line); ok {
-			owners := head.Owners(committee)
+			owners := slices.Clone(head.Owners(committee))
+			if own := slices.Index(owners, s.id); 0 < own && own < wire.Owners { // It has their links too, and needs no call.
+				owners[0], owners[own] = owners[own], owners[0]
+			}
 			cut := min(nearest, len(owners))
 			return owners[:cut], owners[cut:]
 		}

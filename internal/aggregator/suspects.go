@@ -68,12 +68,9 @@ func (s *node) review(ctx context.Context, key reports.Key) {
 		return
 	}
 	s.fetchStrayReports(ctx, key)
-	err := s.reports.Review(key, func(active *state.ActiveEpoch, committee int, reports []*fdr.Report) {
+	s.reports.Review(key, func(active *state.ActiveEpoch, committee int, reports []*fdr.Report) {
 		s.scorers.Observe(key.Window, active.Epoch, committee, reports, active.Merger)
 	})
-	if err != nil {
-		s.Logger.Warn("cannot review a window for suspects", "window", key.Window, "error", err)
-	}
 }
 
 // fetchStrayReports completes the committees of which most reports are here. Otherwise a

@@ -88,7 +88,8 @@ func (s *Store) Adopt(key Key, active *state.ActiveEpoch, fetched []Batch) {
 }
 
 // Decode passes the reports to use, by seat, with nil for a missing one. They are valid only during the call.
-func (r Batch) Decode(active *state.ActiveEpoch, use func([]*fdr.Report)) error {
+// A malformed copy has no verdict on any line, which its sender could have said anyway.
+func (r Batch) Decode(active *state.ActiveEpoch, use func([]*fdr.Report)) {
 	lines := len(active.Committees[r.Committee].Lines)
 	reports := make([]*fdr.Report, active.Rule.PerLine)
 	for seat, findings := range r.Findings {
@@ -97,10 +98,17 @@ func (r Batch) Decode(active *state.ActiveEpoch, use func([]*fdr.Report)) error 
 		}
 		reports[seat] = scratch.Get().(*fdr.Report)
 		defer scratch.Put(reports[seat])
-		if err := findings.Decode(reports[seat], lines); err != nil {
-			return err
+		if findings.Decode(reports[seat], lines) != nil {
+			*reports[seat] = withoutVerdicts(lines)
 		}
 	}
 	use(reports)
-	return nil
+}
+
+func withoutVerdicts(lines int) fdr.Report {
+	report := fdr.Report{NoData: make([]uint32, lines)}
+	for position := range report.NoData {
+		report.NoData[position] = uint32(position)
+	}
+	return report
 }

@@ -252,14 +252,19 @@ func (s *Store) take(collector uint32, key Key, findings wire.Findings, how mann
 	if settled, refusal := s.offer(collector, key, active, committee, seat, findings, how, false); settled {
 		return refusal
 	}
-	report := scratch.Get().(*fdr.Report)
-	err = findings.Decode(report, len(active.Committees[committee].Lines))
-	scratch.Put(report)
-	if err != nil {
-		return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
+	if how != copied { // A copy gets no answer, and is seldom merged. Batch.Decode copes with one that is malformed.
+		if err := check(findings, len(active.Committees[committee].Lines)); err != nil {
+			return wire.Refuse(key.Window, http.StatusBadRequest, "bad report: %v", err)
+		}
 	}
 	_, refusal = s.offer(collector, key, active, committee, seat, findings, how, true)
 	return refusal
+}
+
+func check(findings wire.Findings, lines int) error {
+	report := scratch.Get().(*fdr.Report)
+	defer scratch.Put(report)
+	return findings.Decode(report, lines)
 }
 
 func noNames(window int64) *wire.Refusal {

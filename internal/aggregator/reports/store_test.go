@@ -2,6 +2,7 @@ package reports
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,26 @@ func TestADeadCommitteeCostsTheOthersNeitherReviewNorEvidence(t *testing.T) {
 	}
 	if held := store.Held(Key{first, 1}, active)[0]; reviewed != windows || held == 0 {
 		t.Errorf("%d windows were reviewed, and the first has the seats %b", reviewed, held)
+	}
+}
+
+func TestAMalformedCopyHasNoVerdictsAndSpoilsNoOtherReport(t *testing.T) {
+	const window, lines = 1000, 10
+	schedule := wire.Schedule{Window: 10 * time.Second}
+	replica := statetest.New(t, schedule, must.Get(placement.Synthetic(lines, 3, 3, placement.Key{})), window)
+	store, key := New(replica.Head, func() time.Time { return schedule.Close(window) }), Key{Window: window, Epoch: 1}
+	members, malformed := replica.Head().Current.Committees[0].Members, wire.Findings{0xff, 0xff, 0xff}
+	sound := wire.AppendFindings(nil, &fdr.Report{Lines: []uint32{4}, P: []fdr.P{fdr.Strong}})
+	if store.TakeCopy(members[0], key, malformed) != nil || store.TakeCopy(members[1], key, sound) != nil || store.Take(members[2], key, malformed) == nil {
+		t.Fatal("a copy is refused, or a malformed report is taken")
+	}
+	var got []wire.Verdict
+	store.Review(key, func(active *state.ActiveEpoch, _ int, reports []*fdr.Report) {
+		for _, report := range reports {
+			got = append(got, Testimony(report, 4, active.Merger.Cut()).Verdict)
+		}
+	})
+	if want := []wire.Verdict{wire.NoData, wire.Outlier, wire.Missing}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -34,14 +34,14 @@ func (s *Store) Verdicts(_ context.Context, q Question) (Answers, error) {
 		return nil, nil
 	}
 	var answers Answers
-	err := s.review(q.Key, active, committee, func(reports []*fdr.Report) {
+	s.review(q.Key, active, committee, func(reports []*fdr.Report) {
 		for seat, report := range reports {
 			answer := Testimony(report, position, active.Merger.Cut())
 			answer.Collector = active.Committees[committee].Members[seat]
 			answers = append(answers, answer)
 		}
 	})
-	return answers, err
+	return answers, nil
 }
 
 // Testimony returns what a report, which is nil if it is missing, says of the line at a position.
@@ -63,24 +63,20 @@ func Testimony(report *fdr.Report, position uint32, cut fdr.P) wire.Testimony {
 
 // Review visits each committee that has reports here for a window that is still
 // kept. The reports are by seat, nil if missing, and valid only during the call.
-func (s *Store) Review(key Key, visit func(active *state.ActiveEpoch, committee int, reports []*fdr.Report)) error {
+func (s *Store) Review(key Key, visit func(active *state.ActiveEpoch, committee int, reports []*fdr.Report)) {
 	active := s.activeEpoch(key)
 	if active == nil {
-		return nil
+		return
 	}
 	for committee := range active.Committees {
-		if err := s.review(key, active, committee, func(reports []*fdr.Report) { visit(active, committee, reports) }); err != nil {
-			return err
-		}
+		s.review(key, active, committee, func(reports []*fdr.Report) { visit(active, committee, reports) })
 	}
-	return nil
 }
 
-func (s *Store) review(key Key, active *state.ActiveEpoch, committee int, use func([]*fdr.Report)) error {
+func (s *Store) review(key Key, active *state.ActiveEpoch, committee int, use func([]*fdr.Report)) {
 	if held := s.Fetch(key, Pick{Committee: committee, Seats: math.MaxUint64}); held.Seats != 0 {
-		return held.Decode(active, use)
+		held.Decode(active, use)
 	}
-	return nil
 }
 
 func (s *Store) activeEpoch(key Key) *state.ActiveEpoch {

@@ -170,18 +170,17 @@ func (all *holders) step(head *state.Head) time.Duration {
 func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, todo chores) {
 	all.ask(key, h.activeEpoch, todo.ask)
 	last := &delivery{Key: key, Copies: todo.copies, Over: todo.over, Deserted: h.toldDeserted}
-	all.deliver(head, all.leader, last, todo, func(pick reports.Pick) (view packedView, err error) {
+	all.deliver(head, all.leader, last, todo, func(pick reports.Pick) packedView {
 		c := &h.committees[pick.Committee]
 		if c.view.Pick == pick && c.view.Counted == c.counted {
-			return c.view, nil
+			return c.view
 		}
-		if view, err = mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted, c.counted); err == nil {
-			linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
-			view.Provisional = majority(linked&^view.Seats, linked)
-			view.Usual = c.punctual&c.counted&^view.Seats == 0
-			c.view = view
-		}
-		return view, err
+		view := mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted, c.counted)
+		linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
+		view.Provisional = majority(linked&^view.Seats, linked)
+		view.Usual = c.punctual&c.counted&^view.Seats == 0
+		c.view = view
+		return view
 	})
 }
 
@@ -200,15 +199,15 @@ func (n *Node) ask(key reports.Key, active *state.ActiveEpoch, picks []reports.P
 }
 
 // deliver does the chores that are for the leader. It fills in last, which follows all the views.
-func (n *Node) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) (packedView, error)) {
+func (n *Node) deliver(head *state.Head, leader uint64, last *delivery, todo chores, merge func(reports.Pick) packedView) {
 	if leader == 0 || len(todo.arrived)+len(todo.copies)+len(todo.held)+len(todo.merge)+len(todo.fetch) == 0 && todo.answers.IsZero() && !todo.over && !todo.changed {
 		return
 	}
 	for len(todo.merge) > viewsAtOnce {
-		n.send(head, leader, note{Delivery: &delivery{Key: last.Key, Views: n.mergeAll(last.Key, todo.merge[:viewsAtOnce], merge)}})
+		n.send(head, leader, note{Delivery: &delivery{Key: last.Key, Views: mergeAll(todo.merge[:viewsAtOnce], merge)}})
 		todo.merge = todo.merge[viewsAtOnce:]
 	}
-	last.Arrived, last.Held, last.Views, last.Answers = todo.arrived, todo.held, n.mergeAll(last.Key, todo.merge, merge), todo.answers
+	last.Arrived, last.Held, last.Views, last.Answers = todo.arrived, todo.held, mergeAll(todo.merge, merge), todo.answers
 	for _, pick := range todo.fetch {
 		if len(last.Reports) == batchesAtOnce {
 			n.send(head, leader, note{Delivery: &delivery{Key: last.Key, Reports: last.Reports, Deserted: last.Deserted}})
@@ -219,18 +218,16 @@ func (n *Node) deliver(head *state.Head, leader uint64, last *delivery, todo cho
 	n.send(head, leader, note{Delivery: last})
 }
 
-func (n *Node) mergeAll(key reports.Key, picks []reports.Pick, merge func(reports.Pick) (packedView, error)) []packedView {
+func mergeAll(picks []reports.Pick, merge func(reports.Pick) packedView) []packedView {
 	views := make([]packedView, len(picks))
 	var group errgroup.Group
 	group.SetLimit(cores.Count())
 	for i, pick := range picks {
-		group.Go(func() (err error) {
-			views[i], err = merge(pick)
-			return err
+		group.Go(func() error {
+			views[i] = merge(pick)
+			return nil
 		})
 	}
-	if err := group.Wait(); err != nil { // That view is empty.
-		n.Logger.Error("cannot merge a report that was taken", "window", key.Window, "error", err)
-	}
+	_ = group.Wait() // None fails.
 	return views
 }

@@ -121,12 +121,12 @@ func (v *view) unsettled() bool { return v.unsure || v.possible.len() > 0 }
 type levelled struct{ positions, levels []byte }
 
 // mergeBatch merges some of a committee's reports, while the rest of the awaited ones may still come.
-func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited uint64) (view packedView, err error) {
-	err = batch.Decode(active, func(reports []*fdr.Report) {
+func mergeBatch(active *state.ActiveEpoch, batch reports.Batch, counted, awaited uint64) (view packedView) {
+	batch.Decode(active, func(reports []*fdr.Report) {
 		lines := len(active.Committees[batch.Committee].Lines)
 		view = pack(batch.Pick, counted, active.Merger.MergeAwaiting(lines, reports, count(awaited&^batch.Seats)))
 	})
-	return view, err
+	return view
 }
 
 func pack(pick reports.Pick, counted uint64, v fdr.View) packedView {

@@ -174,7 +174,7 @@ func (all *pullers) step(head *state.Head, now time.Time) time.Duration {
 			}
 		}
 		all.ask(key, p.activeEpoch, todo.ask)
-		all.deliver(head, p.leader, &delivery{Key: key, None: none}, todo, func(pick reports.Pick) (packedView, error) {
+		all.deliver(head, p.leader, &delivery{Key: key, None: none}, todo, func(pick reports.Pick) packedView {
 			counted := p.wants[slices.IndexFunc(p.wants, func(w want) bool { return w.Committee == pick.Committee })].Counted
 			return mergeBatch(p.activeEpoch, all.Reports.Fetch(key, pick), counted, allSeats(p.activeEpoch))
 		})

@@ -77,7 +77,7 @@ func BenchmarkStorm(b *testing.B) {
 		})
 		step("merge", func() (bytes int) {
 			for i, batch := range batches {
-				all.Views[i] = must.Get(mergeBatch(head.Current, batch, seats, seats))
+				all.Views[i] = mergeBatch(head.Current, batch, seats, seats)
 				bytes += len(all.Views[i].Lists) + len(all.Views[i].Possible)
 			}
 			return bytes

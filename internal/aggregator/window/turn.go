@@ -158,7 +158,5 @@ func (t *tally) mergeFetched(committee int) {
 	if c.fetched = (reports.Batch{}); !majority(batch.Seats, c.counted) || c.covers(batch.Seats) {
 		return
 	}
-	if packed, err := mergeBatch(t.activeEpoch, batch, c.counted, allSeats(t.activeEpoch)); err == nil {
-		_ = t.takeView(packed) // It was packed here.
-	}
+	_ = t.takeView(mergeBatch(t.activeEpoch, batch, c.counted, allSeats(t.activeEpoch))) // It was packed here.
 }
