@@ -200,7 +200,7 @@ class Checker(PeopleChecker):
             self.expect(state != "healthy", "C2 a clear fault never reads healthy", line, w)
             if line[-1] == "9":  # A report on a list from before it was last added says nothing of it.
                 self.expect(state == "alert", "NOTE an edited line's clear fault is only blind", line, w)
-            elif not self.excused(w, honest):
+            elif not self.excused(w, honest + self.committee[line].get("relays", [])):
                 self.expect(state == "alert", f"C1 C9 C10 C14 a clear {kind} fault alerts", line, self.get(w, "/late")["complete"], w)
         elif self.seen_dim(line, w):
             self.expect(state != "healthy", "D4 D8 D11 D13 lost light never reads healthy", line, w)

@@ -34,6 +34,7 @@ class Load:
         self.processes = threading.Lock()  # Two faults must not restart one collector at once.
         self.known: set[object] = set()
         self.roles: dict[str, str] = {}
+        self.relays = [f"r{100 + i}" for i in range(options.relays)]
         self.stopping = self.done = False
         self.newest = self.archived = 0
         self.turns, self.honest = threading.Semaphore(CHANGERS), list[list[str]]()
@@ -69,6 +70,12 @@ class Load:
 
     def fed(self, name: str, window: int, lines: list[str]) -> None:
         self.note("fed", who=name, window=window, lines=self.stored(" ".join(lines)))
+
+    def relayed(self, members: list[str], _: str, window: int, lines: list[str]) -> None:
+        """A write that a relay has confirmed counts as one to each of its members that runs."""
+        for name in members:
+            if its := [line for line in self.c.lines_of(name) if line in lines]:
+                self.fed(name, window, its)
 
     # Collectors and modems
 
@@ -167,6 +174,8 @@ class Load:
     # Faults
 
     def victims(self, group: str, pick: random.Random) -> list[Node]:
+        if group == "relay":
+            return [pick.choice(self.relays)]
         if group in ("committee", "honest"):
             members: list[Node] = list(pick.choice(self.honest))
             return members if group == "committee" else [pick.choice(members)]
@@ -184,7 +193,7 @@ class Load:
 
     def fault(self, pick: random.Random, group: str, how: str) -> None:
         c, nodes, number = self.c, self.victims(group, pick), pick.getrandbits(48)
-        seconds = pick.choice(self.o.absences if group in ("one", "few", "collectors") else self.o.outages)
+        seconds = pick.choice(self.o.absences if group in ("one", "few", "collectors", "relay") else self.o.outages)
         sleep_until(c.close_of(c.now_window()) + pick.choice([0, 0.005, 0.1, 0.5, c.window - 0.05]))
         self.note("fault", number=number, group=group, how=how, nodes=nodes, seconds=seconds)
         if how == "clock":  # It stays wrong. Only one voter's is at a time.
@@ -223,6 +232,10 @@ class Load:
             each(lambda who: c.narrow(who, 0), nodes)
         elif (group, how) == ("committee", "cut"):
             each(lambda who: self.silence(who, seconds + (seconds > 12) * pick.choice([0, 0, 8, 25])), nodes)
+        elif how == "isolate":
+            each(lambda who: c.cut(who, c.names), nodes)
+            time.sleep(seconds)
+            each(lambda who: c.cut(who, []), nodes)
         elif how == "pause":
             each(c.pause, nodes)
             time.sleep(seconds)
@@ -310,8 +323,14 @@ class Load:
         c, liars, kinds, committees = self.c, [], self.o.kinds.split(","), []
         for members, kind in zip(c.committees(), kinds, strict=True):
             lines = Client(c, collector=members[0]).call(0, "assignment").json["lines"]
+            seated, relays = list(members), self.relays if kind == "fed" else []
             self.random.shuffle(members)
-            committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:]})
+            committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:], "relays": relays})
+            if relays:
+                c.start_relays(relays, {c.row(int(line[1:]))["node"] for line in lines})
+            for index, relay in enumerate(relays):
+                share = [name for name in seated[index::len(relays)] if name in members[self.o.liars:]]
+                spawn(c.keep_feeding, relay, self.world.fields, partial(self.relayed, share))
             self.honest.append(members[self.o.liars:])
             for seat, name in enumerate(members):
                 role = self.roles[name] = "liar" if seat < self.o.liars else kind
@@ -321,7 +340,7 @@ class Load:
                     spawn(keep_reporting, c, name, partial(self.content, name), self.reported)
                 else:
                     self.start(name)
-                if role == "fed":
+                if role == "fed" and not relays:
                     spawn(c.keep_feeding, name, self.world.fields, self.fed)
         self.note("setup", options=vars(self.o), roles=self.roles, committees=committees, first=self.world.first,
                   cluster=c.ask("status")["cluster"])
@@ -387,10 +406,12 @@ def run(_: bool) -> bool:
     parser.add_argument("--loss", action="store_true", help="let some modems lose many pings, and all a few")
     defaults = {"voters": 5, "mergers": 0, "per-line": 5, "liars": 2, "lines": 240, "seconds": 300, "calm": 55, "seed": 1,
                 "window": 1.0, "lag": 0.0, "kinds": "json,fed,probed", "faults": FAULTS, "meanwhile": "",
-                "retain": 0, "earlier": "", "people": "editor,responder,operator"}
+                "retain": 0, "relays": 0, "earlier": "", "people": "editor,responder,operator"}
     for flag, default in defaults.items():
         parser.add_argument("--" + flag, type=type(default), default=default, help=f"default: {default}")
     o = parser.parse_args()
+    if o.relays and o.kinds.split(",").count("fed") != 1:
+        parser.error("--relays needs one fed committee")
     collectors = o.per_line * len(o.kinds.split(","))
     with Cluster(o.voters, o.mergers, o.lines, collectors, o.per_line, o.window, o.lag, o.disks, o.out, o.earlier) as cluster:
         Load(cluster, o).run()

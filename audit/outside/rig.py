@@ -24,9 +24,9 @@ from typing import Any, NoReturn
 from clocks import SkewedProcess
 
 BINARY = os.environ.get("QUORVET", "quorvet")
-PORT, FEED_PORT, FEED_TOKEN = 21400, 21480, "a-token-for-the-feeds-of-this-test"
+PORT, FEED_PORT, RELAY_PORT, FEED_TOKEN = 21400, 21480, 21481, "a-token-for-the-feeds-of-this-test"
 MODEMS, ALERTMANAGER = "modems", "10.77.0.1:21493"
-Node = int | str  # An aggregator's index, or a collector's name.
+Node = int | str  # An aggregator's index, or the name of a collector or a relay.
 
 
 class HarnessError(Exception):
@@ -135,11 +135,11 @@ class Client:
 
 
 class Cluster:
-    """Aggregators 0 to voters-1 vote, and the rest are mergers. Lines are L0..., and collectors c0..."""
+    """Aggregators 0 to voters-1 vote, and the rest are mergers. Lines are L0..., collectors c0..., and relays r100..."""
 
     def __init__(self, voters: int = 3, mergers: int = 0, lines: int = 60, collectors: int = 3, per_line: int = 3,
                  window: float = 1, lag: float = 0, disks: bool = False, keep: str = "", earlier: str = "") -> None:
-        self.programs = dict.fromkeys(("aggregator", "collector"), earlier or BINARY)
+        self.programs = dict.fromkeys(("aggregator", "collector"), earlier or BINARY) | {"relay": BINARY}
         self.keep = keep or os.environ.get("KEEP", "")
         self.dir = Path(self.keep or tempfile.mkdtemp(prefix="quorvet-")).resolve()
         self.fleet, self.window, self.lag, self.disks, self.over = self.dir / "fleet", window, lag, disks, False
@@ -213,11 +213,23 @@ class Cluster:
 
     # Processes
 
+    @staticmethod
+    def role(who: Node) -> str:
+        return "aggregator" if isinstance(who, int) else "relay" if who[0] == "r" else "collector"
+
     def home(self, who: Node) -> Path:
-        return self.fleet / ("aggregators" if isinstance(who, int) else "collectors") / str(who)
+        return self.fleet / f"{self.role(who)}s" / str(who)
+
+    def start_relays(self, names: list[str], nodes: Iterable[str]) -> None:
+        rows = [f"{name},{self.host(name)}:{RELAY_PORT},{node}" for node in nodes for name in names]
+        (self.dir / "relays.csv").write_text("\n".join(["relay,address,node", *rows]) + "\n")
+        self.cli("relays", "set", self.dir / "relays.csv")
+        for name in names:
+            self.cli("relay", self.home(name), "--join-only", "--join", self.cli("relays", "token", name).stdout)
+            self.start(name)
 
     def start(self, who: Node, *flags: str) -> None:
-        role = "aggregator" if isinstance(who, int) else "collector"
+        role = self.role(who)
         command = [self.programs[role], role, str(self.home(who)), *flags]
         if isinstance(who, str):
             command += ["--listen", f"{self.host(who)}:{FEED_PORT}", "--no-tls", "--token-file", f"{self.dir}/feed.token"]
@@ -331,9 +343,21 @@ class Cluster:
 
     # Feeds
 
+    def lines_of(self, name: str) -> list[str]:
+        """Returns none if the collector does not answer at once."""
+        conn = http.client.HTTPConnection(self.host(name), FEED_PORT, timeout=self.window / 10)
+        try:
+            conn.request("GET", "/lines", headers={"Authorization": "Bearer " + FEED_TOKEN})
+            response = conn.getresponse()
+            return response.read().decode().split() if response.status == 200 else []
+        except (OSError, http.client.HTTPException):
+            return []
+        finally:
+            conn.close()
+
     def keep_feeding(self, name: str, fields: Callable[[str, int], str],
                      fed: Callable[[str, int, list[str]], None] = lambda *_: None) -> None:
-        """Writes fields(line, window) to a real collector once a window, and tells of each write that was in time."""
+        """Writes fields(line, window) to a real collector or relay once a window, and tells of each write that was in time."""
         window = int(time.time() / self.window) + 1
         while not self.over:
             sleep_until((window + 0.4) * self.window)
