@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/relayed"
 	"github.com/quorvet/quorvet/internal/support/durable"
 )
@@ -20,7 +19,7 @@ func (r *Relay) openJournal() (*journal, error) {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dir)
-	past := replay{Relay: r, series: map[uint64]*series{}, names: map[feed.Name]*feed.Name{}, subject: new(feed.Subject)}
+	past := replay{Relay: r, series: map[uint64]*series{}}
 	for _, entry := range entries {
 		number, notOurs := strconv.Atoi(entry.Name())
 		if notOurs != nil {
@@ -41,9 +40,6 @@ func (r *Relay) openJournal() (*journal, error) {
 type replay struct {
 	*Relay
 	series map[uint64]*series
-	// subject and names let series share their parts.
-	subject *feed.Subject
-	names   map[feed.Name]*feed.Name
 }
 
 func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
@@ -66,13 +62,6 @@ func (p *replay) take(kind recordKind, place uint64, chunk []byte) error {
 }
 
 func (p *replay) define(number uint64, d relayed.Definition) *series {
-	if *d.Subject != *p.subject {
-		p.subject = d.Subject
-	}
-	if p.names[*d.Name] == nil {
-		p.names[*d.Name] = d.Name
-	}
-	d.Subject, d.Name = p.subject, p.names[*d.Name]
 	if earlier := p.lines[d.Line].find(d); earlier != nil { // It had been dropped, and this one took its place.
 		p.drop(earlier)
 	}

@@ -55,7 +55,9 @@ type site struct {
 	writes map[string]http.Handler
 }
 
-func linesOf(node string) []string { return []string{node + "-0", node + "-1", node + "-2", node + "-3"} }
+func linesOf(node string) []string {
+	return []string{node + "-0", node + "-1", node + "-2", node + "-3"}
+}
 
 func newSite(t *testing.T, collectors, perLine int) *site {
 	lengthy.Test(t)

@@ -35,7 +35,9 @@ type queue struct {
 
 // A stream has the samples of one committee's lines, for some of its members.
 type stream struct {
-	lines map[string]*line
+	// names is sorted, and lines has the line of each.
+	names []string
+	lines []*line
 	// readers has the members that are connected, by name.
 	readers map[string]*member
 
@@ -137,21 +139,16 @@ func (s *stream) open(place uint64) *opening {
 
 // setLines reports whether the stream has gained series, which its members know nothing of.
 func (s *stream) setLines(names []string, h *shelf) (gained bool) {
-	before := s.lines
-	s.lines = make(map[string]*line, len(names))
-	for _, name := range names {
-		l := before[name]
-		if l == nil {
-			l = h.enter(name, s)
-			gained = gained || len(l.series) > 0
-		}
-		s.lines[name] = l
+	for _, l := range s.lines {
+		h.leave(l, s)
 	}
-	for name, l := range before {
-		if s.lines[name] == nil {
-			h.leave(l, s)
-		}
+	s.lines = make([]*line, len(names))
+	for i, name := range names {
+		s.lines[i] = h.enter(name, s)
+		_, had := slices.BinarySearch(s.names, name)
+		gained = gained || !had && len(s.lines[i].series) > 0
 	}
+	s.names = names
 	s.opening = nil
 	return gained
 }

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-
-	"github.com/quorvet/quorvet/internal/collector/feed"
-	"github.com/quorvet/quorvet/internal/collector/stream"
 )
 
 // A chunk is a list of entries. It depends on no other chunk but for the definitions of its series,
@@ -20,21 +17,6 @@ const (
 	hasWord       // in place of the value, whose bytes are otherwise reversed, which puts zeros first
 	flagBits      = iota
 )
-
-// The flags of a definition, below its Name.OfLabels.
-const (
-	targeted = 1 << iota
-	summed
-	definitionFlagBits = iota
-)
-
-// A Definition says what a series is.
-type Definition struct {
-	*feed.Subject
-	*feed.Name
-	// Summed says that it is the total of a delta sum, which began at zero with this series.
-	Summed bool
-}
 
 // An Entry is one sample.
 type Entry struct {
@@ -52,6 +34,7 @@ type Chunk struct {
 	Bytes  []byte
 	series uint64
 	at     int64
+	definer
 }
 
 // Reset empties it, and keeps its memory.
@@ -71,7 +54,7 @@ func (c *Chunk) Add(e *Entry) {
 	}
 	out := binary.AppendVarint(c.Bytes, head)
 	if e.Definition != nil {
-		out = e.Definition.append(out)
+		out = c.define(out, e.Definition)
 	}
 	if e.At != c.at {
 		out = binary.AppendVarint(out, e.At-c.at)
@@ -82,17 +65,6 @@ func (c *Chunk) Add(e *Entry) {
 		out = binary.AppendUvarint(out, bits.ReverseBytes64(math.Float64bits(e.Value)))
 	}
 	c.Bytes, c.series, c.at = out, e.Series, e.At
-}
-
-func (d *Definition) append(out []byte) []byte {
-	flags := uint64(d.OfLabels) << definitionFlagBits
-	if d.Targeted {
-		flags |= targeted
-	}
-	if d.Summed {
-		flags |= summed
-	}
-	return binary.AppendUvarint(appendText(appendText(appendText(out, d.Line), string(d.Labels)), d.Metric), flags)
 }
 
 func appendText(out []byte, text string) []byte {
@@ -131,6 +103,7 @@ func ReadChunk(chunk []byte, visit func(*Entry)) error {
 type reader struct {
 	rest      []byte
 	malformed bool
+	defined
 }
 
 func (r *reader) number() uint64 {
@@ -160,12 +133,4 @@ func (r *reader) text() string {
 	text := string(r.rest[:size])
 	r.rest = r.rest[size:]
 	return text
-}
-
-func (r *reader) definition() *Definition {
-	subject := &feed.Subject{Line: r.text(), Labels: stream.Labels(r.text())}
-	metric, flags := r.text(), r.number()
-	ofLabels := flags >> definitionFlagBits
-	r.malformed = r.malformed || ofLabels > uint64(len(metric))
-	return &Definition{subject, &feed.Name{Metric: metric, OfLabels: int32(ofLabels), Targeted: flags&targeted != 0}, flags&summed != 0}
 }

@@ -3,6 +3,7 @@ package relayed
 import (
 	"math"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +29,10 @@ func encoded(all []Entry) []byte {
 
 var examples = []Entry{
 	{Series: 1 << 51, Definition: &Definition{&feed.Subject{Line: "a", Labels: "port=7"}, &feed.Name{Metric: "snr_up", OfLabels: 3, Targeted: true}, true}, At: 1e18, Value: -19.25},
-	{Series: 7, At: 1e18, Word: "down"},
+	{Series: 5, Definition: &Definition{&feed.Subject{Line: "ab"}, &feed.Name{Metric: "link"}, false}},
+	{Series: 6, Definition: &Definition{&feed.Subject{Line: "a", Labels: "port=7"}, &feed.Name{Metric: "snr_up", OfLabels: 3, Targeted: true}, true}},
+	{Series: 7, Definition: &Definition{&feed.Subject{Line: strings.Repeat("a", 300)}, &feed.Name{Metric: "link"}, false}, At: 1e18, Word: "down"},
+	{Series: 8, Definition: &Definition{&feed.Subject{Line: strings.Repeat("a", 301)}, &feed.Name{Metric: "link"}, false}},
 	{Series: 8, At: math.MinInt64, Value: math.Inf(1)},
 	{Series: 8, At: math.MaxInt64, Value: 1e-300},
 }

@@ -41,8 +41,7 @@ type intake struct {
 	resumed, current bool
 
 	series map[uint64]*feed.Series
-	// subject and names let series share their parts.
-	subject *feed.Subject
+	// names lets series of different chunks share theirs.
 	names   map[feed.Name]*feed.Name
 	defined int
 	// states has the held values of the series that may be sent only on change, oldest first.
@@ -59,7 +58,7 @@ type seriesName struct {
 func newIntake(host Host, sub *subscription, lines map[string]bool, pace *rate.Limiter) *intake {
 	return &intake{
 		subscription: sub, host: host, lines: lines, pace: pace, resumed: sub.after != 0,
-		series: map[uint64]*feed.Series{}, subject: new(feed.Subject), names: map[feed.Name]*feed.Name{},
+		series: map[uint64]*feed.Series{}, names: map[feed.Name]*feed.Name{},
 		states: map[*feed.Series][]feed.Sample{}, onChange: map[seriesName]bool{},
 	}
 }
@@ -86,13 +85,10 @@ func (in *intake) each(ctx context.Context, chunk []byte, visit func(feed.Sample
 
 func (in *intake) define(number uint64, d *Definition) *feed.Series {
 	in.defined += definitionBytes + len(d.Line) + len(d.Labels) + len(d.Metric)
-	if *d.Subject != *in.subject {
-		in.subject = d.Subject
-	}
 	if in.names[*d.Name] == nil {
 		in.names[*d.Name] = d.Name
 	}
-	series := &feed.Series{Subject: in.subject, Name: in.names[*d.Name]}
+	series := &feed.Series{Subject: d.Subject, Name: in.names[*d.Name]}
 	if d.Summed {
 		series.Sum = new(stream.Sum)
 	}

@@ -45,7 +45,7 @@ type RelayDuty struct {
 // A RelayStream covers both the present epoch and any coming one, so that members can warm up.
 type RelayStream struct {
 	StreamID
-	// Version changes whenever the rest may have. If the relay has it already, the rest is left out.
+	// Version changes whenever the rest may have. If the relay has it already, the rest is left out. Lines is sorted.
 	Version uint64        `json:"version"`
 	Lines   []string      `json:"lines,omitempty"`
 	Members []RelayMember `json:"members,omitempty"`
