@@ -260,7 +260,7 @@ class Checker(PeopleChecker):
         listed = [item for _, body in self.answers(r"windows\?") for item in body["items"]]
         for summary in listed + [body for _, body in self.answers(r"windows/\d+/summary")]:
             if (w := summary["window"]) in whole:
-                self.expect(all(summary[key] == value for key, value in self.get(w).items() if key not in ("alerts", "start", "end"))
+                self.expect(all(summary.get(key, 0) == value for key, value in self.get(w).items() if key not in ("alerts", "start", "end"))
                             and summary.get("late_alerts", 0) <= self.get(w, "/late")["alert_count"] + len(self.addenda[w]),
                             "B1 summaries agree", summary)
         for r, body in self.answers(r"windows/\d+/lines"):

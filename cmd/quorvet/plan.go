@@ -169,7 +169,7 @@ func (p fleetPlan) print(out io.Writer) error {
 	if p.Pollers > 0 {
 		fmt.Fprintf(out, "A node has %d pollers, and at most %d, unless a relay or Kafka feeds its collectors.\n", p.Pollers, p.MostPollers)
 	}
-	fmt.Fprintln(out, p.sourcePlan.describe())
+	fmt.Fprintln(out, p.describeSources())
 	fmt.Fprintln(out, describeSizing(p.Sizing, p.Compromised))
 	if !slices.ContainsFunc(p.Regions, func(r placement.RegionPlan) bool { return r.Region != "" }) {
 		return nil

@@ -59,7 +59,7 @@ func planSources(p *fleetPlan, table *relays.Table, kafka bool, inventory *place
 	return plan
 }
 
-func (p sourcePlan) describe() string {
+func (p sourcePlan) describeSources() string {
 	text := []string{"Independent sources: " + display.Sources(p.Sources) + ". Kafka, or one relay, is one source, which can mislead a whole committee."}
 	if p.LiarsBesideRelay < 0 {
 		return strings.Join(append(text, "At this size, so can one of three relays."), "\n")

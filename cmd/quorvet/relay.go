@@ -54,7 +54,7 @@ func (c relayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer unlock()
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(25) // Nearly all of the heap is long-lived.
+		debug.SetGCPercent(15) // Nearly all of the heap is long-lived.
 	}
 	name, _ := relays.HeldBy(self.Name)
 	logger = logger.With("relay", name)

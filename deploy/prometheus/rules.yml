@@ -154,6 +154,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has blind lines, whose samples from Kafka are up to {{ $value | humanizeDuration }} behind.'
+      - alert: QuorvetRelayBehind
+        expr: quorvet_collector_relay_behind_lines > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has {{ $value }} blind lines, whose relay does not answer or is behind.'
       - alert: QuorvetCollectorCannotSave
         expr: quorvet_collector_save_failing == 1
         for: 10m

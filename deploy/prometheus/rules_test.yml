@@ -66,6 +66,7 @@ tests:
       - {series: 'quorvet_collector_save_failures_total{instance="c",job="quorvet-collector"}', values: '0x9 1x14 2x15'}
       - {series: 'quorvet_collector_save_failing{instance="c",job="quorvet-collector"}', values: '0x9 1x30'}
       - {series: 'quorvet_collector_kafka_lag_seconds{instance="c",job="quorvet-collector"}', values: '90x40'}
+      - {series: 'quorvet_collector_relay_behind_lines{instance="c",job="quorvet-collector"}', values: '90x40'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -90,6 +91,7 @@ tests:
           - {labels: '{alertname="QuorvetCollectorStarved"}', value: 1}
           - {labels: '{alertname="QuorvetCollectorLosingSamples"}', value: 1}
           - {labels: '{alertname="QuorvetCollectorBehind"}', value: 1}
+          - {labels: '{alertname="QuorvetRelayBehind"}', value: 1}
           - {labels: '{alertname="QuorvetCollectorCannotSave"}', value: 1}
   - name: nothing serves
     interval: 1m

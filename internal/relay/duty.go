@@ -106,7 +106,7 @@ func (r *Relay) recallDuty() error {
 		return fmt.Errorf("%s is in a format that this build does not know: run the release that wrote it, or remove it", path)
 	case err != nil || stored.Version < 1:
 		r.config.Logger.Warn("the saved duty is damaged, so the relay waits for an aggregator", "file", path)
-		return nil
+		return nil //nolint:nilerr // An aggregator has it too.
 	}
 	for i := range stored.Duty.Streams { // The file has no checksum, so the first answer must replace it all.
 		stored.Duty.Streams[i].Version = 1

@@ -45,9 +45,10 @@ func (r *Relay) followDuty(ctx context.Context) {
 			asked = all[turn%len(all)]
 		}
 		changed, err := r.ask(ctx, client, asked)
-		if unsaved = unsaved || changed; unsaved && err == nil {
+		if changed || unsaved {
 			saveErr := r.saveDuty()
-			if unsaved = saveErr != nil; unsaved {
+			unsaved = saveErr != nil
+			if unsaved {
 				warning.Do(func() { r.config.Logger.Error("cannot save the relay's duty", "error", saveErr) })
 			}
 		}

@@ -135,6 +135,19 @@ func TestOneOfThreeRelaysChangesNoVerdict(t *testing.T) {
 	s.shows(0, "east-3")
 	s.stops["a"]()
 	s.shows(0, "east-3")
+
+	// With no aggregator to ask, both sides find each other from what they have saved.
+	for _, name := range []string{"aggregator", "b", "collector-0", "collector-1", "collector-2", "collector-3", "collector-4", "collector-5"} {
+		s.stops[name]()
+	}
+	s.startRelay("b")
+	for i := range 6 {
+		s.startCollector(i)
+	}
+	s.eventually("its third is connected", func() bool {
+		_, metrics := s.request("b", http.MethodGet, "/metrics", "")
+		return strings.Contains(metrics, "\nquorvet_relay_connected_seats 2\n")
+	})
 }
 
 func TestARelayFollowsEditsAndMoves(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/aggregator/admin"
 	"github.com/quorvet/quorvet/internal/model/incident"
+	"github.com/quorvet/quorvet/internal/model/relays"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/pki/identity"
 )
@@ -187,7 +188,9 @@ func (s *server) mayRevoke(request client.Revocation) error {
 			known, blinded = true, max(blinded, blindedBy(head, active, []uint32{id}, nil))
 		}
 	}
-	if !known && !head.ListsRelay(request.Name) {
+	if name, isRelay := relays.HeldBy(request.Name); isRelay && !head.ListsRelay(request.Name) {
+		return refuse(http.StatusNotFound, "there is no relay %q in the table", name)
+	} else if !known && !isRelay {
 		return refuse(http.StatusNotFound, "there is no collector %q, or it has retired", request.Name)
 	}
 	if blinded > request.AcceptBlindLines {

@@ -22,7 +22,7 @@ func publicRelays(head *state.Head, table *relays.Table, mark state.Mark) client
 		public.Set = &client.Stamp{By: mark.By, At: time.UnixMilli(mark.AtMS).UTC()}
 	}
 	lines := map[string]int{}
-	for place, count := range head.Current.Inventory.Places() {
+	for place, count := range head.Newest().Inventory.Places() {
 		lines[place.Node] += count
 	}
 	for _, relay := range table.All() {

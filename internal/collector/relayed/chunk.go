@@ -107,6 +107,11 @@ type reader struct {
 }
 
 func (r *reader) number() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		small := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(small)
+	}
 	number, size := binary.Uvarint(r.rest)
 	if size <= 0 {
 		r.rest, r.malformed = nil, true

@@ -40,7 +40,8 @@ type intake struct {
 	// resumed says that nothing will come twice. current says that the states have been restored.
 	resumed, current bool
 
-	series map[uint64]*feed.Series
+	series map[uint64]*known
+	last   *known
 	// names lets series of different chunks share theirs.
 	names   map[feed.Name]*feed.Name
 	defined int
@@ -48,6 +49,14 @@ type intake struct {
 	states   map[*feed.Series][]feed.Sample
 	onChange map[seriesName]bool
 	batch    []feed.Sample
+	receipt  feed.Receipt // which nobody reads: a relay sends nothing again
+}
+
+type known struct {
+	number uint64
+	// next is what followed it last time, and most likely will again.
+	next *known
+	feed.Series
 }
 
 type seriesName struct {
@@ -58,41 +67,57 @@ type seriesName struct {
 func newIntake(host Host, sub *subscription, lines map[string]bool, pace *rate.Limiter) *intake {
 	return &intake{
 		subscription: sub, host: host, lines: lines, pace: pace, resumed: sub.after != 0,
-		series: map[uint64]*feed.Series{}, names: map[feed.Name]*feed.Name{},
+		series: map[uint64]*known{}, last: new(known), names: map[feed.Name]*feed.Name{},
 		states: map[*feed.Series][]feed.Sample{}, onChange: map[seriesName]bool{},
 	}
 }
 
-// each visits a chunk's samples, less those of lines that this relay may not feed.
-func (in *intake) each(ctx context.Context, chunk []byte, visit func(feed.Sample)) error {
+// read decodes a chunk into the batch, less the samples of lines that this relay may not feed. It calls flush to empty that.
+func (in *intake) read(ctx context.Context, chunk []byte, flush func()) error {
 	if err := in.pace.WaitN(ctx, len(chunk)); err != nil {
 		return err
 	}
+	nanos, at := int64(0), time.Unix(0, 0)
 	err := ReadChunk(chunk, func(e *Entry) {
-		series := in.series[e.Series]
-		if series == nil && e.Definition != nil && in.lines[e.Definition.Line] {
-			series = in.define(e.Series, e.Definition)
+		series := in.last.next
+		if series == nil || series.number != e.Series {
+			series = in.find(e)
 		}
-		if series != nil {
-			visit(feed.Sample{Series: series, Time: time.Unix(0, e.At), Value: e.Value, Word: e.Word})
+		if series == nil {
+			return
+		}
+		if e.At != nanos {
+			nanos, at = e.At, time.Unix(0, e.At)
+		}
+		in.last, in.batch = series, append(in.batch, feed.Sample{})
+		added := &in.batch[len(in.batch)-1]
+		added.Series, added.Time, added.Value, added.Word = &series.Series, at, e.Value, e.Word
+		if len(in.batch) == batchSize {
+			flush()
 		}
 	})
+	flush()
 	if in.defined > mostDefined { // The next connection has only those that the relay still holds.
 		return errTooManySeries
 	}
 	return err
 }
 
-func (in *intake) define(number uint64, d *Definition) *feed.Series {
-	in.defined += definitionBytes + len(d.Line) + len(d.Labels) + len(d.Metric)
-	if in.names[*d.Name] == nil {
-		in.names[*d.Name] = d.Name
+// find returns nil for a series that is not defined, or not of a line that this relay may feed.
+func (in *intake) find(e *Entry) *known {
+	series := in.series[e.Series]
+	if d := e.Definition; series == nil && d != nil && in.lines[d.Line] {
+		in.defined += definitionBytes + len(d.Line) + len(d.Labels) + len(d.Metric)
+		if in.names[*d.Name] == nil {
+			in.names[*d.Name] = d.Name
+		}
+		series = &known{number: e.Series, Series: feed.Series{Subject: d.Subject, Name: in.names[*d.Name]}}
+		if d.Summed {
+			series.Sum = new(stream.Sum)
+		}
+		in.series[e.Series] = series
 	}
-	series := &feed.Series{Subject: d.Subject, Name: in.names[*d.Name]}
-	if d.Summed {
-		series.Sum = new(stream.Sum)
-	}
-	in.series[number] = series
+	in.last.next = series
 	return series
 }
 
@@ -102,15 +127,12 @@ func (in *intake) take(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	err = in.each(ctx, chunk, func(s feed.Sample) {
-		if s.Sum != nil && !in.resumed && !in.current { // An earlier run may have counted it.
-			return
+	err = in.read(ctx, chunk, func() {
+		if !in.resumed && !in.current { // An earlier run may have counted these deltas.
+			in.batch = slices.DeleteFunc(in.batch, func(s feed.Sample) bool { return s.Sum != nil })
 		}
-		if in.batch = append(in.batch, s); len(in.batch) == batchSize {
-			in.deliver()
-		}
+		in.deliver()
 	})
-	in.deliver()
 	if err == nil {
 		in.after = place
 	}
@@ -119,7 +141,8 @@ func (in *intake) take(ctx context.Context, body []byte) error {
 
 func (in *intake) deliver() {
 	if len(in.batch) > 0 {
-		in.host.Take(in.batch, false, new(feed.Receipt))
+		in.receipt = feed.Receipt{}
+		in.host.Take(in.batch, false, &in.receipt)
 		in.batch = in.batch[:0]
 	}
 }
@@ -129,18 +152,25 @@ func (in *intake) hold(ctx context.Context, chunk []byte) error {
 	if in.current {
 		return ErrMalformed
 	}
-	return in.each(ctx, chunk, func(s feed.Sample) {
-		name := seriesName{s.Name, s.Labels}
-		onChange, known := in.onChange[name]
-		if !known {
-			onChange = in.host.OnChange(s.Series)
-			in.onChange[name] = onChange
+	return in.read(ctx, chunk, func() {
+		for _, s := range in.batch {
+			if in.isState(s.Series) && len(in.states[s.Series]) < HeldValues {
+				in.states[s.Series] = append(in.states[s.Series], s)
+				in.defined += len(s.Word)
+			}
 		}
-		if onChange && len(in.states[s.Series]) < HeldValues {
-			in.states[s.Series] = append(in.states[s.Series], s)
-			in.defined += len(s.Word)
-		}
+		in.batch = in.batch[:0]
 	})
+}
+
+func (in *intake) isState(s *feed.Series) bool {
+	name := seriesName{s.Name, s.Labels}
+	onChange, asked := in.onChange[name]
+	if !asked {
+		onChange = in.host.OnChange(s)
+		in.onChange[name] = onChange
+	}
+	return onChange
 }
 
 // restoreStates makes the lines' states those that the relay holds. One that it has lost stays unknown.
@@ -153,7 +183,8 @@ func (in *intake) restoreStates() {
 	all := slices.SortedFunc(maps.Values(in.states), func(a, b []feed.Sample) int { return a[len(a)-1].Time.Compare(b[len(b)-1].Time) })
 	in.host.ForgetStates(slices.Collect(maps.Keys(in.lines)))
 	for _, held := range all {
-		if in.batch = append(in.batch, recalled(held, now)...); len(in.batch) >= batchSize {
+		in.batch = append(in.batch, recalled(held, now)...)
+		if len(in.batch) >= batchSize {
 			in.deliver()
 		}
 	}

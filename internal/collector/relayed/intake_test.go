@@ -1,0 +1,46 @@
+package relayed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorvet/quorvet/internal/collector/feed"
+	"github.com/quorvet/quorvet/internal/support/must"
+)
+
+type countingHost struct{ samples int }
+
+func (h *countingHost) Take(samples []feed.Sample, _ bool, _ *feed.Receipt) {
+	h.samples += len(samples)
+}
+func (*countingHost) OnChange(*feed.Series) bool { return false }
+func (*countingHost) ForgetStates([]string)      {}
+func (*countingHost) Now() time.Time             { return time.Now() }
+
+// BenchmarkIntake reads one poll of 3,500 lines.
+func BenchmarkIntake(b *testing.B) {
+	const series = 3 * 3500
+	var first, next Chunk
+	lines, host := map[string]bool{}, new(countingHost)
+	for i := range series {
+		line := fmt.Sprint("line-", i%3500)
+		lines[line] = true
+		e := Entry{Series: uint64(i), At: 1e18, Value: float64(-1900 + i%17)}
+		next.Add(&e)
+		e.Definition = &Definition{Subject: &feed.Subject{Line: line}, Name: &feed.Name{Metric: fmt.Sprint("metric", i/3500)}}
+		first.Add(&e)
+	}
+	in, place := newIntake(host, new(subscription), lines, rate.NewLimiter(rate.Inf, 0)), make([]byte, 8)
+	must.Do(in.take(b.Context(), append(place, first.Bytes...)))
+	body := append(place, next.Bytes...)
+	for b.Loop() {
+		must.Do(in.take(b.Context(), body))
+	}
+	if host.samples != (b.N+1)*series {
+		b.Errorf("%d samples came", host.samples)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*series), "ns/sample")
+}
