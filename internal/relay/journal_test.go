@@ -101,7 +101,7 @@ func TestOldFilesGoAndTheirStatesStay(t *testing.T) {
 		want["a "+metric], want["stray "+metric] = float64(turn), float64(turn)
 		confirmed := make(chan int)
 		go func() { confirmed <- b.post(samples(metric, turn, "a", "stray")) }()
-		for status := 0; status != http.StatusNoContent; {
+		for status := 0; status == 0; {
 			files.begun = files.begun.Add(-fileFor / 3)
 			must.Get(b.round(nil))
 			select {

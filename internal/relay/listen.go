@@ -20,6 +20,10 @@ const (
 	handshakeTimeout = 3 * time.Second
 	// These bound the handshakes that are under way, in all and from one address.
 	mostGreeted, mostGreetedFromOne = 1024, 128
+	// An address may shake hands so often, which takes about a twentieth of a core. The burst lets a whole fleet return from behind one NAT.
+	greetedASecond, greetedAtOnce = 50, 4096
+	// mostPaced bounds the addresses whose pace is remembered.
+	mostPaced = 1 << 14
 )
 
 // serveMembers listens where the duty says, and moves if that changes.
@@ -109,6 +113,7 @@ type greetings struct {
 	mu    sync.Mutex
 	from  map[netip.Addr]int
 	count int
+	paces map[netip.Addr]*rate.Limiter
 }
 
 func (g *greetings) begin(from netip.Addr) (room bool) {
@@ -120,6 +125,15 @@ func (g *greetings) begin(from netip.Addr) (room bool) {
 	}
 	if g.from == nil {
 		g.from = map[netip.Addr]int{}
+	}
+	if g.paces == nil || len(g.paces) == mostPaced {
+		g.paces = map[netip.Addr]*rate.Limiter{}
+	}
+	if g.paces[from] == nil {
+		g.paces[from] = rate.NewLimiter(greetedASecond, greetedAtOnce)
+	}
+	if !g.paces[from].Allow() {
+		return false
 	}
 	g.from[from]++
 	g.count++
