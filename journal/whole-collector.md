@@ -1,0 +1,50 @@
+# The collector's process, apart from its test
+
+## The problem
+
+A collector of 3,500 lines should take 0.55, 0.4 and 0.2% of a core at polls of 1, 10 and 60 s, and 20 MiB. It took about 2.1, 1.3 and 0.7%, and 32 MiB.
+Half of that was not the test: HTTP, parsing, the sample log, garbage collection and the runtime's own wake-ups. This entry is about that half.
+
+All figures are from three cores of a shared virtual machine. Its speed changed by a factor of two with its other load, so builds ran side by side on one feed (`cost --beside`), and only a row's figures compare. Each is one run, unless it says otherwise.
+
+## The roofline
+
+| what no collector can avoid, each second | % of a core | how it was measured |
+| --- | --- | --- |
+| Taking one write by HTTP, and looking at none of it | 0.04 | `cost influx --floor`, at polls of 1 s and of 10 s |
+| Writing 5.6 kB over old blocks, and syncing it | 0.02 | A loop of only that, by the thread's own clock |
+| One collection of garbage in two minutes, which Go forces | 0.01 | About 10 ms each |
+| Expanding remote write's Snappy, at polls of 1 s | 0.1 | A profile, on a busy machine |
+
+So about 0.07% is fixed, whatever the polls' pace, as long as some write comes each second. Between writes, other programs empty the processor's caches. Each sample then fetches some 250 bytes from memory, of its series, its route and its row.
+
+## Each change
+
+| change | before | after | how it was measured |
+| --- | --- | --- | --- |
+| A timer slack of 1 ms, one thread while under a tenth of a core, and one tick for the checks of the clock | 1.89%, 1.26%, 3.20% | 1.71%, 1.14%, 2.84% | Influx at 1 s and 10 s, and Kafka. Wake-ups fell by half. |
+| The log encodes samples as they come, in place of a queue of 48 bytes each. Keys are hashed by `maphash`, and eight bytes at a time. | 336, 360 ns a sample | 277, 269 | `BenchmarkANoisyWrite`, in turn |
+| A known series of remote write is read from its end, so its labels are only hashed | 73, 70 ns | 38, 43 | `BenchmarkParse` |
+| Plain samples are taken and logged in runs, with the encoder's state in registers | 191, 166, 212 ns | 109, 110, 181 | `BenchmarkANoisyWrite`, in turn |
+| A row of Influx fills its samples at once | 57, 57 ns | 50, 51 | `BenchmarkParse`. With cold caches the gain was within the noise. |
+| The log's frames are packed by a Huffman code | 4.43, 4.79 GB a day | 3.73, 4.09 | Influx and remote write, in a young collector. It costs about 0.01% of a core. |
+| Kafka keeps each series' pace in a dense table, with times as integers | 2.78%, 48 MiB | 2.22%, 43 MiB | That includes the next row. Sifting fell from a fifth of a profile to 6%. |
+| The compressor of the saved assignment is not kept | | 1.3 MB less | Heap profiles |
+| Kafka's fetches pause for up to a second, and for less as the close nears | up to 200 a window | about 15 | By count, for records that trickle. The lab's come in one burst a second. |
+
+## Tried, and not kept
+
+| what | outcome |
+| --- | --- |
+| A slack of 4 ms | It saved ten wake-ups a second, and 0.03, 0 and 0.07 points. But it delays each report and each ping by up to 3 ms more. |
+| That slack for Go's monitor thread alone | The monitor starts threads too, and they inherit it. Two or three more had it within seconds. |
+| Series and routes in slabs of 256 | 1.61% and 31.4 MiB, against 1.58% and 30.7 without. At 35,000 lines they may have helped, but the builds' saves fell differently. |
+| Writing over the blocks of an old file, with `fdatasync` or `O_DIRECT` | In a loop of only that, a write took 205 and 211 µs, against 356 with a new file for each window. That is 0.015 points, and would need a mark that tells old frames from new. Not built. |
+| Comparing a series' bytes with the last write's, in place of a hash | Not built. The hash takes about 6 ns a sample, and the old bytes would be one more miss of the cache. |
+
+## Wrong guesses
+
+- **That xxHash is quick for labels.** It took a third of remote write's parsing, since a call has a fixed cost that short text does not repay. The runtime's own hash also has a secret seed.
+- **That instructions were the cost.** A first rewrite of the scanner, for fewer of them, gained nothing that could be measured. What helped was to store less, and to keep a loop's state out of memory.
+- **That a longer pause between fetches changes nothing.** It raised each series' usual delay, so a poll passed for fresh after its successor was due. `TestErrorsThatWereCountedWhileTheStreamWasBehindDoNotPage` found that. The pause no longer counts.
+- **That a report leaves when it is queued.** With one thread it waited for the reasons to be kept, so the window's goroutine now yields. The lab had timed only the test. It now times the first bytes on the wire.
