@@ -45,6 +45,7 @@ type doze struct {
 // dozed is what a series has yet to learn from a doze.
 type dozed struct {
 	elapsed          time.Duration
+	from             float64 // its level as it fell asleep
 	samples, windows uint16
 }
 
@@ -65,14 +66,14 @@ func (z *doze) lend(s *series, seen *glance) {
 	s.Until, r.Interval, r.Counter = seen.until, seen.interval, z.counter
 }
 
-// fallAsleep makes this the doze of a series, whose band has been drawn. The series keeps only what that lacks, and the time of its last sample.
+// fallAsleep makes this the doze of a series, whose band has been drawn. The series keeps only what that lacks, and where it started from.
 func (z *doze) fallAsleep(s *series, at *moment) {
 	z.keep(s)
 	z.turn, z.samples, z.windows = at.dozeTurn(), 0, 0
 	if side, kept := z.runs(); kept {
 		z.recent, s.Sides[side].Recent = s.Sides[side].Recent, recent{}
 	}
-	blank := doze{lastTime: z.lastTime, age: z.age, band: z.band}
+	blank := doze{lastTime: z.lastTime, level: z.level, age: z.age, band: z.band}
 	blank.lend(s, &glance{interval: s.Reader.Interval})
 }
 
@@ -87,7 +88,7 @@ func (z *doze) standIn(seen *glance, buffers *scratch) *series {
 // restore makes a series whole that was packed as it fell asleep.
 func (z *doze) restore(s *series, seen *glance) {
 	r := &s.Reader
-	s.dozed = dozed{time.Duration(z.lastTime - r.LastTime), z.samples, uint16(z.windows)}
+	s.dozed = dozed{time.Duration(z.lastTime - r.LastTime), s.Baseline.Level, z.samples, uint16(z.windows)}
 	z.lend(s, seen)
 	if z.windows > 0 {
 		s.Before, s.Told = s.P, true
@@ -196,15 +197,17 @@ func (s *series) catchUp(m *metric, buffers *scratch) {
 	if y.homed {
 		b.followHome(m, past.elapsed)
 	}
-	b.pullAnchor(past.elapsed)
 	if m.errors() && s.Reader.Counter {
 		s.Reader.Span.take(0, float64(past.elapsed), s.pace(m).polled(s.Reader.Interval))
 	}
 	t := sideTest{reference: y, series: s, m: m, buffers: buffers}
-	step := past.elapsed / time.Duration(past.samples)
+	step, level := past.elapsed/time.Duration(past.samples), b.Level
 	for windows, left := int(past.windows), int(past.samples); windows > 0; windows-- {
 		t.values = extended(buffers.values[:0], left/windows)
 		buffers.values, left = t.values, left-len(t.values)
+		// In one step, the anchor would follow more of a decay's start, and so put off its alert.
+		b.Level = level - (level-past.from)*float64(windows-1)/float64(past.windows)
+		b.pullAnchor(step * time.Duration(len(t.values)))
 		t.countCalm(step * time.Duration(len(t.values)))
 	}
 }
