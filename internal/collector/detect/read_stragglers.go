@@ -99,9 +99,10 @@ func (s *series) testBeforeSilence(m *metric, samples []sample, at *moment, buff
 
 // testNewest tests the samples that give the window its verdict. Late ones count too, so that no fault is lost. But if the series had
 // a clear fault in the last window anyway, they could only make its alert outlast its repair. They are then tested by themselves, first.
+// That is only for a steady fault. One that comes and goes often spares the few samples that are on time.
 func (s *series) testNewest(m *metric, samples []sample, at *moment, buffers *scratch) {
 	late := 0
-	if hasAlerted := s.Told && s.P > 0 && s.P <= toldClear && s.Until >= at.start; hasAlerted && !s.Paced {
+	if hasAlerted := s.Told && s.P > 0 && s.P <= toldClear && s.Until >= at.start; hasAlerted && !s.Paced && s.failsSteadily(at) {
 		late = slices.IndexFunc(samples, func(one sample) bool { return at.timeOf(one) >= at.start })
 	}
 	if late <= 0 {
@@ -113,6 +114,13 @@ func (s *series) testNewest(m *metric, samples []sample, at *moment, buffers *sc
 	s.test(m, samples[:late], at, buffers)
 	s.test(m, samples[late:], at, buffers)
 	s.Until, s.Reader.Batch = max(s.Until, whole.Until), whole.Reader.Batch
+}
+
+// failsSteadily reports whether a series has had no relapse, and no good sample since its alert began or for three windows.
+func (s *series) failsSteadily(at *moment) bool {
+	run := max(s.Counts[high].Run, s.Counts[low].Run, s.Counts[limit].Run)
+	unbroken := float32(run)*s.Reader.Interval >= float32(min(s.Reader.LastTime-s.HeldSince, 3*at.length))
+	return run > 0 && unbroken && !s.Fault.Unsteady
 }
 
 // toldClear is a p-value that stays a clear fault beside a line's other tests.
