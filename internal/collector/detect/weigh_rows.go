@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // A poller may spread a table's unlabelled rows over its whole interval. They then look like one quick series, and a fault in one
@@ -11,6 +12,8 @@ import (
 const (
 	// mostRows is the longest beat, in samples. Slower ones are more often a timed job on a healthy line.
 	mostRows = 16
+	// slowestTable is the longest beat in time. No table is polled more slowly, but many jobs run each hour.
+	slowestTable = 16 * time.Minute
 	// rowBeats is how many far-off readings in a row must keep the beat.
 	rowBeats = 3
 )
@@ -32,7 +35,7 @@ func (r *rowBeat) take(now int64, spacing, interval float32) {
 	}
 	slack := float64(min(spacing, interval)) / 2
 	onBeat := slices.ContainsFunc(r.gaps[:], func(earlier float32) bool { return math.Abs(float64(gap-earlier)) < slack })
-	if onBeat && gap < (mostRows+0.5)*interval {
+	if onBeat && gap < min((mostRows+0.5)*interval, float32(slowestTable)) {
 		r.kept = min(r.kept+1, rowBeats)
 	} else {
 		r.kept = 0
