@@ -59,8 +59,10 @@ func (b *baseline) goBack(y *reference) (jumped bool) {
 	if b.Away++; b.Away < seeds {
 		return false
 	}
-	if b.move(b.Last); y.atFormer {
-		if math.Abs(b.Last-b.Former.Level) < clip*y.usual && b.Last != 0 { // Then it is the better estimate.
+	// Where noise spans both levels, windows are nearer to either by chance, and the last may be a spike.
+	withinNoise := math.Abs(b.Former.Level-b.Level) < clip*y.usual && b.Last != 0
+	if b.move(b.Last); y.atFormer || withinNoise {
+		if withinNoise || math.Abs(b.Last-b.Former.Level) < clip*y.usual && b.Last != 0 { // Then it is the better estimate.
 			b.move(b.Former.Level)
 		}
 		b.Stood, b.Former = b.Former.Seconds, former{}
