@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/support/paged"
@@ -47,6 +48,24 @@ type putNumbers struct {
 	lines  *placement.Inventory
 	byID   paged.List[uint32]
 	byName map[string]uint32
+	// listed takes the place of byID once the numbers are forgotten.
+	listed lineset.Bitmap
+}
+
+// forget keeps only which lines are put. A large edit holds that while it is built.
+func (n *putNumbers) forget() {
+	n.listed = lineset.NewBitmap(n.byID.Len())
+	for id, number := range n.byID.All {
+		if number != 0 {
+			n.listed.Add(id)
+		}
+	}
+	n.byID = paged.List[uint32]{}
+}
+
+func (n *putNumbers) has(name string) bool {
+	id, issued := n.lines.Lookup(name)
+	return issued && n.listed.Has(id) || n.of(name) != 0
 }
 
 func (n *putNumbers) of(name string) uint32 {
@@ -88,6 +107,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 	var done state.Plan
 	switch {
 	case p.inSteps:
+		p.numbers.forget()
 		if lines.Empty() && len(lines.facts) == 0 {
 			ctx = state.Unrecorded(ctx)
 		}
@@ -116,7 +136,7 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 
 // displaced names the lines that the patch, made at a revision or later, has left without their addresses.
 func (p *patch) displaced(known *facts.Table, lines *placement.Inventory, revision uint64) client.Names {
-	isPut := func(line uint32) bool { return p.numbers.of(lines.Name(line)) != 0 }
+	isPut := func(line uint32) bool { return p.numbers.has(lines.Name(line)) }
 	return names(slices.DeleteFunc(known.DisplacedFrom(revision), func(line uint32) bool {
 		owner, _ := known.TakenBy(line)
 		return !lines.Active(line) || !lines.Active(owner) || !isPut(line) && !isPut(owner)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/quorvet/quorvet/internal/model/facts"
@@ -56,6 +57,7 @@ func (k Claims) cut(chunk, chunks uint32) (before, rest Claims) {
 }
 
 func (k Claims) appendTo(keys []byte) []byte {
+	keys = slices.Grow(keys, lineKeySize*len(k))
 	for _, key := range k {
 		if byte(key) != 0 { // A label's own key means nothing away from its line's.
 			keys = binary.LittleEndian.AppendUint64(keys, key)
@@ -114,7 +116,7 @@ func (k Claims) Steps(id uint64) iter.Seq[Command] {
 		for from, rest := uint32(0), k; from < chunks; from += stepChunks {
 			var some Claims
 			some, rest = rest.cut(from+stepChunks, chunks)
-			if !yield(&ClaimEdit{ID: id, From: from, Chunks: chunks, keys: some.appendTo(make([]byte, 0, lineKeySize*len(some)))}) {
+			if !yield(&ClaimEdit{ID: id, From: from, Chunks: chunks, keys: some.appendTo(nil)}) {
 				return
 			}
 		}
