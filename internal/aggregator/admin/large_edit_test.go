@@ -41,7 +41,7 @@ func BenchmarkLargeEditsOfLines(b *testing.B) {
 		m.applying, edits[name].AcceptRisks = nil, true
 		took := timed(func() { must.Get(m.Patch(b.Context(), *edits[name], state.Mark{})) })
 		var windows []time.Duration
-		for m.store.Head().Current != m.store.Head().Newest() {
+		for range 100 { // Its epoch begins, and those before it are folded and dropped.
 			windows = append(windows, m.decide(b))
 		}
 		b.Logf("%s takes %v in %d commands, the longest %v. The slowest window after it takes %v", name, took, len(m.applying), slices.Max(m.applying), slices.Max(windows))
