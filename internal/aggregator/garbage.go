@@ -140,5 +140,9 @@ func (s *node) allowGarbage(busy bool) {
 		limit = allowedWithFacts
 	}
 	// Near the limit the runtime collects sooner, and gives free memory back. It is never so low that it would collect without a pause.
-	debug.SetMemoryLimit(min(operatorsLimit, int64(max(min(limit.bytes(lines), atMost.bytes(lines)), overhead+live+live/32+resting.bytes(lines)))))
+	least := live/32 + resting.bytes(lines)
+	if head.Decided() < head.Schedule.LastClosed(s.Now())-1 { // Sets are overdue, and collecting often would take the processor that they lack.
+		least += min(live/4, mostGarbage)
+	}
+	debug.SetMemoryLimit(min(operatorsLimit, int64(max(min(limit.bytes(lines), atMost.bytes(lines)), overhead+live+least))))
 }

@@ -10,6 +10,9 @@ import (
 // one window. A window costs about the same however many lines it marks.
 type planes struct {
 	windows [Memory]lineset.Bitmap // newest first, and all of one length
+	// ever has the lines that are marked in any of them. It is empty until so many blocks have been asked for that it pays.
+	ever  lineset.Bitmap
+	asked int
 
 	// The last answer of past, and the lines of its block that share it.
 	known struct {
@@ -32,10 +35,14 @@ func (p *planes) push(marked lineset.Bitmap) {
 func (p *planes) mark(line uint32, age int) {
 	p.known.lines = 0
 	p.windows[age].Add(line)
+	if len(p.ever) > 0 {
+		p.ever.Add(line)
+	}
 }
 
 // backfill marks, in every window, those of a set's lines whose id is at least first.
 func (p *planes) backfill(marked lineset.Bitmap, first int) {
+	p.ever = p.ever[:0]
 	for i, skipped := first/64, first%64; i < len(marked); i, skipped = i+1, 0 {
 		for window := range Memory {
 			p.windows[window][i] |= marked[i] >> skipped << skipped
@@ -44,7 +51,7 @@ func (p *planes) backfill(marked lineset.Bitmap, first int) {
 }
 
 func (p *planes) grow(blocks int) {
-	p.known.lines = 0
+	p.known.lines, p.ever, p.asked = 0, p.ever[:0], 0
 	for age, window := range p.windows {
 		if blocks > len(window) {
 			p.windows[age] = append(make(lineset.Bitmap, 0, blocks), window...)[:blocks]
@@ -75,7 +82,21 @@ func (p *planes) past(line uint32) past {
 }
 
 // any returns a block's lines that are marked in some of the last windows.
-func (p *planes) any(block, windows int) uint64 { return p.between(block, 0, windows) }
+func (p *planes) any(block, windows int) uint64 {
+	p.asked++
+	if windows < Memory || p.asked <= len(p.windows[0])/16 {
+		return p.between(block, 0, windows)
+	}
+	if len(p.ever) == 0 { // After a storm every block is asked for, several times a window.
+		p.ever = append(p.ever, p.windows[0]...)
+		for _, window := range p.windows[1:] {
+			for at, word := range window[:len(p.ever)] {
+				p.ever[at] |= word
+			}
+		}
+	}
+	return p.ever[block]
+}
 
 // between returns a block's lines that are marked at some age from one up to another.
 func (p *planes) between(block, from, to int) (lines uint64) {

@@ -72,9 +72,7 @@ func (t anchorTable) fill(run []anchor.Line) (err error) {
 }
 
 func (t anchorTable) decode(line uint32, data []byte) (_ []anchor.Anchor, measurers uint16, _ error) {
-	if len(data) > 3 && data[0] == 0 {
-		measurers, data = binary.BigEndian.Uint16(data[1:]), data[3:]
-	}
+	measurers, data = cutMeasurers(data)
 	anchors, err := t.names.Read(data)
 	if err != nil {
 		return nil, 0, fmt.Errorf("line %d: %w", line, err)
@@ -127,7 +125,8 @@ func (k *KeepAnchors) apply(c *change) ([]byte, error) {
 	}
 	var kept []uint32
 	checksums := map[int]uint16{} // by committee
-	for _, line := range lines {
+	stored := storedMeasurers{Reader: c.tx}
+	for i, line := range lines {
 		if !h.Current.Inventory.Active(line.Number) {
 			continue
 		}
@@ -137,7 +136,7 @@ func (k *KeepAnchors) apply(c *change) ([]byte, error) {
 				checksums[committee] = h.Current.Measurers(committee)
 			}
 			measurers = checksums[committee]
-		} else if _, measurers, err = table.get(line.Number); err != nil {
+		} else if measurers, err = stored.of(lines[i:]); err != nil {
 			return nil, err
 		}
 		table.put(c.tx, line.Number, line.Anchors, measurers)
@@ -148,6 +147,42 @@ func (k *KeepAnchors) apply(c *change) ([]byte, error) {
 	}
 	c.markFaults(kept, (*word).keep)
 	return nil, nil
+}
+
+// storedMeasurers reads the Measurers of lines that mostly come in runs. One seek serves a run, where each line's own would miss the cache.
+type storedMeasurers struct {
+	raftlog.Reader
+	// known has those of the lines in [from, to) that have any.
+	from, to uint32
+	known    map[uint32]uint16
+}
+
+// of returns those of the first of some lines. The rest are likely to be asked for next.
+func (s *storedMeasurers) of(lines []anchor.Line) (_ uint16, err error) {
+	const widestGap = 16
+	line := lines[0].Number
+	if line < s.from || line >= s.to {
+		s.to, s.known = line+1, map[uint32]uint16{}
+		for _, next := range lines[1:] {
+			if next.Number < s.to || next.Number > s.to+widestGap {
+				break
+			}
+			s.to = next.Number + 1
+		}
+		err = s.Scan(numberedKey(prefixAnchors, line), numberedKey(prefixAnchors, s.to), false, func(key, value []byte) bool {
+			s.known[binary.BigEndian.Uint32(key[len(prefixAnchors):])], _ = cutMeasurers(value)
+			return true
+		})
+	}
+	s.from = line + 1 // The caller is about to write this one.
+	return s.known[line], err
+}
+
+func cutMeasurers(data []byte) (measurers uint16, rest []byte) {
+	if len(data) > 3 && data[0] == 0 {
+		return binary.BigEndian.Uint16(data[1:]), data[3:]
+	}
+	return 0, data
 }
 
 // mayKeep reports whether answers to a question that was asked at some revision, and after some window, still count.
