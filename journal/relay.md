@@ -12,7 +12,7 @@ Kafka cures that only for carriers that have it. The aim was one process that ca
 | Remote write to each collector, as Prometheus does it | Not built. Each member would parse the text again, need a known address and a token, and have a queue of its own: 21 copies. |
 | gRPC streams | Not built. It gives framing and flow control, which the frames and TCP already do. The queue, the journal and the states would still be ours. |
 | NATS JetStream 2.11, embedded | Tried, with 609 ordered consumers on 29 subjects, 8 messages of 16 KB a second, a sync for each, and no TLS. The broker took 4.0% of a core and 125 MiB, and 21 of 16,800 deliveries took over 50 ms. Its program alone is 23 MB. |
-| A stream of our own (chosen) | 8% to 13% of a core and 192 MiB for the whole relay, with parsing, TLS and the series. |
+| A stream of our own (chosen) | 8% to 16% of a core and 191 to 208 MiB for the whole relay, with parsing, TLS and the series. |
 
 NATS is quick enough. But its memory would come on top of the 110 MiB that the parser and the series need. It knows nothing of pins or seats, so each move would rewrite its accounts.
 And the last value of each series would take a subject each, and so a message for each sample. The part that it would replace, `stream.go` and `member.go`, is under 400 lines.
@@ -51,11 +51,13 @@ All figures are of `go run ./lab/relay`, on four busy cores.
 
 I had guessed that the series were the weight. The heap's profile showed the queue instead: the first poll's definitions took 28 MB, at about 100 bytes each, and are sent again to every member that connects.
 What is left is about 34 MB of our series, 35 of the parser's, 17 of the lines, and 45 of the program's own file.
+A run of 700 s, in which the journal began a new file, reached 208 MiB. So the aim of 200 is missed by a little. The parser and the relay each keep an index of the series, and one could serve both.
 
 ## What a collector saves
 
 Less than I expected. With 3,500 lines at polls of 1 s, a collector behind a relay took 0.77%, 0.54% and 0.39% of a core, beside 0.82%, 0.57% and 0.41% for one that was written to. At 10 s it was 0.17% twice, beside 0.19% and 0.17%.
 The parser already knows a series by its predecessor, and the test is most of the rest. Doing the same in the stream's reader, in place of a map, took it from 29 to 20 ns a sample.
+Three runs at 1 s then gave 0.62% to 0.63%, beside 0.80% to 0.81%. One at 10 s gave 0.42% for both, so at that pace the stream saves nothing that can be measured.
 
 ## Runs
 
