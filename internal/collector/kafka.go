@@ -62,7 +62,7 @@ func (c kafkaHost) Duty() kafka.Duty {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	duty := kafka.Duty{Lines: c.lineTable.index, Nodes: c.lineTable.nodes, Generation: c.generation, Window: c.config.Window, Lead: c.clusterLead()}
-	duty.Guessed = c.guessing()
+	duty.Guessed, duty.Configured = c.guessing(), c.configured
 	duty.OnChange = append(c.detector.OnChangeMetrics(), c.lack.awaited...)
 	duty.LacksStates = c.lack.some || len(c.lack.awaited) > 0
 	duty.Inherited, duty.Alive = c.lack.inherited, c.lack.alive

@@ -309,3 +309,95 @@ func TestKnownIssueAStateThatIsOverAnHourOfReadingDeepIsReadLate(t *testing.T) {
 		knownbug.Shows(p.t, strings.HasSuffix(got, "..."), "a line that is down reads %s", got)
 	})
 }
+
+// startAfresh starts a new collector an hour later, for two nodes. The first of them is not polled.
+func (p *plant) startAfresh() {
+	time.Sleep(time.Hour)
+	p.data, p.dead[0] = p.t.TempDir(), true
+	p.start(p.t, p.duty(0, 1))
+}
+
+func (p *plant) sendNoErrors(windows int) {
+	for range windows {
+		p.say(0, "interface,line=L1 %s", noErrors)
+		p.stream(window)
+	}
+}
+
+func (p *plant) bury(mib int) {
+	for range 2 * mib {
+		p.queued = append(p.queued, kgo.KeyStringRecord(nodeName(0), "#"+strings.Repeat("x", 1<<19)))
+	}
+}
+
+func TestThePastIsReadToItsStartThoughLinesKeepChanging(t *testing.T) {
+	lengthy.Test(t)
+	for name, c := range map[string]struct {
+		states []string
+		want   string
+	}{"down": {[]string{"UP", "DOWN"}, `\?+A+`}, "no state": {nil, `\?+\.+`}} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, onePartition, func(p *plant) {
+				p.stop()
+				for _, state := range c.states {
+					p.setState(1, "", state)
+				}
+				p.bury(60)
+				p.setState(2, "", "UP")
+				p.startAfresh()
+				for edit := range 20 {
+					p.sendNoErrors(3)
+					p.assign(pick(edit%2 == 0, p.duty(0, 1, 2), p.duty(0, 1)))
+				}
+				wantLetters(p.t, story(p.sent(), 1), c.want)
+			})
+		})
+	}
+}
+
+// The reading that goes on for the other lines has passed over L4's repair, and must not give it its earlier fault.
+func TestALineThatJoinsDuringAReadingOfThePastGetsNoOutdatedState(t *testing.T) {
+	lengthy.Test(t)
+	inPlant(t, onePartition, func(p *plant) {
+		p.stop()
+		p.bury(20)
+		p.setState(4, "", "UP")
+		p.setState(4, "", "DOWN")
+		p.bury(40)
+		p.setState(4, "", "UP")
+		p.setState(2, "", "UP")
+		p.startAfresh()
+		p.sendNoErrors(8)
+		p.bury(40)
+		p.sendNoErrors(1)
+		p.assign(p.duty(0, 1, 2))
+		p.sendNoErrors(40)
+		if got := story(p.sent(), 4); strings.Contains(got, "A") {
+			p.t.Errorf("a repaired line reads %s", got)
+		}
+	})
+}
+
+// A stretch of the past is read from its oldest record, and its states wait for its end.
+func TestAStateThatWasSeenButNotYetTakenIsStillSought(t *testing.T) {
+	lengthy.Test(t)
+	for name, interrupt := range map[string]func(*plant){
+		"a restart": func(p *plant) { p.restartAfter(0) },
+		"edits":     func(p *plant) { p.assign(p.duty(0, 1, 2)); p.assign(p.duty(0, 1, 2, 3)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPlant(t, onePartition, func(p *plant) {
+				p.stop()
+				p.setState(1, "", "UP")
+				p.setState(1, "", "DOWN")
+				p.bury(120)
+				p.setState(2, "", "UP")
+				p.startAfresh()
+				p.sendNoErrors(23)
+				interrupt(p)
+				p.sendNoErrors(60)
+				wantLetters(p.t, story(p.sent(), 1), `\?+A+`)
+			})
+		})
+	}
+}

@@ -16,7 +16,7 @@
 // A state that is sent only on change is known only if every record since has been read. So nothing is passed over for good:
 //
 //   - What a jump skips is the partition's backlog, and is read next. If any such state is in use, its lines stay behind until then.
-//   - past.go reads back from where a partition was first followed.
+//   - past.go reads back from where a partition was first followed, and past_deeper.go keeps that going while lines change.
 //   - states.go holds old states until the later records are read. If some cannot be, losses.go has the host forget the states.
 package kafka
 
@@ -68,6 +68,8 @@ type Duty struct {
 	Guessed bool
 	// Generation is never 0, and changes with the lines and with what their metrics mean.
 	Generation int32
+	// Configured is the last generation in which that meaning changed.
+	Configured int32
 	// OnChange has the metrics known so far for which [Host.OnChange] holds. LacksStates says that the past could tell more of those.
 	OnChange    []string
 	LacksStates bool

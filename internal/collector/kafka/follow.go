@@ -360,8 +360,8 @@ func (r *round) loseBatch(number int32, p *partition, in part, offset int64) {
 	defer r.mu.Unlock()
 	switch in {
 	case thePast:
-		clear(p.past.states)
-		p.past.start = max(offset, p.past.from)
+		clear(p.reading.states)
+		p.reading.start = max(offset, p.reading.from)
 		return
 	case theBacklog:
 		p.backlog.to = p.at.Offset

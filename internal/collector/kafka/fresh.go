@@ -149,11 +149,11 @@ func (f *freshFilter) siftOld(s *feed.Sample, here *carried, now time.Time) (due
 		here.Mixed = true
 		return f.part == theBacklog && now.Sub(s.Time) < longestPoll && s.Time.Before(now) && (own == nil || s.Time.After(own.newest.time()))
 	}
-	if !f.noteState(s, now) {
+	if f.part == thePast && f.partition.reading.newcomers[s.Line] || !f.noteState(s, now) {
 		return false
 	}
 	if f.part == thePast {
-		return !f.keep(f.partition.past.states, s)
+		return !f.keep(f.partition.reading.states, s)
 	}
 	return !f.keep(f.partition.waiting, s)
 }
@@ -163,6 +163,9 @@ func (f *freshFilter) noteState(s *feed.Sample, now time.Time) (trusted bool) {
 	here := f.carry(f.partition, s.Line, now)
 	if f.part == thePresent || !here.States {
 		here.States, here.Among = true, len(f.layout.Load().leaders)
+	}
+	if f.part != thePast { // A state of the past waits for the end of its stretch, which may never be read.
+		here.line.Sought = false
 	}
 	if trusted = s.Offset >= max(f.partition.Floor, here.Floor); trusted {
 		here.tailOf(streamName{s.Metric, s.Labels}).note(s, now)

@@ -43,6 +43,7 @@ func (p *partition) setFloor(offset int64, lost gap) {
 // loseRecords says that some of a partition's records will never be read. The caller holds the lock.
 func (c *Consumer) loseRecords(number int32, lossy *partition) {
 	lines := c.mayHaveStates(lossy)
+	lossy.deeper = past{}
 	for _, p := range c.partitions {
 		maps.DeleteFunc(p.waiting, func(name seriesName, _ []feed.Sample) bool { return lines[name.line] })
 		for line, here := range p.Lines {

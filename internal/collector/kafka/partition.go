@@ -39,7 +39,10 @@ type partition struct {
 	backlog    struct{ from, to int64 }
 	waiting    oldStates // of the present and the backlog
 	past       past
-	generation int32 // of the duty that the past is read for
+	deeper     past           // see past_deeper.go
+	reading    *past          // the one of those two that has fetched last
+	generation int32          // of the duty that the past is read for
+	readFor    map[string]int // that duty's lines
 }
 
 func (p *partition) hasBacklog() bool { return p.backlog.from < p.backlog.to }
@@ -65,8 +68,9 @@ type carried struct {
 	// Tails is by a hash of each state's series.
 	Tails map[uint64]*tail `json:"tails,omitempty"`
 
-	line   *hearing
-	lastAt time.Time
+	line     *hearing
+	lastAt   time.Time
+	pastRead bool // to its start, by a reading that later lines have had to begin again
 }
 
 // carry notes that a partition has a line. The caller holds the lock.

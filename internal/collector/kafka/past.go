@@ -25,6 +25,8 @@ type past struct {
 	stretchBytes int
 	bytes        int
 	states       oldStates
+	// newcomers are the lines that have come since it began. It may have passed over their later states, so it tells nothing of them.
+	newcomers map[string]bool
 }
 
 func pastBefore(offset int64) past {
@@ -48,12 +50,9 @@ func (p *past) stepBack() {
 // readPast takes one partition's past a step further, if nothing more pressing is left to read.
 func (r *round) readPast(ctx context.Context) error {
 	for number, p := range r.claimed {
-		if p.generation != r.duty.Generation && p.generation != 0 && len(r.duty.OnChange) > 0 { // It may have passed over the states of a line that is new to it.
-			r.mu.Lock()
-			p.past = pastBefore(p.at.Offset)
-			r.mu.Unlock()
-		}
-		p.generation = r.duty.Generation
+		r.mu.Lock()
+		p.followDuty(&r.duty)
+		r.mu.Unlock()
 		if r.more || p.past.to == 0 || p.hasBacklog() || len(p.waiting) > 0 || p.lateBy(&r.duty, r.host.Now()) > 0 {
 			continue
 		}
@@ -65,7 +64,7 @@ func (r *round) readPast(ctx context.Context) error {
 }
 
 func (r *round) readStretch(ctx context.Context, number int32, p *partition) error {
-	w := &p.past
+	w := p.takeTurn()
 	chunks, err := r.brokers.fetch(ctx, r.layout, r.leader, map[int32]cursor{number: {Offset: w.at}}, 0)
 	got, answered := chunks[number]
 	switch {
@@ -94,6 +93,7 @@ func (r *round) readStretch(ctx context.Context, number int32, p *partition) err
 			return r.partitions[number] == p && p.Lines[line] != nil && p.Lines[line].Floor < w.to
 		})
 		w.stepBack()
+		p.settleDeeper()
 	}
 	return nil
 }
@@ -103,7 +103,7 @@ const longestSought = time.Hour
 
 // Sought returns the lines that have had no state, while the past of one of their partitions is being read for one.
 // Their links may have been down since before the first record that has been read, so they may not be called healthy.
-// A line is sought only once: until it has a state, or the past has been read. One that shows life is also let go once
+// A line is sought only once: until the host has been given a state, or the past has been read. One that shows life is also let go once
 // its anchors say whether it has any state, or longestSought has passed. The reading goes on after that.
 // Any other sends just what a dead link would, and its earlier collectors may have left it before they found its state.
 func (c *Consumer) Sought() map[string]bool {
@@ -112,16 +112,12 @@ func (c *Consumer) Sought() map[string]bool {
 	defer c.mu.Unlock()
 	unread := map[*hearing]bool{}
 	for _, p := range c.partitions {
-		waits := map[string]bool{} // until its stretch ends
-		for name := range p.past.states {
-			waits[name.line] = true
-		}
 		for line, here := range p.Lines {
-			if here.States && !waits[line] || duty.Inherited[line] && (duty.Alive[line] || !duty.LacksStates) {
+			if duty.Inherited[line] && (duty.Alive[line] || !duty.LacksStates) {
 				here.line.Sought = false
 			}
 			if here.line.Sought {
-				unread[here.line] = unread[here.line] || p.past.to != 0
+				unread[here.line] = unread[here.line] || p.past.to != 0 && !here.pastRead
 			}
 		}
 	}

@@ -60,6 +60,7 @@ func (o oldStates) deliver(host Host, p *partition, due func(line string) bool) 
 				samples[1+i].Freshness = stream.ReadBack
 			}
 			if here := p.Lines[name.line]; here != nil {
+				here.line.Sought = false
 				samples = here.tailOf(name.streamName).appendIfBackdated(samples)
 			}
 			host.Take(samples, false, new(feed.Receipt))
