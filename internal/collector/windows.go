@@ -156,8 +156,8 @@ func (c *Collector) poll(window int64) {
 	c.config.Poll(window, c.lineTable.lines, c.detector)
 }
 
-// A close takes about 15 ms for quickTests, and a few tens for mostTests. It takes twice as long if their series are faulty.
-const quickTests, mostTests = 7000, 25_000
+// A close takes about 5 ms for quickTests, and a few tens for mostTests. It takes twice as long if their series are faulty.
+const quickTests, mostTests = 2000, 25_000
 
 // forecastsEarly leaves it to the next forecast if most lines are fed four times a window or more, since they would be tested again.
 // A forecast is a second copy of the series, and wakes the collector. So a few tests are left to the close.
