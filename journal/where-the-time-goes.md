@@ -96,3 +96,8 @@ Traces show two further causes. The leader is an owner too, and takes in the oth
 ## The large size
 
 The question: at 20 million lines on three sites, which phase holds a storm, a lost site and the return from an outage? One machine cannot hold that fleet beside 42 aggregators with cores and links of their own.
+
+## The return from an outage, with mergers
+
+At the large size, all voters were down for 55 s. Four more windows were then deferred, and each merger had accepted about 200,000 connections. The question: what becomes of the connections that mergers keep through an outage?
+A third of the size answers that, if each merger has as many links, and cores and a network of its own.
