@@ -54,13 +54,14 @@
 //     A set waits under 3 s, if they failed in the last 10 s. For that, a third owner that restarted in the last minute
 //     counts as failed.
 //   - If an owner is silent while another's view lacks reports that matter, the set waits for the leader's request, since
-//     the other copies may be with a third. For weak lines alone, it waits only if many views lack seats that were punctual.
+//     the other copies may be with a third. For weak lines alone, it waits only if those views lack over 0.5% of the punctual seats.
 //   - If an aggregator has not answered about late alerts 2 s after the cutoff, the others ask for the reports that it
 //     had. A new leader waits 0.4 s for it.
 //
 // # When reports are missing
 //
-// If the leader lacks a view, or part of a committee's reports, it has every aggregator ask those collectors. Holders
+// If the leader lacks a view, or part of a committee's reports, it has every aggregator ask those collectors. It does so a little
+// after most views have come, or as soon as all have. Holders
 // send on any reports that are split between them. Lines whose reports do not come within 2 s are undecided.
 //
 //   - That call also asks for the reports that would keep any other line from being blind or undecided.

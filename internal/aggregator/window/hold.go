@@ -178,7 +178,7 @@ func (all *holders) do(head *state.Head, key reports.Key, h *holder, m moment, t
 		view := mergeBatch(h.activeEpoch, all.Reports.Fetch(key, pick), c.counted, c.counted)
 		linked := c.counted &^ all.Reports.Posters(h.activeEpoch.Committees[pick.Committee].Members)
 		view.Provisional = majority(linked&^view.Seats, linked)
-		view.Usual = c.punctual&c.counted&^view.Seats == 0
+		view.Awaited = count(c.punctual & c.counted &^ view.Seats)
 		c.view = view
 		return view
 	})

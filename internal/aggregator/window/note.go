@@ -93,8 +93,8 @@ type packedView struct {
 	// Provisional says that it lacks most of the collectors that report on links. It then rests on
 	// JSON reports, which every owner gets, and the others are likely to be with another holder.
 	Provisional bool
-	// Usual says that it has every seat that was punctual at its holder in the last window.
-	Usual bool
+	// Awaited counts the seats that it lacks, of those that were punctual at its holder in the last window.
+	Awaited int
 	// Unsure is as in fdr.View.
 	Unsure bool
 	// Lists has the candidates, two bytes of level for each, and then the blind, undecided, contested, barely contested and off lines.
@@ -107,8 +107,8 @@ type packedView struct {
 // view is a packedView, unpacked. Its lists ascend by position.
 type view struct {
 	seats                                    uint64
-	degraded                                 int
-	provisional, usual, unsure               bool
+	degraded, awaited                        int
+	provisional, unsure                      bool
 	blind, undecided, contested, barely, off []uint32
 	places                                   []fdr.PlaceCandidate
 	candidates, possible                     levelled
@@ -163,7 +163,7 @@ func cutLevelled(data []byte, lines int, scratch *[]uint32) (_ levelled, rest []
 
 // unpack decodes a view of a committee with so many lines.
 func (p packedView) unpack(lines int, scratch *[]uint32) (*view, error) {
-	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, usual: p.Usual, unsure: p.Unsure, places: p.Places}
+	v := &view{seats: p.Seats, degraded: p.Degraded, provisional: p.Provisional, awaited: p.Awaited, unsure: p.Unsure, places: p.Places}
 	candidates, rest, err := cutLevelled(p.Lists, lines, scratch)
 	if v.candidates = candidates; err == nil && len(p.Possible) > 0 {
 		v.possible, _, err = cutLevelled(p.Possible, lines, scratch)

@@ -49,16 +49,18 @@ func (t *tally) orphaned(m moment, committee int) bool {
 	return v != nil && v.unsettled() && t.owner(m, committee) == nil
 }
 
-// manyOrphans reports whether over one committee in a hundred is orphaned, and lacks a seat that is usually punctual.
-// Lost packets leave a few so after any failure, and their weak lines are not worth a last call.
+// manyOrphans reports whether orphaned committees lack more of the punctual seats than a holder would go on without.
+// Lost packets and fickle liars leave a few so after any failure, and their weak lines are not worth a last call.
 func (t *tally) manyOrphans(m moment) bool {
-	orphans := 0
+	awaited, seats := 0, 0
 	for i := range t.committees {
-		if t.orphaned(m, i) && !t.committees[i].view.usual {
-			orphans++
+		c := &t.committees[i]
+		seats += count(c.counted)
+		if c.view != nil && c.view.awaited > 0 && t.orphaned(m, i) {
+			awaited += c.view.awaited
 		}
 	}
-	return 100*orphans > len(t.committees)
+	return !PunctualAreIn(awaited, seats, earliest)
 }
 
 // wants lists the committees to ask for. news are those that no request has asked for yet. lacking
@@ -87,7 +89,7 @@ func (t *tally) wants(m moment, live []*account, lastCall time.Time) (wants, new
 			split = better && !slices.ContainsFunc(live, func(a *account) bool { return a.held[i] == held })
 		case split && m.justResumed() && t.calm():
 			// After an outage, collectors report to whichever aggregator took them. Weak faults need those reports too.
-		case t.orphaned(m, i) && (c.view.unsure || manyOrphans && !c.view.usual):
+		case t.orphaned(m, i) && (c.view.unsure || manyOrphans && c.view.awaited > 0):
 			// Its owner may have taken the rest and failed, and their copies may be with another holder.
 		case c.merged != 0 && c.view.unsure && !m.now.Before(lastCall) && !hanging:
 			// The set does not wait for it, but a last call that is made anyway asks for the rest.

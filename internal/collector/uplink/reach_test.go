@@ -85,3 +85,46 @@ func TestACollectorThatIsSentAwayStillLooksPastItsSilentOwners(t *testing.T) {
 		})
 	})
 }
+
+func TestALargeFleetSeldomDialsWhileItsOwnersKeepItsConnections(t *testing.T) {
+	prepare := func(c *cluster) {
+		c.resize(20)
+		c.senders = 3000
+	}
+	scenario(t, prepare, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		c.wantLinks("abc")
+		others := func() (dials int) {
+			c.locked(func() {
+				for _, name := range c.order[wire.Owners:] {
+					dials += c.nodes[name].dials
+				}
+			})
+			return dials
+		}
+		sendAway := func(d time.Duration) {
+			for range d / time.Second {
+				for _, name := range c.order[:wire.Owners] {
+					c.tell(name, wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusServiceUnavailable, "cut off").Encode()))
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		c.kill(c.order[wire.Owners:]...)
+		before := others()
+		if sendAway(time.Second); others() < before+spares {
+			t.Errorf("only %d others were tried at once", others()-before)
+		}
+		before = others()
+		if sendAway(time.Minute); others() > before+10 {
+			t.Errorf("others were dialled %d times in a minute", others()-before)
+		}
+		c.locked(func() { c.nodes["e"].down = false })
+		sendAway(time.Minute + time.Second)
+		c.locked(func() {
+			if c.nodes["e"].statuses == 0 {
+				t.Error("the one aggregator that takes reports was not found")
+			}
+		})
+	})
+}

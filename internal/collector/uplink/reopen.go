@@ -19,7 +19,13 @@ func (u *Uplink) awaitReopening(l *link, why error) bool {
 	u.unlink(r)
 	first := r.failures == 0
 	r.failures, r.refused, r.queued, r.rebuffed = max(r.failures, 1), true, false, false
+	r.parked = true
 	u.mu.Unlock()
+	defer func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		r.parked = false
+	}()
 	if u.nudge(); first {
 		u.warnUnlinked(r, why)
 	}

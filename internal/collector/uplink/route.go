@@ -40,6 +40,8 @@ type route struct {
 	retry time.Time
 	// refused says that the aggregator itself ended the last link.
 	refused bool
+	// parked says that it keeps that link's connection, and will say when it takes reports again.
+	parked bool
 	// retrySpare is retry for a spare link, after a handshake has failed.
 	retrySpare time.Time
 }
