@@ -85,6 +85,8 @@ If an owner has failed, a set waits for a last call whenever absent reports coul
 
 Together they took four such storms from 1.17 to 1.56 s to 0.73 to 1.05 s, for the slowest reader, on the same machines and seed. They were not timed apart. In the simulated test of the second, a set takes 1.01 s without it.
 
+A set also made that call if 1% of the committees lacked a punctual seat, which fickle liars bring about in most windows. That was ten times as strict as an owner that has not failed. Both now go on without 0.5% of the punctual seats.
+
 ## Garbage
 
 A storm allocates only about 50 MB until its set. But garbage from earlier windows could leave less room than that, so some owner nearly always began a collection in its rush.
@@ -97,7 +99,75 @@ Traces show two further causes. The leader is an owner too, and takes in the oth
 
 The question: at 20 million lines on three sites, which phase holds a storm, a lost site and the return from an outage? One machine cannot hold that fleet beside 42 aggregators with cores and links of their own.
 
+Nine voters and 33 mergers had 2 cores each, on sites 30, 50 and 80 ms apart. Forty machines had the 120,000 collectors, and four the readers. Every second, 250 addresses changed. Every fourth window was a storm on every line, so nearly all lines had active faults throughout. In every twelfth, the leader's site was killed for 25 s.
+Both runs passed their scores, with every clear fault. The check of all replicas' copies was cut short.
+
+The limit for a storm is about 1.3 s. An owner takes 32 MB in 260 ms, the leader 46 MB of views in 370, eight followers 5 MB each in 320, and their readers 22 MB in 180. The round trips add 160 ms.
+
+| slowest reader | 6519ff27 | with the two changes below |
+| --- | --- | --- |
+| Calm, beside no failure: typical | 0.9 s | 0.69 s |
+| Storms | 2.1, 2.7, 3.0 and 6.0 s | 2.5, 2.8 and 3.4 s |
+| Storms with the site lost | 5.3, 6.6 and 8.0 s | 4.8, 5.6 and 7.3 s |
+| The window after those | 2.5, 2.7 and 4.0 s | 1.4, 1.6 and 5.5 s |
+
+The two had different machines, and the second had other changes too. The last figure of its last two rows is the leader's, from just after the score. The tables are of the second.
+
+Calm: 15 windows. A typical read took 685 ms, and the slowest 1% 1583 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 212 | 271 | 523 | 28% | 43% | 15% | 15% | 0% | 7% |
+| Owners have merged | 315 | 461 | 534 | 24% | 25% | 5% | 46% | 0% | 1% |
+| The leader has enough views | 591 | 591 | 591 | 36% | 40% | 12% | 12% | 2% | 2% |
+| It has ranked them | 639 | 639 | 639 | 42% | 34% | 17% | 7% | 7% | 2% |
+| Aggregators have the set | 685 | 780 | 807 | 16% | 24% | 3% | 58% | 1% | 1% |
+| Readers have it | 683 | 689 | 724 | 8% | 28% | 2% | 62% | 2% | 0% |
+
+Until it had merged, the last owner took 4.0 MB, 445 ms of Quorvet's, 592 of the kernel's and others', and 256 stolen. The others took 3.7 MB, 246 ms of Quorvet's, 323 of the kernel's and others', and 127 stolen. One machine was last 5 times.
+
+Storm: 3 windows. A typical read took 2617 ms, and the slowest 1% 3512 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 358 | 472 | 2005 | 28% | 45% | 13% | 14% | 0% | 41% |
+| Owners have merged | 767 | 998 | 2013 | 24% | 23% | 4% | 49% | 0% | 3% |
+| The leader has enough views | 1543 | 1543 | 1543 | 39% | 40% | 11% | 10% | 3% | 28% |
+| It has ranked them | 1902 | 1902 | 1902 | 46% | 39% | 13% | 2% | 2% | 16% |
+| Aggregators have the set | 2241 | 2381 | 2662 | 13% | 17% | 2% | 68% | 6% | 8% |
+| Readers have it | 2617 | 2715 | 2777 | 16% | 20% | 4% | 61% | 6% | 7% |
+
+Until it had merged, the last owner took 18.4 MB, 728 ms of Quorvet's, 895 of the kernel's and others', and 315 stolen. The others took 31.6 MB, 493 ms of Quorvet's, 603 of the kernel's and others', and 184 stolen. One machine was last 2 times.
+
+**The leader was the bottleneck,** 95% busy while 41 others waited. In calm windows it used a whole core.
+
+| finding | change | gain, by the leader's profile of calm windows |
+| --- | --- | --- |
+| After a storm, a window has hundreds of commits of anchors. Each made a new version of the active faults, and every committee's notice was made afresh for the mergers. | Versions share the notices of the committees in which no line has changed. | From 35% of a core to under 3% |
+| Each view and each commit woke the leader, and each step visits all 4,304 committees. | It rests for twice as long as a step took, and 15 ms at most. | From 8% to 6% |
+
+### What stands in the way
+
+- **Views take 2.3 bytes a line,** and all pass through one link and one tunnel. Owners could send grades in place of levels for the lines that alert anyway, at 0.3 bytes. But a tenth or more of a varied storm needs its exact level, so a view would need two lists. It was not built.
+- **The slowest machines.** With a site lost, a third of the mergers took two to three times as long as the rest for as many reports. Their acknowledgements were then overdue, so collectors sent again, and the leader's last call asked every owner once more. The slowest three had 7,300 to 9,100 reports, where 5,800 was their share.
+- **The label** hashes 20 million names after the set, and the next set waits for it. That takes 0.6 core-seconds, but once took 8 s beside a new leader's other work. The digest begins with the label, so it cannot start sooner.
+
 ## The return from an outage, with mergers
 
-At the large size, all voters were down for 55 s. Four more windows were then deferred, and each merger had accepted about 200,000 connections. The question: what becomes of the connections that mergers keep through an outage?
-A third of the size answers that, if each merger has as many links, and cores and a network of its own.
+At the large size, all voters were down for 45 s, and one for 10 s more. **Four windows after their return were deferred too,** and four leaders in a row gave up the lead. Each merger had accepted about 200,000 connections.
+
+The question: what becomes of the connections that mergers keep through an outage? A third of the size answers that, with as many links on each merger: three voters, twelve mergers, 43,200 collectors and 7,200,000 lines. All voters were killed for 45 s.
+
+The connections stayed. But a collector with no link tried ever more aggregators, every few seconds. That kept the mergers' machines 85% busy, and filled the returning voters' queues, so their dials to each other timed out.
+A collector whose three owners all keep its connections now tries the next two at once, and any other seldom.
+
+| one run each, on the same machines | before | again only after 30 to 60 s | one further dial in 12 to 24 s |
+| --- | --- | --- | --- |
+| Dials of 3,086 collectors | 115,000 | 42,000 | 15,700 |
+| From the voters' start to a leader | 9.0 s | Not noted | 1.3 s |
+| To the first published set | 18.9 s | 10 s | 8.6 s |
+
+The last of those always dialled the same aggregator, so it could miss the one that worked. A test showed that. Each now has its own pause, which grows with its place in the order, and with the fleet's size.
+The price: if a committee's three owners are cut off, and the next two as well, a large fleet takes a minute or more to find a sixth, and not 5 s. Its faults then come in addenda.
+
+**What is left.** The leader asks every aggregator for what it lacks after 2 s, so each merger took 9,000 reports and not 3,000. Mergers keep connections for only 2 minutes. Collectors of 0.6.0 dial as before.
