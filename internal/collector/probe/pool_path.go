@@ -14,7 +14,7 @@ const (
 	// alibiMemory is how many pairs those odds are over.
 	alibiMemory = 2000
 	// The turns of enoughOthers lines give pairs as fast as that needs. With fewer, a member adds controlShare of its full pace.
-	enoughOthers, controlShare = 300, 0.5
+	enoughOthers, controlShare = 1000, 0.5
 	// A place is not followed for so long once the path seems to be at fault.
 	pathRest = time.Minute
 )
@@ -70,6 +70,9 @@ func (p *Prober) sendControls(pl *pool, pings float64) {
 		return
 	}
 	a.due, others.next = 0, (others.next+1)%len(others.pools)
+	if !p.speaksForPath(others.pools[others.next]) {
+		return
+	}
 	for range 2 {
 		if p.sendExtra(others.pools[others.next], func(l *line) bool { return l.witness() && !l.benched() }) {
 			p.flights[len(p.flights)-1].control = true
@@ -79,6 +82,9 @@ func (p *Prober) sendControls(pl *pool, pings float64) {
 
 // weighPath takes a pair of one pool that was not sent because of its own losses, on behalf of all those that seem lossy.
 func (p *Prober) weighPath(from *pool, lost int) {
+	if !p.speaksForPath(from) {
+		return
+	}
 	for _, pl := range p.suspects {
 		if pl.side == from.side {
 			continue
@@ -93,6 +99,12 @@ func (p *Prober) weighPath(from *pool, lost int) {
 			pl.hunch, a.restUntil = hunch{}, p.now+pathRest
 		}
 	}
+}
+
+// speaksForPath leaves out a pool that seems lossy itself, unless most do. Otherwise a few faulty ports would hide each other.
+// A lossy path shows in the rest as well.
+func (p *Prober) speaksForPath(pl *pool) bool {
+	return pl.scatter.E(p.now) <= followedFrom || 2*len(p.suspects) > len(p.pools)
 }
 
 // pathOdds returns the logarithm of the odds that a pool's others are healthy, and not as lossy as it is.

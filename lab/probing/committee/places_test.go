@@ -110,3 +110,13 @@ func TestKnownIssueFollowingAPortExhaustsModemsThatCountOverAMinute(t *testing.T
 	alerts := tally(c, 3*time.Minute)[Alert]
 	knownbug.Shows(t, alerts > 0, "%d alerts on lines whose port has been repaired", alerts)
 }
+
+func TestPortsThatLoseMuchDoNotHideOneThatLosesLittle(t *testing.T) {
+	t.Parallel()
+	s := portStory(5, access.Habits{}, Liars{Hide: true})
+	s.Lines, s.Loss, s.After = access.New(8*48, access.Usual, 5), 0.05, 0
+	harm(s.Lines[6*48:], access.Fault{From: time.Minute, Until: math.MaxInt64, Loss: 0.2})
+	if o := s.Run(); o.Found > 85 {
+		t.Errorf("%+v", o)
+	}
+}
