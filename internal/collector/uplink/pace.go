@@ -44,7 +44,7 @@ func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 		return max(delay, r.retrySpare.Sub(now), u.lull(now))
 	}
 	// The nearest others get one prompt try, since the owners alone may be cut off.
-	if (r.failures > 0 || u.far(r)) && u.ownersParked() {
+	if (!r.dialled.Before(u.stranded) || u.far(r)) && u.ownersParked() {
 		delay = max(delay, u.outagePause(r)-min(now.Sub(r.dialled), now.Sub(u.stranded)))
 	}
 	if left := u.firstInFlight(now); left > 0 {

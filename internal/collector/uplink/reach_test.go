@@ -92,6 +92,9 @@ func TestALargeFleetSeldomDialsWhileItsOwnersKeepItsConnections(t *testing.T) {
 		c.senders = 3000
 	}
 	scenario(t, prepare, func(t *testing.T, c *cluster) {
+		c.kill("a", "d", "e") // The next two have failed before.
+		time.Sleep(time.Minute)
+		c.locked(func() { c.nodes["a"].down = false })
 		time.Sleep(time.Minute)
 		c.wantLinks("abc")
 		others := func() (dials int) {
