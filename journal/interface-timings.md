@@ -68,3 +68,39 @@ Five real collectors were fed a gauge and a counter for 200 lines, with a new va
 - With one collector dead and one frozen, a graph took 2 s, and its ranges held the true median. With a third gone it said that there was no majority. A retired line kept its graph.
 - With 100 requests waiting at each aggregator, 15 windows took 7 to 32 ms. The 12 between those floods took 6 to 22 ms. Both medians were 13 ms, or just under.
 - But every other graph then timed out, with "no aggregator can answer". Tokens now take turns, and another token's graph took 0.4 s in a flood.
+
+## With storms and large edits behind it
+
+Three real voters with 2.5 million lines, all with addresses, after 15 windows of which five were storms, and edits that had rewired a million lines and added 500,000. They shared five cores with 2,100 collectors. Each figure is one run, written to a file.
+
+| | seconds |
+| --- | --- |
+| `alerts` of 2 million lines as text, JSON and CSV | 0.7, 1.1, 1.4 |
+| `incidents`, `verify` | 0.2, 0.8 |
+| `report` by region and by port | 1.6, 2.1 |
+| `report --by line`, 3.5 million rows, as CSV and as text | 6.0, 12.9 |
+| A search that finds nothing, `inventory export` | 1.2, 3.4 |
+| `backup`, `restore` | 2.0, 1.8 |
+
+**The worst is the report by line as text**, of which over half is the command's own parsing and aligning of 413 MB. It was left as it is. `backtest` and small clusters were not timed again.
+
+**Counting a report** was timed with the benchmarks of `aggregator/spells`, old and new side by side, once each.
+
+| 2,000,000 lines | seconds before | after | MB allocated before | after |
+| --- | --- | --- | --- | --- |
+| Five storms, by region | 0.73 | 0.48 | 177 | 61 |
+| Five storms, by line | 1.94 | 0.99 | 273 | 84 |
+| A month, by region | 17.3 | 11.1 | | |
+| A month, by line | 17.2 | 17.0 | | |
+
+Columns alone made the month slower, at 19 and 24 s. A spell that meets no silence and no deferred window now takes a short path, and rows are sorted by digits. The month by line still misses its 10 s: each of its 52 million spells waits for memory.
+
+**A search** now rules out 64 names, or their labels, with one pass over their bytes. Searching a storm's lines had taken a quarter of a busy voter's processor. The gain was not timed by itself.
+
+## A restart of all aggregators
+
+Decoding an inventory of 2 million lines takes 0.24 s and not 0.52, in three runs each. A start no longer waits for the index of names.
+With 20 million lines that all have addresses, three voters that shared five cores were loaded in 4.5 s, and had a leader 1.3 s later.
+
+A stop took 2.7 s, and once 7.9 s, at full size on five cores. In the slow one the log had closed after 1.4 s, and other work took the rest to notice. The process now waits 0.2 s for that.
+Before both changes, three such restarts just after a set deferred one window. The fleet's 36,000 handshakes then had the same five cores, and the voters' calls to each other waited 8 s behind them in the kernel's queue. That was not run again.

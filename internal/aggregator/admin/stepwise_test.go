@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -303,6 +302,7 @@ func TestALargeEditOfLinesIsAllOrNothingAndLosesNoEditThatOvertakesIt(t *testing
 	d, inTurn := meddledDesk(t, func(*desk, int) error { return nil }), meddledDesk(t, func(*desk, int) error { return nil })
 	for _, each := range []*desk{d, inTurn} {
 		must.Get(each.Patch(each.now(), setUp, state.Mark{}))
+		each.replica.Must(t, new(state.MarkSharing)) // As a leader would.
 	}
 	// The follower restarts at any step, and must end as the sender's own replica does.
 	follower, before := d.replica.Restarted(t), d.store.Head().Newest().Inventory
@@ -326,15 +326,27 @@ func TestALargeEditOfLinesIsAllOrNothingAndLosesNoEditThatOvertakesIt(t *testing
 	if kinds[new(state.Rehearse).Kind()] < 2 || kinds[new(state.IssueLines).Kind()] < 2 || result.Added.Count != 25_000 || result.FirstWindow == 0 {
 		t.Errorf("it took the commands %v, and gave %+v", kinds, result)
 	}
-	// The same, as edits that each take one command.
-	for rows := range slices.Chunk(large.Put, 4000) {
+	// The same, as edits that each take one command. Lines on one IP address must get it from the same edit.
+	parts := map[string][]client.LinePut{}
+	for _, row := range large.Put {
+		network := strings.Join(strings.Split(*row.Address, ".")[:3], ".")
+		parts[network[:len(network)-1]] = append(parts[network[:len(network)-1]], row)
+	}
+	for _, rows := range parts {
 		must.Get(inTurn.Patch(inTurn.now(), client.InventoryEdit{Put: rows, AcceptRisks: true}, state.Mark{}))
 	}
 	must.Get(inTurn.Patch(inTurn.now(), client.InventoryEdit{Put: later, Retire: large.Retire, AcceptRisks: true}, state.Mark{}))
 	want := describeLines(inTurn.store.Head())
 	for name, head := range map[string]*state.Head{"the sender": d.store.Head(), "a follower": follower.Head(), "a restart": follower.Restarted(t).Head()} {
-		if got := describeLines(head); !maps.Equal(got, want) {
-			t.Errorf("%s has other lines", name)
+		got := describeLines(head)
+		var wrong []string
+		for line := range want {
+			if got[line] != want[line] {
+				wrong = append(wrong, fmt.Sprintf("%s is %s, want %s", line, got[line], want[line]))
+			}
+		}
+		if len(got) != len(want) || len(wrong) > 0 {
+			t.Errorf("%s has %d lines of %d, and %d are wrong: %q", name, len(got), len(want), len(wrong), wrong[:min(3, len(wrong))])
 		}
 	}
 }
