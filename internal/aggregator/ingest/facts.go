@@ -71,15 +71,20 @@ func (l *link) sendFacts() {
 	defer l.facts.mu.Unlock()
 	if l.facts.revision < news.to {
 		l.facts.revision = news.to
-		l.sendAround(l.appendClosing(nil, caller{id: l.id.Load(), head: head}), frame, nil)
+		l.sendAround(l.appendClosing(make([]byte, 0, 48), caller{id: l.id.Load(), head: head}), frame, nil)
 	}
 }
+
+var joinScratch = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendAround sends a frame of facts between some small ones, in one write unless it is large.
 func (l *link) sendAround(before, facts, after []byte) {
 	const worthItsOwnWrite = 4 << 10 // Thousands of links would otherwise hold a copy each.
 	if len(facts) < worthItsOwnWrite {
-		l.send(append(append(before, facts...), after...))
+		joined := joinScratch.Get().(*[]byte)
+		*joined = append(append(append((*joined)[:0], before...), facts...), after...)
+		l.send(*joined)
+		joinScratch.Put(joined)
 	} else {
 		l.send(before, facts, after)
 	}

@@ -15,8 +15,11 @@ func (s *Store) TakeWithLeavers(collector uint32, key Key, findings wire.Finding
 
 // withLeavers takes findings on a window's lines, and gives the leavers' p-values to those that the report's own list lacked.
 func (s *Store) withLeavers(findings wire.Findings, lines, listed []uint32, leavers wire.Leavers) (wire.Findings, error) {
+	if len(leavers) == 0 {
+		return findings, nil
+	}
 	var report fdr.Report
-	usable := len(leavers) > 0 && s.Names != nil && findings.Decode(&report, len(lines)) == nil // The caller refuses what is malformed.
+	usable := s.Names != nil && findings.Decode(&report, len(lines)) == nil // The caller refuses what is malformed.
 	if !usable {
 		return findings, nil
 	}
