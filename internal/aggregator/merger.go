@@ -27,7 +27,7 @@ func runMerger(ctx context.Context, config Config) error {
 	s.ingest.Anchors, s.scorers.Alerted = relay{f}, relay{f}.alerted
 	s.chores = append(s.chores, f.keepTime, s.copyRevocations, s.offerRevocations, func(ctx context.Context) { s.listen(ctx, http.HandlerFunc(noAPI), nil) })
 	if s.PaceGarbage {
-		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, f.storm.Load) }, s.gatherPages)
+		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, f.storm.Load) })
 	}
 	return s.run(ctx, f.run)
 }

@@ -114,7 +114,7 @@ func open(config Config) (*Server, error) {
 	s.tokens.server = s
 	s.chores = append(s.chores, s.serve, s.keepTime, s.lead, s.recordLater, s.tokens.watchKeys, s.decideWindows)
 	if s.PaceGarbage {
-		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, s.inStorm) }, s.gatherPages)
+		s.chores = append(s.chores, func(ctx context.Context) { s.paceGarbage(ctx, s.inStorm) })
 	}
 	s.duties = []duty{{"mirroring the members", s.mirrorMembers}}
 	s.wirePauses()
