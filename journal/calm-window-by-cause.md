@@ -1,6 +1,6 @@
 # A calm window, by cause
 
-**The target was half of 0.6.0's cost while addresses change. It is missed: the median is 0.94 of it.**
+**The target was half of 0.6.0's cost while addresses change. It is missed: the median is 0.94 of it.** [A later attempt](fewer-frames-and-wake-ups.md) got further.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Problem.** A line that has moved looks dead at its old address. Collectors inferred from stalls and lost links whether an address could be late, and held whole reports meanwhile.
 That missed a series of short stalls, a stall of disks that were slow already, and links that were silently cut. And one new silence held its committee's reports for 7 s.
 
-[The second reading](probes-tested.md) closed the unnoticed stall, and holds fewer reports after an outage.
+[The second reading](probes-tested.md) closed the unnoticed stall, and holds fewer reports after an outage. The word before each close was [later dropped](fewer-frames-and-wake-ups.md#doubts-in-place-of-a-word).
 
 ## The rule
 

@@ -1,5 +1,6 @@
 // Package raftlog is the replicated log, and the storage of the state machine that it drives. A commit takes one round
-// trip and one disk sync. docs/recovery.md says what an operator sees of it.
+// trip and one disk sync. Followers hear of it one trip later, unless [Config.Busy] says that work is urgent.
+// docs/recovery.md says what an operator sees of it.
 //
 // # Elections
 //

@@ -3,8 +3,8 @@
 // limit here is per collector.
 //
 // A collector that has used its processor time waits for a shared 40% of the cores, behind those that have used less
-// since the close. Questions about anchors, and answers that are large or unasked, wait for a further 20%: the lightest user's first, one at a time for
-// each, with up to 8 waiting. One that has waited 10 s is dropped.
+// since the close. Questions about anchors, and answers that are large or unasked, wait for a further 20%: the lightest
+// user's first, one at a time for each, with up to 8 waiting. One that has waited 10 s is dropped.
 //
 // So at full size on 2 cores, liars hold up a calm JSON report for under 0.5 s, and one of a storm on every line for about 6 s.
 //

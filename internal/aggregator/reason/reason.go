@@ -3,7 +3,7 @@
 // Reports carry no reasons, so a window costs nothing more. Collectors keep theirs, and are
 // asked only when a line begins to alert (keep.go), an incident opens or somebody reads a line's evidence:
 //
-//  1. The aggregator that wants to know asks the committee's first owner, and the others if that one is slow or misses a member.
+//  1. The aggregator that wants to know asks one of the committee's owners, and the others if that one is slow or misses a member.
 //  2. Each asks the members that are linked to it. For a JSON reporter, which cannot
 //     be asked, it answers from what came with the report.
 //  3. The first takes what a majority say (agree.go).
