@@ -74,7 +74,8 @@ Simulated collectors have no silences, and so send no doubts. A real one that ha
 
 The same machine had taken 2.9 for the release on a quieter day. The large size was not run.
 
-REAL
+Real collectors ran only at a small size, where the cost is nearly all the log, heartbeats and timers: `demo --real --lines 7000 --collectors 42 --window 10s --address-changes 2`.
+The release has no such mode, so the other build was the one from just before these changes. After the warm-up that took 1.52 and 1.72, and this one 1.40 and 1.50. So a small cluster gains about a tenth.
 
 In minutes two to four the new build took 3.8 to 4.7, which is no more than later. That start was quick, with all links up in 17 s.
 After slow starts it took 4.8 to 7.2 in the second minute: windows that closed before the fleet had linked are pulled from every collector, and once more on all three links a minute later.
