@@ -184,6 +184,9 @@ func (c *cost) startFeed(r *rig, subjects []*subject) []*subject {
 	if c.Source == "kafka" {
 		p.topic = newTopic(c.Topic, c.Lines)
 		flags = p.topic.flags()
+		subjects = slices.DeleteFunc(subjects, func(b *subject) bool { // 0.6.0 searched for its partitions, which is other work.
+			return !bytes.Contains(r.output(b.rig.program, "collector", "--help"), []byte("--kafka-hash"))
+		})
 	}
 	var aged []byte
 	if c.Shared.Aged {
