@@ -48,3 +48,38 @@ So about 0.07% is fixed, whatever the polls' pace, as long as some write comes e
 - **That instructions were the cost.** A first rewrite of the scanner, for fewer of them, gained nothing that could be measured. What helped was to store less, and to keep a loop's state out of memory.
 - **That a longer pause between fetches changes nothing.** It raised each series' usual delay, so a poll passed for fresh after its successor was due. `TestErrorsThatWereCountedWhileTheStreamWasBehindDoNotPage` found that. The pause no longer counts.
 - **That a report leaves when it is queued.** With one thread it waited for the reasons to be kept, so the window's goroutine now yields. The lab had timed only the test. It now times the first bytes on the wire.
+
+## The result
+
+This has the test's own savings too. Each collector began with mature baselines (`costs --aged --warm-up 6m`). The three cores were over four fifths busy with other runs.
+An earlier run of three minutes, on a nearly equal build and less busy cores, gave 0.91%, 0.48% and 0.27% by Influx, and 1.48% from Kafka.
+
+| feed | % of a core | target | private MiB | GB a day |
+| --- | --- | --- | --- | --- |
+| Influx, remote write and OTLP, every second | 1.13, 1.44, 1.33 | 0.55 | 32 to 33 | 3.4, 3.9, 3.8 |
+| Influx, every 10 s | 0.64 | 0.4 | 31 | 2.5 |
+| Influx, every 60 s | 0.40 | 0.2 | 26 | 1.6 |
+| Kafka, every second | 1.84 | 1.5 times Influx | 49 | 1.0 |
+
+The time to a report was taken on an idle machine of 32 cores, in three runs of each feed, one to three minutes after a start. At polls of 1 s the medians of five windows were 23 to 39 ms, and the worst window took 53.
+In a storm they were 8 to 50 ms, and the worst took 82. That leaves out the storm's first window. At polls of 10 s all were under 25 ms. On the busy cores, where all the collectors closed at once, they were about 120 ms.
+
+**The 4 GB are met. The processor time, the 20 MiB and Kafka's ratio, which is 1.6, are missed.** The 30 ms are met in half of the runs at 1 s.
+
+## What stands in the way
+
+This is a minute's profile of each, in % of a core, on the less busy cores. It leaves out saves, which were still frequent. One takes about 80 ms, which is 0.03 points in the long run.
+
+| cause | 1 s | 10 s | 60 s | Kafka |
+| --- | --- | --- | --- | --- |
+| The test, with anchors and graphs | 0.29 | 0.15 | 0.06 | 0.32 |
+| Parsing, routing, taking and encoding samples | 0.19 | 0.03 | 0.01 | 0.20 |
+| HTTP, or Kafka's fetches and sifting | 0.03 | 0.02 | 0.03 | 0.26 |
+| The log's writes and syncs | 0.05 | 0.05 | 0.03 | |
+| The scheduler and its monitor | 0.05 | 0.04 | 0.03 | 0.11 |
+| Garbage collection | 0.03 | 0.02 | 0.03 | 0.17 |
+
+- **Slow polls.** The last four rows are 0.12 points for one write a second, against a roofline of 0.07. They are over half of the target at 60 s.
+- **Memory.** The live heap is 23.6 MB. The test has 17 of it, routes 2.0 and the feed's series 2.0. The runtime adds 3 MB outside the heap, and gaps and garbage the rest. A collector of 200 lines takes 11 MiB.
+- **Kafka.** franz-go makes a new buffer for each answer, and offers no pool for it. That is 1.8 MB of garbage a second here, and most of the garbage collection and of the extra memory. To avoid it, a collector would need its own connections to the brokers, with their ways of signing in.
+- **Pings.** The kernel's sending and receiving alone were 0.26 points of 0.86, on busy cores. On a virtual link that includes the target's answer.
