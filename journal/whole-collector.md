@@ -64,7 +64,7 @@ An earlier run of three minutes, on a nearly equal build and less busy cores, ga
 The time to a report was taken on an idle machine of 32 cores, in three runs of each feed, one to three minutes after a start. At polls of 1 s the medians of five windows were 23 to 39 ms, and the worst window took 53.
 In a storm they were 8 to 50 ms, and the worst took 82. That leaves out the storm's first window. At polls of 10 s all were under 25 ms. On the busy cores, where all the collectors closed at once, they were about 120 ms.
 
-**The 4 GB are met. The processor time, the 20 MiB and Kafka's ratio, which is 1.6, are missed.** The 30 ms are met in half of the runs at 1 s.
+**The 4 GB are met. The processor time, the 20 MiB and Kafka's ratio, which is 1.6, are missed.** The 30 ms are met in 7 of 12 runs at 1 s.
 
 ## What stands in the way
 
@@ -80,6 +80,6 @@ This is a minute's profile of each, in % of a core, on the less busy cores. It l
 | Garbage collection | 0.03 | 0.02 | 0.03 | 0.17 |
 
 - **Slow polls.** The last four rows are 0.12 points for one write a second, against a roofline of 0.07. They are over half of the target at 60 s.
-- **Memory.** The live heap is 23.6 MB. The test has 17 of it, routes 2.0 and the feed's series 2.0. The runtime adds 3 MB outside the heap, and gaps and garbage the rest. A collector of 200 lines takes 11 MiB.
+- **Memory.** The live heap is 23.6 MB. The test has about 17 of it, routes 2.0 and the feed's series 2.0. The runtime adds 3 MB outside the heap, and gaps and garbage the rest. A collector of 200 lines takes 11 MiB.
 - **Kafka.** franz-go makes a new buffer for each answer, and offers no pool for it. That is 1.8 MB of garbage a second here, and most of the garbage collection and of the extra memory. To avoid it, a collector would need its own connections to the brokers, with their ways of signing in.
 - **Pings.** The kernel's sending and receiving alone were 0.26 points of 0.86, on busy cores. On a virtual link that includes the target's answer.
