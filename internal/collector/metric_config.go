@@ -38,6 +38,7 @@ func (c *Collector) followMetricConfigs(ctx context.Context) {
 			return
 		case text := <-c.uplink.MetricConfigs():
 			c.takeMetricConfig(text)
+			c.relays.Reconfigured()
 		}
 	}
 }

@@ -111,6 +111,58 @@ func TestStatesOutlastRestartsOfEitherSide(t *testing.T) {
 	s.shows(len(west))
 }
 
+// A new collector reaches its relay before it has the config that says which series are states.
+func TestAConfigThatComesLateStillBringsTheStates(t *testing.T) {
+	s := newSite(t, 3, 3)
+	all := slices.Concat(east, west)
+	s.list("north east west")
+	s.polls("north", all)
+	s.write("north", samples("link", 1, all...))
+	s.write("north", samples("link", 2, "east-1"))
+	s.shows(0, "east-1")
+
+	s.unconfigured = true
+	for i := range 3 {
+		s.stops[fmt.Sprint("collector-", i)]()
+		must.Do(os.RemoveAll(s.data(fmt.Sprint("collector-", i))))
+	}
+	north := s.relays["north"]
+	north.mu.Lock()
+	north.dropFrames()
+	north.mu.Unlock()
+	for i := range 3 {
+		s.startCollector(i)
+	}
+	s.until("they have read what the relay holds", func(w *client.Window) bool {
+		_, metrics := s.request("north", http.MethodGet, "/metrics", "")
+		return w.AlertCount == 0 && strings.Contains(metrics, "\nquorvet_relay_connected_seats 3\n")
+	})
+	must.Get(s.operator.SetMetricConfig(t.Context(), "", config))
+	s.shows(0, "east-1")
+}
+
+func TestStatesDoNotOutlastTheirRelaysPlaceInTheTable(t *testing.T) {
+	s := newSite(t, 3, 3)
+	all := slices.Concat(east, west)
+	s.list("north east west")
+	s.polls("north", all)
+	s.write("north", samples("link", 1, east...))
+	s.shows(0)
+	s.stops["north"]()
+	s.shows(len(all))
+
+	// Any link may have failed since. Polls that go straight to the collectors say nothing of that.
+	must.Get(s.operator.SetRelays(t.Context(), []client.Relay{}))
+	for i := range 3 {
+		s.polls(fmt.Sprint("collector-", i), all)
+	}
+	s.shows(len(east))
+	for i := range 3 {
+		s.write(fmt.Sprint("collector-", i), samples("link", 1, east...))
+	}
+	s.shows(0)
+}
+
 func TestOneOfThreeRelaysChangesNoVerdict(t *testing.T) {
 	s := newSite(t, 6, 6)
 	all := slices.Concat(east, west)

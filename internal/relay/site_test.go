@@ -21,6 +21,7 @@ import (
 	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/collector/feed"
 	"github.com/quorvet/quorvet/internal/collector/kafka"
+	"github.com/quorvet/quorvet/internal/collector/profile"
 	"github.com/quorvet/quorvet/internal/collector/uplink"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/relays"
@@ -46,6 +47,8 @@ type site struct {
 	operator *client.Client
 	// kafka, if set, is read by the collectors that start from now on.
 	kafka *kafka.Config
+	// unconfigured says that those collectors get their config from the cluster.
+	unconfigured bool
 
 	mu sync.Mutex
 	// stops ends the collectors and relays, by name.
@@ -77,7 +80,7 @@ func newSite(t *testing.T, collectors, perLine int) *site {
 	}))
 	home := must.Get(folder.LoadAggregator(folder.AggregatorDir(s.dir, 0)))
 	s.run("aggregator", func(ctx context.Context) error {
-		return aggregator.Run(ctx, aggregator.Config{Folder: home, Data: filepath.Join(s.dir, "data"), Listener: listener, Logger: s.logger})
+		return aggregator.Run(ctx, aggregator.Config{Folder: home, Data: filepath.Join(s.dir, "data"), Listener: listener, Logger: s.logger, CheckMetricConfig: profile.Check})
 	})
 	for i := range collectors {
 		s.startCollector(i)
@@ -104,14 +107,21 @@ func (s *site) run(name string, serve func(context.Context) error) {
 func (s *site) startCollector(i int) {
 	name := fmt.Sprint("collector-", i)
 	self := must.Get(folder.LoadCollector(folder.CollectorDir(s.dir, name)))
+	own := config
+	if s.unconfigured {
+		own = "version: 1\n"
+	}
 	c := must.Get(collector.New(collector.Config{
 		Uplink: uplink.Config{Credentials: self.Credentials, Seeds: self.Addresses(), Logger: s.logger.With("collector", i)}, Window: window,
-		Test: must.Get(detect.ParseConfig([]byte(config))), LocalTest: true, Data: s.data(name),
+		Test: must.Get(detect.ParseConfig([]byte(own))), LocalTest: !s.unconfigured, Data: s.data(name),
 	}))
 	if s.kafka != nil {
 		s.run(name+"'s consumer", must.Get(c.Consumer(*s.kafka)))
 	}
 	s.run(name, c.Run)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writes[name] = c.Handler(collector.Feeds{Naming: feed.DefaultNaming()})
 }
 
 func (s *site) data(name string) string { return filepath.Join(s.dir, "data-of", name) }

@@ -24,7 +24,7 @@ const (
 	shortestPause, longestPause = 50 * time.Millisecond, 2 * time.Second
 )
 
-var errHungUp = errors.New("the collector's lines have changed")
+var errHungUp = errors.New("the collector's lines or config have changed")
 
 func (s *Subscriber) keepReading(ctx context.Context, sub *subscription) {
 	warning, pace := rate.Sometimes{Interval: time.Minute}, newPace()

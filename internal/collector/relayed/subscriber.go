@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,6 +115,7 @@ func sources(a *wire.Assignment, seatIn func(epoch uint64) (seat int, known bool
 // Follow makes the streams those of an assignment, whose lines the host must have taken in. It never waits for the network.
 func (s *Subscriber) Follow(a *wire.Assignment, seatIn func(epoch uint64) (seat int, known bool)) {
 	wanted := sources(a, seatIn)
+	s.Host.ForgetStates(s.abandoned(wanted))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for from, sub := range s.subscriptions {
@@ -134,6 +136,31 @@ func (s *Subscriber) Follow(a *wire.Assignment, seatIn func(epoch uint64) (seat 
 			default:
 			}
 		}
+	}
+}
+
+// abandoned returns the lines that have a relay, and are to have none. It may have been dead, or take a change that they will not hear of.
+func (s *Subscriber) abandoned(wanted map[source]map[string]bool) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lines := map[string]bool{}
+	for _, sub := range s.subscriptions {
+		maps.Copy(lines, sub.lines)
+	}
+	for _, kept := range wanted {
+		for line := range kept {
+			delete(lines, line)
+		}
+	}
+	return slices.Collect(maps.Keys(lines))
+}
+
+// Reconfigured has the streams begin again, since the host may now take other series for states. It never waits for the network.
+func (s *Subscriber) Reconfigured() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sub := range s.subscriptions {
+		sub.hangUp()
 	}
 }
 
