@@ -57,6 +57,8 @@ A made-up day of 2 million ZTE lines, polled each minute, went through `backtest
 On the second seed, 113,284 outages had a dying gasp. A fault opened on such a line, by its sample of eight, 8 times.
 The other tickets are lone lost gasps. While they come in the evening's numbers they are gathered in one warning, and the sixth of broken fibres with no ticket of their own is probably among them.
 
+The day was played twice more, on unused seeds, once places had been added and lost gasps had been made to wait. Each time no power cut paged, all 18 cuts paged at their first poll, and nothing else did. Broken fibres had their own tickets in 518 of 624 and 508 of 577 cases, among 5,433 and 5,518 tickets for single lines.
+
 On real processes: 4,096 lines of ZTE and of Huawei with a cause that lags, polled every 6 s, windows of 2 s, three aggregators and a real Alertmanager. Two of the five collectors were fed the opposite causes. Two power cuts of 300 lines made one warning. The leader was then killed, and in that second a port was cut inside the dark area, and another outside. They paged at the first and the second poll, which are the first that could bring their causes.
 
 With 100,000 of 2 million lines off, the tracker takes 9 ms a window, and 3 ms with none (`go test -run - -bench LinesOff ./internal/model/incident`). That is off the set's path.
