@@ -93,7 +93,8 @@ A storm allocates only about 50 MB until its set. But garbage from earlier windo
 An aggregator now collects ahead of the close if the room is short.
 
 **A wrong guess** was that this would end the tail. No collection fell into a rush afterwards, but storms took 0.51 to 0.62 s, against 0.54 to 0.67 s.
-Traces show two further causes. The leader is an owner too, and takes in the others' views during its own rush. And an owner that is short of processor time misses its heartbeats, so another stands in for it, and has up to 45% more to merge.
+Keeping that much room in calm too took the collections of a calm window from about 120 to 310 ms, in noisy profiles. So an aggregator now makes room only for a window like the last, and the first window of a storm gains little.
+Traces show two further causes of the tail. The leader is an owner too, and takes in the others' views during its own rush. And an owner that is short of processor time misses its heartbeats, so another stands in for it, and has up to 45% more to merge.
 
 ## The large size
 

@@ -59,7 +59,7 @@ func (s *node) paceGarbage(ctx context.Context, inStorm func() bool) {
 		busy.Store(storm || s.ingest.Links() < links+rushLinks)
 		s.allowGarbage(busy.Load())
 		if busy.Load() {
-			s.makeRoomForAStorm()
+			s.makeRoom(storm)
 		}
 		if s.clock.SleepUntil(ctx, closes.Add(min(schedule.Window/2, 1500*time.Millisecond))) != nil {
 			return
@@ -75,14 +75,17 @@ func stormGarbage(head *state.Head) int {
 	return 4 * wire.Copies * head.Current.Rule.Lines * head.Current.Rule.PerLine / head.OwnerCount()
 }
 
-// makeRoomForAStorm collects now if a storm would otherwise start a collection. That doubles an owner's rush, and a set waits for the slowest owner.
-func (s *node) makeRoomForAStorm() {
+// makeRoom collects now if a window like the last would otherwise start a collection. That doubles an owner's rush, and a set waits for the slowest owner.
+func (s *node) makeRoom(storm bool) {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	runtimemetrics.Read(heap)
 	live, used, goal := int(heap[0].Value.Uint64()), int(heap[1].Value.Uint64()), int(heap[2].Value.Uint64())
 	// The runtime may begin a collection once seven tenths of the headroom are used.
-	room, storm := live+(goal-live)*7/10-used, stormGarbage(s.store.Head())
-	if room < storm && used-live > storm/2 {
+	room, needed := live+(goal-live)*7/10-used, stormGarbage(s.store.Head())
+	if !storm {
+		needed /= 8
+	}
+	if room < needed && used-live > needed/2 {
 		runtime.GC()
 	}
 }
