@@ -23,6 +23,7 @@ func TestAWindowsEvidenceOutlastsARelease(t *testing.T) {
 		must.Get(operator.Quarantine(ctx, client.QuarantineRequest{Collectors: []string{"collector-0"}}))
 		time.Sleep(21 * time.Second)
 		before := must.Get(operator.Evidence(ctx, "line-0", client.FromLatest))
+		before.Sources = 0 // That count is of the present, so a window that is asked for by number has none.
 		must.Get(operator.Release(ctx, "collector-0"))
 		if after := must.Get(operator.Evidence(ctx, "line-0", before.Window)); before.Testimonies[2].Verdict != "quarantined" || !reflect.DeepEqual(before, after) {
 			t.Errorf("it was %v, and then %v", before, after)

@@ -27,7 +27,7 @@ var doors = map[string][]string{
 		"GET /v1/windows/{number}/undecided", "GET /v1/windows/{number}/late", "GET /v1/windows/{number}/late/so-far", "GET /v1/windows/{number}/late/addendum", "GET /v1/windows/{number}/blind", "GET /v1/windows/{number}/off", "GET /v1/windows/{number}/places",
 		"GET /v1/windows/{number}/alerts", "GET /v1/windows/{number}/lines", "GET /v1/names/{page}", "GET /v1/chain",
 		"GET /v1/network", "GET /v1/report", "GET /v1/incidents", "GET /v1/incidents/{id}", "GET /v1/incidents/{id}/lines", "GET /v1/incidents/{id}/places", "GET /v1/incidents/{id}/events", "GET /v1/incidents/{id}/evidence",
-		"GET /v1/events", "GET /v1/activity", "GET /v1/silences", "GET /v1/policy", "GET /v1/inventory", "GET /v1/history", "GET /v1/history/moves", "GET /v1/graph", "GET /v1/evidence", "GET /v1/status", "GET /v1/me",
+		"GET /v1/events", "GET /v1/activity", "GET /v1/silences", "GET /v1/policy", "GET /v1/inventory", "GET /v1/history", "GET /v1/history/moves", "GET /v1/graph", "GET /v1/evidence", "GET /v1/status", "GET /v1/relays", "GET /v1/me",
 		"POST /v1/sign-out",
 	},
 	"responder editor operator": {
@@ -35,7 +35,7 @@ var doors = map[string][]string{
 	},
 	"editor operator": {"PATCH /v1/inventory"},
 	"operator": {
-		"GET /v1/collectors", "GET /v1/metric-configs", "POST /v1/metric-configs", "POST /v1/policy",
+		"GET /v1/collectors", "GET /v1/metric-configs", "POST /v1/metric-configs", "POST /v1/relays", "POST /v1/policy",
 		"GET /v1/sessions", "POST /v1/sessions/end",
 		"GET /v1/suspects", "GET /v1/quarantine", "POST /v1/quarantine", "POST /v1/release", "POST /v1/vouch", "POST /v1/accept",
 		"GET /v1/changes", "POST /v1/changes", "GET /v1/changes/{epoch}", "GET /v1/committees", "POST /v1/revocations", "POST /v1/renewals", "POST /v1/aggregators",
