@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kfake"
 
@@ -160,6 +161,36 @@ func TestStatesDoNotOutlastTheirRelaysPlaceInTheTable(t *testing.T) {
 	for i := range 3 {
 		s.write(fmt.Sprint("collector-", i), samples("link", 1, east...))
 	}
+	s.shows(0)
+}
+
+func TestAVerdictDoesNotStandAfterAPollThatTheQueueHasLost(t *testing.T) {
+	s := newSite(t, 3, 3)
+	all := slices.Concat(east, west)
+	s.list("north east west")
+	s.polls("north", all)
+	slowPoll := func(ago time.Duration, value int, lines ...string) {
+		s.write("north", strings.ReplaceAll(samples("slow", value, lines...), "\n", fmt.Sprintln("", time.Now().Add(-ago).UnixNano())))
+	}
+	for _, ago := range []time.Duration{15 * time.Minute, 10 * time.Minute, 5 * time.Minute} {
+		slowPoll(ago, 1, all...)
+		s.shows(0)
+	}
+
+	// The next poll shows a fault, and is confirmed while the members are away for longer than the queue reaches.
+	for i := range 3 {
+		s.stops[fmt.Sprint("collector-", i)]()
+	}
+	slowPoll(0, 2, "east-1")
+	north := s.relays["north"]
+	north.mu.Lock()
+	north.dropFrames()
+	north.mu.Unlock()
+	for i := range 3 {
+		s.startCollector(i)
+	}
+	s.shows(1)
+	slowPoll(0, 1, "east-1")
 	s.shows(0)
 }
 

@@ -35,8 +35,9 @@ import (
 
 const (
 	window = 500 * time.Millisecond
-	// config has a link that is sent only on change, and one that is polled.
-	config = "version: 1\nmetrics:\n  link: {measures: state, healthy: [1], on_change: true}\n  polled: {measures: state, healthy: [1]}\n"
+	// config has a link that is sent only on change, one that is polled, and one whose polls may be old.
+	config = "version: 1\nmetrics:\n  link: {measures: state, healthy: [1], on_change: true}\n  polled: {measures: state, healthy: [1]}\n" +
+		"  slow: {measures: state, healthy: [1], max_age: 20m}\n"
 )
 
 // A site is a real aggregator, collectors and relays in this process. Its nodes east and west have the lines east-0 to west-3.

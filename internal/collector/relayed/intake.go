@@ -46,7 +46,9 @@ type intake struct {
 	names   map[feed.Name]*feed.Name
 	defined int
 	// states has the held values of the series that may be sent only on change, oldest first.
-	states   map[*feed.Series][]feed.Sample
+	states map[*feed.Series][]feed.Sample
+	// polls has the last of each other series.
+	polls    map[*feed.Series]feed.Sample
 	onChange map[seriesName]bool
 	batch    []feed.Sample
 	receipt  feed.Receipt // which nobody reads: a relay sends nothing again
@@ -68,7 +70,7 @@ func newIntake(host Host, sub *subscription, lines map[string]bool, pace *rate.L
 	return &intake{
 		subscription: sub, host: host, lines: lines, pace: pace, resumed: sub.after != 0,
 		series: map[uint64]*known{}, last: new(known), names: map[feed.Name]*feed.Name{},
-		states: map[*feed.Series][]feed.Sample{}, onChange: map[seriesName]bool{},
+		states: map[*feed.Series][]feed.Sample{}, polls: map[*feed.Series]feed.Sample{}, onChange: map[seriesName]bool{},
 	}
 }
 
@@ -154,7 +156,9 @@ func (in *intake) hold(ctx context.Context, chunk []byte) error {
 	}
 	return in.read(ctx, chunk, func() {
 		for _, s := range in.batch {
-			if in.isState(s.Series) && len(in.states[s.Series]) < HeldValues {
+			if !in.isState(s.Series) {
+				in.polls[s.Series] = feed.Sample{Series: s.Series, Time: s.Time, Freshness: stream.ReadBack}
+			} else if len(in.states[s.Series]) < HeldValues {
 				in.states[s.Series] = append(in.states[s.Series], s)
 				in.defined += len(s.Word)
 			}
@@ -174,6 +178,7 @@ func (in *intake) isState(s *feed.Series) bool {
 }
 
 // restoreStates makes the lines' states those that the relay holds. One that it has lost stays unknown.
+// It also tells the test when each other series was last polled. If the queue no longer had that poll, the verdict from before must not stand.
 func (in *intake) restoreStates() {
 	if in.current {
 		return
@@ -188,8 +193,14 @@ func (in *intake) restoreStates() {
 			in.deliver()
 		}
 	}
+	for _, poll := range in.polls {
+		in.batch = append(in.batch, poll)
+		if len(in.batch) >= batchSize {
+			in.deliver()
+		}
+	}
 	in.deliver()
-	in.current, in.states, in.onChange = true, nil, nil
+	in.current, in.states, in.polls, in.onChange = true, nil, nil, nil
 }
 
 // recalled returns a state's held values as the test wants them. Only the newest counts as news, since the others would page for faults that are over.
