@@ -61,10 +61,25 @@ An earlier run of three minutes, on a nearly equal build and less busy cores, ga
 | Influx, every 60 s | 0.40 | 0.2 | 26 | 1.6 |
 | Kafka, every second | 1.84 | 1.5 times Influx | 49 | 1.0 |
 
+This is the same command without `--aged`, so in each collector's twelfth to sixteenth minute, or later at 60 s. It ran on the same busy cores, and a few commits earlier. No run had a false alert, and each found a planted fault.
+Each cell has the % of a core, the private MiB and the GB a day. The release has no `--kafka-hash`, so Kafka has no row.
+
+| feed | this build | 0.6.0 | VictoriaMetrics |
+| --- | --- | --- | --- |
+| Influx | 1.10, 31, 3.1 | 3.14, 32, 35.7 | 5.87, 93, 11.8 |
+| Remote write | 1.33, 33, 3.4 | 3.64, 35, 38.8 | 6.46, 99, 13.0 |
+| OTLP | 1.25, 32, 3.4 | 3.33, 33, 36.2 | |
+| Influx, every 10 s | 1.05, 33, 1.9 | 1.86, 35, 9.8 | 1.57, 80, 4.8 |
+| Influx, every 60 s | 0.49, 28, 2.1 | 1.28, 28, 3.3 | 1.25, 71, 1.6 |
+| 35,000 lines in one write | 13.9, 358, 21.8 | 70.3, 244, 301 | |
+| Its own pings | 1.10, 19, 0.3 | 1.26, 20, 0.3 | |
+
+**Ten times the lines cost 12.7 times the processor time and 11.5 times the memory, which is half as much again as 0.6.0's.** It was 276 MiB in a younger collector, before calm series dozed. Where it goes was not traced.
+
 The time to a report was taken on an idle machine of 32 cores, in three runs of each feed, one to three minutes after a start. At polls of 1 s the medians of five windows were 23 to 39 ms, and the worst window took 53.
 In a storm they were 8 to 50 ms, and the worst took 82. That leaves out the storm's first window. At polls of 10 s all were under 25 ms. On the busy cores, where all the collectors closed at once, they were about 120 ms.
 
-**The 4 GB are met. The processor time, the 20 MiB and Kafka's ratio, which is 1.6, are missed.** The 30 ms are met in 7 of 12 runs at 1 s.
+**The 4 GB are met. The processor time, with pings too, the 20 MiB and Kafka's ratio, which is 1.6, are missed.** The 30 ms are met in 7 of 12 runs at 1 s.
 
 ## What stands in the way
 
