@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -51,4 +52,23 @@ func TestAFarOffGaugeIsNotHealthyBetweenSlowPolls(t *testing.T) {
 	if p := b.next(fault)[0]; !(p <= alertAt) {
 		t.Errorf("its p-value ends at %g, which is no alert", p)
 	}
+}
+
+// A report has a p-value or none. This one alerts beside many other faults, so it is sent, and by itself it reads healthy.
+func TestKnownIssueAFarOffGaugeWithASuspectPValueCanReadHealthy(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, 100, Config{})
+	b.metric, b.random = "rtt_ms", rand.New(rand.NewPCG(7, 9))
+	healthy := func(int, int) float64 { return 20 + 0.3*b.random.NormFloat64() }
+	b.alertsOf(WarmUp+patience+40, polled(func(line, second int) float64 {
+		return healthy(line, second) + 60*oneIf(second/10 >= WarmUp+2 && line%10 == 1 && (second/10+line/10)/2%2 == 0)
+	}))
+	fault, weak := polled(with(plus(healthy, 60), healthy)), 0
+	b.alertsOf(2, fault) // It takes two polls to be far off.
+	for range 200 {
+		if b.next(fault)[0] > alertAt {
+			weak++
+		}
+	}
+	knownbug.Shows(t, weak > 0, "a delay of four times its level is neither blind nor an alert in %d windows", weak)
 }
