@@ -32,7 +32,20 @@ func (t *Tracker) awaitCauses() {
 	h := &t.history
 	alerting := t.inquire(func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
 	dark := t.inquire(h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited)
-	t.causes, t.waiting = alerting.answers, alerting.waiting().Union(dark.waiting()).Bitmap()
+	t.causes, t.waiting = alerting.answers, alerting.waiting().Union(dark.waiting()).Union(t.weakAndWaiting()).Bitmap()
+}
+
+// weakAndWaiting returns the lines that wait though their alerts are not yet clear. At one ping a window, those of a power cut
+// may last for long enough to page. They hold up no clear fault, and wait only in their first windows, since some line of a
+// lossy port has always just lost a ping.
+func (t *Tracker) weakAndWaiting() lineset.Set {
+	h := &t.history
+	if !h.off.some {
+		return nil
+	}
+	weak := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.alerts.often(at, 2) &^ (h.clear.Word(at) | h.off.now(at)) })
+	fresh := weak.Where(func(line uint32) bool { return h.alerts.past(line)>>(2*recent) == 0 })
+	return t.inquire(fresh.Word, wire.CauseAwaited).waiting()
 }
 
 // An inquiry is what the collectors of some lines have said. The lines wait if that is among some causes.

@@ -183,3 +183,21 @@ func TestAPowerCutThatBeganInAnOutageOfTheClusterIsNotFoundAfterwards(t *testing
 	s.commit(s.tracker.Late(began, true, s.clearAlerts(street)))
 	s.expect("outage open critical network 0", "power open warning node region-0/node-0 192")
 }
+
+// One ping a window takes several windows to be a clear fault. The last sixth of this street has yet to be polled.
+func TestWeakAlertsWaitForThePollThatCanBringTheirCause(t *testing.T) {
+	street, unpolled := span(0, 6*port), every(6, 0, port)
+	polled := slices.DeleteFunc(slices.Clone(street), func(line uint32) bool { return line%6 == 0 })
+	s := newScene(t, 10*node)
+	s.answer(wire.CauseAwaited)
+	s.play(5, seen{off: polled, weak: unpolled})
+	s.play(1, seen{off: street})
+	s.expect("power open warning node region-0/node-0 288")
+}
+
+func TestWeakAlertsThatGoOnDoNotWaitForEver(t *testing.T) {
+	s := newScene(t, 10*node)
+	s.answer(wire.CauseAwaited)
+	s.play(13, seen{off: span(node, 1), weak: span(0, port)})
+	s.expect("fault open critical port region-0/node-0/port-0 48")
+}
