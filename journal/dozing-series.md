@@ -48,11 +48,35 @@ On a quiet machine, `go test ./internal/collector/detect -run '^$' -bench 'Plant
 
 The labs' committees are too small to doze. So both builds were made to take turns of nine from 20,000 samples on, and `mayDoze` was false in one.
 
-@@VALID@@
+| run, on a seed that nothing was tuned with | awake | dozing |
+| --- | --- | --- |
+| `scoreboard --seed 55120 --lines 96 --days 2 --polls 1s,10s,1m --liars none`, 129 rows of polled levels and counters: faults missed, of 1,485 | 157 | 157 |
+| False incidents | 132 | 132 |
+| Healthy windows that alert, of 108 million, and those after a repair | 211,408 and 249 | 211,447 and 250 |
+| Mean delay | 2,393.9 s | 2,394.0 s |
+| `lab/detectors drills --seed 38207`: faults found in time, of 18,900 | 18,039 | 18,035 |
+| Healthy windows at 1e-3, 1e-5 and 1e-7, of 160 million | 1,025, 1, 0 | 1,025, 1, 0 |
+| `calibrate --lines 1000 --windows 400 --seed 55121` | | The same table |
+
+No row of the scoreboard differs in missed faults or false incidents, and each drill meets the same targets. The four faults that are no longer in time are decays of light, whose median delay grew by a second at most.
+Faults on the very edge may go either way: on an earlier seed, one row of rare errors missed 7 of 24 when awake, and 8 and then 6 with two early versions of the doze.
+
+That calibration fails for one noise, with or without dozing, and in the build before too: `error-counter` has 3 healthy windows at 1e-12 in 370,000, and about 40 at 1e-7. We did not find the cause.
 
 ## The whole process
 
-@@WHOLE@@
+These are of `go run ./lab/probing cost influx --aged --every POLL --beside OLD`, each once, with the build before in brackets. `--aged` starts a collector with mature baselines.
+Up to seven collectors shared four cores and closed at one instant, which lengthens every report. The new build also has cheaper parsers, timers and logs.
+
+| feed | % of a core | target | private MiB | ms to the report | in a storm |
+| --- | --- | --- | --- | --- | --- |
+| Every second | 1.03 (1.94) | 0.55 | 32 (34) | 83 (116) | 48 (83) |
+| Every 10 s | 0.63 (1.09) | 0.4 | 33 (35) | 2 (2) | 32 (40) |
+| Every 60 s | 0.37 (0.57) | 0.2 | 27 (28) | 19 (9) | 67 (68) |
+| 35,000 lines, every second | 10.4 | | 294 | 130 | 859 |
+
+**The targets for processor time and memory are missed.** A collector now forecasts only if over 2,000 tests are due, which is why the report is later at 60 s.
+With 7,000 there was no forecast at 10 s either. That took 0.58% and 31 MiB, but the report left after 65 ms on those cores, so it was undone.
 
 ## Wrong guesses
 
@@ -60,7 +84,7 @@ The labs' committees are too small to doze. So both builds were made to take tur
 - **That a slow swing could be followed from the level.** That lags, so more first swings looked too quick, and alerted: 29 incidents for 25, on 1,500 new lines. A gauge now stays awake on a trip of its first day.
 - **That the level needs no guard.** The full test stops learning noise once a decay is under way. A doze that did not found decays of an hour 110 s later.
 - **That fewer instructions for packing were a matter of the algorithm.** Inlined, its loops ran out of registers, and took twice as many.
-- **That the benchmark's healthy lines were quiet.** With uneven, noisy traffic, the build before raised two false alerts in an hour and a half. A baseline that went back to a former level took its last window for that level, even if it was a spike. That is fixed, and 1,000 such lines then had none in seven hours, where they had at least four.
+- **That the benchmark's healthy lines were quiet.** With uneven, noisy traffic, the build before raised two false alerts in an hour and a half. A baseline that went back to a former level took its last window for that level, even if it was a spike. That is fixed, and 1,000 such lines then had none in seven hours, where they had at least four. No count of `scoreboard --quick --seed 70331` changed, in 86 rows of levels and counters.
 
 ## What stands in the way
 
