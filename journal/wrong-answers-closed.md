@@ -2,6 +2,8 @@
 
 Each known issue that gave a wrong answer was read again. It was fixed with one rule, made blind, or given its two worlds.
 
+[A second person tested them](wrong-answers-tested.md).
+
 ## Edits
 
 **A line that returns during a large put.** Its put copied the missing facts from the live table, and was then replayed on the shadow, over what the large put had given.
