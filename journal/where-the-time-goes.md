@@ -172,3 +172,7 @@ The last of those always dialled the same aggregator, so it could miss the one t
 The price: if a committee's three owners are cut off, and the next two as well, a large fleet takes a minute or more to find a sixth, and not 5 s. Its faults then come in addenda.
 
 **What is left.** The leader asks every aggregator for what it lacks after 2 s, so each merger took 9,000 reports and not 3,000. Mergers keep connections for only 2 minutes. Collectors of 0.6.0 dial as before.
+
+## Against the release
+
+The question: on the standard network, and in turn on the same machines, how do the full size's windows now compare with 0.6.0's?
