@@ -58,6 +58,7 @@ func (g *Gauges) SetPools(lines []string, pools []Pool) {
 		line string
 		pool fdr.PlaceKey
 	}
+	earlier := g.Save()
 	oldLines, oldPools := map[member]int{}, map[fdr.PlaceKey]int{}
 	for i := 0; i < len(g.pools) && len(g.gauges) > 0; i++ {
 		oldPools[g.pools[i].Key] = i
@@ -88,6 +89,7 @@ func (g *Gauges) SetPools(lines []string, pools []Pool) {
 		}
 		g.gauges[name] = moved
 	}
+	g.followLines(earlier)
 }
 
 func (g *Gauges) newGauge(worse float64) *gauge {

@@ -126,7 +126,7 @@ func TestAFallOutlastsAnEditAndARestart(t *testing.T) {
 	must.Do(json.Unmarshal(must.Get(json.Marshal(p.Save())), &saved))
 	p.start()
 	p.Restore(saved)
-	if got := []int{edited, len(p.Findings(nil, p.window)), p.poll(30, -1)}; !slices.Equal(got, []int{30, 1, 30}) {
+	if got := []int{edited, len(p.Findings(nil, p.window)), p.poll(30, -1)}; !slices.Equal(got, []int{2 * 30, 1, 30}) {
 		t.Errorf("the polls that found it: %v", got)
 	}
 	if r := p.Findings(nil, p.window)[0].Reason; r.Metric != p.metric || math.Abs(r.Value-r.Expected+1) > 0.15 {

@@ -75,14 +75,6 @@ func (g *Gauges) Restore(saved Saved) {
 		}
 		m := g.gaugeOf(one.Metric, one.Worse)
 		m.trends[pool] = trend{square: max(float64(one.Square), 0), polls: float64(max(one.Polls, 0))}
-		if one.Fall == nil {
-			continue
-		}
-		m.trends[pool].fall = fall{size: one.Fall.Size, window: one.Fall.Window, was: one.Fall.Was, now: one.Fall.Now, backPolls: -1}
-		for _, line := range g.pools[pool].Lines {
-			if before, known := one.Fall.Before[g.lines[line]]; known {
-				m.levels[line].before = before
-			}
-		}
 	}
+	g.followLines(saved)
 }
