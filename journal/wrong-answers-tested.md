@@ -24,7 +24,7 @@ The first guess, a starved machine, was wrong. Weak alerts now wait too, and non
 
 ## Left
 
-Four puts of 200,000 lines ran on three real voters beside small edits, with the leader killed in two. Three lines were retired and put back during each. After the first three puts, 1, 3 and 3 lines were wrong. The rows that were read had the put's label, and lacked its ping limit.
+Four puts of 200,000 lines ran on three real voters beside small edits, with the leader killed in two. Three lines were retired and put back during each. Nine of those twelve were then wrong, and no other line was. The rows that were read had the put's label, and lacked its ping limit.
 By the code, a return claims the whole line, so a put that has not begun yet gives way to it. That and two delays are [known issues](../docs/known-issues.md#with-no-test).
 
 The far-off gauge now has a test. It, the bursty total and the strict modem have no new cure.
