@@ -110,3 +110,26 @@ func TestASpareLinkNamesOnlyTheRevisionFromBeforeTheLastClose(t *testing.T) {
 		time.Sleep(wire.LinkTimeout)
 	})
 }
+
+func TestLargeDoubtsMakeASmallReportCountAsLarge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines, repeats = 2000, 40
+		schedule, epoch := wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(lines, 3, 3, placement.Key{}))
+		closed := schedule.LastClosed(time.Now())
+		replica := statetest.New(t, schedule, epoch, closed-1)
+		in := New(Config{Reports: reports.New(replica.Head, time.Now), Head: replica.Head, Now: time.Now, Ready: func() bool { return true }, Answered: func(int) {}})
+		liar, began := newHearer(t, in, 0), time.Now()
+		doubts := wire.Doubts{}.Frame()[wire.HeaderSize:]
+		doubts = append(doubts, make([]byte, wire.MaxReportSize(lines)-len(doubts))...)
+		report := wire.Report{Epoch: epoch.Number, Window: closed}
+		for range repeats {
+			must.Get(liar.conn.Write(append(wire.Frame(wire.KindDoubts, doubts), wire.Frame(wire.KindReport, report.Encode())...)))
+		}
+		// The first is free, and the last has yet to be paid for.
+		if took, least := time.Since(began), schedule.Window*((repeats-2)*largest-burst)/perWindow; took < least {
+			t.Errorf("%d were read in %v, and the limit allows that only in %v", repeats, took, least)
+		}
+		liar.conn.Close()
+		time.Sleep(time.Minute)
+	})
+}

@@ -157,7 +157,7 @@ func (l *link) serveFrame() error {
 	case refusal != nil:
 		return refusal
 	}
-	price := cost(len(body), l.limit)
+	price := cost(len(body)+len(l.doubts), l.limit)
 	if kind == wire.KindFetch {
 		price = largest
 	}
