@@ -137,7 +137,7 @@ func (s slot) relisted(from, to []uint32) slot {
 	s.findings = nil
 	for _, f := range findings {
 		if f != nil {
-			f, _ = f.Relisted(from, to) // A copy that is malformed stays so.
+			f, _ = f.Relisted(from, to) // A malformed copy becomes empty, which is malformed too.
 		}
 		s.findings = append(s.findings, f)
 	}
