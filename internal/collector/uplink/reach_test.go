@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestABusyClusterIsTriedAFewAggregatorsAtATime(t *testing.T) {
@@ -105,29 +106,56 @@ func TestALargeFleetSeldomDialsWhileItsOwnersKeepItsConnections(t *testing.T) {
 			})
 			return dials
 		}
-		sendAway := func(d time.Duration) {
-			for range d / time.Second {
-				for _, name := range c.order[:wire.Owners] {
-					c.tell(name, wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusServiceUnavailable, "cut off").Encode()))
-				}
-				time.Sleep(time.Second)
-			}
-		}
 		c.kill(c.order[wire.Owners:]...)
 		before := others()
-		if sendAway(time.Second); others() < before+spares {
+		if c.keepAway(time.Second); others() < before+spares {
 			t.Errorf("only %d others were tried at once", others()-before)
 		}
 		before = others()
-		if sendAway(time.Minute); others() > before+10 {
+		if c.keepAway(time.Minute); others() > before+10 {
 			t.Errorf("others were dialled %d times in a minute", others()-before)
 		}
 		c.locked(func() { c.nodes["e"].down = false })
-		sendAway(time.Minute + time.Second)
+		c.keepAway(time.Minute + time.Second)
 		c.locked(func() {
 			if c.nodes["e"].statuses == 0 {
 				t.Error("the one aggregator that takes reports was not found")
 			}
 		})
 	})
+}
+
+// keepAway has all owners refuse reports for so many whole seconds, and keep their connections.
+func (c *cluster) keepAway(d time.Duration) {
+	for range d / time.Second {
+		for _, name := range c.order[:wire.Owners] {
+			c.tell(name, wire.Frame(wire.KindRefusal, wire.Refuse(0, http.StatusServiceUnavailable, "cut off").Encode()))
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestKnownIssueALargeFleetIsSlowToFindAClusterThatReturnsWithoutItsOwners(t *testing.T) {
+	prepare := func(c *cluster) {
+		c.resize(20)
+		c.senders = 3000
+	}
+	var slowest time.Duration
+	for range 8 { // Collectors, each with its own luck.
+		scenario(t, prepare, func(t *testing.T, c *cluster) {
+			time.Sleep(time.Minute)
+			c.wantLinks("abc")
+			c.kill(c.order[wire.Owners:]...)
+			c.keepAway(5 * time.Second)
+			next, returned := c.nodes[c.order[wire.Owners]], time.Now()
+			c.locked(func() { next.down = false })
+			for found := false; !found; c.locked(func() { found = next.statuses > 0 }) {
+				if c.keepAway(time.Second); time.Since(returned) > 30*time.Second {
+					t.Fatal("the next aggregator was not found")
+				}
+			}
+			slowest = max(slowest, time.Since(returned))
+		})
+	}
+	knownbug.Shows(t, slowest > 3*time.Second, "the next aggregator was found up to %v after the outage", slowest)
 }
