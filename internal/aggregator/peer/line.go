@@ -32,13 +32,16 @@ type codec struct {
 	in      countingReader
 	out     countingWriter
 	flusher *bufio.Writer
+	// sent counts what the connection has taken of the last message.
+	sent    countingWriter
 	encoder *gob.Encoder
 	decoder *gob.Decoder
 }
 
 func newCodec(conn net.Conn, from io.Reader) *codec {
 	c := &codec{conn: conn, in: countingReader{Reader: bufio.NewReader(from)}}
-	c.flusher = bufio.NewWriter(conn)
+	c.sent.Writer = conn
+	c.flusher = bufio.NewWriter(&c.sent)
 	c.out.Writer = c.flusher
 	c.encoder, c.decoder = gob.NewEncoder(&c.out), gob.NewDecoder(&c.in)
 	return c
@@ -46,7 +49,7 @@ func newCodec(conn net.Conn, from io.Reader) *codec {
 
 // send writes one message: some text, and then a value unless that is nil.
 func (c *codec) send(text string, value any) error {
-	c.out.count = 0
+	c.out.count, c.sent.count = 0, 0
 	err := c.encoder.Encode(text)
 	if err == nil && value != nil {
 		err = c.encoder.Encode(value)
@@ -101,8 +104,9 @@ type countingWriter struct {
 }
 
 func (w *countingWriter) Write(b []byte) (int, error) {
-	w.count += len(b)
-	return w.Writer.Write(b)
+	n, err := w.Writer.Write(b)
+	w.count += n
+	return n, err
 }
 
 // A handler begins a call of one method. It returns where the request goes, and what then answers it.

@@ -71,18 +71,21 @@ func (m *Mesh) call(ctx context.Context, id uint64, name string, request, reply 
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	l, err := m.take(ctx, id)
+	l, wasIdle, err := m.take(ctx, id)
 	if err != nil {
 		return err
 	}
 	stop := context.AfterFunc(ctx, func() { abort(l.conn) })
 	failure, err := l.call(name, request, reply)
+	unsent := l.sent.count == 0
 	if whole := stop(); whole && err == nil {
 		m.pool.put(id, l)
 	} else {
 		go l.close()
 	}
 	switch {
+	case unsent && wasIdle: // It has gone out of use, as all do when the lineage changes.
+		return m.call(ctx, id, name, request, reply)
 	case err != nil:
 		return cmp.Or(ctx.Err(), err)
 	case failure != "":

@@ -25,9 +25,24 @@ const (
 type pair struct {
 	*Mesh
 	dials, cancelled atomic.Int32
+	era              atomic.Int32
 	dialTime         time.Duration
 	listener         atomic.Pointer[listener.Listener]
 	stop             func()
+}
+
+// An outdating connection writes nothing once the era in which it was dialled has ended, as after a change of lineage.
+type outdating struct {
+	net.Conn
+	era     *atomic.Int32
+	dialled int32
+}
+
+func (o outdating) Write(b []byte) (int, error) {
+	if o.dialled < 0 || o.era.Load() != o.dialled {
+		return 0, errors.New("outdated")
+	}
+	return o.Conn.Write(b)
 }
 
 func newPair(t *testing.T) *pair {
@@ -37,7 +52,7 @@ func newPair(t *testing.T) *pair {
 		time.Sleep(p.dialTime)
 		near, far := net.Pipe()
 		p.listener.Load().Admit(far, identity.Identity{})
-		return near, nil
+		return outdating{near, &p.era, p.era.Load()}, nil
 	})
 	p.start()
 	t.Cleanup(func() { p.Close(); p.stop() })
@@ -158,5 +173,20 @@ func TestAnUnknownMethodIsNamed(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 		p.wantRepeat(t, 1)
+	})
+}
+
+func TestACallThatAnIdleLineWillNotTakeGoesOnAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPair(t)
+		sleepCall.CallAll(t.Context(), p.Mesh, []uint64{2, 2, 2}, time.Second)
+		p.era.Add(1)
+		p.wantRepeat(t, 5)
+
+		p.era.Store(-1) // Not even a new line works now.
+		before := p.dials.Load()
+		if _, err := repeatCall.Call(t.Context(), p.Mesh, 2, 5); err == nil || p.dials.Load() != before+1 {
+			t.Errorf("got %v after %d dials", err, p.dials.Load()-before)
+		}
 	})
 }

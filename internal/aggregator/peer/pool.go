@@ -31,15 +31,15 @@ type dialled struct {
 }
 
 // take returns an idle line, or else whichever comes first of a new one and one that another call is done with.
-func (m *Mesh) take(ctx context.Context, id uint64) (*line, error) {
+func (m *Mesh) take(ctx context.Context, id uint64) (_ *line, wasIdle bool, _ error) {
 	got := make(chan dialled, 1)
 	if l := m.pool.takeOrWait(id, got); l != nil {
-		return l, nil
+		return l, true, nil
 	}
 	go m.dialLine(context.WithoutCancel(ctx), id, got) // A handshake that is too slow for this call will serve the next.
 	select {
 	case d := <-got:
-		return d.line, d.err
+		return d.line, false, d.err
 	case <-ctx.Done():
 	}
 	if !m.pool.stopWaiting(id, got) {
@@ -47,7 +47,7 @@ func (m *Mesh) take(ctx context.Context, id uint64) (*line, error) {
 			m.pool.put(id, d.line)
 		}
 	}
-	return nil, ctx.Err()
+	return nil, false, ctx.Err()
 }
 
 func (m *Mesh) dialLine(ctx context.Context, id uint64, got chan dialled) {
