@@ -165,7 +165,7 @@ func (o *Planner) amend(ctx context.Context, lines lineEdit, keys state.LineKeys
 	head, edited := o.store.Head(), state.WithEdited(ctx, keys)
 	for edit := range lines.facts.All {
 		if head.HoldsFacts(edit.Line) { // Its sender plans it again, once it is known whether that line is retired.
-			_, err := o.store.Await(ctx, func(h *state.Head) bool { return !h.HoldsFacts(edit.Line) })
+			err := o.awaitRelease(ctx, func(h *state.Head) bool { return h.HoldsFacts(edit.Line) })
 			return cmp.Or(err, error(state.ErrOvertaken))
 		}
 	}

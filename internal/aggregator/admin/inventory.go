@@ -120,7 +120,9 @@ func (o *Planner) Edit(ctx context.Context, request client.InventoryEdit, rows P
 			return nil
 		})
 	case !lines.Empty():
-		done, err = o.commit(state.WithEdited(ctx, keys), head, intent{lines: lines})
+		if err = o.awaitRelease(ctx, (*state.Head).HoldsLines); err == nil {
+			done, err = o.commit(state.WithEdited(ctx, keys), head, intent{lines: lines})
+		}
 	case len(lines.facts) > 0:
 		err = o.amend(ctx, lines, keys)
 	default: // Asking for things as they are overtakes an older request too.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"sync"
@@ -100,6 +101,22 @@ func (e *largeEdit) begin(ctx context.Context, lines lineEdit) (*state.Head, err
 			return nil, err
 		}
 	}
+}
+
+// errHeld counts as an overtaking, after which a client sends its edit again.
+var errHeld = fmt.Errorf("a large edit of the lines is under way: %w", state.ErrOvertaken)
+
+// awaitRelease waits while a large edit holds what a small one needs. That can take minutes, and a small edit's sender
+// takes a few seconds of silence for a failure whose outcome nobody knows. So it is sent back before then.
+func (o *Planner) awaitRelease(ctx context.Context, held func(*state.Head) bool) error {
+	const longestWait = 4 * time.Second
+	brief, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	_, err := o.store.Await(brief, func(h *state.Head) bool { return !held(h) })
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return errHeld
+	}
+	return err
 }
 
 // staysOn reports whether an inventory has all the lines whose facts the edit puts.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorvet/quorvet/client"
 	"github.com/quorvet/quorvet/internal/model/facts"
+	"github.com/quorvet/quorvet/internal/model/lineset"
 	"github.com/quorvet/quorvet/internal/model/placement"
 	"github.com/quorvet/quorvet/internal/model/state"
 	"github.com/quorvet/quorvet/internal/model/state/statetest"
@@ -379,6 +380,29 @@ func TestEditsThatALargeEditHoldsWaitForItAndAreThenPlannedAgain(t *testing.T) {
 		}
 		for _, edit := range held {
 			if result := must.Get(d.Patch(d.now(), edit, state.Mark{})); result.Added.Count != 1 {
+				t.Errorf("the repeat gave %+v", result)
+			}
+		}
+	})
+}
+
+func TestAnEditThatIsHeldForLongIsSentBackBeforeItsSenderGivesUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := &desk{t: t, replica: statetest.New(t, wire.Schedule{Window: 10 * time.Second}, must.Get(placement.Synthetic(100, 21, 3, placement.Key{})), 1000)}
+		d.Planner = New(d.replica.Store, guardedDesk{d}, slog.New(slog.DiscardHandler))
+		must.Get(d.cluster.Submit(d.now(), &state.BeginEdit{ID: 1, Retiring: lineset.AppendPacked(nil, []uint32{7})})) // Its sender then crashes.
+		held := []client.InventoryEdit{{Put: []client.LinePut{{Line: "new"}}}, {Put: []client.LinePut{{Line: "line-7", Address: new("192.0.2.1")}}}}
+		for _, edit := range held {
+			ctx, cancel := context.WithTimeout(d.now(), 5*time.Second) // The least patience of a client.
+			if _, err := d.Patch(ctx, edit, state.Mark{}); !errors.Is(err, state.ErrOvertaken) || !strings.Contains(err.Error(), "large edit") {
+				t.Errorf("a put of %s got %v, for which no client sends it again", edit.Put[0].Line, err)
+			}
+			cancel()
+		}
+		must.Get(d.cluster.Submit(d.now(), &state.DropEdit{ID: 1}))
+		for _, edit := range held {
+			if result := must.Get(d.Patch(d.now(), edit, state.Mark{})); result.Added.Count+result.Changed.Count != 1 {
 				t.Errorf("the repeat gave %+v", result)
 			}
 		}
