@@ -25,6 +25,7 @@ from rig import alerting
 from world import CALM_START, FAULTY_DBM, HEALTHY_DBM, SURE
 
 ALPHA = 0.05
+OMITTED_AT_ZERO = {"off_lines": 0, "place_alerts": 0}  # by a summary, and not by its window
 SAVING = 0.45  # Seconds after a close by which a collector has a clear fault on its disk.
 
 
@@ -138,6 +139,11 @@ class Checker(PeopleChecker):
                    for f in self.near(w, 3 + self.o["lag"], 11)) or any(
             set(f["nodes"]) & set(honest) and f["how"] in ("wipe", "rollback") for f in self.near(w, 0, self.horizon))
 
+    def not_cut_off(self, line: str, w: int, honest: list[str]) -> set[str]:
+        """Returns the members whose samples no fault of a relay may have cost."""
+        shares = self.committee[line].get("relays", {})
+        return set(honest).difference(*(share for relay, share in shares.items() if self.excused(w, [relay])))
+
     def heard(self, line: str, w: int) -> bool:
         return bool(sum(line in self.said.get((name, w), ()) for name in self.roles) >= self.majority)
 
@@ -200,7 +206,7 @@ class Checker(PeopleChecker):
             self.expect(state != "healthy", "C2 a clear fault never reads healthy", line, w)
             if line[-1] == "9":  # A report on a list from before it was last added says nothing of it.
                 self.expect(state == "alert", "NOTE an edited line's clear fault is only blind", line, w)
-            elif not self.excused(w, honest + self.committee[line].get("relays", [])):
+            elif not self.excused(w, honest) and len(self.not_cut_off(line, w, honest)) >= self.majority:
                 self.expect(state == "alert", f"C1 C9 C10 C14 a clear {kind} fault alerts", line, self.get(w, "/late")["complete"], w)
         elif self.seen_dim(line, w):
             self.expect(state != "healthy", "D4 D8 D11 D13 lost light never reads healthy", line, w)
@@ -260,7 +266,7 @@ class Checker(PeopleChecker):
         listed = [item for _, body in self.answers(r"windows\?") for item in body["items"]]
         for summary in listed + [body for _, body in self.answers(r"windows/\d+/summary")]:
             if (w := summary["window"]) in whole:
-                self.expect(all(summary.get(key, 0) == value for key, value in self.get(w).items() if key not in ("alerts", "start", "end"))
+                self.expect(all((OMITTED_AT_ZERO | summary)[key] == value for key, value in self.get(w).items() if key not in ("alerts", "start", "end"))
                             and summary.get("late_alerts", 0) <= self.get(w, "/late")["alert_count"] + len(self.addenda[w]),
                             "B1 summaries agree", summary)
         for r, body in self.answers(r"windows/\d+/lines"):

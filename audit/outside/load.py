@@ -325,11 +325,11 @@ class Load:
             lines = Client(c, collector=members[0]).call(0, "assignment").json["lines"]
             seated, relays = list(members), self.relays if kind == "fed" else []
             self.random.shuffle(members)
-            committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:], "relays": relays})
+            shares = {relay: [name for name in seated[index::len(relays)] if name in members[self.o.liars:]] for index, relay in enumerate(relays)}
+            committees.append({"kind": kind, "lines": lines, "honest": members[self.o.liars:], "relays": shares})
             if relays:
                 c.start_relays(relays, {c.row(int(line[1:]))["node"] for line in lines})
-            for index, relay in enumerate(relays):
-                share = [name for name in seated[index::len(relays)] if name in members[self.o.liars:]]
+            for relay, share in shares.items():
                 spawn(c.keep_feeding, relay, self.world.fields, partial(self.relayed, share))
             self.honest.append(members[self.o.liars:])
             for seat, name in enumerate(members):
