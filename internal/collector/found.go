@@ -115,8 +115,7 @@ func (h *probeHost) logSuspectsLocked(now time.Time) {
 
 func (c *Collector) logFinding(window int64, at time.Time, line string, f finding) {
 	series := &feed.Series{Subject: &feed.Subject{Line: line}, Name: &foundName}
-	c.sampleLog.add(new(feed.Receipt), loggedRun{window, at.UnixNano(), []feed.Sample{{Series: series, Value: f.p, Word: f.address}}})
-	c.sampleLog.wake()
+	c.sampleLog.addFinding(loggedRun{window, at.UnixNano(), []feed.Sample{{Series: series, Value: f.p, Word: f.address}}})
 }
 
 // takeFindingsLocked keeps the findings among the last run's logged samples for the next report, and returns the other samples.

@@ -23,6 +23,8 @@ const (
 	mostUnwritten = 8 << 20
 	// manyUnwritten are written without waiting for the end of their write, which may have more than mostUnwritten.
 	manyUnwritten = 1 << 20
+	// findingsRetry is how soon findings are written again after a failure.
+	findingsRetry = time.Second
 )
 
 // A sampleLog keeps what pollers have written for the windows that are still open, so that no crash or power cut loses it.
@@ -33,6 +35,8 @@ type sampleLog struct {
 
 	mu    sync.Mutex
 	queue sampleQueue
+	// findings are the prober's that no round has saved yet. Nobody would send them again, so each round adds them to the queue.
+	findings []loggedRun
 	// added says that samples have come since the last round began.
 	added bool
 	// reported is the last window that needs its samples no more.
@@ -83,21 +87,41 @@ func (l *sampleLog) add(receipt *feed.Receipt, runs ...loggedRun) {
 		receipt.Synced, receipt.Reported = l.awaiterLocked(), l.hasReported
 	}
 	l.added = true
+	receipt.LastWindow = max(receipt.LastWindow, l.queueLocked(runs))
+	if l.queue.unwritten() >= manyUnwritten {
+		l.wake()
+	}
+}
+
+// addFinding has the next round write a finding, and those after it until one succeeds or its window is reported.
+func (l *sampleLog) addFinding(finding loggedRun) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	finding.window = max(finding.window, l.reported+1)
+	l.findings = append(l.findings, finding)
+	l.wake()
+}
+
+// keepFindingsLocked leaves out those of reported windows, which a crash would have reported twice.
+func (l *sampleLog) keepFindingsLocked(findings []loggedRun) {
+	l.findings = slices.DeleteFunc(findings, func(f loggedRun) bool { return f.window <= l.reported })
+}
+
+// queueLocked returns the last window in which any of the runs counts.
+func (l *sampleLog) queueLocked(runs []loggedRun) (last int64) {
 	for len(runs) > 0 {
 		alike := 1
 		for alike < len(runs) && runs[alike].window == runs[0].window {
 			alike++
 		}
 		window := max(runs[0].window, l.reported+1)
-		receipt.LastWindow = max(receipt.LastWindow, window)
+		last = max(last, window)
 		if !l.queue.add(window, runs[:alike]) {
 			l.losses, l.failure = l.losses+1, errBacklog
 		}
 		runs = runs[alike:]
 	}
-	if l.queue.unwritten() >= manyUnwritten {
-		l.wake()
-	}
+	return last
 }
 
 var errBacklog = errors.New("too many samples are waiting for the disk")
@@ -164,6 +188,7 @@ func (l *sampleLog) drop(reported int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.reported = reported
+	l.keepFindingsLocked(l.findings)
 	l.wake()
 }
 
@@ -211,9 +236,20 @@ func (l *sampleLog) keep(ctx context.Context, retaken map[int64][]string, logger
 		select {
 		case <-ctx.Done():
 		case <-l.due:
+		case <-l.retry():
 		}
 	}
 	l.close()
+}
+
+// retry returns nil unless findings are waiting. A collector that only probes may have no other round before the close.
+func (l *sampleLog) retry() <-chan time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.findings) == 0 {
+		return nil
+	}
+	return time.After(findingsRetry)
 }
 
 func (l *sampleLog) close() {
@@ -240,8 +276,10 @@ func (l *sampleLog) clear() error {
 // write plays one round.
 func (l *sampleLog) write(files *sampleFiles) error {
 	l.mu.Lock()
+	losses, findings := l.losses, l.findings
+	l.queueLocked(findings)
 	taken, syncFile := l.queue.cut(l.reported), l.sync
-	l.added = false
+	l.added, l.findings = false, nil
 	l.current, l.next = cmp.Or(l.next, &round{done: make(chan struct{})}), nil
 	l.current.began = time.Now()
 	l.mu.Unlock()
@@ -251,6 +289,9 @@ func (l *sampleLog) write(files *sampleFiles) error {
 	l.queue.settle(taken, err == nil)
 	if err != nil { // That also refuses the writes that have come meanwhile.
 		l.losses, l.failure = l.losses+1, err
+	}
+	if l.losses > losses {
+		l.keepFindingsLocked(append(findings, l.findings...))
 	}
 	l.current.began, l.current.losses, l.current.failure = time.Time{}, l.losses, l.failure
 	close(l.current.done)

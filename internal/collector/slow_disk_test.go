@@ -182,3 +182,37 @@ func TestARepeatedWriteWithNoTimestampsPassesNoDeadLineForLong(t *testing.T) {
 		})
 	}
 }
+
+// No poller sends a finding again, so the log must.
+func TestAFindingIsWrittenAgainUntilItIsSyncedOrReported(t *testing.T) {
+	type story struct {
+		failsFor time.Duration
+		want     []string
+	}
+	eachCase(t, map[string]story{
+		"the disk is back in the window": {time.Second, names(0, 2)},
+		"it is back after the report":    {window + time.Second, nil},
+	}, func(t *testing.T, data string, c story) {
+		b, began := newBench(t, data, assignment(0, names(0, 2))), time.Now()
+		b.onSync(func(*os.File) error {
+			time.Sleep(100 * time.Millisecond)
+			return pick[error](time.Since(began) < c.failsFor, syscall.EIO, nil)
+		})
+		for _, line := range names(0, 2) { // The second comes while the first's sync is failing.
+			b.logFinding(b.schedule().At(time.Now()), time.Now(), line, finding{p: 1e-12})
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(c.failsFor + 2*findingsRetry)
+		var logged []string
+		for _, path := range must.Get(filepath.Glob(filepath.Join(b.sampleLog.dir, "*"))) {
+			readSamples(path, func(samples []feed.Sample) {
+				for _, s := range samples {
+					logged = append(logged, s.Line)
+				}
+			})
+		}
+		if !slices.Equal(logged, c.want) {
+			t.Errorf("the log has findings of %q", logged)
+		}
+	})
+}
