@@ -138,7 +138,7 @@ func (c *Collector) listPlacesLocked(window int64, duty *wire.Duty, values []flo
 	storm := len(findings) > manyFindings
 	tests.reported = slices.DeleteFunc(findings, func(f places.Finding) bool {
 		lines := c.lineTable.linesOf(f.Key)
-		return lines == nil || storm && places.Redundant(lines, values) || f.Dead && !c.mayCallDeadLocked(lines)
+		return lines == nil || storm && places.Redundant(lines, values) || f.Dead && (!c.mayCallDeadLocked(lines) || c.lineTable.someLives(lines, f.Answered, values))
 	})
 	return places.Listed(tests.reported, len(duty.Lines))
 }
@@ -156,6 +156,17 @@ func (r lineTable) linesOf(key fdr.PlaceKey) []int {
 func (c *Collector) mayCallDeadLocked(lines []int) bool {
 	now := c.now()
 	return !slices.ContainsFunc(lines, c.detector.GivesCauses) && !c.uplink.UnheardSince(now).Before(now)
+}
+
+// someLives reports whether any of a silent pool's lines passes by its other metrics, and has never answered a ping.
+// The cluster reads a dead place as a fault of all its lines, so the silence of the others must not speak for it.
+func (r lineTable) someLives(lines []int, answered []string, values []float64) bool {
+	silent := make(map[string]bool, len(answered))
+	for _, name := range answered {
+		silent[name] = true
+	}
+	cut := r.cut()
+	return slices.ContainsFunc(lines, func(line int) bool { return values[line] > cut && !silent[r.lines[line]] })
 }
 
 // placeReasonsLocked returns how the places of the last report were worse.

@@ -65,11 +65,27 @@ func TestADeadPortIsReportedOnlyOnFreshWordAndWhereLinesGiveNoCauses(t *testing.
 		host := &probeHost{Collector: b.Collector}
 		for range 200 {
 			b.write("onu,line=L9 zxAnGponSrvOnuPhaseStatus=4")
-			host.FoundPlaces([]places.Finding{{Key: a, Dead: true}, {Key: other, Dead: true}})
+			host.FoundPlaces([]places.Finding{{Key: a, Dead: true, Answered: names(0, 8)}, {Key: other, Dead: true, Answered: names(8, 16)}})
 			b.poll(window / 10)
 		}
 		b.wantPlaces(a.Dead())
 		b.poll(2 * window)
 		b.wantPlaces()
+	})
+}
+
+// The cluster reads a dead port as a fault of each of its lines.
+func TestAPortIsNotDeadWhileLinesThatNoPingReachesPass(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", twoPorts())
+		a, other := fdr.KeyOf("", "olt", "a"), fdr.KeyOf("", "olt", "b")
+		host := &probeHost{Collector: b.Collector}
+		b.poll(120 * window)
+		for range 20 {
+			host.FoundPlaces([]places.Finding{{Key: a, Dead: true, Answered: names(0, 8)}, {Key: other, Dead: true, Answered: names(8, 13)}})
+			b.poll(window / 10)
+		}
+		b.wantPlaces(a.Dead())
 	})
 }

@@ -30,6 +30,8 @@ type Finding struct {
 	Dead   bool
 	P      float64
 	Reason wire.Reason
+	// Answered has the lines of a dead place that have ever answered a ping. The silence says nothing of the others.
+	Answered []string
 }
 
 // Listed returns what a report on so many lines says of some findings, which it sorts with the strongest first.

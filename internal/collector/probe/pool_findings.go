@@ -24,12 +24,21 @@ func (p *Prober) handOverPlaces() {
 			p.findings = append(p.findings, places.Finding{Key: pl.key, P: 1 / e, Reason: reason})
 		}
 		if pl.silence.P(p.now) <= notableAt && p.provesDead(pl) {
-			p.findings = append(p.findings, places.Finding{Key: pl.key, Dead: true, P: pl.silence.P(p.now)})
+			p.findings = append(p.findings, places.Finding{Key: pl.key, Dead: true, P: pl.silence.P(p.now), Answered: pl.everAnswered()})
 		}
 	}
 	if had || len(p.findings) > 0 {
 		p.Places.FoundPlaces(p.findings)
 	}
+}
+
+func (pl *pool) everAnswered() (lines []string) {
+	for _, l := range pl.lines {
+		if l.pooled.hasAnswered {
+			lines = append(lines, l.Line)
+		}
+	}
+	return lines
 }
 
 // provesDead reports whether a pool's silence is that of the whole place, and not of some households or of the collector's own network.
