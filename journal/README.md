@@ -31,7 +31,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | Committees and the inventory | [anchors from outside](anchors-from-outside.md), [placement and storage tested](placement-and-storage-tested.md), [edits tested](edits-tested.md), [inventory fixes tested](inventory-fixes-tested.md), [large edits tested](large-edits-tested.md) |
 | Probing | [probing tested](probing-tested.md), [probing volleys tested](probing-volleys-tested.md), [probing fixes tested](probing-fixes-tested.md), [probes tested](probes-tested.md) |
 | A collector's feeds, files and cost | [kafka test](kafka-test.md), [collector cost tested](collector-cost-tested.md), [feeds fixes tested](feeds-fixes-tested.md), [feeds second test](feeds-second-test.md), [states fixes tested](states-fixes-tested.md), [syncs fixes tested](syncs-fixes-tested.md), [intake tested](intake-tested.md), [meanings tested](meanings-tested.md), [sample log and intake tested](sample-log-and-intake-tested.md) |
-| A collector's test | [metrics tested](metrics-tested.md), [detect fixes tested](detect-fixes-tested.md), [detector cycle fixes tested](detector-cycle-fixes-tested.md), [baseline fixes tested](baseline-fixes-tested.md), [verdicts fixes tested](verdicts-fixes-tested.md), [counters tested](counters-tested.md), [gauges tested](gauges-tested.md), [detection tested](detection-tested.md) |
+| A collector's test | [metrics tested](metrics-tested.md), [detect fixes tested](detect-fixes-tested.md), [detector cycle fixes tested](detector-cycle-fixes-tested.md), [baseline fixes tested](baseline-fixes-tested.md), [verdicts fixes tested](verdicts-fixes-tested.md), [counters tested](counters-tested.md), [gauges tested](gauges-tested.md), [detection tested](detection-tested.md), [wrong answers tested](wrong-answers-tested.md) |
 | Incidents and pages | [pages tested](pages-tested.md), [on call test](on-call-test.md), [habits and reports tested](habits-and-reports-tested.md), [pages fixes tested](pages-fixes-tested.md), [pages second test](pages-second-test.md), [pages second fixes tested](pages-second-fixes-tested.md), [paging fixes tested](paging-fixes-tested.md), [readers fixes tested](readers-fixes-tested.md), [readers third test](readers-third-test.md), [rules fixes tested](rules-fixes-tested.md), [causes tested](causes-tested.md) |
 | The log, disks and recovery | [recovery and access fixes tested](recovery-and-access-fixes-tested.md), [restarts fixes tested](restarts-fixes-tested.md), [clocks fixes tested](clocks-fixes-tested.md), [leaders and disks tested](leaders-and-disks-tested.md), [upgrade fourth test](upgrade-fourth-test.md), [timed stops tested](timed-stops-tested.md) |
 | Connections and access | [joining tested](joining-tested.md), [sign on tested](sign-on-tested.md), [access fixes tested](access-fixes-tested.md), [credentials fixes tested](credentials-fixes-tested.md) |
