@@ -52,6 +52,7 @@ type ports struct {
 	Inventory int           `default:"2000000" help:"How many lines the rule allows for."`
 	Warm      time.Duration `default:"3m"`
 	Trains    bool          `help:"The members measure each modem first, which needs a warm-up of 15m."`
+	Stated    bool          `help:"The inventory gives each modem's limit, so a port may be followed at full pace."`
 	Lasts     time.Duration `default:"12m"`
 	Liars     []string      `enum:"hide,frame,tip,timed" help:"What the largest minority does."`
 	OwnPath   float64       `help:"What one honest member's own path loses, from the onset on."`
@@ -75,8 +76,9 @@ func (p *ports) Run() error {
 
 func (p *ports) story(seed uint64, loss float64, tails *placeTails) committee.PortStory {
 	config := committee.Config{
-		Lines: p.network(seed), Seats: p.Seats, Inventory: p.Inventory, Seed: seed, Topology: p.topology(), PlacesOnly: !p.Lines, Measured: !p.Trains,
-		Liars: liarsWho(p.Liars, p.Warm), OwnPath: committee.OwnPath{Members: 1, Loss: p.OwnPath, From: p.Warm}, OnFindings: tails.add,
+		Lines: p.network(seed), Seats: p.Seats, Inventory: p.Inventory, Seed: seed, Topology: p.topology(), PlacesOnly: !p.Lines, Measured: !p.Trains && !p.Stated,
+		StateLimits: p.Stated,
+		Liars:       liarsWho(p.Liars, p.Warm), OwnPath: committee.OwnPath{Members: 1, Loss: p.OwnPath, From: p.Warm}, OnFindings: tails.add,
 	}
 	return committee.PortStory{Config: config, Warm: p.Warm, Lasts: p.Lasts, After: afterRepair, Loss: loss}
 }

@@ -63,6 +63,7 @@ type pooled struct {
 	hasAnswered           bool
 	slow                  bool    // its last answer took most of a glance
 	losses                float64 // fading over benchMemory
+	allowance             allowance
 }
 
 // sturdy reports whether the line's modem answers so many pings that no other member can make it lose one.
@@ -145,6 +146,7 @@ func (p *Prober) enlist(l *line) {
 		s.silentSince = p.now
 	}
 	s.pingedAt = p.now
+	l.charge(p.now)
 	s.unanswered++
 	switch {
 	case !f.witness || l.benched():

@@ -43,7 +43,7 @@ func (pl *pool) everAnswered() (lines []string) {
 
 // provesDead reports whether a pool's silence is that of the whole place, and not of some households or of the collector's own network.
 func (p *Prober) provesDead(pl *pool) bool {
-	if !pl.whole || p.now < pl.sparedUntil || p.now-pl.silentAt < readdressing || p.now-p.network.worked > timeout+checkPatience {
+	if !pl.whole || p.now-pl.silentAt < readdressing || p.now-p.network.worked > timeout+checkPatience {
 		return false
 	}
 	up, silent := 0, 0

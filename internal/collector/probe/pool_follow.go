@@ -17,8 +17,6 @@ const (
 	followedFrom = 8
 	// A line that has lost so many pings in a row gets no extra ones, until it answers in its turn.
 	givenUpAfter = 4
-	// busyPings are about those of a committee's that a line has had in the last minute, when they might exhaust a modem that passed a train.
-	busyPings = 120
 	// sweepAfter is how long a silence lasts before each line is asked. Most harmless bursts are over by then.
 	sweepAfter = 3 * time.Second
 
@@ -57,10 +55,7 @@ type following struct {
 	next   int           // the line whose go it is
 	due    float64       // pings that it has earned and not sent
 	lastAt time.Duration // when it last had cause for some
-	// busy is the extra pings that each line has had of late, for its loss. The pool gets none until sparedUntil.
-	busy        float64
-	sparedUntil time.Duration
-	lookAt      time.Duration // when a silent pool gets its next
+	lookAt time.Duration // when a silent pool gets its next
 
 	// The tips from tippedFrom to tippedAt came close together.
 	tippedFrom, tippedAt time.Duration
@@ -73,7 +68,6 @@ func (p *Prober) follow(elapsed time.Duration) {
 	p.firstPool++ // None is always the one that finds the allowance spent.
 	for i := range p.pools {
 		pl := p.pools[(p.firstPool+i)%len(p.pools)]
-		pl.spareIfExhausted(p.now, elapsed)
 		suspect := pl.scatter.E(p.now) > followedFrom
 		if suspect {
 			p.suspects = append(p.suspects, pl)
@@ -88,7 +82,7 @@ func (p *Prober) follow(elapsed time.Duration) {
 			pl.endSilence(p.now)
 		case pl.silentAt != never:
 			p.followSilence(pl)
-		case p.now < pl.alibi.restUntil, p.now < pl.sparedUntil:
+		case p.now < pl.alibi.restUntil:
 			pl.hunch = hunch{}
 			pl.scatter.Forget()
 		case suspect || pl.hunch.pairs > 0:
@@ -96,24 +90,6 @@ func (p *Prober) follow(elapsed time.Duration) {
 		case p.now-pl.lastAt > 2*glance && pl.singleAt != p.now: // Its last pairs have had their glance.
 			pl.hunch.splits = 0
 		}
-	}
-}
-
-// spareIfExhausted leaves a pool alone for an hour if many of its lines fall silent while it is being followed. Some modems count
-// their answers over a minute, which no train shows. The committee may have used those up, and would go on doing so.
-func (pl *pool) spareIfExhausted(now, elapsed time.Duration) {
-	pl.busy *= max(1-elapsed.Minutes(), 0)
-	if pl.busy*float64(pl.lines[0].Seats) < busyPings {
-		return
-	}
-	silent := 0
-	for _, l := range pl.lines {
-		if s := &l.pooled; s.unanswered >= givenUpAfter && s.hasAnswered && now-s.silentSince < 15*time.Second {
-			silent++
-		}
-	}
-	if 4*silent > len(pl.lines) || now-pl.silentAt > 2*sweepAfter {
-		pl.sparedUntil = now + rest
 	}
 }
 
@@ -130,12 +106,13 @@ func (p *Prober) followLoss(pl *pool, suspect bool, elapsed time.Duration) {
 	if pl.due < 2 && pl.singleAt != p.now {
 		return
 	}
-	wanted := func(l *line) bool { return !l.benched() && l.pooled.unanswered < givenUpAfter }
+	e := pl.scatter.E(p.now)
+	wanted := func(l *line) bool { return !l.benched() && l.pooled.unanswered < givenUpAfter && l.affords(p.now, e) }
 	for pl.singleAt == p.now || pl.due >= 2 && (suspect || pl.hunch.pairs > 0) {
 		if !p.sendExtra(pl, wanted) {
 			return
 		}
-		pl.due, pl.busy = pl.due-1, pl.busy+1/float64(len(pl.lines))
+		pl.due--
 	}
 }
 

@@ -74,7 +74,7 @@ func (p *Prober) sendControls(pl *pool, pings float64) {
 		return
 	}
 	for range 2 {
-		if p.sendExtra(others.pools[others.next], func(l *line) bool { return l.witness() && !l.benched() }) {
+		if p.sendExtra(others.pools[others.next], func(l *line) bool { return l.witness() && !l.benched() && l.affords(p.now, 1) }) {
 			p.flights[len(p.flights)-1].control = true
 		}
 	}

@@ -19,12 +19,19 @@ func portStory(seed uint64, habits access.Habits, liars Liars) PortStory {
 
 func TestAPortsLossIsFoundSoonAndEndsWithIt(t *testing.T) {
 	t.Parallel()
-	for loss, within := range map[float64]float64{1: 15, 0.3: 25, 0.1: 45, 0.05: 85} {
+	for _, c := range []struct {
+		stated                 bool
+		loss, within, overhang float64
+	}{
+		{true, 1, 15, 45}, {true, 0.3, 25, 45}, {true, 0.1, 45, 45}, {true, 0.05, 85, 45},
+		{false, 1, 15, 45}, {false, 0.3, 25, 45}, {false, 0.1, 130, 90}, {false, 0.05, 480, 170},
+	} {
 		for _, liars := range []Liars{{}, {Hide: true}} {
 			s := portStory(1, access.Habits{OffEvery: 12 * time.Hour}, liars)
-			s.Loss = loss
-			if o := s.Run(); o.Found > within || o.Overhang > 45 || o.Lapses > 0 || o.FalseAlerts > 0 {
-				t.Errorf("loss of %v, with %+v: %+v", loss, liars, o)
+			s.Loss, s.StateLimits, s.Measured = c.loss, c.stated, !c.stated
+			s.Lasts, s.After = max(s.Lasts, time.Duration(c.within)*time.Second+time.Minute), 3*time.Minute
+			if o := s.Run(); o.Found > c.within || o.Overhang > c.overhang || o.Lapses > 0 || o.FalseAlerts > 0 {
+				t.Errorf("%+v, with %+v: %+v", c, liars, o)
 			}
 		}
 	}
@@ -97,24 +104,78 @@ func TestFollowingAPortKeepsWithinEachModemsLimit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFollowingAPortExhaustsModemsThatCountOverAMinute(t *testing.T) {
+// Each member's volleys keep to no share of the limit, and those that meet fail and are sent again. Ports play no part in it.
+func TestKnownIssueChecksOfAMiddlingStatedLimitExceedIt(t *testing.T) {
 	t.Parallel()
-	s := portStory(4, access.Habits{}, Liars{})
-	s.Lines, s.PlacesOnly, s.Measured = s.Lines[:48], false, false
-	for i := range s.Lines {
-		s.Lines[i].Modem = access.Modem{Rate: 10, Burst: 600, Periodic: true}
+	const limit, onset, span = 25, 2 * time.Minute, 3 * Window
+	lines := access.New(48, access.Mix{}, 3)
+	for i := range lines {
+		lines[i].Modem = access.Modem{Rate: limit, Burst: 5}
 	}
-	harm(s.Lines, access.Fault{From: 20 * time.Minute, Until: 22 * time.Minute, Loss: 0.05})
+	harm(lines, access.Fault{From: onset, Until: math.MaxInt64, Loss: 0.05})
+	c, most := New(Config{Lines: lines, Seats: 21, Seed: 3, StateLimits: true}), 0.0
+	tally(c, onset)
+	for range 6 {
+		for i := range lines {
+			lines[i].Pings = 0
+		}
+		tally(c, span)
+		for i := range lines {
+			most = max(most, float64(lines[i].Pings)/span.Seconds())
+		}
+	}
+	knownbug.Shows(t, most > 2*limit, "a modem that answers %d pings a second got %.0f", limit, most)
+}
+
+// countingPort returns the alerts on a port's lines, from two minutes after some loss. Their modems have passed for
+// having no limit, and count so many answers in each minute.
+func countingPort(answers, loss float64, liars Liars, topology Topology) int {
+	const onset = 3 * time.Minute
+	s := portStory(4, access.Habits{}, liars)
+	s.Lines, s.PlacesOnly, s.Topology = access.New(48, access.Mix{}, 4), false, topology
+	harm(s.Lines, access.Fault{From: onset, Until: onset + 2*time.Minute, Loss: loss})
 	c := New(s.Config)
-	tally(c, 24*time.Minute)
-	alerts := tally(c, 3*time.Minute)[Alert]
-	knownbug.Shows(t, alerts > 0, "%d alerts on lines whose port has been repaired", alerts)
+	tally(c, onset)
+	for i := range s.Lines {
+		s.Lines[i].Modem = access.Modem{Rate: answers / 60, Burst: answers, Periodic: true}
+	}
+	tally(c, 4*time.Minute)
+	return tally(c, 3*time.Minute)[Alert]
+}
+
+func TestFollowingAPortExhaustsNoModemThatCountsOverAMinute(t *testing.T) {
+	t.Parallel()
+	for answers, loss := range map[float64]float64{300: 0.02, 600: 0.05} {
+		if alerts := countingPort(answers, loss, Liars{}, Topology{48, 1}); alerts > 0 {
+			t.Errorf("%v answers a minute: %d alerts on lines whose port has been repaired", answers, alerts)
+		}
+	}
+}
+
+func TestKnownIssueLiarsTipsOnAPortExhaustAFewMoreModemsThatCountOverAMinute(t *testing.T) {
+	t.Parallel()
+	liars := Liars{Tip: true, From: 3 * time.Minute}
+	alone, pooled := countingPort(300, 0, liars, Topology{}), countingPort(300, 0, liars, Topology{48, 1})
+	if pooled > 100 {
+		t.Errorf("%d alerts are more than a few lines'", pooled)
+	}
+	knownbug.Shows(t, pooled > alone, "%d alerts on healthy lines, and %d without ports", pooled, alone)
+}
+
+func TestABurstyPortGetsAtMostTwoPingsASecondInTheLongRun(t *testing.T) {
+	t.Parallel()
+	s := portStory(6, access.Habits{Shared: 0.03, Partial: true}, Liars{Frame: true, Tip: true})
+	s.Lines, s.StateLimits, s.Measured, s.Lasts = s.Lines[:2*48], true, false, time.Hour
+	if o := s.Run(); o.Load > 2 {
+		t.Errorf("%+v", o)
+	}
 }
 
 func TestPortsThatLoseMuchDoNotHideOneThatLosesLittle(t *testing.T) {
 	t.Parallel()
 	s := portStory(5, access.Habits{}, Liars{Hide: true})
 	s.Lines, s.Loss, s.After = access.New(8*48, access.Usual, 5), 0.05, 0
+	s.StateLimits, s.Measured = true, false
 	harm(s.Lines[6*48:], access.Fault{From: time.Minute, Until: math.MaxInt64, Loss: 0.2})
 	if o := s.Run(); o.Found > 85 {
 		t.Errorf("%+v", o)
