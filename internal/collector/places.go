@@ -169,10 +169,17 @@ func (r lineTable) someLives(lines []int, answered []string, values []float64) b
 	return slices.ContainsFunc(lines, func(line int) bool { return values[line] > cut && !silent[r.lines[line]] })
 }
 
-// placeReasonsLocked returns how the places of the last report were worse.
+// placeReasonsLocked returns how the places of the last report were worse. A dead one has lost every ping, whatever ailed it before.
 func (c *Collector) placeReasonsLocked() (found []wire.LineReason) {
+	dead := map[fdr.PlaceKey]bool{}
 	for _, f := range c.places.reported {
-		if f.Reason.Valid() {
+		if f.Dead {
+			dead[f.Key] = true
+			found = append(found, wire.LineReason{Line: wire.PlaceSubject(f.Key), Reason: wire.Reason{Metric: wire.LossMetric, Value: 1}})
+		}
+	}
+	for _, f := range c.places.reported {
+		if f.Reason.Valid() && !dead[f.Key] {
 			found = append(found, wire.LineReason{Line: wire.PlaceSubject(f.Key), Reason: f.Reason})
 		}
 	}

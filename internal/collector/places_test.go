@@ -89,3 +89,27 @@ func TestAPortIsNotDeadWhileLinesThatNoPingReachesPass(t *testing.T) {
 		b.wantPlaces(a.Dead())
 	})
 }
+
+// Its page comes before any of its lines has a reason.
+func TestADeadPortsReasonIsItsSilenceAndNotItsEarlierLoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, "", twoPorts())
+		a, other := fdr.KeyOf("", "olt", "a"), fdr.KeyOf("", "olt", "b")
+		host := &probeHost{Collector: b.Collector}
+		for range 200 {
+			host.FoundPlaces([]places.Finding{
+				{Key: a, Reason: wire.Reason{Metric: wire.LossMetric, Value: 0.1}},
+				{Key: a, Dead: true, P: 1e-13, Answered: names(0, 8)},
+				{Key: other, Dead: true, P: 1e-13, Answered: names(8, 16)},
+			})
+			b.poll(window / 10)
+		}
+		sent := b.sent()
+		for _, port := range []fdr.PlaceKey{a, other} {
+			if why := b.reasons.find(sent[len(sent)-1].Window, wire.PlaceSubject(port)); len(why) != 1 || why[0].Value != 1 {
+				t.Errorf("its reasons are %v", why)
+			}
+		}
+	})
+}
