@@ -34,8 +34,8 @@ const worst = ({ shared, where }) => [
   where && h("div", { class: "reason" }, quiet("Worst: ", where)),
 ];
 
-/** @param {Incident} i whose reason is only one line's, which must not pass for another's */
-const strongest = (i) => i.why && h("div", { class: "reason" }, i.level !== "line" && quiet("Strongest line: "), i.why);
+/** @param {Incident} i whose reason is only one line's or one place's, which must not pass for another's */
+const strongest = (i) => i.why && h("div", { class: "reason" }, i.level !== "line" && quiet(i.kind === "degraded" ? "Over its lines: " : "Strongest line: "), i.why);
 
 /**
  * @param {Incident[]} incidents
