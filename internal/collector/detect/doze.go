@@ -45,7 +45,6 @@ type doze struct {
 // dozed is what a series has yet to learn from a doze.
 type dozed struct {
 	elapsed          time.Duration
-	from             float64 // its level as it fell asleep
 	samples, windows uint16
 }
 
@@ -88,10 +87,11 @@ func (z *doze) standIn(seen *glance, buffers *scratch) *series {
 // restore makes a series whole that was packed as it fell asleep.
 func (z *doze) restore(s *series, seen *glance) {
 	r := &s.Reader
-	s.dozed = dozed{time.Duration(z.lastTime - r.LastTime), s.Baseline.Level, z.samples, uint16(z.windows)}
+	s.dozed = dozed{time.Duration(z.lastTime - r.LastTime), z.samples, uint16(z.windows)}
 	z.lend(s, seen)
 	if z.windows > 0 {
 		s.Before, s.Told = s.P, true
+		z.lendAnchor(&s.Baseline)
 		for side, was := range s.Sides { // Its values have ended any run.
 			s.Sides[side] = excursion{Harmful: was.Harmful, Move: was.Move}
 		}
@@ -118,28 +118,29 @@ func (z *doze) take(m *metric, s *series, samples []sample, at *moment, buffers 
 	if len(values) < len(samples) {
 		return false
 	}
+	b, previous := &s.Baseline, z.last-z.level
+	spread, _, usual := z.floors().spreads(m, b, len(values))
 	if side, kept := z.runs(); kept {
-		z.noteRuns(side, values)
+		z.noteRuns(side, values, spread)
 	}
 	s.trace.add(values, z.counter)
 	if !z.still {
 		sortValues(values)
 	}
-	b, previous := &s.Baseline, z.last-z.level
 	b.Last = median(values)
-	move, usual := b.Last-b.Level, float64(z.usual)
+	move := b.Last - b.Level
 	slowlyPolled := s.Reader.Interval > float32(glideMemory/levelMemory)
 	if math.Abs(move) > float64(z.near) || slowlyPolled && glides(previous, move, usual) {
 		return false
 	}
 	b.Age = min(b.Age+1, patience)
-	b.learnNoise(values, z.level, clip*usual, clip*float64(z.spread))
+	b.learnNoise(values, z.level, clip*usual, clip*spread)
+	z.lendAnchor(b)
 	b.Level += clamp(move, clip*usual) / levelMemory
-	z.toAnchor -= float32(b.Level - z.level)
-	if z.drifts(b) {
+	b.pullAnchor(s.noteTiming(m, samples, at)) // If it were learnt later, in one step, a decay would alert at another time.
+	if z.keepAnchor(b); z.drifts(b) {
 		return false
 	}
-	s.noteTiming(m, samples, at)
 	z.keep(s)
 	z.samples, z.windows = z.samples+uint16(len(samples)), z.windows+1
 	return true
@@ -172,10 +173,10 @@ func (z *doze) read(samples []sample, interval float32, at *moment, buffers *scr
 }
 
 // noteRuns keeps the rungs of a window's values, so that a run which wakes the series is tested from its start.
-func (z *doze) noteRuns(side int, values []float64) {
+func (z *doze) noteRuns(side int, values []float64, spread float64) {
 	values = values[max(len(values)-len(z.recent), 0):]
 	kept := copy(z.recent[:], z.recent[len(values):])
-	perNoise := signs[side] / float64(z.spread)
+	perNoise := signs[side] / spread
 	for i, v := range values {
 		z.recent[kept+i] = rungOf((v - z.level) * perNoise)
 	}
@@ -201,13 +202,10 @@ func (s *series) catchUp(m *metric, buffers *scratch) {
 		s.Reader.Span.take(0, float64(past.elapsed), s.pace(m).polled(s.Reader.Interval))
 	}
 	t := sideTest{reference: y, series: s, m: m, buffers: buffers}
-	step, level := past.elapsed/time.Duration(past.samples), b.Level
+	step := past.elapsed / time.Duration(past.samples)
 	for windows, left := int(past.windows), int(past.samples); windows > 0; windows-- {
 		t.values = extended(buffers.values[:0], left/windows)
 		buffers.values, left = t.values, left-len(t.values)
-		// In one step, the anchor would follow more of a decay's start, and so put off its alert.
-		b.Level = level - (level-past.from)*float64(windows-1)/float64(past.windows)
-		b.pullAnchor(step * time.Duration(len(t.values)))
 		t.countCalm(step * time.Duration(len(t.values)))
 	}
 }

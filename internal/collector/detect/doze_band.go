@@ -9,19 +9,25 @@ import (
 type band struct {
 	below, above float32 // bound each value
 	near         float32 // bounds their median
-	// usual and spread are the standard deviations of the median and of a value.
-	usual, spread float32
+	// These and shared are its floors. The noise itself grows as a decay begins, so each window must ask for it.
+	leastNoise, leastWander float32
 	// toAnchor follows the level. Once it is over decays, the full test must decide what is noise.
 	toAnchor, decays float32
+	lead             float32    // see baseline
 	edges            [2]float32 // of its graph, from its usual value
 
 	// anchored says that its usual value is its anchor, and not its level.
 	anchored bool
+	shared   bool
 	counter  bool
 	// still says that each sample must be the same as the last. That is so where the test has more to learn from any change.
 	still bool
 	// runSide, less 1, is a side on which the noise is larger than the tolerance, so that a run may be a fault although each value is in the band.
 	runSide uint8
+}
+
+func (z *band) floors() floors {
+	return floors{float64(z.leastNoise), float64(z.leastWander), z.shared}
 }
 
 // runs returns that side, if there is one.
@@ -95,13 +101,14 @@ func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
 	}
 	var y reference
 	y.measure(m, s, values)
-	*z = band{counter: s.Reader.Counter, still: s.mustLieStill(m, &y), usual: finite(y.usual), spread: finite(y.noise)}
+	*z = band{counter: s.Reader.Counter, still: s.mustLieStill(m, &y)}
+	z.leastNoise, z.leastWander, z.shared = finite(y.floors.noise), finite(y.floors.wander), y.floors.shared
 
 	strayed := y.tether > 0 && math.Abs(b.Level-b.Home.Level) > y.tether/2
 	followsFaster := y.count && s.Reader.Interval > float32(countMemory/levelMemory)
 	mayBeDead := b.Level == 0 && m.config.Bad != High
 	mayHideCache := z.counter && !m.errors() && int(b.Age)*len(values) < beatKnownAfter
-	if y.returns || followsFaster || strayed || mayBeDead || mayHideCache || z.spread == 0 || z.still && !s.liesStill(m, values) {
+	if y.returns || followsFaster || strayed || mayBeDead || mayHideCache || z.leastNoise == 0 || z.still && !s.liesStill(m, values) {
 		return false
 	}
 	reach := z.reach(m, &y)
@@ -119,13 +126,22 @@ func (z *band) draw(m *metric, s *series, values []float64) (fits bool) {
 	z.below, z.above, z.near = finite(reach[low]), finite(reach[high]), finite(min(near, y.far))
 	edges := y.edges(m, 0)
 	z.edges = [2]float32{float32(edges[high]), float32(edges[low])}
-	z.anchored, z.toAnchor, z.decays = y.anchor != y.level, finite(b.Anchor-b.Level), math.MaxFloat32
+	z.anchored, z.decays = y.anchor != y.level, math.MaxFloat32
+	z.keepAnchor(b)
 	if z.anchored {
 		z.decays = finite(y.stated * decayShare)
 	} else if y.leash > 0 {
 		z.decays = finite(y.leash * decayShare)
 	}
 	return math.Abs(b.Last-b.Level) <= float64(z.near) && !z.drifts(b)
+}
+
+// keepAnchor holds an anchor as its distance from the level, which needs only half the precision.
+func (z *band) keepAnchor(b *baseline) { z.toAnchor, z.lead = finite(b.Anchor-b.Level), finite(b.Lead) }
+
+// lendAnchor is its inverse, for a baseline that has the doze's level.
+func (z *band) lendAnchor(b *baseline) {
+	b.Anchor, b.Lead = b.Level+float64(z.toAnchor), float64(z.lead)
 }
 
 // drifts reports whether a baseline shows the start of a decay, or of a run.

@@ -79,6 +79,33 @@ func TestDozingLosesNoFaultAndAddsNoAlert(t *testing.T) {
 	}
 }
 
+// A decay begins inside the band, where it makes the noise grow. The level may follow it the faster for that, in a doze too.
+func TestADecayAlertsInTheSameWindowAfterADoze(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const decaying, decibelsAWindow = 300, 0.022
+	var found [2][decaying]int
+	for side, wakeful := range []bool{true, false} {
+		p := dozingPlant(t, 2, wakeful)
+		for window := 1; window <= 500; window++ {
+			for line := range decaying {
+				p.states[line].margin -= decibelsAWindow
+			}
+			p.run(1)
+			for line, value := range p.verdicts.p[:decaying] {
+				if value <= clearAt && found[side][line] == 0 {
+					found[side][line] = window
+				}
+			}
+		}
+	}
+	for line, awake := range found[0] {
+		if dozing := found[1][line]; awake == 0 || dozing != awake {
+			t.Errorf("line %d alerts in window %d, and in %d if it may doze", line, awake, dozing)
+		}
+	}
+}
+
 func TestADozeLearnsWhatTheFullTestWould(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()

@@ -26,6 +26,7 @@ const (
 type reference struct {
 	level, anchor float64
 	noise, wander float64
+	floors        floors     // of those two
 	step          float64    // of a quantised series
 	tolerance     [2]float64 // by side: the stated one, or else the default
 	stated        float64    // 0 if none is
@@ -54,6 +55,33 @@ type reference struct {
 	least              float64 // the move that is a change
 }
 
+// floors are the least noise and wander that a series is taken to have.
+type floors struct {
+	noise, wander float64
+	// A quiet stretch hides how slow a series' noise is. Shared says that the other lines show it.
+	shared bool
+}
+
+// spreads returns the standard deviations of a baseline's values, of their slow part, and of the median of so many.
+func (f floors) spreads(m *metric, b *baseline, values int) (noise, wander, usual float64) {
+	youth := b.youth()
+	noise, wander = max(b.Noise*youth, f.noise), max(b.Wander*youth, f.wander)
+	if f.shared {
+		wander = max(wander, m.slowPart(b.Noise*youth))
+	}
+	return noise, wander, medianSpread(noise, wander, values)
+}
+
+func medianSpread(noise, wander float64, values int) float64 {
+	return max(wander, noise/math.Sqrt(float64(values)))
+}
+
+// slowPart returns how much of some noise is slow, at least, on the metric's lines.
+func (m *metric) slowPart(noise float64) float64 { return 0.9 * m.slow * noise }
+
+// youth is how many times too small a baseline's noise may be.
+func (b *baseline) youth() float64 { return 1 + 8/float64(b.Age) }
+
 // measure fills in a reference. It allows for a young baseline's errors, and gives a constant or quantised series a least noise.
 func (y *reference) measure(m *metric, s *series, values []float64) {
 	b := &s.Baseline
@@ -80,11 +108,10 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	// A signal that rests at 0 dB can fall under it, though no line has yet. One that flaps to 0 would only teach its outages as bursts.
 	signed := m.signed || m.quantity == decibels && size+b.Noise < m.settling(0)
 	y.mostlyZero = (!signed || s.Reader.Counter) && (b.Zeros > 0.3 && (size < 3*max(y.step, b.Noise) || b.Idle) || b.Between)
-	youth := 1 + 8/float64(b.Age)
-	y.noise, y.wander = max(b.Noise*youth, y.step/3, tolerance/40, math.SmallestNonzeroFloat32), b.Wander*youth
+	y.floors.noise = max(y.step/3, tolerance/40, math.SmallestNonzeroFloat32)
 	timed := s.Reader.Counter && s.Reader.Span.timed(pace{poll: s.Reader.Interval, errors: !m.spanned()})
 	if timed { // Most of its noise is taken for the lag of its refreshes, but not always.
-		y.noise, y.wander = max(y.noise, cacheNoise*size, math.Sqrt(size*unit)*oneIf(s.Reader.Span.Beat.Kept)), max(y.wander, cacheNoise*size/4)
+		y.floors.noise, y.floors.wander = max(y.floors.noise, cacheNoise*size, math.Sqrt(size*unit)*oneIf(s.Reader.Span.Beat.Kept)), cacheNoise*size/4
 	}
 
 	if m.stated() {
@@ -104,16 +131,19 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	}
 
 	y.events, y.least = y.mostlyZero || (s.Reader.Counter || !b.Fractional) && size < 3*y.step, 1.5*y.step
-	if m.status && !b.Fractional { // A code is a name, so the one next door is as bad as any.
+	code := m.status && !b.Fractional
+	if y.floors.shared = !code && !y.events; y.floors.shared {
+		y.floors.wander = max(y.floors.wander, m.slowPart(y.step/2*oneIf(!s.Reader.Counter)))
+	}
+	y.noise, y.wander, y.usual = y.floors.spreads(m, b, len(values))
+	if code { // It is a name, so the one next door is as bad as any.
 		y.step, y.least = 0.1, 0.5
 		y.noise = max(b.Noise, y.step/3)
+		y.usual = medianSpread(y.noise, y.wander, len(values))
 	} else if y.events {
 		y.least = y.step / 2
-	} else { // A quiet stretch hides how slow a series' noise is, but the other lines show it.
-		y.wander = max(y.wander, 0.9*m.slow*max(b.Noise*youth, y.step/2*oneIf(!s.Reader.Counter)))
 	}
 	noisy := max(noiseMargin*y.noise, wanderMargin*y.wander)
-	y.usual = max(y.wander, y.noise/math.Sqrt(float64(len(values))))
 	y.far = 4*y.usual + y.step
 	if m.overloads() {
 		y.tolerance[high] = max(tolerance, m.config.Overload/cmp.Or(oneIf(m.converted), m.config.Scale)-y.anchor)
@@ -145,7 +175,7 @@ func (y *reference) measure(m *metric, s *series, values []float64) {
 	if m.erratic && !b.Home.Cycle.Trip.Strayed || use > steadyUse {
 		y.harm = [2]float64{high: math.Inf(1), low: size}
 	}
-	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/youth)
+	y.bound, y.nearer = max(y.stated+y.noise, noisy), max(0.6*y.stated, 0.85*noisy/b.youth())
 	y.homed, y.tether = y.measurement(m, s), y.tetherOf(m, s)
 	y.swing = [2]float64{s.swingTo(m, high), s.swingTo(m, low)}
 }
