@@ -143,6 +143,18 @@ func (c *Collector) listPlacesLocked(window int64, duty *wire.Duty, values []flo
 	return places.Listed(tests.reported, len(duty.Lines))
 }
 
+// deadAmong returns the keys under which the last report calls places dead.
+func (c *Collector) deadAmong(listed []fdr.PlaceP) (dead []fdr.PlaceKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, place := range listed {
+		if slices.ContainsFunc(c.places.reported, func(f places.Finding) bool { return f.Dead && f.Key.Dead() == place.Key }) {
+			dead = append(dead, place.Key)
+		}
+	}
+	return dead
+}
+
 // linesOf returns those of a pool, or nil if it has gone.
 func (r lineTable) linesOf(key fdr.PlaceKey) []int {
 	if at := slices.IndexFunc(r.pools, func(pool places.Pool) bool { return pool.Key == key }); at >= 0 {

@@ -68,7 +68,9 @@ func TestADeadPortIsReportedOnlyOnFreshWordAndWhereLinesGiveNoCauses(t *testing.
 			host.FoundPlaces([]places.Finding{{Key: a, Dead: true, Answered: names(0, 8)}, {Key: other, Dead: true, Answered: names(8, 16)}})
 			b.poll(window / 10)
 		}
-		b.wantPlaces(a.Dead())
+		if dead := b.deadAmong(b.wantPlaces(a.Dead()).Places); !slices.Equal(dead, []fdr.PlaceKey{a.Dead()}) {
+			t.Errorf("the uplink is told that %v rest on silence", dead)
+		}
 		b.poll(2 * window)
 		b.wantPlaces()
 	})

@@ -43,7 +43,9 @@ func (c *Collector) send(report wire.Report) {
 	if c.config.OnReport != nil {
 		c.config.OnReport(report)
 	}
-	c.uplink.SendSilences(report, c.probed(report.Window))
+	silences := c.probed(report.Window)
+	silences.Dead = c.deadAmong(report.Places)
+	c.uplink.SendSilences(report, silences)
 }
 
 // test closes a window and returns its report, unless the collector had no lines in it.

@@ -42,7 +42,7 @@
 //     A few lossy lines break it too, and are benched. So does a lossy path of the collector's own, which needs an alibi.
 //     And a liar may time a tip to the bursts of single lines, each of which gives one split. A pair is dropped after the
 //     fact if the collector stalled, or its own network failed, which only ever drops losses.
-//   - Silence. Real bursts outlast the law, so only a silence of over 7 s counts, and only while it lasts.
+//   - Silence. Real bursts outlast the law, so only a silence of over 8 s counts, and only while it lasts.
 //     A look counts once it is 200 ms overdue, and a later answer takes all back. So a full queue adds to a burst, by up to 2 s.
 //   - Gauges. No law says that drift is normal, or that a size which was learnt will hold. The p-value is that of the step,
 //     and stands until the repair. So it bounds how often false alerts begin, and gives no false discovery rate for each window.

@@ -1,8 +1,6 @@
 package probe
 
 import (
-	"time"
-
 	"github.com/quorvet/quorvet/internal/collector/places"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
@@ -11,8 +9,8 @@ import (
 // notableAt is the p-value from which a finding is handed over. A report lists fewer.
 const notableAt = 1e-4
 
-// readdressing is how long all of a port's addresses may be out of date: the operator's time to put new ones, and a collector's to hear of them.
-const readdressing = wire.AddressLag + 2*time.Second
+// readdressing is how long all of a port's addresses may be out of date, while they still count as current.
+const readdressing = wire.UsualLag
 
 // handOverPlaces gives the host the findings as they stand.
 func (p *Prober) handOverPlaces() {

@@ -21,6 +21,8 @@ type Silences struct {
 	Newest time.Time
 	// Began has when the trouble began on each line that it blames on probes alone.
 	Began map[string]time.Time
+	// Dead has the ascending keys under which it calls places dead.
+	Dead []fdr.PlaceKey
 }
 
 // A silence is a line that a report blames on probes alone. Name and Address are checksums.
@@ -69,7 +71,7 @@ func (p *pending) retractReaddressed(a *wire.Assignment) {
 			positions = append(positions, s.Position)
 		}
 	}
-	p.retract(positions)
+	p.retract(wire.Doubts{Lines: positions})
 }
 
 // readdressed returns a test of whether a new address explains a silence in some window.
@@ -142,7 +144,9 @@ func (p *pending) retractAnswers(schedule wire.Schedule, lost map[string]time.Ti
 }
 
 // retractPasses leaves some lines no verdict but a clear fault.
-func (p *pending) retractPasses(doubted func(line string) bool) { p.retract(p.passes(doubted)) }
+func (p *pending) retractPasses(doubted func(line string) bool) {
+	p.retract(wire.Doubts{Lines: p.passes(doubted)})
+}
 
 // passes returns the positions of those of some lines that are no clear faults.
 func (p *pending) passes(chosen func(line string) bool) (positions []uint32) {
@@ -161,9 +165,9 @@ func (p *pending) passes(chosen func(line string) bool) (positions []uint32) {
 	})
 }
 
-// retract leaves the lines at some ascending positions with no verdict.
-func (p *pending) retract(positions []uint32) {
-	if len(positions) > 0 {
-		p.rewrite(func(report *wire.Report) { wire.Doubts{Lines: positions}.Retract(&report.Report) })
+// retract takes some verdicts out of the report.
+func (p *pending) retract(doubts wire.Doubts) {
+	if !doubts.None() {
+		p.rewrite(func(report *wire.Report) { doubts.Retract(&report.Report) })
 	}
 }

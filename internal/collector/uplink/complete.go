@@ -11,7 +11,7 @@ import (
 
 // The cluster says up to when the collector's addresses are complete. If that is long before a close, because disks stall or
 // the links are cut, a newer silence may be that of an old address. The report then goes out with no verdict on that line.
-// Nor does it pass a line that was silent until then, since a stranger may have been given its address.
+// Nor does it pass a line that was silent until then, since a stranger may have been given its address. Nor does it call a place dead.
 // It is kept whole, so a link that carries it later, when more is known, may have the verdict.
 //
 // A working cluster says nothing between a Status and the next close, so at a close the collector's last word is always old.
@@ -135,9 +135,16 @@ func (u *Uplink) UnheardSince(now time.Time) time.Time {
 	return since
 }
 
-// doubtedLocked returns the positions in a report that can have no verdict, by what the collector knows now.
-func (u *Uplink) doubtedLocked(p *pending) (positions []uint32) {
-	if p.doubtFrom.IsZero() || len(p.blamed)+len(u.addresses.silent) == 0 {
+// doubtsLocked returns the verdicts in a report that cannot stand, by what the collector knows now.
+func (u *Uplink) doubtsLocked(p *pending) wire.Doubts {
+	if p.doubtFrom.IsZero() {
+		return wire.Doubts{}
+	}
+	return wire.Doubts{Revision: u.addresses.unconfirmed.revision, Lines: u.doubtedLinesLocked(p), Places: p.dead}
+}
+
+func (u *Uplink) doubtedLinesLocked(p *pending) (positions []uint32) {
+	if len(p.blamed)+len(u.addresses.silent) == 0 {
 		return nil
 	}
 	complete, a := u.completeLocked(), u.Assignment()
@@ -157,19 +164,18 @@ func (u *Uplink) doubtedLocked(p *pending) (positions []uint32) {
 // outgoingLocked returns a report's frame, with no verdict that is in doubt.
 func (u *Uplink) outgoingLocked(p *pending) []byte {
 	wary := pending{window: p.window, epoch: p.epoch, frame: p.frame}
-	wary.retract(u.doubtedLocked(p))
+	wary.retract(u.doubtsLocked(p))
 	return wary.frame
 }
 
 // framesLocked returns a report or its copy, to be written at once. The aggregator is left to judge the doubts of the last close.
 func (u *Uplink) framesLocked(l *link, p *pending, kind wire.Kind) []byte {
-	c := u.addresses.unconfirmed
-	if p.window != c.window || p.relistOn != nil {
+	if p.window != u.addresses.unconfirmed.window || p.relistOn != nil {
 		return wire.Frame(kind, u.frameForLocked(l, p)[wire.HeaderSize:])
 	}
-	var doubts []byte
-	if lines := u.doubtedLocked(p); len(lines) > 0 {
-		doubts = wire.Doubts{Revision: c.revision, Lines: lines}.Frame()
+	var ahead []byte
+	if doubts := u.doubtsLocked(p); !doubts.None() {
+		ahead = doubts.Frame()
 	}
-	return wire.AppendFrame(doubts, kind, p.frame[wire.HeaderSize:])
+	return wire.AppendFrame(ahead, kind, p.frame[wire.HeaderSize:])
 }

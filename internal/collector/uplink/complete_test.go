@@ -94,6 +94,36 @@ func TestTheLastClosesDoubtsGoWithAWholeReportUntilAnAggregatorClearsThem(t *tes
 	}
 }
 
+// A port is called dead before any of its lines is, so their own doubts do not cover it.
+func TestAPlaceIsCalledDeadOnlyIfTheAddressesWereCurrent(t *testing.T) {
+	const window, degraded, dead = 1000, 3, 8
+	for _, current := range []bool{false, true} {
+		u, a := New(Config{}), &wire.Assignment{Revision: 5, WindowMS: 10_000, Duty: wire.Duty{Epoch: 1, Lines: []string{"a", "b"}}}
+		u.assignment.Store(a)
+		closed := a.Schedule().Close(window)
+		tell := func(word wire.Complete) { must.Do(u.onComplete(word.AppendFrame(nil)[wire.HeaderSize:])) }
+		tell(wire.Complete{Until: closed.Add(-15 * time.Second), Revision: 5})
+		report := wire.Report{Epoch: 1, Window: window, Report: fdr.Report{Places: []fdr.PlaceP{{Key: degraded, P: fdr.Strong}, {Key: dead, P: fdr.Strong}}}}
+		u.SendSilences(report, Silences{Dead: []fdr.PlaceKey{dead}})
+		want := report.Places[:1]
+		if current {
+			tell(wire.Complete{Until: closed.Add(-7 * time.Second), Revision: 5, Window: window})
+			want = report.Places
+		}
+
+		p := u.find(window)
+		var pulled, judged fdr.Report
+		(&pending{frame: u.outgoingLocked(p)}).decode(&pulled)
+		p.decode(&judged)
+		if kind, body, _ := wire.ReadFrame(bytes.NewReader(u.framesLocked(nil, p, wire.KindCopy)), 100); kind == wire.KindDoubts {
+			must.Get(wire.DecodeDoubts(body, len(a.Lines))).Retract(&judged)
+		}
+		if !slices.Equal(pulled.Places, want) || !slices.Equal(judged.Places, want) {
+			t.Errorf("current %v: a pull gets %v, and an aggregator that knows no better keeps %v", current, pulled.Places, judged.Places)
+		}
+	}
+}
+
 func TestAMalformedWordOnAddressesEndsTheLink(t *testing.T) {
 	for _, body := range [][]byte{nil, {2}, {0x80}, {2, 0x80}, slices.Repeat([]byte{0xff}, 20)} {
 		if New(Config{}).onComplete(body) == nil {

@@ -56,7 +56,7 @@ func TestASavedReportBlamesNoLineForItsOldAddress(t *testing.T) {
 		now := time.Now()
 		began := map[string]time.Time{"moved": now, "dead": now, "moved as leased": now, "dead until leased": now, "dead before the outage": now.Add(-time.Hour)}
 		moved.Addresses, moved.AddressesSinceMS = strings.Fields("::11 ::2 ::13 ::14 ::15 ::16"), []int64{2: now.UnixMilli() + 2000, 3: now.UnixMilli() + 50_000, 5: 0}
-		c.uplink.SendSilences(wire.Report{Epoch: 2, Window: 8, Report: fdr.Report{Lines: []uint32{0, 1, 2, 3, 4, 5}, P: slices.Repeat([]fdr.P{fdr.Strong}, 6)}}, Silences{now, began})
+		c.uplink.SendSilences(wire.Report{Epoch: 2, Window: 8, Report: fdr.Report{Lines: []uint32{0, 1, 2, 3, 4, 5}, P: slices.Repeat([]fdr.P{fdr.Strong}, 6)}}, Silences{Newest: now, Began: began})
 		synctest.Wait()
 	})
 	scenario(t, func(c *cluster) {

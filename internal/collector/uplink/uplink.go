@@ -144,6 +144,7 @@ type pending struct {
 	held     bool
 	// doubtFrom, if set, is from when on the addresses were not known to be complete as it was made: see complete.go.
 	doubtFrom time.Time
+	dead      []fdr.PlaceKey // as in Silences
 	// spoolAt is when it should be on the disk, and inherited says that it is from there.
 	spoolAt   time.Time
 	inherited bool
@@ -312,7 +313,7 @@ func (u *Uplink) Prepare(report wire.Report) (send func(), wait time.Duration) {
 }
 
 func (u *Uplink) prepare(report wire.Report, silences Silences) (send func(), wait time.Duration) {
-	p := &pending{window: report.Window, epoch: report.Epoch, silenced: silences.Newest, frame: wire.Frame(wire.KindReport, report.Encode())}
+	p := &pending{window: report.Window, epoch: report.Epoch, silenced: silences.Newest, dead: silences.Dead, frame: wire.Frame(wire.KindReport, report.Encode())}
 	if u.config.Spool != "" && !slices.ContainsFunc(report.P, func(p fdr.P) bool { return p >= fdr.Strong }) {
 		p.spoolAt = time.Now().Add(spoolDelay)
 	}

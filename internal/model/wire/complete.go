@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/fdr"
@@ -62,11 +63,20 @@ type Doubts struct {
 	Revision uint64
 	// Lines has ascending positions.
 	Lines []uint32
+	// Places has the ascending keys under which the report calls places dead.
+	Places []fdr.PlaceKey
 }
+
+// None reports whether no verdict is in doubt.
+func (d Doubts) None() bool { return len(d.Lines)+len(d.Places) == 0 }
 
 // Frame returns a whole frame.
 func (d Doubts) Frame() []byte {
-	return Frame(KindDoubts, lineset.AppendPacked(binary.AppendUvarint(nil, d.Revision), d.Lines))
+	body := lineset.AppendPacked(binary.AppendUvarint(nil, d.Revision), d.Lines)
+	for _, key := range d.Places {
+		body = binary.LittleEndian.AppendUint64(body, uint64(key))
+	}
+	return Frame(KindDoubts, body)
 }
 
 // DoubtsRevision returns the Revision in the body of a KindDoubts frame. The rest is seldom needed.
@@ -81,11 +91,14 @@ func DecodeDoubts(body []byte, lines int) (d Doubts, err error) {
 	if d.Revision, size = binary.Uvarint(body); size <= 0 {
 		return Doubts{}, errors.New("malformed doubts")
 	}
-	d.Lines, _, err = lineset.DecodePacked(nil, body[size:], lines)
+	const keySize = 8
+	for d.Lines, body, err = lineset.DecodePacked(nil, body[size:], lines); len(body) >= keySize; body = body[keySize:] {
+		d.Places = append(d.Places, fdr.PlaceKey(binary.LittleEndian.Uint64(body)))
+	}
 	return d, err
 }
 
-// Retract leaves the doubted lines with no verdict.
+// Retract leaves the doubted lines and places with no verdict.
 func (d Doubts) Retract(r *fdr.Report) {
 	kept, at := 0, 0
 	for i, position := range r.Lines {
@@ -96,4 +109,8 @@ func (d Doubts) Retract(r *fdr.Report) {
 	}
 	r.Lines, r.P = r.Lines[:kept], r.P[:kept]
 	r.NoData = lineset.Include(r.NoData, lineset.Without(d.Lines, r.NoData))
+	r.Places = slices.DeleteFunc(r.Places, func(place fdr.PlaceP) bool {
+		_, doubted := slices.BinarySearch(d.Places, place.Key)
+		return doubted
+	})
 }
