@@ -25,6 +25,8 @@ type placeTests struct {
 	saved    *places.Saved
 	accepted int64 // the serial of the last acceptance that it has seen
 	onDisk   bool  // only savePlaces uses it
+	// savedFalls is the count of falls at the last save.
+	savedFalls int
 	// reported has the findings of the last report, strongest first.
 	reported []places.Finding
 
@@ -114,6 +116,7 @@ func (c *Collector) restorePlaces() error {
 func (c *Collector) savePlaces() error {
 	c.mu.Lock()
 	file, restored := savedPlaces{c.places.gauges.Save(), c.places.accepted}, c.places.saved == nil
+	c.places.savedFalls = c.places.gauges.Falls()
 	c.mu.Unlock()
 	if !restored || len(file.Trends) == 0 && !c.places.onDisk {
 		return nil

@@ -20,7 +20,7 @@ import (
 // Baselines are saved every saveWindows windows, which is the most learning that
 // a crash loses, and no more often than minSaveInterval, to spare the disk.
 // After a start the first saves come sooner, since there may be nothing on the disk yet.
-// So does one after a series has passed its check, which a crash should not undo.
+// So does one after a series has passed its check or a port's gauge has fallen, which a crash should not undo.
 const (
 	saveWindows     = 30
 	minSaveInterval = 10 * time.Second
@@ -99,7 +99,7 @@ func (c *Collector) saveRegularly(ctx context.Context) {
 	}
 }
 
-// awaitSave returns after so many windows, or when a series has passed its check, or ctx ends.
+// awaitSave returns after so many windows, or when a series has passed its check, a port's gauge has fallen, or ctx ends.
 func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 	samples := func() uint64 { return c.tally.of(taken) + c.tally.of(delayed) }
 	for checked := false; windows > 0 && !checked && ctx.Err() == nil; {
@@ -111,7 +111,7 @@ func (c *Collector) awaitSave(ctx context.Context, windows int64) {
 			c.noteUnsaved(step)
 		}
 		c.mu.Lock()
-		checked, windows = c.memory.Unsaved(), windows-step
+		checked, windows = c.memory.Unsaved() || c.places.gauges.Falls() > c.places.savedFalls, windows-step
 		c.mu.Unlock()
 	}
 }

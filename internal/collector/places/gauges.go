@@ -22,6 +22,8 @@ type Gauges struct {
 	pools  []Pool
 	poolOf []int32 // by line, or -1
 	gauges map[string]*gauge
+	// falls counts those that have begun.
+	falls int
 	// scratch has one pool's changes.
 	scratch []float64
 }
@@ -169,6 +171,9 @@ func (g *Gauges) Findings(to []Finding, window int64) []Finding {
 	slices.SortStableFunc(to[from:], func(a, b Finding) int { return strings.Compare(a.Reason.Metric, b.Reason.Metric) }) // All members must name the same first.
 	return to
 }
+
+// Falls counts those that have begun. A new one is worth a save.
+func (g *Gauges) Falls() int { return g.falls }
 
 // Accept takes the present levels for normal in each pool that has most of its lines among some.
 func (g *Gauges) Accept(lines iter.Seq[int]) {

@@ -87,7 +87,9 @@ func (g *Gauges) test(m *gauge, pool int, window int64) {
 		t.rise = 0
 	}
 	if t.lasts(change, polls) {
-		t.takeStep(m, lines, change, window)
+		if t.takeStep(m, lines, change, window); t.fall.window == window {
+			g.falls++
+		}
 		t.settle(m, lines)
 	}
 	if t.fall.size > 0 && g.repaired(m, pool, window, polls) {
