@@ -6,7 +6,7 @@ All runs were of real processes on loopback, with 3 to 18 collectors, windows of
 
 | what happened | why | the rule now |
 | --- | --- | --- |
-| Collectors that had lost their disks stayed blind, and missed a link that was down. A move to nine new collectors had not warmed up after three minutes. | A new collector reached its relay up to a second before it had the cluster's config. It did not know which held values were states, and dropped them. The tests had all used a local config. | A new config begins each stream again. The same move then took under a minute, with no blind line. |
+| Collectors that had lost their disks stayed blind, and missed a link that was down. A move to nine new collectors had not warmed up after 150 s. | A new collector reached its relay up to a second before it had the cluster's config. It did not know which held values were states, and dropped them. The tests had all used a local config. | A new config begins each stream again. The same move then took about a minute, with no blind line. |
 | A fault in a poll of 5 minutes read healthy, after the members had been paused for 100 s. | The queue had dropped that poll, and the verdict from the one before still stood. | Each connection tells the test when each series was last polled. If it has not had that poll, the line is blind until the next. |
 | A dead relay's lines turned from blind to healthy when it was taken off the table, and their polls went to the collectors. | Its last states still held. | A line that is left with no relay forgets its states. |
 
