@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -59,13 +60,17 @@ func TestTheSampleLogReusesItsBuffers(t *testing.T) {
 	for i := range poll {
 		poll[i] = feed.Sample{Series: &feed.Series{Subject: new(feed.Subject), Name: new(feed.Name)}, Value: float64(i)}
 	}
-	cost := testing.Benchmark(func(b *testing.B) {
-		for b.Loop() {
-			l.add(new(feed.Receipt), loggedRun{window: 1, samples: poll})
-			must.Do(l.write(files))
-		}
-	})
-	if bytes := cost.AllocedBytesPerOp(); bytes > int64(len(poll)) { // The race detector has a pool drop a quarter of its buffers.
+	var garbage []uint64
+	for range 200 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		l.add(new(feed.Receipt), loggedRun{window: 1, samples: poll})
+		must.Do(l.write(files))
+		runtime.ReadMemStats(&after)
+		garbage = append(garbage, after.TotalAlloc-before.TotalAlloc)
+	}
+	slices.Sort(garbage)
+	if bytes := garbage[len(garbage)/4]; bytes > 1000 { // The race detector has pools drop a buffer in nearly half of the writes.
 		t.Errorf("a write of %d samples leaves %d bytes of garbage", len(poll), bytes)
 	}
 }

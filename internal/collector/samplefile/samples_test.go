@@ -1,6 +1,7 @@
 package samplefile
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -121,5 +122,31 @@ func TestAPollersNoisySamplesTakeAByteEachAndComeBack(t *testing.T) {
 	path := samples.end()[0]
 	if size := must.Get(os.Stat(path)).Size(); size > int64(len(want)) || !slices.Equal(readAll(path), want) {
 		t.Errorf("%d samples take %d bytes, and %d come back", len(want), size, len(readAll(path)))
+	}
+}
+
+// Nearly any bits are a Huffman code of something, so only the checksum tells.
+func TestADamagedOrCutPackedFrameYieldsNoSample(t *testing.T) {
+	samples := begin(t.TempDir())
+	series, random := someSeries(1000), rand.New(rand.NewPCG(3, 4))
+	for poll := range int64(20) {
+		for _, s := range series {
+			samples.Add([]feed.Sample{{Series: s, Value: float64(random.IntN(20))}}, poll)
+		}
+	}
+	path := samples.end()[0]
+	whole, want := must.Get(os.ReadFile(path)), readAll(path)
+	if binary.LittleEndian.Uint32(whole)&packedBit == 0 {
+		t.Fatal("the first frame is not packed")
+	}
+	for range 30 {
+		at, flipped := random.IntN(len(whole)), slices.Clone(whole)
+		flipped[at] ^= 1 << random.IntN(8)
+		for _, damaged := range [][]byte{whole[:at], flipped} {
+			must.Do(os.WriteFile(path, damaged, 0o600))
+			if got := readAll(path); len(got) >= len(want) || !slices.Equal(got, want[:len(got)]) {
+				t.Fatalf("after damage at byte %d, %d of %d samples came back, and not only those before it", at, len(got), len(want))
+			}
+		}
 	}
 }
