@@ -147,3 +147,17 @@ func TestKnownIssueAPortsFallIsUnknownToANewCommittee(t *testing.T) {
 	p.start()
 	knownbug.Shows(t, p.poll(60, -1) == 0, "a collector that takes over a port with 1 dB less light takes that for its level")
 }
+
+// Nothing could then show a repair, so the fall would stand for a week.
+func TestAFallEndsOnceItsLinesAllReadOnOtherSeries(t *testing.T) {
+	p := newPort()
+	p.poll(60, 0)
+	p.poll(3, -1)
+	gauge := p.gauges[p.metric]
+	for line := range gauge.levels {
+		gauge.levels[line].series += 2 // As if they had been read under the labels of a card that is now replaced.
+	}
+	if got := []int{p.poll(1, 0), p.poll(30, 0)}; !slices.Equal(got, []int{1, 0}) {
+		t.Errorf("the polls that found it after the repair: %v", got)
+	}
+}

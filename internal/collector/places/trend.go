@@ -150,12 +150,12 @@ func (t *trend) settle(m *gauge, lines []int) {
 	}
 }
 
-// repaired measures a pool's fall again, and reports whether it is over.
+// repaired measures a pool's fall again, and reports whether it is over. It is too once hardly a line is left that could show that.
 func (g *Gauges) repaired(m *gauge, pool int, window int64, polls float64) bool {
 	f, lines := &m.trends[pool].fall, g.pools[pool].Lines
 	left, current := g.change(m, lines, window, func(l *level) float32 { return l.before })
 	if current < fdr.FewestInPlace {
-		return false
+		return len(g.levelsBefore(m, pool)) < fdr.FewestInPlace
 	}
 	f.was = 0
 	for _, line := range lines {
