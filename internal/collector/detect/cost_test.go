@@ -113,7 +113,7 @@ func (p *plant) run(windows int) (alerts int) {
 		p.timed(&p.closing, func() { values = p.Seal(int64(firstTest + p.window)) })
 		alerts = 0
 		for _, value := range values {
-			alerts += int(oneIf(value <= clearAt))
+			alerts += int(oneIf(value <= alertAt))
 		}
 		p.window++
 	}
@@ -166,7 +166,7 @@ func BenchmarkPlant(b *testing.B) {
 			p.sweep, p.taking, p.closing, p.doingOther = make([]byte, 64<<20), 0, 0, 0
 			b.ReportAllocs()
 			for b.Loop() {
-				if alerts := p.run(1); storm && alerts != lines || !storm && alerts > 1 {
+				if alerts := p.run(1); alerts != lines*int(oneIf(storm)) {
 					b.Fatalf("%d lines alert", alerts)
 				}
 			}
