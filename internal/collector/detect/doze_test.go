@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorvet/quorvet/internal/model/anchor"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -131,6 +132,29 @@ func TestADozeLearnsWhatTheFullTestWould(t *testing.T) {
 		}
 		if astray > teachers/100 {
 			t.Errorf("%d series of %s have another level or noise", astray, m.name)
+		}
+	}
+}
+
+// A line's next collectors hold it against these.
+func TestADozingSeriesGivesTheAnchorThatItWouldAwake(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	awake, dozing := dozingPlant(t, 10, true), dozingPlant(t, 10, false)
+	awake.run(100)
+	dozing.run(100)
+	for line := range teachers {
+		others := awake.Survey(line)
+		for i, s := range dozing.Survey(line) {
+			got, has := s.Anchor()
+			want, had := others[i].Anchor()
+			if got.Sizes[anchor.Former]+want.Sizes[anchor.Former] > 0 { // A doze does not go back to a former level, until it ends.
+				continue
+			}
+			near := func(a, b float32) bool { return max(a-b, b-a) <= want.Sizes[anchor.Tolerance]/10 }
+			if has != had || got.Kind != want.Kind || got.Marks != want.Marks || !near(got.Level, want.Level) || !slices.EqualFunc(got.Sizes[:], want.Sizes[:], near) {
+				t.Errorf("%s of line %d gives %+v, and not %+v", s.Name, line, got, want)
+			}
 		}
 	}
 }
