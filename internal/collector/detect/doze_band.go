@@ -52,7 +52,7 @@ func (s *series) drowsy(m *metric, at *moment) bool {
 	switch {
 	case s.P < 1, at.teaches, at.dead, s.Paced, s.Skipped > 0:
 		return false
-	case s.shaken > 0, s.unplaced, s.unwatched, s.OnLoan, s.Recalled, s.Reach != untried, b.Rejoined > 0:
+	case s.shaken > 0, s.recast > 0, s.unplaced, s.unwatched, s.OnLoan, s.Recalled, s.Reach != untried, b.Rejoined > 0:
 		return false
 	case b.Slight.Margin != 0, b.Home.Cycle.needsEachWindow(), b.Sessions.Use != steadyUse:
 		return false

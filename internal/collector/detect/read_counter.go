@@ -92,14 +92,19 @@ func (m *metric) amongCounters() bool {
 
 // mayBeSlowTotal reports whether a series that has left its level may only be a counter's first steps. Too few lines have climbed
 // to settle the metric's kind, but a fair share have risen, and hardly any has fallen.
+//
+// Steps that were withheld have taught the tails nothing. So the doubt outlasts the change of kind by a warm-up, in which
+// the tails learn how large a healthy step is. Only a series that keeps rising alerts meanwhile.
 func (s *series) mayBeSlowTotal(m *metric) bool {
 	k := m.kinds
-	unsettled := !m.settled && !m.physical && !m.likelyGauge && !s.Reader.Counter
+	newCounter := s.recast > 0 && s.Reader.Streak < settledRises
+	unsettled := !m.settled && !m.physical && !m.likelyGauge && (!s.Reader.Counter || newCounter)
 	manyRose := k.counters > 3*k.gauges && k.risers >= 3 && 20*k.risers > k.all
 	// A few lines cannot show that. But a constant gauge seldom steps up in its very warm-up. A word's code may, if the config changes.
 	mayBeCount := !m.worded && s.Reader.LastValue == math.Trunc(s.Reader.LastValue)
 	someRoseEarly := mayBeCount && k.fallers == 0 && 20*k.earlyRisers > k.all
-	return unsettled && (manyRose || someRoseEarly) && s.Reader.onlyRose()
+	mayHaveRestarted := s.Reader.Rises > 0 && s.Reader.Falls == 1
+	return unsettled && ((manyRose || someRoseEarly) && s.Reader.onlyRose() || manyRose && mayHaveRestarted)
 }
 
 // gaugesByName reports whether the metric's name suggests a gauge, and no more than a third of its lines have overruled that.

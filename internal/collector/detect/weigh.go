@@ -101,6 +101,8 @@ type series struct {
 
 	// shaken counts down the windows after a fault in the warm-up: see learn_early.go.
 	shaken uint8
+	// recast counts down its first windows as a counter, if it has kept the baseline that it had as a gauge: see mayBeSlowTotal.
+	recast uint8
 
 	late lateVerdict
 	// unwatched says that every sample since a gap has been past the limit, so an outage may have begun unseen.
@@ -213,6 +215,7 @@ func (s *series) test(m *metric, samples []sample, at *moment, buffers *scratch)
 		}
 	}
 	early := !s.Paced && p <= suspectAt && (s.tooEarly(m, p) || s.mayBeSlowTotal(m))
+	s.recast = max(s.recast, 1) - 1
 	s.Withheld = early || p <= suspectAt && pace.Young && m.role == noRole && tests > 0
 	if s.Withheld {
 		tests = 0
@@ -280,7 +283,7 @@ func (s *series) become(counter bool) {
 		level = 0
 	}
 	*b = baseline{Level: level, Anchor: level, Least: level, Most: level, Age: b.Age, Zeros: float32(oneIf(level == 0))}
-	s.Fault = fault{}
+	s.Fault, s.recast = fault{}, WarmUp*uint8(oneIf(counter))
 	s.endExcursions() // They were measured in the other kind's values.
 	b.Last = r.LastValue * oneIf(!counter)
 }
