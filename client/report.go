@@ -65,6 +65,13 @@ func formatSeconds(seconds float64) string {
 	return strconv.FormatFloat(seconds, 'f', -1, 64)
 }
 
+func parseSeconds(cell string) (float64, error) {
+	if cell == "0" { // Most are.
+		return 0, nil
+	}
+	return strconv.ParseFloat(cell, 64)
+}
+
 func (q ReportQuery) parse(cells []string) (r ReportRow, err error) {
 	var names [4]string
 	depth := q.depth()
@@ -73,7 +80,7 @@ func (q ReportQuery) parse(cells []string) (r ReportRow, err error) {
 	}
 	r.Place = Place{Region: names[0], Node: names[1], Port: names[2], Line: names[3]}
 	for i, seconds := range r.times() {
-		if *seconds, err = strconv.ParseFloat(cells[depth+i], 64); err != nil {
+		if *seconds, err = parseSeconds(cells[depth+i]); err != nil {
 			break
 		}
 	}

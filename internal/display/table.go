@@ -136,7 +136,16 @@ type textWriter struct {
 	out    io.Writer
 	header []string
 	widths []int
-	rows   [][]string
+	// cells are those of the rows that are held back, and text is where they are laid out.
+	cells []cell
+	rows  int
+	text  []byte
+}
+
+type cell struct {
+	text          string
+	column, width int
+	endsRow       bool
 }
 
 func (t *textWriter) Write(fields ...string) error {
@@ -149,39 +158,47 @@ func (t *textWriter) Write(fields ...string) error {
 		_ = t.Write(names...) // The first row is only held.
 	}
 	for i, field := range fields {
-		fields[i] = Plain(field)
-		t.widths[i] = max(t.widths[i], utf8.RuneCountInString(fields[i]))
+		width := len(field)
+		if !isPrintableASCII(field) {
+			field = Plain(field)
+			width = utf8.RuneCountInString(field)
+		}
+		t.widths[i] = max(t.widths[i], width)
+		t.cells = append(t.cells, cell{field, i, width, i == len(fields)-1})
 	}
-	if t.rows = append(t.rows, fields); len(t.rows) < alignedRows {
+	if t.rows++; t.rows < alignedRows {
 		return nil
 	}
 	return t.Flush()
 }
 
 func (t *textWriter) Flush() error {
-	var text []byte
-	for _, row := range t.rows {
-		pad := 0
-		for i, field := range row {
-			if field != "" {
-				text, pad = append(append(text, strings.Repeat(" ", pad)...), field...), 0
-			}
-			pad += t.widths[i] - utf8.RuneCountInString(field) + 2
+	text, pad := t.text[:0], 0
+	for _, c := range t.cells {
+		if c.text != "" {
+			text, pad = append(append(text, strings.Repeat(" ", pad)...), c.text...), 0
 		}
-		text = append(text, '\n')
+		if pad += t.widths[c.column] - c.width + 2; c.endsRow {
+			text, pad = append(text, '\n'), 0
+		}
 	}
-	t.rows = t.rows[:0]
+	t.cells, t.rows, t.text = t.cells[:0], 0, text
 	_, err := t.out.Write(text)
 	return err
 }
 
+func isPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
 // Plain makes users' text safe for a terminal, by spelling out control characters.
 func Plain(text string) string {
-	ascii := 0
-	for ascii < len(text) && ' ' <= text[ascii] && text[ascii] <= '~' {
-		ascii++
-	}
-	if ascii == len(text) || !strings.ContainsFunc(text[ascii:], func(r rune) bool { return !unicode.IsGraphic(r) }) {
+	if isPrintableASCII(text) || !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
 		return text
 	}
 	return strconv.QuoteToGraphic(text)
