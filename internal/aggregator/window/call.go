@@ -29,13 +29,19 @@ func (t *tally) heardByMost(m moment, voters []uint64) bool {
 }
 
 // unanswered returns how long ago a list's cutoff was, if most voters still owe an answer to its last call, or are slow to commit it.
+// Past its deadline no haste can save it, and only this wait counts. Otherwise each new leader would inherit its age, and give up at once.
 func (t *tally) unanswered(m moment, commits *lane) time.Duration {
 	calling := t.phase == open && t.unansweredAt.Equal(m.now) && m.now.Sub(t.calledAt) >= repeat
 	committing := t.phase == finished && commits.busy && m.now.Sub(commits.began) >= repeat/2
-	if !calling && !committing {
+	switch {
+	case !calling && !committing:
 		return 0
+	case m.now.Sub(m.start) <= wire.Deadline:
+		return max(0, m.now.Sub(m.start.Add(wire.Cutoff)))
+	case calling:
+		return m.now.Sub(t.calledAt)
 	}
-	return max(0, m.now.Sub(m.start.Add(wire.Cutoff)))
+	return m.now.Sub(commits.began)
 }
 
 // Unanswered returns for how long most voters have kept a late list waiting past its cutoff. It is 0 in a storm, whose views hold up their answers.
