@@ -82,7 +82,7 @@ Three real voters with 2.5 million lines, all with addresses, after 15 windows o
 | A search that finds nothing, `inventory export` | 1.2, 3.4 |
 | `backup`, `restore` | 2.0, 1.8 |
 
-**The worst is the report by line as text**, of which over half is the command's own parsing and aligning of 413 MB. It was left as it is. `backtest` and small clusters were not timed again.
+**The worst is the report by line as text**, of which over half is the command's own parsing and aligning of 413 MB. The aligning is now [a quarter quicker](large-edits-tested.md#what-was-fixed). `backtest` and small clusters were not timed again.
 
 **Counting a report** was timed with the benchmarks of `aggregator/spells`, old and new side by side, once each.
 

@@ -1,39 +1,30 @@
-# Large edits and the memory budget, tested
+# Large edits and restarts, tested from outside
 
-This is a second look at [large edits](large-edits-in-steps.md) and at [four losses](four-losses-closed.md).
+[Large edits of lines](large-edits-of-lines.md) were tried on three real voters with 140,000 lines, and 1.2 million for the waits. No collector ran, so no move was activated.
 
-## What was wrong
+## What held
 
-**A held-up edit undid a newer large put.** Its first try was refused, as it should be. But its automatic repeat gives way only to the edits whose lines the guard has kept, and a put that is built in steps left none.
-On a real aggregator, 66aeeab5 kept the large put's address, and the new build wrote the older one over it.
+- Eight puts that rewired every line and added 3,000, with the sender, the leader or all killed, or the leader paused. Each was whole or absent. None of 232 confirmed small edits was lost.
+- Such puts during a staged move, its forcing and its cancelling, and beside a new one. Also an `apply` that added, retired and rewired lines and changed the collectors. None of 230 small edits was lost.
+- Six restores of backups that were taken during a put. None had a part of it.
+- The release's data folder with a staged move. Its export was unchanged, and large puts then worked.
+- 103 respellings of two small files were read rightly, or refused with their cause.
 
-The swap now brings the put's keys, in pieces, and the guard keeps them as it does any edit's. That is 8 bytes a row, as before there were steps. Three other ways were weighed, and not built:
+## What was fixed
 
-| way | why not |
-| --- | --- |
-| Refuse such a repeat for good | The API promises that it is not refused, and a second large put could no longer wait for the first. |
-| Read from each row which edit gave its address | It misses ping limits, and rows that the put asked for as they were. |
-| Let each step leave its own keys | A repeat would give way to a put that is then dropped, and so be lost. |
+| found | cause | now |
+| --- | --- | --- |
+| A small edit of lines ended after 15 s with an unknown outcome. | It waited in silence for a large one. After a crash of its sender, that holds the lines for 30 s. | It is sent back after 4 s, and the client repeats it. It succeeded after 32 s. |
+| The first edit after `init` or a restore had an unknown outcome, in three runs. | Idle connections between aggregators bore the old lineage, and each failed one call. | A call of which nothing was sent goes on another connection. |
+| Starved voters gave up the lead eight times in 14 s. | Each leader was blamed for the whole age of a late list, so its growing allowance never helped. | Past the list's deadline only its own wait counts. Only tests have checked that. |
 
-**A finding that outlived a crash could not be taken back.** The uplink holds an alert that rests on probes while addresses are late, and retracts it if the line has moved. The next run's test knew nothing of those probes, so it did not mark the alert. It now does.
-The start of the silence is not logged, so the window's end stands for it. That errs towards blind.
+Laying out 100,000 rows of a report as text took 91, 100 and 124 ms, and now takes 69, 76 and 83, timed in turn. The whole command was not timed again.
 
-**One name's slow downloads could stop every large answer.** A CSV report by line asked for 120 MiB and its answer on top, which did not fit beside one name's 48. It waited at the head of the queue. Its answer now counts within the 120.
+## What is left
 
-## What is still wrong
+Five voters with 2 million lines shared five cores of a busy machine with 12,000 simulated collectors.
 
-A line that is retired and put back while a large put is built gets that put's address, but keeps its old labels and ping limit. Its return copies those from the live table.
-To start the large put again would be worse, since its repeat leaves such a line's address alone too. A fix needs an edit that says which facts it inherits.
-
-## On real processes
-
-Three voters, a merger and three collectors took ten puts of 300,000 rows, beside small edits that set addresses and labels, and added, retired and brought back lines.
-One put had a bad last row. In four, a leader, the aggregator that had the put, or all of them were killed. A backup was taken during another, and restored.
-
-Seven puts were confirmed, and the other three left nothing. Each time the three exports were the same, and the collectors' targets matched them.
-Two small edits that were confirmed in a large put's first two seconds were overwritten by it. The command was probably still reading its file: a put takes its place in the order only when it is sent. None of the other small edits was lost.
-
-A put that changes labels starts again whenever a small edit of one of its lines' labels comes before its first step. Under about two such edits a second, one took 103 s.
-
-Three real collectors probed 48 lines, of which eight shared an address. Its outage opened one incident, which resolved while those lines stayed blind, and relapsed at the next outage.
-That also held with one collector of 66aeeab5. With two, the lines read healthy for a while, as they did in that release.
+- **Three restarts of all, 30 s apart, deferred five of eight windows.** The build from before this work deferred all seven. Recovery took 8 to 15 s.
+  With the fleet at idle priority it took 1.4 s, but the reports then came too late, and windows were still deferred.
+  In the 25 s after a restart the voters used about 60 core-seconds and the fleet 50, of 125. So these cores cannot show that target.
+- **Rewiring a million lines** deferred windows again, with no busy readers. In the next 20 s, collectors spent 24% of all samples dialling again, mostly after reads had timed out. Collecting garbage took 20%, and building the lists 5%.
