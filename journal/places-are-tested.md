@@ -40,7 +40,7 @@ What each change gained by itself, on 24 to 100 runs, whose medians are good to 
 - **A collector's own path took three tries.** The first watched three sections of its lines, and forgot all loss while each seemed lossy. That also hid real faults. The second added up odds pair by pair, against an early and inflated measure of the port's loss, and gave 7 false tickets in 42 port-hours beside ten liars. The third keeps counts, weighs them against the present measure, and refuses while most other ports are suspect.
 - **Faulty ports hid each other.** Only the real runs showed it, since they plant several at once: with ten hiding, three of six ports that lost 5% were missed beside others that lost 10%. A port that is suspect no longer speaks for the path, unless most are.
 - **Extra pings at any moment bunch up.** They now leave at the moments of a line's own fast probes, at which members interleave. A modem that answers 25 or 30 pings a second, and saves only 5, still loses 2% more while its port is followed. So a stated limit must be 45.
-- **Ten liars could spend their tips in one minute,** which exhausted modems that count 600 answers a minute. Tips on a place are now heeded ever more seldom. Real slight loss still exhausts such modems, and so can the tips on those that count 300. The lines' own fast probes then keep them exhausted. That is a known issue: no train shows such a limit, and the evidence for 5% loss needs about 600 pings a line.
+- **Ten liars could spend their tips in one minute,** which exhausted modems that count 600 answers a minute. Tips on a place are now heeded ever more seldom. Real slight loss still exhausted such modems, until [a test](ports-pings-tested.md) put limits on the extra pings. Since then, the times below hold only where modems' limits are stated.
 
 ## Gauges
 
