@@ -16,7 +16,7 @@ Each write also touches a stream and a binding for each sample, which is 3.2 MB,
 | A light test on the unpacked series | Not built. Unpacking and packing alone cost more than a doze does. |
 | A dense row, with a band that the full test draws | Kept. |
 
-A doze keeps what the samples teach in every window: the level, the noise and the times. It calls the full test's own functions for that, on a stand-in series. Its verdict comes from the same code too.
+A doze keeps what the samples teach in every window: the level, the anchor, the noise and the times. It calls the full test's own functions for that, on a stand-in series. Its verdict comes from the same code too.
 A window outside the band takes the full test with all its samples. The counts and the tests of rare errors are then given the skipped windows one by one, so they hold what they would have.
 Where the noise is larger than the tolerance, the row also keeps the last 15 values' rungs, so no run is cut short. The daily cycle, the range and the home are learnt in one step of up to four minutes, as they are at slow polls.
 
@@ -58,10 +58,10 @@ The labs' committees are too small to doze. So both builds were made to take tur
 | Healthy windows at 1e-3, 1e-5 and 1e-7, of 160 million | 1,025, 1, 0 | 1,025, 1, 0 |
 | `calibrate --lines 1000 --windows 400 --seed 55121` | | The same table |
 
-No row of the scoreboard differs in missed faults or false incidents, and each drill meets the same targets. The four faults that are no longer in time are decays of light, whose median delay grew by a second at most.
+No row of the scoreboard differs in missed faults or false incidents, and each drill meets the same targets. The four faults that are no longer in time are decays of light, which came a window later. That is [fixed](dozing-tested.md).
 Faults on the very edge may go either way: on an earlier seed, one row of rare errors missed 7 of 24 when awake, and 8 and then 6 with two early versions of the doze.
 
-That calibration fails for one noise, with or without dozing, and in the build before too: `error-counter` has 3 healthy windows at 1e-12 in 370,000, and about 40 at 1e-7. We did not find the cause.
+That calibration fails for one noise, with or without dozing, and in the build before too: `error-counter` has 3 healthy windows at 1e-12 in 370,000, and about 40 at 1e-7. Its cause is [known now](dozing-tested.md#bursty-totals).
 
 ## The whole process
 
@@ -90,6 +90,6 @@ With 7,000 there was no forecast at 10 s either. That took 0.58% and 31 MiB, but
 
 - **A fifth of the series still take the full test**, which is over half of the close. Half of those teach the tails. Fewer teachers would make the tails of a large collector grow more slowly, and no lab is large enough to weigh that.
 - **A storm** wakes every faulty series, so it costs nearly what it did.
-- **Memory.** A series takes about 370 bytes packed, 128 for its doze, and 216 for its binding, stream and row. Its waiting samples take 175 at a poll a second. That is 15 MiB, beside 11 for a collector of 250 lines.
+- **Memory.** A series takes about 370 bytes packed, 136 for its doze, and 216 for its binding, stream and row. Its waiting samples take 175 at a poll a second. That is 15 MiB, beside 11 for a collector of 250 lines.
   So 20 MiB needs baselines of half the precision, and a smaller runtime too.
 - **A save** takes about 55 ms in 5 minutes, half of it for compression. It cannot be in proportion to what changed, since every level changes in every window.
