@@ -74,7 +74,7 @@ Each cell has the % of a core, the private MiB and the GB a day. The release has
 | 35,000 lines in one write | 13.9, 358, 21.8 | 70.3, 244, 301 | |
 | Its own pings | 1.10, 19, 0.3 | 1.26, 20, 0.3 | |
 
-**Ten times the lines cost 12.7 times the processor time and 11.5 times the memory, which is half as much again as 0.6.0's.** It was 276 MiB in a younger collector, before calm series dozed. Where it goes was not traced.
+**Ten times the lines cost 12.7 times the processor time and 11.5 times the memory, which is half as much again as 0.6.0's.** It was 276 MiB in a younger collector, before calm series dozed. [Heap profiles](whole-collector-checked.md#the-memory-of-35000-lines) show where it goes.
 
 The time to a report was taken on an idle machine of 32 cores, in three runs of each feed, one to three minutes after a start. At polls of 1 s the medians of five windows were 23 to 39 ms, and the worst window took 53.
 In a storm they were 8 to 50 ms, and the worst took 82. That leaves out the storm's first window. At polls of 10 s all were under 25 ms. On the busy cores, where all the collectors closed at once, they were about 120 ms.
