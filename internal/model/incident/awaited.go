@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/quorvet/quorvet/internal/model/lineset"
@@ -12,6 +13,12 @@ import (
 // A line can alert before its equipment has said why: its pings stop at once, and its last-down cause may lag by a poll.
 // Its collectors know when that is so. It then gets no incident until the poll has come, and nor do the others of its port,
 // or the first of a power cut's lines to tell would be judged without their neighbours.
+//
+// Some line of a lossy port has always just lost a ping, and so awaits the next poll. Hence a line is waited for only once in
+// a run of alerts, and not by neighbours that failed well before it.
+
+// together is how many windows apart the alerts of lines may begin that have failed in the same moment.
+const together = 2
 
 // The lines that are asked about in one window. Where no equipment has given a cause, a few show whether that has changed.
 const askedFirst, askedAtMost = 4, 128
@@ -30,14 +37,14 @@ func (t *Tracker) awaitCauses() {
 		return
 	}
 	h := &t.history
+	t.answered = t.answered.In(h.alerted)
 	alerting := t.inquire(func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
 	dark := t.inquire(h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited)
-	t.causes, t.waiting = alerting.answers, alerting.waiting().Union(dark.waiting()).Union(t.weakAndWaiting()).Bitmap()
+	t.causes, t.waiting = alerting.answers, alerting.waitingAlerts().Union(dark.waitingDark()).Union(t.weakAndWaiting()).Bitmap()
 }
 
 // weakAndWaiting returns the lines that wait though their alerts are not yet clear. At one ping a window, those of a power cut
-// may last for long enough to page. They hold up no clear fault, and wait only in their first windows, since some line of a
-// lossy port has always just lost a ping.
+// may last for long enough to page. They hold up no clear fault, and wait only in their first windows.
 func (t *Tracker) weakAndWaiting() lineset.Set {
 	h := &t.history
 	if !h.off.some {
@@ -45,7 +52,7 @@ func (t *Tracker) weakAndWaiting() lineset.Set {
 	}
 	weak := lineset.Select(t.topology.Len(), func(at int) uint64 { return h.alerts.often(at, 2) &^ (h.clear.Word(at) | h.off.now(at)) })
 	fresh := weak.Where(func(line uint32) bool { return h.alerts.past(line)>>(2*recent) == 0 })
-	return t.inquire(fresh.Word, wire.CauseAwaited).waiting()
+	return t.inquire(fresh.Word, wire.CauseAwaited).waitingAlerts()
 }
 
 // An inquiry is what the collectors of some lines have said. The lines wait if that is among some causes.
@@ -95,25 +102,43 @@ func (q *inquiry) ask(lines int) (known bool) {
 	return len(answers) > 0
 }
 
-func (q *inquiry) waiting() lineset.Set {
-	asked, awaited := map[site]bool{}, map[site]bool{}
-	for line, cause := range q.answers {
+// waitingAlerts returns the alerting lines that wait, and notes those that need not be waited for again.
+func (q *inquiry) waitingAlerts() lineset.Set {
+	told := q.lines.Where(func(line uint32) bool {
+		cause, wasAsked := q.answers[line]
+		return wasAsked && !slices.Contains(q.waitOn, cause)
+	})
+	q.answered = q.answered.Union(told)
+	return q.waiting(q.answered, func(line uint32) int { return bits.Len32(uint32(q.history.alerts.past(line))) })
+}
+
+// waitingDark returns the blind lines that wait. They are asked about only while they are newly blind.
+func (q *inquiry) waitingDark() lineset.Set { return q.waiting(nil, func(uint32) int { return 0 }) }
+
+// waiting takes the lines that are not waited for whatever they say, and how many windows ago each line failed.
+func (q *inquiry) waiting(answered lineset.Set, age func(line uint32) int) lineset.Set {
+	isAwaited := func(line uint32) bool { return slices.Contains(q.waitOn, q.answers[line]) && !answered.Has(line) }
+	asked, oldestAwaited := map[site]bool{}, map[site]int{}
+	for line := range q.answers {
 		port := q.topology.holding(line)
 		asked[port] = true
-		if slices.Contains(q.waitOn, cause) {
-			awaited[port] = true
+		if isAwaited(line) {
+			oldestAwaited[port] = max(oldestAwaited[port], age(line))
 		}
 	}
-	if len(awaited) == 0 {
+	if len(oldestAwaited) == 0 {
 		return nil
 	}
 	// The ports that there was no time to ask about go with the majority. Others are asked in the next window.
-	mostWait := 2*len(awaited) > len(asked)
+	mostWait := 2*len(oldestAwaited) > len(asked)
 	return q.lines.Where(func(line uint32) bool {
 		port := q.topology.holding(line)
-		if cause, wasAsked := q.answers[line]; wasAsked && port.tier > tierPort { // So wide a place always has some line that waits.
-			return slices.Contains(q.waitOn, cause)
+		if _, wasAsked := q.answers[line]; wasAsked && port.tier > tierPort { // So wide a place always has some line that waits.
+			return isAwaited(line)
 		}
-		return awaited[port] || !asked[port] && mostWait
+		if oldest, awaited := oldestAwaited[port]; awaited {
+			return age(line) <= oldest+together
+		}
+		return !asked[port] && mostWait && !answered.Has(line)
 	})
 }
