@@ -199,13 +199,16 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if row.Stamp != 0 {
 			stamps.Set(id, row.Stamp)
 		}
-		claim := state.WholeLine // Adding a line sets even what its put leaves out.
-		if known {
+		claim := state.WholeLine
+		switch {
+		case known:
 			relabelled := row.Labels != nil && live.Differs(id, facts.Patch{Labels: row.Labels})
 			claim = state.LineClaim{Sets: aspectsOf(row), Firm: when(placed, state.PlaceAspect) | when(relabelled, state.LabelsAspect)}
+		case issued:
+			claim = state.Carrying(aspectsOf(row))
 		}
 		p.keys = p.keys.Add(row.Line, claim)
-		if known {
+		if issued {
 			p.keys = p.keys.AddLabels(row.Line, row.Labels)
 		}
 		differs := live.Differs(id, row.Patch)
@@ -232,7 +235,7 @@ func (p *patch) plan(head *state.Head) (lines lineEdit, result client.InventoryR
 		if _, known := before.Lookup(name); !known {
 			return lines, result, fmt.Errorf("retire %d: there is no line %.200q", i+1, name)
 		}
-		p.keys = p.keys.Add(name, state.WholeLine)
+		p.keys = p.keys.Add(name, state.Carrying(0))
 		if id, active, twice := editor().Retire(name); active && twice == nil {
 			retirements.Add(facts.Retiring(id))
 		}

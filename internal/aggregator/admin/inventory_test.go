@@ -179,3 +179,28 @@ func TestARepeatGivesWayOnlyToANewerEditThatReplacesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatGivesAReturnedLineWhateverItsReturnLeftOut(t *testing.T) {
+	t.Parallel()
+	repeat := client.LinePut{Line: "line-0", Address: new("192.0.2.1"), PingLimit: new(2.0), Labels: map[string]string{"cable": "older"}}
+	for name, c := range map[string]struct{ back, want client.LinePut }{
+		"nothing":      {want: repeat},
+		"a ping limit": {client.LinePut{PingLimit: new(3.0)}, client.LinePut{Address: repeat.Address, PingLimit: new(3.0), Labels: repeat.Labels}},
+		"an address":   {client.LinePut{Address: new("192.0.2.2")}, client.LinePut{Address: new("192.0.2.2"), PingLimit: repeat.PingLimit, Labels: repeat.Labels}},
+		"a label":      {client.LinePut{Labels: map[string]string{"cable": "newer"}}, client.LinePut{Address: repeat.Address, PingLimit: repeat.PingLimit, Labels: map[string]string{"cable": "newer"}}},
+	} {
+		d := newDesk(t, 14, 7)
+		d.cluster = guardedDesk{d}
+		first := d.store.Position()
+		must.Do(d.putAt(d.now(), client.LinePut{Line: "line-1"}))
+		must.Get(d.Patch(d.now(), client.InventoryEdit{Retire: []string{"line-0"}, AcceptRisks: true}, state.Mark{}))
+		c.back.Line = "line-0"
+		must.Do(d.putAt(d.now(), c.back))
+		must.Do(d.putAt(state.WithFirstTry(d.now(), first), repeat))
+		c.want.Line = "line-0"
+		line, _ := d.store.Head().Newest().Inventory.Lookup("line-0")
+		if known := d.store.Head().Facts; known.Differs(line, must.Get(readPut(c.want)).Patch) {
+			t.Errorf("after a return that names %s, got %+v", name, known.Of(line))
+		}
+	}
+}

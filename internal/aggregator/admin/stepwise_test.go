@@ -408,3 +408,22 @@ func TestAnEditThatIsHeldForLongIsSentBackBeforeItsSenderGivesUp(t *testing.T) {
 		}
 	})
 }
+
+// The first try is overtaken, since the line is retired while it is being planned.
+func TestARepeatOfALargePutReachesALineThatWasRetiredAndPutBack(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	large := readdressed(rand.New(rand.NewPCG(1, 2)).Perm(stepLines), 1)
+	for i := range large {
+		large[i].PingLimit = new(5.0)
+	}
+	d := meddledDesk(t, func(*desk, int) error { return nil })
+	first := d.store.Position()
+	must.Do(d.putAt(d.now(), client.LinePut{Line: "line-0"}))
+	must.Get(d.Patch(d.now(), client.InventoryEdit{Retire: []string{large[7].Line}}, state.Mark{}))
+	must.Do(d.putAt(d.now(), client.LinePut{Line: large[7].Line}))
+	must.Do(d.putAt(state.WithFirstTry(d.now(), first), large...))
+	if wrong := d.differing(large); len(wrong) > 0 {
+		t.Errorf("these lines are wrong: %v", wrong)
+	}
+}

@@ -60,13 +60,20 @@ func hashLine(name string) lineHash {
 
 // A LineClaim is what an edit asks of a line.
 type LineClaim struct {
+	// Sets are the aspects whose values it replaces.
 	Sets Aspects
-	// Firm are those of them that it cannot leave out. A newer edit of some labels, say, need not replace a change of others.
+	// Firm are those that it cannot leave out. A newer edit of some labels, say, need not replace a change of others.
+	// One that is firm but not set is carried along as the edit finds it.
 	Firm Aspects
 }
 
-// WholeLine is the claim of an edit that adds or retires the line.
+// WholeLine is the claim of an edit that adds a new line. That sets even what its put leaves out.
 var WholeLine = LineClaim{Sets: AllAspects, Firm: AllAspects}
+
+// Carrying returns the claim of an edit that retires a line or brings it back. The line keeps all that the edit does not name.
+func Carrying(named Aspects) LineClaim { return LineClaim{Sets: named | PlaceAspect, Firm: AllAspects} }
+
+func (c LineClaim) concerns() Aspects { return c.Sets | c.Firm }
 
 // Len returns the number of keys.
 func (k LineKeys) Len() int { return len(k) / lineKeySize }
@@ -207,14 +214,14 @@ func (g *guarded) order(r raftlog.Reader, claims Claims, through uint64) (newerE
 		}
 		unread = claims.meeting(r, edit[8:], func(other keyedLine) bool {
 			own := claims.of(other.hash)
-			both := own.Sets & other.Sets
-			if yields && both&LabelsAspect != 0 && len(other.labels) > 0 && own != WholeLine {
+			both := own.concerns() & other.concerns()
+			if yields && both&LabelsAspect != 0 && len(other.labels) > 0 && own.Firm != AllAspects {
 				newer.addLabels(other)
 				both &^= LabelsAspect
 			}
-			if yields && both&^own.Firm != 0 {
-				newer[other.hash] |= both &^ own.Firm
-				both &= own.Firm
+			if replaced := both & other.Sets &^ own.Firm; yields && replaced != 0 {
+				newer[other.hash] |= replaced
+				both &^= replaced
 			}
 			overtaken = overtaken || unseen && both != 0
 			return !overtaken
