@@ -68,6 +68,7 @@ type baseline struct {
 	Sessions    sessions
 	Floor       floor
 	Laps        laps
+	Job         job
 	Varied      bool   // some value was neither 0 nor 1
 	Rejoined    uint8  // windows in Seeds since the series came back near Level
 	Steps       uint8  // windows that had a step, up to trustedSteps

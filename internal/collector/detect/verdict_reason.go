@@ -77,7 +77,7 @@ var reasons = [...]struct {
 	collapsed:      {6, "its traffic may have collapsed: if it is well, accept the line"},
 	addingUp:       {6, "it has begun to add up like a counter: if it is one, state its kind, or accept the line"},
 	errorsRisen:    {6, "its errors come more often than they did: if it is well, accept the line"},
-	offOnABeat:     {6, "it is far off on an exact beat: if it is a table's rows, give each a label of its own"},
+	offOnABeat:     {6, "it is far off on an exact beat: if it is a table's rows, give each a label of its own. If it is a timed job, accept the line"},
 	restarting:     {6, "it restarts too often to give a rate"},
 	unheard:        {5, "it has stopped answering, and the fault is not yet clear"},
 	probesLost:     {5, "it has lost some probes: either it was just repaired, or its modem limits pings and somebody else may be using them up"},
