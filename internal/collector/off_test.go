@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/quorvet/quorvet/internal/collector/detect"
+	"github.com/quorvet/quorvet/internal/collector/probe"
+	"github.com/quorvet/quorvet/internal/model/wire"
 	"github.com/quorvet/quorvet/internal/support/lengthy"
 )
 
@@ -45,4 +49,39 @@ func TestALineIsReportedOffThroughARestartWhateverItsProbesSay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One ping a window takes several windows to be a clear fault. A line that is in doubt is blind meanwhile.
+func TestALineThatIsBlindAsItsPingsStopSaysThatItsCauseIsAwaited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const cutAt = 42
+		b, second := newBench(t, "", assignment(0, names(0, 1))), 0
+		host := &probeHost{Collector: b.Collector, series: map[string]*probeSeries{"L0": newProbeSeries("L0")}}
+		rows := func(int) []string {
+			second++
+			cut := second > 10*cutAt
+			if second%10 == 5 {
+				pace := detect.Pace{Every: window, Since: window, Rested: window}
+				host.Take([]probe.Result{{Line: "L0", Time: time.Now(), Lost: cut, Pace: pace}})
+			}
+			return pick(second%60 == 53, []string{fmt.Sprint("onu,x=1 zxAnGponSrvOnuPhaseStatus=", pick(cut, 5, 4))}, nil)
+		}
+		b.send(cutAt, rows)
+		blind := 0
+		for range 5 {
+			b.send(1, rows)
+			got, why := story(b.sent(), 0), b.reasons.find(b.sent()[len(b.sent())-1].Window, "L0")
+			if got[len(got)-1] != '?' {
+				continue
+			}
+			blind++
+			if len(why) != 1 || why[0].Cause != wire.CauseAwaited || !why[0].Valid() {
+				t.Errorf("after %s, it says %v", got, why)
+			}
+		}
+		if blind == 0 {
+			t.Errorf("the line was never blind: %s", story(b.sent(), 0))
+		}
+	})
 }

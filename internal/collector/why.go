@@ -27,6 +27,8 @@ type reasons struct {
 	answered map[string]int
 	// off has those that were off in the last window.
 	off map[string]bool
+	// awaited has those that had no verdict in it, and may turn out to be off at their next poll.
+	awaited map[string]bool
 	// lastOff has the latest spell of each line that has been off.
 	lastOff map[string]offSpell
 	// slowed has the silent lines that are probed slowly because of their modems' limits. The collector's lock guards it.
@@ -37,6 +39,8 @@ type reasons struct {
 type offSpell struct{ from, through int64 }
 
 var noPower = []wire.Reason{{Metric: wire.NoPower, Cause: wire.PowerLost}}
+
+var causeAwaited = []wire.Reason{{Metric: wire.NoVerdict, Cause: wire.CauseAwaited}}
 
 // slowedProbe names such a line's silence. The plain name follows it, for a committee that does not agree on the limit.
 const slowedProbe = probe.SuccessMetric + "{modem=limited}"
@@ -63,6 +67,9 @@ func (r *reasons) find(window int64, line string) []wire.Reason {
 	if len(found) == 0 && r.off[line] {
 		return noPower
 	}
+	if len(found) == 0 && r.awaited[line] && window != wire.Now {
+		return causeAwaited
+	}
 	return found
 }
 
@@ -72,11 +79,14 @@ func (c *Collector) keepReasons() {
 	defer c.mu.Unlock()
 	r := &c.readings[len(c.readings)-1]
 	found := slices.Grow(c.placeReasonsLocked(), len(r.notable))
-	paused := map[string]bool{}
+	paused, awaited := map[string]bool{}, map[string]bool{}
 	for _, v := range r.notable {
 		if math.IsNaN(v.p) {
 			if !r.off[r.lineTable.lines[v.line]] && c.detector.Paused(v.line) {
 				paused[r.lineTable.lines[v.line]] = true
+			}
+			if c.detector.Cause(v.line) == wire.CauseAwaited {
+				awaited[r.lineTable.lines[v.line]] = true
 			}
 			continue
 		}
@@ -92,7 +102,7 @@ func (c *Collector) keepReasons() {
 	c.reasons.mu.Lock()
 	defer c.reasons.mu.Unlock()
 	c.noteOffLocked(r)
-	c.reasons.paused, c.reasons.off = paused, r.off
+	c.reasons.paused, c.reasons.off, c.reasons.awaited = paused, r.off, awaited
 	c.reasons.recent.Add(r.window, found, max(256<<10, reasonBytes*len(r.lineTable.lines)))
 }
 

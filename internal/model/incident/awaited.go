@@ -15,7 +15,7 @@ import (
 // or the first of a power cut's lines to tell would be judged without their neighbours.
 //
 // Some line of a lossy port has always just lost a ping, and so awaits the next poll. Hence a line is waited for only once in
-// a run of alerts, and not by neighbours that failed well before it.
+// a run of alerts or blind windows, and not by neighbours that failed well before it.
 
 // together is how many windows apart the alerts of lines may begin that have failed in the same moment.
 const together = 2
@@ -37,7 +37,7 @@ func (t *Tracker) awaitCauses() {
 		return
 	}
 	h := &t.history
-	t.answered = t.answered.In(h.alerted)
+	t.answered = t.answered.In(func(at int) uint64 { return h.alerted(at) | h.dark(at) })
 	alerting := t.inquire(func(at int) uint64 { return h.clear.Word(at) &^ h.off.now(at) }, wire.CauseAwaited)
 	dark := t.inquire(h.lost(shortestDark, longestDark-shortestDark), wire.PowerLost, wire.CauseAwaited)
 	t.causes, t.waiting = alerting.answers, alerting.waitingAlerts().Union(dark.waitingDark()).Union(t.weakAndWaiting()).Bitmap()
@@ -102,22 +102,25 @@ func (q *inquiry) ask(lines int) (known bool) {
 	return len(answers) > 0
 }
 
-// waitingAlerts returns the alerting lines that wait, and notes those that need not be waited for again.
+// waitingAlerts returns the alerting lines that wait.
 func (q *inquiry) waitingAlerts() lineset.Set {
-	told := q.lines.Where(func(line uint32) bool {
-		cause, wasAsked := q.answers[line]
-		return wasAsked && !slices.Contains(q.waitOn, cause)
-	})
-	q.answered = q.answered.Union(told)
-	return q.waiting(q.answered, func(line uint32) int { return bits.Len32(uint32(q.history.alerts.past(line))) })
+	return q.waiting(func(line uint32) int { return bits.Len32(uint32(q.history.alerts.past(line))) })
 }
 
-// waitingDark returns the blind lines that wait. They are asked about only while they are newly blind.
-func (q *inquiry) waitingDark() lineset.Set { return q.waiting(nil, func(uint32) int { return 0 }) }
+// waitingDark returns the blind lines that wait. Pollers differ in when they blind a line, so all count as of one age.
+func (q *inquiry) waitingDark() lineset.Set { return q.waiting(func(uint32) int { return 0 }) }
 
-// waiting takes the lines that are not waited for whatever they say, and how many windows ago each line failed.
-func (q *inquiry) waiting(answered lineset.Set, age func(line uint32) int) lineset.Set {
-	isAwaited := func(line uint32) bool { return slices.Contains(q.waitOn, q.answers[line]) && !answered.Has(line) }
+// waiting takes how many windows ago each line failed. It notes the lines that need not be waited for again.
+func (q *inquiry) waiting(age func(line uint32) int) lineset.Set {
+	q.answered = q.answered.Union(q.lines.Where(func(line uint32) bool {
+		cause, wasAsked := q.answers[line]
+		return wasAsked && !slices.Contains(q.waitOn, cause)
+	}))
+	isAwaited := func(line uint32) bool {
+		cause := q.answers[line]
+		awaitedAgain := cause == wire.CauseAwaited && q.answered.Has(line)
+		return slices.Contains(q.waitOn, cause) && !awaitedAgain
+	}
 	asked, oldestAwaited := map[site]bool{}, map[site]int{}
 	for line := range q.answers {
 		port := q.topology.holding(line)
@@ -139,6 +142,6 @@ func (q *inquiry) waiting(answered lineset.Set, age func(line uint32) int) lines
 		if oldest, awaited := oldestAwaited[port]; awaited {
 			return age(line) <= oldest+together
 		}
-		return !asked[port] && mostWait && !answered.Has(line)
+		return !asked[port] && mostWait && !q.answered.Has(line)
 	})
 }

@@ -74,3 +74,13 @@ func TestALineWhosePollHasComeWaitsAgainInItsNextOutage(t *testing.T) {
 	s.play(5, seen{clear: street})
 	s.expect()
 }
+
+func TestALossyPortThatIsBlindWaitsForOnePollAtMost(t *testing.T) {
+	blind := func(int) seen { return seen{blind: span(0, port)} }
+	unheld := newScene(t, 10*node).windowsToPage(blind)
+	s := newScene(t, 10*node)
+	s.losePings(0.5, 1)
+	if got := s.windowsToPage(blind); got > unheld+pollEvery || unheld == 40 {
+		t.Errorf("it pages after %d windows, and after %d with no causes", got, unheld)
+	}
+}

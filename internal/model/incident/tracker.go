@@ -104,7 +104,7 @@ type Tracker struct {
 	askCauses AskCauses
 	causes    map[uint32]wire.Cause // of the lines that were asked about, for the alerts being placed
 	waiting   lineset.Bitmap        // the lines that get no incident before their causes have come
-	answered  lineset.Set           // the lines whose cause has not been awaited all through their alerts. A new leader waits once more.
+	answered  lineset.Set           // the lines whose cause has not been awaited all through their trouble. A new leader waits once more.
 	decisive  float64
 	lost      int64 // as in the newest Window
 	window    int64

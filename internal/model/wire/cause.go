@@ -13,6 +13,9 @@ const (
 // NoPower is the metric in the reason of a collector that calls a line off.
 const NoPower = "no power"
 
+// NoVerdict is the metric in the reason of a collector that is blind on a line, and awaits its cause.
+const NoVerdict = "no verdict"
+
 // PowerSubject goes before a line's name in a question whether it had lost its power by some window, even if it still alerted then.
 // The answer is NoPower, or no reason. No line's name has a control character.
 const PowerSubject = "\x02"
