@@ -176,3 +176,60 @@ The price: if a committee's three owners are cut off, and the next two as well, 
 ## Against the release
 
 The question: on the standard network, and in turn on the same machines, how do the full size's windows now compare with 0.6.0's?
+
+The set-up was as at first, with 12 windows a run, a storm in every third, and the leader killed for 6 s just after every other storm's close. The seeds were new. "Now" is fe43e604. Every run passed its score, with every clear fault. The check of all replicas' copies was cut short.
+
+| ms | 0.6.0, three runs | now, in turn with those |
+| --- | --- | --- |
+| Calm: typical | 292, 292, 282 | 233, 219, 191 |
+| Calm: slowest 1% | 318, 360, 330 | 361, 287, 285 |
+| Storms: the slowest reader | 2,340, 1,446; 1,574, 1,325; 1,208, 1,361 | 711, 559; 496, 497; 649, 596 |
+| With the leader killed | 2,522, 2,436; 2,328, 2,578; 2,930, 2,138 | 1,094, 727; 952, 860; 735, 966 |
+| Weak faults found, of those that the cutoff would | 99.2%, 99.0%, 99.2% | 98.6%, 98.7%, 98.5% |
+
+Half of those calm windows came within 20 s of a kill. So the shorter waits cost 0.3% to 0.8% of the weak faults here. These are the three new runs together:
+
+Calm: 24 windows. A typical read took 218 ms, and the slowest 1% 360 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 89 | 108 | 150 | 38% | 45% | 1% | 16% | 0% | 12% |
+| Owners have merged | 124 | 169 | 169 | 24% | 19% | 2% | 55% | 6% | 1% |
+| The leader has enough views | 176 | 176 | 176 | 19% | 23% | 6% | 53% | 10% | 1% |
+| It has ranked them | 187 | 187 | 187 | 58% | 28% | 3% | 11% | 15% | 1% |
+| Aggregators have the set | 192 | 194 | 194 | 30% | 35% | 3% | 32% | 26% | 6% |
+| Readers have it | 214 | 216 | 218 | 36% | 32% | 2% | 30% | 23% | 3% |
+
+Until it had merged, the last owner took 1.7 MB, 139 ms of Quorvet's, 134 of the kernel's and others', and 8 stolen. The others took 1.7 MB, 103 ms of Quorvet's, 107 of the kernel's and others', and 3 stolen. One machine was last 11 times.
+
+Storm: 6 windows. A typical read took 491 ms, and the slowest 1% 630 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 184 | 221 | 288 | 35% | 50% | 7% | 7% | 0% | 63% |
+| Owners have merged | 280 | 305 | 305 | 35% | 18% | 6% | 41% | 6% | 5% |
+| The leader has enough views | 312 | 312 | 312 | 28% | 38% | 4% | 30% | 0% | 18% |
+| It has ranked them | 326 | 326 | 326 | 53% | 17% | 4% | 26% | 8% | 41% |
+| Aggregators have the set | 358 | 406 | 406 | 35% | 26% | 2% | 36% | 13% | 27% |
+| Readers have it | 486 | 514 | 559 | 29% | 26% | 2% | 43% | 16% | 16% |
+
+Until it had merged, the last owner took 17.7 MB, 253 ms of Quorvet's, 271 of the kernel's and others', and 55 stolen. The others took 17.5 MB, 212 ms of Quorvet's, 239 of the kernel's and others', and 41 stolen. One machine was last 3 times.
+
+Storm, with a new leader: 6 windows. A typical read took 827 ms, and the slowest 1% 1091 ms.
+
+| phase | half | 90% | last | Quorvet | kernel and others | stolen | idle | disk | link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Reports reach their owners | 181 | 219 | 406 | 35% | 50% | 8% | 8% | 0% | 60% |
+| Owners have merged | 282 | 483 | 483 | 34% | 34% | 8% | 24% | 2% | 15% |
+| The leader has enough views | 656 | 656 | 656 | 47% | 34% | 6% | 12% | 12% | 20% |
+| It has ranked them | 682 | 682 | 682 | 55% | 21% | 13% | 11% | 2% | 5% |
+| Aggregators have the set | 716 | 717 | 717 | 31% | 26% | 4% | 39% | 8% | 36% |
+| Readers have it | 807 | 840 | 860 | 47% | 38% | 5% | 11% | 11% | 25% |
+
+Until it had merged, the last owner took 22.0 MB, 399 ms of Quorvet's, 425 of the kernel's and others', and 107 stolen. The others took 18.6 MB, 226 ms of Quorvet's, 280 of the kernel's and others', and 49 stolen. One machine was last 3 times.
+
+A storm now takes twice its limit, and so does one with a lost leader. Its tail is gone. In the rush the machines are 92% busy, and over half of that is the tunnel. The readers' 110 to 150 ms is three times what their bytes need, and is not explained.
+
+## The outage at the large size again
+
+The question: with the final pacing of dials, does the large size still defer windows after its voters have returned?
