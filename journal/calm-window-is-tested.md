@@ -8,7 +8,7 @@ This tested [the calm window's savings](fewer-frames-and-wake-ups.md) and [the c
 | --- | --- |
 | A port whose 16 lines all got new addresses during an outage of 10 s alerted as dead. Doubts covered only lines. | They now cover dead places. A dead port needs 8 s of silence, and not 7, since addresses count as current for that long. On real processes the false alert is gone, and a port that died 9.4 s before a close still alerts in that window. |
 | Doubts of any size were free, so a liar's repeats counted as small. | They count towards their report's size. |
-| If an outage ends while a committee's owners stay cut off, a large fleet took 11 to 25 s to find the next aggregator, and not 2 s. | A [known issue](../docs/known-issues.md). Quicker dials would bring back the load that the pause removed. An owner could instead say whether it reaches other aggregators that lack a leader. |
+| If an outage ends while a committee's owners stay cut off, a large fleet took 11 to 25 s to find the next aggregator, and not 2 s. | It was [fixed afterwards](where-the-time-goes.md#the-outage-at-the-large-size-again). Quicker dials would bring back the load that the pause removed. An owner could instead say whether it reaches other aggregators that lack a leader. |
 | With 10 fickle liars in every committee and two aggregators killed, windows of 2 s took 10 s, in three runs of three. Two missed their score, with clear faults overdue but none lost. | Not traced. One of those was of 932c99ea, from before these changes. |
 
 ## Held

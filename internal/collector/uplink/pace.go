@@ -43,8 +43,7 @@ func (u *Uplink) delay(r *route, now time.Time) time.Duration {
 		}
 		return max(delay, r.retrySpare.Sub(now), u.lull(now))
 	}
-	// The nearest others get one prompt try, since the owners alone may be cut off.
-	if (!r.dialled.Before(u.stranded) || u.far(r)) && u.ownersParked() {
+	if u.far(r) && u.ownersParked() { // The nearest others are tried as usual, since the owners alone may be cut off.
 		delay = max(delay, u.outagePause(r)-min(now.Sub(r.dialled), now.Sub(u.stranded)))
 	}
 	if left := u.firstInFlight(now); left > 0 {
@@ -67,15 +66,15 @@ func (u *Uplink) ownersParked() bool {
 	return !slices.ContainsFunc(owners, func(r *route) bool { return !r.parked })
 }
 
-// outagePause is how long another aggregator is left alone meanwhile: the further off, the longer. A large fleet's dials
+// outagePause is how long a far aggregator is left alone meanwhile: the further off, the longer. A large fleet's dials
 // would otherwise keep the returning voters from reaching each other, and scatter its reports over whoever answered first.
 func (u *Uplink) outagePause(r *route) time.Duration {
 	a := u.Assignment()
 	if a == nil {
 		return 0
 	}
-	beyond := slices.Index(u.routes, r) - wire.Owners + 1
-	return time.Duration((1 + u.luck) * float64(time.Duration(5*beyond*a.Senders)*handshakeTime))
+	beyond := slices.Index(u.routes, r) - wire.Owners - spares + 1
+	return time.Duration((1 + u.luck) * float64(time.Duration(10*beyond*a.Senders)*handshakeTime))
 }
 
 // ring is 0 for the routes that any collector tries, and counts outwards in groups of as many.

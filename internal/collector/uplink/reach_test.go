@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quorvet/quorvet/internal/model/wire"
-	"github.com/quorvet/quorvet/internal/support/knownbug"
 )
 
 func TestABusyClusterIsTriedAFewAggregatorsAtATime(t *testing.T) {
@@ -87,38 +86,31 @@ func TestACollectorThatIsSentAwayStillLooksPastItsSilentOwners(t *testing.T) {
 	})
 }
 
-func TestALargeFleetSeldomDialsWhileItsOwnersKeepItsConnections(t *testing.T) {
+func TestALargeFleetSeldomDialsFarAggregatorsWhileItsOwnersKeepItsConnections(t *testing.T) {
 	prepare := func(c *cluster) {
 		c.resize(20)
 		c.senders = 3000
 	}
 	scenario(t, prepare, func(t *testing.T, c *cluster) {
-		c.kill("a", "d", "e") // The next two have failed before.
-		time.Sleep(time.Minute)
-		c.locked(func() { c.nodes["a"].down = false })
 		time.Sleep(time.Minute)
 		c.wantLinks("abc")
-		others := func() (dials int) {
+		far := func() (dials int) {
 			c.locked(func() {
-				for _, name := range c.order[wire.Owners:] {
+				for _, name := range c.order[wire.Owners+spares:] {
 					dials += c.nodes[name].dials
 				}
 			})
 			return dials
 		}
 		c.kill(c.order[wire.Owners:]...)
-		before := others()
-		if c.keepAway(time.Second); others() < before+spares {
-			t.Errorf("only %d others were tried at once", others()-before)
+		before := far()
+		if c.keepAway(time.Minute); far() > before+3 {
+			t.Errorf("far aggregators were dialled %d times in a minute", far()-before)
 		}
-		before = others()
-		if c.keepAway(time.Minute); others() > before+10 {
-			t.Errorf("others were dialled %d times in a minute", others()-before)
-		}
-		c.locked(func() { c.nodes["e"].down = false })
-		c.keepAway(time.Minute + time.Second)
+		c.locked(func() { c.nodes["g"].down = false })
+		c.keepAway(2*time.Minute + time.Second)
 		c.locked(func() {
-			if c.nodes["e"].statuses == 0 {
+			if c.nodes["g"].statuses == 0 {
 				t.Error("the one aggregator that takes reports was not found")
 			}
 		})
@@ -135,7 +127,7 @@ func (c *cluster) keepAway(d time.Duration) {
 	}
 }
 
-func TestKnownIssueALargeFleetIsSlowToFindAClusterThatReturnsWithoutItsOwners(t *testing.T) {
+func TestALargeFleetSoonFindsAClusterThatReturnsWithoutItsOwners(t *testing.T) {
 	prepare := func(c *cluster) {
 		c.resize(20)
 		c.senders = 3000
@@ -157,5 +149,7 @@ func TestKnownIssueALargeFleetIsSlowToFindAClusterThatReturnsWithoutItsOwners(t 
 			slowest = max(slowest, time.Since(returned))
 		})
 	}
-	knownbug.Shows(t, slowest > 3*time.Second, "the next aggregator was found up to %v after the outage", slowest)
+	if slowest > 3*time.Second {
+		t.Errorf("the next aggregator was found up to %v after the outage", slowest)
+	}
 }
