@@ -169,7 +169,7 @@ A collector whose three owners all keep its connections now tries the next two a
 | To the first published set | 18.9 s | 10 s | 8.6 s |
 
 The last of those always dialled the same aggregator, so it could miss the one that worked. A test showed that. Each now has its own pause, which grows with its place in the order, and with the fleet's size.
-The price: if a committee's three owners are cut off, and the next two as well, a large fleet takes a minute or more to find a sixth, and not 5 s. Its faults then come in addenda.
+That form was changed once more, [below](#the-outage-at-the-large-size-again). Its price: if a committee's three owners are cut off, and the next two as well, a large fleet takes a minute or more to find a sixth, and not 5 s. Its faults then come in addenda.
 
 **What is left.** The leader asks every aggregator for what it lacks after 2 s, so each merger took 9,000 reports and not 3,000. Mergers keep connections for only 2 minutes. Collectors of 0.6.0 dial as before.
 
@@ -233,3 +233,15 @@ A storm now takes twice its limit, and so does one with a lost leader. Its tail 
 ## The outage at the large size again
 
 The question: with the final pacing of dials, does the large size still defer windows after its voters have returned?
+
+**It does, and no less.** This was b34bf7eb, with all voters killed for 40 s. They had a leader 4 s after their start, and a merger accepted 55,000 to 76,000 connections in the whole run, and not 200,000. But 80 s later, windows were still being deferred, and ten leaders had given up the lead. The run was stopped there, with no score.
+
+My wrong guess was that the dials were the whole cause, as they were at a third of the size. What the logs show besides:
+
+- The first leader's machine was 95% busy or stolen, and applied its own first commit 7 s after a merger had it. In the earlier run's profiles, voters were serving the scorers' lists of 20 million blind lines, indexing names and recalling incidents. The first two take about a core-second each.
+- One merger, on a machine that lost a third of its time to its host, had 600 reports of its 3,300 for two windows, while another had 8,000 to 11,500. It seems to have lost the connections that it kept.
+- Each leader was blamed for the age of one old late list, and gave up within seconds. That was [fixed](large-edits-tested.md) after this build.
+
+Before the outage, its two storms took 2.1 and 2.4 s, and calm windows 0.59 to 0.72 s.
+
+A tester then showed that the pause broke a promise: if the cluster returned while three owners stayed cut off, their collectors took 11 to 25 s to try again, and not 2. So the two nearest aggregators are now tried as before, and only those beyond wait. Voters are among those, where mergers carry the links. That last form has not run on separate machines.

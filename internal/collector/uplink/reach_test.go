@@ -103,6 +103,7 @@ func TestALargeFleetSeldomDialsFarAggregatorsWhileItsOwnersKeepItsConnections(t 
 			return dials
 		}
 		c.kill(c.order[wire.Owners:]...)
+		c.keepAway(time.Second) // Until the last owner has spoken, any may be tried.
 		before := far()
 		if c.keepAway(time.Minute); far() > before+3 {
 			t.Errorf("far aggregators were dialled %d times in a minute", far()-before)
