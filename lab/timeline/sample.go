@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
-
-	"github.com/quorvet/quorvet/internal/support/clock"
 )
 
 // A reading has a machine's counters at one moment. All but the bytes are in milliseconds.
@@ -51,8 +49,10 @@ func (c *sampleCommand) Run(ctx context.Context) error {
 	out := json.NewEncoder(os.Stdout)
 	for {
 		closed := time.Now().Add(2 * lead).Truncate(c.Window).Add(c.Window)
-		if clock.Sleep(ctx, time.Until(closed.Add(-2*lead))) != nil {
+		select {
+		case <-ctx.Done():
 			return nil
+		case <-time.After(time.Until(closed.Add(-2 * lead))):
 		}
 		watched, err := c.processes(proc)
 		for since := -lead; err == nil && since <= c.For; since += max(10*time.Millisecond, since/25) {
