@@ -8,12 +8,17 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/quorvet/quorvet/client"
+	"github.com/quorvet/quorvet/internal/collector/detect"
 	"github.com/quorvet/quorvet/internal/model/fdr"
 	"github.com/quorvet/quorvet/internal/model/wire"
+	"github.com/quorvet/quorvet/internal/sim/telemetry"
 	"github.com/quorvet/quorvet/internal/support/must"
 )
 
@@ -98,7 +103,7 @@ func (d *drill) sound(from int64, alerting ...string) {
 			d.Fatal(err)
 		}
 		missing := slices.DeleteFunc(slices.Clone(alerting), func(line string) bool { return alerts(w, line) })
-		if w.Status != "published" || w.BlindLines > 0 && len(d.warmedUp(w, d.unexplained(w))) > 0 || len(missing) > 0 {
+		if w.Status != "published" || w.BlindLines > 0 && len(d.wronglyBlind(w)) > 0 || len(missing) > 0 {
 			if excused++; w.Status != "published" {
 				d.Fatalf("window %d of %d was %s", w.Number-from, end-from, w.Status)
 			}
@@ -131,7 +136,7 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 			return fmt.Errorf("%s is lost: %d undecided, late alerts %v, the last report sent after %v", line, len(undecided.Lines), late.Alerts, slowest.delay)
 		}
 	}
-	for _, line := range d.warmedUp(w, d.unexplained(w)) {
+	for _, line := range d.wronglyBlind(w) {
 		var members, onTime, strong int
 		var delays []time.Duration // of its verdicts
 		for _, r := range reports {
@@ -157,6 +162,51 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 		}
 	}
 	return nil
+}
+
+// wronglyBlind returns the blind lines that nothing explains. A healthy line's own noise explains one of them: a spell
+// makes it blind beside members that are warming up, and just after a move. The feed goes by the clock, so a drill meets one now and then.
+func (d *drill) wronglyBlind(w *client.Window) []string {
+	lines := d.warmedUp(w, d.unexplained(w))
+	if len(lines) != 1 {
+		return lines
+	}
+	_, faulty := d.faults.Load(lines[0])
+	_, silent := d.silent.Load(lines[0])
+	if faulty || silent || !hasSpell(must.Get(strconv.Atoi(strings.TrimPrefix(lines[0], "line-"))), w.Number) {
+		return lines
+	}
+	d.Logf("%s is blind in a spell of its noise", lines[0])
+	return nil
+}
+
+// hasSpell reports whether a test that is fed only healthy samples finds a line odd, in a window or the one before.
+func hasSpell(line int, number int64) (odd bool) {
+	const learnt, oddAt = 100, 0.003
+	source, reference := telemetry.Source{Seed: 1, Window: window, OneMetric: true}, detect.New(telemetry.Config(), window)
+	ids := make([]uint32, max(400, line+1))
+	for id := range ids {
+		ids[id] = uint32(reference.AddLine(fmt.Sprint("line-", id)))
+	}
+	for at := number - learnt; at <= number; at++ {
+		source.Feed(reference, ids, at, func(uint32) telemetry.Fault { return telemetry.Fault{} })
+		if p := reference.Close(at)[line]; at >= number-1 && p <= oddAt {
+			odd = true
+		}
+	}
+	return odd
+}
+
+func TestOnlyARareLineHasASpell(t *testing.T) {
+	const number = 8997806854
+	if !hasSpell(248, number) || !hasSpell(39, 8997806394) {
+		t.Error("the spells that once blinded two drills' lines are not found")
+	}
+	for line := range 10 {
+		if hasSpell(line, number) {
+			t.Errorf("line-%d has a spell", line)
+		}
+	}
 }
 
 // warmedUp leaves out the lines that were added, and may still be warming up in a window.
