@@ -43,6 +43,9 @@ func TestMain(m *testing.M) {
 // A drill is a cluster of real aggregator processes, and of real collectors
 // that learn their baselines as they go. It is changed only through the CLI.
 type drill struct {
+	// spelled is the one line whose own noise has excused its blindness.
+	spelled string
+
 	*testing.T
 	*cluster.Cluster
 	operator  *client.Client

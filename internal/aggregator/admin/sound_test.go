@@ -164,20 +164,44 @@ func (d *drill) excuse(w *client.Window, missing []string) error {
 	return nil
 }
 
-// wronglyBlind returns the blind lines that nothing explains. A healthy line's own noise explains one of them: a spell
-// makes it blind beside members that are warming up, and just after a move. The feed goes by the clock, so a drill meets one now and then.
+// wronglyBlind returns the blind lines that nothing explains. The feed goes by the clock, so a drill now and then
+// meets a spell of a healthy line's noise. That makes it blind beside members that are warming up, and can just after a move.
 func (d *drill) wronglyBlind(w *client.Window) []string {
-	lines := d.warmedUp(w, d.unexplained(w))
-	if len(lines) != 1 {
-		return lines
+	return slices.DeleteFunc(d.warmedUp(w, d.unexplained(w)), func(line string) bool {
+		_, faulty := d.faults.Load(line)
+		_, broken := d.broken.Load(line)
+		_, silent := d.silent.Load(line)
+		switch {
+		case faulty || broken || silent || d.slow.on.Load():
+			return false
+		case d.sent.contest(line, w.Number):
+			return true
+		case cmp.Or(d.spelled, line) != line || !hasSpell(must.Get(strconv.Atoi(strings.TrimPrefix(line, "line-"))), w.Number):
+			return false
+		}
+		d.spelled = line
+		return true
+	})
+}
+
+// contest reports whether a minority had no verdict on a line, and were a majority with those that found it odd.
+func (s *sentReports) contest(line string, number int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var members, without, odd int
+	for _, r := range s.all {
+		if r.Window != number || !slices.Contains(r.duty.Lines, line) {
+			continue
+		}
+		position := uint32(slices.Index(r.duty.Lines, line))
+		members++
+		if slices.Contains(r.NoData, position) {
+			without++
+		} else if slices.Contains(r.Lines, position) {
+			odd++
+		}
 	}
-	_, faulty := d.faults.Load(lines[0])
-	_, silent := d.silent.Load(lines[0])
-	if faulty || silent || !hasSpell(must.Get(strconv.Atoi(strings.TrimPrefix(lines[0], "line-"))), w.Number) {
-		return lines
-	}
-	d.Logf("%s is blind in a spell of its noise", lines[0])
-	return nil
+	return without > 0 && 2*without < members && 2*(without+odd) > members
 }
 
 // hasSpell reports whether a test that is fed only healthy samples finds a line odd, in a window or the one before.

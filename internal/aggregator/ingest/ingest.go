@@ -115,6 +115,7 @@ type meter struct {
 
 // New returns an ingest server.
 func New(config Config) *Server {
+	wire.KeepCompressor()
 	in := &Server{Config: config, assignments: assignments{voter: config.Voter}, budget: listener.Compute}
 	if in.Reports != nil {
 		in.Reports.Names = cmp.Or[Voter](in.Voter, in).Names

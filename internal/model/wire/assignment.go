@@ -122,10 +122,19 @@ func (a *Assignment) For(window int64) *Duty {
 // The constructor fails only on a bad option.
 var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(1<<30))
 
-// compressor takes 1.3 MB, and a collector seldom needs it. So it lasts only until garbage is next collected.
+// compressor takes 1.3 MB, and a collector seldom needs it. So it lasts only until garbage is next collected, unless it is kept.
 var compressor struct {
 	sync.Mutex
 	weak.Pointer[zstd.Encoder]
+	keep bool
+	kept *zstd.Encoder
+}
+
+// KeepCompressor is for a process that compresses all the time.
+func KeepCompressor() {
+	compressor.Lock()
+	defer compressor.Unlock()
+	compressor.keep = true
 }
 
 func compress(text []byte) []byte {
@@ -135,6 +144,9 @@ func compress(text []byte) []byte {
 	if encoder == nil {
 		encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<16)) // The options are valid.
 		compressor.Pointer = weak.Make(encoder)
+	}
+	if compressor.keep {
+		compressor.kept = encoder
 	}
 	return encoder.EncodeAll(text, nil)
 }
