@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorvet/quorvet/internal/collector/probe"
 	"github.com/quorvet/quorvet/internal/support/knownbug"
+	"github.com/quorvet/quorvet/internal/support/lengthy"
 	"github.com/quorvet/quorvet/lab/probing/access"
 )
 
@@ -180,4 +181,14 @@ func TestPortsThatLoseMuchDoNotHideOneThatLosesLittle(t *testing.T) {
 	if o := s.Run(); o.Found > 85 {
 		t.Errorf("%+v", o)
 	}
+}
+
+func TestKnownIssueSlightLossBesideWorsePortsIsFoundLateWithoutStatedLimits(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	s := portStory(5, access.Habits{}, Liars{Hide: true})
+	s.Lines, s.Loss, s.After, s.Lasts = access.New(8*48, access.Usual, 5), 0.05, 0, 9*time.Minute
+	harm(s.Lines[6*48:], access.Fault{From: time.Minute, Until: math.MaxInt64, Loss: 0.2})
+	found := s.Run().Found
+	knownbug.Shows(t, found > 480, "the port was found after %v s", found)
 }
